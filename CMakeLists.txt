@@ -1,0 +1,43 @@
+cmake_minimum_required(VERSION 3.25)
+project(ramvol VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
+                    -fno-semantic-interposition)
+add_compile_definitions(RAMVOL_VERSION="${PROJECT_VERSION}")
+
+find_package(PkgConfig REQUIRED)
+find_package(Threads REQUIRED)
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(Protobuf REQUIRED)
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+
+include_directories(include src)
+
+# Builds every .cc file of the current directory, except main.cc, as the library ramvol_<name>.
+function(ramvol_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(ramvol_${name} STATIC ${sources})
+  target_link_libraries(ramvol_${name} PUBLIC ${ARGN})
+endfunction()
+
+enable_testing()
+file(GLOB components CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt)
+foreach(component ${components})
+  cmake_path(GET component PARENT_PATH directory)
+  add_subdirectory(${directory})
+endforeach()

@@ -1,0 +1,1 @@
+ramvol_add_library(base fmt::fmt spdlog::spdlog PkgConfig::isal absl::flat_hash_map absl::strings)

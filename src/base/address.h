@@ -1,0 +1,35 @@
+// The numeric TCP address of a node.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "ramvol/error.h"
+
+namespace ramvol {
+
+struct Address {
+  std::array<std::uint8_t, 16> ip{};  // IPv6, or IPv4-mapped (::ffff:a.b.c.d).
+  std::uint16_t port = 0;
+
+  auto operator<=>(const Address&) const = default;
+};
+
+// Parses "HOST:PORT" or "[IPV6]:PORT". A host name is resolved, which may block.
+Result<Address> resolve_address(std::string_view text);
+
+std::string format_address(const Address& address);
+
+}  // namespace ramvol
+
+template <>
+struct fmt::formatter<ramvol::Address> : fmt::formatter<std::string_view> {
+  auto format(const ramvol::Address& address, fmt::format_context& context) const {
+    return fmt::formatter<std::string_view>::format(ramvol::format_address(address), context);
+  }
+};

@@ -1,0 +1,63 @@
+#include "base/error.h"
+
+#include <cerrno>
+#include <system_error>
+
+namespace ramvol {
+namespace {
+
+struct ErrorTraits {
+  std::string_view name;
+  int exit_code;
+  int errno_value;
+};
+
+ErrorTraits get_traits(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kInvalidArgument:
+      return {"invalid_argument", 2, EINVAL};
+    case ErrorCode::kNotFound:
+      return {"not_found", 3, ENOENT};
+    case ErrorCode::kAlreadyExists:
+      return {"already_exists", 3, EEXIST};
+    case ErrorCode::kBusy:
+      return {"busy", 4, EBUSY};
+    case ErrorCode::kExpired:
+      return {"expired", 5, ESTALE};
+    case ErrorCode::kNoQuorum:
+      return {"no_quorum", 6, EIO};
+    case ErrorCode::kLost:
+      return {"lost", 7, EIO};
+    case ErrorCode::kUnknownOutcome:
+      return {"unknown_outcome", 8, EIO};
+    case ErrorCode::kNoSpace:
+      return {"no_space", 9, ENOSPC};
+    case ErrorCode::kPermissionDenied:
+      return {"permission_denied", 10, EACCES};
+    case ErrorCode::kReadOnly:
+      return {"read_only", 10, EROFS};
+    case ErrorCode::kSystem:
+      break;
+  }
+  return {"system_error", 1, EIO};
+}
+
+}  // namespace
+
+std::string_view get_error_name(ErrorCode code) { return get_traits(code).name; }
+
+int get_exit_code(ErrorCode code) { return get_traits(code).exit_code; }
+
+int get_errno(ErrorCode code) { return get_traits(code).errno_value; }
+
+std::string format_error(const Error& error) {
+  return fmt::format("{}: {}", get_error_name(error.code), error.message);
+}
+
+tl::unexpected<Error> make_system_error(std::string_view operation) {
+  const int errno_value = errno;
+  return make_error(ErrorCode::kSystem, "{}: {}", operation,
+                    std::generic_category().message(errno_value));
+}
+
+}  // namespace ramvol

@@ -1,0 +1,35 @@
+// Construction and propagation of errors.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "ramvol/error.h"
+
+namespace ramvol {
+
+template <typename... Arguments>
+[[nodiscard]] tl::unexpected<Error> make_error(ErrorCode code,
+                                               fmt::format_string<Arguments...> format,
+                                               Arguments&&... arguments) {
+  return tl::unexpected(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+// Returns kSystem with the message "<operation>: <strerror(errno)>".
+[[nodiscard]] tl::unexpected<Error> make_system_error(std::string_view operation);
+
+// Returns the process exit code that stands for `code`.
+int get_exit_code(ErrorCode code);
+
+// Returns the errno value that stands for `code` in a mount.
+int get_errno(ErrorCode code);
+
+}  // namespace ramvol
+
+#define RAMVOL_RETURN_IF_ERROR(expression)                       \
+  do {                                                           \
+    if (auto&& checked_result = (expression); !checked_result) { \
+      return tl::unexpected(checked_result.error());             \
+    }                                                            \
+  } while (false)

@@ -1,0 +1,117 @@
+// Everything that the daemon and the client need from their environment: a clock, a random source
+// and authenticated, framed connections. EventLoop implements it with sockets, and the simulator
+// from a seed. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+#include <optional>
+#include <span>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace ramvol {
+
+// Never reused within a Runtime. 0 means "none".
+enum class ConnectionId : std::uint64_t {};
+inline constexpr ConnectionId kNoConnection{};
+
+// Defined in wire/frame_type.h.
+enum class FrameType : std::uint16_t;
+
+inline constexpr std::size_t kMaxFrameBodyBytes = 1 * kMiB;
+inline constexpr std::size_t kMaxFramePayloadBytes = 2 * kMiB;
+
+// The transport checksums the body. The payload is covered by checksums that the body carries.
+// Both spans may be unaligned, and are valid only during handle_frame().
+struct Frame {
+  FrameType type;
+  Bytes body;
+  Bytes payload;
+};
+
+// What the initiator of a connection has proved.
+struct Principal {
+  std::optional<VolumeId> token_volume_id;  // Empty for a holder of the cluster secret.
+  bool is_read_only = false;
+
+  [[nodiscard]] bool has_cluster_secret() const { return !token_volume_id; }
+};
+
+enum class CloseReason : std::uint8_t {
+  kRefused,          // Nothing listens at the address: a hint that the anchor is dead.
+  kUnauthenticated,  // One side rejected the other's credential.
+  kBroken,           // End of stream, reset, malformed frame, handshake timeout or queue overflow.
+};
+
+// Handlers are called only from the event loop, never from inside a Runtime method.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+
+  // Precedes the first frame of an accepted connection. Not called for an outbound connection.
+  virtual void handle_accept(ConnectionId /*connection_id*/, const Principal& /*principal*/) {}
+  virtual void handle_frame(ConnectionId connection_id, const Frame& frame) = 0;
+  // The last call for the connection. Not called after Runtime::close().
+  virtual void handle_close(ConnectionId connection_id, CloseReason reason) = 0;
+};
+
+class Poller {
+ public:
+  virtual ~Poller() = default;
+
+  // Called after every batch of events, and at the time that it last returned or soon after.
+  // Must be cheap when there is nothing to do. Returns kNever if it has no deadline.
+  virtual Time poll() = 0;
+};
+
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  virtual Time get_time() = 0;
+  virtual std::uint64_t generate_random() = 0;
+
+  // Pollers run in the order of registration, and are followed by flush(). A poller may be added
+  // or removed during any callback.
+  virtual void add_poller(Poller& poller) = 0;
+  virtual void remove_poller(Poller& poller) = 0;
+  // Makes the loop run every poller once more before it sleeps.
+  virtual void request_poll() = 0;
+
+  // Sets the handler of accepted connections. Until then none is accepted.
+  virtual void set_accept_handler(ConnectionHandler& handler) = 0;
+
+  // Starts to connect. Frames may be sent at once; they wait for the authentication. While an
+  // anchor lives, a connection to it waits for its daemon instead of being refused. A connection
+  // to a silent host stays open, so the caller needs its own timeout.
+  virtual ConnectionId connect(const Address& address, ConnectionHandler& handler) = 0;
+
+  // Queues one frame; does nothing on a closed connection. The `body` parts are copied. The memory
+  // that the `payload` parts refer to must stay unchanged until the next flush() returns.
+  virtual void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
+                    std::span<const Bytes> payload) = 0;
+
+  // Writes queued frames, and copies the payload bytes that a socket does not take.
+  virtual void flush() = 0;
+
+  // Returns the bytes that were queued and not yet taken by the socket. A sender of bulk data
+  // checks this first; the loop polls again when the queue has shrunk.
+  virtual std::size_t get_queued_bytes(ConnectionId connection_id) = 0;
+
+  // Drops queued frames. Does nothing on a closed connection.
+  virtual void close(ConnectionId connection_id) = 0;
+
+  // Returns whether `address` belongs to this machine.
+  virtual bool is_local_address(const Address& address) = 0;
+};
+
+template <typename Id>
+Id generate_random_id(Runtime& runtime) {
+  return Id{runtime.generate_random(), runtime.generate_random()};
+}
+
+}  // namespace ramvol

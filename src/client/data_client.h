@@ -1,0 +1,71 @@
+// The sans-IO core of the client: routing, retry, failover and renewal for any number of
+// attachments, over one connection per node. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "ramvol/volume_io.h"
+#include "wire/volume_route.h"
+
+namespace ramvol {
+
+struct DataClientOptions {
+  std::string holder_name;  // Shown to other writers in a kBusy error. At most 63 bytes are kept.
+  Duration operation_timeout = 9s;
+  // Only for tests of the daemon's fencing: makes the client send writes after its own deadline.
+  bool skips_deadline_check = false;
+};
+
+struct AttachRequest {
+  VolumeRoute route;
+  bool is_writer = false;
+  Duration busy_timeout{};  // How long to wait for another writer before failing with kBusy.
+};
+
+struct ReplicaDigest {
+  Member member;
+  bool has_answered = false;
+  std::uint64_t digest = 0;  // Of all pages and the attachment state at VerifyResult::log_index.
+  std::uint64_t page_count = 0;
+  std::uint64_t repaired_page_count = 0;  // Found corrupt by this verification, and repaired.
+  std::uint64_t corrupt_page_count = 0;   // Still corrupt.
+};
+
+struct VerifyResult {
+  LogIndex log_index = 0;
+  std::vector<ReplicaDigest> replicas;
+};
+
+// No callback runs inside the call that registered it. Destroying the client drops the pending
+// callbacks. Destroy every VolumeIo before its client.
+class DataClient {
+ public:
+  DataClient(Runtime& runtime, VolumeLocator& locator, DataClientOptions options);
+  ~DataClient();
+
+  // Dropping the VolumeIo without release_async() stops the renewal, so the attachment lapses.
+  // Operations that are in flight still complete.
+  void attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo>> callback);
+
+  // Makes the volume immutable. Fails with kBusy if a writer is still attached after busy_timeout.
+  void seal_volume(VolumeRoute route, Duration busy_timeout, Callback<void> callback);
+
+  // Has every replica compute a digest at one log index, and check and repair all its pages.
+  void verify_volume(VolumeRoute route, Callback<VerifyResult> callback);
+
+  // Copies the most advanced whole replica of `source` that answers, without a quorum, into
+  // `target`. The copy may lack acknowledged writes. Needs the cluster secret. Returns the log
+  // index that was copied.
+  void salvage_volume(VolumeRoute source, std::shared_ptr<VolumeIo> target,
+                      Callback<LogIndex> callback);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ramvol

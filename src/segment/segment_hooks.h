@@ -1,0 +1,21 @@
+// The points at which a segment's owner takes part in crashes.
+#pragma once
+
+#include <cstddef>
+#include <cstdlib>
+#include <functional>
+
+#include "base/bytes.h"
+
+namespace ramvol {
+
+inline constexpr std::size_t kMinSegmentBytes = 32 * kMiB;
+
+struct SegmentHooks {
+  // Called before each store to the segment, if set. A test throws from it to simulate SIGKILL.
+  std::function<void()> before_store;
+  // Ends the daemon after it has marked a replica as corrupt. Must not return, but may throw.
+  std::function<void()> restart_daemon = [] { std::_Exit(EXIT_FAILURE); };
+};
+
+}  // namespace ramvol

@@ -1,0 +1,32 @@
+// Timeouts and limits of the data plane. The defaults are the product; the simulator varies them so
+// that rare paths become common. No promise about safety depends on any of them.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace ramvol {
+
+struct Tuning {
+  Duration tick_interval = 50ms;
+  Duration heartbeat_interval = 250ms;
+  Duration election_timeout = 1s;  // Each wait is random, from this to 1.5 times this.
+
+  // Log limits of one replica, in pages of payload (an entry counts as at least one).
+  std::uint64_t max_uncommitted_pages = 4096;
+  std::uint64_t max_follower_lag_pages = 8192;  // Beyond it, a responsive voter throttles writes.
+  std::uint64_t max_retained_pages = 65536;     // Beyond it, a silent member needs copy passes.
+
+  std::size_t max_peer_queue_bytes = 4 * kMiB;     // Entries wait in the log while it is exceeded.
+  std::size_t max_client_queue_bytes = 16 * kMiB;  // Reads wait while it is exceeded.
+  std::size_t max_waiting_bytes = 256 * kMiB;      // Requests that wait in memory, on one node.
+
+  std::uint32_t copy_chunk_pages = 128;
+  // The share of the event loop's time that paced copies may take while clients are active.
+  double copy_time_share = 0.5;
+  std::uint64_t scrub_pages_per_second = 2048;  // On one node: 225 GB in 7.5 hours.
+};
+
+}  // namespace ramvol

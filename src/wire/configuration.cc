@@ -1,0 +1,33 @@
+#include "wire/configuration.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace ramvol {
+
+const Member* Configuration::find_member(ReplicaId replica_id) const {
+  const auto used_members = get_members();
+  const auto member = std::ranges::find(used_members, replica_id, &Member::replica_id);
+  return member == used_members.end() ? nullptr : &*member;
+}
+
+void Configuration::add_member(const Member& member) {
+  RAMVOL_CHECK(member_count < kMaxMembers);
+  members[member_count++] = member;
+}
+
+bool Configuration::is_joint() const {
+  return std::ranges::any_of(get_members(), [](const Member& member) {
+    return (member.flags & Member::kOutgoingVoter) != 0;
+  });
+}
+
+std::uint64_t get_reservation_bytes(std::uint64_t size_bytes) {
+  constexpr std::uint64_t kDataPagesPerIndexPage = 40;  // The page index's worst case.
+  constexpr std::uint64_t kFixedPageCount = 8;          // Replica header, log and index root.
+  const std::uint64_t page_count = divide_rounding_up(size_bytes, kPageSize);
+  return (page_count + page_count / kDataPagesPerIndexPage + kFixedPageCount) * kPageSize;
+}
+
+}  // namespace ramvol

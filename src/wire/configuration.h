@@ -1,0 +1,85 @@
+// The members of a group and the immutable parameters of its volume. The structs are part of the
+// wire and segment formats.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "ramvol/volume_io.h"
+
+namespace ramvol {
+
+inline constexpr std::size_t kMaxMembers = 10;
+
+struct Member {
+  static constexpr std::uint16_t kVoter = 1;          // In a joint configuration: the new half.
+  static constexpr std::uint16_t kOutgoingVoter = 2;  // Only in a joint configuration.
+  static constexpr std::uint16_t kTarget = 4;         // A voter once the current intent is reached.
+
+  Incarnation incarnation;
+  Address address;
+  std::uint16_t flags = 0;
+  ReplicaId replica_id{};
+
+  // False for a learner.
+  [[nodiscard]] bool is_voter() const { return (flags & (kVoter | kOutgoingVoter)) != 0; }
+  bool operator==(const Member&) const = default;
+};
+
+struct Configuration {
+  std::uint64_t version = 0;    // Increases by one with each configuration entry.
+  std::uint64_t intent_id = 0;  // The root's intent that the kTarget flags express.
+  std::uint64_t member_count = 0;
+  std::array<Member, kMaxMembers> members{};
+
+  [[nodiscard]] std::span<const Member> get_members() const {
+    return std::span(members).first(member_count);
+  }
+
+  // Returns null if no member has `replica_id`.
+  [[nodiscard]] const Member* find_member(ReplicaId replica_id) const;
+
+  void add_member(const Member& member);
+
+  [[nodiscard]] bool is_joint() const;
+
+  // Returns whether the members that satisfy `predicate` are a majority, of both halves if joint.
+  template <typename Predicate>
+  [[nodiscard]] bool has_quorum(const Predicate& predicate) const {
+    int incoming_margin = 0;
+    int outgoing_margin = 0;
+    bool has_outgoing_voter = false;
+    for (const Member& member : get_members()) {
+      const int vote = predicate(member) ? 1 : -1;
+      if ((member.flags & Member::kVoter) != 0) {
+        incoming_margin += vote;
+      }
+      if ((member.flags & Member::kOutgoingVoter) != 0) {
+        outgoing_margin += vote;
+        has_outgoing_voter = true;
+      }
+    }
+    return incoming_margin > 0 && (!has_outgoing_voter || outgoing_margin > 0);
+  }
+
+  bool operator==(const Configuration&) const = default;
+};
+
+struct VolumeParameters {
+  std::uint64_t size_bytes = 0;
+  Duration ttl{};  // Zero: the volume is kept until it is deleted.
+  VolumeKind kind = VolumeKind::kFiles;
+  std::array<std::uint8_t, 7> reserved{};
+};
+
+static_assert(Record<Configuration> && Record<VolumeParameters>);
+
+// Returns the segment bytes that one full replica can occupy, with its index.
+std::uint64_t get_reservation_bytes(std::uint64_t size_bytes);
+
+}  // namespace ramvol

@@ -1,0 +1,31 @@
+// The type of each frame above the transport. The values are part of the wire format.
+#pragma once
+
+#include <cstdint>
+
+#include "base/runtime.h"
+
+namespace ramvol {
+
+inline constexpr std::uint32_t kWireVersion = 1;
+
+// A receiver ignores a frame whose type it does not know.
+enum class FrameType : std::uint16_t {
+  kHello = 1,  // The first frame in each direction of a data connection.
+
+  // Between replicas.
+  kRaftMessage = 10,
+  kCopyRequest = 11,
+  kCopyResponse = 12,
+  kRepairRequest = 13,
+  kRepairResponse = 14,
+
+  // Between a client and a replica.
+  kClientRequest = 20,
+  kClientResponse = 21,
+
+  // The control plane. The body is a protobuf message, and the connection needs no kHello.
+  kControl = 30,
+};
+
+}  // namespace ramvol

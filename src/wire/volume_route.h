@@ -1,0 +1,28 @@
+// What a client needs to reach a volume, and where it gets that from.
+#pragma once
+
+#include <string>
+
+#include "wire/configuration.h"
+
+namespace ramvol {
+
+struct VolumeRoute {
+  VolumeId volume_id{};
+  std::string name;
+  VolumeParameters parameters;
+  Configuration configuration;  // May be stale.
+  ReplicaId leader_hint{};
+  bool is_lost = false;  // The root has proof that a majority of the members is gone.
+};
+
+class VolumeLocator {
+ public:
+  virtual ~VolumeLocator() = default;
+
+  // Asks the root group. kNotFound means that the volume was deleted; any other error means that
+  // the root gave no answer. The callback never runs inside this call.
+  virtual void locate_volume(VolumeId volume_id, Callback<VolumeRoute> callback) = 0;
+};
+
+}  // namespace ramvol
