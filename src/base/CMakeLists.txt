@@ -1,1 +1,2 @@
-ramvol_add_library(base fmt::fmt spdlog::spdlog PkgConfig::isal absl::flat_hash_map absl::strings)
+ramvol_add_library(base fmt::fmt spdlog::spdlog PkgConfig::isal absl::flat_hash_map absl::strings
+                   absl::int128)

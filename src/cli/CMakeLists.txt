@@ -1,0 +1,10 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+ramvol_add_library(cli
+  ramvol_base
+  CLI11::CLI11
+  nlohmann_json::nlohmann_json)
+
+add_executable(ramvol main.cc)
+target_link_libraries(ramvol ramvol_cli)

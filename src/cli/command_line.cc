@@ -1,0 +1,118 @@
+#include "cli/command_line.h"
+
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "base/error.h"
+#include "base/units.h"
+
+namespace ramvol {
+namespace {
+
+int report_error(const Error& error) {
+  std::fputs((format_error(error) + "\n").c_str(), stderr);
+  return get_exit_code(error.code);
+}
+
+template <typename Value>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value& target,
+                               const std::string& description,
+                               Result<Value> (*parse_value)(std::string_view)) {
+  const auto store_value = [name, &target, parse_value](const std::string& text) {
+    const Result<Value> value = parse_value(text);
+    if (!value) {
+      throw CLI::ValidationError(name, value.error().message);
+    }
+    target = *value;
+  };
+  return command.add_option_function<std::string>(name, store_value, description);
+}
+
+}  // namespace
+
+CommandLine::CommandLine() : program_("Replicated RAM volumes for build jobs.", "ramvol") {
+  if (const char* config_path = std::getenv("RAMVOL_CONFIG")) {
+    context_.config_path = config_path;
+  }
+  program_.set_version_flag("--version", "ramvol " RAMVOL_VERSION);
+  program_.require_subcommand(1);
+  add_common_options(program_);
+}
+
+void CommandLine::add_group(const std::string& name, const std::string& description) {
+  add_common_options(*program_.add_subcommand(name, description)->require_subcommand(1));
+}
+
+CLI::App& CommandLine::add_command(const std::string& path, const std::string& description,
+                                   Handler handler) {
+  const std::size_t separator = path.find(' ');
+  CLI::App& command = separator == std::string::npos
+                          ? *program_.add_subcommand(path, description)
+                          : *program_.get_subcommand(path.substr(0, separator))
+                                 ->add_subcommand(path.substr(separator + 1), description);
+  add_common_options(command);
+  command.callback([this, handler = std::move(handler)] { selected_handler_ = handler; });
+  return command;
+}
+
+void CommandLine::add_common_options(CLI::App& command) {
+  command.add_option("--config", context_.config_path, "client.toml; default: $RAMVOL_CONFIG")
+      ->type_name("FILE")
+      ->group("Common options");
+  command.add_flag("--json", context_.is_json, "Print the result as JSON")->group("Common options");
+}
+
+std::string CommandLine::describe_usage_error(const CLI::ParseError& error) const {
+  const CLI::App* command = &program_;
+  std::string path = command->get_name();
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    path += " " + command->get_name();
+  }
+  // An unknown argument is the cause of any missing one, so it is reported first.
+  const std::vector<std::string> unknown_arguments = command->remaining();
+  const std::string cause = unknown_arguments.empty() || unknown_arguments.front() == "--"
+                                ? error.what()
+                                : fmt::format("unknown argument {:?}", unknown_arguments.front());
+  return fmt::format("{}; see '{} --help'", cause, path);
+}
+
+int CommandLine::run_command(int argument_count, const char* const* arguments) {
+  try {
+    program_.parse(argument_count, arguments);
+  } catch (const CLI::Success& request) {
+    return program_.exit(request);
+  } catch (const CLI::ParseError& error) {
+    return report_error({ErrorCode::kInvalidArgument, describe_usage_error(error)});
+  }
+  if (const Result<void> result = selected_handler_(context_); !result) {
+    return report_error(result.error());
+  }
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    return report_error(make_system_error("write to stdout").value());
+  }
+  return context_.exit_code;
+}
+
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& target,
+                             const std::string& description) {
+  return add_parsed_option(command, name, target, description, parse_size)
+      ->type_name("SIZE")
+      ->default_str(target == 0 ? "" : format_size(target));
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& target,
+                                 const std::string& description) {
+  return add_parsed_option(command, name, target, description, parse_duration)
+      ->type_name("DURATION")
+      ->default_str(target == 0s ? "" : format_duration(target));
+}
+
+CLI::Option* add_wait_option(CLI::App& command, Duration& busy_timeout) {
+  return add_duration_option(command, "--wait", busy_timeout,
+                             "Wait this long for another writer instead of failing with busy");
+}
+
+}  // namespace ramvol
