@@ -1,0 +1,80 @@
+"""Fixtures of the system tests. Each test gets its own clusters, so tests can run in parallel."""
+
+import contextlib
+import shutil
+import tempfile
+from collections.abc import Callable, Generator, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness.cluster import Cluster  # noqa: E402
+
+LOG_TAIL_LINE_COUNT = 30
+CLUSTER_DIRECTORIES = pytest.StashKey[list[Path]]()
+HAS_FAILED = pytest.StashKey[bool]()
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption(
+        "--full-size", action="store_true", help="use full sizes and durations (needs 80 GiB)"
+    )
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
+    """Append the tail of each log of the test's clusters to a failure report."""
+    report = (yield).get_result()
+    if not report.failed:
+        return
+    item.stash[HAS_FAILED] = True
+    for directory in item.stash.get(CLUSTER_DIRECTORIES, []):
+        for log_path in sorted([*directory.glob("*.log"), *directory.glob("node-*/*.log")]):
+            lines = log_path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]
+            report.sections.append((str(log_path), "\n".join(lines)))
+
+
+@pytest.fixture
+def is_full_size(request: pytest.FixtureRequest) -> bool:
+    return bool(request.config.getoption("--full-size"))
+
+
+@pytest.fixture
+def cluster_directory_factory(request: pytest.FixtureRequest) -> Iterator[Callable[[], Path]]:
+    """Create directories with short paths. They are kept only if the test fails."""
+    directories = request.node.stash.setdefault(CLUSTER_DIRECTORIES, [])
+
+    def create_directory() -> Path:
+        directory = Path(tempfile.mkdtemp(prefix="ramvol-"))
+        directories.append(directory)
+        return directory
+
+    yield create_directory
+    if not request.node.stash.get(HAS_FAILED, False):
+        for directory in directories:
+            shutil.rmtree(directory)
+
+
+@pytest.fixture
+def start_cluster(
+    cluster_directory_factory: Callable[[], Path],
+) -> Iterator[Callable[..., Cluster]]:
+    """start_cluster(node_count, segment_size, *further options of `cluster up`)."""
+    with contextlib.ExitStack() as exit_stack:
+
+        def start(node_count: int = 5, segment_size: str = "1GiB", *options: object) -> Cluster:
+            cluster = Cluster(cluster_directory_factory())
+            exit_stack.callback(cluster.stop)
+            cluster.start(node_count, segment_size, *options)
+            return cluster
+
+        yield start
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    """Five nodes with segments of 1 GiB."""
+    return start_cluster()

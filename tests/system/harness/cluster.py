@@ -1,0 +1,149 @@
+"""A cluster of real processes, controlled through the command line and by pid."""
+
+import contextlib
+import itertools
+import json
+import os
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from harness.processes import is_alive, kill_processes, pause_processes, wait_for_exit
+from harness.programs import RAMVOL, CommandResult, run_command
+from harness.waiting import wait_until
+
+JsonObject = dict[str, Any]
+
+
+class Cluster:
+    """The nodes of `ramvol cluster up`. The fault methods also work without the root group."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.config_path = directory / "client.toml"
+        self.environment = {**os.environ, "RAMVOL_CONFIG": str(self.config_path)}
+        self.anchors: dict[str, psutil.Process] = {}  # The latest anchor of each node name.
+        self._background_processes: list[psutil.Popen] = []
+        self._file_numbers = itertools.count()
+
+    def start(self, node_count: int, segment_size: str, *options: object) -> None:
+        size_options = ("--nodes", node_count, "--segment-size", segment_size)
+        self.run("cluster", "up", "--dir", self.directory, *size_options, *options)
+        for node in self.list_nodes():
+            self.anchors[node["name"]] = psutil.Process(node["anchor_pid"])
+
+    def stop(self) -> None:
+        """End every process that this object started. The directory is kept."""
+        kill_processes(self._background_processes)
+        for process in self._background_processes:
+            process.wait()
+        try:
+            self.run("cluster", "down", "--dir", self.directory, check=False)
+        finally:
+            kill_processes(list(self.anchors.values()))
+
+    def make_path(self, suffix: str) -> Path:
+        """Return an unused path in the cluster directory, short enough for a Unix socket."""
+        return self.directory / f"{next(self._file_numbers)}-{suffix}"
+
+    def run(self, *arguments: object, **options: Any) -> CommandResult:
+        """Run `ramvol ARGUMENTS` on this cluster. `options` are those of run_command."""
+        options.setdefault("env", self.environment)
+        return run_command(RAMVOL, *arguments, **options)
+
+    def run_json(self, *arguments: object) -> Any:
+        return json.loads(self.run(*arguments, "--json").stdout)
+
+    def spawn(self, *arguments: object, program: Path = RAMVOL) -> tuple[psutil.Popen, Path]:
+        """Start `program ARGUMENTS` in the background. Return it and the path of its output."""
+        log_path = self.make_path(f"{program.name}.log")
+        with log_path.open("wb") as log_file:
+            process = psutil.Popen(
+                [str(argument) for argument in (program, *arguments)],
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                env=self.environment,
+            )
+        self._background_processes.append(process)
+        return process, log_path
+
+    def list_nodes(self) -> list[JsonObject]:
+        return list(self.run_json("node", "list"))
+
+    def get_node(self, node_name: str) -> JsonObject:
+        return {node["name"]: node for node in self.list_nodes()}[node_name]
+
+    def get_root_voters(self) -> list[str]:
+        return [node["name"] for node in self.list_nodes() if node["root_voter"]]
+
+    def create_volume(
+        self, name: str, *options: object, kind: str = "files", size: object = "64MiB"
+    ) -> str:
+        self.run("volume", "create", name, "--kind", kind, "--size", size, *options)
+        return name
+
+    def get_volume_info(self, name: str) -> JsonObject:
+        return dict(self.run_json("volume", "info", name))
+
+    def get_replica_nodes(self, name: str) -> list[str]:
+        return [replica["node"] for replica in self.get_volume_info(name)["replicas"]]
+
+    def get_leader(self, name: str) -> str:
+        def find_leader() -> str:
+            return self.get_volume_info(name)["leader"] or ""
+
+        return wait_until(find_leader, f"{name} had a leader")
+
+    def wait_for_volume_state(self, name: str, state: str, timeout: float = 60) -> None:
+        def has_state() -> bool:
+            return bool(self.get_volume_info(name)["state"] == state)
+
+        wait_until(has_state, f"{name} was {state}", timeout, interval=0.2)
+
+    def write_volume(self, name: str, data: bytes, offset: int = 0) -> None:
+        self.run("write", name, "--offset", offset, input=data)
+
+    def read_volume(self, name: str, length: int, offset: int = 0) -> bytes:
+        return self.run("read", name, "--offset", offset, "--length", length).stdout
+
+    def get_daemon(self, node_name: str) -> psutil.Process:
+        """Return the running daemon of a node, waiting for its anchor to start one."""
+        anchor = self.anchors[node_name]
+        return wait_until(
+            lambda: [child for child in anchor.children() if is_alive(child)],
+            f"{node_name} had a daemon",
+            interval=0.002,
+        )[0]
+
+    def kill_daemons(self, *node_names: str) -> None:
+        """SIGKILL the daemons together. Their anchors restart them."""
+        kill_processes([self.get_daemon(name) for name in node_names])
+
+    def kill_anchors(self, *node_names: str) -> None:
+        """SIGKILL the anchors together, and wait until their daemons have exited too."""
+        daemons = [self.get_daemon(name) for name in node_names]
+        kill_processes([self.anchors[name] for name in node_names])
+        wait_for_exit(daemons)
+
+    @contextlib.contextmanager
+    def pause_daemons(self, *node_names: str) -> Iterator[None]:
+        with pause_processes([self.get_daemon(name) for name in node_names]):
+            yield
+
+    def start_node(self, node_name: str) -> None:
+        """Start an empty anchor under a dead node's name and address, or add a node."""
+        previous_anchor = self.anchors.get(node_name)
+        self.run("cluster", "start-node", node_name, "--dir", self.directory)
+
+        def find_new_anchor() -> psutil.Process | None:
+            for node in self.list_nodes():
+                is_new = previous_anchor is None or node["anchor_pid"] != previous_anchor.pid
+                if node["name"] == node_name and node["state"] == "up" and is_new:
+                    return psutil.Process(node["anchor_pid"])
+            return None
+
+        self.anchors[node_name] = wait_until(find_new_anchor, f"the new {node_name} was up")

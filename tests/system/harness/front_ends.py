@@ -1,0 +1,88 @@
+"""Context managers for `ramvol mount` and `ramvol nbd`."""
+
+import contextlib
+import dataclasses
+import signal
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import nbd
+import psutil
+
+from harness.cluster import Cluster
+from harness.processes import is_alive, kill_processes, send_signal, wait_for_exit
+from harness.programs import run_command
+from harness.waiting import wait_until
+
+
+@dataclasses.dataclass
+class FrontEnd:
+    path: Path  # The mount directory or the NBD socket.
+    process: psutil.Popen
+    log_path: Path
+
+    def get_processes(self) -> list[psutil.Process]:
+        """Return the command and its descendants, for pause_processes or kill_processes."""
+        if not is_alive(self.process):
+            return []
+        return [self.process, *self.process.children(recursive=True)]
+
+    def get_nbd_uri(self) -> str:
+        return f"nbd+unix:///?socket={self.path}"
+
+    def connect_nbd(self) -> nbd.NBD:
+        connection = nbd.NBD()
+        connection.connect_unix(str(self.path))
+        return connection
+
+    def stop(self) -> int:
+        """Send SIGTERM, which releases the attachment, and return the exit code."""
+        processes = self.get_processes()
+        send_signal(processes, signal.SIGCONT)
+        send_signal([self.process], signal.SIGTERM)
+        try:
+            wait_for_exit(processes)
+        finally:
+            kill_processes(processes)
+        return int(self.process.wait())
+
+
+def is_mounted(directory: Path) -> bool:
+    """Unlike os.path.ismount, this does not block on a paused mount or fail on a dead one."""
+    return f" {directory} " in Path("/proc/self/mountinfo").read_text()
+
+
+@contextlib.contextmanager
+def run_front_end(front_end: FrontEnd, is_ready: Callable[[Path], bool]) -> Iterator[FrontEnd]:
+    def check_readiness() -> bool:
+        assert is_alive(front_end.process), f"exited early: {front_end.log_path.read_text()}"
+        return is_ready(front_end.path)
+
+    try:
+        wait_until(check_readiness, f"{front_end.path} was ready", interval=0.005)
+        yield front_end
+    finally:
+        front_end.stop()
+
+
+@contextlib.contextmanager
+def mount_volume(cluster: Cluster, volume_name: str, *options: object) -> Iterator[FrontEnd]:
+    """Run `ramvol mount` on a new directory, which is FrontEnd.path."""
+    directory = cluster.make_path("mount")
+    directory.mkdir()
+    process, log_path = cluster.spawn("mount", volume_name, directory, *options)
+    try:
+        with run_front_end(FrontEnd(directory, process, log_path), is_mounted) as front_end:
+            yield front_end
+    finally:
+        if is_mounted(directory):
+            run_command("fusermount3", "-u", "-z", directory)
+
+
+@contextlib.contextmanager
+def export_volume(cluster: Cluster, volume_name: str, *options: object) -> Iterator[FrontEnd]:
+    """Run `ramvol nbd` on a new socket, which is FrontEnd.path."""
+    socket_path = cluster.make_path("nbd.sock")
+    process, log_path = cluster.spawn("nbd", volume_name, "--socket", socket_path, *options)
+    with run_front_end(FrontEnd(socket_path, process, log_path), Path.exists) as front_end:
+        yield front_end

@@ -1,0 +1,47 @@
+"""Process control. psutil.Process objects are used because they detect a reused pid."""
+
+import contextlib
+import signal
+from collections.abc import Iterable, Iterator, Sequence
+
+import psutil
+
+from harness.waiting import wait_until
+
+
+def is_alive(process: psutil.Process) -> bool:
+    try:
+        return bool(process.is_running() and process.status() != psutil.STATUS_ZOMBIE)
+    except psutil.NoSuchProcess:
+        return False
+
+
+def send_signal(processes: Iterable[psutil.Process], signal_number: signal.Signals) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+
+
+def wait_for_exit(processes: Sequence[psutil.Process]) -> None:
+    wait_until(lambda: not any(map(is_alive, processes)), f"{processes} exited", interval=0.002)
+
+
+def kill_processes(processes: Sequence[psutil.Process]) -> None:
+    """Send SIGKILL to all of `processes`, then wait until they have exited."""
+    send_signal(processes, signal.SIGKILL)
+    wait_for_exit(processes)
+
+
+@contextlib.contextmanager
+def pause_processes(processes: Sequence[psutil.Process]) -> Iterator[None]:
+    """Keep `processes` stopped by SIGSTOP for the duration of the block."""
+    send_signal(processes, signal.SIGSTOP)
+    try:
+        wait_until(
+            lambda: all(process.status() == psutil.STATUS_STOPPED for process in processes),
+            f"{processes} stopped",
+            interval=0.002,
+        )
+        yield
+    finally:
+        send_signal(processes, signal.SIGCONT)
