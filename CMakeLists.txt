@@ -16,6 +16,14 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
                     -fno-semantic-interposition)
 add_compile_definitions(RAMVOL_VERSION="${PROJECT_VERSION}")
 
+set(SANITIZE "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")
+if(SANITIZE)
+  add_compile_options(-fsanitize=${SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g)
+  # Instrumentation makes GCC's flow analysis report false positives.
+  add_compile_options(-Wno-error)
+  add_link_options(-fsanitize=${SANITIZE})
+endif()
+
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 find_package(absl REQUIRED)
@@ -36,8 +44,13 @@ function(ramvol_add_library name)
 endfunction()
 
 enable_testing()
+add_custom_target(programs)  # Everything under src/, without the tests.
 file(GLOB components CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt)
 foreach(component ${components})
   cmake_path(GET component PARENT_PATH directory)
   add_subdirectory(${directory})
+  if(directory MATCHES "/src/[^/]+$")
+    get_directory_property(targets DIRECTORY ${directory} BUILDSYSTEM_TARGETS)
+    add_dependencies(programs ${targets})
+  endif()
 endforeach()

@@ -1,0 +1,44 @@
+# make         Builds $(BUILD)/bin/{ramvol,ramvol-anchor,ramvold}.
+# make demo    Runs a CI job on a local cluster through crashes.
+# make test    Runs the unit tests, the simulator and the system tests.
+# make lint    Runs clang-format, clang-tidy, flake8, mypy and shellcheck.
+# Each installs the Debian packages that it lacks. SANITIZE=address,undefined or SANITIZE=thread
+# builds with sanitizers, in a directory of its own.
+
+SANITIZE ?=
+comma := ,
+BUILD ?= build$(if $(SANITIZE),-$(subst $(comma),-,$(SANITIZE)))
+PYTHON := /usr/bin/python3
+
+# A compiler takes up to 1 GiB. A system test mostly waits for timeouts, and takes up to 2 GiB.
+core_count := $(shell nproc)
+memory_gib := $(shell awk '/^MemAvailable/ { print int($$2 / 1048576) }' /proc/meminfo)
+get_minimum = $(shell echo $$(( $(1) < $(2) ? $(1) : $(2) )))
+JOBS ?= $(call get_minimum,$(core_count),$(memory_gib) + 1)
+TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
+
+.PHONY: all demo test lint clean
+.NOTPARALLEL:
+
+all:
+	@scripts/install-packages build
+	@test -f $(BUILD)/build.ninja || cmake -G Ninja -B $(BUILD) -DSANITIZE=$(SANITIZE)
+	cmake --build $(BUILD) --parallel $(JOBS) --target programs
+
+demo: all
+	@scripts/install-packages demo
+	@$(PYTHON) scripts/demo.py $(BUILD)/bin/ramvol
+
+test: all
+	@scripts/install-packages demo test
+	cmake --build $(BUILD) --parallel $(JOBS)
+	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
+	RAMVOL_BUILD_DIRECTORY=$(abspath $(BUILD)) $(PYTHON) -m pytest -n $(TEST_JOBS) tests/system
+
+# clang-tidy needs the generated headers.
+lint: all
+	@scripts/install-packages demo test lint
+	scripts/lint $(BUILD) $(JOBS)
+
+clean:
+	rm -rf $(BUILD)
