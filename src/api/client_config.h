@@ -1,0 +1,34 @@
+// The client configuration file. docs/configuration.md describes its keys.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "net/transport_options.h"
+
+namespace ramvol {
+
+inline constexpr const char* kConfigVariable = "RAMVOL_CONFIG";
+
+// Exactly one of secret_file and token is set.
+struct ClientConfig {
+  std::vector<Address> seeds;  // Any nodes of the cluster. May be empty with a token.
+  // In a file, a relative path is relative to that file. load_client_config() resolves it.
+  std::filesystem::path secret_file;
+  std::string token;
+  std::string local_node;  // The default for the node that holds one replica of a new volume.
+  TlsPolicy tls_policy = TlsPolicy::kBetweenHosts;
+};
+
+// Reads `path` or, if it is empty, the file that RAMVOL_CONFIG names. Errors name the line.
+Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+
+// Replaces `path` atomically. The file has mode 0600 if it holds a token.
+Result<void> write_client_config(const std::filesystem::path& path, const ClientConfig& config);
+
+// Parses "between-hosts", "always" or "never", in any letter case.
+Result<TlsPolicy> parse_tls_policy(std::string_view text);
+
+}  // namespace ramvol

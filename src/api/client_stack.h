@@ -1,0 +1,79 @@
+// An EventLoop with the root and data clients on it: all that a single-threaded program needs to
+// use a cluster. Attachments are renewed only while the loop runs. Not thread-safe.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "api/client_config.h"
+#include "api/token.h"
+#include "client/data_client.h"
+#include "net/event_loop.h"
+#include "ramvol/client.h"
+
+namespace ramvol {
+
+class RootClient;
+
+class ClientStack {
+ public:
+  // Performs no network I/O. An empty options.holder_name becomes "<program>[<pid>]@<host>".
+  static Result<std::unique_ptr<ClientStack>> create(const ClientConfig& config,
+                                                     DataClientOptions options = {});
+  // Destroy every VolumeIo first.
+  ~ClientStack();
+
+  [[nodiscard]] const ClientConfig& get_config() const { return config_; }
+  EventLoop& get_loop() { return *loop_; }
+  RootClient& get_root_client() { return *root_client_; }
+  DataClient& get_data_client() { return *data_client_; }
+
+  // Asks the root group, or with a token takes the route from it. No callback of this class runs
+  // inside the call that registered it.
+  void find_route(const std::string& volume_name, Callback<VolumeRoute> callback);
+
+  void attach(const std::string& volume_name, const AttachOptions& options,
+              Callback<std::shared_ptr<VolumeIo>> callback);
+
+  // Fails with kPermissionDenied without the cluster secret.
+  [[nodiscard]] Result<std::string> create_token(const VolumeRoute& route, bool is_read_only) const;
+
+  // Calls start(callback), and runs the loop until that callback has run. For example:
+  //   stack.wait_for_result<void>([&](auto callback) { volume->release_async(callback); });
+  // Must not be called from a callback. ReadResult::data does not outlive its callback, so copy it
+  // there.
+  template <typename T, typename Start>
+  Result<T> wait_for_result(Start&& start) {
+    std::optional<Result<T>> result;
+    std::forward<Start>(start)(Callback<T>([&](Result<T> value) { result = std::move(value); }));
+    loop_->request_poll();
+    while (!result) {
+      loop_->run_once();
+    }
+    if (!*result) {
+      add_connection_warning(result->error());
+    }
+    return std::move(*result);
+  }
+
+  // Appends the cause of a recent failed handshake to an error that it may explain.
+  void add_connection_warning(Error& error);
+
+ private:
+  class TaskQueue;
+
+  explicit ClientStack(ClientConfig config);
+
+  ClientConfig config_;
+  Credential credential_;
+  std::optional<VolumeRoute> token_route_;
+  std::string last_warning_;
+  Time last_warning_time_{};
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<TaskQueue> tasks_;
+  std::unique_ptr<RootClient> root_client_;
+  std::unique_ptr<DataClient> data_client_;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,24 @@
+// A token grants access to one volume. It carries the volume's route, so its holder can attach
+// without the root group.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "net/credential.h"
+#include "wire/volume_route.h"
+
+namespace ramvol {
+
+struct Token {
+  Credential credential;
+  VolumeRoute route;
+};
+
+// Returns one line of URL-safe text.
+std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_read_only);
+
+// Detects a truncated or mistyped token. Only a node can tell whether the key is valid.
+Result<Token> decode_token(std::string_view text);
+
+}  // namespace ramvol

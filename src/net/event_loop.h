@@ -1,0 +1,94 @@
+// The production Runtime: epoll, sockets and CLOCK_BOOTTIME. Only wake() and stop() are
+// thread-safe. Destroy the users of a loop before the loop.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/runtime.h"
+#include "net/transport_options.h"
+
+namespace ramvol {
+
+class Epoll;
+class Transport;
+
+class EventLoop final : public Runtime {
+ public:
+  static Result<std::unique_ptr<EventLoop>> create(TransportOptions options);
+  ~EventLoop() override;
+
+  // Adopts a listening TCP or Unix socket (base/listener.h). `node_address` is the address by
+  // which the cluster knows this node; a handshake that names another node is refused.
+  void add_listener(FileDescriptor listener, const Address& node_address);
+
+  // Calls `callback` once per iteration while `descriptor` is readable or has an error. The caller
+  // keeps the ownership, and calls unwatch_descriptor() before it closes the descriptor.
+  Result<void> watch_descriptor(int descriptor, std::function<void()> callback);
+  // May be called from any callback, including that of `descriptor`.
+  void unwatch_descriptor(int descriptor);
+
+  // One iteration: waits for events, for the pollers' deadline or for `max_wait`, handles the
+  // events, runs the pollers and flushes. Does not wait after request_poll() or send(). Must not
+  // be called from a callback.
+  void run_once(Duration max_wait = Duration::max());
+  // Repeats run_once() until stop(). May be called again afterwards.
+  void run();
+
+  // Both are thread-safe and async-signal-safe. wake() ends the current or the next wait.
+  void stop();
+  void wake();
+
+  // The next four methods serve threads that share a loop under one mutex.
+
+  // Like run_once(), and unlocks `lock` while it waits. Only one thread may be inside.
+  void run_once(Duration max_wait, std::unique_lock<std::mutex>& lock);
+  // Runs the pollers and flushes, without reading a socket. Must not be called from a callback.
+  void run_pollers();
+  // Returns the time by which run_once() must run even if no event arrives.
+  [[nodiscard]] Time get_deadline() const;
+  // Returns a descriptor that is readable while run_once() has events to handle.
+  [[nodiscard]] int get_descriptor() const;
+
+  Time get_time() override;
+  std::uint64_t generate_random() override;
+  void add_poller(Poller& poller) override;
+  void remove_poller(Poller& poller) override;
+  void request_poll() override;
+  void set_accept_handler(ConnectionHandler& handler) override;
+  ConnectionId connect(const Address& address, ConnectionHandler& handler) override;
+  void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
+            std::span<const Bytes> payload) override;
+  void flush() override;
+  std::size_t get_queued_bytes(ConnectionId connection_id) override;
+  void close(ConnectionId connection_id) override;
+  bool is_local_address(const Address& address) override;
+
+ private:
+  EventLoop(TransportOptions options, std::unique_ptr<Epoll> epoll, FileDescriptor wake_event);
+
+  Duration get_wait_timeout(Duration max_wait);
+  void handle_events();
+
+  std::unique_ptr<Epoll> epoll_;
+  std::unique_ptr<Transport> transport_;
+  FileDescriptor wake_event_;
+  std::atomic<bool> is_stop_requested_ = false;
+
+  absl::flat_hash_map<int, std::shared_ptr<std::function<void()>>> descriptor_callbacks_;
+  std::vector<Poller*> pollers_;  // A removed poller is null until the end of run_pollers().
+  Time poller_deadline_ = kNever;
+  bool is_poll_requested_ = true;
+  bool is_dispatching_ = false;
+
+  std::array<std::uint64_t, 32> random_values_{};
+  std::size_t random_value_count_ = 0;
+};
+
+}  // namespace ramvol

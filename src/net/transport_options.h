@@ -1,0 +1,35 @@
+// Options and limits of the connections of an EventLoop.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "net/credential.h"
+
+namespace ramvol {
+
+enum class TlsPolicy : std::uint8_t {
+  kBetweenHosts,  // TLS unless the peer is on this host. Plaintext from another host is refused.
+  kAlways,        // TLS on every TCP connection, and plaintext TCP is refused.
+  // Connects in plaintext, and accepts both. Saves the cost of encryption
+  // (journal/transport-security.md), but exposes data to the network: only for a trusted one.
+  kNever,
+};
+
+struct TransportOptions {
+  Credential credential;  // A loop with listeners needs the cluster secret.
+  // Reach a node on this host through its Unix socket. Clients set it; daemons do not.
+  bool prefers_unix_socket = false;
+  TlsPolicy tls_policy = TlsPolicy::kBetweenHosts;
+
+  std::size_t max_queued_bytes = 64 * kMiB;  // A connection whose output exceeds it is closed.
+  std::size_t max_accepted_connections = 16384;
+  std::size_t max_connections_per_volume = 1024;  // Of holders of tokens for one volume.
+  // For accepted connections. Time during which this process was stalled does not count.
+  Duration handshake_timeout = 5s;
+
+  // Receives the cause of a failed handshake or of a violated limit, at most once per second.
+  std::function<void(const std::string& message)> warning_handler;
+};
+
+}  // namespace ramvol
