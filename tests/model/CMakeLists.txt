@@ -1,0 +1,40 @@
+# Checks `model` with the given macros. `expected` is "none", or the assertion that must fail.
+function(add_model_test name model expected)
+  list(TRANSFORM ARGN PREPEND -D)
+  add_test(NAME model_${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh
+                   ${CMAKE_CURRENT_SOURCE_DIR}/${model}.pml ${expected} ${ARGN})
+endfunction()
+
+# Each planted bug is searched for within the bounds of the exhaustive check above it.
+set(bounds MAX_READ_COUNT=0)
+add_model_test(replication group none ${bounds})
+add_model_test(bug_acknowledge_before_majority group acknowledged_log_is_on_majority
+               ${bounds} BUG_ACKNOWLEDGE_BEFORE_MAJORITY)
+add_model_test(bug_send_before_publish group acknowledged_log_is_
+               ${bounds} BUG_SEND_BEFORE_PUBLISH)
+add_model_test(bug_forget_vote group one_leader_per_term ${bounds} BUG_FORGET_VOTE)
+add_model_test(bug_keep_identity group one_leader_per_term ${bounds} BUG_KEEP_IDENTITY)
+
+set(bounds MAX_LOSS_COUNT=0 MAX_LOG_LENGTH=2)
+add_model_test(reads group none ${bounds})
+foreach(bug READ_WITHOUT_CONFIRMATION READ_BEFORE_NOOP ACCEPT_PREVIOUS_GENERATION
+        ACCEPT_PREVIOUS_READ)
+  string(TOLOWER ${bug} name)
+  add_model_test(bug_${name} group read_sees_acknowledged_log ${bounds} BUG_${bug})
+endforeach()
+add_model_test(reaches_read_after_resumption group witness_is_unreachable
+               ${bounds} WITNESS_READ_AFTER_RESUMPTION)
+add_model_test(reaches_follower_read_after_election group witness_is_unreachable
+               ${bounds} WITNESS_FOLLOWER_READ_AFTER_ELECTION)
+
+add_model_test(attachment attachment none)
+add_model_test(bug_skip_expiry_check attachment lapse_is_ BUG_SKIP_EXPIRY_CHECK)
+add_model_test(bug_skip_term_check attachment one_writer BUG_SKIP_TERM_CHECK)
+add_model_test(bug_expire_by_local_clock attachment replicas_agree BUG_EXPIRE_BY_LOCAL_CLOCK)
+add_model_test(bug_revive_by_renewal attachment lapse_is_ BUG_REVIVE_BY_RENEWAL)
+add_model_test(bug_renew_from_stamp attachment lapse_is_timely BUG_RENEW_FROM_STAMP)
+add_model_test(bug_reset_expiry_on_election attachment lapse_is_ BUG_RESET_EXPIRY_ON_ELECTION)
+add_model_test(bug_trust_group_time attachment holder_keeps_full_duration BUG_TRUST_GROUP_TIME)
+add_model_test(bug_decrease_group_time attachment lapse_is_ BUG_DECREASE_GROUP_TIME)
+add_model_test(reaches_successor_write attachment witness_is_unreachable WITNESS_SUCCESSOR_WRITES)
