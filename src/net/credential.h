@@ -1,16 +1,13 @@
 // The keys that authenticate connections: the cluster secret, and token keys derived from it.
 #pragma once
 
-#include <array>
-#include <filesystem>
 #include <initializer_list>
 #include <string_view>
 
 #include "base/runtime.h"
+#include "base/secret_file.h"
 
 namespace ramvol {
-
-using Key = std::array<std::byte, 32>;
 
 // What one side of a connection can prove.
 struct Credential {
@@ -23,14 +20,5 @@ Key compute_hmac(const Key& key, std::string_view label, std::initializer_list<B
 
 // Returns the credential of `principal`. A token key reveals neither `secret` nor another key.
 Credential derive_credential(const Key& secret, const Principal& principal);
-
-Key generate_key();
-
-// Writes a new secret as 64 hexadecimal digits with mode 0600. Fails with kAlreadyExists, and
-// changes nothing, if `path` exists.
-Result<Key> create_secret_file(const std::filesystem::path& path);
-
-// Fails with kPermissionDenied if every user may read or write the file.
-Result<Key> load_secret_file(const std::filesystem::path& path);
 
 }  // namespace ramvol
