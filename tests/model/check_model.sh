@@ -18,7 +18,9 @@ gcc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=8192 -o pan pan.c
 
 if [[ $expected == none ]]; then
   grep -q 'errors: 0$' output.txt
-  ! grep -qE 'Search not completed|max search depth too small|out of memory' output.txt
+  if grep -qE 'Search not completed|max search depth too small|out of memory' output.txt; then
+    exit 1
+  fi
 else
   grep 'assertion violated' output.txt | grep -qF "$expected"
 fi

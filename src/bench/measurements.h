@@ -1,0 +1,54 @@
+// The results of one thread, or the merged results of all.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "bench/latency_histogram.h"
+#include "bench/volume_checker.h"
+
+namespace ramvol::bench {
+
+// Successful operations of one type. The counts cover completions within the measured period. The
+// latencies also cover the operations that were still in flight at its end.
+struct OperationMeasurements {
+  std::uint64_t operation_count = 0;
+  std::uint64_t byte_count = 0;
+  LatencyHistogram latencies;
+};
+
+struct VolumeMeasurements {
+  std::uint64_t write_count = 0;
+  std::uint64_t read_count = 0;
+  std::uint64_t error_count = 0;
+  // The longest time for which the writes, or one reader's reads, were due and none succeeded.
+  Duration longest_stall{};
+};
+
+// Operations that completed within one interval of the time series.
+struct IntervalMeasurements {
+  LatencyHistogram latencies;
+  std::uint64_t error_count = 0;
+};
+
+struct Measurements {
+  void merge_measurements(const Measurements& other);
+
+  OperationMeasurements writes;
+  OperationMeasurements reads;
+  std::uint64_t unsent_count = 0;  // Open loop: operations that were overdue at the end.
+  std::map<std::size_t, VolumeMeasurements> volumes;  // By volume index.
+  std::vector<IntervalMeasurements> series;
+
+  // These cover every phase, including prefill, warm-up and read-back.
+  std::uint64_t checked_byte_count = 0;
+  std::map<std::string_view, std::uint64_t> error_counts;
+  std::map<std::string_view, std::uint64_t> violation_counts;
+  std::optional<Error> first_error;
+  std::optional<Violation> first_violation;
+};
+
+}  // namespace ramvol::bench
