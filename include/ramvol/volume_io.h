@@ -4,6 +4,7 @@
 // 0. Unwritten and discarded bytes read as zero.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -120,6 +121,9 @@ class VolumeIo {
   // Returns the error that ended the attachment, or kExpired if its deadline has passed on the
   // local clock. Performs no I/O, so success does not prove that the attachment is current.
   [[nodiscard]] virtual Result<void> check_attachment() = 0;
+
+  // Returns a lower bound of the time until a write attachment lapses, on the local clock.
+  [[nodiscard]] virtual std::chrono::nanoseconds get_remaining_time() { return {}; }
 };
 
 }  // namespace ramvol
