@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
 
 #include <atomic>
 #include <functional>
@@ -74,7 +75,7 @@ class EventLoop final : public Runtime {
   EventLoop(TransportOptions options, std::unique_ptr<Epoll> epoll, FileDescriptor wake_event);
 
   Duration get_wait_timeout(Duration max_wait);
-  void handle_events();
+  void handle_events(std::span<const epoll_event> events);
 
   std::unique_ptr<Epoll> epoll_;
   std::unique_ptr<Transport> transport_;

@@ -1,0 +1,45 @@
+// Counts accepted connections against their limits, and times their handshakes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+
+#include "net/transport_options.h"
+
+namespace ramvol {
+
+class Admission {
+ public:
+  // advance_clock() must be called this often while a handshake is pending.
+  static constexpr Duration kClockInterval = 250ms;
+
+  explicit Admission(const TransportOptions& options) : options_(options) {}
+
+  [[nodiscard]] bool is_full() const {
+    return handshake_deadlines_.size() + principals_.size() >= options_.max_accepted_connections;
+  }
+
+  void start_handshake(ConnectionId connection_id, Time now);
+  // Fails if the principal's volume has too many connections.
+  Result<void> finish_handshake(ConnectionId connection_id, const Principal& principal);
+  // Does nothing for an unknown connection.
+  void remove_connection(ConnectionId connection_id);
+
+  void advance_clock(Time now) { clock_.advance(now); }
+  [[nodiscard]] bool has_pending_handshake() const { return !handshake_deadlines_.empty(); }
+
+  // Each removes and returns the connection whose handshake started first, if there is one.
+  std::optional<ConnectionId> take_oldest_handshake();
+  std::optional<ConnectionId> take_expired_handshake();
+
+ private:
+  const TransportOptions& options_;
+  RunningClock clock_{2 * kClockInterval};
+  std::map<ConnectionId, Duration> handshake_deadlines_;  // Ids increase with the accept time.
+  absl::flat_hash_map<ConnectionId, Principal> principals_;
+  absl::flat_hash_map<VolumeId, std::size_t> token_connection_counts_;
+};
+
+}  // namespace ramvol

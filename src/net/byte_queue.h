@@ -1,0 +1,40 @@
+// A FIFO of bytes in pooled buffers. It holds no buffer while it is empty.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <vector>
+
+#include "net/buffer_pool.h"
+
+namespace ramvol {
+
+inline iovec to_iovec(Bytes bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
+
+inline Bytes to_bytes(const iovec& part) {
+  return {static_cast<const std::byte*>(part.iov_base), part.iov_len};
+}
+
+class ByteQueue {
+ public:
+  explicit ByteQueue(BufferPool& pool) : pool_(pool) {}
+
+  [[nodiscard]] std::size_t get_size() const { return size_; }
+  [[nodiscard]] bool is_empty() const { return size_ == 0; }
+
+  void append_bytes(Bytes bytes);
+  void append_parts(std::span<const iovec> parts);
+
+  // Returns a contiguous prefix, which is empty only if the queue is.
+  [[nodiscard]] Bytes get_front() const;
+  // `byte_count` must not exceed the size of get_front().
+  void consume_front(std::size_t byte_count);
+
+ private:
+  BufferPool& pool_;
+  std::vector<BufferPool::Buffer> buffers_;
+  std::size_t front_offset_ = 0;  // Within the first buffer.
+  std::size_t size_ = 0;
+};
+
+}  // namespace ramvol

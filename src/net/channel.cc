@@ -1,0 +1,81 @@
+#include "net/channel.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/error.h"
+
+namespace ramvol {
+
+Channel::Channel(BufferPool& pool, const Hello& hello, const Credential& credential)
+    : output_(pool), held_frames_(pool) {
+  if (hello.transport_kind == TransportKind::kTls) {
+    tls_session_ = std::make_unique<TlsSession>(hello, credential, output_);
+  } else {
+    plaintext_handshake_ = make_initiator_handshake(hello, credential, output_);
+  }
+  Bytes no_input;
+  const Result<void> result = advance_handshake(no_input);
+  RAMVOL_CHECK(result, "cannot start a handshake: {}", result.error().message);
+}
+
+Channel::Channel(BufferPool& pool, const AcceptPolicy& policy)
+    : output_(pool), held_frames_(pool), accept_policy_(policy) {}
+
+Result<void> Channel::advance_handshake(Bytes& input) {
+  if (accept_policy_) {
+    if (input.empty()) {
+      return {};
+    }
+    if (input.front() == kTlsHandshakeRecordType && !accept_policy_->is_unix_socket) {
+      tls_session_ = std::make_unique<TlsSession>(*accept_policy_, output_);
+    } else {
+      plaintext_handshake_ = make_acceptor_handshake(*accept_policy_, output_);
+    }
+    accept_policy_.reset();
+  }
+  Handshake& handshake = tls_session_ ? *tls_session_ : *plaintext_handshake_;
+  const std::size_t input_bytes = input.size();
+  const Result<std::optional<Principal>> principal = handshake.advance_handshake(input);
+  RAMVOL_RETURN_IF_ERROR(principal);
+  handshake_bytes_ += input_bytes - input.size();
+  if (handshake_bytes_ > kMaxHandshakeBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "handshake_bytes={} exceeds the limit of {}",
+                      handshake_bytes_, kMaxHandshakeBytes);
+  }
+  principal_ = *principal;
+  if (!principal_) {
+    return {};
+  }
+  plaintext_handshake_.reset();
+  return release_held_frames();
+}
+
+Result<void> Channel::release_held_frames() {
+  while (!held_frames_.is_empty()) {
+    const iovec front = to_iovec(held_frames_.get_front());
+    RAMVOL_RETURN_IF_ERROR(encode_output({&front, 1}));
+    held_frames_.consume_front(front.iov_len);
+  }
+  return {};
+}
+
+Result<std::size_t> Channel::decode_input(Bytes& input, MutableBytes output) {
+  if (tls_session_) {
+    return tls_session_->decrypt_input(input, output);
+  }
+  const std::size_t byte_count = std::min(input.size(), output.size());
+  std::copy_n(input.begin(), byte_count, output.begin());
+  input = input.subspan(byte_count);
+  return byte_count;
+}
+
+Result<void> Channel::encode_output(std::span<const iovec> parts) {
+  if (principal_ && tls_session_) {
+    return tls_session_->encrypt_parts(parts);
+  }
+  (principal_ ? output_ : held_frames_).append_parts(parts);
+  return {};
+}
+
+}  // namespace ramvol

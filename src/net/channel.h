@@ -1,0 +1,54 @@
+// The protocol of one connection, without its socket: the handshake, then frames, in plaintext or
+// in TLS records.
+#pragma once
+
+#include <memory>
+
+#include "net/handshake.h"
+#include "net/tls_session.h"
+
+namespace ramvol {
+
+class Channel {
+ public:
+  // Limits what a peer may send before it is authenticated.
+  static constexpr std::size_t kMaxHandshakeBytes = 4 * kKiB;
+
+  // The initiator uses TLS if hello.transport_kind says so. The acceptor follows the initiator.
+  Channel(BufferPool& pool, const Hello& hello, const Credential& credential);
+  Channel(BufferPool& pool, const AcceptPolicy& policy);
+
+  // The initiator's principal, once the peer is authenticated.
+  [[nodiscard]] const std::optional<Principal>& get_principal() const { return principal_; }
+  // True if frames now pass unchanged, so that the socket can use the caller's memory directly.
+  [[nodiscard]] bool is_transparent() const { return principal_ && !tls_session_; }
+
+  // Consumes the handshake bytes at the front of `input`. Only while get_principal() is empty.
+  Result<void> advance_handshake(Bytes& input);
+
+  // Consumes `input` after the handshake, and returns the number of frame bytes written to
+  // `output`. Returns 0 only when all of `input` has been delivered.
+  Result<std::size_t> decode_input(Bytes& input, MutableBytes output);
+
+  // Copies or encrypts frames into the output. They are held back until the peer is authenticated.
+  Result<void> encode_output(std::span<const iovec> parts);
+
+  // The bytes that the socket must send next.
+  ByteQueue& get_output() { return output_; }
+  [[nodiscard]] std::size_t get_queued_bytes() const {
+    return output_.get_size() + held_frames_.get_size();
+  }
+
+ private:
+  Result<void> release_held_frames();
+
+  ByteQueue output_;
+  ByteQueue held_frames_;
+  std::optional<AcceptPolicy> accept_policy_;  // Until the first byte selects the handshake.
+  std::unique_ptr<Handshake> plaintext_handshake_;
+  std::unique_ptr<TlsSession> tls_session_;
+  std::size_t handshake_bytes_ = 0;
+  std::optional<Principal> principal_;
+};
+
+}  // namespace ramvol

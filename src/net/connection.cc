@@ -1,0 +1,254 @@
+#include "net/connection.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <climits>
+#include <system_error>
+
+namespace ramvol {
+namespace {
+
+// After this much input, the other connections and the pollers get their turn.
+constexpr std::size_t kReceiveBudgetBytes = 1 * kMiB;
+
+// Removes `byte_count` bytes from the front of `parts`.
+std::span<iovec> skip_bytes(std::span<iovec> parts, std::size_t byte_count) {
+  while (!parts.empty() && parts.front().iov_len <= byte_count) {
+    byte_count -= parts.front().iov_len;
+    parts = parts.subspan(1);
+  }
+  if (!parts.empty()) {
+    parts.front() = to_iovec(to_bytes(parts.front()).subspan(byte_count));
+  }
+  return parts;
+}
+
+}  // namespace
+
+void Connection::start_io(FileDescriptor socket) {
+  if (const auto result = context_.epoll.add_descriptor(socket.get(), get_event_key(), EPOLLIN);
+      !result) {
+    fail_with_error(result.error());
+    return;
+  }
+  socket_ = std::move(socket);
+  schedule_flush();
+}
+
+void Connection::handle_events(std::uint32_t events) {
+  if ((events & ~EPOLLOUT) != 0) {
+    receive_input();
+  }
+  if ((events & EPOLLOUT) != 0 && !close_reason_) {
+    send_queued_output();
+    set_blocked(!channel_.get_output().is_empty());
+  }
+}
+
+void Connection::receive_input() {
+  for (std::size_t total_bytes = 0; total_bytes < kReceiveBudgetBytes && !close_reason_;) {
+    MutableBytes space;
+    std::size_t byte_count = 0;
+    if (channel_.is_transparent()) {
+      space = decoder_.get_input_space();
+      byte_count = receive_bytes(space);
+      decoder_.commit_input(byte_count);
+      dispatch_frames();
+    } else {
+      const BufferPool::Buffer buffer = context_.pool.acquire_buffer();
+      space = {buffer.get(),
+               get_principal() ? FrameDecoder::kWindowBytes : Channel::kMaxHandshakeBytes};
+      byte_count = receive_bytes(space);
+      consume_input(space.first(byte_count));
+    }
+    if (byte_count < space.size()) {
+      break;  // The socket is empty, which another recv() would only confirm.
+    }
+    total_bytes += byte_count;
+  }
+  decoder_.release_idle_buffer();
+}
+
+std::size_t Connection::receive_bytes(MutableBytes space) {
+  const ssize_t byte_count = recv(socket_.get(), space.data(), space.size(), 0);
+  if (byte_count > 0) {
+    return static_cast<std::size_t>(byte_count);
+  }
+  if (byte_count == 0) {
+    close_socket(CloseReason::kBroken);
+  } else if (errno != EAGAIN) {
+    fail_with_errno(errno);
+  }
+  return 0;
+}
+
+void Connection::consume_input(Bytes input) {
+  if (!get_principal() && !input.empty()) {
+    advance_handshake(input);
+  }
+  while (get_principal() && !close_reason_) {
+    const Result<std::size_t> byte_count = channel_.decode_input(input, decoder_.get_input_space());
+    if (!byte_count) {
+      fail_with_error(byte_count.error());
+    } else if (*byte_count == 0) {
+      break;
+    } else {
+      decoder_.commit_input(*byte_count);
+      dispatch_frames();
+    }
+  }
+  if (!channel_.get_output().is_empty()) {
+    schedule_flush();
+  }
+}
+
+void Connection::advance_handshake(Bytes& input) {
+  if (const Result<void> result = channel_.advance_handshake(input); !result) {
+    const Bytes refusal = channel_.get_output().get_front();
+    ::send(socket_.get(), refusal.data(), refusal.size(), MSG_NOSIGNAL);
+    fail_with_error(result.error());
+  } else if (get_principal() && handler_ == nullptr) {
+    context_.admit_connection(*this);
+  }
+}
+
+void Connection::dispatch_frames() {
+  while (!close_reason_) {
+    const Result<std::optional<Frame>> frame = decoder_.decode_frame();
+    if (!frame) {
+      fail_with_error(frame.error());
+    } else if (*frame) {
+      handler_->handle_frame(id_, **frame);
+    } else {
+      break;
+    }
+  }
+}
+
+void Connection::stage_bytes(Bytes bytes) {
+  if (bytes.empty()) {
+    return;
+  }
+  staged_bytes_ += bytes.size();
+  if (staged_parts_.empty()) {
+    schedule_flush();
+    if (!context_.spare_part_lists.empty()) {
+      staged_parts_ = std::move(context_.spare_part_lists.back());
+      context_.spare_part_lists.pop_back();
+    }
+  } else if (iovec& last = staged_parts_.back();
+             std::to_address(to_bytes(last).end()) == bytes.data()) {
+    last.iov_len += bytes.size();
+    return;
+  }
+  staged_parts_.push_back(to_iovec(bytes));
+}
+
+void Connection::schedule_flush() {
+  if (!std::exchange(is_flush_scheduled_, true)) {
+    context_.unflushed_ids.push_back(id_);
+  }
+}
+
+void Connection::flush_output() {
+  is_flush_scheduled_ = false;
+  if (!staged_parts_.empty()) {
+    if (!close_reason_) {
+      send_staged_parts();
+    }
+    staged_bytes_ = 0;
+    staged_parts_.clear();
+    context_.spare_part_lists.push_back(std::exchange(staged_parts_, {}));
+  }
+  if (!is_blocked_) {
+    send_queued_output();
+  }
+}
+
+void Connection::send_staged_parts() {
+  std::span<iovec> parts = staged_parts_;
+  if (channel_.is_transparent() && channel_.get_output().is_empty()) {
+    while (!parts.empty() && !is_blocked_ && !close_reason_) {
+      parts =
+          skip_bytes(parts, send_parts(parts.first(std::min<std::size_t>(parts.size(), IOV_MAX))));
+    }
+  }
+  if (!parts.empty() && !close_reason_) {
+    if (const Result<void> result = channel_.encode_output(parts); !result) {
+      fail_with_error(result.error());
+    }
+  }
+}
+
+void Connection::send_queued_output() {
+  ByteQueue& output = channel_.get_output();
+  while (!output.is_empty() && !close_reason_) {
+    iovec front = to_iovec(output.get_front());
+    const std::size_t byte_count = send_parts({&front, 1});
+    output.consume_front(byte_count);
+    if (byte_count < front.iov_len) {
+      break;
+    }
+  }
+}
+
+std::size_t Connection::send_parts(std::span<iovec> parts) {
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (result < 0 && errno != EAGAIN) {
+    fail_with_errno(errno);
+    return 0;
+  }
+  std::size_t requested_bytes = 0;
+  for (const iovec& part : parts) {
+    requested_bytes += part.iov_len;
+  }
+  const auto byte_count = static_cast<std::size_t>(std::max<ssize_t>(result, 0));
+  if (byte_count < requested_bytes) {
+    set_blocked(true);
+  }
+  if (byte_count > 0 && std::exchange(is_queue_observed_, false)) {
+    context_.has_observed_queue_shrunk = true;
+  }
+  return byte_count;
+}
+
+void Connection::set_blocked(bool is_blocked) {
+  if (is_blocked != is_blocked_ && !close_reason_) {
+    is_blocked_ = is_blocked;
+    context_.epoll.modify_descriptor(socket_.get(), get_event_key(),
+                                     is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  }
+}
+
+void Connection::close_socket(CloseReason reason) {
+  if (close_reason_) {
+    return;
+  }
+  close_reason_ = reason;
+  if (socket_.is_valid()) {
+    context_.epoll.remove_descriptor(socket_.get());
+    socket_.reset();
+  }
+  context_.closed_ids.push_back(id_);
+}
+
+void Connection::fail_with_error(const Error& error) {
+  context_.report_warning(fmt::format("connection with peer={}: {}", peer_name_, error.message));
+  close_socket(error.code == ErrorCode::kPermissionDenied ? CloseReason::kUnauthenticated
+                                                          : CloseReason::kBroken);
+}
+
+void Connection::fail_with_errno(int errno_value) {
+  if (errno_value == ECONNREFUSED) {
+    close_socket(CloseReason::kRefused);
+  } else if (errno_value == ECONNRESET || errno_value == EPIPE) {
+    close_socket(CloseReason::kBroken);  // Every daemon restart causes these.
+  } else {
+    fail_with_error({ErrorCode::kSystem, std::generic_category().message(errno_value)});
+  }
+}
+
+}  // namespace ramvol

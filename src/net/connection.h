@@ -1,0 +1,102 @@
+// One stream socket: moves bytes between it, its Channel and its handler.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "net/channel.h"
+#include "net/epoll.h"
+#include "net/frame_codec.h"
+
+namespace ramvol {
+
+class Connection;
+
+// The state that the connections of one loop share.
+struct ConnectionContext {
+  Epoll& epoll;
+  // Called when an accepted connection is authenticated. Sets its handler or fails it.
+  std::function<void(Connection&)> admit_connection;
+  std::function<void(const std::string&)> report_warning;
+
+  BufferPool pool;
+  std::vector<ConnectionId> unflushed_ids;
+  std::vector<ConnectionId> closed_ids;              // Closed, and not yet destroyed.
+  std::vector<std::vector<iovec>> spare_part_lists;  // Keep their capacity between flushes.
+  bool has_observed_queue_shrunk = false;
+};
+
+class Connection {
+ public:
+  // `peer_name` appears in warnings. The other arguments construct the Channel.
+  template <typename... ChannelArguments>
+  Connection(ConnectionContext& context, ConnectionId id, std::string peer_name,
+             const ChannelArguments&... channel_arguments)
+      : context_(context),
+        id_(id),
+        peer_name_(std::move(peer_name)),
+        channel_(context.pool, channel_arguments...),
+        decoder_(context.pool) {}
+
+  // Takes a socket that is connected or connecting.
+  void start_io(FileDescriptor socket);
+
+  [[nodiscard]] ConnectionId get_id() const { return id_; }
+  [[nodiscard]] const std::optional<Principal>& get_principal() const {
+    return channel_.get_principal();
+  }
+  [[nodiscard]] ConnectionHandler* get_handler() const { return handler_; }
+  void set_handler(ConnectionHandler* handler) { handler_ = handler; }
+  [[nodiscard]] const std::optional<CloseReason>& get_close_reason() const { return close_reason_; }
+
+  void handle_events(std::uint32_t events);
+
+  // Borrows `bytes` until the next flush_output().
+  void stage_bytes(Bytes bytes);
+  void flush_output();
+  [[nodiscard]] std::size_t get_queued_bytes() const {
+    return staged_bytes_ + channel_.get_queued_bytes();
+  }
+  // Sets has_observed_queue_shrunk the next time that the socket takes bytes.
+  void observe_queue() { is_queue_observed_ = true; }
+
+  // Each closes the socket and adds the connection to closed_ids. None calls the handler.
+  void close_socket(CloseReason reason);
+  void fail_with_error(const Error& error);
+  void fail_with_errno(int errno_value);
+
+ private:
+  [[nodiscard]] EventKey get_event_key() const {
+    return {EventSource::kConnection, get_value(id_)};
+  }
+
+  void receive_input();
+  std::size_t receive_bytes(MutableBytes space);
+  void consume_input(Bytes input);
+  void advance_handshake(Bytes& input);
+  void dispatch_frames();
+
+  void schedule_flush();
+  void send_staged_parts();
+  void send_queued_output();
+  std::size_t send_parts(std::span<iovec> parts);
+  void set_blocked(bool is_blocked);
+
+  ConnectionContext& context_;
+  ConnectionId id_;
+  std::string peer_name_;
+  FileDescriptor socket_;
+  ConnectionHandler* handler_ = nullptr;
+  Channel channel_;
+  FrameDecoder decoder_;
+  std::vector<iovec> staged_parts_;
+  std::size_t staged_bytes_ = 0;
+  std::optional<CloseReason> close_reason_;
+  bool is_flush_scheduled_ = false;
+  bool is_blocked_ = false;  // The socket is full, and EPOLLOUT is requested.
+  bool is_queue_observed_ = false;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,47 @@
+// A level-triggered epoll instance. Events carry a key instead of a pointer, so an event for an
+// object that was destroyed since the wait is harmless.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <span>
+
+#include "base/file_descriptor.h"
+#include "base/time.h"
+#include "ramvol/error.h"
+
+namespace ramvol {
+
+enum class EventSource : std::uint8_t { kConnection, kListener, kDescriptor };
+
+struct EventKey {
+  EventSource source : 8;
+  std::uint64_t id : 56;
+};
+
+class Epoll {
+ public:
+  explicit Epoll(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+
+  Result<void> add_descriptor(int descriptor, EventKey key, std::uint32_t events);
+  void modify_descriptor(int descriptor, EventKey key, std::uint32_t events);
+  // Needed before close(), because a forked child may keep the open file alive.
+  void remove_descriptor(int descriptor);
+
+  // Duration::max() means no timeout. The events are valid until the next call. May run
+  // concurrently with the other methods.
+  std::span<const epoll_event> wait_for_events(Duration timeout);
+
+  static EventKey get_key(const epoll_event& event);
+
+ private:
+  int control_descriptor(int operation, int descriptor, EventKey key, std::uint32_t events);
+
+  FileDescriptor descriptor_;
+  std::array<epoll_event, 256> events_{};
+};
+
+}  // namespace ramvol

@@ -1,0 +1,173 @@
+#include "net/event_loop.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/check.h"
+#include "base/error.h"
+#include "net/boot_clock.h"
+#include "net/epoll.h"
+#include "net/transport.h"
+
+namespace ramvol {
+
+Result<std::unique_ptr<EventLoop>> EventLoop::create(TransportOptions options) {
+  FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  FileDescriptor wake_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!epoll.is_valid() || !wake_event.is_valid()) {
+    return make_system_error("cannot create an event loop");
+  }
+  const int wake_descriptor = wake_event.get();
+  std::unique_ptr<EventLoop> loop(new EventLoop(
+      std::move(options), std::make_unique<Epoll>(std::move(epoll)), std::move(wake_event)));
+  RAMVOL_RETURN_IF_ERROR(loop->watch_descriptor(wake_descriptor, [wake_descriptor] {
+    eventfd_t count = 0;
+    eventfd_read(wake_descriptor, &count);
+  }));
+  return loop;
+}
+
+EventLoop::EventLoop(TransportOptions options, std::unique_ptr<Epoll> epoll,
+                     FileDescriptor wake_event)
+    : epoll_(std::move(epoll)),
+      transport_(std::make_unique<Transport>(std::move(options), *epoll_)),
+      wake_event_(std::move(wake_event)) {}
+
+EventLoop::~EventLoop() = default;
+
+void EventLoop::add_listener(FileDescriptor listener, const Address& node_address) {
+  transport_->add_listener(std::move(listener), node_address);
+}
+
+Result<void> EventLoop::watch_descriptor(int descriptor, std::function<void()> callback) {
+  RAMVOL_RETURN_IF_ERROR(epoll_->add_descriptor(
+      descriptor, {EventSource::kDescriptor, static_cast<std::uint32_t>(descriptor)}, EPOLLIN));
+  descriptor_callbacks_[descriptor] = std::make_shared<std::function<void()>>(std::move(callback));
+  return {};
+}
+
+void EventLoop::unwatch_descriptor(int descriptor) {
+  if (descriptor_callbacks_.erase(descriptor) != 0) {
+    epoll_->remove_descriptor(descriptor);
+  }
+}
+
+void EventLoop::run_once(Duration max_wait) {
+  handle_events(epoll_->wait_for_events(get_wait_timeout(max_wait)));
+}
+
+void EventLoop::run_once(Duration max_wait, std::unique_lock<std::mutex>& lock) {
+  const Duration timeout = get_wait_timeout(max_wait);
+  lock.unlock();
+  const std::span<const epoll_event> events = epoll_->wait_for_events(timeout);
+  lock.lock();
+  handle_events(events);
+}
+
+Duration EventLoop::get_wait_timeout(Duration max_wait) {
+  RAMVOL_CHECK(!is_dispatching_, "run_once() was called from a callback");
+  return std::min(std::max(max_wait, Duration::zero()), get_time_until(get_deadline()));
+}
+
+void EventLoop::handle_events(std::span<const epoll_event> events) {
+  is_dispatching_ = true;
+  for (const epoll_event& event : events) {
+    const EventKey key = Epoll::get_key(event);
+    if (key.source != EventSource::kDescriptor) {
+      transport_->handle_event(key, event.events);
+    } else if (const auto position = descriptor_callbacks_.find(static_cast<int>(key.id));
+               position != descriptor_callbacks_.end()) {
+      const auto callback = position->second;  // Survives unwatch_descriptor() in the callback.
+      (*callback)();
+    }
+  }
+  transport_->finish_events();
+  is_dispatching_ = false;
+  run_pollers();
+}
+
+void EventLoop::run_pollers() {
+  RAMVOL_CHECK(!is_dispatching_, "run_pollers() was called from a callback");
+  is_dispatching_ = true;
+  is_poll_requested_ = false;
+  poller_deadline_ = kNever;
+  for (std::size_t index = 0; index < pollers_.size(); ++index) {  // A poller may add another.
+    if (pollers_[index] != nullptr) {
+      const Time deadline = pollers_[index]->poll();
+      poller_deadline_ = std::min(poller_deadline_, deadline);
+    }
+  }
+  std::erase(pollers_, nullptr);
+  transport_->flush();
+  is_dispatching_ = false;
+}
+
+void EventLoop::run() {
+  while (!is_stop_requested_) {
+    run_once();
+  }
+  is_stop_requested_ = false;
+}
+
+void EventLoop::stop() {
+  is_stop_requested_ = true;
+  wake();
+}
+
+void EventLoop::wake() { eventfd_write(wake_event_.get(), 1); }
+
+Time EventLoop::get_deadline() const {
+  return is_poll_requested_ ? Time{} : std::min(poller_deadline_, transport_->get_deadline());
+}
+
+int EventLoop::get_descriptor() const { return epoll_->get_descriptor(); }
+
+Time EventLoop::get_time() { return read_boot_clock(); }
+
+std::uint64_t EventLoop::generate_random() {
+  if (random_value_count_ == 0) {
+    arc4random_buf(random_values_.data(), sizeof(random_values_));  // One getrandom() call.
+    random_value_count_ = random_values_.size();
+  }
+  return random_values_[--random_value_count_];
+}
+
+void EventLoop::add_poller(Poller& poller) {
+  pollers_.push_back(&poller);
+  request_poll();
+}
+
+void EventLoop::remove_poller(Poller& poller) {
+  std::ranges::replace(pollers_, &poller, static_cast<Poller*>(nullptr));
+}
+
+void EventLoop::request_poll() { is_poll_requested_ = true; }
+
+void EventLoop::set_accept_handler(ConnectionHandler& handler) {
+  transport_->set_accept_handler(handler);
+}
+
+ConnectionId EventLoop::connect(const Address& address, ConnectionHandler& handler) {
+  return transport_->connect(address, handler);
+}
+
+void EventLoop::send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
+                     std::span<const Bytes> payload) {
+  transport_->send(connection_id, type, body, payload);
+}
+
+void EventLoop::flush() { transport_->flush(); }
+
+std::size_t EventLoop::get_queued_bytes(ConnectionId connection_id) {
+  return transport_->get_queued_bytes(connection_id);
+}
+
+void EventLoop::close(ConnectionId connection_id) { transport_->close(connection_id); }
+
+bool EventLoop::is_local_address(const Address& address) {
+  return transport_->is_local_address(address);
+}
+
+}  // namespace ramvol

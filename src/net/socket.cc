@@ -1,0 +1,84 @@
+#include "net/socket.h"
+
+#include <ifaddrs.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/bytes.h"
+#include "net/boot_clock.h"
+
+namespace ramvol {
+namespace {
+
+void set_socket_option(int descriptor, int level, int name, int value) {
+  setsockopt(descriptor, level, name, &value, sizeof(value));
+}
+
+bool is_loopback(const Address& address) {
+  in6_addr ip{};
+  std::memcpy(&ip, address.ip.data(), sizeof(ip));
+  return IN6_IS_ADDR_LOOPBACK(&ip) ||
+         (IN6_IS_ADDR_V4MAPPED(&ip) && address.ip[12] == IN_LOOPBACKNET);
+}
+
+}  // namespace
+
+tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address) {
+  const int family = address.storage.ss_family;
+  FileDescriptor descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.is_valid() ||
+      (connect(descriptor.get(), address.get(), address.length) != 0 && errno != EINPROGRESS)) {
+    return tl::unexpected(errno);
+  }
+  configure_socket(descriptor.get(), family);
+  return descriptor;
+}
+
+void configure_socket(int descriptor, int family) {
+  if (family == AF_UNIX) {
+    // Bytes that the socket does not take cost one more copy. The first call is capped at
+    // net.core.wmem_max; the second needs CAP_NET_ADMIN.
+    constexpr int kSendBufferBytes = 4 * kMiB;
+    set_socket_option(descriptor, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes);
+    set_socket_option(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, kSendBufferBytes);
+    return;
+  }
+  // TCP sizes its buffers itself, which setting them would disable.
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Frees an idle connection 60 s after its peer has lost power.
+  set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
+bool LocalAddresses::contains_address(const Address& address) {
+  if (is_loopback(address)) {
+    return true;
+  }
+  if (const Time now = read_boot_clock(); now >= expiry_time_) {
+    reload_addresses();
+    expiry_time_ = now + 10s;
+  }
+  return std::ranges::find(addresses_, address.ip, &Address::ip) != addresses_.end();
+}
+
+void LocalAddresses::reload_addresses() {
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) {
+    return;  // An address that is wrongly taken as remote only costs encryption.
+  }
+  addresses_.clear();
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+    const sockaddr* address = entry->ifa_addr;
+    if (address != nullptr && (address->sa_family == AF_INET || address->sa_family == AF_INET6)) {
+      addresses_.push_back(to_address(*address));
+    }
+  }
+  freeifaddrs(interfaces);
+}
+
+}  // namespace ramvol

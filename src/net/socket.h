@@ -1,0 +1,30 @@
+// Creation and options of connection sockets, and the addresses of this host.
+#pragma once
+
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "base/listener.h"
+#include "base/time.h"
+
+namespace ramvol {
+
+// Starts a non-blocking connect. The error is an errno value.
+tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address);
+
+// Sets the options of a connection. `family` is AF_UNIX, AF_INET or AF_INET6.
+void configure_socket(int descriptor, int family);
+
+class LocalAddresses {
+ public:
+  // True for all loopback addresses, and for those that an interface had in the last 10 s.
+  bool contains_address(const Address& address);
+
+ private:
+  void reload_addresses();
+
+  std::vector<Address> addresses_;
+  Time expiry_time_{};
+};
+
+}  // namespace ramvol

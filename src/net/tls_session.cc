@@ -1,0 +1,222 @@
+#include "net/tls_session.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/error.h"
+
+namespace ramvol {
+namespace {
+
+constexpr std::size_t kMaxRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
+
+// Empties OpenSSL's error queue of this thread, which SSL_get_error() would consult later.
+std::string take_openssl_error() {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return reason != nullptr ? reason : "the peer ended the session";
+}
+
+}  // namespace
+
+struct TlsSession::Callbacks {
+  struct SharedState {
+    SSL_CTX* context;
+    BIO_METHOD* bio_method;
+  };
+
+  // Created on first use, because it takes milliseconds. Holds no key.
+  static const SharedState& get_shared_state() {
+    static const SharedState state{create_context(), create_bio_method()};
+    return state;
+  }
+
+  static SSL_CTX* create_context() {
+    SSL_CTX* context = SSL_CTX_new(TLS_method());
+    RAMVOL_CHECK(context != nullptr &&
+                     SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+                     SSL_CTX_set1_groups_list(context, "X25519") == 1,
+                 "cannot configure TLS: {}", take_openssl_error());
+    SSL_CTX_set_num_tickets(context, 0);
+    SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+    SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
+    SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+    SSL_CTX_set_psk_use_session_callback(context, offer_psk);
+    SSL_CTX_set_psk_find_session_callback(context, find_psk);
+    return context;
+  }
+
+  static BIO_METHOD* create_bio_method() {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "ramvol");
+    RAMVOL_CHECK(method != nullptr);
+    BIO_meth_set_read_ex(method, read_input);
+    BIO_meth_set_write_ex(method, write_output);
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return method;
+  }
+
+  static int read_input(BIO* bio, char* data, std::size_t size, std::size_t* read_bytes) {
+    Bytes* input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+    BIO_clear_retry_flags(bio);
+    if (input == nullptr || input->empty()) {
+      *read_bytes = 0;
+      BIO_set_retry_read(bio);
+      return 0;
+    }
+    *read_bytes = to_string_view(*input).copy(data, size);
+    *input = input->subspan(*read_bytes);
+    return 1;
+  }
+
+  static int write_output(BIO* bio, const char* data, std::size_t size,
+                          std::size_t* written_bytes) {
+    auto& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+    session.output_.append_bytes(to_bytes(std::string_view(data, size)));
+    *written_bytes = size;
+    return 1;
+  }
+
+  static SSL_SESSION* create_psk(const TlsSession& session) {
+    const Key key =
+        compute_hmac(session.credential_.key, "tls", {get_record_bytes(session.hello_)});
+    SSL_SESSION* psk = SSL_SESSION_new();
+    RAMVOL_CHECK(
+        psk != nullptr &&
+        SSL_SESSION_set1_master_key(psk, reinterpret_cast<const unsigned char*>(key.data()),
+                                    key.size()) == 1 &&
+        SSL_SESSION_set_cipher(psk, SSL_CIPHER_find(session.ssl_, kAes128GcmSha256.data())) == 1 &&
+        SSL_SESSION_set_protocol_version(psk, TLS1_3_VERSION) == 1);
+    return psk;
+  }
+
+  static int offer_psk(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** identity,
+                       std::size_t* identity_bytes, SSL_SESSION** psk) {
+    const auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+    *identity = reinterpret_cast<const unsigned char*>(&session.hello_);
+    *identity_bytes = sizeof(Hello);
+    *psk = create_psk(session);
+    return 1;
+  }
+
+  // Returning 0 ends the handshake. OpenSSL asks for no further identity once it has a PSK, so
+  // credential_ is the one that the handshake verifies.
+  static int find_psk(SSL* ssl, const unsigned char* identity, std::size_t identity_bytes,
+                      SSL_SESSION** psk) {
+    auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+    if (identity_bytes != sizeof(Hello)) {
+      return 0;
+    }
+    std::memcpy(static_cast<void*>(&session.hello_), identity, sizeof(Hello));
+    session.verdict_ = check_hello(session.hello_, TransportKind::kTls, *session.policy_);
+    if (session.verdict_ != HelloVerdict::kAccepted) {
+      return 0;
+    }
+    session.credential_ = derive_claimed_credential(session.hello_, session.policy_->secret);
+    *psk = create_psk(session);
+    return 1;
+  }
+};
+
+TlsSession::TlsSession(ByteQueue& output)
+    : output_(output), ssl_(SSL_new(Callbacks::get_shared_state().context)) {
+  BIO* bio = BIO_new(Callbacks::get_shared_state().bio_method);
+  RAMVOL_CHECK(ssl_ != nullptr && bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_, bio, bio);
+  SSL_set_app_data(ssl_, this);
+}
+
+TlsSession::TlsSession(const Hello& hello, const Credential& credential, ByteQueue& output)
+    : TlsSession(output) {
+  hello_ = hello;
+  credential_ = credential;
+  SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);  // No root is trusted, so any certificate fails.
+  SSL_set_connect_state(ssl_);
+}
+
+TlsSession::TlsSession(const AcceptPolicy& policy, ByteQueue& output) : TlsSession(output) {
+  policy_ = policy;
+  SSL_set_accept_state(ssl_);
+}
+
+TlsSession::~TlsSession() { SSL_free(ssl_); }
+
+Result<std::optional<Principal>> TlsSession::advance_handshake(Bytes& input) {
+  ERR_clear_error();
+  input_ = &input;
+  const int status = SSL_do_handshake(ssl_);
+  input_ = nullptr;
+  if (status == 1 && SSL_session_reused(ssl_) == 1) {
+    return credential_.principal;
+  }
+  if (SSL_get_error(ssl_, status) == SSL_ERROR_WANT_READ) {
+    return std::nullopt;
+  }
+  const std::string cause = take_openssl_error();
+  if (verdict_ != HelloVerdict::kAccepted) {
+    return tl::unexpected(make_verdict_error(verdict_, hello_));
+  }
+  return make_error(ErrorCode::kPermissionDenied,
+                    "{}, and that address={} is the one that the node advertises (TLS: {})",
+                    kKeyMismatchMessage, hello_.node_address, cause);
+}
+
+Result<void> TlsSession::write_records(Bytes plaintext) {
+  std::size_t written_bytes = 0;
+  if (!plaintext.empty() &&
+      SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &written_bytes) != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "TLS write failed: {}", take_openssl_error());
+  }
+  return {};
+}
+
+Result<void> TlsSession::encrypt_parts(std::span<const iovec> parts) {
+  std::array<std::byte, kMaxRecordBytes> record;
+  std::size_t record_bytes = 0;
+  for (const iovec& part : parts) {
+    for (Bytes rest = to_bytes(part); !rest.empty();) {
+      std::size_t byte_count = rest.size() - rest.size() % kMaxRecordBytes;
+      if (record_bytes == 0 && byte_count > 0) {
+        RAMVOL_RETURN_IF_ERROR(write_records(rest.first(byte_count)));
+      } else {
+        byte_count = std::min(rest.size(), kMaxRecordBytes - record_bytes);
+        std::memcpy(&record[record_bytes], rest.data(), byte_count);
+        record_bytes += byte_count;
+      }
+      rest = rest.subspan(byte_count);
+      if (record_bytes == kMaxRecordBytes) {
+        RAMVOL_RETURN_IF_ERROR(write_records(record));
+        record_bytes = 0;
+      }
+    }
+  }
+  return write_records(Bytes(record).first(record_bytes));
+}
+
+Result<std::size_t> TlsSession::decrypt_input(Bytes& input, MutableBytes plaintext) {
+  if (input.empty() && SSL_pending(ssl_) == 0) {
+    return 0;
+  }
+  input_ = &input;
+  std::size_t read_bytes = 0;
+  const int status = SSL_read_ex(ssl_, plaintext.data(), plaintext.size(), &read_bytes);
+  input_ = nullptr;
+  if (status == 1) {
+    return read_bytes;
+  }
+  // SSL_get_error() would misreport an unrelated entry in this thread's error queue.
+  if (SSL_want_read(ssl_) && input.empty()) {
+    return 0;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "TLS read failed: {}", take_openssl_error());
+}
+
+}  // namespace ramvol

@@ -1,0 +1,51 @@
+// TLS 1.3 with an external pre-shared key and X25519, without certificates. The PSK identity is a
+// Hello and the PSK is its HMAC under the initiator's key, so the TLS handshake replaces the
+// plaintext one. Sans-IO.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+
+#include "net/handshake.h"
+
+namespace ramvol {
+
+// The first byte that a TLS client sends. A Hello starts with another one.
+inline constexpr std::byte kTlsHandshakeRecordType{0x16};
+
+class TlsSession final : public Handshake {
+ public:
+  // Records are appended to `output`, which must outlive the session.
+  TlsSession(const Hello& hello, const Credential& credential, ByteQueue& output);
+  TlsSession(const AcceptPolicy& policy, ByteQueue& output);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+  ~TlsSession() override;
+
+  Result<std::optional<Principal>> advance_handshake(Bytes& input) override;
+
+  // Packs `parts` into records that are as large as possible.
+  Result<void> encrypt_parts(std::span<const iovec> parts);
+
+  // Consumes records from `input`, and returns the number of bytes written to `plaintext`. Returns
+  // 0 only once `input` is exhausted and no plaintext is left.
+  Result<std::size_t> decrypt_input(Bytes& input, MutableBytes plaintext);
+
+ private:
+  struct Callbacks;
+
+  explicit TlsSession(ByteQueue& output);
+
+  Result<void> write_records(Bytes plaintext);
+
+  ByteQueue& output_;
+  Bytes* input_ = nullptr;  // Only during a call that takes input.
+  SSL* ssl_;
+  Hello hello_;
+  Credential credential_;
+  std::optional<AcceptPolicy> policy_;  // Empty on the initiator.
+  HelloVerdict verdict_ = HelloVerdict::kAccepted;
+};
+
+}  // namespace ramvol

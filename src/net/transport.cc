@@ -1,0 +1,264 @@
+#include "net/transport.h"
+
+#include <cerrno>
+
+#include "base/check.h"
+#include "base/error.h"
+#include "net/boot_clock.h"
+
+namespace ramvol {
+namespace {
+
+constexpr int kMaxAcceptsPerEvent = 64;
+constexpr Duration kTrimInterval = 2s;
+constexpr Duration kWarningInterval = 1s;
+
+}  // namespace
+
+Transport::Transport(TransportOptions options, Epoll& epoll)
+    : options_(std::move(options)),
+      context_{.epoll = epoll,
+               .admit_connection = [this](Connection& connection) { admit_connection(connection); },
+               .report_warning = [this](const std::string& message) { report_warning(message); }},
+      encoder_(context_.pool),
+      admission_(options_) {}
+
+Connection* Transport::find_open_connection(ConnectionId connection_id) {
+  const auto position = connections_.find(connection_id);
+  if (position == connections_.end() || position->second->get_close_reason()) {
+    return nullptr;
+  }
+  return position->second.get();
+}
+
+template <typename... Arguments>
+Connection& Transport::add_connection(const Arguments&... arguments) {
+  last_connection_id_ = get_next(last_connection_id_);
+  auto& connection = connections_[last_connection_id_];
+  connection = std::make_unique<Connection>(context_, last_connection_id_, arguments...);
+  return *connection;
+}
+
+bool Transport::requires_tls(const Address& peer_address) {
+  return options_.tls_policy == TlsPolicy::kAlways ||
+         (options_.tls_policy == TlsPolicy::kBetweenHosts && !is_local_address(peer_address));
+}
+
+ConnectionId Transport::connect(const Address& address, ConnectionHandler& handler) {
+  tl::expected<FileDescriptor, int> socket = tl::unexpected(0);
+  TransportKind kind = TransportKind::kUnix;
+  if (options_.prefers_unix_socket && is_local_address(address)) {
+    socket = connect_socket(to_unix_socket_address(address));
+  }
+  if (!socket) {  // Also if the node advertises another of its addresses, or its backlog is full.
+    kind = requires_tls(address) ? TransportKind::kTls : TransportKind::kTcp;
+    socket = connect_socket(to_tcp_socket_address(address));
+  }
+  Connection& connection =
+      add_connection(format_address(address),
+                     make_hello(options_.credential.principal, kind, address), options_.credential);
+  connection.set_handler(&handler);
+  if (socket) {
+    connection.start_io(std::move(*socket));
+  } else {
+    connection.fail_with_errno(socket.error());
+  }
+  return connection.get_id();
+}
+
+void Transport::send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
+                     std::span<const Bytes> payload) {
+  Connection* connection = find_open_connection(connection_id);
+  if (connection == nullptr) {
+    return;
+  }
+  std::size_t payload_bytes = 0;
+  for (const Bytes part : payload) {
+    payload_bytes += part.size();
+  }
+  connection->stage_bytes(encoder_.encode_frame(type, body, payload_bytes));
+  for (const Bytes part : payload) {
+    connection->stage_bytes(part);
+  }
+  if (connection->get_queued_bytes() > options_.max_queued_bytes) [[unlikely]] {
+    connection->fail_with_error(
+        {ErrorCode::kBusy, fmt::format("the peer does not read: queued_bytes={} exceeds {}",
+                                       connection->get_queued_bytes(), options_.max_queued_bytes)});
+  }
+}
+
+void Transport::flush() {
+  for (const ConnectionId connection_id : context_.unflushed_ids) {
+    if (const auto position = connections_.find(connection_id); position != connections_.end()) {
+      position->second->flush_output();
+    }
+  }
+  context_.unflushed_ids.clear();
+  encoder_.release_frames();
+  if (maintenance_time_ == kNever && context_.pool.has_excess_buffers()) {
+    maintenance_time_ = read_boot_clock() + Admission::kClockInterval;
+  }
+}
+
+std::size_t Transport::get_queued_bytes(ConnectionId connection_id) {
+  Connection* connection = find_open_connection(connection_id);
+  if (connection == nullptr || connection->get_queued_bytes() == 0) {
+    return 0;
+  }
+  connection->observe_queue();
+  return connection->get_queued_bytes();
+}
+
+void Transport::close(ConnectionId connection_id) {
+  if (const auto position = connections_.find(connection_id); position != connections_.end()) {
+    position->second->set_handler(nullptr);
+    position->second->close_socket(CloseReason::kBroken);
+  }
+}
+
+void Transport::add_listener(FileDescriptor listener, const Address& node_address) {
+  RAMVOL_CHECK(options_.credential.principal.has_cluster_secret());
+  const Result<void> result =
+      context_.epoll.add_descriptor(listener.get(), {EventSource::kListener, listeners_.size()}, 0);
+  RAMVOL_CHECK(result, "{}", result.error().message);
+  listeners_.push_back({std::move(listener), node_address});
+  set_accepting(accept_handler_ != nullptr);
+}
+
+void Transport::set_accept_handler(ConnectionHandler& handler) {
+  accept_handler_ = &handler;
+  set_accepting(true);
+}
+
+void Transport::set_accepting(bool is_accepting) {
+  for (std::size_t index = 0; index < listeners_.size(); ++index) {
+    context_.epoll.modify_descriptor(listeners_[index].socket.get(),
+                                     {EventSource::kListener, index}, is_accepting ? +EPOLLIN : 0);
+  }
+}
+
+void Transport::accept_connections(const Listener& listener) {
+  for (int attempt = 0; attempt < kMaxAcceptsPerEvent; ++attempt) {
+    SocketAddress peer;
+    FileDescriptor socket(
+        accept4(listener.socket.get(), peer.get(), &peer.length, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (socket.is_valid()) {
+      if (!admission_.is_full() || evict_oldest_handshake()) {
+        start_accepted_connection(std::move(socket), peer, listener.node_address);
+      } else {
+        report_warning(fmt::format("refused a connection: max_accepted_connections={} is reached",
+                                   options_.max_accepted_connections));
+      }
+    } else if (errno == EAGAIN) {
+      break;
+    } else if (errno != ECONNABORTED) {
+      // After EMFILE or ENOMEM the listener stays readable, so the loop would spin.
+      report_warning(make_system_error("cannot accept a connection").value().message);
+      set_accepting(false);
+      is_accept_paused_ = true;
+      break;
+    }
+  }
+  maintenance_time_ = std::min(maintenance_time_, read_boot_clock() + Admission::kClockInterval);
+}
+
+void Transport::start_accepted_connection(FileDescriptor socket, const SocketAddress& peer,
+                                          const Address& node_address) {
+  AcceptPolicy policy{.secret = options_.credential.key,
+                      .is_unix_socket = peer.storage.ss_family == AF_UNIX,
+                      .node_address = node_address,
+                      .bound_address = node_address};
+  std::string peer_name = "unix";
+  if (!policy.is_unix_socket) {
+    const Address peer_address = to_address(*peer.get());
+    peer_name = format_address(peer_address);
+    policy.requires_tls = requires_tls(peer_address);
+    policy.bound_address = get_bound_address(socket.get()).value_or(node_address);
+  }
+  configure_socket(socket.get(), peer.storage.ss_family);
+  Connection& connection = add_connection(peer_name, policy);
+  admission_.start_handshake(connection.get_id(), read_boot_clock());
+  connection.start_io(std::move(socket));
+}
+
+// Peers without a credential must not be able to lock out those that have one.
+bool Transport::evict_oldest_handshake() {
+  const std::optional<ConnectionId> connection_id = admission_.take_oldest_handshake();
+  if (connection_id) {
+    close(*connection_id);
+  }
+  return connection_id.has_value();
+}
+
+void Transport::admit_connection(Connection& connection) {
+  const Principal& principal = *connection.get_principal();
+  if (const auto result = admission_.finish_handshake(connection.get_id(), principal); !result) {
+    connection.fail_with_error(result.error());
+    return;
+  }
+  connection.set_handler(accept_handler_);
+  accept_handler_->handle_accept(connection.get_id(), principal);
+}
+
+void Transport::handle_event(EventKey key, std::uint32_t events) {
+  if (key.source == EventSource::kListener) {
+    accept_connections(listeners_[key.id]);
+  } else if (Connection* connection = find_open_connection(ConnectionId{key.id})) {
+    connection->handle_events(events);
+  }
+}
+
+void Transport::finish_events() {
+  if (maintenance_time_ != kNever) {
+    if (const Time now = read_boot_clock(); now >= maintenance_time_) {
+      run_maintenance(now);
+    }
+  }
+  destroy_closed_connections();
+  context_.has_observed_queue_shrunk = false;  // The pollers run next.
+}
+
+void Transport::run_maintenance(Time now) {
+  admission_.advance_clock(now);
+  while (const std::optional<ConnectionId> connection_id = admission_.take_expired_handshake()) {
+    if (Connection* connection = find_open_connection(*connection_id)) {
+      connection->fail_with_error(
+          {ErrorCode::kBusy, fmt::format("no handshake within handshake_timeout={}s",
+                                         to_seconds(options_.handshake_timeout))});
+    }
+  }
+  if (std::exchange(is_accept_paused_, false)) {
+    set_accepting(true);
+  }
+  if (now >= next_trim_time_) {
+    context_.pool.trim_buffers();
+    next_trim_time_ = now + kTrimInterval;
+  }
+  maintenance_time_ = admission_.has_pending_handshake() ? now + Admission::kClockInterval : kNever;
+}
+
+void Transport::destroy_closed_connections() {
+  // A handler that reconnects may add a failed connection, which waits for the next iteration.
+  for (const ConnectionId connection_id : std::exchange(context_.closed_ids, {})) {
+    const auto node = connections_.extract(connection_id);
+    admission_.remove_connection(connection_id);
+    if (ConnectionHandler* handler = node.mapped()->get_handler()) {
+      handler->handle_close(connection_id, *node.mapped()->get_close_reason());
+    }
+  }
+}
+
+Time Transport::get_deadline() const {
+  const bool has_pending_work = !context_.unflushed_ids.empty() || !context_.closed_ids.empty() ||
+                                context_.has_observed_queue_shrunk;
+  return has_pending_work ? Time{} : maintenance_time_;
+}
+
+void Transport::report_warning(const std::string& message) {
+  if (const Time now = read_boot_clock(); options_.warning_handler && now >= next_warning_time_) {
+    next_warning_time_ = now + kWarningInterval;
+    options_.warning_handler(message);
+  }
+}
+
+}  // namespace ramvol

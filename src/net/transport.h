@@ -1,0 +1,80 @@
+// The listeners and connections of one EventLoop. Runtime documents the methods that it shares.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "net/admission.h"
+#include "net/connection.h"
+#include "net/socket.h"
+#include "net/transport_options.h"
+
+namespace ramvol {
+
+class Transport {
+ public:
+  Transport(TransportOptions options, Epoll& epoll);
+
+  void add_listener(FileDescriptor listener, const Address& node_address);
+  void set_accept_handler(ConnectionHandler& handler);
+
+  ConnectionId connect(const Address& address, ConnectionHandler& handler);
+  void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
+            std::span<const Bytes> payload);
+  void flush();
+  std::size_t get_queued_bytes(ConnectionId connection_id);
+  void close(ConnectionId connection_id);
+  bool is_local_address(const Address& address) {
+    return local_addresses_.contains_address(address);
+  }
+
+  // Only these two call connection handlers.
+  void handle_event(EventKey key, std::uint32_t events);
+  // Applies the timeouts and reports the closed connections. Follows each batch of events.
+  void finish_events();
+
+  // Returns when the loop must run again even if no event arrives.
+  [[nodiscard]] Time get_deadline() const;
+
+ private:
+  struct Listener {
+    FileDescriptor socket;
+    Address node_address;
+  };
+
+  Connection* find_open_connection(ConnectionId connection_id);
+  template <typename... Arguments>
+  Connection& add_connection(const Arguments&... arguments);
+  bool requires_tls(const Address& peer_address);
+
+  void set_accepting(bool is_accepting);
+  void accept_connections(const Listener& listener);
+  void start_accepted_connection(FileDescriptor socket, const SocketAddress& peer,
+                                 const Address& node_address);
+  bool evict_oldest_handshake();
+  void admit_connection(Connection& connection);
+
+  void run_maintenance(Time now);
+  void destroy_closed_connections();
+  void report_warning(const std::string& message);
+
+  TransportOptions options_;
+  ConnectionContext context_;
+  FrameEncoder encoder_;
+  absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
+  ConnectionId last_connection_id_ = kNoConnection;
+  LocalAddresses local_addresses_;
+
+  std::vector<Listener> listeners_;
+  ConnectionHandler* accept_handler_ = nullptr;
+  bool is_accept_paused_ = false;
+  Admission admission_;
+
+  Time maintenance_time_ = kNever;
+  Time next_trim_time_{};
+  Time next_warning_time_{};
+};
+
+}  // namespace ramvol
