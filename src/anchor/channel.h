@@ -1,0 +1,76 @@
+// The protocol between an anchor and one of its daemons, over a SOCK_SEQPACKET socket pair.
+//
+//   daemon: loaded    The binary runs. It has no access to the segment yet.
+//   anchor: start     The parameters, with the segment and the listeners. Sent only while no other
+//                     process has the segment.
+//   daemon: ready     The segment is recovered. Or `failed`, with a reason, and the daemon exits.
+//   daemon: progress  Every kProgressInterval, from the event loop.
+//   daemon: upgrade   Asks for another binary.
+//
+// An anchor outlives many daemon versions. So a message is a set of named fields, the receiver
+// ignores unknown types and fields, and no name or meaning here may change.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/node_info.h"
+#include "base/secret_file.h"
+#include "base/time.h"
+
+namespace ramvol {
+
+// The environment variable that holds the daemon's descriptor of the channel.
+inline constexpr const char* kChannelVariable = "RAMVOL_ANCHOR_CHANNEL";
+inline constexpr Duration kProgressInterval = 1s;
+
+inline constexpr const char* kLoadedMessage = "loaded";
+inline constexpr const char* kStartMessage = "start";
+inline constexpr const char* kReadyMessage = "ready";
+inline constexpr const char* kFailedMessage = "failed";
+inline constexpr const char* kProgressMessage = "progress";
+inline constexpr const char* kUpgradeMessage = "upgrade";
+
+// The descriptors of a start message, in this order.
+enum StartDescriptor : std::uint8_t {
+  kSegment,
+  kTcpListener,
+  kUnixListener,
+  kStartDescriptorCount
+};
+
+struct ChannelMessage {
+  std::string type;
+  std::map<std::string, std::string> fields;  // A value ends at its first zero byte.
+
+  // Return an empty string and 0 for a field that is absent or malformed.
+  [[nodiscard]] std::string get_text(const std::string& name) const;
+  [[nodiscard]] std::uint64_t get_number(const std::string& name) const;
+};
+
+struct StartParameters {
+  NodeInfo node;
+  Key secret{};
+  std::string tls_policy;
+};
+
+ChannelMessage encode_start_message(const StartParameters& parameters);
+Result<StartParameters> decode_start_message(const ChannelMessage& message);
+
+// Never blocks. Fails if the socket is full or closed.
+Result<void> send_message(int channel, const ChannelMessage& message,
+                          std::span<const int> descriptors = {});
+
+struct ReceivedMessage : ChannelMessage {
+  std::vector<FileDescriptor> descriptors;
+};
+
+// `flags` are those of recvmsg(). Returns nothing if no message is queued, or at end of stream.
+std::optional<ReceivedMessage> receive_message(int channel, int flags);
+
+}  // namespace ramvol

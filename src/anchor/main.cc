@@ -1,0 +1,63 @@
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "anchor/logging.h"
+#include "anchor/supervisor.h"
+#include "base/error.h"
+#include "base/units.h"
+
+namespace ramvol {
+namespace {
+
+// Closes stdout afterwards, so that a script can read it to the end.
+void report_ready(const NodeResources& resources) {
+  const std::string line =
+      fmt::format("ready address={} incarnation={}\n", resources.address, resources.incarnation);
+  std::ignore = write(STDOUT_FILENO, line.data(), line.size());
+  dup2(STDERR_FILENO, STDOUT_FILENO);
+}
+
+Result<void> run_anchor(const AnchorOptions& options) {
+  // Losing the terminal or the log's reader must not end the node. Daemons inherit both.
+  std::signal(SIGHUP, SIG_IGN);
+  std::signal(SIGPIPE, SIG_IGN);
+  configure_logging("anchor");
+
+  const Result<Key> secret = load_secret_file(options.secret_file);
+  RAMVOL_RETURN_IF_ERROR(secret);
+  const auto binary = open_daemon_binary(options.daemon_path);
+  RAMVOL_RETURN_IF_ERROR(binary);
+  const Result<NodeResources> resources = create_node_resources(options);
+  RAMVOL_RETURN_IF_ERROR(resources);
+  spdlog::info("started name={} failure_domain={} address={} incarnation={} segment_size={}",
+               options.name, options.failure_domain, resources->address, resources->incarnation,
+               format_size(options.segment_bytes));
+
+  Supervisor supervisor(*resources,
+                        {.node = {.name = options.name,
+                                  .failure_domain = options.failure_domain,
+                                  .address = resources->address,
+                                  .seed_addresses = options.seed_addresses,
+                                  .incarnation = resources->incarnation,
+                                  .anchor_pid = static_cast<std::uint32_t>(getpid())},
+                         .secret = *secret,
+                         .tls_policy = options.tls_policy},
+                        *binary);
+  return supervisor.run([&] { report_ready(*resources); });
+}
+
+}  // namespace
+}  // namespace ramvol
+
+int main(int argument_count, char** arguments) {
+  const ramvol::Result<void> result =
+      ramvol::parse_anchor_options(argument_count, arguments).and_then([](const auto& options) {
+        return options ? ramvol::run_anchor(*options) : ramvol::Result<void>();
+      });
+  if (!result) {
+    fmt::print(stderr, "{}\n", ramvol::format_error(result.error()));
+    return ramvol::get_exit_code(result.error().code);
+  }
+  return 0;
+}

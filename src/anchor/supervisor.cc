@@ -1,0 +1,250 @@
+#include "anchor/supervisor.h"
+
+#include <absl/strings/escaping.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+
+#include <array>
+#include <csignal>
+
+#include "base/error.h"
+#include "base/units.h"
+
+namespace ramvol {
+namespace {
+
+using State = DaemonProcess::State;
+using Cause = DaemonExit::Cause;
+
+// Longer than kProgressInterval, so that an idle anchor wakes only for progress messages.
+constexpr Duration kMaxWait = kProgressInterval * 3 / 2;
+// A pause of the whole node counts for at most this long towards any timeout.
+constexpr Duration kMaxClockStep = 2 * kProgressInterval;
+
+// A new binary is blamed for external kills only from this many failures on, as by the OOM killer.
+constexpr int kMaxExternalKillCount = 3;
+
+Time read_clock() { return Time(std::chrono::steady_clock::now().time_since_epoch()); }
+
+Result<FileDescriptor> create_signal_descriptor() {
+  std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard exit statuses.
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGCHLD, SIGINT, SIGTERM, SIGUSR1}) {
+    sigaddset(&signals, signal_number);
+  }
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  FileDescriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  if (!descriptor.is_valid()) {
+    return make_system_error("signalfd");
+  }
+  return descriptor;
+}
+
+std::string describe_process(const DaemonProcess& process, const std::string& event) {
+  return fmt::format("daemon=\"{}\" pid={} {}",
+                     absl::Utf8SafeCHexEscape(process.get_binary()->path.string()),
+                     process.get_pid(), event);
+}
+
+}  // namespace
+
+Duration get_restart_delay(int failure_count) {
+  constexpr int kImmediateRestartCount = 2;
+  constexpr int kMaxDoublingCount = 7;  // 2.56 s.
+  if (failure_count <= kImmediateRestartCount) {
+    return Duration::zero();
+  }
+  return 20ms * (1 << std::min(failure_count - kImmediateRestartCount - 1, kMaxDoublingCount));
+}
+
+Supervisor::Supervisor(const NodeResources& resources, StartParameters parameters,
+                       std::shared_ptr<DaemonBinary> binary, SupervisorTimeouts timeouts)
+    : resources_(resources),
+      parameters_(std::move(parameters)),
+      timeouts_(timeouts),
+      clock_(kMaxClockStep),
+      configured_path_(binary->path),
+      binary_(std::move(binary)) {}
+
+Result<void> Supervisor::run(const std::function<void()>& handle_ready) {
+  const Result<FileDescriptor> signal_descriptor = create_signal_descriptor();
+  RAMVOL_RETURN_IF_ERROR(signal_descriptor);
+  while (true) {
+    const int signal_number = wait_for_event(signal_descriptor->get());
+    if (signal_number == SIGTERM || signal_number == SIGINT) {
+      spdlog::warn("received signal {}; discarding the segment", signal_number);
+      return {};
+    }
+    if (signal_number == SIGUSR1) {
+      begin_upgrade({.path = configured_path_});
+    }
+    poll_daemon();
+    poll_candidate();
+    if (!has_served_ && failure_count_ > 0) {
+      return make_error(ErrorCode::kSystem, "the first daemon did not start: {}", last_failure_);
+    }
+    if (!daemon_ && get_time() >= restart_time_) {
+      spawn_daemon();
+    }
+    if (daemon_ && daemon_->get_state() == State::kLoaded && !daemon_->is_killed()) {
+      start_daemon();
+    }
+    if (!has_served_ && daemon_ && daemon_->get_state() == State::kReady) {
+      has_served_ = true;
+      handle_ready();
+    }
+  }
+}
+
+Duration Supervisor::get_timeout(const DaemonProcess& process) const {
+  if (&process == candidate_.get()) {
+    return timeouts_.upgrade_load_timeout;
+  }
+  return rollback_binary_ && process.get_state() == State::kRecovering
+             ? timeouts_.upgrade_recovery_timeout
+             : timeouts_.progress_timeout;
+}
+
+int Supervisor::wait_for_event(int signal_descriptor) {
+  Duration deadline = daemon_ ? get_time() + kMaxWait : restart_time_;
+  std::vector<pollfd> descriptors = {{.fd = signal_descriptor, .events = POLLIN}};
+  for (const DaemonProcess* process : {daemon_.get(), candidate_.get()}) {
+    if (process != nullptr && !process->is_killed()) {
+      descriptors.push_back({.fd = process->get_channel(), .events = POLLIN});
+      deadline = std::min(deadline, process->get_progress_time() + get_timeout(*process));
+    }
+  }
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
+      std::clamp(deadline - get_time(), Duration::zero(), kMaxWait));
+  poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout.count()));
+  clock_.advance(read_clock());
+
+  signalfd_siginfo information{};
+  return read(signal_descriptor, &information, sizeof(information)) > 0
+             ? static_cast<int>(information.ssi_signo)
+             : 0;
+}
+
+std::optional<DaemonExit> Supervisor::poll_process(DaemonProcess& process) {
+  const Duration timeout = get_timeout(process);
+  if (get_time() >= process.get_progress_time() + timeout) {
+    process.fail(fmt::format("made no progress for {} and was killed", format_duration(timeout)));
+  }
+  return process.reap_child();
+}
+
+void Supervisor::poll_daemon() {
+  if (!daemon_) {
+    return;
+  }
+  if (const std::optional<UpgradeRequest> request = daemon_->receive_messages(get_time());
+      request && request->upgrade_id != requested_upgrade_id_) {
+    begin_upgrade(*request);
+  }
+  if (daemon_->get_serving_duration() >= timeouts_.stable_duration) {
+    failure_count_ = 0;
+    rollback_binary_.reset();
+  }
+  if (const std::optional<DaemonExit> exit = poll_process(*daemon_)) {
+    handle_daemon_exit(*exit);
+    daemon_.reset();
+  }
+}
+
+void Supervisor::poll_candidate() {
+  if (!candidate_) {
+    return;
+  }
+  candidate_->receive_messages(get_time());
+  if (const std::optional<DaemonExit> exit = poll_process(*candidate_)) {
+    reject_upgrade(describe_process(*candidate_, exit->description));
+    candidate_.reset();
+  } else if (candidate_->get_state() == State::kLoaded && !candidate_->is_killed()) {
+    if (daemon_) {
+      daemon_->terminate("was stopped for an upgrade");
+      return;
+    }
+    rollback_binary_ = std::exchange(binary_, candidate_->get_binary());
+    daemon_ = std::move(candidate_);
+    parameters_.node.last_upgrade = {.upgrade_id = requested_upgrade_id_};
+    failure_count_ = 0;
+  }
+}
+
+void Supervisor::spawn_daemon() {
+  Result<std::unique_ptr<DaemonProcess>> process = DaemonProcess::spawn(binary_, get_time());
+  if (process) {
+    daemon_ = std::move(*process);
+    return;
+  }
+  last_failure_ = process.error().message;
+  restart_time_ = get_time() + get_restart_delay(++failure_count_);
+  spdlog::error("cannot start a daemon: {}", last_failure_);
+}
+
+void Supervisor::start_daemon() {
+  NodeInfo& node = parameters_.node;
+  ++node.generation;
+  node.daemon_pid = daemon_->get_pid();
+  node.daemon_path = binary_->path;
+  std::array<int, kStartDescriptorCount> descriptors{};
+  descriptors[kSegment] = resources_.segment.get();
+  descriptors[kTcpListener] = resources_.tcp_listener.get();
+  descriptors[kUnixListener] = resources_.unix_listener.get();
+  daemon_->send_start(parameters_, descriptors, get_time());
+}
+
+void Supervisor::handle_daemon_exit(const DaemonExit& exit) {
+  const std::string description = describe_process(*daemon_, exit.description);
+  const bool was_ready = daemon_->get_state() == State::kReady;
+  if (exit.cause == Cause::kPlanned || (exit.cause == Cause::kExternal && was_ready)) {
+    failure_count_ = 0;
+  } else {
+    ++failure_count_;
+    last_failure_ = description;
+  }
+  if (rollback_binary_ &&
+      (exit.cause == Cause::kFailure || failure_count_ >= kMaxExternalKillCount)) {
+    binary_ = std::exchange(rollback_binary_, nullptr);
+    failure_count_ = 0;
+    record_upgrade_failure(description);
+  }
+  const Duration delay = get_restart_delay(failure_count_);
+  restart_time_ = get_time() + delay;
+  spdlog::log(exit.cause == Cause::kPlanned ? spdlog::level::info : spdlog::level::warn,
+              "{}; restart_delay={}", description, format_duration(delay));
+}
+
+void Supervisor::begin_upgrade(const UpgradeRequest& request) {
+  requested_upgrade_id_ = request.upgrade_id;
+  candidate_.reset();
+  auto process = open_daemon_binary(request.path).and_then([&](const auto& binary) {
+    return DaemonProcess::spawn(binary, get_time());
+  });
+  if (!process) {
+    reject_upgrade(process.error().message);
+    return;
+  }
+  candidate_ = std::move(*process);
+  spdlog::info("upgrade_id={}: {}", request.upgrade_id,
+               describe_process(*candidate_, "is loading"));
+}
+
+// Restarts the daemon, because an outcome is reported only in a start message.
+void Supervisor::reject_upgrade(const std::string& failure) {
+  parameters_.node.last_upgrade.upgrade_id = requested_upgrade_id_;
+  record_upgrade_failure(failure);
+  if (daemon_) {
+    daemon_->terminate("was stopped to report a failed upgrade");
+  }
+}
+
+void Supervisor::record_upgrade_failure(const std::string& failure) {
+  parameters_.node.last_upgrade.failure = failure;
+  spdlog::error("upgrade_id={} was rolled back: {}", parameters_.node.last_upgrade.upgrade_id,
+                failure);
+}
+
+}  // namespace ramvol

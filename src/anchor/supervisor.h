@@ -1,0 +1,73 @@
+// Keeps one daemon running on the node's segment: restarts, crash-loop backoff, the progress
+// timeout, and upgrades with rollback. Single-threaded.
+//
+// Only `daemon_` is ever sent the segment, and it is replaced only after it has been reaped. So at
+// most one process can store to the segment.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "anchor/daemon_process.h"
+#include "anchor/node_resources.h"
+
+namespace ramvol {
+
+struct SupervisorTimeouts {
+  Duration progress_timeout = 30s;
+  // A new binary loads while the old daemon still serves, but recovers while nothing serves.
+  Duration upgrade_load_timeout = 5s;
+  Duration upgrade_recovery_timeout = 3s;
+  // A daemon that has served for this long ends a crash loop, and confirms an upgrade.
+  Duration stable_duration = 10s;
+};
+
+// Returns the delay before the next start, after `failure_count` consecutive failures.
+Duration get_restart_delay(int failure_count);
+
+class Supervisor {
+ public:
+  Supervisor(const NodeResources& resources, StartParameters parameters,
+             std::shared_ptr<DaemonBinary> binary, SupervisorTimeouts timeouts = {});
+
+  // Runs until SIGTERM or SIGINT. SIGUSR1 upgrades to the file that is now at the path of the first
+  // binary. Calls `handle_ready` when the first daemon serves. Fails only if that one cannot start,
+  // when the segment holds nothing yet.
+  Result<void> run(const std::function<void()>& handle_ready);
+
+ private:
+  [[nodiscard]] Duration get_time() const { return clock_.get_elapsed(); }
+  [[nodiscard]] Duration get_timeout(const DaemonProcess& process) const;
+  // Returns the number of a received signal, or 0.
+  int wait_for_event(int signal_descriptor);
+
+  void poll_daemon();
+  void poll_candidate();
+  std::optional<DaemonExit> poll_process(DaemonProcess& process);
+  void spawn_daemon();
+  void start_daemon();
+  void handle_daemon_exit(const DaemonExit& exit);
+
+  void begin_upgrade(const UpgradeRequest& request);
+  void reject_upgrade(const std::string& failure);
+  void record_upgrade_failure(const std::string& failure);
+
+  const NodeResources& resources_;
+  StartParameters parameters_;
+  SupervisorTimeouts timeouts_;
+  RunningClock clock_;
+  std::filesystem::path configured_path_;
+
+  std::shared_ptr<DaemonBinary> binary_;
+  std::shared_ptr<DaemonBinary> rollback_binary_;  // Set until an upgrade is confirmed.
+  std::unique_ptr<DaemonProcess> daemon_;
+  std::unique_ptr<DaemonProcess> candidate_;  // A new binary that is loading.
+  std::uint64_t requested_upgrade_id_ = 0;
+
+  bool has_served_ = false;
+  std::string last_failure_;
+  int failure_count_ = 0;
+  Duration restart_time_{};
+};
+
+}  // namespace ramvol
