@@ -1,0 +1,1 @@
+ramvol_add_library(ramvold ramvol_anchor Threads::Threads)

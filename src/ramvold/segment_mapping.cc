@@ -1,0 +1,95 @@
+#include "ramvold/segment_mapping.h"
+
+#include <linux/mman.h>  // MADV_COLLAPSE is absent from glibc 2.36.
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "anchor/options.h"
+#include "base/error.h"
+
+namespace ramvol {
+
+Result<std::unique_ptr<SegmentMapping>> SegmentMapping::create(FileDescriptor segment) {
+  const auto size_bytes = static_cast<std::size_t>(lseek(segment.get(), 0, SEEK_END));
+  // A huge page is mapped by one entry only at an address that is aligned like its offset.
+  std::size_t reserved_bytes = size_bytes + kHugePageBytes;
+  void* address = mmap(nullptr, reserved_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const MutableBytes reservation(static_cast<std::byte*>(address), reserved_bytes);
+  if (address == MAP_FAILED ||
+      mmap(std::align(kHugePageBytes, size_bytes, address, reserved_bytes), size_bytes,
+           PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, segment.get(), 0) == MAP_FAILED ||
+      madvise(address, size_bytes, MADV_DONTDUMP) != 0 ||
+      madvise(address, size_bytes, MADV_DONTFORK) != 0) {
+    return make_system_error(fmt::format("cannot map the segment of size_bytes={}", size_bytes));
+  }
+  return std::unique_ptr<SegmentMapping>(new SegmentMapping(
+      std::move(segment), reservation, {static_cast<std::byte*>(address), size_bytes}));
+}
+
+SegmentMapping::SegmentMapping(FileDescriptor segment, MutableBytes reservation,
+                               MutableBytes memory)
+    : segment_(std::move(segment)), reservation_(reservation), memory_(memory) {}
+
+SegmentMapping::~SegmentMapping() { munmap(reservation_.data(), reservation_.size()); }
+
+std::size_t SegmentMapping::get_chunk_count() const { return memory_.size() / kHugePageBytes; }
+
+std::byte* SegmentMapping::get_chunk_address(ChunkIndex chunk) const {
+  return memory_.data() + chunk * kHugePageBytes;
+}
+
+Result<void> SegmentMapping::lock_on_fault() const {
+  if (mlock2(memory_.data(), memory_.size(), MLOCK_ONFAULT) != 0) {
+    return make_system_error("mlock2");
+  }
+  return {};
+}
+
+Result<void> SegmentMapping::collapse_chunks(ChunkIndex first, std::size_t count) const {
+  // MADV_COLLAPSE refuses a chunk that has no page at all.
+  for (ChunkIndex chunk = first; chunk < first + count; ++chunk) {
+    madvise(get_chunk_address(chunk), 1, MADV_POPULATE_WRITE);
+  }
+  if (madvise(get_chunk_address(first), count * kHugePageBytes, MADV_COLLAPSE) != 0) {
+    return make_system_error("MADV_COLLAPSE");
+  }
+  return {};
+}
+
+void SegmentMapping::populate_chunks(ChunkIndex first, std::size_t count) const {
+  madvise(get_chunk_address(first), count * kHugePageBytes, MADV_POPULATE_WRITE);
+}
+
+void SegmentMapping::unmap_chunk(ChunkIndex chunk) const {
+  madvise(get_chunk_address(chunk), kHugePageBytes, MADV_DONTNEED_LOCKED);
+}
+
+std::vector<ChunkIndex> SegmentMapping::find_full_chunks(ChunkIndex end) const {
+  std::vector<ChunkIndex> chunks;
+  off_t hole_offset = 0;
+  while (static_cast<std::size_t>(hole_offset) < end * kHugePageBytes) {
+    const off_t data_offset = lseek(segment_.get(), hole_offset, SEEK_DATA);
+    if (data_offset < 0) {
+      break;
+    }
+    hole_offset = lseek(segment_.get(), data_offset, SEEK_HOLE);
+    const ChunkIndex extent_end = std::min<ChunkIndex>(end, hole_offset / kHugePageBytes);
+    for (ChunkIndex chunk = divide_rounding_up(data_offset, kHugePageBytes); chunk < extent_end;
+         ++chunk) {
+      chunks.push_back(chunk);
+    }
+  }
+  return chunks;
+}
+
+std::size_t SegmentMapping::get_mapped_bytes() {
+  std::size_t virtual_pages = 0;
+  std::size_t resident_pages = 0;
+  std::size_t shared_pages = 0;
+  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages >> shared_pages;
+  return shared_pages * getpagesize();
+}
+
+}  // namespace ramvol
