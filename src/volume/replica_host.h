@@ -14,6 +14,8 @@
 
 namespace ramvol {
 
+inline constexpr std::size_t kMaxReplicaLabelBytes = 256;
+
 // The instruction to instantiate one replica.
 struct ReplicaSpec {
   VolumeId volume_id{};
@@ -23,6 +25,7 @@ struct ReplicaSpec {
   // member. For a replica that joins an existing group: empty.
   Configuration configuration;
   ReplicaId initial_leader{};  // Leads term 1 without an election. None when joining.
+  std::string label;           // Opaque. Stored with the replica, and returned by get_usage().
 };
 
 // One member, as its leader sees it.
@@ -57,6 +60,7 @@ struct ReplicaUsage {
   VolumeParameters parameters;
   std::uint64_t used_bytes = 0;  // Stored pages. On a replica that is not whole: copied so far.
   LogIndex applied_index = 0;
+  std::string label;
 };
 
 struct SegmentUsage {
