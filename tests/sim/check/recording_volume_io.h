@@ -1,0 +1,40 @@
+// A VolumeIo that records every operation in a history, and checks the contract of the callbacks:
+// each runs once, in time, not inside the submitting call, and for writes in submission order.
+#pragma once
+
+#include <memory>
+
+#include "sim/check/history.h"
+#include "sim/runtime/host.h"
+
+namespace ramvol::sim {
+
+class RecordingVolumeIo : public VolumeIo {
+ public:
+  // `attachment` is an element of history.attachments.
+  RecordingVolumeIo(Host& host, std::shared_ptr<VolumeIo> volume_io, VolumeHistory& history,
+                    AttachmentRecord& attachment, SimulatedTime attach_time);
+
+  // Destroys the wrapped VolumeIo, which stops its renewal. Later operations never complete.
+  void drop_attachment() { volume_io_.reset(); }
+
+  // Records that the attachment has lapsed by now.
+  void record_lapse();
+
+  [[nodiscard]] AttachmentInfo get_info() const override { return info_; }
+  void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
+  void read_async(ReadRequest request, Callback<ReadResult> callback) override;
+  void release_async(Callback<void> callback) override;
+  [[nodiscard]] Result<void> check_attachment() override;
+
+ private:
+  // Outlives this object in the callbacks, so that they do not keep the attachment alive.
+  struct Recorder;
+
+  std::shared_ptr<VolumeIo> volume_io_;
+  AttachmentInfo info_;
+  SimulatedTime attach_time_;
+  std::shared_ptr<Recorder> recorder_;
+};
+
+}  // namespace ramvol::sim

@@ -1,0 +1,92 @@
+#include "sim/cluster/replica_checker.h"
+
+namespace ramvol::sim {
+namespace {
+
+std::string format_status(const ReplicaStatus& status) {
+  std::string text = fmt::format(
+      "volume_id={} replica_id={} raft_term={} leader_id={} is_serving={} is_whole={} "
+      "is_corrupt={} writer_term={} is_attached={} configuration_version={} members=",
+      status.volume_id, status.replica_id, status.raft_term, status.leader_id, status.is_serving,
+      status.is_whole, status.is_corrupt, status.writer_term, status.is_attached,
+      status.configuration.version);
+  for (const Member& member : status.configuration.get_members()) {
+    text += fmt::format("{}/{} ", member.replica_id, member.flags);
+  }
+  return text;
+}
+
+}  // namespace
+
+void ReplicaChecker::check_statuses(SimulatedNode& node) {
+  const DataPlane& data_plane = *node.get_data_plane();
+  for (const VolumeId volume_id : data_plane.list_volumes()) {
+    if (const auto status = data_plane.get_status(volume_id)) {
+      check_status(node, *status);
+    }
+  }
+}
+
+void ReplicaChecker::check_contents(SimulatedNode& node) {
+  const Scheduler& scheduler = node.get_scheduler();
+  node.call_data_plane([&](DataPlane& data_plane) {
+    for (const VolumeId volume_id : data_plane.list_volumes()) {
+      const auto inspection = data_plane.inspect_replica(volume_id);
+      if (!inspection || !inspection->is_whole) {
+        continue;
+      }
+      const auto [entry, is_new] =
+          groups_[volume_id].digests.emplace(inspection->applied_index, inspection->digest);
+      if (entry->second != inspection->digest) {
+        scheduler.report_violation(
+            "{} has digest={:x} for volume_id={} at applied_index={}, another replica digest={:x}",
+            node.get_name(), inspection->digest, volume_id, entry->first, entry->second);
+      }
+    }
+    if (const Result<void> result = data_plane.check_page_accounting(); !result) {
+      scheduler.report_violation("{}: {}", node.get_name(), result.error().message);
+    }
+  });
+}
+
+void ReplicaChecker::check_status(const SimulatedNode& node, const ReplicaStatus& status) {
+  GroupRecord& group = groups_[status.volume_id];
+  ReplicaRecord& replica =
+      group.replicas.try_emplace(status.replica_id, ReplicaRecord{node.get_incarnation()})
+          .first->second;
+  if (replica.status == status && replica.incarnation == node.get_incarnation()) {
+    return;
+  }
+  const Scheduler& scheduler = node.get_scheduler();
+  if (scheduler.is_tracing(TraceLevel::kEvents)) {
+    scheduler.trace_event(node.get_name(), "status: {}", format_status(status));
+  }
+  const auto require = [&](bool condition, std::string_view invariant) {
+    if (!condition) {
+      scheduler.report_violation("{} violates \"{}\": {}; before: {}", node.get_name(), invariant,
+                                 format_status(status), format_status(replica.status));
+    }
+  };
+  require(replica.incarnation == node.get_incarnation(), "a replica id has one incarnation");
+  if (!status.is_corrupt) {
+    require(status.raft_term >= replica.status.raft_term, "a replica's term never decreases");
+    require(status.writer_term >= replica.status.writer_term, "writer_term never decreases");
+  }
+  if (status.leader_id != kNoReplica) {
+    require(
+        group.leaders.emplace(status.raft_term, status.leader_id).first->second == status.leader_id,
+        "a term has one leader");
+  }
+  const Configuration& configuration = status.configuration;
+  require(group.configurations.emplace(configuration.version, configuration).first->second ==
+              configuration,
+          "a committed configuration version has one value");
+  replica.status = status;
+  if (const auto volume = volumes_.find(status.volume_id);
+      volume != volumes_.end() &&
+      configuration.version > volume->second.route.configuration.version) {
+    volume->second.route.configuration = configuration;
+  }
+}
+
+}  // namespace ramvol::sim

@@ -1,0 +1,42 @@
+// Invariants across the replicas of each group. Each check reports a violation to the scheduler.
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "sim/cluster/simulated_node.h"
+#include "sim/cluster/volume_directory.h"
+
+namespace ramvol::sim {
+
+class ReplicaChecker {
+ public:
+  explicit ReplicaChecker(VolumeDirectory& volumes) : volumes_(volumes) {}
+
+  // Cheap enough for every step: a term has one leader, a configuration version has one value, a
+  // replica id has one incarnation, and the term of a replica never decreases.
+  void check_statuses(SimulatedNode& node);
+
+  // Whole replicas with the same applied index have the same digest, and no page is leaked.
+  void check_contents(SimulatedNode& node);
+
+ private:
+  struct ReplicaRecord {
+    Incarnation incarnation;
+    ReplicaStatus status;
+  };
+
+  struct GroupRecord {
+    std::map<ReplicaId, ReplicaRecord> replicas;
+    std::map<RaftTerm, ReplicaId> leaders;
+    std::map<std::uint64_t, Configuration> configurations;
+    std::map<LogIndex, std::uint64_t> digests;
+  };
+
+  void check_status(const SimulatedNode& node, const ReplicaStatus& status);
+
+  VolumeDirectory& volumes_;
+  std::map<VolumeId, GroupRecord> groups_;
+};
+
+}  // namespace ramvol::sim

@@ -1,0 +1,109 @@
+// One client process on its own host, with the production client. Every attachment is recorded in
+// the history of its volume.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/data_client.h"
+#include "sim/check/recording_volume_io.h"
+#include "sim/cluster/pending_result.h"
+#include "sim/cluster/volume_directory.h"
+#include "sim/runtime/process.h"
+
+namespace ramvol::sim {
+
+class SimulatedClient;
+
+struct ClientOptions {
+  DataClientOptions data_client;  // An empty holder_name becomes the name of the host.
+  Principal principal;
+  const Host* colocated_node = nullptr;  // Counts as local, but has its own clock and faults.
+};
+
+// Blocking calls for scenario tests. Each runs the simulation until its operation completes. Those
+// with an offset address stream 0.
+class Attachment {
+ public:
+  Attachment(SimulatedClient& client, std::shared_ptr<RecordingVolumeIo> volume_io)
+      : client_(&client), volume_io_(std::move(volume_io)) {}
+
+  [[nodiscard]] SimulatedClient& get_client() const { return *client_; }
+  // Call its methods only inside the client's process.
+  [[nodiscard]] const std::shared_ptr<RecordingVolumeIo>& get_volume_io() const {
+    return volume_io_;
+  }
+
+  Result<WriteResult> write_bytes(std::uint64_t offset, std::string_view data) const;
+  Result<std::string> read_bytes(std::uint64_t offset, std::uint64_t length) const;
+  Result<void> release_attachment() const;
+
+  // These do not block.
+  PendingResult<WriteResult> start_write(WriteBatch batch) const;
+  PendingResult<WriteResult> start_write(std::uint64_t offset, std::string_view data) const;
+  PendingResult<std::string> start_read(std::uint64_t offset, std::uint64_t length) const;
+
+  // Stops the renewal without a release, so that the attachment lapses.
+  void drop_attachment() const { volume_io_->drop_attachment(); }
+
+ private:
+  SimulatedClient* client_;
+  std::shared_ptr<RecordingVolumeIo> volume_io_;
+};
+
+// Host::pause_host() pauses the client, and with it its renewals.
+class SimulatedClient : public Host {
+ public:
+  SimulatedClient(Network& network, std::string name, VolumeDirectory& volumes,
+                  ClientOptions options);
+  ~SimulatedClient() override;
+
+  // SIGKILL, followed by a new process without attachments. Pending operations never complete.
+  void restart_client();
+  [[nodiscard]] std::uint64_t get_restart_count() const { return restart_count_; }
+
+  // Use these two only inside the client's process: in a task or a callback.
+  [[nodiscard]] DataClient& get_data_client() const { return *data_client_; }
+  [[nodiscard]] Runtime& get_runtime() const { return *process_; }
+
+  // Runs `task` inside the present process, in its first step after `delay`.
+  void post_task(std::function<void()> task, Duration delay = {});
+
+  // Calls `start` inside the process, with the callback that completes the result.
+  template <typename T>
+  PendingResult<T> start_operation(std::function<void(Callback<T>)> start) {
+    PendingResult<T> result(get_scheduler());
+    post_task([start = std::move(start), callback = result.create_callback()] { start(callback); });
+    return result;
+  }
+
+  PendingResult<Attachment> start_attach(VolumeId volume_id, bool is_writer,
+                                         Duration busy_timeout = {});
+  PendingResult<void> start_seal(VolumeId volume_id, Duration busy_timeout = {});
+  PendingResult<VerifyResult> start_verify(VolumeId volume_id);
+
+  // Call it only inside the process.
+  void attach_async(VolumeId volume_id, bool is_writer, Duration busy_timeout,
+                    Callback<Attachment> callback);
+
+  // Records that every present attachment of this client has lapsed.
+  void record_lapse();
+
+ private:
+  class StaticLocator;
+
+  void start_process();
+  void stop_process();
+
+  VolumeDirectory& volumes_;
+  ClientOptions options_;
+  std::uint64_t restart_count_ = 0;
+  std::unique_ptr<Process> process_;
+  std::unique_ptr<VolumeLocator> locator_;
+  std::unique_ptr<DataClient> data_client_;
+  std::vector<std::weak_ptr<RecordingVolumeIo>> attachments_;
+};
+
+}  // namespace ramvol::sim

@@ -1,0 +1,205 @@
+#include "sim/cluster/simulated_cluster.h"
+
+#include <cstdlib>
+
+#include "base/error.h"
+#include "sim/check/history_checker.h"
+
+namespace ramvol::sim {
+
+TraceLevel get_default_trace_level() {
+  const char* value = std::getenv("RAMVOL_SIM_TRACE");
+  if (value == nullptr) {
+    return TraceLevel::kNone;
+  }
+  return std::string_view(value) == "2" ? TraceLevel::kFrames : TraceLevel::kEvents;
+}
+
+SimulatedCluster::SimulatedCluster(ClusterOptions options)
+    : options_(options),
+      random_(options.seed),
+      scheduler_(options.trace_level),
+      network_(scheduler_, random_.create_child(), options.network) {
+  while (nodes_.size() < options_.node_count) {
+    add_node();
+  }
+  advance_time(1ms);
+}
+
+SimulatedCluster::~SimulatedCluster() { scheduler_.clear_events(); }
+
+void SimulatedCluster::advance_time(Duration duration) {
+  scheduler_.run_until([] { return false; }, duration);
+}
+
+bool SimulatedCluster::wait_until(const std::function<bool()>& condition, Duration timeout) {
+  return scheduler_.run_until(condition, timeout);
+}
+
+SimulatedNode& SimulatedCluster::add_node() {
+  SimulatedNode& node = nodes_.emplace_back(
+      network_, fmt::format("node-{}", nodes_.size()),
+      NodeOptions{.segment_bytes = options_.segment_bytes,
+                  .tuning = options_.tuning,
+                  .restart_delay = options_.restart_delay,
+                  .after_step = [this](auto& node) { replica_checker_.check_statuses(node); }});
+  draw_clock_rate(node);
+  return node;
+}
+
+SimulatedClient& SimulatedCluster::add_client(ClientOptions options) {
+  SimulatedClient& client = clients_.emplace_back(
+      network_, fmt::format("client-{}", clients_.size()), volumes_, std::move(options));
+  draw_clock_rate(client);
+  return client;
+}
+
+Result<VolumeId> SimulatedCluster::create_volume(const VolumeOptions& options) {
+  const VolumeId volume_id{volumes_.size() + 1};
+  ReplicaSpec spec{.volume_id = volume_id,
+                   .parameters = {options.size_bytes, options.ttl, options.kind},
+                   .configuration = {.version = 1},
+                   .initial_leader = ReplicaId{1}};
+  for (const std::size_t node_index : options.node_indexes) {
+    spec.replica_id = get_next(spec.replica_id);
+    spec.configuration.add_member({.incarnation = get_node(node_index).get_incarnation(),
+                                   .address = get_node(node_index).get_address(),
+                                   .flags = Member::kVoter | Member::kTarget,
+                                   .replica_id = spec.replica_id});
+  }
+  const std::string name = fmt::format("volume-{}", volume_id);
+  volumes_[volume_id] = {
+      .route = {volume_id, name, spec.parameters, spec.configuration, spec.initial_leader},
+      .history = {.volume_name = name, .size_bytes = options.size_bytes}};
+  for (const Member& member : spec.configuration.get_members()) {
+    spec.replica_id = member.replica_id;
+    RAMVOL_RETURN_IF_ERROR(create_replica(*find_node(member), spec));
+  }
+  return volume_id;
+}
+
+Result<Member> SimulatedCluster::create_joining_replica(VolumeId volume_id, SimulatedNode& node) {
+  last_joining_replica_id_ = get_next(last_joining_replica_id_);
+  RAMVOL_RETURN_IF_ERROR(
+      create_replica(node, {.volume_id = volume_id,
+                            .replica_id = last_joining_replica_id_,
+                            .parameters = volumes_.at(volume_id).route.parameters}));
+  return Member{.incarnation = node.get_incarnation(),
+                .address = node.get_address(),
+                .replica_id = last_joining_replica_id_};
+}
+
+Result<Attachment> SimulatedCluster::attach_writer(VolumeId volume_id, Duration busy_timeout,
+                                                   ClientOptions options) {
+  return add_client(std::move(options))
+      .start_attach(volume_id, /*is_writer=*/true, busy_timeout)
+      .wait_for_result();
+}
+
+Result<Attachment> SimulatedCluster::attach_reader(VolumeId volume_id) {
+  return add_client().start_attach(volume_id, /*is_writer=*/false).wait_for_result();
+}
+
+SimulatedNode* SimulatedCluster::find_leader(VolumeId volume_id) {
+  SimulatedNode* leader = nullptr;
+  RaftTerm leader_term{};
+  for (SimulatedNode& node : nodes_) {
+    const auto status = node.get_status(volume_id);
+    if (status && status->is_serving && status->raft_term > leader_term && !node.is_paused()) {
+      leader = &node;
+      leader_term = status->raft_term;
+    }
+  }
+  return leader;
+}
+
+SimulatedNode& SimulatedCluster::get_leader(VolumeId volume_id) {
+  if (!wait_until([&] { return find_leader(volume_id) != nullptr; })) {
+    scheduler_.report_violation("volume_id={} has had no leader for 10 s", volume_id);
+  }
+  return *find_leader(volume_id);
+}
+
+std::vector<SimulatedNode*> SimulatedCluster::get_followers(VolumeId volume_id) {
+  const SimulatedNode& leader = get_leader(volume_id);
+  const Configuration configuration = leader.get_status(volume_id)->configuration;
+  std::vector<SimulatedNode*> followers;
+  for (const Member& member : configuration.get_members()) {
+    if (SimulatedNode* node = find_node(member); node != nullptr && node != &leader) {
+      followers.push_back(node);
+    }
+  }
+  return followers;
+}
+
+RaftTerm SimulatedCluster::get_raft_term(VolumeId volume_id) {
+  RaftTerm term{};
+  for (const SimulatedNode& node : nodes_) {
+    term = std::max(term, node.get_status(volume_id).value_or(ReplicaStatus{}).raft_term);
+  }
+  return term;
+}
+
+SimulatedNode* SimulatedCluster::find_node(const Member& member) {
+  const auto node = std::ranges::find(nodes_, member.incarnation, &SimulatedNode::get_incarnation);
+  return node != nodes_.end() && node->has_anchor() ? &*node : nullptr;
+}
+
+bool SimulatedCluster::is_converged(VolumeId volume_id) {
+  std::optional<LogIndex> applied_index;
+  for (const Member& member : volumes_.at(volume_id).route.configuration.get_members()) {
+    const SimulatedNode* node = find_node(member);
+    if (node == nullptr) {
+      continue;
+    }
+    const auto status = node->get_status(volume_id);
+    if (!status || !status->is_whole) {
+      return false;
+    }
+    const LogIndex index = node->get_data_plane()->get_usage(volume_id)->applied_index;
+    if (applied_index.value_or(index) != index) {
+      return false;
+    }
+    applied_index = index;
+  }
+  return true;
+}
+
+void SimulatedCluster::check_replicas() {
+  for (SimulatedNode& node : nodes_) {
+    if (!node.is_paused()) {
+      replica_checker_.check_contents(node);
+    }
+  }
+}
+
+Result<void> SimulatedCluster::check_consistency() {
+  check_replicas();
+  const bool has_accurate_clocks = options_.max_clock_rate_error <= kMaxAccurateClockRateError;
+  for (const auto& [volume_id, volume] : volumes_) {
+    CheckFailure failure = check_fencing(volume.history, has_accurate_clocks);
+    if (!failure) {
+      failure = check_linearizability(volume.history);
+    }
+    if (failure) {
+      return make_error(ErrorCode::kSystem, "seed={} {}: {}", options_.seed, volume.route.name,
+                        *failure);
+    }
+  }
+  return {};
+}
+
+void SimulatedCluster::draw_clock_rate(Host& host) {
+  host.get_clock().set_rate(1 + options_.max_clock_rate_error * (2 * random_.draw_fraction() - 1));
+}
+
+Result<void> SimulatedCluster::create_replica(SimulatedNode& node, const ReplicaSpec& spec) {
+  Result<void> result =
+      make_error(ErrorCode::kUnknownOutcome, "the daemon of {} is not running", node.get_name());
+  node.call_data_plane([&](DataPlane& data_plane) {
+    result = data_plane.create_replica(spec, data_plane.get_command_watermark() + 1);
+  });
+  return result;
+}
+
+}  // namespace ramvol::sim

@@ -1,0 +1,118 @@
+// A cluster of production daemons and clients in simulated time. Equal options and equal calls give
+// an identical execution. A violated invariant throws Violation from the call that was running the
+// simulation. With RAMVOL_SIM_TRACE=1 (events) or 2 (also frames) it prints a trace.
+//
+//   SimulatedCluster cluster({.seed = 17});
+//   const VolumeId volume_id = cluster.create_volume().value();
+//   const Attachment writer = cluster.attach_writer(volume_id).value();
+//   cluster.get_leader(volume_id).pause_host();
+//   ASSERT_OK(writer.write_bytes(0, "data"));
+//   EXPECT_OK(cluster.check_consistency());
+//
+// Faults of one machine are methods of SimulatedNode, SimulatedClient and their base class Host.
+// Faults of links and frames are methods of Network.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "sim/cluster/replica_checker.h"
+#include "sim/cluster/simulated_client.h"
+#include "sim/cluster/simulated_node.h"
+
+namespace ramvol::sim {
+
+// Returns the level that the environment variable RAMVOL_SIM_TRACE selects.
+TraceLevel get_default_trace_level();
+
+struct ClusterOptions {
+  std::uint64_t seed = 1;
+  std::size_t node_count = 3;
+  std::size_t segment_bytes = kMinSegmentBytes;
+  Tuning tuning;
+  NetworkOptions network;
+  Duration restart_delay = 5ms;
+  // Each host's clock rate is drawn from 1 +- this. Above kMaxAccurateClockRateError, the checks
+  // that depend on clocks are skipped.
+  double max_clock_rate_error = 0;
+  TraceLevel trace_level = get_default_trace_level();
+};
+
+inline constexpr double kMaxAccurateClockRateError = 0.001;
+
+struct VolumeOptions {
+  std::uint64_t size_bytes = 1 * kMiB;
+  VolumeKind kind = VolumeKind::kFiles;
+  Duration ttl{};
+  // The nodes of the replicas with ids 1, 2, 3. The first one leads term 1.
+  std::vector<std::size_t> node_indexes = {0, 1, 2};
+};
+
+class SimulatedCluster {
+ public:
+  // Returns once every daemon runs.
+  explicit SimulatedCluster(ClusterOptions options);
+  ~SimulatedCluster();
+
+  [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
+  [[nodiscard]] Scheduler& get_scheduler() { return scheduler_; }
+  [[nodiscard]] Network& get_network() { return network_; }
+
+  [[nodiscard]] SimulatedTime get_time() const { return scheduler_.get_time(); }
+  void advance_time(Duration duration);
+  // Returns false if `timeout` elapses first. Evaluates `condition` after every event.
+  [[nodiscard]] bool wait_until(const std::function<bool()>& condition, Duration timeout = 10s);
+
+  // Nodes are named node-0, node-1 and so on. References to nodes and clients stay valid.
+  [[nodiscard]] std::deque<SimulatedNode>& get_nodes() { return nodes_; }
+  [[nodiscard]] SimulatedNode& get_node(std::size_t node_index) { return nodes_.at(node_index); }
+  SimulatedNode& add_node();
+  SimulatedClient& add_client(ClientOptions options = {});
+
+  // Creates the replicas directly, as a root group would.
+  Result<VolumeId> create_volume(const VolumeOptions& options = {});
+  // Creates an empty replica that is not yet a member, for ReplicaHost::reconfigure().
+  Result<Member> create_joining_replica(VolumeId volume_id, SimulatedNode& node);
+
+  // Each attaches from a new client.
+  Result<Attachment> attach_writer(VolumeId volume_id, Duration busy_timeout = {},
+                                   ClientOptions options = {});
+  Result<Attachment> attach_reader(VolumeId volume_id);
+
+  [[nodiscard]] VolumeDirectory& get_volumes() { return volumes_; }
+  // Returns the unpaused node that serves the highest term, or null.
+  [[nodiscard]] SimulatedNode* find_leader(VolumeId volume_id);
+  // Waits for one if necessary. None within 10 s is a violation.
+  SimulatedNode& get_leader(VolumeId volume_id);
+  // Waits likewise, and returns the nodes of the other members that still have their anchor.
+  std::vector<SimulatedNode*> get_followers(VolumeId volume_id);
+  // Returns the highest term of any running replica.
+  [[nodiscard]] RaftTerm get_raft_term(VolumeId volume_id);
+  // Returns null if the anchor of `member` is gone.
+  [[nodiscard]] SimulatedNode* find_node(const Member& member);
+  // Returns whether every member that still has its anchor runs, is whole and has applied the same.
+  [[nodiscard]] bool is_converged(VolumeId volume_id);
+
+  // Compares the digests of the running replicas, and checks each node's page accounting.
+  void check_replicas();
+  // check_replicas(), then every check of history_checker.h on every volume.
+  Result<void> check_consistency();
+
+ private:
+  void draw_clock_rate(Host& host);
+  Result<void> create_replica(SimulatedNode& node, const ReplicaSpec& spec);
+
+  ClusterOptions options_;
+  Random random_;
+  Scheduler scheduler_;
+  Network network_;
+  VolumeDirectory volumes_;
+  ReplicaChecker replica_checker_{volumes_};
+  std::deque<SimulatedNode> nodes_;
+  std::deque<SimulatedClient> clients_;
+  ReplicaId last_joining_replica_id_{kMaxMembers};
+};
+
+}  // namespace ramvol::sim

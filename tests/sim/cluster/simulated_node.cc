@@ -1,0 +1,124 @@
+#include "sim/cluster/simulated_node.h"
+
+#include <exception>
+#include <utility>
+
+#include "base/check.h"
+#include "base/coverage.h"
+
+namespace ramvol::sim {
+
+SimulatedNode::SimulatedNode(Network& network, std::string name, NodeOptions options)
+    : Host(network, std::move(name)), options_(std::move(options)) {
+  replace_anchor();
+}
+
+SimulatedNode::~SimulatedNode() { stop_daemon(); }
+
+void SimulatedNode::crash_daemon() {
+  if (!process_) {
+    return;
+  }
+  ++crash_count_;
+  stop_daemon();
+  get_scheduler().schedule_after(options_.restart_delay, [this, stop_count = stop_count_] {
+    if (stop_count == stop_count_) {
+      start_daemon();
+    }
+  });
+}
+
+void SimulatedNode::crash_daemon_at_store(std::uint64_t store_count,
+                                          std::function<void()> after_crash) {
+  stores_until_crash_ = store_count;
+  after_crash_ = store_count == 0 ? nullptr : std::move(after_crash);
+}
+
+void SimulatedNode::stop_daemon() {
+  ++stop_count_;
+  if (process_) {
+    get_scheduler().trace_event(get_name(), "daemon ends");
+    process_->terminate_process();
+    data_plane_.reset();
+    process_.reset();
+  }
+}
+
+void SimulatedNode::start_daemon() {
+  if (process_ || !has_anchor()) {
+    return;
+  }
+  const auto after_step = [this] {
+    if (options_.after_step && get_data_plane() != nullptr) {
+      options_.after_step(*this);
+    }
+  };
+  const auto after_kill = [this] {
+    crash_daemon();
+    if (stores_until_crash_ == 0 && after_crash_) {
+      std::exchange(after_crash_, {})();
+    }
+  };
+  process_ = std::make_unique<Process>(
+      *this, ProcessOptions{.after_step = after_step, .after_kill = after_kill});
+  process_->post_task([this] { open_daemon(); });
+}
+
+void SimulatedNode::kill_anchor(AnchorLoss loss) {
+  get_scheduler().trace_event(get_name(), "anchor ends: is_power_loss={}",
+                              loss == AnchorLoss::kPowerLoss);
+  if (loss == AnchorLoss::kPowerLoss) {
+    power_off();
+  }
+  stop_daemon();
+  stop_listening();
+  resume_host();
+  segment_.reset();
+}
+
+void SimulatedNode::replace_anchor() {
+  if (has_anchor()) {
+    kill_anchor();
+  }
+  power_on();
+  incarnation_ = {get_random().generate(), get_random().generate()};
+  get_scheduler().trace_event(get_name(), "anchor starts: address={} incarnation={}", get_address(),
+                              incarnation_);
+  segment_.emplace(options_.segment_bytes);
+  start_listening();
+  start_daemon();
+}
+
+std::optional<ReplicaStatus> SimulatedNode::get_status(VolumeId volume_id) const {
+  return get_data_plane() == nullptr ? std::nullopt : get_data_plane()->get_status(volume_id);
+}
+
+bool SimulatedNode::call_data_plane(const std::function<void(DataPlane&)>& action) {
+  return get_data_plane() != nullptr && process_->execute_task([&] { action(*get_data_plane()); });
+}
+
+void SimulatedNode::open_daemon() {
+  get_scheduler().trace_event(get_name(), "daemon starts");
+  const SegmentHooks hooks{.before_store = [this] { count_store(); },
+                           .restart_daemon = [] { throw ProcessKilled{}; }};
+  auto data_plane =
+      DataPlane::open(*process_, get_segment(),
+                      {.incarnation = incarnation_, .tuning = options_.tuning, .hooks = hooks});
+  if (!data_plane) {
+    get_scheduler().report_violation("{} cannot open its segment: {}", get_name(),
+                                     format_error(data_plane.error()));
+  }
+  data_plane_ = std::move(*data_plane);
+  process_->set_accept_handler(*data_plane_);
+}
+
+void SimulatedNode::count_store() {
+  RAMVOL_CHECK(std::uncaught_exceptions() == 0, "a destructor stores to the segment after SIGKILL");
+  if (stores_until_crash_ != 0 && --stores_until_crash_ == 0) {
+    mark_rare_branch(get_data_plane() == nullptr ? "sim.crash_in_recovery" : "sim.crash_at_store");
+    get_scheduler().trace_event(get_name(), "crash at a store");
+    throw ProcessKilled{};
+  }
+}
+
+}  // namespace ramvol::sim

@@ -1,0 +1,78 @@
+// One node: an anchor, which here is only a segment and a listener, and the production daemon.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "daemon/data_plane.h"
+#include "sim/cluster/segment_memory.h"
+#include "sim/runtime/process.h"
+
+namespace ramvol::sim {
+
+class SimulatedNode;
+
+struct NodeOptions {
+  std::size_t segment_bytes = kMinSegmentBytes;
+  Tuning tuning;
+  Duration restart_delay = 5ms;  // From a daemon's crash to the start of its successor.
+  std::function<void(SimulatedNode&)> after_step;  // Runs only while the daemon is open.
+};
+
+enum class AnchorLoss : std::uint8_t {
+  kKill,       // Connections are closed, and new ones are refused.
+  kPowerLoss,  // The host goes silent.
+};
+
+// Host::pause_host() pauses the daemon.
+class SimulatedNode : public Host {
+ public:
+  SimulatedNode(Network& network, std::string name, NodeOptions options);
+  ~SimulatedNode() override;
+
+  // SIGKILL. The anchor starts the next daemon after restart_delay.
+  void crash_daemon();
+  // Crashes the daemon instead of its store number `store_count` from now, counted from 1. The
+  // count continues across restarts, so it can hit a recovery. 0 cancels it. `after_crash` may call
+  // any method of this node.
+  void crash_daemon_at_store(std::uint64_t store_count, std::function<void()> after_crash = {});
+  // SIGKILL, and no daemon runs until start_daemon(), as in a crash loop.
+  void stop_daemon();
+  // Does nothing if a daemon runs or the anchor is dead.
+  void start_daemon();
+
+  // Loses the segment.
+  void kill_anchor(AnchorLoss loss = AnchorLoss::kKill);
+  // Starts a new incarnation at the same address, after killing the anchor if it lives.
+  void replace_anchor();
+
+  [[nodiscard]] bool has_anchor() const { return segment_.has_value(); }
+  [[nodiscard]] const Incarnation& get_incarnation() const { return incarnation_; }
+  [[nodiscard]] std::uint64_t get_crash_count() const { return crash_count_; }
+  [[nodiscard]] MutableBytes get_segment() const { return segment_->get_bytes(); }
+
+  // Null until a daemon has recovered the segment. Use it only for calls that change nothing.
+  [[nodiscard]] DataPlane* get_data_plane() const { return data_plane_.get(); }
+  // Empty if no daemon runs or the node has no replica of the volume.
+  [[nodiscard]] std::optional<ReplicaStatus> get_status(VolumeId volume_id) const;
+
+  // Calls `action` inside the daemon, at once. Returns false if none runs or `action` crashed it.
+  bool call_data_plane(const std::function<void(DataPlane&)>& action);
+
+ private:
+  void open_daemon();
+  void count_store();
+
+  NodeOptions options_;
+  Incarnation incarnation_;
+  std::optional<SegmentMemory> segment_;
+  std::unique_ptr<Process> process_;
+  std::unique_ptr<DataPlane> data_plane_;
+  std::uint64_t stop_count_ = 0;
+  std::uint64_t crash_count_ = 0;
+  std::uint64_t stores_until_crash_ = 0;
+  std::function<void()> after_crash_;
+};
+
+}  // namespace ramvol::sim

@@ -1,0 +1,105 @@
+// One simulated machine: an address, a clock, and the kernel state that outlives its process.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "base/address.h"
+#include "sim/runtime/random.h"
+#include "sim/runtime/scheduler.h"
+
+namespace ramvol::sim {
+
+class Network;
+class Process;
+struct Socket;
+
+// A monotonic clock with its own origin and rate.
+class HostClock {
+ public:
+  explicit HostClock(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Each call returns a later time than the previous one, as computation takes time.
+  Time read_time();
+
+  // Returns when this clock will reach `time` at its current rate. Requires a rate above 0.
+  [[nodiscard]] SimulatedTime predict_time(Time time) const;
+
+  // 1 is exact and 0 is frozen.
+  void set_rate(double rate);
+  [[nodiscard]] double get_rate() const { return rate_; }
+
+  // Restarts the clock at `time`, as a reboot does.
+  void reset_time(Time time);
+
+ private:
+  [[nodiscard]] Time compute_time() const;
+
+  const Scheduler& scheduler_;
+  double rate_ = 1;
+  SimulatedTime base_simulated_time_{};
+  Time base_time_{};  // The value at base_simulated_time_.
+  Time previous_time_{};
+};
+
+enum class ClockMode : std::uint8_t {
+  kRunning,  // SIGSTOP.
+  kFrozen,   // A paused virtual machine, whose clock does not count the pause.
+};
+
+// Runs at most one process at a time.
+class Host {
+ public:
+  Host(Network& network, std::string name);
+  virtual ~Host();
+  Host(const Host&) = delete;
+  Host& operator=(const Host&) = delete;
+
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] const Address& get_address() const { return address_; }
+  [[nodiscard]] Network& get_network() const { return network_; }
+  [[nodiscard]] Scheduler& get_scheduler() const;
+  [[nodiscard]] HostClock& get_clock() { return clock_; }
+
+  // Stops every present and future process of this host until resume_host().
+  void pause_host(ClockMode clock_mode = ClockMode::kRunning);
+  void resume_host();
+  [[nodiscard]] bool is_paused() const { return pause_end_time_ == SimulatedTime::max(); }
+
+  // The end of the latest pause, and of the latest with ClockMode::kFrozen. The maximum during one.
+  [[nodiscard]] SimulatedTime get_pause_end_time() const { return pause_end_time_; }
+  [[nodiscard]] SimulatedTime get_freeze_end_time() const { return freeze_end_time_; }
+
+ protected:
+  [[nodiscard]] Random& get_random() { return random_; }
+
+  void start_listening() { is_listening_ = true; }
+  // Resets the connections in the backlog. Later ones are refused.
+  void stop_listening();
+
+  // Without power a host sends nothing, not even a reset or a refusal.
+  void power_off();
+  void power_on();
+
+ private:
+  friend class Network;
+  friend class Process;
+
+  Network& network_;
+  std::string name_;
+  Address address_;
+  Random random_;
+  HostClock clock_;
+  double rate_before_freeze_ = 1;
+  SimulatedTime freeze_end_time_ = SimulatedTime::min();
+  SimulatedTime pause_end_time_ = SimulatedTime::min();
+  bool is_listening_ = false;
+  bool is_powered_ = false;
+  std::uint64_t boot_count_ = 0;
+  std::deque<std::shared_ptr<Socket>> backlog_;
+  Process* process_ = nullptr;
+};
+
+}  // namespace ramvol::sim

@@ -1,0 +1,303 @@
+#include "sim/runtime/network.h"
+
+#include <array>
+
+#include "base/check.h"
+#include "sim/runtime/process.h"
+#include "wire/frame_type.h"
+
+namespace ramvol::sim {
+namespace {
+
+constexpr Duration kRetransmissionTimeout = 200ms;
+constexpr Duration kMaxRetransmissionTimeout = 120s;
+
+bool is_replica_frame(FrameType type) {
+  return type >= FrameType::kRaftMessage && type < FrameType::kClientRequest;
+}
+
+std::shared_ptr<Socket> get_peer(const std::shared_ptr<Socket>& socket) {
+  return {socket, socket->peer};
+}
+
+}  // namespace
+
+Frame Packet::get_frame() const {
+  const Bytes bytes = to_bytes(content);
+  return {frame_type, bytes.first(body_bytes), bytes.subspan(body_bytes)};
+}
+
+Network::Network(Scheduler& scheduler, Random random, NetworkOptions options)
+    : scheduler_(scheduler), random_(random), options_(options) {}
+
+void Network::block_link(const Host& source, const Host& destination) {
+  scheduler_.trace_event(source.get_name(), "block link to {}", destination.get_name());
+  blocked_links_.emplace(&source, &destination);
+}
+
+void Network::unblock_link(const Host& source, const Host& destination) {
+  scheduler_.trace_event(source.get_name(), "unblock link to {}", destination.get_name());
+  blocked_links_.erase({&source, &destination});
+}
+
+void Network::partition_hosts(const Host& first, const Host& second) {
+  block_link(first, second);
+  block_link(second, first);
+}
+
+void Network::isolate_host(const Host& host) {
+  scheduler_.trace_event(host.get_name(), "isolate");
+  isolated_hosts_.insert(&host);
+}
+
+void Network::reconnect_host(const Host& host) {
+  scheduler_.trace_event(host.get_name(), "end isolation");
+  isolated_hosts_.erase(&host);
+}
+
+void Network::heal_partitions() {
+  scheduler_.trace_event("network", "heal partitions");
+  blocked_links_.clear();
+  isolated_hosts_.clear();
+}
+
+void Network::reset_connections(Host& host, double probability) {
+  if (host.process_ == nullptr) {
+    return;
+  }
+  for (const std::shared_ptr<Socket>& socket : host.process_->list_sockets()) {
+    if (random_.draw_boolean(probability)) {
+      scheduler_.trace_event(host.get_name(), "reset connection to {}",
+                             socket->peer->host->get_name());
+      for (const std::shared_ptr<Socket>& end : {socket, get_peer(socket)}) {
+        // The first packet stays, because an event is scheduled for it.
+        while (end->sent_packets.size() > 1 && !end->has_sent_close && random_.draw_boolean(0.8)) {
+          end->sent_packets.pop_back();
+        }
+        send_close(end, CloseReason::kBroken);
+      }
+    }
+  }
+}
+
+void Network::release_held_frames() {
+  for (auto& [socket, packet] : std::exchange(held_frames_, {})) {
+    Socket& receiver = *socket->peer;
+    if (!receiver.is_closed) {
+      socket->unread_bytes += packet.content.size();
+      const auto close_packet =
+          std::ranges::find(receiver.received_packets, Packet::Kind::kClosed, &Packet::kind);
+      receiver.received_packets.insert(close_packet, std::move(packet));
+      receiver.host->process_->notify_readable(get_peer(socket));
+    }
+  }
+}
+
+Address Network::register_host(Host& host) {
+  const std::size_t host_number = hosts_.size() + 1;
+  const Address address{
+      .ip = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, 0,
+             static_cast<std::uint8_t>(host_number >> 8), static_cast<std::uint8_t>(host_number)},
+      .port = 7000};
+  hosts_.emplace(address, &host);
+  return address;
+}
+
+std::shared_ptr<Socket> Network::connect_socket(Host& source, const Address& address,
+                                                const Principal& principal) {
+  const auto destination = hosts_.find(address);
+  if (destination == hosts_.end()) {
+    scheduler_.report_violation("{} connects to address={}, which no host has", source.get_name(),
+                                address);
+  }
+  const auto ends = std::make_shared<std::array<Socket, 2>>();
+  auto& [initiator, acceptor] = *ends;
+  initiator.host = &source;
+  initiator.boot_count = source.boot_count_;
+  initiator.peer = &acceptor;
+  acceptor.host = destination->second;
+  acceptor.peer = &initiator;
+  acceptor.principal = principal;
+  std::shared_ptr<Socket> socket(ends, &initiator);
+  scheduler_.schedule_after(draw_latency(),
+                            [this, socket] { deliver_connect(socket, kRetransmissionTimeout); });
+  return socket;
+}
+
+void Network::accept_socket(const std::shared_ptr<Socket>& socket) {
+  socket->is_established = true;
+  if (!socket->has_sent_close) {
+    send_packet(socket, {.kind = Packet::Kind::kAccepted});
+  }
+}
+
+void Network::transmit_packets(const std::shared_ptr<Socket>& socket) {
+  while (socket->is_established && !socket->queued_packets.empty() &&
+         socket->unread_bytes < options_.socket_buffer_bytes) {
+    Packet packet = std::move(socket->queued_packets.front());
+    socket->queued_packets.pop_front();
+    socket->queued_bytes -= packet.content.size();
+    send_frame(socket, std::move(packet));
+  }
+}
+
+Packet Network::read_packet(Socket& socket) {
+  Packet packet = std::move(socket.received_packets.front());
+  socket.received_packets.pop_front();
+  Socket& sender = *socket.peer;
+  sender.unread_bytes -= packet.content.size();
+  if (!sender.queued_packets.empty()) {
+    sender.host->process_->notify_writable(sender.connection_id);
+  }
+  return packet;
+}
+
+void Network::close_socket(const std::shared_ptr<Socket>& socket) {
+  socket->is_closed = true;
+  socket->queued_packets.clear();
+  socket->received_packets.clear();
+  if (socket->peer->boot_count != 0) {  // Otherwise the peer has not seen the connection.
+    send_close(socket, CloseReason::kBroken);
+  }
+}
+
+bool Network::is_reachable(const Host& source, const Host& destination) const {
+  if (!source.is_powered_ || !destination.is_powered_) {
+    return false;
+  }
+  return &source == &destination ||
+         !(blocked_links_.contains({&source, &destination}) || isolated_hosts_.contains(&source) ||
+           isolated_hosts_.contains(&destination));
+}
+
+Duration Network::get_next_timeout(Duration timeout) const {
+  return options_.has_retransmission_backoff ? std::min(2 * timeout, kMaxRetransmissionTimeout)
+                                             : timeout;
+}
+
+Duration Network::draw_latency() {
+  return random_.draw_duration(options_.min_latency, options_.max_latency);
+}
+
+void Network::deliver_connect(const std::shared_ptr<Socket>& socket,
+                              Duration retransmission_timeout) {
+  if (socket->is_closed) {
+    return;
+  }
+  Host& destination = *socket->peer->host;
+  if (!is_reachable(*socket->host, destination) || !is_reachable(destination, *socket->host)) {
+    scheduler_.schedule_after(retransmission_timeout, [=, this] {
+      deliver_connect(socket, get_next_timeout(retransmission_timeout));
+    });
+    return;
+  }
+  const std::shared_ptr<Socket> acceptor = get_peer(socket);
+  acceptor->boot_count = destination.boot_count_;
+  if (!destination.is_listening_) {
+    acceptor->is_closed = true;
+    send_close(acceptor, CloseReason::kRefused);
+    return;
+  }
+  destination.backlog_.push_back(acceptor);
+  if (destination.process_ != nullptr) {
+    destination.process_->request_poll();
+  }
+}
+
+void Network::send_frame(const std::shared_ptr<Socket>& socket, Packet packet) {
+  ++frame_count_;
+  const Frame frame = packet.get_frame();
+  scheduler_.update_fingerprint(compute_crc32c(frame.body) + frame.payload.size());
+  const FrameAction action = frame_filter_
+                                 ? frame_filter_(*socket->host, *socket->peer->host, frame)
+                                 : FrameAction::kDeliver;
+  if (action == FrameAction::kHold) {
+    held_frames_.emplace_back(socket, std::move(packet));
+    return;
+  }
+  if (action == FrameAction::kDrop || socket->has_sent_close) {
+    return;
+  }
+  if (!frame.payload.empty() && random_.draw_boolean(frame_faults_.payload_flip_probability)) {
+    scheduler_.trace_event(socket->host->get_name(), "flip a payload bit in a frame to {}",
+                           socket->peer->host->get_name());
+    char& byte = packet.content[frame.body.size() + random_.draw_index(frame.payload.size())];
+    byte = static_cast<char>(byte ^ (1 << random_.draw_index(8)));
+  }
+  if (is_replica_frame(frame.type)) {
+    const bool is_delayed = random_.draw_boolean(frame_faults_.delay_probability);
+    if (is_delayed || random_.draw_boolean(frame_faults_.repeat_probability)) {
+      scheduler_.schedule_after(random_.draw_duration(100us, frame_faults_.max_delay),
+                                [this, socket, packet] {
+                                  if (!socket->has_sent_close) {
+                                    send_packet(socket, packet);
+                                  }
+                                });
+    }
+    if (is_delayed || random_.draw_boolean(frame_faults_.drop_probability)) {
+      return;
+    }
+  }
+  send_packet(socket, std::move(packet));
+}
+
+void Network::send_close(const std::shared_ptr<Socket>& socket, CloseReason reason) {
+  if (!std::exchange(socket->has_sent_close, true)) {
+    send_packet(socket, {.kind = Packet::Kind::kClosed, .close_reason = reason});
+  }
+}
+
+void Network::send_packet(const std::shared_ptr<Socket>& socket, Packet packet) {
+  const std::chrono::duration<double> transfer_time(static_cast<double>(packet.content.size()) /
+                                                    options_.bytes_per_second);
+  socket->link_idle_time = std::max(socket->link_idle_time, scheduler_.get_time()) +
+                           std::chrono::duration_cast<Duration>(transfer_time);
+  packet.arrival_time = socket->link_idle_time + draw_latency();
+  socket->unread_bytes += packet.content.size();
+  if (socket->sent_packets.empty()) {
+    scheduler_.schedule_at(packet.arrival_time,
+                           [this, socket] { deliver_packets(socket, kRetransmissionTimeout); });
+  }
+  socket->sent_packets.push_back(std::move(packet));
+}
+
+// Invariant: exactly one call is scheduled while socket->sent_packets is not empty.
+void Network::deliver_packets(const std::shared_ptr<Socket>& socket,
+                              Duration retransmission_timeout) {
+  const Host& source = *socket->host;
+  Socket& receiver = *socket->peer;
+  std::deque<Packet>& packets = socket->sent_packets;
+  if (!source.is_powered_ || socket->boot_count != source.boot_count_ ||
+      (socket->is_closed && receiver.is_closed)) {
+    packets.clear();
+    return;
+  }
+  if (!is_reachable(source, *receiver.host)) {
+    scheduler_.schedule_after(retransmission_timeout, [=, this] {
+      deliver_packets(socket, get_next_timeout(retransmission_timeout));
+    });
+    return;
+  }
+  if (receiver.is_closed) {
+    packets.clear();
+    if (receiver.boot_count != receiver.host->boot_count_) {  // The new kernel sends a reset.
+      receiver.boot_count = receiver.host->boot_count_;
+      receiver.has_sent_close = false;
+      send_close(get_peer(socket), CloseReason::kBroken);
+    }
+    return;
+  }
+  while (!packets.empty() && packets.front().arrival_time <= scheduler_.get_time()) {
+    receiver.received_packets.push_back(std::move(packets.front()));
+    packets.pop_front();
+  }
+  if (receiver.connection_id != kNoConnection) {
+    receiver.host->process_->notify_readable(get_peer(socket));
+  }
+  if (!packets.empty()) {
+    scheduler_.schedule_at(packets.front().arrival_time,
+                           [this, socket] { deliver_packets(socket, kRetransmissionTimeout); });
+  }
+}
+
+}  // namespace ramvol::sim

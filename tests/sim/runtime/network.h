@@ -1,0 +1,147 @@
+// Simulated TCP connections between hosts, and their faults.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/runtime.h"
+#include "sim/runtime/host.h"
+
+namespace ramvol::sim {
+
+struct NetworkOptions {
+  Duration min_latency = 50us;  // One way.
+  Duration max_latency = 200us;
+  double bytes_per_second = 1e9;               // Of each direction of each connection.
+  std::size_t socket_buffer_bytes = 1 * kMiB;  // Sent and not yet read by the receiving process.
+  // A blocked packet is retransmitted after 200 ms. If this is set the interval doubles each time,
+  // as in Linux, so an old connection stays silent long after a partition has healed.
+  bool has_retransmission_backoff = false;
+};
+
+// Faults that TCP itself never has. Each probability applies to one frame.
+struct FrameFaults {
+  // These three affect only the frames of the protocols between replicas.
+  double drop_probability = 0;
+  double repeat_probability = 0;
+  double delay_probability = 0;  // Later frames overtake a delayed one.
+  Duration max_delay = 3s;
+
+  double payload_flip_probability = 0;  // Affects every frame that has a payload.
+};
+
+enum class FrameAction : std::uint8_t { kDeliver, kDrop, kHold };
+using FrameFilter =
+    std::function<FrameAction(const Host& source, const Host& destination, const Frame& frame)>;
+
+struct Packet {
+  enum class Kind : std::uint8_t { kFrame, kAccepted, kClosed };
+
+  Kind kind = Kind::kFrame;
+  FrameType frame_type{};
+  CloseReason close_reason = CloseReason::kBroken;
+  std::size_t body_bytes = 0;
+  std::string content;  // The body, then the payload.
+  SimulatedTime arrival_time{};
+
+  [[nodiscard]] Frame get_frame() const;
+};
+
+// One end of a connection. Both ends share one allocation and one reference count.
+struct Socket {
+  Host* host = nullptr;
+  std::uint64_t boot_count = 0;  // Of the host. A reboot silently closes the socket.
+  Socket* peer = nullptr;
+  Principal principal;
+
+  ConnectionId connection_id{};  // In the host's process. None while in the backlog.
+  ConnectionHandler* handler = nullptr;
+  bool is_established = false;
+  bool is_closed = false;
+  bool has_sent_close = false;
+
+  std::deque<Packet> queued_packets;  // In the sending process, so lost if that crashes.
+  std::size_t queued_bytes = 0;
+  bool is_queue_observed = false;   // The process may be waiting for queued_bytes to shrink.
+  std::deque<Packet> sent_packets;  // In the kernel or on the wire.
+  std::size_t unread_bytes = 0;     // Sent and not yet read by the peer's process.
+  SimulatedTime link_idle_time{};
+  std::deque<Packet> received_packets;
+};
+
+// Hosts must outlive every event of the scheduler.
+class Network {
+ public:
+  Network(Scheduler& scheduler, Random random, NetworkOptions options);
+
+  [[nodiscard]] Scheduler& get_scheduler() const { return scheduler_; }
+
+  // Blocks one direction. Packets wait, and arrive by retransmission after the link is unblocked.
+  // A new connection needs both directions.
+  void block_link(const Host& source, const Host& destination);
+  void unblock_link(const Host& source, const Host& destination);
+  // Blocks both directions between the two hosts.
+  void partition_hosts(const Host& first, const Host& second);
+  // Blocks everything to and from `host`, also for hosts that are added later.
+  void isolate_host(const Host& host);
+  void reconnect_host(const Host& host);
+  void heal_partitions();
+
+  // Resets each connection of the host's process with the given probability.
+  void reset_connections(Host& host, double probability = 1);
+
+  void set_frame_faults(const FrameFaults& faults) { frame_faults_ = faults; }
+
+  // The filter sees each frame as it leaves its process. An empty filter delivers every frame.
+  void set_frame_filter(FrameFilter filter) { frame_filter_ = std::move(filter); }
+  // Sends the held frames. They arrive even if their sender has closed the connection or crashed
+  // since, unless the receiver has closed it.
+  void release_held_frames();
+
+  [[nodiscard]] std::uint64_t get_frame_count() const { return frame_count_; }
+
+  // The rest is for Host and Process.
+
+  Address register_host(Host& host);
+  Random create_random() { return random_.create_child(); }
+
+  std::shared_ptr<Socket> connect_socket(Host& source, const Address& address,
+                                         const Principal& principal);
+  void accept_socket(const std::shared_ptr<Socket>& socket);
+  // Moves queued packets into the socket buffer while it has room.
+  void transmit_packets(const std::shared_ptr<Socket>& socket);
+  // Removes the first received packet.
+  Packet read_packet(Socket& socket);
+  void close_socket(const std::shared_ptr<Socket>& socket);
+
+ private:
+  [[nodiscard]] bool is_reachable(const Host& source, const Host& destination) const;
+  [[nodiscard]] Duration get_next_timeout(Duration timeout) const;
+  Duration draw_latency();
+
+  void deliver_connect(const std::shared_ptr<Socket>& socket, Duration retransmission_timeout);
+  void send_frame(const std::shared_ptr<Socket>& socket, Packet packet);
+  void send_close(const std::shared_ptr<Socket>& socket, CloseReason reason);
+  void send_packet(const std::shared_ptr<Socket>& socket, Packet packet);
+  void deliver_packets(const std::shared_ptr<Socket>& socket, Duration retransmission_timeout);
+
+  Scheduler& scheduler_;
+  Random random_;
+  NetworkOptions options_;
+  FrameFaults frame_faults_;
+  FrameFilter frame_filter_;
+  std::map<Address, Host*> hosts_;
+  std::set<std::pair<const Host*, const Host*>> blocked_links_;  // Never iterated.
+  std::set<const Host*> isolated_hosts_;                         // Never iterated.
+  std::vector<std::pair<std::shared_ptr<Socket>, Packet>> held_frames_;
+  std::uint64_t frame_count_ = 0;
+};
+
+}  // namespace ramvol::sim

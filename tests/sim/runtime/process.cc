@@ -1,0 +1,311 @@
+#include "sim/runtime/process.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "sim/runtime/frame_description.h"
+
+namespace ramvol::sim {
+namespace {
+
+// The time from an event to the step that handles it. Events within it share one step.
+constexpr Duration kMinWakeupDelay = 2us;
+constexpr Duration kMaxWakeupDelay = 60us;
+
+// A connection with more queued bytes is broken, as in EventLoop.
+constexpr std::size_t kMaxQueuedBytes = 64 * kMiB;
+
+// A process that runs this many steps without input within one second never sleeps.
+constexpr std::uint64_t kMaxIdleStepsPerSecond = 10'000;
+
+}  // namespace
+
+Process::Process(Host& host, ProcessOptions options)
+    : host_(host),
+      scheduler_(host.get_scheduler()),
+      network_(host.get_network()),
+      options_(std::move(options)),
+      random_(host.random_.create_child()) {
+  RAMVOL_CHECK(host.process_ == nullptr, "host={} already has a process", host.get_name());
+  host.process_ = this;
+}
+
+Process::~Process() { terminate_process(); }
+
+void Process::post_task(std::function<void()> task) {
+  tasks_.push_back(std::move(task));
+  request_poll();
+}
+
+bool Process::execute_task(const std::function<void()>& task) {
+  return run_guarded([&] {
+    task();
+    flush();
+    request_poll();
+  });
+}
+
+void Process::terminate_process() {
+  if (std::exchange(is_terminated_, true)) {
+    return;
+  }
+  for (const auto& [connection_id, socket] : std::exchange(sockets_, {})) {
+    network_.close_socket(socket);
+  }
+  borrowed_payloads_.clear();
+  host_.process_ = nullptr;
+}
+
+void Process::add_poller(Poller& poller) {
+  pollers_.push_back(&poller);
+  request_poll();
+}
+
+void Process::remove_poller(Poller& poller) { std::ranges::replace(pollers_, &poller, nullptr); }
+
+void Process::request_poll() {
+  if (next_step_time_ > scheduler_.get_time() + kMaxWakeupDelay) {
+    schedule_step(scheduler_.get_time());
+  }
+}
+
+void Process::set_accept_handler(ConnectionHandler& handler) {
+  accept_handler_ = &handler;
+  request_poll();
+}
+
+ConnectionId Process::connect(const Address& address, ConnectionHandler& handler) {
+  if (is_terminated_) {
+    return kNoConnection;
+  }
+  return register_socket(network_.connect_socket(host_, address, options_.principal), handler);
+}
+
+void Process::send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
+                   std::span<const Bytes> payload) {
+  const auto entry = sockets_.find(connection_id);
+  if (entry == sockets_.end()) {
+    return;
+  }
+  Socket& socket = *entry->second;
+  Packet packet{.frame_type = type};
+  std::size_t payload_bytes = 0;
+  for (const Bytes part : body) {
+    packet.body_bytes += part.size();
+  }
+  for (const Bytes part : payload) {
+    payload_bytes += part.size();
+  }
+  if (packet.body_bytes > kMaxFrameBodyBytes || payload_bytes > kMaxFramePayloadBytes ||
+      socket.queued_bytes > kMaxQueuedBytes) {
+    scheduler_.report_violation(
+        "{} exceeds a limit of the transport: frame_type={} body_bytes={} payload_bytes={} "
+        "queued_bytes={}",
+        host_.get_name(), get_value(type), packet.body_bytes, payload_bytes, socket.queued_bytes);
+  }
+  packet.content.reserve(packet.body_bytes + payload_bytes);
+  for (const Bytes part : body) {
+    packet.content.append(to_string_view(part));
+  }
+  for (const Bytes part : payload) {
+    packet.content.append(to_string_view(part));
+    borrowed_payloads_.push_back({part, compute_crc32c(part)});
+  }
+  socket.queued_bytes += packet.content.size();
+  socket.queued_packets.push_back(std::move(packet));
+  if (flushable_connection_ids_.empty() || flushable_connection_ids_.back() != connection_id) {
+    flushable_connection_ids_.push_back(connection_id);
+  }
+}
+
+void Process::flush() {
+  for (const BorrowedPayload& payload : borrowed_payloads_) {
+    if (compute_crc32c(payload.bytes) != payload.checksum) {
+      scheduler_.report_violation("{} changed a payload of length={} between send() and flush()",
+                                  host_.get_name(), payload.bytes.size());
+    }
+  }
+  borrowed_payloads_.clear();
+  for (const ConnectionId connection_id : flushable_connection_ids_) {
+    if (const auto entry = sockets_.find(connection_id); entry != sockets_.end()) {
+      Socket& socket = *entry->second;
+      const std::size_t queued_bytes = socket.queued_bytes;
+      network_.transmit_packets(entry->second);
+      if (socket.queued_bytes < queued_bytes && std::exchange(socket.is_queue_observed, false)) {
+        request_poll();
+      }
+    }
+  }
+  flushable_connection_ids_.clear();
+}
+
+std::size_t Process::get_queued_bytes(ConnectionId connection_id) {
+  const auto entry = sockets_.find(connection_id);
+  if (entry == sockets_.end()) {
+    return 0;
+  }
+  Socket& socket = *entry->second;
+  socket.is_queue_observed = socket.queued_bytes > 0;
+  return socket.queued_bytes;
+}
+
+void Process::close(ConnectionId connection_id) {
+  if (const auto entry = sockets_.extract(connection_id)) {
+    network_.close_socket(entry.mapped());
+  }
+}
+
+bool Process::is_local_address(const Address& address) {
+  return address == host_.get_address() ||
+         (options_.colocated_host != nullptr && address == options_.colocated_host->get_address());
+}
+
+void Process::notify_readable(std::shared_ptr<Socket> socket) {
+  readable_sockets_.push_back(std::move(socket));
+  request_poll();
+}
+
+void Process::notify_writable(ConnectionId connection_id) {
+  flushable_connection_ids_.push_back(connection_id);
+  request_poll();
+}
+
+std::vector<std::shared_ptr<Socket>> Process::list_sockets() const {
+  std::vector<std::shared_ptr<Socket>> sockets;
+  for (const auto& [connection_id, socket] : sockets_) {
+    if (socket->is_established) {
+      sockets.push_back(socket);
+    }
+  }
+  return sockets;
+}
+
+void Process::schedule_step(SimulatedTime time) {
+  time = std::max(time, scheduler_.get_time()) +
+         random_.draw_duration(kMinWakeupDelay, kMaxWakeupDelay);
+  if (time < next_step_time_) {
+    next_step_time_ = time;
+    // The event refers to the host, because this process may not exist when it runs.
+    scheduler_.schedule_at(time, [host = &host_, time] {
+      if (host->process_ != nullptr && host->process_->next_step_time_ == time) {
+        host->process_->run_step();
+      }
+    });
+  }
+}
+
+void Process::run_step() {
+  next_step_time_ = SimulatedTime::max();
+  if (host_.is_paused()) {
+    return;
+  }
+  run_guarded([this] {
+    check_busy_loop(!readable_sockets_.empty() || !tasks_.empty());
+    accept_connections();
+    // epoll reports ready sockets in no specified order.
+    std::vector<std::shared_ptr<Socket>> sockets = std::exchange(readable_sockets_, {});
+    while (!sockets.empty()) {
+      std::swap(random_.draw_element(sockets), sockets.back());
+      read_socket(sockets.back());
+      sockets.pop_back();
+    }
+    for (const std::function<void()>& task : std::exchange(tasks_, {})) {
+      task();
+    }
+    const Time deadline = run_pollers();
+    flush();
+    if (deadline != kNever) {
+      schedule_step(host_.get_clock().predict_time(deadline));
+    }
+    if (options_.after_step) {
+      options_.after_step();
+    }
+  });
+}
+
+bool Process::run_guarded(const std::function<void()>& action) {
+  scheduler_.set_log_source(host_.get_name());
+  try {
+    action();
+    return true;
+  } catch (const ProcessKilled&) {
+    terminate_process();
+  }
+  std::exchange(options_.after_kill, {})();
+  return false;
+}
+
+void Process::accept_connections() {
+  while (accept_handler_ != nullptr && !host_.backlog_.empty()) {
+    const std::shared_ptr<Socket> socket = std::move(host_.backlog_.front());
+    host_.backlog_.pop_front();
+    if (!socket->received_packets.empty()) {  // The initiator has closed the connection.
+      network_.close_socket(socket);
+      continue;
+    }
+    const ConnectionId connection_id = register_socket(socket, *accept_handler_);
+    network_.accept_socket(socket);
+    accept_handler_->handle_accept(connection_id, socket->principal);
+  }
+}
+
+void Process::read_socket(const std::shared_ptr<Socket>& socket) {
+  while (!socket->received_packets.empty()) {
+    const Packet packet = network_.read_packet(*socket);
+    switch (packet.kind) {
+      case Packet::Kind::kAccepted:
+        socket->is_established = true;
+        flushable_connection_ids_.push_back(socket->connection_id);
+        break;
+      case Packet::Kind::kFrame:
+        if (scheduler_.is_tracing(TraceLevel::kFrames)) {
+          scheduler_.trace_event(host_.get_name(), "from {}: {}", socket->peer->host->get_name(),
+                                 describe_frame(packet.get_frame()));
+        }
+        socket->handler->handle_frame(socket->connection_id, packet.get_frame());
+        break;
+      case Packet::Kind::kClosed:
+        if (scheduler_.is_tracing(TraceLevel::kFrames)) {
+          scheduler_.trace_event(host_.get_name(), "from {}: close_reason={}",
+                                 socket->peer->host->get_name(), get_value(packet.close_reason));
+        }
+        close(socket->connection_id);
+        socket->handler->handle_close(socket->connection_id, packet.close_reason);
+        break;
+    }
+  }
+}
+
+Time Process::run_pollers() {
+  Time deadline = kNever;
+  // NOLINTNEXTLINE(modernize-loop-convert): a poller may add another.
+  for (std::size_t index = 0; index < pollers_.size(); ++index) {
+    if (pollers_[index] != nullptr) {
+      deadline = std::min(deadline, pollers_[index]->poll());
+    }
+  }
+  std::erase(pollers_, nullptr);
+  return deadline;
+}
+
+void Process::check_busy_loop(bool has_input) {
+  if (scheduler_.get_time() - idle_period_start_time_ > 1s) {
+    idle_period_start_time_ = scheduler_.get_time();
+    idle_step_count_ = 0;
+  }
+  if (!has_input && ++idle_step_count_ > kMaxIdleStepsPerSecond) {
+    scheduler_.report_violation("{} is in a busy loop: idle_step_count={} within one second",
+                                host_.get_name(), idle_step_count_);
+  }
+}
+
+ConnectionId Process::register_socket(const std::shared_ptr<Socket>& socket,
+                                      ConnectionHandler& handler) {
+  last_connection_id_ = get_next(last_connection_id_);
+  socket->connection_id = last_connection_id_;
+  socket->handler = &handler;
+  sockets_.emplace(last_connection_id_, socket);
+  return last_connection_id_;
+}
+
+}  // namespace ramvol::sim

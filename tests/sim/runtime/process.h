@@ -1,0 +1,104 @@
+// The Runtime of one simulated process. A step is one iteration of its event loop: accept, read,
+// poll and flush. Other processes run only between steps.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/runtime.h"
+#include "sim/runtime/network.h"
+
+namespace ramvol::sim {
+
+// Thrown through production code to end its process at that instruction.
+struct ProcessKilled {};
+
+struct ProcessOptions {
+  Principal principal;
+  // The host whose address counts as local, besides the process's own.
+  const Host* colocated_host = nullptr;
+  // Runs after each step that completed.
+  std::function<void()> after_step;
+  // Runs after ProcessKilled has unwound a step. May destroy the Process.
+  std::function<void()> after_kill;
+};
+
+class Process : public Runtime {
+ public:
+  Process(Host& host, ProcessOptions options);
+  ~Process() override;
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+
+  // Runs `task` in the next step, so not while the host is paused.
+  void post_task(std::function<void()> task);
+
+  // Runs `task` now, even while the host is paused, and schedules a step. Returns false if the task
+  // killed the process, which may then be destroyed.
+  bool execute_task(const std::function<void()>& task);
+
+  // Closes every connection and drops the queued frames. From then on the Runtime methods have no
+  // effect, so destructors of production objects cannot send anything.
+  void terminate_process();
+
+  // Runtime.
+  Time get_time() override { return host_.get_clock().read_time(); }
+  std::uint64_t generate_random() override { return random_.generate(); }
+  void add_poller(Poller& poller) override;
+  void remove_poller(Poller& poller) override;
+  void request_poll() override;
+  void set_accept_handler(ConnectionHandler& handler) override;
+  ConnectionId connect(const Address& address, ConnectionHandler& handler) override;
+  void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
+            std::span<const Bytes> payload) override;
+  void flush() override;
+  std::size_t get_queued_bytes(ConnectionId connection_id) override;
+  void close(ConnectionId connection_id) override;
+  bool is_local_address(const Address& address) override;
+
+  // For Network.
+  void notify_readable(std::shared_ptr<Socket> socket);
+  void notify_writable(ConnectionId connection_id);
+  [[nodiscard]] std::vector<std::shared_ptr<Socket>> list_sockets() const;
+
+ private:
+  // A payload part that the sender must not change before flush().
+  struct BorrowedPayload {
+    Bytes bytes;
+    std::uint32_t checksum;
+  };
+
+  void schedule_step(SimulatedTime time);
+  void run_step();
+  bool run_guarded(const std::function<void()>& action);
+  void accept_connections();
+  void read_socket(const std::shared_ptr<Socket>& socket);
+  Time run_pollers();
+  void check_busy_loop(bool has_input);
+  ConnectionId register_socket(const std::shared_ptr<Socket>& socket, ConnectionHandler& handler);
+
+  Host& host_;
+  Scheduler& scheduler_;
+  Network& network_;
+  ProcessOptions options_;
+  Random random_;
+  bool is_terminated_ = false;
+
+  SimulatedTime next_step_time_ = SimulatedTime::max();
+  SimulatedTime idle_period_start_time_{};
+  std::uint64_t idle_step_count_ = 0;  // Steps without input since idle_period_start_time_.
+
+  std::vector<Poller*> pollers_;  // A removed poller is null until the end of the step.
+  std::vector<std::function<void()>> tasks_;
+  ConnectionHandler* accept_handler_ = nullptr;
+  ConnectionId last_connection_id_{};
+  std::map<ConnectionId, std::shared_ptr<Socket>> sockets_;
+  std::vector<std::shared_ptr<Socket>> readable_sockets_;
+  std::vector<ConnectionId> flushable_connection_ids_;
+  std::vector<BorrowedPayload> borrowed_payloads_;
+};
+
+}  // namespace ramvol::sim
