@@ -1,6 +1,7 @@
 #include "base/error.h"
 
 #include <cerrno>
+#include <cstdio>
 #include <system_error>
 
 namespace ramvol {
@@ -52,6 +53,11 @@ int get_errno(ErrorCode code) { return get_traits(code).errno_value; }
 
 std::string format_error(const Error& error) {
   return fmt::format("{}: {}", get_error_name(error.code), error.message);
+}
+
+int report_error(const Error& error) {
+  std::fputs((format_error(error) + "\n").c_str(), stderr);
+  return get_exit_code(error.code);
 }
 
 tl::unexpected<Error> make_system_error(std::string_view operation) {

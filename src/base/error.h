@@ -22,6 +22,9 @@ template <typename... Arguments>
 // Returns the process exit code that stands for `code`.
 int get_exit_code(ErrorCode code);
 
+// Prints `error` to stderr, and returns its exit code.
+int report_error(const Error& error);
+
 // Returns the errno value that stands for `code` in a mount.
 int get_errno(ErrorCode code);
 

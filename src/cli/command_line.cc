@@ -11,11 +11,6 @@
 namespace ramvol {
 namespace {
 
-int report_error(const Error& error) {
-  std::fputs((format_error(error) + "\n").c_str(), stderr);
-  return get_exit_code(error.code);
-}
-
 template <typename Value>
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value& target,
                                const std::string& description,
