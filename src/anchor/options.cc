@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/config_file.h"
 #include "base/error.h"
+#include "base/names.h"
 #include "base/units.h"
 #include "segment/segment_hooks.h"
 
@@ -18,8 +19,6 @@ namespace ramvol {
 namespace {
 
 constexpr const char* kDefaultListenAddress = "127.0.0.1:7400";
-constexpr std::size_t kMaxLabelLength = 64;
-constexpr std::size_t kMaxSeedCount = 64;
 constexpr std::uint64_t kMaxSegmentBytes = 8192 * kGiB;
 
 struct Setting {
@@ -30,7 +29,7 @@ struct Setting {
 };
 
 Result<std::string> parse_label(const std::string& text) {
-  return validate_label(text).map([&] { return text; });
+  return validate_name("name", text, kMaxNodeNameLength).map([&] { return text; });
 }
 
 Result<std::uint64_t> parse_segment_size(const std::string& text) {
@@ -146,7 +145,7 @@ bool is_wildcard_address(const Address& address) {
 
 // Fills in the defaults that depend on other options, and checks the options against each other.
 Result<AnchorOptions> complete_options(AnchorOptions options) {
-  RAMVOL_RETURN_IF_ERROR(validate_label(options.name));
+  RAMVOL_RETURN_IF_ERROR(validate_name("host name", options.name, kMaxNodeNameLength));
   if (options.failure_domain.empty()) {
     options.failure_domain = options.name;
   }
@@ -207,21 +206,6 @@ Result<std::optional<AnchorOptions>> parse_anchor_options(int argument_count,
   }
   RAMVOL_RETURN_IF_ERROR(apply_flags(program, settings));
   return complete_options(options);
-}
-
-Result<void> validate_label(std::string_view label) {
-  const auto is_allowed = [](char character) {
-    return absl::ascii_isalnum(character) ||
-           std::string_view("._-").find(character) != std::string_view::npos;
-  };
-  if (label.empty() || label.size() > kMaxLabelLength || !absl::ascii_isalnum(label.front()) ||
-      !std::ranges::all_of(label, is_allowed)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "name=\"{}\" must have 1 to {} letters, digits, '.', '_' or '-', and start "
-                      "with a letter or digit",
-                      absl::CHexEscape(std::string(label)), kMaxLabelLength);
-  }
-  return {};
 }
 
 Result<void> validate_segment_size(std::uint64_t segment_bytes) {

@@ -14,6 +14,7 @@
 namespace ramvol {
 
 inline constexpr std::size_t kHugePageBytes = 2 * kMiB;
+inline constexpr std::size_t kMaxSeedCount = 64;
 
 struct AnchorOptions {
   std::string name;
@@ -31,9 +32,6 @@ struct AnchorOptions {
 // Flags take precedence over the file. Returns nothing after it has printed the help or version.
 Result<std::optional<AnchorOptions>> parse_anchor_options(int argument_count,
                                                           const char* const* arguments);
-
-// For a node name and a failure domain.
-Result<void> validate_label(std::string_view label);
 
 Result<void> validate_segment_size(std::uint64_t segment_bytes);
 
