@@ -28,7 +28,4 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path);
 // Replaces `path` atomically. The file has mode 0600 if it holds a token.
 Result<void> write_client_config(const std::filesystem::path& path, const ClientConfig& config);
 
-// Parses "between-hosts", "always" or "never", in any letter case.
-Result<TlsPolicy> parse_tls_policy(std::string_view text);
-
 }  // namespace ramvol

@@ -93,6 +93,7 @@ void EventLoop::run_pollers() {
   is_dispatching_ = true;
   is_poll_requested_ = false;
   poller_deadline_ = kNever;
+  transport_->start_polling();
   for (std::size_t index = 0; index < pollers_.size(); ++index) {  // A poller may add another.
     if (pollers_[index] != nullptr) {
       const Time deadline = pollers_[index]->poll();

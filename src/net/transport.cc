@@ -215,7 +215,6 @@ void Transport::finish_events() {
     }
   }
   destroy_closed_connections();
-  context_.has_observed_queue_shrunk = false;  // The pollers run next.
 }
 
 void Transport::run_maintenance(Time now) {

@@ -35,6 +35,9 @@ class Transport {
   // Applies the timeouts and reports the closed connections. Follows each batch of events.
   void finish_events();
 
+  // Called before the pollers run, which then see the current length of every queue.
+  void start_polling() { context_.has_observed_queue_shrunk = false; }
+
   // Returns when the loop must run again even if no event arrives.
   [[nodiscard]] Time get_deadline() const;
 

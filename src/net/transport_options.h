@@ -16,6 +16,10 @@ enum class TlsPolicy : std::uint8_t {
   kNever,
 };
 
+// The names are "between-hosts", "always" and "never". Parsing ignores the letter case.
+Result<TlsPolicy> parse_tls_policy(std::string_view text);
+std::string_view get_tls_policy_name(TlsPolicy policy);
+
 struct TransportOptions {
   Credential credential;  // A loop with listeners needs the cluster secret.
   // Reach a node on this host through its Unix socket. Clients set it; daemons do not.

@@ -1,0 +1,1 @@
+ramvol_add_library(api ramvol_net ramvol_wire)

@@ -1,0 +1,116 @@
+#include "api/client_config.h"
+
+#include <toml++/toml.h>
+
+#include <cstdlib>
+#include <sstream>
+
+#include "api/token.h"
+#include "base/config_file.h"
+#include "base/error.h"
+#include "base/small_file.h"
+
+namespace ramvol {
+namespace {
+
+Result<void> validate_config(const std::filesystem::path& path, const ClientConfig& config) {
+  if (config.secret_file.empty() == config.token.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}: set exactly one of the keys secret_file and token", path.string());
+  }
+  if (config.seeds.empty() && config.token.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}: key=seeds must list at least one node, as in seeds = [\"HOST:PORT\"]",
+                      path.string());
+  }
+  return {};
+}
+
+Result<void> add_seed(ClientConfig& config, const std::string& text) {
+  const Result<Address> address = resolve_address(text);
+  RAMVOL_RETURN_IF_ERROR(address);
+  if (address->port == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "address=\"{}\" has port=0", text);
+  }
+  config.seeds.push_back(*address);
+  return {};
+}
+
+template <typename Field>
+auto make_setter(Field& field) {
+  return [&field](const std::string& value) {
+    field = value;
+    return Result<void>();
+  };
+}
+
+Result<ClientConfig> parse_config_file(const std::filesystem::path& path) {
+  ClientConfig config;
+  const std::array<ConfigKey, 5> keys = {{
+      {.name = "seeds",
+       .set_value = [&](const std::string& value) { return add_seed(config, value); },
+       .is_list = true},
+      {.name = "secret_file", .set_value = make_setter(config.secret_file), .is_path = true},
+      {.name = "token",
+       .set_value =
+           [&](const std::string& value) {
+             return decode_token(value).map([&](const Token&) { config.token = value; });
+           }},
+      {.name = "local_node", .set_value = make_setter(config.local_node)},
+      {.name = "tls",
+       .set_value =
+           [&](const std::string& value) {
+             return parse_tls_policy(value).map([&](TlsPolicy tls) { config.tls_policy = tls; });
+           }},
+  }};
+  RAMVOL_RETURN_IF_ERROR(load_config_file(path, keys));
+  RAMVOL_RETURN_IF_ERROR(validate_config(path, config));
+  return config;
+}
+
+}  // namespace
+
+Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
+  if (!path.empty()) {
+    return parse_config_file(path);
+  }
+  const char* variable = std::getenv(kConfigVariable);
+  if (variable == nullptr || *variable == '\0') {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no client configuration: pass --config FILE or set {}; `ramvol cluster up "
+                      "--dir DIR` writes one to DIR/client.toml",
+                      kConfigVariable);
+  }
+  return parse_config_file(variable);
+}
+
+Result<void> write_client_config(const std::filesystem::path& path, const ClientConfig& config) {
+  RAMVOL_RETURN_IF_ERROR(validate_config(path, config));
+  toml::table table;
+  if (!config.seeds.empty()) {
+    toml::array seeds;
+    for (const Address& seed : config.seeds) {
+      seeds.push_back(format_address(seed));
+    }
+    table.insert("seeds", std::move(seeds));
+  }
+  const auto insert_unless_empty = [&](std::string_view key, std::string_view value) {
+    if (!value.empty()) {
+      table.insert(key, value);
+    }
+  };
+  insert_unless_empty("secret_file", config.secret_file.native());
+  insert_unless_empty("token", config.token);
+  insert_unless_empty("local_node", config.local_node);
+  if (config.tls_policy != TlsPolicy::kBetweenHosts) {
+    table.insert("tls", get_tls_policy_name(config.tls_policy));
+  }
+  std::ostringstream text;
+  text << toml::toml_formatter(
+              table, toml::format_flags::allow_unicode_strings | toml::format_flags::indentation)
+       << '\n';
+  return write_small_file(path, text.str(), config.token.empty() ? 0644 : 0600,
+                          ExistingFile::kReplace);
+}
+
+}  // namespace ramvol

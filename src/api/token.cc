@@ -1,0 +1,84 @@
+#include "api/token.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/strip.h>
+
+#include "base/error.h"
+
+namespace ramvol {
+namespace {
+
+// The text is the prefix and, in base64url: a CRC32C of the rest, a TokenHeader, the members and
+// the volume name. Only the volume id and is_read_only are authenticated; the rest is a hint.
+constexpr const char* kTokenPrefix = "ramvol1_";
+
+struct TokenHeader {
+  Key key{};
+  VolumeId volume_id{};
+  VolumeParameters parameters;
+  std::uint64_t configuration_version = 0;
+  ReplicaId leader_hint{};
+  std::uint16_t member_count = 0;
+  std::uint16_t is_read_only = 0;
+};
+
+std::optional<Token> decode_records(Bytes input) {
+  const auto checksum = consume_record<std::uint32_t>(input);
+  if (checksum != compute_crc32c(input)) {
+    return std::nullopt;
+  }
+  const auto header = consume_record<TokenHeader>(input);
+  if (!header || header->member_count > kMaxMembers) {
+    return std::nullopt;
+  }
+  Token token{.credential = {{header->volume_id, header->is_read_only != 0}, header->key},
+              .route = {.volume_id = header->volume_id,
+                        .parameters = header->parameters,
+                        .configuration = {.version = header->configuration_version},
+                        .leader_hint = header->leader_hint}};
+  for (std::size_t index = 0; index < header->member_count; ++index) {
+    const auto member = consume_record<Member>(input);
+    if (!member) {
+      return std::nullopt;
+    }
+    token.route.configuration.add_member(*member);
+  }
+  token.route.name = to_string_view(input);
+  return token;
+}
+
+}  // namespace
+
+std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_read_only) {
+  const TokenHeader header{
+      .key = derive_credential(secret, {route.volume_id, is_read_only}).key,
+      .volume_id = route.volume_id,
+      .parameters = route.parameters,
+      .configuration_version = route.configuration.version,
+      .leader_hint = route.leader_hint,
+      .member_count = static_cast<std::uint16_t>(route.configuration.member_count),
+      .is_read_only = is_read_only};
+  std::string records(to_string_view(get_record_bytes(header)));
+  records += to_string_view(std::as_bytes(route.configuration.get_members()));
+  records += route.name;
+  const std::uint32_t checksum = compute_crc32c(to_bytes(records));
+  records.insert(0, to_string_view(get_record_bytes(checksum)));
+  return kTokenPrefix + absl::WebSafeBase64Escape(records);
+}
+
+Result<Token> decode_token(std::string_view text) {
+  absl::string_view rest = absl::StripAsciiWhitespace(absl::string_view(text.data(), text.size()));
+  std::string records;
+  if (absl::ConsumePrefix(&rest, kTokenPrefix) && absl::WebSafeBase64Unescape(rest, &records)) {
+    if (std::optional<Token> token = decode_records(to_bytes(records))) {
+      return std::move(*token);
+    }
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the token with length={} is truncated or mistyped; use the whole output of "
+                    "`ramvol token create`, which starts with \"{}\"",
+                    text.size(), kTokenPrefix);
+}
+
+}  // namespace ramvol
