@@ -45,7 +45,8 @@ endfunction()
 
 enable_testing()
 add_custom_target(programs)  # Everything under src/, without the tests.
-file(GLOB components CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt)
+file(GLOB components CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt
+     bench/CMakeLists.txt)
 foreach(component ${components})
   cmake_path(GET component PARENT_PATH directory)
   add_subdirectory(${directory})

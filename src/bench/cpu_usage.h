@@ -14,6 +14,11 @@ struct CpuUsage {
   Duration nodes{};  // The anchors and their daemons, including daemons that have exited.
 };
 
+// Returns the totals since each process started.
 CpuUsage read_cpu_usage(const std::set<pid_t>& anchor_pids);
+
+inline CpuUsage operator-(const CpuUsage& later, const CpuUsage& earlier) {
+  return {later.client - earlier.client, later.nodes - earlier.nodes};
+}
 
 }  // namespace ramvol::bench

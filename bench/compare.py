@@ -1,0 +1,116 @@
+#!/usr/bin/python3
+"""Runs ramvol, its peers and the hardware limits alternately, and prints a table of ratios.
+
+Needs root. docs/benchmarks.md describes the rows and the method.
+"""
+
+import argparse
+import json
+import os
+import sys
+import time
+from pathlib import Path
+
+from suite.cases import CASES
+from suite.environment import BenchmarkError, Settings, enter_namespaces, report_progress
+from suite.rows import LINES, ROW_NAMES
+from suite.samples import Results, run_case
+from suite.table import format_table
+from suite.valkey import install_valkey
+
+DEFAULT_CPU_COUNT = 16
+OPTIONAL_PEERS = ("ceph", "glusterfs")
+
+
+def parse_names(text: str, valid_names: tuple[str, ...]) -> frozenset[str]:
+    canonical_names = {name.lower(): name for name in valid_names}
+    try:
+        return frozenset(canonical_names[name.strip().lower()] for name in text.split(","))
+    except KeyError as error:
+        raise argparse.ArgumentTypeError(f"{error} is not one of {', '.join(valid_names)}")
+
+
+def parse_cpu_list(text: str) -> list[int]:
+    ranges = [[int(bound) for bound in part.split("-", 1)] for part in text.split(",")]
+    cpus = sorted({cpu for bounds in ranges for cpu in range(bounds[0], bounds[-1] + 1)})
+    if not cpus or not set(cpus) <= os.sched_getaffinity(0):
+        raise argparse.ArgumentTypeError(f"{text} is not a subset of the available CPUs")
+    return cpus
+
+
+def parse_count(text: str) -> int:
+    if int(text) < 1:
+        raise argparse.ArgumentTypeError(f"{text} is less than 1")
+    return int(text)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--rows", type=lambda text: parse_names(text, ROW_NAMES), default=frozenset(ROW_NAMES),
+        help="rows to run, such as S1,S4,R1 (default: all)")
+    add("--quick", action="store_true", help="one short run at a tenth of the size")
+    add("--runs", type=parse_count, help="runs of each system (default: 3)")
+    add("--seconds", type=parse_count, help="measured period of each load (default: 2)")
+    add("--files", type=parse_count, help="files in the source tree (default: 10000)")
+    add("--flat", action="store_true", help="put half of the files in one directory")
+    add("--resident-mib", type=parse_count, help="data on each node in R1 (default: 1024)")
+    add("--with", dest="optional_peers", type=lambda text: parse_names(text, OPTIONAL_PEERS),
+        default=frozenset(), help="slow peers to add: ceph, glusterfs")
+    add("--no-peers", action="store_true", help="run only ramvol")
+    add("--cpus", type=parse_cpu_list, default=sorted(os.sched_getaffinity(0))[:DEFAULT_CPU_COUNT],
+        help=f"CPUs of all processes, such as 0-7,16 (default: the first {DEFAULT_CPU_COUNT})")
+    add("--build", type=Path, default=Path(__file__).resolve().parents[1] / "build",
+        help="the build directory (default: build)")
+    add("--json", type=Path, help="also write every sample to this file")
+    return parser.parse_args()
+
+
+def create_settings(arguments: argparse.Namespace) -> Settings:
+    is_quick = arguments.quick
+    return Settings(
+        rows=arguments.rows,
+        build_directory=arguments.build.resolve(),
+        cpus=arguments.cpus,
+        run_count=arguments.runs or (1 if is_quick else 3),
+        seconds=arguments.seconds or (1 if is_quick else 2),
+        file_count=arguments.files or (1000 if is_quick else 10000),
+        is_flat=arguments.flat,
+        working_set_mib=128 if is_quick else 1024,
+        resident_mib=arguments.resident_mib or (128 if is_quick else 1024),
+        has_peers=not arguments.no_peers,
+        optional_peers=arguments.optional_peers,
+    )
+
+
+def run_benchmarks(arguments: argparse.Namespace) -> int:
+    settings = create_settings(arguments)
+    lines = [line for line in LINES if line.row in settings.rows]
+    if settings.has_peers and any(line.peer == "valkey" for line in lines):
+        install_valkey(settings)
+    enter_namespaces(settings)
+
+    start_time = time.monotonic()
+    results: Results = {}
+    failures = []
+    for case_name in dict.fromkeys(line.case for line in lines):
+        try:
+            results[case_name] = run_case(case_name, CASES[case_name], settings)
+        except BenchmarkError as error:
+            failures.append(f"{case_name} failed: {error}")
+            report_progress(failures[-1])
+    if arguments.json:
+        arguments.json.write_text(json.dumps({"results": results, "failures": failures}) + "\n")
+    print(format_table(lines, results))
+    print(f"\n{len(settings.cpus)} CPUs, {settings.run_count} runs, {settings.file_count} files, "
+          f"{time.monotonic() - start_time:.0f} s, {len(failures)} failed cases")
+    return 1 if failures else 0
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(run_benchmarks(parse_arguments()))
+    except (BenchmarkError, OSError) as failure:
+        sys.exit(f"error: {failure}")
+    except KeyboardInterrupt:
+        sys.exit(130)

@@ -1,0 +1,163 @@
+// The hardware limit of a majority-acknowledged write on this machine. A client, a leader and two
+// followers move payloads over loopback TCP into resident memory, with no consensus, index or
+// checksum. Prints the JSON of `ramvol bench`.
+#include <arpa/inet.h>
+#include <netinet/tcp.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <array>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/check.h"
+#include "bench/report.h"
+
+namespace ramvol::bench {
+namespace {
+
+constexpr std::size_t kStoreBytes = 256 * kMiB;  // Larger than the last-level cache.
+constexpr std::size_t kHugePageBytes = 2 * kMiB;
+constexpr Duration kDuration = 1s;
+
+struct ProbeOptions {
+  std::size_t write_size = 4 * kKiB;
+  std::size_t batch_count = 1;
+  bool is_spinning = false;
+};
+
+// The memory of one replica, overwritten cyclically. It lasts until the process exits.
+class Store {
+ public:
+  Store() : memory_(static_cast<std::byte*>(aligned_alloc(kHugePageBytes, kStoreBytes))) {
+    madvise(memory_, kStoreBytes, MADV_HUGEPAGE);
+    std::memset(memory_, 1, kStoreBytes);
+  }
+
+  MutableBytes allocate_bytes(std::size_t size) {
+    const std::size_t offset = next_offset_ + size > kStoreBytes ? 0 : next_offset_;
+    next_offset_ = offset + size;
+    return {memory_ + offset, size};
+  }
+
+ private:
+  std::byte* memory_;
+  std::size_t next_offset_ = 0;
+};
+
+// One end of a TCP connection.
+struct Endpoint {
+  void send_bytes(Bytes bytes) const {
+    RAMVOL_CHECK(send(descriptor, bytes.data(), bytes.size(), 0) == std::ssize(bytes));
+  }
+
+  void receive_bytes(MutableBytes bytes) const {
+    while (!bytes.empty()) {
+      const ssize_t count = recv(descriptor, bytes.data(), bytes.size(), receive_flags);
+      RAMVOL_CHECK(count > 0 || errno == EAGAIN, "errno={}", errno);
+      bytes = bytes.subspan(std::max<ssize_t>(count, 0));
+    }
+  }
+
+  void send_acknowledgement() const { send_bytes(to_bytes("a")); }
+
+  void receive_acknowledgement() const {
+    std::array<std::byte, 1> acknowledgement{};
+    receive_bytes(acknowledgement);
+  }
+
+  int descriptor;
+  int receive_flags;
+};
+
+struct Link {
+  Endpoint sender;
+  Endpoint receiver;
+};
+
+Link connect_link(const ProbeOptions& options) {
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* generic_address = reinterpret_cast<sockaddr*>(&address);
+  socklen_t length = sizeof address;
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  const int sender = socket(AF_INET, SOCK_STREAM, 0);
+  RAMVOL_CHECK(bind(listener, generic_address, length) == 0 && listen(listener, 1) == 0 &&
+                   getsockname(listener, generic_address, &length) == 0 &&
+                   connect(sender, generic_address, length) == 0,
+               "errno={}", errno);
+  const int receiver = accept(listener, nullptr, nullptr);
+  close(listener);
+  const int is_enabled = 1;
+  for (const int descriptor : {sender, receiver}) {
+    setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled);
+  }
+  const int flags = options.is_spinning ? MSG_DONTWAIT : 0;
+  return {{sender, flags}, {receiver, flags}};
+}
+
+[[noreturn]] void run_follower(Endpoint leader, Store store, std::size_t size) {
+  while (true) {
+    leader.receive_bytes(store.allocate_bytes(size));
+    leader.send_acknowledgement();
+  }
+}
+
+// The first follower completes the majority. The second is awaited after the reply.
+[[noreturn]] void run_leader(Endpoint client, std::array<Endpoint, 2> followers, Store store,
+                             std::size_t size) {
+  while (true) {
+    const MutableBytes payload = store.allocate_bytes(size);
+    client.receive_bytes(payload);
+    followers[0].send_bytes(payload);
+    followers[1].send_bytes(payload);
+    followers[0].receive_acknowledgement();
+    client.send_acknowledgement();
+    followers[1].receive_acknowledgement();
+  }
+}
+
+BenchResult run_probe(const ProbeOptions& options) {
+  const std::size_t size = options.write_size * options.batch_count;
+  const std::array links{connect_link(options), connect_link(options), connect_link(options)};
+  const std::array<Store, 3> stores;
+  std::thread(run_leader, links[0].receiver, std::array{links[1].sender, links[2].sender},
+              stores[0], size)
+      .detach();
+  std::thread(run_follower, links[1].receiver, stores[1], size).detach();
+  std::thread(run_follower, links[2].receiver, stores[2], size).detach();
+
+  const std::vector<std::byte> payload(size, std::byte{7});
+  BenchResult result{.duration = kDuration, .start_time = std::chrono::system_clock::now()};
+  OperationMeasurements& writes = result.measurements.writes;
+  const CpuUsage initial_usage = read_cpu_usage({});
+  auto send_time = std::chrono::steady_clock::now();
+  for (const auto end_time = send_time + kDuration; send_time < end_time;) {
+    links[0].sender.send_bytes(payload);
+    links[0].sender.receive_acknowledgement();
+    const auto now = std::chrono::steady_clock::now();
+    writes.latencies.record_latency(now - send_time);
+    send_time = now;
+    writes.operation_count += options.batch_count;
+    writes.byte_count += size;
+  }
+  result.cpu_usage = read_cpu_usage({}) - initial_usage;
+  return result;
+}
+
+}  // namespace
+}  // namespace ramvol::bench
+
+int main(int argument_count, char** arguments) {
+  ramvol::bench::ProbeOptions options;
+  CLI::App program("Measures replication over loopback TCP with no protocol");
+  program.add_option("--size", options.write_size, "Bytes per write")
+      ->check(CLI::Range(1, 1 << 21));
+  program.add_option("--batch", options.batch_count, "Writes per round trip")
+      ->check(CLI::Range(1, 128));
+  program.add_flag("--spin", options.is_spinning, "Poll the sockets instead of sleeping");
+  CLI11_PARSE(program, argument_count, arguments);
+  fmt::print("{}\n", build_json_report(run_probe(options), /*lists_volumes=*/false).dump());
+  std::fflush(stdout);
+  std::_Exit(0);  // The replica threads never return.
+}

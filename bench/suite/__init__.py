@@ -1,0 +1,1 @@
+"""The cases, peers and table of bench/compare.py."""

@@ -1,0 +1,143 @@
+"""Settings, isolation, and the control of child processes."""
+
+import contextlib
+import os
+import shlex
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+NAMESPACE_VARIABLE = "RAMVOL_BENCH_IN_NAMESPACES"
+WORK_DIRECTORY = Path("/run/bench")  # On a tmpfs that only the benchmark's namespace has.
+COMMAND_TIMEOUT_SECONDS = 1800
+START_TIMEOUT_SECONDS = 60
+STOP_TIMEOUT_SECONDS = 20
+
+
+class BenchmarkError(Exception):
+    """A command failed, or a result was wrong."""
+
+
+@dataclass(frozen=True)
+class Settings:
+    rows: frozenset[str]
+    build_directory: Path
+    cpus: list[int]
+    run_count: int
+    seconds: int
+    file_count: int
+    is_flat: bool
+    working_set_mib: int
+    resident_mib: int
+    has_peers: bool
+    optional_peers: frozenset[str]
+
+    def get_program(self, relative_path: str) -> Path:
+        path = self.build_directory / relative_path
+        if not path.exists():
+            raise BenchmarkError(f"{path} does not exist; run `make bench-programs`")
+        return path
+
+
+def report_progress(message: str) -> None:
+    print(message, file=sys.stderr, flush=True)
+
+
+def enter_namespaces(settings: Settings) -> None:
+    """Restart this program in its own network, mount and pid namespaces, on settings.cpus.
+
+    Only loopback is reachable, and no process, mount or file outlives the benchmark.
+    """
+    if NAMESPACE_VARIABLE not in os.environ:
+        if os.geteuid() != 0:
+            raise BenchmarkError("the benchmark creates namespaces and mounts; run it as root")
+        os.environ[NAMESPACE_VARIABLE] = "1"
+        # The shell is pid 1, and reaps the servers that detach from their parents.
+        os.execvp("unshare", ["unshare", "--net", "--mount-proc", "--pid", "--kill-child",
+                              "bash", "-c", '"$@"; exit', "bash", sys.executable, *sys.argv])
+    os.sched_setaffinity(0, settings.cpus)
+    run_command("ip", "link", "set", "lo", "up")
+    run_command("mount", "-t", "tmpfs", "tmpfs", WORK_DIRECTORY.parent)
+    WORK_DIRECTORY.mkdir()
+
+
+@contextlib.contextmanager
+def restrict_cpus(cpus: Sequence[int]) -> Iterator[None]:
+    """Processes that start within the block inherit `cpus`, and keep them."""
+    previous_cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cpus)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous_cpus)
+
+
+def create_directory(stack: contextlib.ExitStack) -> Path:
+    return Path(stack.enter_context(tempfile.TemporaryDirectory(dir=WORK_DIRECTORY)))
+
+
+def run_command(*arguments: object, **options: Any) -> str:
+    """Return the standard output. `options` go to subprocess.run."""
+    command = [str(argument) for argument in arguments]
+    try:
+        result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True,
+                                timeout=COMMAND_TIMEOUT_SECONDS, **options)
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise BenchmarkError(str(error)) from error
+    if result.returncode != 0:
+        raise BenchmarkError(f"`{shlex.join(command)}` exited with code {result.returncode}: "
+                             f"{result.stderr[-2000:]}")
+    return str(result.stdout)
+
+
+def run_shell(script: str, directory: Path) -> str:
+    return run_command("bash", "-e", "-o", "pipefail", "-c", script, cwd=directory)
+
+
+def wait_until(is_done: Callable[[], bool], description: str) -> None:
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    while not is_done():
+        if time.monotonic() > deadline:
+            raise BenchmarkError(f"timeout of {START_TIMEOUT_SECONDS} s before {description}")
+        time.sleep(0.01)
+
+
+def stop_process(process: subprocess.Popen[Any]) -> None:
+    process.terminate()
+    try:
+        process.wait(STOP_TIMEOUT_SECONDS)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        process.wait()
+
+
+def start_server(
+    stack: contextlib.ExitStack, is_ready: Callable[[], bool], *arguments: object, **options: Any
+) -> subprocess.Popen[bytes]:
+    """Start a foreground process, wait until is_ready(), and stop it when `stack` closes."""
+    command = [str(argument) for argument in arguments]
+    log_file = stack.enter_context(tempfile.TemporaryFile(dir=WORK_DIRECTORY))
+    try:
+        process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log_file,
+                                   stderr=log_file, **options)
+    except OSError as error:
+        raise BenchmarkError(str(error)) from error
+    stack.callback(stop_process, process)
+    wait_until(lambda: process.poll() is not None or is_ready(), f"{command[0]} was ready")
+    if process.returncode is not None:
+        log_file.seek(0)
+        raise BenchmarkError(f"`{shlex.join(command)}` exited with code {process.returncode}: "
+                             f"{log_file.read()[-2000:].decode(errors='replace')}")
+    return process
+
+
+def start_mount(stack: contextlib.ExitStack, *arguments: object) -> Path:
+    """Start a foreground FUSE server, with a new mount point as its last argument."""
+    mount_point = Path(tempfile.mkdtemp(dir=WORK_DIRECTORY))
+    start_server(stack, mount_point.is_mount, *arguments, mount_point)
+    return mount_point
