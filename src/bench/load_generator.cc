@@ -225,10 +225,7 @@ void LoadGenerator::record_timing(const Operation& operation, bool is_success) {
 }
 
 void LoadGenerator::record_error(const Error& error) {
-  ++measurements_.error_counts[get_error_name(error.code)];
-  if (!measurements_.first_error) {
-    measurements_.first_error = error;
-  }
+  measurements_.record_error(error);
   if (is_sweep_) {
     stop_phase();  // Each further operation could take a full timeout.
   }
@@ -242,8 +239,8 @@ void LoadGenerator::record_violation(const Operation& operation,
   ++measurements_.violation_counts[violation->name];
   if (!measurements_.first_violation) {
     violation->message =
-        fmt::format("volume={} block_size={} {}", operation.state->target.volume->name, block_size_,
-                    violation->message);
+        fmt::format("volume={} block_size={} {}", operation.state->target.volume->route.name,
+                    block_size_, violation->message);
     measurements_.first_violation = std::move(violation);
   }
 }

@@ -5,19 +5,19 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <string>
 #include <vector>
 
 #include "bench/measurements.h"
 #include "bench/workload.h"
 #include "ramvol/volume_io.h"
+#include "wire/volume_route.h"
 
 namespace ramvol::bench {
 
 // Shared by all threads.
 struct BenchVolume {
   std::size_t index = 0;
-  std::string name;
+  VolumeRoute route;
   std::uint64_t block_count = 0;
   std::unique_ptr<VolumeChecker> checker;
 };

@@ -11,6 +11,13 @@ void merge_operations(OperationMeasurements& total, const OperationMeasurements&
 
 }  // namespace
 
+void Measurements::record_error(const Error& error) {
+  ++error_counts[get_error_name(error.code)];
+  if (!first_error) {
+    first_error = error;
+  }
+}
+
 void Measurements::merge_measurements(const Measurements& other) {
   merge_operations(writes, other.writes);
   merge_operations(reads, other.reads);

@@ -35,6 +35,7 @@ struct IntervalMeasurements {
 };
 
 struct Measurements {
+  void record_error(const Error& error);
   void merge_measurements(const Measurements& other);
 
   OperationMeasurements writes;

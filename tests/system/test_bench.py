@@ -1,0 +1,43 @@
+"""`ramvol bench` on a real cluster."""
+
+import pytest
+
+from harness.programs import assert_error
+
+
+def test_open_loop_reports_checked_load_and_deletes_its_volumes(cluster):
+    report = cluster.run_json(
+        "bench", "--size", "mix", "--rate", 200, "--read-ratio", 0.5, "--readers", 2,
+        "--threads", 2, "--volumes", 5, "--volume-size", "4MiB", "--warm-up", "100ms",
+        "--duration", "2s", "--series", "500ms", "--per-volume",
+    )
+
+    assert (report["errors"], report["violations"]) == ({}, {})
+    for operations in (report["writes"], report["reads"]):
+        assert operations["count"] > 0
+        assert 0 < operations["p50_us"] <= operations["p99_us"] <= operations["max_us"]
+    completed_count = sum(interval["count"] for interval in report["series"])
+    assert completed_count + report["unsent_count"] == pytest.approx(400, abs=150)
+    assert sum(volume["write_count"] for volume in report["volumes"]) == report["writes"]["count"]
+    assert report["longest_stall_ms"] == max(v["longest_stall_ms"] for v in report["volumes"])
+    assert report["checked_bytes"] > 5 * 4 * 2**20
+    assert report["cpu"]["local_node_count"] == 5
+    assert report["cpu"]["us_per_write"] > 0
+    assert cluster.run_json("volume", "list") == []
+
+
+def test_named_volume_is_overwritten_only_on_request(cluster):
+    name = cluster.create_volume("existing", kind="block", size="2MiB")
+    data = b"user data" * 200_000
+    cluster.write_volume(name, data)
+    options = ("--volume", name, "--warm-up", 0, "--duration", "200ms", "--working-set", "1MiB")
+
+    assert_error(cluster.run("bench", *options, check=False), "invalid_argument")
+    assert cluster.read_volume(name, len(data)) == data
+
+    report = cluster.run_json("bench", *options, "--overwrite", "--depth", 8, "--size", 512)
+    assert report["checked_bytes"] == 2**20
+    contents = cluster.read_volume(name, len(data))
+    assert contents[: 2**20] != data[: 2**20]
+    assert contents[2**20:] == data[2**20:]
+    cluster.write_volume(name, data)  # The benchmark has released its attachment.
