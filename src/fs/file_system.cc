@@ -1,0 +1,284 @@
+#include "fs/file_system.h"
+
+#include <cerrno>
+
+#include "base/error.h"
+
+namespace ramvol {
+namespace {
+
+constexpr std::uint64_t kMinVolumeBytes = 64 * kKiB;
+
+tl::unexpected<int> to_file_error(const Error& error) {
+  return tl::unexpected(get_file_errno(error));
+}
+
+// Returns a callback that passes `result` on if its own argument is a success.
+template <typename T>
+Callback<void> bind_result(FileResult<T> result, FileCallback<T> callback) {
+  return [result = std::move(result),
+          callback = std::move(callback)](const Result<void>& outcome) mutable {
+    callback(outcome ? std::move(result) : to_file_error(outcome.error()));
+  };
+}
+
+FileResult<Bytes> check_readable(const Inode* inode, Bytes data) {
+  if (inode == nullptr) {
+    return tl::unexpected(ESTALE);
+  }
+  if (!inode->is_regular_file()) {
+    return tl::unexpected(inode->directory ? EISDIR : EINVAL);
+  }
+  return data;
+}
+
+}  // namespace
+
+// ENOENT would make a deleted volume look like a missing file.
+int get_file_errno(const Error& error) {
+  return error.code == ErrorCode::kNotFound ? ESTALE : get_errno(error.code);
+}
+
+FileSystem::FileSystem(std::shared_ptr<VolumeIo> volume, FileSystemOptions options)
+    : options_(std::move(options)),
+      channel_(std::move(volume), options_.get_time),
+      reader_(channel_) {}
+
+void FileSystem::load_metadata(Callback<void> callback) {
+  const AttachmentInfo& info = channel_.get_info();
+  if (info.kind != VolumeKind::kFiles) {
+    callback(make_error(ErrorCode::kInvalidArgument,
+                        "volume {} has kind=block and holds no files; export it with `ramvol nbd`",
+                        info.volume_name));
+    return;
+  }
+  if (info.size_bytes < kMinVolumeBytes) {
+    callback(make_error(ErrorCode::kInvalidArgument,
+                        "volume {} has size_bytes={}; a file system needs at least {}",
+                        info.volume_name, info.size_bytes, kMinVolumeBytes));
+    return;
+  }
+  reader_.fetch({}, [this, callback = std::move(callback)](const Result<Bytes>& result) {
+    if (result && is_writer()) {
+      writer_.emplace(channel_, options_, reader_.take_state());
+    }
+    callback(result.map([](Bytes) {}));
+  });
+}
+
+Time FileSystem::poll() { return writer_ ? writer_->delete_expired_orphans() : kNever; }
+
+const FileTree& FileSystem::get_tree() const {
+  return writer_ ? writer_->get_tree() : reader_.get_tree();
+}
+
+Result<void> FileSystem::check_failure() {
+  return writer_ ? writer_->check_failure() : Result<void>();
+}
+
+std::uint64_t FileSystem::get_known_version(InodeId inode_id) const {
+  const Inode* inode = get_tree().find_inode(inode_id);
+  return inode == nullptr ? 0 : inode->version;
+}
+
+template <typename T>
+void FileSystem::reply_when_confirmed(FileResult<T> result, FileCallback<T> callback) {
+  if (const Result<void> state = check_failure(); !state) {
+    callback(to_file_error(state.error()));
+  } else {
+    writer_->confirm_tree(bind_result(std::move(result), std::move(callback)));
+  }
+}
+
+// A writer evaluates first, because its tree may later be ahead of what it has confirmed.
+template <typename T, typename Evaluate>
+void FileSystem::run_query(Evaluate evaluate, FileCallback<T> callback) {
+  if (writer_) {
+    reply_when_confirmed<T>(evaluate(get_tree()), std::move(callback));
+    return;
+  }
+  reader_.fetch({}, [this, evaluate = std::move(evaluate),
+                     callback = std::move(callback)](const Result<Bytes>& result) {
+    callback(result ? FileResult<T>(evaluate(get_tree())) : to_file_error(result.error()));
+  });
+}
+
+template <typename Plan>
+void FileSystem::run_change(const Caller& caller, Plan plan, ChangeCallback callback) {
+  if (const Result<void> state = check_failure(); !state || !writer_) {
+    callback(state ? tl::unexpected(EROFS) : to_file_error(state.error()));
+    return;
+  }
+  FileResult<Transaction> transaction = plan(Planner(get_tree(), caller, options_.get_wall_time()));
+  const FileResult<FileStatus> status = [&]() -> FileResult<FileStatus> {
+    RAMVOL_RETURN_IF_ERROR(transaction);
+    RAMVOL_RETURN_IF_ERROR(writer_->commit_transaction(*transaction));
+    return get_tree().get_inode(transaction->inode_id).get_status();
+  }();
+  if (status && !transaction->encoder.finish_frames().empty()) {
+    writer_->await_changes(bind_result(status, std::move(callback)));
+  } else {
+    reply_when_confirmed(status, std::move(callback));
+  }
+}
+
+void FileSystem::await_changes(Callback<void> callback) {
+  if (writer_) {
+    writer_->await_changes(std::move(callback));
+  } else {
+    callback({});
+  }
+}
+
+void FileSystem::look_up_entry(Caller caller, EntryName entry, FileCallback<FileStatus> callback) {
+  run_query<FileStatus>(
+      [caller = std::move(caller),
+       entry = std::move(entry)](const FileTree& tree) -> FileResult<FileStatus> {
+        const FileResult<ResolvedEntry> resolved = resolve_entry(tree, caller, entry);
+        RAMVOL_RETURN_IF_ERROR(resolved);
+        if (resolved->inode == nullptr) {
+          return tl::unexpected(ENOENT);
+        }
+        return resolved->inode->get_status();
+      },
+      std::move(callback));
+}
+
+void FileSystem::get_status(Caller caller, InodeId inode_id, int access_mask,
+                            FileCallback<FileStatus> callback) {
+  run_query<FileStatus>(
+      [caller = std::move(caller), inode_id, access_mask](const FileTree& tree) {
+        return access_inode(tree, caller, inode_id, access_mask).map(&Inode::get_status);
+      },
+      std::move(callback));
+}
+
+void FileSystem::read_link(Caller caller, InodeId inode_id, FileCallback<std::string> callback) {
+  run_query<std::string>(
+      [caller = std::move(caller), inode_id](const FileTree& tree) -> FileResult<std::string> {
+        const FileResult<const Inode*> inode = access_inode(tree, caller, inode_id);
+        RAMVOL_RETURN_IF_ERROR(inode);
+        if ((*inode)->link_target.empty()) {
+          return tl::unexpected(EINVAL);
+        }
+        return (*inode)->link_target;
+      },
+      std::move(callback));
+}
+
+void FileSystem::list_directory(InodeId inode_id, std::uint64_t cookie, std::size_t max_count,
+                                FileCallback<std::vector<DirectoryEntry>> callback) {
+  run_query<std::vector<DirectoryEntry>>(
+      [=](const FileTree& tree) { return list_entries(tree, inode_id, cookie, max_count); },
+      std::move(callback));
+}
+
+void FileSystem::seek_hole_or_data(InodeId inode_id, std::uint64_t offset, bool is_hole,
+                                   FileCallback<std::uint64_t> callback) {
+  run_query<std::uint64_t>(
+      [=](const FileTree& tree) {
+        return access_inode(tree, {}, inode_id).and_then([&](const Inode* inode) {
+          return find_hole_or_data(*inode, offset, is_hole);
+        });
+      },
+      std::move(callback));
+}
+
+void FileSystem::get_usage(FileCallback<FileSystemUsage> callback) {
+  run_query<FileSystemUsage>(
+      [this](const FileTree& tree) {
+        SpaceBudget budget{channel_.get_info().size_bytes / kPageSize, tree.get_page_count(),
+                           tree.get_metadata_bytes()};
+        std::uint64_t inode_count = tree.get_inode_count();
+        for (const InodeId inode_id : tree.get_orphan_ids()) {
+          if (options_.get_inode_use(inode_id) != InodeUse::kOpen) {
+            const Inode& orphan = tree.get_inode(inode_id);
+            budget.data_pages -= orphan.pages.get_page_count();
+            budget.metadata_bytes -= get_inode_metadata_bytes(orphan);
+            --inode_count;
+          }
+        }
+        return FileSystemUsage{budget.total_pages, budget.get_free_pages(), inode_count};
+      },
+      std::move(callback));
+}
+
+void FileSystem::read_file(InodeId inode_id, std::uint64_t offset, std::size_t length,
+                           FileCallback<Bytes> callback) {
+  if (length > kMaxTransferBytes) {
+    callback(tl::unexpected(EINVAL));
+    return;
+  }
+  offset = std::min(offset, kMaxFileBytes);
+  if (!writer_) {
+    reader_.fetch({inode_id, offset, std::min(length, kMaxFileBytes - offset)},
+                  [this, inode_id, callback = std::move(callback)](const Result<Bytes>& data) {
+                    callback(data ? check_readable(get_tree().find_inode(inode_id), *data)
+                                  : to_file_error(data.error()));
+                  });
+    return;
+  }
+  const Inode* inode = get_tree().find_inode(inode_id);
+  const FileResult<Bytes> empty_result = check_readable(inode, {});
+  if (!empty_result || inode->clamp_length(offset, length) == 0 || !check_failure()) {
+    reply_when_confirmed(empty_result, std::move(callback));
+    return;
+  }
+  writer_->read_data(*inode, {inode_id, offset, inode->clamp_length(offset, length)},
+                     [callback = std::move(callback)](const Result<Bytes>& data) {
+                       callback(data ? FileResult<Bytes>(*data) : to_file_error(data.error()));
+                     });
+}
+
+void FileSystem::create_inode(const Caller& caller, const EntryName& entry,
+                              const NewInode& new_inode, ChangeCallback callback) {
+  run_change(
+      caller, [&](const Planner& planner) { return planner.plan_create(entry, new_inode); },
+      std::move(callback));
+}
+
+void FileSystem::link_inode(const Caller& caller, InodeId inode_id, const EntryName& entry,
+                            ChangeCallback callback) {
+  run_change(
+      caller, [&](const Planner& planner) { return planner.plan_link(inode_id, entry); },
+      std::move(callback));
+}
+
+void FileSystem::remove_entry(const Caller& caller, const EntryName& entry, bool is_directory,
+                              ChangeCallback callback) {
+  run_change(
+      caller, [&](const Planner& planner) { return planner.plan_remove(entry, is_directory); },
+      std::move(callback));
+}
+
+void FileSystem::rename_entry(const Caller& caller, const EntryName& source,
+                              const EntryName& target, RenameMode mode, ChangeCallback callback) {
+  run_change(
+      caller, [&](const Planner& planner) { return planner.plan_rename(source, target, mode); },
+      std::move(callback));
+}
+
+void FileSystem::change_attributes(const Caller& caller, InodeId inode_id,
+                                   const AttributeChange& change, ChangeCallback callback) {
+  run_change(
+      caller,
+      [&](const Planner& planner) { return planner.plan_attribute_change(inode_id, change); },
+      std::move(callback));
+}
+
+void FileSystem::write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset,
+                            Bytes data, ChangeCallback callback) {
+  run_change(
+      caller, [&](const Planner& planner) { return planner.plan_write(inode_id, offset, data); },
+      std::move(callback));
+}
+
+void FileSystem::allocate_range(const Caller& caller, InodeId inode_id, std::uint64_t offset,
+                                std::uint64_t length, AllocateMode mode, ChangeCallback callback) {
+  run_change(
+      caller,
+      [&](const Planner& planner) { return planner.plan_allocate(inode_id, offset, length, mode); },
+      std::move(callback));
+}
+
+}  // namespace ramvol

@@ -1,0 +1,101 @@
+// A POSIX file system on a files volume, as its writer or as one of its readers.
+//
+// Every operation is linearizable with those of all other attachments, and takes one round trip to
+// the volume. A change is one atomic batch, and completes once it is acknowledged. Any number of
+// operations may be in flight.
+//
+// Each callback runs exactly once, possibly inside the call that registered it, unless the
+// FileSystem is destroyed first. A callback must not destroy the FileSystem. Not thread-safe.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "fs/file_system_options.h"
+#include "fs/journal_reader.h"
+#include "fs/journal_writer.h"
+#include "fs/planner.h"
+
+namespace ramvol {
+
+// Returns the errno value of an operation that fails because of the volume.
+int get_file_errno(const Error& error);
+
+class FileSystem {
+ public:
+  // A read attachment gives a read-only file system.
+  FileSystem(std::shared_ptr<VolumeIo> volume, FileSystemOptions options);
+
+  // Reads the metadata. Must succeed before any other call. Fails with kInvalidArgument for a
+  // block volume, a volume that is too small, or an unknown format version.
+  void load_metadata(Callback<void> callback);
+
+  // Performs the work that is due, and returns when to call again. Call it after every batch of
+  // operations too.
+  Time poll();
+
+  void look_up_entry(Caller caller, EntryName entry, FileCallback<FileStatus> callback);
+  // Fails with EACCES unless `caller` has the permissions in `access_mask` (R_OK, W_OK, X_OK).
+  void get_status(Caller caller, InodeId inode_id, int access_mask,
+                  FileCallback<FileStatus> callback);
+  void read_link(Caller caller, InodeId inode_id, FileCallback<std::string> callback);
+  void list_directory(InodeId inode_id, std::uint64_t cookie, std::size_t max_count,
+                      FileCallback<std::vector<DirectoryEntry>> callback);
+  // Returns fewer bytes only at the end of the file. They are valid only during the callback.
+  void read_file(InodeId inode_id, std::uint64_t offset, std::size_t length,
+                 FileCallback<Bytes> callback);
+  void seek_hole_or_data(InodeId inode_id, std::uint64_t offset, bool is_hole,
+                         FileCallback<std::uint64_t> callback);
+  void get_usage(FileCallback<FileSystemUsage> callback);
+
+  // A change returns the status of the inode that it created, changed, moved or unlinked.
+  using ChangeCallback = FileCallback<FileStatus>;
+  void create_inode(const Caller& caller, const EntryName& entry, const NewInode& new_inode,
+                    ChangeCallback callback);
+  void link_inode(const Caller& caller, InodeId inode_id, const EntryName& entry,
+                  ChangeCallback callback);
+  void remove_entry(const Caller& caller, const EntryName& entry, bool is_directory,
+                    ChangeCallback callback);
+  void rename_entry(const Caller& caller, const EntryName& source, const EntryName& target,
+                    RenameMode mode, ChangeCallback callback);
+  void change_attributes(const Caller& caller, InodeId inode_id, const AttributeChange& change,
+                         ChangeCallback callback);
+  // Copies `data`, which has at most kMaxTransferBytes.
+  void write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
+                  ChangeCallback callback);
+  void allocate_range(const Caller& caller, InodeId inode_id, std::uint64_t offset,
+                      std::uint64_t length, AllocateMode mode, ChangeCallback callback);
+
+  // Completes once all changes so far are acknowledged.
+  void await_changes(Callback<void> callback);
+
+  // Returns the error that has ended a writer for good.
+  [[nodiscard]] Result<void> check_failure();
+  // Returns the cause of the latest operation that failed because of the volume.
+  [[nodiscard]] const std::optional<Error>& get_last_error() const {
+    return channel_.get_last_error();
+  }
+  [[nodiscard]] bool is_writer() const { return channel_.get_info().writer_term != 0; }
+  [[nodiscard]] bool is_sealed() const { return reader_.is_sealed(); }
+
+  // Returns a number that differs after a change of the inode, or 0 if the inode is not known.
+  // Performs no I/O.
+  [[nodiscard]] std::uint64_t get_known_version(InodeId inode_id) const;
+
+ private:
+  template <typename T, typename Evaluate>
+  void run_query(Evaluate evaluate, FileCallback<T> callback);
+  template <typename Plan>
+  void run_change(const Caller& caller, Plan plan, ChangeCallback callback);
+  template <typename T>
+  void reply_when_confirmed(FileResult<T> result, FileCallback<T> callback);
+  [[nodiscard]] const FileTree& get_tree() const;
+
+  FileSystemOptions options_;
+  VolumeChannel channel_;
+  JournalReader reader_;
+  std::optional<JournalWriter> writer_;
+};
+
+}  // namespace ramvol

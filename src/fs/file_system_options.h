@@ -1,0 +1,28 @@
+// What a FileSystem needs from its environment, and its tunable limits.
+#pragma once
+
+#include <functional>
+
+#include "base/time.h"
+#include "fs/file_types.h"
+
+namespace ramvol {
+
+struct FileSystemOptions {
+  std::function<Time()> get_time;
+  std::function<Timestamp()> get_wall_time;  // For the times of inodes.
+
+  // The remaining options concern only a writer.
+
+  // The data of an orphan is kept while it is open, and its inode while it is referenced.
+  std::function<InodeUse(InodeId)> get_inode_use = [](InodeId) { return InodeUse::kUnused; };
+  // The owner of the root directory of a volume that was never written.
+  std::uint32_t root_uid = 0;
+  std::uint32_t root_gid = 0;
+  // How long readers can still read an unlinked file, unless its space is needed earlier.
+  Duration orphan_grace_period = 30s;
+  // A checkpoint starts once the journal exceeds twice the checkpoint's size by this much.
+  std::uint64_t checkpoint_interval_bytes = 1 * kMiB;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,270 @@
+#include "fs/file_tree.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/check.h"
+
+namespace ramvol {
+namespace {
+
+// Keeps ids and cookies from overflowing, also as signed values.
+constexpr std::uint64_t kMaxCounterValue = std::numeric_limits<std::int64_t>::max();
+
+bool is_valid_time(const Timestamp& time) {
+  return time.nanoseconds >= 0 && time.nanoseconds < 1'000'000'000;
+}
+
+bool is_valid_mode(std::uint32_t mode) {
+  return mode <= (S_IFMT | ALLPERMS) &&
+         (S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISFIFO(mode) || S_ISSOCK(mode) ||
+          S_ISCHR(mode) || S_ISBLK(mode));
+}
+
+// Calls apply(body, text) if `bytes` starts with a Body.
+template <Record Body, typename Apply>
+bool decode_and_apply(Bytes bytes, Apply apply) {
+  const std::optional<Body> body = consume_record<Body>(bytes);
+  return body && apply(*body, to_string_view(bytes));
+}
+
+}  // namespace
+
+bool is_valid_name(std::string_view name) {
+  return !name.empty() && name.size() <= kMaxNameBytes && name != "." && name != ".." &&
+         name.find_first_of(std::string_view("/\0", 2)) == std::string_view::npos;
+}
+
+bool are_attributes_valid(const InodeAttributes& attributes) {
+  return is_valid_mode(attributes.mode) && attributes.size <= kMaxFileBytes &&
+         is_valid_time(attributes.access_time) && is_valid_time(attributes.modification_time) &&
+         is_valid_time(attributes.change_time);
+}
+
+std::uint64_t get_inode_metadata_bytes(const Inode& inode) {
+  return get_record_size<InodeAttributes>(inode.link_target.size()) +
+         inode.pages.get_ranges().size() * get_record_size<PageRecord>();
+}
+
+const Directory::Entry* Directory::find_entry(std::string_view name) const {
+  const auto iterator = entries.find(absl::string_view(name.data(), name.size()));
+  return iterator == entries.end() ? nullptr : &iterator->second;
+}
+
+FileStatus Inode::get_status() const {
+  FileStatus status{attributes, parent_ids.size(), pages.get_page_count()};
+  if (directory) {
+    status.link_count = is_orphan() ? 0 : 2 + directory->subdirectory_count;
+    status.size = kPageSize;
+  }
+  return status;
+}
+
+std::uint64_t Inode::clamp_length(std::uint64_t offset, std::uint64_t length) const {
+  return offset < attributes.size ? std::min(length, attributes.size - offset) : 0;
+}
+
+FileTree::FileTree()
+    : metadata_bytes_(get_record_size<InodeAttributes>() + get_record_size<InodeId>()) {
+  Inode& root = inodes_[kRootInodeId];
+  root.attributes = {.inode_id = kRootInodeId, .mode = S_IFDIR | 0755};
+  root.directory = std::make_unique<Directory>();
+}
+
+const Inode* FileTree::find_inode(InodeId inode_id) const {
+  const auto iterator = inodes_.find(inode_id);
+  return iterator == inodes_.end() ? nullptr : &iterator->second;
+}
+
+Inode* FileTree::find_mutable_inode(InodeId inode_id) {
+  return const_cast<Inode*>(find_inode(inode_id));
+}
+
+const Inode& FileTree::get_inode(InodeId inode_id) const {
+  const Inode* inode = find_inode(inode_id);
+  RAMVOL_CHECK(inode != nullptr, "inode_id={}", inode_id);
+  return *inode;
+}
+
+bool FileTree::is_within(const Inode& directory, InodeId ancestor_id) const {
+  const Inode* current = &directory;
+  while (current->get_id() != ancestor_id && !current->parent_ids.empty()) {
+    current = &get_inode(current->parent_ids.front());
+  }
+  return current->get_id() == ancestor_id;
+}
+
+bool FileTree::apply_records(Bytes records, std::uint64_t version) {
+  while (!records.empty()) {
+    const std::optional<RecordHeader> header = consume_record<RecordHeader>(records);
+    if (!header || header->length > records.size() ||
+        !apply_record(header->type, records.first(header->length), version)) {
+      return false;
+    }
+    records = records.subspan(header->length);
+  }
+  return true;
+}
+
+bool FileTree::apply_record(RecordType type, Bytes body, std::uint64_t version) {
+  switch (type) {
+    case RecordType::kCreateInode:
+      return decode_and_apply<InodeAttributes>(body, [&](const auto& attributes, auto target) {
+        return create_inode(attributes, target, version);
+      });
+    case RecordType::kUpdateInode:
+      return decode_and_apply<InodeAttributes>(
+          body, [&](const auto& attributes, auto) { return update_inode(attributes, version); });
+    case RecordType::kDeleteInode:
+      return decode_and_apply<InodeId>(
+          body, [&](InodeId inode_id, auto) { return delete_inode(inode_id); });
+    case RecordType::kAddEntry:
+      return decode_and_apply<EntryRecord>(
+          body, [&](const auto& record, auto name) { return add_entry(record, name); });
+    case RecordType::kRemoveEntry:
+      return decode_and_apply<InodeId>(
+          body, [&](InodeId parent_id, auto name) { return remove_entry(parent_id, name); });
+    case RecordType::kAddPages:
+    case RecordType::kRemovePages:
+      return decode_and_apply<PageRecord>(body, [&](const auto& record, auto) {
+        return change_pages(record, type == RecordType::kAddPages);
+      });
+    case RecordType::kNextInodeId:
+      return decode_and_apply<InodeId>(body, [&](InodeId inode_id, auto) {
+        next_inode_id_ = std::max(next_inode_id_, inode_id);
+        return inode_id < kMaxCounterValue;
+      });
+  }
+  return false;
+}
+
+bool FileTree::create_inode(const InodeAttributes& attributes, std::string_view link_target,
+                            std::uint64_t version) {
+  const InodeId inode_id = attributes.inode_id;
+  if (inode_id < kFirstInodeId || inode_id >= kMaxCounterValue || inodes_.contains(inode_id) ||
+      !are_attributes_valid(attributes) || link_target.size() > kMaxLinkTargetBytes ||
+      S_ISLNK(attributes.mode) == link_target.empty()) {
+    return false;
+  }
+  Inode& inode = inodes_[inode_id];
+  inode.attributes = attributes;
+  inode.link_target = link_target;
+  inode.version = version;
+  if (S_ISDIR(attributes.mode)) {
+    inode.directory = std::make_unique<Directory>();
+  }
+  orphan_ids_.insert(inode_id);
+  next_inode_id_ = std::max(next_inode_id_, inode_id + 1);
+  metadata_bytes_ += get_inode_metadata_bytes(inode);
+  return true;
+}
+
+bool FileTree::update_inode(const InodeAttributes& attributes, std::uint64_t version) {
+  Inode* inode = find_mutable_inode(attributes.inode_id);
+  if (inode == nullptr || !are_attributes_valid(attributes) ||
+      (inode->attributes.mode & S_IFMT) != (attributes.mode & S_IFMT)) {
+    return false;
+  }
+  inode->attributes = attributes;
+  inode->version = version;
+  return true;
+}
+
+bool FileTree::delete_inode(InodeId inode_id) {
+  const Inode* inode = find_inode(inode_id);
+  if (inode == nullptr || !inode->is_orphan() ||
+      (inode->directory && !inode->directory->entries.empty())) {
+    return false;
+  }
+  page_count_ -= inode->pages.get_page_count();
+  metadata_bytes_ -= get_inode_metadata_bytes(*inode);
+  orphan_ids_.erase(inode_id);
+  inodes_.erase(inode_id);
+  return true;
+}
+
+bool FileTree::add_entry(const EntryRecord& record, std::string_view name) {
+  Inode* parent = find_mutable_inode(record.parent_id);
+  Inode* inode = find_mutable_inode(record.inode_id);
+  if (parent == nullptr || !parent->directory || inode == nullptr || !is_valid_name(name) ||
+      record.cookie < kFirstEntryCookie || record.cookie >= kMaxCounterValue ||
+      inode->parent_ids.size() >= kMaxLinkCount) {
+    return false;
+  }
+  if (inode->directory && (!inode->is_orphan() || is_within(*parent, record.inode_id))) {
+    return false;
+  }
+  Directory& directory = *parent->directory;
+  if (!directory.entries.emplace(name, Directory::Entry{record.inode_id, record.cookie}).second ||
+      !directory.names_by_cookie.emplace(record.cookie, name).second) {
+    return false;
+  }
+  directory.next_cookie = std::max(directory.next_cookie, record.cookie + 1);
+  directory.subdirectory_count += inode->directory ? 1 : 0;
+  inode->parent_ids.push_back(record.parent_id);
+  orphan_ids_.erase(record.inode_id);
+  metadata_bytes_ += get_record_size<EntryRecord>(name.size());
+  return true;
+}
+
+bool FileTree::remove_entry(InodeId parent_id, std::string_view name) {
+  Inode* parent = find_mutable_inode(parent_id);
+  if (parent == nullptr || !parent->directory) {
+    return false;
+  }
+  Directory& directory = *parent->directory;
+  const auto iterator = directory.entries.find(absl::string_view(name.data(), name.size()));
+  if (iterator == directory.entries.end()) {
+    return false;
+  }
+  Inode& inode = *find_mutable_inode(iterator->second.inode_id);
+  directory.names_by_cookie.erase(iterator->second.cookie);
+  directory.entries.erase(iterator);
+  directory.subdirectory_count -= inode.directory ? 1 : 0;
+  inode.parent_ids.erase(std::ranges::find(inode.parent_ids, parent_id));
+  if (inode.is_orphan()) {
+    orphan_ids_.insert(inode.get_id());
+  }
+  metadata_bytes_ -= get_record_size<EntryRecord>(name.size());
+  return true;
+}
+
+bool FileTree::change_pages(const PageRecord& record, bool is_addition) {
+  Inode* inode = find_mutable_inode(record.inode_id);
+  if (inode == nullptr || !inode->is_regular_file() || record.first_page >= record.end_page ||
+      record.end_page > count_pages(kMaxFileBytes)) {
+    return false;
+  }
+  page_count_ -= inode->pages.get_page_count();
+  metadata_bytes_ -= get_inode_metadata_bytes(*inode);
+  if (is_addition) {
+    inode->pages.add_range({record.first_page, record.end_page});
+  } else {
+    inode->pages.remove_range({record.first_page, record.end_page});
+  }
+  page_count_ += inode->pages.get_page_count();
+  metadata_bytes_ += get_inode_metadata_bytes(*inode);
+  return true;
+}
+
+void FileTree::encode_checkpoint(FrameEncoder& encoder) const {
+  encoder.add_record(RecordType::kNextInodeId, next_inode_id_);
+  for (const auto& [inode_id, inode] : inodes_) {
+    encoder.add_record(
+        inode_id == kRootInodeId ? RecordType::kUpdateInode : RecordType::kCreateInode,
+        inode.attributes, inode.link_target);
+    for (const auto& [end_page, first_page] : inode.pages.get_ranges()) {
+      encoder.add_record(RecordType::kAddPages, PageRecord{inode_id, first_page, end_page});
+    }
+  }
+  for (const auto& [inode_id, inode] : inodes_) {
+    if (inode.directory) {
+      for (const auto& [name, entry] : inode.directory->entries) {
+        encoder.add_record(RecordType::kAddEntry,
+                           EntryRecord{inode_id, entry.inode_id, entry.cookie}, name);
+      }
+    }
+  }
+}
+
+}  // namespace ramvol

@@ -1,0 +1,106 @@
+// All metadata of a files volume, in memory. It changes only by applying journal records, so the
+// writer, its successor and every reader compute the same tree.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+#include <sys/stat.h>
+
+#include <memory>
+#include <string>
+
+#include "fs/file_types.h"
+#include "fs/format.h"
+#include "fs/page_set.h"
+
+namespace ramvol {
+
+inline constexpr std::uint64_t kFirstEntryCookie = 3;  // "." has cookie 1 and ".." has cookie 2.
+
+struct Directory {
+  struct Entry {
+    InodeId inode_id;
+    std::uint64_t cookie;
+  };
+
+  [[nodiscard]] const Entry* find_entry(std::string_view name) const;
+
+  absl::flat_hash_map<std::string, Entry> entries;
+  absl::btree_map<std::uint64_t, std::string> names_by_cookie;
+  std::uint64_t next_cookie = kFirstEntryCookie;
+  std::uint64_t subdirectory_count = 0;
+};
+
+struct Inode {
+  [[nodiscard]] InodeId get_id() const { return attributes.inode_id; }
+  [[nodiscard]] bool is_regular_file() const { return S_ISREG(attributes.mode); }
+  // An orphan has no name, and keeps its data until the writer deletes it.
+  [[nodiscard]] bool is_orphan() const { return parent_ids.empty() && get_id() != kRootInodeId; }
+  [[nodiscard]] FileStatus get_status() const;
+  // Returns how many of the bytes [offset, offset + length) are before the end of the file.
+  [[nodiscard]] std::uint64_t clamp_length(std::uint64_t offset, std::uint64_t length) const;
+
+  InodeAttributes attributes;
+  absl::InlinedVector<InodeId, 2> parent_ids;  // One for each name.
+  PageSet pages;                               // Written, or reserved by fallocate.
+  std::string link_target;
+  std::unique_ptr<Directory> directory;  // Null unless the inode is a directory.
+  std::uint64_t version = 0;             // Of the last record that changed the attributes.
+};
+
+class FileTree {
+ public:
+  // Creates a tree with an empty root directory.
+  FileTree();
+
+  // Applies the records of one frame, and gives `version` to the inodes that they change. Returns
+  // false if a record is malformed or contradicts the tree, which must then be discarded.
+  [[nodiscard]] bool apply_records(Bytes records, std::uint64_t version);
+
+  // Adds records that turn an empty tree into this one.
+  void encode_checkpoint(FrameEncoder& encoder) const;
+
+  // The result stays valid until that inode is deleted.
+  [[nodiscard]] const Inode* find_inode(InodeId inode_id) const;
+  [[nodiscard]] const Inode& get_inode(InodeId inode_id) const;
+  // Returns whether `directory` is the directory `ancestor_id` or is below it.
+  [[nodiscard]] bool is_within(const Inode& directory, InodeId ancestor_id) const;
+
+  [[nodiscard]] InodeId get_next_inode_id() const { return next_inode_id_; }
+  [[nodiscard]] std::size_t get_inode_count() const { return inodes_.size(); }
+  [[nodiscard]] std::uint64_t get_page_count() const { return page_count_; }
+  // Returns the size of the records that encode_checkpoint() would add.
+  [[nodiscard]] std::uint64_t get_metadata_bytes() const { return metadata_bytes_; }
+  [[nodiscard]] const absl::flat_hash_set<InodeId>& get_orphan_ids() const { return orphan_ids_; }
+
+ private:
+  bool apply_record(RecordType type, Bytes body, std::uint64_t version);
+  bool create_inode(const InodeAttributes& attributes, std::string_view link_target,
+                    std::uint64_t version);
+  bool update_inode(const InodeAttributes& attributes, std::uint64_t version);
+  bool delete_inode(InodeId inode_id);
+  bool add_entry(const EntryRecord& record, std::string_view name);
+  bool remove_entry(InodeId parent_id, std::string_view name);
+  bool change_pages(const PageRecord& record, bool is_addition);
+  Inode* find_mutable_inode(InodeId inode_id);
+
+  absl::node_hash_map<InodeId, Inode> inodes_;
+  absl::flat_hash_set<InodeId> orphan_ids_;
+  InodeId next_inode_id_ = kFirstInodeId;
+  std::uint64_t page_count_ = 0;
+  std::uint64_t metadata_bytes_;
+};
+
+// Returns the size of the checkpoint records of `inode`, without its names and entries.
+std::uint64_t get_inode_metadata_bytes(const Inode& inode);
+
+// Returns whether `name` can be the name of a directory entry.
+bool is_valid_name(std::string_view name);
+
+// Returns whether the file type, size and times are possible.
+bool are_attributes_valid(const InodeAttributes& attributes);
+
+}  // namespace ramvol

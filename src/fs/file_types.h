@@ -1,0 +1,124 @@
+// The vocabulary of the file system: inode ids, attributes, callers and limits.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <tl/expected.hpp>
+
+#include "base/bytes.h"
+#include "ramvol/volume_io.h"
+
+namespace ramvol {
+
+// Never reused within a volume. The data of a regular file is the stream with the same id.
+using InodeId = std::uint64_t;
+inline constexpr InodeId kRootInodeId = 1;
+inline constexpr InodeId kFirstInodeId = 16;  // Lower stream ids are reserved for metadata.
+
+inline constexpr std::size_t kMaxNameBytes = 255;
+inline constexpr std::size_t kMaxLinkTargetBytes = 4095;
+inline constexpr std::size_t kMaxLinkCount = 65000;
+inline constexpr std::size_t kMaxTransferBytes = 1 * kMiB;  // Of one read or write.
+inline constexpr std::uint64_t kMaxFileBytes = kMaxStreamBytes;
+
+// The error is an errno value.
+template <typename T>
+using FileResult = tl::expected<T, int>;
+
+template <typename T>
+using FileCallback = std::function<void(FileResult<T>)>;
+
+// Wall-clock time since 1970.
+struct Timestamp {
+  std::int64_t seconds = 0;
+  std::int64_t nanoseconds = 0;
+
+  bool operator==(const Timestamp&) const = default;
+};
+
+// Stored on the volume as it is.
+struct InodeAttributes {
+  InodeId inode_id = 0;
+  std::uint64_t size = 0;
+  Timestamp access_time;
+  Timestamp modification_time;
+  Timestamp change_time;
+  std::uint32_t mode = 0;  // File type and permission bits.
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::uint32_t device_number = 0;
+
+  bool operator==(const InodeAttributes&) const = default;
+};
+
+struct FileStatus : InodeAttributes {
+  std::uint64_t link_count = 0;
+  std::uint64_t page_count = 0;
+};
+
+// The process that made a system call.
+struct Caller {
+  std::uint32_t uid = 0;  // 0 passes every permission check.
+  std::uint32_t gid = 0;
+  // Called only if the result decides a permission check. Empty means no supplementary group.
+  std::function<bool(std::uint32_t gid)> has_supplementary_group;
+  // The kernel may have resolved the path from its entry cache without a permission check, so the
+  // caller needs search permission on every ancestor of the inode.
+  bool needs_path_check = false;
+};
+
+// A name in a directory.
+struct EntryName {
+  InodeId parent_id = 0;
+  std::string name;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  InodeId inode_id = 0;
+  std::uint32_t mode = 0;
+  // A listing that resumes after this cookie skips and repeats no entry that existed throughout.
+  std::uint64_t cookie = 0;
+};
+
+struct NewInode {
+  std::uint32_t mode = 0;
+  std::uint32_t device_number = 0;
+  std::string link_target;
+};
+
+struct TimeChange {
+  enum class Kind : std::uint8_t { kKeep, kNow, kExplicit };
+  Kind kind = Kind::kKeep;
+  Timestamp value;
+};
+
+struct AttributeChange {
+  std::optional<std::uint32_t> mode;
+  std::optional<std::uint32_t> uid;
+  std::optional<std::uint32_t> gid;
+  std::optional<std::uint64_t> size;
+  TimeChange access_time;
+  TimeChange modification_time;
+  int access_mask = 0;  // Further permissions that the caller needs, such as W_OK for truncate.
+};
+
+enum class RenameMode : std::uint8_t { kReplace, kNoReplace, kExchange };
+enum class AllocateMode : std::uint8_t { kExtendSize, kKeepSize, kPunchHole };
+
+struct FileSystemUsage {
+  std::uint64_t total_pages = 0;
+  std::uint64_t free_pages = 0;
+  std::uint64_t inode_count = 0;
+};
+
+// How the local kernel uses an inode.
+enum class InodeUse : std::uint8_t {
+  kUnused,
+  kReferenced,  // For example as a working directory.
+  kOpen,
+};
+
+}  // namespace ramvol

@@ -1,0 +1,102 @@
+// The layout of a files volume. docs/files.md describes it.
+//
+// Stream 0 holds the superblock, which names the current epoch. The journal of an epoch is a
+// sequence of checksummed frames: first a checkpoint that builds the whole tree, then one frame for
+// each change. A zero frame header ends it, so an all-zero volume is an empty file system.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "fs/file_types.h"
+
+namespace ramvol {
+
+inline constexpr std::uint32_t kFileFormatVersion = 1;
+inline constexpr std::uint64_t kSuperblockStreamId = 0;
+
+constexpr std::uint64_t get_journal_stream_id(std::uint64_t epoch) { return 2 + epoch % 2; }
+
+struct Superblock {
+  std::array<char, 8> magic{};
+  std::uint32_t version = 0;
+  std::uint32_t checksum = 0;  // CRC32C of the superblock with this field zero.
+  std::uint64_t epoch = 0;
+  std::uint64_t checkpoint_bytes = 0;  // The journal is at least this long.
+};
+
+Superblock make_superblock(std::uint64_t epoch, std::uint64_t checkpoint_bytes);
+
+// Returns a superblock with version 0 for zero bytes, and kInvalidArgument for an unknown version
+// or a bad checksum. `bytes` has the size of a Superblock.
+Result<Superblock> decode_superblock(Bytes bytes);
+
+struct FrameHeader {
+  std::uint32_t length = 0;  // Of the records that follow.
+  std::uint32_t checksum = 0;
+};
+inline constexpr std::size_t kMaxJournalFrameBytes = 64 * kKiB;
+
+enum class RecordType : std::uint16_t {
+  kCreateInode = 1,  // InodeAttributes, followed by the target of a symbolic link.
+  kUpdateInode = 2,  // InodeAttributes.
+  kDeleteInode = 3,  // The InodeId of an orphan.
+  kAddEntry = 4,     // EntryRecord, followed by the name.
+  kRemoveEntry = 5,  // The InodeId of the directory, followed by the name.
+  kAddPages = 6,     // PageRecord.
+  kRemovePages = 7,  // PageRecord.
+  kNextInodeId = 8,  // InodeId.
+};
+
+struct RecordHeader {
+  RecordType type;
+  std::uint16_t length;  // Of the body and the text.
+};
+
+struct EntryRecord {
+  InodeId parent_id;
+  InodeId inode_id;
+  std::uint64_t cookie;
+};
+
+struct PageRecord {
+  InodeId inode_id;
+  std::uint64_t first_page;
+  std::uint64_t end_page;
+};
+
+template <Record Body>
+constexpr std::size_t get_record_size(std::size_t text_length = 0) {
+  return sizeof(RecordHeader) + sizeof(Body) + text_length;
+}
+
+// Encodes records into frames, and starts a new frame when one is full.
+class FrameEncoder {
+ public:
+  template <Record Body>
+  void add_record(RecordType type, const Body& body, std::string_view text = {}) {
+    add_record_bytes(type, get_record_bytes(body), to_bytes(text));
+  }
+
+  // Completes the last frame. The result is valid until the next call.
+  Bytes finish_frames();
+
+ private:
+  void add_record_bytes(RecordType type, Bytes body, Bytes text);
+
+  std::vector<std::byte> bytes_;
+  std::size_t frame_offset_ = 0;  // Of the incomplete frame; bytes_.size() if there is none.
+};
+
+struct DecodedFrame {
+  enum class Status : std::uint8_t { kComplete, kEndOfJournal, kTruncated, kCorrupt };
+  Status status;
+  Bytes records;
+};
+
+// Removes one frame from the front of `input` if the status is kComplete.
+DecodedFrame consume_frame(Bytes& input);
+
+}  // namespace ramvol

@@ -1,0 +1,67 @@
+// Keeps a FileTree current by following the journal.
+//
+// Every volume read fetches the superblock, the journal tail and the requested file data together,
+// so metadata and data always belong to one log index. One read is in flight at a time, and the
+// requests that arrive meanwhile share the next one.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "fs/file_tree.h"
+#include "fs/volume_channel.h"
+
+namespace ramvol {
+
+struct JournalState {
+  FileTree tree;
+  Superblock superblock;
+  std::uint64_t journal_bytes = 0;  // The part of the journal that `tree` reflects.
+  std::uint64_t log_index = 0;      // No inode has a higher version.
+};
+
+class JournalReader {
+ public:
+  explicit JournalReader(VolumeChannel& channel) : channel_(channel) {}
+
+  // Calls `callback` with the bytes of `file_range` that are before the end of the file. During
+  // that call the tree contains every change that was acknowledged before this one. An empty range
+  // only updates the tree.
+  void fetch(Extent file_range, Callback<Bytes> callback);
+
+  // Consistent only during a callback of fetch(), or if is_sealed().
+  [[nodiscard]] const FileTree& get_tree() const { return state_.tree; }
+  // Returns whether the tree is final. fetch() then needs no round trip for an empty range.
+  [[nodiscard]] bool is_sealed() const { return is_sealed_; }
+
+  // The reader must not be used afterwards.
+  JournalState take_state() { return std::move(state_); }
+
+ private:
+  struct Request {
+    Extent file_range;
+    Callback<Bytes> callback;
+    std::uint64_t fetched_length = 0;
+    bool is_retry = false;
+  };
+
+  [[nodiscard]] std::uint64_t get_available_length(const Extent& file_range) const;
+  void fetch_sealed(Extent file_range, Callback<Bytes> callback);
+  void start_read();
+  void handle_read(const Result<ReadResult>& result);
+  // Returns whether the tree reached the end of the journal.
+  Result<bool> apply_metadata(Bytes metadata, std::uint64_t log_index);
+  void complete_requests(Bytes file_data);
+  void fail_requests(const Error& error);
+
+  VolumeChannel& channel_;
+  JournalState state_;
+  std::deque<Request> waiting_requests_;
+  std::vector<Request> active_requests_;
+  std::size_t window_bytes_ = 0;  // Of the journal tail in the next or active read.
+  bool is_reading_ = false;
+  bool is_current_ = false;  // The tree reflects the whole journal at state_.log_index.
+  bool is_sealed_ = false;
+};
+
+}  // namespace ramvol

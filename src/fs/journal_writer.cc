@@ -1,0 +1,214 @@
+#include "fs/journal_writer.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/check.h"
+#include "base/coverage.h"
+#include "base/error.h"
+
+namespace ramvol {
+namespace {
+
+// Orphans that expire within this interval are deleted in one batch.
+constexpr Duration kOrphanDeletionInterval = 250ms;
+
+}  // namespace
+
+JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& options,
+                             JournalState state)
+    : channel_(channel),
+      options_(options),
+      state_(std::move(state)),
+      pipeline_(channel, state_.log_index) {
+  if (state_.superblock.version == 0) {
+    state_.superblock = make_superblock(/*epoch=*/0, /*checkpoint_bytes=*/0);
+    InodeAttributes root = get_tree().get_inode(kRootInodeId).attributes;
+    root.access_time = root.modification_time = root.change_time = options_.get_wall_time();
+    root.uid = options_.root_uid;
+    root.gid = options_.root_gid;
+    Transaction transaction{.inode_id = kRootInodeId};
+    transaction.operations.push_back(
+        make_stream_write(kSuperblockStreamId, 0, get_record_bytes(state_.superblock)));
+    transaction.update_inode(root);
+    apply_transaction(transaction);
+  } else {
+    // The previous writer may have ended during a checkpoint.
+    pipeline_.add_change({{make_stream_discard(get_journal_stream_id(state_.superblock.epoch + 1),
+                                               {0, count_pages(channel_.get_info().size_bytes)})}});
+  }
+  pipeline_.send_all_batches();
+
+  const auto& orphan_ids = get_tree().get_orphan_ids();
+  for (const InodeId inode_id : absl::btree_set<InodeId>(orphan_ids.begin(), orphan_ids.end())) {
+    add_orphan(inode_id);
+  }
+}
+
+Result<void> JournalWriter::check_failure() {
+  if (!failure_) {
+    if (pipeline_.get_failure()) {
+      failure_ = pipeline_.get_failure();
+    } else if (Result<void> result = channel_.get_volume().check_attachment(); !result) {
+      failure_ = std::move(result.error());
+    } else {
+      return {};
+    }
+  }
+  return tl::unexpected(*failure_);
+}
+
+SpaceBudget JournalWriter::get_budget_after(const Transaction& transaction) const {
+  return {.total_pages = channel_.get_info().size_bytes / kPageSize,
+          .data_pages = get_tree().get_page_count() + transaction.added_page_count,
+          .metadata_bytes = get_tree().get_metadata_bytes() + transaction.added_metadata_bytes};
+}
+
+FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
+  const bool is_growing =
+      transaction.added_page_count > 0 ||
+      (transaction.added_page_count == 0 && transaction.added_metadata_bytes > 0);
+  if (is_growing && !make_room(transaction)) {
+    mark_rare_branch("fs.no_space");
+    return tl::unexpected(ENOSPC);
+  }
+  const std::uint64_t journal_bytes =
+      state_.journal_bytes + transaction.encoder.finish_frames().size();
+  if (!get_budget_after(transaction).has_room_for_journal(journal_bytes) ||
+      state_.journal_bytes >
+          2 * get_tree().get_metadata_bytes() + options_.checkpoint_interval_bytes) {
+    write_checkpoint();
+  }
+  apply_transaction(transaction);
+  return {};
+}
+
+// Deletes the oldest orphans that are not open, until `transaction` fits.
+bool JournalWriter::make_room(const Transaction& transaction) {
+  for (std::size_t index = 0; !get_budget_after(transaction).is_within_quota();) {
+    if (index == orphans_.size()) {
+      return false;
+    }
+    const InodeId inode_id = orphans_[index].inode_id;
+    if (inode_id == transaction.inode_id || options_.get_inode_use(inode_id) == InodeUse::kOpen) {
+      ++index;
+    } else {
+      mark_rare_branch("fs.orphan_deleted_for_space");
+      orphans_.erase(orphans_.begin() + static_cast<std::ptrdiff_t>(index));
+      delete_orphan(inode_id);
+    }
+  }
+  return true;
+}
+
+void JournalWriter::apply_transaction(Transaction& transaction) {
+  Bytes frames = transaction.encoder.finish_frames();
+  if (frames.empty()) {
+    return;
+  }
+  // The volume does not order a read with later writes, and the read has already taken the size.
+  const bool follows_reads =
+      !transaction.is_append && active_read_counts_.contains(transaction.inode_id);
+  transaction.operations.push_back(make_stream_write(get_journal_stream_id(state_.superblock.epoch),
+                                                     state_.journal_bytes, frames));
+  pipeline_.add_change(transaction.operations, follows_reads);
+  state_.journal_bytes += frames.size();
+  RAMVOL_CHECK(
+      state_.tree.apply_records(frames.subspan(sizeof(FrameHeader)), pipeline_.get_last_sequence()),
+      "inode_id={}", transaction.inode_id);
+  if (transaction.orphaned_id) {
+    add_orphan(*transaction.orphaned_id);
+  }
+}
+
+// Writes the tree to the unused journal stream. Only the last change, which replaces the superblock
+// and discards the previous journal, makes it visible.
+void JournalWriter::write_checkpoint() {
+  mark_rare_branch("fs.checkpoint");
+  FrameEncoder encoder;
+  get_tree().encode_checkpoint(encoder);
+  const Bytes frames = encoder.finish_frames();
+  const std::uint64_t epoch = state_.superblock.epoch + 1;
+  for (std::size_t offset = 0; offset < frames.size(); offset += kMaxTransferBytes) {
+    const Bytes part = frames.subspan(offset, std::min(kMaxTransferBytes, frames.size() - offset));
+    pipeline_.add_change({{make_stream_write(get_journal_stream_id(epoch), offset, part)}});
+  }
+  state_.superblock = make_superblock(epoch, frames.size());
+  pipeline_.add_change({{
+      make_stream_write(kSuperblockStreamId, 0, get_record_bytes(state_.superblock)),
+      make_stream_discard(get_journal_stream_id(epoch - 1), {0, count_pages(state_.journal_bytes)}),
+  }});
+  state_.journal_bytes = frames.size();
+}
+
+void JournalWriter::add_orphan(InodeId inode_id) {
+  orphans_.push_back({inode_id, channel_.get_time() + options_.orphan_grace_period});
+}
+
+void JournalWriter::delete_orphan(InodeId inode_id) {
+  const Inode& inode = get_tree().get_inode(inode_id);
+  if (inode.directory && !inode.directory->entries.empty()) {
+    return;  // Only a journal that this program did not write has such an orphan.
+  }
+  Transaction transaction{.inode_id = inode_id};
+  transaction.delete_inode(inode);
+  RAMVOL_CHECK(commit_transaction(transaction).has_value(), "inode_id={}", inode_id);
+}
+
+Time JournalWriter::delete_expired_orphans() {
+  if (orphans_.empty() || failure_) {
+    return kNever;
+  }
+  const Time now = channel_.get_time();
+  if (now >= orphans_.front().expiry_time + kOrphanDeletionInterval) {
+    while (!orphans_.empty() && orphans_.front().expiry_time < now) {
+      const InodeId inode_id = orphans_.front().inode_id;
+      orphans_.pop_front();
+      if (options_.get_inode_use(inode_id) == InodeUse::kUnused) {
+        delete_orphan(inode_id);
+      } else {
+        add_orphan(inode_id);
+      }
+    }
+    pipeline_.send_all_batches();
+  }
+  return orphans_.empty() ? kNever : orphans_.front().expiry_time + kOrphanDeletionInterval;
+}
+
+void JournalWriter::await_changes(Callback<void> callback) {
+  pipeline_.await_batch(pipeline_.get_last_sequence(), std::move(callback));
+}
+
+void JournalWriter::confirm_tree(Callback<void> callback) {
+  channel_.read_extents({},
+                        [this, sequence = pipeline_.get_last_sequence(),
+                         callback = std::move(callback)](const Result<ReadResult>& result) mutable {
+                          if (result) {
+                            pipeline_.await_batch(sequence, std::move(callback));
+                          } else {
+                            callback(tl::unexpected(result.error()));
+                          }
+                        });
+}
+
+void JournalWriter::read_data(const Inode& inode, Extent range, Callback<Bytes> callback) {
+  ++active_read_counts_[range.stream_id];
+  auto finish_read = [this, range, read_id = pipeline_.begin_read(),
+                      callback = std::move(callback)](const Result<ReadResult>& result) {
+    if (--active_read_counts_[range.stream_id] == 0) {
+      active_read_counts_.erase(range.stream_id);
+    }
+    pipeline_.end_read(read_id);
+    callback(result.map([](const ReadResult& read) { return read.data; }));
+  };
+  pipeline_.await_batch(inode.version, [this, range, finish_read = std::move(finish_read)](
+                                           const Result<void>& result) mutable {
+    if (result) {
+      channel_.read_extents({.extents = {range}}, std::move(finish_read));
+    } else {
+      finish_read(tl::unexpected(result.error()));
+    }
+  });
+}
+
+}  // namespace ramvol

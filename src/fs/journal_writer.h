@@ -1,0 +1,62 @@
+// Owns the FileTree of the volume's writer: applies each transaction to it at once, and sends the
+// transaction to the volume. The tree is therefore ahead of the volume, and whatever is read from
+// it may be shown to a caller only after confirm_tree() or await_changes().
+#pragma once
+
+#include <deque>
+
+#include "fs/batch_pipeline.h"
+#include "fs/file_system_options.h"
+#include "fs/journal_reader.h"
+#include "fs/space_budget.h"
+
+namespace ramvol {
+
+class JournalWriter {
+ public:
+  // `state` must have been read under the write attachment of `channel`.
+  JournalWriter(VolumeChannel& channel, const FileSystemOptions& options, JournalState state);
+
+  // Returns the error that ended the attachment or the pipeline. Performs no I/O. An error is
+  // permanent.
+  Result<void> check_failure();
+
+  // Fails with ENOSPC, and then applies nothing of `transaction`.
+  FileResult<void> commit_transaction(Transaction& transaction);
+
+  // Calls `callback` once all transactions so far are acknowledged.
+  void await_changes(Callback<void> callback);
+  // Also confirms that the attachment was current after this call began, so that no successor has
+  // changed the volume.
+  void confirm_tree(Callback<void> callback);
+  // Reads a non-empty range within `inode`, as it is in the tree now.
+  void read_data(const Inode& inode, Extent range, Callback<Bytes> callback);
+
+  // Deletes the orphans whose grace period has ended. Returns the time of the next one.
+  Time delete_expired_orphans();
+
+  [[nodiscard]] const FileTree& get_tree() const { return state_.tree; }
+
+ private:
+  struct Orphan {
+    InodeId inode_id;
+    Time expiry_time;
+  };
+
+  [[nodiscard]] SpaceBudget get_budget_after(const Transaction& transaction) const;
+  bool make_room(const Transaction& transaction);
+  void apply_transaction(Transaction& transaction);
+  void write_checkpoint();
+  void add_orphan(InodeId inode_id);
+  void delete_orphan(InodeId inode_id);
+
+  VolumeChannel& channel_;
+  const FileSystemOptions& options_;
+  JournalState state_;
+  BatchPipeline pipeline_;
+  std::deque<Orphan> orphans_;  // Ordered by expiry_time.
+  absl::flat_hash_map<InodeId, std::size_t> active_read_counts_;
+  std::optional<Error> failure_;
+};
+
+}  // namespace ramvol

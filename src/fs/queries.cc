@@ -1,0 +1,127 @@
+#include "fs/queries.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/error.h"
+
+namespace ramvol {
+namespace {
+
+bool can_search_all_ancestors(const FileTree& tree, const Caller& caller, InodeId directory_id) {
+  const Inode* directory = &tree.get_inode(directory_id);
+  while (has_permission(*directory, caller, X_OK)) {
+    if (directory->parent_ids.empty()) {
+      return true;
+    }
+    directory = &tree.get_inode(directory->parent_ids.front());
+  }
+  return false;
+}
+
+bool is_reachable(const FileTree& tree, const Caller& caller, const Inode& inode) {
+  return !caller.needs_path_check || caller.uid == 0 || inode.parent_ids.empty() ||
+         std::ranges::any_of(inode.parent_ids, [&](InodeId parent_id) {
+           return can_search_all_ancestors(tree, caller, parent_id);
+         });
+}
+
+}  // namespace
+
+bool is_in_group(const Caller& caller, std::uint32_t gid) {
+  return caller.gid == gid ||
+         (caller.has_supplementary_group && caller.has_supplementary_group(gid));
+}
+
+bool is_owner_or_root(const Inode& inode, const Caller& caller) {
+  return caller.uid == 0 || caller.uid == inode.attributes.uid;
+}
+
+bool has_permission(const Inode& inode, const Caller& caller, int access_mask) {
+  const std::uint32_t mode = inode.attributes.mode;
+  if (caller.uid == 0) {
+    return (access_mask & X_OK) == 0 || S_ISDIR(mode) || (mode & 0111) != 0;
+  }
+  const auto allows = [&](int shift) { return (access_mask & ~(mode >> shift) & 7) == 0; };
+  if (caller.uid == inode.attributes.uid) {
+    return allows(6);
+  }
+  return allows(3) != allows(0) && is_in_group(caller, inode.attributes.gid) ? allows(3)
+                                                                             : allows(0);
+}
+
+FileResult<const Inode*> access_inode(const FileTree& tree, const Caller& caller, InodeId inode_id,
+                                      int access_mask) {
+  const Inode* inode = tree.find_inode(inode_id);
+  if (inode == nullptr) {
+    return tl::unexpected(ESTALE);
+  }
+  if (!is_reachable(tree, caller, *inode) || !has_permission(*inode, caller, access_mask)) {
+    return tl::unexpected(EACCES);
+  }
+  return inode;
+}
+
+FileResult<ResolvedEntry> resolve_entry(const FileTree& tree, const Caller& caller,
+                                        const EntryName& entry) {
+  const FileResult<const Inode*> parent = access_inode(tree, caller, entry.parent_id, X_OK);
+  RAMVOL_RETURN_IF_ERROR(parent);
+  const Directory* directory = (*parent)->directory.get();
+  if (directory == nullptr) {
+    return tl::unexpected(ENOTDIR);
+  }
+  if (!is_valid_name(entry.name)) {
+    return tl::unexpected(entry.name.size() > kMaxNameBytes ? ENAMETOOLONG : EINVAL);
+  }
+  if (const Directory::Entry* found = directory->find_entry(entry.name)) {
+    return ResolvedEntry{*parent, &tree.get_inode(found->inode_id), found->cookie};
+  }
+  return ResolvedEntry{*parent, nullptr, directory->next_cookie};
+}
+
+FileResult<std::vector<DirectoryEntry>> list_entries(const FileTree& tree, InodeId inode_id,
+                                                     std::uint64_t cookie, std::size_t max_count) {
+  const Inode* inode = tree.find_inode(inode_id);
+  if (inode == nullptr || !inode->directory) {
+    return tl::unexpected(inode == nullptr ? ESTALE : ENOTDIR);
+  }
+  if (inode->is_orphan()) {
+    return tl::unexpected(ENOENT);
+  }
+  std::vector<DirectoryEntry> entries;
+  if (cookie < 1) {
+    entries.push_back({".", inode_id, S_IFDIR, 1});
+  }
+  if (cookie < 2) {
+    entries.push_back(
+        {"..", inode->parent_ids.empty() ? inode_id : inode->parent_ids[0], S_IFDIR, 2});
+  }
+  const auto& names = inode->directory->names_by_cookie;
+  for (auto iterator = names.upper_bound(cookie);
+       iterator != names.end() && entries.size() < max_count; ++iterator) {
+    const auto& [entry_cookie, name] = *iterator;
+    const InodeId child_id = inode->directory->find_entry(name)->inode_id;
+    entries.push_back({name, child_id, tree.get_inode(child_id).attributes.mode, entry_cookie});
+  }
+  entries.resize(std::min(entries.size(), max_count));
+  return entries;
+}
+
+FileResult<std::uint64_t> find_hole_or_data(const Inode& inode, std::uint64_t offset,
+                                            bool is_hole) {
+  const std::uint64_t size = inode.attributes.size;
+  const PageRange range = inode.pages.find_next_range(offset / kPageSize);
+  const std::uint64_t data_offset =
+      range.end == 0 ? size : std::max(offset, range.first * kPageSize);
+  if (offset >= size || (!is_hole && data_offset >= size)) {
+    return tl::unexpected(ENXIO);
+  }
+  if (!is_hole) {
+    return data_offset;
+  }
+  return data_offset > offset ? offset : std::min(size, range.end * kPageSize);
+}
+
+}  // namespace ramvol

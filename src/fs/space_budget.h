@@ -1,0 +1,49 @@
+// The writer decides ENOSPC itself, from the exact number of pages that the volume will hold once
+// all changes so far have applied. So the volume never refuses a batch for space, and no change
+// has to be undone.
+//
+// Invariant: the data, the journal and one more checkpoint fit into the quota.
+#pragma once
+
+#include <cstdint>
+
+#include "fs/format.h"
+#include "fs/page_set.h"
+
+namespace ramvol {
+
+struct SpaceBudget {
+  // Returns an upper bound of the pages of a checkpoint, frame headers included.
+  [[nodiscard]] constexpr std::uint64_t get_checkpoint_pages() const {
+    return count_pages(metadata_bytes + metadata_bytes / 1024 + sizeof(FrameHeader));
+  }
+
+  // Returns the pages that the tree is charged: its data, two checkpoints, and enough journal for
+  // any single change and to amortize the checkpoints of a full volume.
+  [[nodiscard]] constexpr std::uint64_t get_charged_pages() const {
+    constexpr std::uint64_t kReservedPages = 8;
+    const std::uint64_t checkpoint_pages = get_checkpoint_pages();
+    return data_pages + 2 * checkpoint_pages + checkpoint_pages / 4 + kReservedPages;
+  }
+
+  [[nodiscard]] constexpr std::uint64_t get_free_pages() const {
+    return total_pages - std::min(total_pages, get_charged_pages());
+  }
+
+  [[nodiscard]] constexpr bool is_within_quota() const {
+    return get_charged_pages() <= total_pages;
+  }
+
+  // Returns whether the invariant holds for a journal of `journal_bytes`.
+  [[nodiscard]] constexpr bool has_room_for_journal(std::uint64_t journal_bytes) const {
+    constexpr std::uint64_t kSuperblockPages = 1;
+    return kSuperblockPages + data_pages + count_pages(journal_bytes) + get_checkpoint_pages() <=
+           total_pages;
+  }
+
+  std::uint64_t total_pages;
+  std::uint64_t data_pages;
+  std::uint64_t metadata_bytes;
+};
+
+}  // namespace ramvol

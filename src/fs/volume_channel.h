@@ -1,0 +1,40 @@
+// The file system's only access to its volume. Destroying it drops the pending callbacks.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/time.h"
+#include "ramvol/volume_io.h"
+
+namespace ramvol {
+
+class VolumeChannel {
+ public:
+  VolumeChannel(std::shared_ptr<VolumeIo> volume, std::function<Time()> get_time);
+
+  void write_batch(WriteBatch batch, Callback<WriteResult> callback);
+
+  // For a short time after a failed read, fails inside the call with the same error. The kernel
+  // repeats a failed lookup, which would otherwise double the time until the system call fails.
+  void read_extents(ReadRequest request, Callback<ReadResult> callback);
+
+  // Remembers `error` for get_last_error().
+  void record_error(const Error& error) { last_error_ = error; }
+
+  [[nodiscard]] const std::optional<Error>& get_last_error() const { return last_error_; }
+  [[nodiscard]] VolumeIo& get_volume() const { return *volume_; }
+  [[nodiscard]] const AttachmentInfo& get_info() const { return info_; }
+  [[nodiscard]] Time get_time() const { return get_time_(); }
+
+ private:
+  std::shared_ptr<VolumeIo> volume_;
+  AttachmentInfo info_;
+  std::function<Time()> get_time_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  std::optional<Error> last_error_;
+  Time next_read_time_ = Time::min();
+};
+
+}  // namespace ramvol

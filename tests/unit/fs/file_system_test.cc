@@ -1,0 +1,230 @@
+#include "fs/file_system.h"
+
+#include <set>
+
+#include "unit/fs/test_mount.h"
+
+namespace ramvol {
+namespace {
+
+class FileSystemTest : public testing::Test {
+ protected:
+  InodeId create_file(const std::string& name, const std::string& contents) {
+    const InodeId inode_id = writer.create(name).value().inode_id;
+    EXPECT_TRUE(writer.write(inode_id, 0, contents));
+    return inode_id;
+  }
+
+  // Appends to the file until the volume has no free page.
+  void fill_volume(InodeId inode_id) {
+    const std::string page(kPageSize, 'f');
+    FileResult<FileStatus> status = FileStatus();
+    while (status) {
+      status = writer.write(inode_id, status->size, page);
+    }
+    EXPECT_EQ(status.error(), ENOSPC);
+  }
+
+  std::map<InodeId, InodeUse> inode_uses;
+  MemoryVolume volume{4 * kMiB};
+  TestMount writer{volume, true, {.get_inode_use = [this](InodeId id) { return inode_uses[id]; }}};
+  TestMount reader{volume, false};
+};
+
+TEST_F(FileSystemTest, UsesOneRoundTripForEachOperation) {
+  const InodeId inode_id = create_file("file", "abc");
+  ASSERT_TRUE(reader.look_up("file"));
+  const std::uint64_t log_index = volume.get_log_index();
+  volume.read_count = 0;
+
+  ASSERT_TRUE(writer.write(inode_id, 1, "X"));
+  EXPECT_EQ(volume.get_log_index(), log_index + 1);
+  EXPECT_EQ(volume.read_count, 0);
+  EXPECT_EQ(writer.read(inode_id).value(), "aXc");
+  EXPECT_EQ(reader.read(inode_id).value(), "aXc");
+  EXPECT_EQ(volume.read_count, 2);
+}
+
+TEST_F(FileSystemTest, ReadsSealedMetadataWithoutRoundTrip) {
+  const InodeId inode_id = create_file("file", "abc");
+  volume.is_sealed = true;
+  ASSERT_TRUE(reader.look_up("file"));
+  volume.read_count = 0;
+  EXPECT_EQ(reader.look_up("file").value().size, 3);
+  EXPECT_EQ(volume.read_count, 0);
+  EXPECT_EQ(reader.read(inode_id, 1).value(), "bc");
+}
+
+TEST_F(FileSystemTest, GivesNoAnswerAfterSuccessorAttached) {
+  const InodeId inode_id = create_file("file", "old");
+  TestMount successor(volume, true);
+  ASSERT_TRUE(successor.write(inode_id, 0, "new"));
+
+  EXPECT_EQ(get_error(writer.look_up("file")), ESTALE);
+  EXPECT_EQ(get_error(writer.look_up("missing")), ESTALE);
+  EXPECT_EQ(get_error(writer.create("file")), ESTALE);
+  EXPECT_EQ(get_error(writer.read(inode_id)), ESTALE);
+  EXPECT_EQ(get_error(writer.read(inode_id, 100)), ESTALE);
+  EXPECT_EQ(get_error(writer.write(inode_id, 0, "late")), ESTALE);
+  EXPECT_EQ(writer.file_system.check_failure().error().code, ErrorCode::kExpired);
+  EXPECT_EQ(reader.read(inode_id).value(), "new");
+}
+
+TEST_F(FileSystemTest, RecoversFromFailedRead) {
+  const InodeId inode_id = create_file("file", "abc");
+  for (TestMount* mount : {&reader, &writer}) {
+    volume.read_error = ErrorCode::kNoQuorum;
+    EXPECT_EQ(get_error(mount->read(inode_id)), EIO);
+    volume.read_count = 0;
+    EXPECT_EQ(get_error(mount->look_up("file")), EIO);
+    EXPECT_EQ(volume.read_count, 0);
+    volume.read_error.reset();
+    mount->advance_time(1s);
+    EXPECT_EQ(mount->read(inode_id).value(), "abc");
+  }
+}
+
+TEST_F(FileSystemTest, KeepsOrphanForGracePeriodAndNeverReusesItsId) {
+  const InodeId inode_id = create_file("file", std::string(kMiB, 'x'));
+  ASSERT_TRUE(writer.unlink("file"));
+  writer.advance_time(29s);
+  volume.run_until_idle();
+  EXPECT_EQ(reader.read(inode_id).value().size(), kMiB);
+
+  writer.advance_time(2s);
+  volume.run_until_idle();
+  EXPECT_EQ(get_error(reader.read(inode_id)), ESTALE);
+  EXPECT_EQ(volume.get_page_count(), 2);
+
+  TestMount checkpointer(volume, true, {.checkpoint_interval_bytes = 0});
+  ASSERT_TRUE(checkpointer.call(&FileSystem::change_attributes, kRootInodeId, AttributeChange{}));
+  EXPECT_GT(TestMount(volume, true).create("file").value().inode_id, inode_id);
+}
+
+TEST_F(FileSystemTest, SuccessorDeletesOrphansOfCrashedWriter) {
+  const InodeId inode_id = create_file("file", std::string(kMiB, 'x'));
+  inode_uses[inode_id] = InodeUse::kOpen;
+  ASSERT_TRUE(writer.unlink("file"));
+  TestMount successor(volume, true);
+  successor.advance_time(31s);
+  volume.run_until_idle();
+  EXPECT_EQ(volume.get_page_count(), 2);
+}
+
+TEST_F(FileSystemTest, KeepsOpenOrphanEvenIfVolumeIsFull) {
+  const InodeId open_id = create_file("open", std::string(kMiB, 'o'));
+  const InodeId closed_id = create_file("closed", std::string(kMiB, 'c'));
+  inode_uses[open_id] = InodeUse::kOpen;
+  ASSERT_TRUE(writer.unlink("open"));
+  ASSERT_TRUE(writer.unlink("closed"));
+
+  fill_volume(create_file("filler", ""));
+  writer.advance_time(100s);
+  EXPECT_EQ(get_error(reader.read(closed_id)), ESTALE);
+  EXPECT_EQ(writer.read(open_id).value(), std::string(kMiB, 'o'));
+  EXPECT_EQ(writer.get_free_pages(), 0);
+  inode_uses.clear();
+  EXPECT_EQ(writer.get_free_pages(), kMiB / kPageSize);
+}
+
+TEST_F(FileSystemTest, OverwritesRenamesAndUnlinksOnFullVolume) {
+  const std::uint64_t initial_free_pages = writer.get_free_pages();
+  const InodeId inode_id = create_file("a", "");
+  fill_volume(inode_id);
+  for (int step = 0; step < 2000; ++step) {
+    ASSERT_TRUE(writer.write(inode_id, step, "overwrite"));
+  }
+  ASSERT_TRUE(writer.call(&FileSystem::rename_entry, EntryName{kRootInodeId, "a"},
+                          EntryName{kRootInodeId, "b"}, RenameMode::kReplace));
+  ASSERT_TRUE(writer.unlink("b"));
+  EXPECT_EQ(writer.get_free_pages(), initial_free_pages);
+  EXPECT_EQ(reader.get_free_pages(), initial_free_pages);
+}
+
+TEST_F(FileSystemTest, RecoversFromVolumeFullOfMetadata) {
+  const auto get_name = [](int index) { return std::string(200, 'n') + std::to_string(index); };
+  for (int round = 0; round < 2; ++round) {
+    int count = 0;
+    while (writer.create(get_name(count))) {
+      ++count;
+    }
+    ASSERT_GT(count, 5000);  // The checkpoint needs more than one read and more than one change.
+    EXPECT_EQ(reader.list(kRootInodeId).size(), count);
+    for (int index = 0; index < count; ++index) {
+      ASSERT_TRUE(writer.unlink(get_name(index)));
+    }
+    EXPECT_TRUE(reader.list(kRootInodeId).empty());
+  }
+}
+
+TEST_F(FileSystemTest, ReservesSpaceWithFallocate) {
+  const InodeId inode_id = create_file("reserved", "");
+  ASSERT_TRUE(writer.call(&FileSystem::allocate_range, inode_id, std::uint64_t{0}, kMiB,
+                          AllocateMode::kExtendSize));
+  fill_volume(create_file("filler", ""));
+  EXPECT_EQ(reader.read(inode_id).value(), std::string(kMiB, '\0'));
+  EXPECT_TRUE(writer.write(inode_id, 0, std::string(kMiB, 'r')));
+}
+
+TEST_F(FileSystemTest, EnforcesFileSizeLimit) {
+  const InodeId inode_id = create_file("sparse", "");
+  EXPECT_EQ(get_error(writer.write(inode_id, kMaxFileBytes - 1, "ab")), EFBIG);
+  EXPECT_EQ(writer.write(inode_id, kMaxFileBytes - 1, "a").value().page_count, 1);
+  EXPECT_EQ(reader.read(inode_id, kMaxFileBytes - 2).value(), std::string("\0a", 2));
+  EXPECT_EQ(reader.read(inode_id, kMaxFileBytes + 5).value(), "");
+}
+
+TEST_F(FileSystemTest, ResumesListingAcrossChangesAndCheckpoints) {
+  TestMount checkpointer(volume, true, {.checkpoint_interval_bytes = 0});
+  for (int index = 0; index < 50; ++index) {
+    ASSERT_TRUE(checkpointer.create("stable" + std::to_string(index)));
+  }
+  std::multiset<std::string> names;
+  std::uint64_t cookie = 0;
+  for (int step = 0;; ++step) {
+    const std::vector<DirectoryEntry> entries = reader.list(kRootInodeId, cookie, 1);
+    if (entries.empty()) {
+      break;
+    }
+    names.insert(entries[0].name);
+    cookie = entries[0].cookie;
+    ASSERT_TRUE(checkpointer.create("temporary"));
+    ASSERT_TRUE(checkpointer.call(&FileSystem::rename_entry, EntryName{kRootInodeId, "temporary"},
+                                  EntryName{kRootInodeId, "stable" + std::to_string(step * 7 % 50)},
+                                  RenameMode::kReplace));
+  }
+  EXPECT_EQ(names.size(), 52);
+  EXPECT_EQ(std::set(names.begin(), names.end()).size(), 52);
+}
+
+TEST(Checkpoint, IsInvisibleUntilItsLastBatch) {
+  constexpr std::size_t kFileCount = 16'000;  // A checkpoint of 5 MB.
+  MemoryVolume volume(64 * kMiB);
+  {
+    TestMount writer(volume, true, {.checkpoint_interval_bytes = kGiB});
+    for (std::size_t index = 0; index < kFileCount; ++index) {
+      ASSERT_TRUE(writer.create(std::string(200, 'n') + std::to_string(index)));
+    }
+    for (int index = 0; index < 50'000; ++index) {
+      ASSERT_TRUE(writer.call(&FileSystem::change_attributes, kRootInodeId, AttributeChange{}));
+    }
+  }
+  TestMount writer(volume, true, {.checkpoint_interval_bytes = 0});
+  volume.run_until_idle();
+  const std::size_t initial_page_count = volume.get_page_count();
+  writer.file_system.create_inode({}, {kRootInodeId, "last"}, {S_IFREG}, [](const auto&) {});
+
+  int intermediate_state_count = 0;
+  while (volume.run_step()) {
+    const std::unique_ptr<MemoryVolume> crashed = volume.clone_pages();
+    const bool is_intermediate = crashed->get_page_count() > initial_page_count;
+    intermediate_state_count += is_intermediate ? 1 : 0;
+    TestMount successor(*crashed, true);
+    EXPECT_EQ(successor.list(kRootInodeId).size(), kFileCount + (is_intermediate ? 0 : 1));
+    EXPECT_LE(crashed->get_page_count(), initial_page_count);
+  }
+  EXPECT_GE(intermediate_state_count, 2);
+}
+
+}  // namespace
+}  // namespace ramvol
