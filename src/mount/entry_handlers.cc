@@ -1,0 +1,155 @@
+// The FUSE requests that concern names and directories.
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <span>
+
+#include "mount/fuse_request.h"
+
+namespace ramvol {
+namespace {
+
+void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
+  const FuseRequest request(handle);
+  request.get_file_system().look_up_entry(request.get_caller(), {parent_id, name},
+                                          request.make_callback(&FuseRequest::reply_entry));
+}
+
+void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {
+  FuseRequest(handle).get_mount().kernel_inodes.remove_references(inode_id, count);
+  fuse_reply_none(handle);
+}
+
+void create_inode(fuse_req_t handle, const EntryName& entry, const NewInode& new_inode) {
+  const FuseRequest request(handle);
+  request.get_file_system().create_inode(request.get_caller(), entry, new_inode,
+                                         request.make_callback(&FuseRequest::reply_entry));
+}
+
+void handle_mknod(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode,
+                  dev_t device_number) {
+  create_inode(handle, {parent_id, name}, {mode, static_cast<std::uint32_t>(device_number)});
+}
+
+void handle_mkdir(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode) {
+  create_inode(handle, {parent_id, name}, {S_IFDIR | mode});
+}
+
+void handle_symlink(fuse_req_t handle, const char* target, fuse_ino_t parent_id, const char* name) {
+  create_inode(handle, {parent_id, name}, {.mode = S_IFLNK | ACCESSPERMS, .link_target = target});
+}
+
+void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode,
+                   fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  request.get_file_system().create_inode(
+      request.get_caller(), {parent_id, name}, {mode},
+      request.make_callback([flags = file_info->flags](FuseRequest request, const auto& status) {
+        request.reply_created_file(status, flags);
+      }));
+}
+
+void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, const char* name) {
+  const FuseRequest request(handle);
+  request.get_file_system().link_inode(request.get_caller(), inode_id, {parent_id, name},
+                                       request.make_callback(&FuseRequest::reply_entry));
+}
+
+template <bool kIsDirectory>
+void handle_remove(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
+  const FuseRequest request(handle);
+  request.get_file_system().remove_entry(request.get_caller(), {parent_id, name}, kIsDirectory,
+                                         request.make_callback(&FuseRequest::reply_success));
+}
+
+void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* source_name,
+                   fuse_ino_t target_parent_id, const char* target_name, unsigned int flags) {
+  const FuseRequest request(handle);
+  if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) {
+    request.reply_error(EINVAL);
+    return;
+  }
+  const RenameMode mode = flags == 0                  ? RenameMode::kReplace
+                          : flags == RENAME_NOREPLACE ? RenameMode::kNoReplace
+                                                      : RenameMode::kExchange;
+  request.get_file_system().rename_entry(request.get_caller(), {source_parent_id, source_name},
+                                         {target_parent_id, target_name}, mode,
+                                         request.make_callback(&FuseRequest::reply_success));
+}
+
+void handle_readlink(fuse_req_t handle, fuse_ino_t inode_id) {
+  const FuseRequest request(handle);
+  request.get_file_system().read_link(
+      request.get_caller(), inode_id,
+      request.make_callback([](FuseRequest request, const std::string& target) {
+        fuse_reply_readlink(request.get_handle(), target.c_str());
+      }));
+}
+
+void reply_entries(FuseRequest request, std::span<const DirectoryEntry> entries,
+                   std::size_t capacity) {
+  const auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
+  std::size_t length = 0;
+  for (const DirectoryEntry& entry : entries) {
+    struct stat attributes{};
+    attributes.st_ino = entry.inode_id;
+    attributes.st_mode = entry.mode;
+    const std::size_t entry_length =
+        fuse_add_direntry(request.get_handle(), buffer.get() + length, capacity - length,
+                          entry.name.c_str(), &attributes, static_cast<off_t>(entry.cookie));
+    if (entry_length > capacity - length) {
+      break;
+    }
+    length += entry_length;
+  }
+  fuse_reply_buf(request.get_handle(), buffer.get(), length);
+}
+
+void handle_readdir(fuse_req_t handle, fuse_ino_t inode_id, std::size_t capacity, off_t cookie,
+                    fuse_file_info* /*file_info*/) {
+  constexpr std::size_t kMinEntryBytes = 32;
+  const FuseRequest request(handle);
+  request.get_file_system().list_directory(
+      inode_id, cookie, capacity / kMinEntryBytes,
+      request.make_callback([capacity](FuseRequest request, const auto& entries) {
+        reply_entries(request, entries, capacity);
+      }));
+}
+
+void handle_statfs(fuse_req_t handle, fuse_ino_t /*inode_id*/) {
+  const FuseRequest request(handle);
+  request.get_file_system().get_usage(
+      request.make_callback([](FuseRequest request, const FileSystemUsage& usage) {
+        // An empty file with a short name is charged about 300 bytes.
+        constexpr std::uint64_t kInodesPerPage = 12;
+        struct statvfs result{};
+        result.f_bsize = result.f_frsize = kPageSize;
+        result.f_blocks = usage.total_pages;
+        result.f_bfree = result.f_bavail = usage.free_pages;
+        result.f_ffree = result.f_favail = usage.free_pages * kInodesPerPage;
+        result.f_files = usage.inode_count + result.f_ffree;
+        result.f_namemax = kMaxNameBytes;
+        fuse_reply_statfs(request.get_handle(), &result);
+      }));
+}
+
+}  // namespace
+
+void add_entry_handlers(fuse_lowlevel_ops& operations) {
+  operations.lookup = handle_lookup;
+  operations.forget = handle_forget;
+  operations.mknod = handle_mknod;
+  operations.mkdir = handle_mkdir;
+  operations.symlink = handle_symlink;
+  operations.create = handle_create;
+  operations.link = handle_link;
+  operations.unlink = handle_remove<false>;
+  operations.rmdir = handle_remove<true>;
+  operations.rename = handle_rename;
+  operations.readlink = handle_readlink;
+  operations.readdir = handle_readdir;
+  operations.statfs = handle_statfs;
+}
+
+}  // namespace ramvol

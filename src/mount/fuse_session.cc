@@ -1,0 +1,109 @@
+#include "mount/fuse_session.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace ramvol {
+namespace {
+
+// FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of the field flags2.
+constexpr std::uint32_t kDirectIoAllowMmap = 1U << 4;
+
+fuse_session* create_session(const std::string& volume_name, bool is_read_only,
+                             const fuse_lowlevel_ops& operations, void* user_data) {
+  char* mount_options = nullptr;
+  fuse_opt_add_opt(&mount_options, "subtype=ramvol,noatime");
+  fuse_opt_add_opt_escaped(&mount_options, ("fsname=" + volume_name).c_str());
+  fuse_opt_add_opt(&mount_options, is_read_only ? "ro" : "rw");
+  if (geteuid() == 0) {
+    fuse_opt_add_opt(&mount_options, "allow_other");
+  }
+  fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
+  fuse_opt_add_arg(&arguments, "ramvol");
+  fuse_opt_add_arg(&arguments, "-o");
+  fuse_opt_add_arg(&arguments, mount_options);
+  fuse_session* session = fuse_session_new(&arguments, &operations, sizeof(operations), user_data);
+  fuse_opt_free_args(&arguments);
+  std::free(mount_options);
+  return session;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FuseSession>> FuseSession::mount(const std::string& directory,
+                                                        const std::string& volume_name,
+                                                        bool is_read_only,
+                                                        const fuse_lowlevel_ops& operations,
+                                                        void* context) {
+  std::unique_ptr<FuseSession> self(new FuseSession(context));
+  self->session_ = create_session(volume_name, is_read_only, operations, self.get());
+  if (self->session_ == nullptr || fuse_session_mount(self->session_, directory.c_str()) != 0) {
+    return make_error(ErrorCode::kSystem,
+                      "cannot mount volume {} on directory={}; this needs access to /dev/fuse, and "
+                      "either root or fusermount3 and write permission on the directory",
+                      volume_name, directory);
+  }
+  const fuse_custom_io io{.writev = write_reply, .read = read_request};
+  if (fuse_session_custom_io(self->session_, &io, self->get_descriptor()) != 0 ||
+      fcntl(self->get_descriptor(), F_SETFL, O_NONBLOCK) != 0) {
+    return make_system_error("configure /dev/fuse");
+  }
+  return self;
+}
+
+FuseSession::~FuseSession() {
+  if (session_ != nullptr) {
+    fuse_session_unmount(session_);
+    fuse_session_destroy(session_);
+  }
+  std::free(buffer_.mem);
+}
+
+bool FuseSession::handle_request() {
+  if (fuse_session_receive_buf(session_, &buffer_) <= 0) {
+    return false;
+  }
+  fuse_session_process_buf(session_, &buffer_);
+  return true;
+}
+
+void FuseSession::invalidate_pages(fuse_ino_t inode_id) {
+  // Fails only if the kernel has already dropped the inode or the mount.
+  fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/0, /*len=*/0);
+}
+
+// libfuse 3.14 cannot request two capabilities, so these two hooks add them to its FUSE_INIT reply.
+ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size, void* session) {
+  const ssize_t length = read(descriptor, buffer, size);
+  const auto* header = static_cast<const fuse_in_header*>(buffer);
+  if (length > 0 && header->opcode == FUSE_INIT) {
+    auto& self = *static_cast<FuseSession*>(session);
+    const auto* request = reinterpret_cast<const fuse_init_in*>(header + 1);
+    self.is_init_pending_ = true;
+    self.can_map_direct_files_ =
+        (request->flags & FUSE_INIT_EXT) != 0 && (request->flags2 & kDirectIoAllowMmap) != 0;
+  }
+  return length;
+}
+
+ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, void* session) {
+  auto& self = *static_cast<FuseSession*>(session);
+  if (self.is_init_pending_ && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
+    self.is_init_pending_ = false;
+    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply.flags |= FUSE_HANDLE_KILLPRIV;  // Saves a FUSE_GETATTR before each chown.
+    if (self.can_map_direct_files_) {
+      reply.flags |= FUSE_INIT_EXT;
+      reply.flags2 |= kDirectIoAllowMmap;
+    }
+  }
+  return writev(descriptor, parts, part_count);
+}
+
+}  // namespace ramvol

@@ -1,0 +1,55 @@
+// A kernel FUSE mount whose requests are handled by the thread of an event loop.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <memory>
+#include <string>
+
+#include "ramvol/error.h"
+
+namespace ramvol {
+
+class FuseSession {
+ public:
+  // `operations` receive `context` from get_context().
+  static Result<std::unique_ptr<FuseSession>> mount(const std::string& directory,
+                                                    const std::string& volume_name,
+                                                    bool is_read_only,
+                                                    const fuse_lowlevel_ops& operations,
+                                                    void* context);
+  // Unmounts. Processes that still use the mount get ENOTCONN.
+  ~FuseSession();
+
+  template <typename Context>
+  static Context& get_context(fuse_req_t request) {
+    return *static_cast<Context*>(static_cast<FuseSession*>(fuse_req_userdata(request))->context_);
+  }
+
+  // Passes one request to the operations. Returns false if none is queued.
+  bool handle_request();
+
+  // Drops the cached pages of `inode_id`. Waits for reads of those pages, so it must not be called
+  // by the thread that handles requests.
+  void invalidate_pages(fuse_ino_t inode_id);
+
+  // Readable while a request is queued, or after an unmount.
+  [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }
+  [[nodiscard]] bool is_unmounted() const { return fuse_session_exited(session_) != 0; }
+  // Returns whether a descriptor that bypasses the page cache supports MAP_SHARED (Linux 6.6).
+  [[nodiscard]] bool can_map_direct_files() const { return can_map_direct_files_; }
+
+ private:
+  explicit FuseSession(void* context) : context_(context) {}
+
+  static ssize_t read_request(int descriptor, void* buffer, std::size_t size, void* session);
+  static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* session);
+
+  void* context_;
+  fuse_session* session_ = nullptr;
+  fuse_buf buffer_{};
+  bool is_init_pending_ = false;
+  bool can_map_direct_files_ = false;
+};
+
+}  // namespace ramvol

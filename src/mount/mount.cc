@@ -1,0 +1,155 @@
+#include "mount/mount.h"
+
+#include <unistd.h>
+
+#include <ctime>
+
+#include "base/check.h"
+#include "base/error.h"
+
+namespace ramvol {
+namespace {
+
+// How often a reader looks for changes while the kernel caches pages of an open file.
+constexpr Duration kRefreshInterval = 250ms;
+constexpr int kMaxRequestsBeforeUnmount = 256;
+
+Timestamp get_wall_time() {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  return {now.tv_sec, now.tv_nsec};
+}
+
+}  // namespace
+
+Mount::Mount(EventLoop& loop, std::shared_ptr<VolumeIo> volume, MountOptions options,
+             ErrorHandler error_handler)
+    : loop_(loop),
+      error_handler_(std::move(error_handler)),
+      state_{.options = std::move(options), .volume = std::move(volume)} {
+  state_.file_system = std::make_unique<FileSystem>(
+      state_.volume,
+      FileSystemOptions{
+          .get_time = [this] { return loop_.get_time(); },
+          .get_wall_time = get_wall_time,
+          .get_inode_use = [this](InodeId id) { return state_.kernel_inodes.get_use(id); },
+          .root_uid = geteuid(),
+          .root_gid = getegid(),
+      });
+}
+
+Mount::~Mount() { RAMVOL_CHECK(!is_serving_, "directory={}", state_.options.directory); }
+
+Result<void> Mount::run_until_complete(const std::function<void(Callback<void>)>& start_operation) {
+  std::optional<Result<void>> outcome;
+  start_operation([&](Result<void> result) { outcome = std::move(result); });
+  loop_.request_poll();
+  while (!outcome) {
+    loop_.run_once();
+  }
+  return std::move(*outcome);
+}
+
+Result<void> Mount::start() {
+  RAMVOL_RETURN_IF_ERROR(run_until_complete(
+      [this](Callback<void> callback) { state_.file_system->load_metadata(std::move(callback)); }));
+
+  fuse_lowlevel_ops operations{};
+  add_entry_handlers(operations);
+  add_file_handlers(operations);
+  Result<std::unique_ptr<FuseSession>> session =
+      FuseSession::mount(state_.options.directory, state_.volume->get_info().volume_name,
+                         !state_.file_system->is_writer(), operations, &state_);
+  RAMVOL_RETURN_IF_ERROR(session);
+  RAMVOL_RETURN_IF_ERROR(
+      loop_.watch_descriptor((*session)->get_descriptor(), [this] { handle_request(); }));
+  state_.session = std::move(*session);
+  invalidator_.emplace(*state_.session);
+  loop_.add_poller(*this);
+  is_serving_ = true;
+  return {};
+}
+
+void Mount::handle_request() {
+  state_.session->handle_request();
+  if (is_unmounted()) {
+    loop_.unwatch_descriptor(state_.session->get_descriptor());
+  }
+}
+
+Time Mount::poll() {
+  report_errors();
+  return std::min(state_.file_system->poll(), poll_cached_files());
+}
+
+void Mount::report_errors() {
+  const Result<void> failure = state_.file_system->check_failure();
+  const std::optional<Error>& read_error = state_.file_system->get_last_error();
+  if (failure && !read_error) {
+    return;
+  }
+  const Error& error = failure ? *read_error : failure.error();
+  if (!last_error_ || last_error_->code != error.code) {
+    last_error_ = error;
+    error_handler_(error);
+  }
+}
+
+// The kernel serves mappings without a request, so the mount has to ask for changes itself.
+Time Mount::poll_cached_files() {
+  if (state_.kernel_inodes.cached_versions.empty() || state_.file_system->is_sealed()) {
+    return kNever;
+  }
+  if (loop_.get_time() >= next_refresh_time_) {
+    next_refresh_time_ = kNever;
+    state_.file_system->get_status({}, kRootInodeId, F_OK, [this](const auto& status) {
+      next_refresh_time_ = loop_.get_time() + kRefreshInterval;
+      if (status) {
+        invalidate_changed_files();
+      }
+    });
+    loop_.request_poll();
+  }
+  return next_refresh_time_;
+}
+
+void Mount::invalidate_changed_files() {
+  for (auto& [inode_id, cached_version] : state_.kernel_inodes.cached_versions) {
+    const std::uint64_t version = state_.file_system->get_known_version(inode_id);
+    // The pages of a deleted file stay: a running program may still need them.
+    if (is_serving_ && version != 0 && version != cached_version) {
+      cached_version = version;
+      invalidator_->schedule_invalidation(inode_id);
+    }
+  }
+}
+
+Result<void> Mount::unmount_directory() {
+  is_serving_ = false;
+  while (!invalidator_->is_idle()) {
+    loop_.run_once(1ms);
+  }
+  invalidator_.reset();
+  if (!is_unmounted()) {
+    loop_.unwatch_descriptor(state_.session->get_descriptor());
+  }
+  // The kernel may have queued the dirty pages of a process that has just exited.
+  for (int count = 0; count < kMaxRequestsBeforeUnmount && state_.session->handle_request();) {
+    ++count;
+  }
+  const Result<void> result = run_until_complete(
+      [this](Callback<void> callback) { state_.file_system->await_changes(std::move(callback)); });
+  loop_.remove_poller(*this);
+  return result ? state_.file_system->check_failure() : result;
+}
+
+Result<void> Mount::stop() {
+  const Result<void> result = is_serving_ ? unmount_directory() : Result<void>();
+  state_.file_system.reset();
+  state_.session.reset();
+  const Result<void> release_result = run_until_complete(
+      [this](Callback<void> callback) { state_.volume->release_async(std::move(callback)); });
+  return result ? release_result : result;
+}
+
+}  // namespace ramvol

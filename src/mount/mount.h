@@ -1,0 +1,56 @@
+// One attached files volume, mounted on a directory and served by an event loop. The thread of that
+// loop must never access the directory itself.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "mount/fuse_request.h"
+#include "mount/page_invalidator.h"
+#include "net/event_loop.h"
+
+namespace ramvol {
+
+class Mount : private Poller {
+ public:
+  // Called when operations start to fail because of the volume.
+  using ErrorHandler = std::function<void(const Error&)>;
+
+  // A read attachment gives a read-only mount.
+  Mount(EventLoop& loop, std::shared_ptr<VolumeIo> volume, MountOptions options,
+        ErrorHandler error_handler);
+  ~Mount() override;
+
+  // start() and stop() run the loop, so they must not be called from one of its callbacks.
+
+  // Reads the metadata and mounts the directory.
+  Result<void> start();
+  // Completes the changes in flight, unmounts and releases the attachment. Must be called once,
+  // also if start() failed. Returns the error that ended a write attachment.
+  Result<void> stop();
+
+  // Returns whether another process has unmounted the directory.
+  [[nodiscard]] bool is_unmounted() const { return state_.session->is_unmounted(); }
+  // Returns the cause of the latest operation that failed because of the volume.
+  [[nodiscard]] const std::optional<Error>& get_last_error() const { return last_error_; }
+
+ private:
+  Time poll() override;
+  void handle_request();
+  void report_errors();
+  Time poll_cached_files();
+  void invalidate_changed_files();
+  Result<void> unmount_directory();
+  Result<void> run_until_complete(const std::function<void(Callback<void>)>& start_operation);
+
+  EventLoop& loop_;
+  ErrorHandler error_handler_;
+  MountState state_;
+  std::optional<PageInvalidator> invalidator_;
+  std::optional<Error> last_error_;
+  Time next_refresh_time_{};
+  bool is_serving_ = false;
+};
+
+}  // namespace ramvol
