@@ -55,9 +55,5 @@ int main(int argument_count, char** arguments) {
       ramvol::parse_anchor_options(argument_count, arguments).and_then([](const auto& options) {
         return options ? ramvol::run_anchor(*options) : ramvol::Result<void>();
       });
-  if (!result) {
-    fmt::print(stderr, "{}\n", ramvol::format_error(result.error()));
-    return ramvol::get_exit_code(result.error().code);
-  }
-  return 0;
+  return result ? 0 : ramvol::report_error(result.error());
 }

@@ -17,6 +17,13 @@ namespace {
 using State = DaemonProcess::State;
 using Cause = DaemonExit::Cause;
 
+constexpr Duration kProgressTimeout = 30s;
+// A new binary loads while the old daemon still serves, but recovers while nothing serves.
+constexpr Duration kUpgradeLoadTimeout = 5s;
+constexpr Duration kUpgradeRecoveryTimeout = 3s;
+// A daemon that has served for this long ends a crash loop, and confirms an upgrade.
+constexpr Duration kStableDuration = 10s;
+
 // Longer than kProgressInterval, so that an idle anchor wakes only for progress messages.
 constexpr Duration kMaxWait = kProgressInterval * 3 / 2;
 // A pause of the whole node counts for at most this long towards any timeout.
@@ -60,10 +67,9 @@ Duration get_restart_delay(int failure_count) {
 }
 
 Supervisor::Supervisor(const NodeResources& resources, StartParameters parameters,
-                       std::shared_ptr<DaemonBinary> binary, SupervisorTimeouts timeouts)
+                       std::shared_ptr<DaemonBinary> binary)
     : resources_(resources),
       parameters_(std::move(parameters)),
-      timeouts_(timeouts),
       clock_(kMaxClockStep),
       configured_path_(binary->path),
       binary_(std::move(binary)) {}
@@ -100,11 +106,10 @@ Result<void> Supervisor::run(const std::function<void()>& handle_ready) {
 
 Duration Supervisor::get_timeout(const DaemonProcess& process) const {
   if (&process == candidate_.get()) {
-    return timeouts_.upgrade_load_timeout;
+    return kUpgradeLoadTimeout;
   }
-  return rollback_binary_ && process.get_state() == State::kRecovering
-             ? timeouts_.upgrade_recovery_timeout
-             : timeouts_.progress_timeout;
+  return rollback_binary_ && process.get_state() == State::kRecovering ? kUpgradeRecoveryTimeout
+                                                                       : kProgressTimeout;
 }
 
 int Supervisor::wait_for_event(int signal_descriptor) {
@@ -143,7 +148,7 @@ void Supervisor::poll_daemon() {
       request && request->upgrade_id != requested_upgrade_id_) {
     begin_upgrade(*request);
   }
-  if (daemon_->get_serving_duration() >= timeouts_.stable_duration) {
+  if (daemon_->get_serving_duration() >= kStableDuration) {
     failure_count_ = 0;
     rollback_binary_.reset();
   }

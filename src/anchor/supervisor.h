@@ -13,22 +13,13 @@
 
 namespace ramvol {
 
-struct SupervisorTimeouts {
-  Duration progress_timeout = 30s;
-  // A new binary loads while the old daemon still serves, but recovers while nothing serves.
-  Duration upgrade_load_timeout = 5s;
-  Duration upgrade_recovery_timeout = 3s;
-  // A daemon that has served for this long ends a crash loop, and confirms an upgrade.
-  Duration stable_duration = 10s;
-};
-
 // Returns the delay before the next start, after `failure_count` consecutive failures.
 Duration get_restart_delay(int failure_count);
 
 class Supervisor {
  public:
   Supervisor(const NodeResources& resources, StartParameters parameters,
-             std::shared_ptr<DaemonBinary> binary, SupervisorTimeouts timeouts = {});
+             std::shared_ptr<DaemonBinary> binary);
 
   // Runs until SIGTERM or SIGINT. SIGUSR1 upgrades to the file that is now at the path of the first
   // binary. Calls `handle_ready` when the first daemon serves. Fails only if that one cannot start,
@@ -54,7 +45,6 @@ class Supervisor {
 
   const NodeResources& resources_;
   StartParameters parameters_;
-  SupervisorTimeouts timeouts_;
   RunningClock clock_;
   std::filesystem::path configured_path_;
 
