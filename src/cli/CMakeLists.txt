@@ -2,7 +2,9 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 ramvol_add_library(cli
+  ramvol_anchor
   ramvol_base
+  ramvol_root
   CLI11::CLI11
   nlohmann_json::nlohmann_json)
 

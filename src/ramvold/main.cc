@@ -1,0 +1,114 @@
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include "anchor/logging.h"
+#include "api/client_config.h"
+#include "base/error.h"
+#include "daemon/daemon.h"
+#include "net/event_loop.h"
+#include "ramvold/anchor_client.h"
+#include "ramvold/page_populator.h"
+
+namespace ramvol {
+namespace {
+
+// Reports to the anchor and to the populator in every iteration of the event loop.
+class ProgressPoller final : public Poller {
+ public:
+  ProgressPoller(Runtime& runtime, DataPlane& data_plane, const SegmentMapping& mapping,
+                 AnchorClient& anchor)
+      : runtime_(runtime),
+        data_plane_(data_plane),
+        anchor_(anchor),
+        populator_(mapping, data_plane.get_unused_offset()) {}
+
+  Time poll() override {
+    const Time now = runtime_.get_time();
+    populator_.set_unused_offset(data_plane_.get_unused_offset(), now);
+    return anchor_.report_progress(now);
+  }
+
+ private:
+  Runtime& runtime_;
+  DataPlane& data_plane_;
+  AnchorClient& anchor_;
+  PagePopulator populator_;
+};
+
+void raise_soft_limits() {
+  for (const auto resource : {RLIMIT_NOFILE, RLIMIT_MEMLOCK}) {
+    rlimit limit{};
+    getrlimit(resource, &limit);
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(resource, &limit);
+  }
+}
+
+Result<std::unique_ptr<EventLoop>> create_event_loop(DaemonStart& start) {
+  const Result<TlsPolicy> tls_policy = parse_tls_policy(start.parameters.tls_policy);
+  RAMVOL_RETURN_IF_ERROR(tls_policy);
+  auto loop = EventLoop::create(
+      {.credential = {.key = start.parameters.secret},
+       .tls_policy = *tls_policy,
+       .warning_handler = [](const std::string& message) { spdlog::warn("{}", message); }});
+  RAMVOL_RETURN_IF_ERROR(loop);
+  (*loop)->add_listener(std::move(start.tcp_listener), start.parameters.node.address);
+  (*loop)->add_listener(std::move(start.unix_listener), start.parameters.node.address);
+  return loop;
+}
+
+// Returns only if the daemon cannot start. There is no clean shutdown: every exit is a SIGKILL.
+Result<void> run_daemon(AnchorClient& anchor) {
+  prctl(PR_SET_NAME, "ramvold");  // Linux 6.1 names a process after the descriptor of fexecve().
+  configure_logging("daemon");
+  raise_soft_limits();
+  Result<DaemonStart> start = anchor.wait_for_start();
+  RAMVOL_RETURN_IF_ERROR(start);
+  const NodeInfo& node = start->parameters.node;
+
+  const auto mapping = SegmentMapping::create(std::move(start->segment));
+  RAMVOL_RETURN_IF_ERROR(mapping);
+  if (const Result<void> result = (*mapping)->lock_on_fault(); !result && node.generation == 1) {
+    spdlog::info("the segment may be swapped out, because RLIMIT_MEMLOCK is below its size ({})",
+                 result.error().message);
+  }
+  const auto loop = create_event_loop(*start);
+  RAMVOL_RETURN_IF_ERROR(loop);
+  const auto daemon = Daemon::open(
+      **loop, (*mapping)->get_memory(),
+      {.node = node,
+       .request_upgrade = std::bind_front(&AnchorClient::request_upgrade, std::cref(anchor))});
+  RAMVOL_RETURN_IF_ERROR(daemon);
+
+  ProgressPoller poller(**loop, (*daemon)->get_data_plane(), **mapping, anchor);
+  (*loop)->add_poller(poller);
+  anchor.report_ready();
+  spdlog::info("serving name={} generation={} version={}", node.name, node.generation,
+               RAMVOL_VERSION);
+  (*loop)->run();
+  return {};
+}
+
+Result<void> run_under_anchor() {
+  Result<AnchorClient> anchor = AnchorClient::open_inherited_channel();
+  RAMVOL_RETURN_IF_ERROR(anchor);
+  return run_daemon(*anchor).or_else([&](const Error& error) { anchor->report_failure(error); });
+}
+
+}  // namespace
+}  // namespace ramvol
+
+int main(int argument_count, char** arguments) {
+  const std::string_view argument = argument_count > 1 ? arguments[1] : "";
+  if (argument == "--version") {
+    fmt::print("ramvold {}\n", RAMVOL_VERSION);
+    return 0;
+  }
+  if (argument == "--help" || argument == "-h") {
+    fmt::print("Usage: ramvold [--version]\nThe daemon of a node. ramvol-anchor starts it.\n");
+    return 0;
+  }
+  const ramvol::Result<void> result = ramvol::run_under_anchor();
+  return result ? 0 : ramvol::report_error(result.error());
+}
