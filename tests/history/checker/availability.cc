@@ -1,0 +1,182 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checker/checks.h"
+
+namespace ramvol::history {
+namespace {
+
+bool is_client_stopped(const Event& event) {
+  return event.kind == EventKind::kPause || event.kind == EventKind::kStall;
+}
+
+bool is_outage(const Event& event) {
+  return event.kind == EventKind::kOutage || event.kind == EventKind::kNoQuorum;
+}
+
+// Returns the events, other than tolerated faults, that can affect an operation of `client`.
+std::vector<Event> select_client_events(const ClientHistory& client,
+                                        std::span<const Event> events) {
+  std::vector<Event> selected_events;
+  for (const Event& event : events) {
+    if (event.kind != EventKind::kFault &&
+        event.end_time + kFailoverTime >= client.records[0].invoke_time &&
+        event.affects_client(client)) {
+      selected_events.push_back(event);
+    }
+  }
+  return selected_events;
+}
+
+void check_duration(const ClientHistory& client, const Record& record,
+                    std::span<const Event> events, Report& report) {
+  Timestamp duration = record.completion_time - record.invoke_time;
+  if (duration < kSecond / 10) {
+    return;  // Far from the limit; this keeps the scan of the events off the common path.
+  }
+  bool has_outage = false;
+  for (const Event& event : events) {
+    if (!event.overlaps_interval(record.invoke_time, record.completion_time)) {
+      continue;
+    }
+    if (is_client_stopped(event)) {
+      duration = std::min(duration, record.completion_time - event.end_time);
+    }
+    has_outage = has_outage || is_outage(event);
+  }
+  report.update_maximum(has_outage ? "operation_in_outage" : "operation", duration);
+  if (duration > kFailoverTime) {
+    report.add_violation("operation_timeout", format_record(client, record));
+  }
+}
+
+// An outage or a pause explains errors until one failover time after its end.
+bool is_error_explained(const ClientHistory& client, const Record& record,
+                        std::span<const Event> events) {
+  const bool is_expected_code =
+      record.error == ErrorCode::kNoQuorum || record.error == ErrorCode::kUnknownOutcome ||
+      record.error == kIoError || (record.error == ErrorCode::kExpired && client.is_writer());
+  return is_expected_code && std::ranges::any_of(events, [&](const Event& event) {
+           return event.overlaps_interval(record.invoke_time - kFailoverTime,
+                                          record.completion_time);
+         });
+}
+
+void check_errors(const ClientHistory& client, std::span<const Event> events, Report& report) {
+  bool may_have_lapsed = false;  // A lapsed attachment keeps failing after the outage.
+  for (const Record& record : client.records) {
+    if (record.has_failed() && !may_have_lapsed && !is_error_explained(client, record, events)) {
+      report.add_violation("unexplained_error", format_record(client, record));
+    }
+    may_have_lapsed =
+        client.is_writer() && (may_have_lapsed ? !record.has_succeeded() : record.has_failed());
+  }
+}
+
+void check_quorum_loss(const ClientHistory& client, const Event& event, Report& report) {
+  auto record =
+      std::ranges::upper_bound(client.records, event.start_time, {}, &Record::invoke_time);
+  for (; record != client.records.end() && record->invoke_time < event.end_time; ++record) {
+    ++report.counts["operations_sent_without_quorum"];
+    // A write-back mount may answer the reads of its own writer from its cache.
+    const bool may_be_cached = client.is_writer() && record->kind == OperationKind::kRead;
+    if (record->has_succeeded() && record->completion_time < event.end_time && !may_be_cached) {
+      report.add_violation("success_without_quorum", format_record(client, *record));
+    }
+  }
+}
+
+// Returns when the first write that was sent after `time` was acknowledged.
+Timestamp find_next_acknowledgement(const VolumeHistory& history, Timestamp time) {
+  Timestamp earliest_time = kEndOfTime;
+  for (const ClientHistory& client : history) {
+    if (!client.is_writer()) {
+      continue;
+    }
+    const auto write =
+        std::find_if(std::ranges::upper_bound(client.records, time, {}, &Record::invoke_time),
+                     client.records.end(), [](const Record& record) {
+                       return record.kind == OperationKind::kWrite && record.has_succeeded();
+                     });
+    if (write != client.records.end()) {
+      earliest_time = std::min(earliest_time, write->completion_time);
+    }
+  }
+  return earliest_time;
+}
+
+// A node fault that starts or ends before the deadline starts a failover time of its own.
+// Returns kEndOfTime if an outage may prevent the takeover.
+Timestamp get_takeover_deadline(Timestamp stop_time, std::span<const Event> events) {
+  const Timestamp term_end = stop_time + kFailoverTime;
+  Timestamp deadline = term_end;
+  for (const Event& event : events) {
+    for (const Timestamp time : {event.start_time, event.end_time}) {
+      if (event.kind == EventKind::kFault && time < term_end) {
+        deadline = std::max(deadline, time + kFailoverTime);
+      }
+    }
+  }
+  const bool has_outage = std::ranges::any_of(events, [&](const Event& event) {
+    return (is_outage(event) || event.kind == EventKind::kStall) &&
+           event.overlaps_interval(stop_time, deadline);
+  });
+  return has_outage ? kEndOfTime : deadline;
+}
+
+}  // namespace
+
+void check_outcomes(const ClientHistory& client, std::span<const Event> events,
+                    const CheckOptions& options, Report& report) {
+  const std::vector<Event> client_events = select_client_events(client, events);
+  for (const Record& record : client.records) {
+    if (record.kind == OperationKind::kAttach) {
+      continue;  // It waits for the previous writer.
+    }
+    if (record.completion_time != 0) {
+      check_duration(client, record, client_events, report);
+    } else if (std::ranges::count(client_events, EventKind::kKill, &Event::kind) == 0) {
+      report.add_violation("operation_timeout", format_record(client, record));
+    }
+  }
+  if (!options.has_unlisted_faults) {
+    check_errors(client, client_events, report);
+  }
+  for (const Event& event : client_events) {
+    if (event.kind == EventKind::kNoQuorum) {
+      check_quorum_loss(client, event, report);
+    }
+  }
+}
+
+void check_takeovers(const VolumeHistory& history, std::span<const Event> events, Report& report) {
+  Timestamp history_end = 0;
+  for (const ClientHistory& client : history) {
+    history_end = std::max(history_end, client.records.back().invoke_time);
+  }
+  for (const Event& event : events) {
+    const auto is_stopped_writer = [&](const ClientHistory& client) {
+      return client.is_writer() && event.affects_client(client);
+    };
+    if ((event.kind != EventKind::kPause && event.kind != EventKind::kKill) ||
+        std::ranges::none_of(history, is_stopped_writer)) {
+      continue;
+    }
+    const Timestamp deadline = get_takeover_deadline(event.start_time, events);
+    if (deadline >= history_end) {
+      continue;
+    }
+    ++report.counts["checked_takeovers"];
+    const Timestamp takeover_time = find_next_acknowledgement(history, event.start_time);
+    report.update_maximum("takeover", takeover_time - event.start_time);
+    if (takeover_time > deadline) {
+      report.add_violation(
+          "late_takeover",
+          fmt::format("{} stopped at {}; deadline={} next_acknowledgement={}", event.client_pattern,
+                      event.start_time, deadline, takeover_time));
+    }
+  }
+}
+
+}  // namespace ramvol::history

@@ -1,0 +1,334 @@
+// Shows that the checker accepts correct histories and rejects each kind of incorrect one.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "checker/checks.h"
+#include "recorder/slot_content.h"
+
+namespace ramvol::history {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Timestamp kPending = 0;
+
+// Times and tags are in seconds. A write's tag is its invoke time.
+using SlotTags = std::map<std::uint8_t, Timestamp>;
+
+class CheckerTest : public testing::Test {
+ protected:
+  void add_record(const std::string& client, OperationKind kind, Timestamp invoke_time,
+                  Timestamp completion_time, const SlotTags& tags, ErrorCode error = kNoError,
+                  std::uint64_t version = 0) {
+    Record record{.invoke_time = invoke_time * kSecond,
+                  .completion_time = completion_time * kSecond,
+                  .version = version,
+                  .kind = kind,
+                  .error = error};
+    for (const auto& [slot, tag] : tags) {
+      record.slots[record.slot_count] = slot;
+      record.tags[record.slot_count++] = tag * kSecond;
+    }
+    clients_[client].push_back(record);
+  }
+
+  void add_attach(const std::string& client, Timestamp invoke_time, Timestamp completion_time,
+                  std::uint64_t term = 0) {
+    add_record(client, OperationKind::kAttach, invoke_time, completion_time, {}, kNoError, term);
+  }
+
+  void add_write(const std::string& client, Timestamp invoke_time, Timestamp completion_time,
+                 const SlotTags& tags, ErrorCode error = kNoError) {
+    add_record(client, OperationKind::kWrite, invoke_time, completion_time, tags, error);
+  }
+
+  void add_read(Timestamp invoke_time, Timestamp completion_time, const SlotTags& tags,
+                ErrorCode error = kNoError) {
+    add_record("reader", OperationKind::kRead, invoke_time, completion_time, tags, error);
+  }
+
+  void add_event(EventKind kind, Timestamp start_time, Timestamp end_time,
+                 const std::string& pattern = "*") {
+    events_.push_back({kind, start_time * kSecond, end_time * kSecond, pattern});
+  }
+
+  std::vector<std::string> get_violated_rules(const CheckOptions& options = {}) {
+    VolumeHistory history;
+    for (const auto& [name, records] : clients_) {
+      history.push_back({name, records});
+    }
+    Report report;
+    check_volume(history, events_, options, report);
+    std::vector<std::string> rules;
+    rules.reserve(report.violation_counts.size());
+    for (const auto& [rule, count] : report.violation_counts) {
+      rules.push_back(rule);
+    }
+    return rules;
+  }
+
+  void SetUp() override {
+    add_attach("first", 1, 2, 1);
+    add_write("first", 3, 4, {{0, 3}, {1, 3}});
+  }
+
+  std::map<std::string, std::vector<Record>> clients_;
+  std::vector<Event> events_;
+};
+
+TEST_F(CheckerTest, AcceptsOldThenNewValueDuringWrite) {
+  add_write("first", 10, 19, {{0, 10}});
+  add_read(11, 12, {{0, 3}, {1, 3}, {2, 0}});
+  add_read(13, 14, {{0, 10}, {1, 3}});
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, RejectsNewThenOldValueDuringWrite) {
+  add_write("first", 10, 19, {{0, 10}, {1, 10}});
+  add_read(11, 12, {{0, 10}});
+  add_read(13, 14, {{1, 3}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("stale_read"));
+}
+
+TEST_F(CheckerTest, RejectsLostWrite) {
+  add_read(5, 6, {{0, 0}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("stale_read"));
+}
+
+TEST_F(CheckerTest, RejectsZerosThatOnlyLaterDiscardExplains) {
+  add_read(5, 6, {{0, 0}});
+  add_write("first", 7, 8, {{0, 0}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("read_before_write"));
+}
+
+TEST_F(CheckerTest, RejectsDataAfterDiscard) {
+  add_write("first", 5, 6, {{0, 0}});
+  add_read(7, 8, {{0, 3}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("stale_read"));
+}
+
+TEST_F(CheckerTest, RejectsPartialBatch) {
+  add_write("first", 10, 19, {{0, 10}, {1, 10}});
+  add_read(11, 12, {{0, 10}, {1, 3}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("non_atomic_read"));
+}
+
+TEST_F(CheckerTest, RejectsReorderedPipelinedWrites) {
+  add_write("first", 10, 18, {{0, 10}});
+  add_write("first", 11, 19, {{1, 11}});
+  add_read(12, 13, {{0, 3}, {1, 11}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("non_atomic_read"));
+}
+
+TEST_F(CheckerTest, RejectsUnknownAndMisdirectedContent) {
+  add_read(5, 6, {{2, 3}});
+  EXPECT_THAT(get_violated_rules(), Contains("corrupt_read"));
+  clients_.erase("reader");
+  add_read(5, 6, {{0, kCorruptTag}});
+  EXPECT_THAT(get_violated_rules(), Contains("corrupt_read"));
+}
+
+TEST_F(CheckerTest, RejectsReadThatIsOlderThanItsLogIndex) {
+  add_record("first", OperationKind::kWrite, 10, 19, {{0, 10}}, kNoError, 7);
+  add_record("reader", OperationKind::kRead, 11, 12, {{0, 3}}, kNoError, 6);
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+  add_record("reader", OperationKind::kRead, 13, 14, {{0, 3}}, kNoError, 7);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("wrong_log_index"));
+}
+
+TEST_F(CheckerTest, AcceptsUnknownOutcomeThatAppliesLateButNotOneThatDisappears) {
+  add_event(EventKind::kOutage, 5, 6);
+  add_write("first", 5, 6, {{0, 5}}, ErrorCode::kUnknownOutcome);
+  add_read(7, 8, {{0, 3}});
+  add_read(9, 10, {{0, 5}});
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+  add_read(11, 12, {{0, 3}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("stale_read"));
+}
+
+TEST_F(CheckerTest, AcceptsEitherResultOfPendingDiscard) {
+  add_event(EventKind::kKill, 6, 6, "first");
+  add_write("first", 5, kPending, {{0, 0}});
+  add_read(7, 8, {{0, 3}});
+  add_read(9, 10, {{0, 0}, {1, 3}});
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, RejectsPendingWriteThatAppliesAfterNextGrant) {
+  add_event(EventKind::kKill, 6, 6, "first");
+  add_write("first", 5, kPending, {{0, 5}});
+  add_attach("second", 7, 8);
+  add_read(9, 10, {{0, 3}});
+  add_read(11, 12, {{0, 5}});
+  add_write("second", 13, 14, {{1, 13}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("stale_read"));
+}
+
+TEST_F(CheckerTest, RejectsVisibleRefusedWrite) {
+  add_event(EventKind::kOutage, 5, 6);
+  add_write("first", 5, 6, {{0, 5}}, ErrorCode::kExpired);
+  add_read(7, 8, {{0, 5}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("refused_write_visible"));
+}
+
+TEST_F(CheckerTest, RejectsReusedOrDecreasedTerm) {
+  add_attach("second", 5, 6, 1);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("term_not_increased"));
+  clients_["first"][0].version = 2;
+  EXPECT_THAT(get_violated_rules(), ElementsAre("term_not_increased"));
+}
+
+TEST_F(CheckerTest, RejectsWriteAfterNextGrant) {
+  add_attach("second", 5, 6);
+  add_write("first", 7, 8, {{0, 7}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("write_after_lapse"));
+}
+
+TEST_F(CheckerTest, RejectsAlternatingWritersWithConcurrentAttaches) {
+  add_attach("second", 1, 5);
+  add_write("second", 6, 7, {{2, 6}});
+  add_write("first", 8, 9, {{0, 8}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("overlapping_writers"));
+}
+
+TEST_F(CheckerTest, AcceptsAttachThatReturnsAfterItsSuccessor) {
+  add_attach("delayed", 1, 5);
+  add_write("first", 6, 7, {{0, 6}});
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, RejectsRevivedAttachment) {
+  add_event(EventKind::kOutage, 5, 6);
+  add_write("first", 5, 6, {{0, 5}}, ErrorCode::kExpired);
+  add_write("first", 7, 8, {{0, 7}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("write_after_lapse"));
+}
+
+TEST_F(CheckerTest, RejectsWriteAfterLongPauseWithoutSuccessor) {
+  add_event(EventKind::kPause, 5, 17, "first");
+  add_write("first", 18, 19, {{0, 18}});
+  EXPECT_THAT(get_violated_rules(), Contains("write_after_lapse"));
+}
+
+TEST_F(CheckerTest, RejectsSlowOperationUnlessClientWasStopped) {
+  add_read(5, 16, {{0, 3}});
+  add_event(EventKind::kOutage, 5, 15);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+  add_event(EventKind::kPause, 5, 15, "reader");
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, RejectsOperationThatNeverCompletes) {
+  add_read(5, kPending, {{0, 0}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+}
+
+TEST_F(CheckerTest, RejectsErrorOutsideOutage) {
+  add_read(30, 31, {{0, 0}}, ErrorCode::kNoQuorum);
+  add_event(EventKind::kFault, 29, 32);
+  add_event(EventKind::kOutage, 5, 19);
+  add_event(EventKind::kOutage, 29, 32, "first");
+  EXPECT_THAT(get_violated_rules(), ElementsAre("unexplained_error"));
+  EXPECT_THAT(get_violated_rules({.has_unlisted_faults = true}), IsEmpty());
+  add_event(EventKind::kOutage, 21, 22);
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, RejectsSuccessWithoutQuorum) {
+  add_event(EventKind::kNoQuorum, 5, 10);
+  add_write("first", 6, 11, {{0, 6}});
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+  add_read(7, 8, {{0, 3}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("success_without_quorum"));
+}
+
+TEST_F(CheckerTest, RejectsLateTakeoverUnlessNodeFailedMeanwhile) {
+  add_event(EventKind::kKill, 5, 5, "first");
+  add_attach("second", 5, 15);
+  add_write("second", 16, 17, {{0, 16}});
+  add_read(40, 41, {{0, 16}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("late_takeover"));
+  add_event(EventKind::kFault, 14, 14);
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+}
+
+TEST(SlotContent, DetectsEveryChangedByteAndWrongSlot) {
+  std::vector<std::byte> content(512);
+  EXPECT_EQ(decode_slot(3, content), kZeroTag);
+  encode_slot(3, 12345, content);
+  EXPECT_EQ(decode_slot(3, content), 12345);
+  EXPECT_EQ(decode_slot(4, content), kCorruptTag);
+  for (std::byte& byte : content) {
+    byte ^= std::byte{1};
+    EXPECT_EQ(decode_slot(3, content), kCorruptTag);
+    byte ^= std::byte{1};
+  }
+}
+
+// Tries every order of `remaining` that respects real time and the order of the writes.
+bool is_linearizable(const std::vector<Record>& remaining, const std::array<Timestamp, 3>& state) {
+  for (std::size_t index = 0; index < remaining.size(); ++index) {
+    const Record& record = remaining[index];
+    const bool is_write = record.kind == OperationKind::kWrite;
+    bool is_possible = std::ranges::none_of(remaining, [&](const Record& other) {
+      return other.completion_time < record.invoke_time ||
+             (is_write && other.kind == record.kind && other.invoke_time < record.invoke_time);
+    });
+    std::array<Timestamp, 3> next_state = state;
+    for (std::size_t position = 0; position < record.slot_count; ++position) {
+      next_state.at(record.slots[position]) = record.tags[position];
+    }
+    is_possible = is_possible && (is_write || next_state == state);
+    std::vector<Record> rest = remaining;
+    rest.erase(rest.begin() + static_cast<std::ptrdiff_t>(index));
+    if (is_possible && is_linearizable(rest, next_state)) {
+      return true;
+    }
+  }
+  return remaining.empty();
+}
+
+TEST_F(CheckerTest, AgreesWithExhaustiveSearchOnRandomHistories) {
+  std::mt19937 random(1);
+  const auto draw = [&](std::size_t bound) { return static_cast<Timestamp>(random() % bound); };
+  std::size_t accepted_count = 0;
+  constexpr std::size_t kHistoryCount = 50'000;
+  for (std::size_t iteration = 0; iteration < kHistoryCount; ++iteration) {
+    clients_.clear();
+    add_attach("first", 1, 2);
+    std::array<std::vector<Timestamp>, 3> stored_tags{{{0}, {0}, {0}}};
+    for (Timestamp time = 4; time < 18; time += 2) {
+      const bool is_write = draw(2) == 0;
+      SlotTags tags;
+      for (int count = 0; count < 2; ++count) {
+        const auto slot = static_cast<std::uint8_t>(draw(3));
+        std::vector<Timestamp>& candidates = stored_tags.at(slot);
+        if (is_write) {
+          candidates.push_back(tags.emplace(slot, draw(4) == 0 ? 0 : time).first->second);
+        } else {
+          tags[slot] = draw(3) == 0 ? candidates[draw(candidates.size())] : candidates.back();
+        }
+      }
+      add_record(is_write ? "first" : "reader",
+                 is_write ? OperationKind::kWrite : OperationKind::kRead, time,
+                 time + 1 + 2 * draw(4), tags);
+    }
+    std::vector<Record> operations(clients_["first"].begin() + 1, clients_["first"].end());
+    if (clients_.contains("reader")) {
+      operations.insert(operations.end(), clients_["reader"].begin(), clients_["reader"].end());
+    }
+    const bool is_accepted = get_violated_rules().empty();
+    ASSERT_EQ(is_accepted, is_linearizable(operations, {})) << "iteration=" << iteration;
+    accepted_count += is_accepted ? 1 : 0;
+  }
+  EXPECT_GT(accepted_count, kHistoryCount / 10);
+  EXPECT_LT(accepted_count, kHistoryCount * 9 / 10);
+}
+
+}  // namespace
+}  // namespace ramvol::history
