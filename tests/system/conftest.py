@@ -1,6 +1,7 @@
 """Fixtures of the system tests. Each test gets its own clusters, so tests can run in parallel."""
 
 import contextlib
+import os
 import shutil
 import tempfile
 from collections.abc import Callable, Generator, Iterator
@@ -12,8 +13,10 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
+from harness.namespace_cluster import NamespaceCluster  # noqa: E402
 
 LOG_TAIL_LINE_COUNT = 30
+MAX_LOG_COUNT = 20
 CLUSTER_DIRECTORIES = pytest.StashKey[list[Path]]()
 HAS_FAILED = pytest.StashKey[bool]()
 
@@ -22,17 +25,22 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption(
         "--full-size", action="store_true", help="use full sizes and durations (needs 80 GiB)"
     )
+    parser.addoption(
+        "--history-seconds", type=float, default=75, help="duration of the recorded history"
+    )
 
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
-    """Append the tail of each log of the test's clusters to a failure report."""
+    """Append the tails of the latest logs of the test's clusters to a failure report."""
     report = (yield).get_result()
     if not report.failed:
         return
     item.stash[HAS_FAILED] = True
     for directory in item.stash.get(CLUSTER_DIRECTORIES, []):
-        for log_path in sorted([*directory.glob("*.log"), *directory.glob("node-*/*.log")]):
+        log_paths = [path for path in directory.glob("*.log") if path.stat().st_size > 0]
+        log_paths.sort(key=lambda path: path.stat().st_mtime)
+        for log_path in sorted(log_paths[-MAX_LOG_COUNT:]):
             lines = log_path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]
             report.sections.append((str(log_path), "\n".join(lines)))
 
@@ -65,8 +73,16 @@ def start_cluster(
     """start_cluster(node_count, segment_size, *further options of `cluster up`)."""
     with contextlib.ExitStack() as exit_stack:
 
-        def start(node_count: int = 5, segment_size: str = "1GiB", *options: object) -> Cluster:
-            cluster = Cluster(cluster_directory_factory())
+        def start(
+            node_count: int = 5,
+            segment_size: str = "1GiB",
+            *options: object,
+            uses_namespaces: bool = False,
+        ) -> Cluster:
+            if uses_namespaces and os.geteuid() != 0:
+                pytest.skip("network namespaces need root")
+            cluster_class = NamespaceCluster if uses_namespaces else Cluster
+            cluster = cluster_class(cluster_directory_factory())
             exit_stack.callback(cluster.stop)
             cluster.start(node_count, segment_size, *options)
             return cluster

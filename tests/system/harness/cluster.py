@@ -1,6 +1,7 @@
 """A cluster of real processes, controlled through the command line and by pid."""
 
 import contextlib
+import copy
 import itertools
 import json
 import os
@@ -25,6 +26,7 @@ class Cluster:
         self.directory = directory
         self.config_path = directory / "client.toml"
         self.environment = {**os.environ, "RAMVOL_CONFIG": str(self.config_path)}
+        self.command_prefix: list[str] = []  # Moves each command to another network namespace.
         self.anchors: dict[str, psutil.Process] = {}  # The latest anchor of each node name.
         self._background_processes: list[psutil.Popen] = []
         self._file_numbers = itertools.count()
@@ -37,13 +39,23 @@ class Cluster:
 
     def stop(self) -> None:
         """End every process that this object started. The directory is kept."""
-        kill_processes(self._background_processes)
-        for process in self._background_processes:
-            process.wait()
+        self.kill_background_processes()
         try:
             self.run("cluster", "down", "--dir", self.directory, check=False)
         finally:
             kill_processes(list(self.anchors.values()))
+
+    def kill_background_processes(self) -> None:
+        kill_processes(self._background_processes)
+        for process in self._background_processes:
+            process.wait()
+
+    def use_config(self, config_path: Path) -> "Cluster":
+        """Return a view of this cluster whose commands use another client configuration."""
+        view = copy.copy(self)
+        view.config_path = config_path
+        view.environment = {**self.environment, "RAMVOL_CONFIG": str(config_path)}
+        return view
 
     def make_path(self, suffix: str) -> Path:
         """Return an unused path in the cluster directory, short enough for a Unix socket."""
@@ -52,22 +64,20 @@ class Cluster:
     def run(self, *arguments: object, **options: Any) -> CommandResult:
         """Run `ramvol ARGUMENTS` on this cluster. `options` are those of run_command."""
         options.setdefault("env", self.environment)
-        return run_command(RAMVOL, *arguments, **options)
+        return run_command(*self.command_prefix, RAMVOL, *arguments, **options)
 
     def run_json(self, *arguments: object) -> Any:
         return json.loads(self.run(*arguments, "--json").stdout)
 
-    def spawn(self, *arguments: object, program: Path = RAMVOL) -> tuple[psutil.Popen, Path]:
+    def spawn(
+        self, *arguments: object, program: Path = RAMVOL, **options: Any
+    ) -> tuple[psutil.Popen, Path]:
         """Start `program ARGUMENTS` in the background. Return it and the path of its output."""
         log_path = self.make_path(f"{program.name}.log")
-        with log_path.open("wb") as log_file:
-            process = psutil.Popen(
-                [str(argument) for argument in (program, *arguments)],
-                stdin=subprocess.DEVNULL,
-                stdout=log_file,
-                stderr=log_file,
-                env=self.environment,
-            )
+        command = [str(argument) for argument in (*self.command_prefix, program, *arguments)]
+        with log_path.open("ab") as log_file:
+            options = {"stdin": subprocess.DEVNULL, "stdout": log_file, **options}
+            process = psutil.Popen(command, stderr=log_file, env=self.environment, **options)
         self._background_processes.append(process)
         return process, log_path
 
@@ -104,6 +114,29 @@ class Cluster:
 
         wait_until(has_state, f"{name} was {state}", timeout, interval=0.2)
 
+    def is_settled(self) -> bool:
+        """Return whether every volume and the root have all their voters, on nodes that are up."""
+        results = [self.run(noun, "list", "--json", check=False) for noun in ("node", "volume")]
+        if any(result.returncode != 0 for result in results):
+            return False
+        nodes, volumes = (json.loads(result.stdout) for result in results)
+        live_names = {
+            node["name"]
+            for node in nodes
+            if node["state"] == "up" and is_alive(self.anchors[node["name"]])
+        }
+        voter_names = {node["name"] for node in nodes if node["root_voter"]}
+        if not voter_names <= live_names or len(voter_names) < (5 if len(live_names) >= 5 else 3):
+            return False
+        return all(
+            volume["state"] == "healthy"
+            and [replica["node"] in live_names for replica in volume["replicas"]] == [True] * 3
+            for volume in volumes
+        )
+
+    def wait_until_settled(self, timeout: float = 90) -> None:
+        wait_until(self.is_settled, "every group had all its replicas", timeout, interval=0.1)
+
     def write_volume(self, name: str, data: bytes, offset: int = 0) -> None:
         self.run("write", name, "--offset", offset, input=data)
 
@@ -134,10 +167,13 @@ class Cluster:
         with pause_processes([self.get_daemon(name) for name in node_names]):
             yield
 
+    def launch_anchor(self, node_name: str) -> None:
+        self.run("cluster", "start-node", node_name, "--dir", self.directory)
+
     def start_node(self, node_name: str) -> None:
         """Start an empty anchor under a dead node's name and address, or add a node."""
         previous_anchor = self.anchors.get(node_name)
-        self.run("cluster", "start-node", node_name, "--dir", self.directory)
+        self.launch_anchor(node_name)
 
         def find_new_anchor() -> psutil.Process | None:
             for node in self.list_nodes():

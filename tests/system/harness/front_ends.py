@@ -15,9 +15,13 @@ from harness.programs import run_command
 from harness.waiting import wait_until
 
 
+class StartError(Exception):
+    """A program exited before it was ready. The argument is its output."""
+
+
 @dataclasses.dataclass
 class FrontEnd:
-    path: Path  # The mount directory or the NBD socket.
+    path: Path  # What exists once it is ready: a mount, an NBD socket or a history file.
     process: psutil.Popen
     log_path: Path
 
@@ -55,11 +59,12 @@ def is_mounted(directory: Path) -> bool:
 @contextlib.contextmanager
 def run_front_end(front_end: FrontEnd, is_ready: Callable[[Path], bool]) -> Iterator[FrontEnd]:
     def check_readiness() -> bool:
-        assert is_alive(front_end.process), f"exited early: {front_end.log_path.read_text()}"
+        if not is_alive(front_end.process):
+            raise StartError(front_end.log_path.read_text())
         return is_ready(front_end.path)
 
     try:
-        wait_until(check_readiness, f"{front_end.path} was ready", interval=0.005)
+        wait_until(check_readiness, f"{front_end.path} was ready", 60, interval=0.02)
         yield front_end
     finally:
         front_end.stop()

@@ -11,6 +11,10 @@ BUILD_DIRECTORY = Path(
 ).resolve()
 RAMVOL = BUILD_DIRECTORY / "bin" / "ramvol"
 RAMVOLD = BUILD_DIRECTORY / "bin" / "ramvold"
+RAMVOL_ANCHOR = BUILD_DIRECTORY / "bin" / "ramvol-anchor"
+API_DRIVER = BUILD_DIRECTORY / "tests" / "ramvol-api-driver"
+HISTORY_RECORDER = BUILD_DIRECTORY / "tests" / "ramvol-record-history"
+HISTORY_CHECKER = BUILD_DIRECTORY / "tests" / "ramvol-check-history"
 
 EXIT_CODES = {
     "invalid_argument": 2,

@@ -1,0 +1,131 @@
+"""A cluster with one network namespace per node, so that packets can be dropped. Needs root.
+
+The namespaces are anonymous and have no route to the machine's own network. Commands run in the
+namespace of the bridge, which no partition cuts off.
+"""
+
+import contextlib
+import secrets
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import psutil
+
+from harness.cluster import Cluster
+from harness.programs import RAMVOL_ANCHOR, run_command
+from harness.waiting import wait_until
+
+PORT = 7400
+BRIDGE_ADDRESS = "10.77.0.254"
+
+
+def get_ip_address(node_name: str) -> str:
+    return f"10.77.0.{int(node_name.removeprefix('node-')) + 1}"
+
+
+def get_entry_prefix(holder: psutil.Process) -> list[str]:
+    return ["nsenter", "--net", "--target", str(holder.pid)]
+
+
+def run_ip_commands(holder: psutil.Process, *commands: str) -> None:
+    run_command(*get_entry_prefix(holder), "ip", "-batch", "-", input="\n".join(commands).encode())
+
+
+class NamespaceCluster(Cluster):
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self.hosts: dict[str, Cluster] = {}  # Views whose commands run in a node's namespace.
+        self._secret_path = directory / "secret"
+        self._seeds: list[str] = []
+        self._segment_size = ""
+
+    def start(self, node_count: int, segment_size: str, *options: object) -> None:
+        node_names = [f"node-{index}" for index in range(node_count)]
+        self._segment_size = segment_size
+        self._seeds = [f"{get_ip_address(name)}:{PORT}" for name in node_names]
+        self._secret_path.touch(mode=0o600)
+        self._secret_path.write_text(secrets.token_hex(32) + "\n")
+        self._create_network(node_names)
+        for name in node_names:
+            self.launch_anchor(name)
+        self.run("cluster", "init")
+        self.wait_until_settled()
+        wait_until(lambda: len(self.list_nodes()) == node_count, "all nodes had joined")
+
+    def stop(self) -> None:
+        self.kill_background_processes()
+
+    def launch_anchor(self, node_name: str) -> None:
+        seed_options = [word for seed in self._seeds for word in ("--seed", seed)]
+        self.anchors[node_name], log_path = self.hosts[node_name].spawn(
+            *("--name", node_name, "--failure-domain", node_name),
+            *("--listen", f"{get_ip_address(node_name)}:{PORT}", *seed_options),
+            *("--secret-file", self._secret_path, "--segment-size", self._segment_size),
+            program=RAMVOL_ANCHOR,
+        )
+        log_link = self.directory / f"{node_name}.log"
+        log_link.unlink(missing_ok=True)
+        log_link.symlink_to(log_path)
+        wait_until(lambda: "ready address=" in log_path.read_text(), f"{node_name} was ready")
+
+    @contextlib.contextmanager
+    def drop_packets(self, links: Iterable[tuple[str, str]], percent: int = 100) -> Iterator[None]:
+        """Silently drop packets from the first to the second node of each link, and its clients."""
+        rules: dict[str, str] = {}
+        for source, destination in links:
+            condition = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+            rule = f"ip saddr {get_ip_address(source)} {condition} drop; "
+            rules[destination] = rules.get(destination, "") + rule
+        with contextlib.ExitStack() as exit_stack:
+            for destination, text in rules.items():
+                nft = [*self.hosts[destination].command_prefix, "nft"]
+                chain = f"chain input {{ type filter hook input priority 0; {text}}};"
+                run_command(*nft, f"table ip faults {{ {chain} }}")
+                exit_stack.callback(run_command, *nft, "delete table ip faults")
+            yield
+
+    def get_links(self) -> list[tuple[str, str]]:
+        return [(first, second) for first in self.hosts for second in self.hosts if first != second]
+
+    def get_links_across(self, node_names: Iterable[str]) -> list[tuple[str, str]]:
+        """Return the links, in both directions, between `node_names` and the other nodes."""
+        side = set(node_names)
+        return [link for link in self.get_links() if (link[0] in side) != (link[1] in side)]
+
+    def _create_namespace(self) -> psutil.Process:
+        """Return a process that keeps a new network namespace alive."""
+        holder, _ = self.spawn("--net", "sleep", "infinity", program=Path("unshare"))
+        wait_until(lambda: holder.name() == "sleep", "the namespace existed", interval=0.002)
+        return holder
+
+    def _create_network(self, node_names: list[str]) -> None:
+        bridge = self._create_namespace()
+        run_ip_commands(
+            bridge,
+            "link add switch type bridge",
+            f"address add {BRIDGE_ADDRESS}/24 dev switch",
+            "link set switch up",
+            "link set lo up",
+        )
+        for name in node_names:
+            holder = self._create_namespace()
+            run_ip_commands(
+                bridge,
+                f"link add {name} type veth peer name uplink netns {holder.pid}",
+                f"link set {name} master switch up",
+            )
+            run_ip_commands(
+                holder,
+                f"address add {get_ip_address(name)}/24 dev uplink",
+                "link set uplink up",
+                "link set lo up",
+            )
+            config_path = self.directory / f"{name}-client.toml"
+            config_path.write_text(f'{self._format_config()}local_node = "{name}"\n')
+            self.hosts[name] = self.use_config(config_path)
+            self.hosts[name].command_prefix = get_entry_prefix(holder)
+        self.config_path.write_text(self._format_config())
+        self.command_prefix = get_entry_prefix(bridge)
+
+    def _format_config(self) -> str:
+        return f'seeds = {self._seeds}\nsecret_file = "{self._secret_path}"\n'
