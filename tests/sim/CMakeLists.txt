@@ -1,4 +1,10 @@
 file(GLOB sources CONFIGURE_DEPENDS runtime/*.cc check/*.cc cluster/*.cc)
 add_library(ramvol_sim STATIC ${sources})
 target_include_directories(ramvol_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(ramvol_sim PUBLIC ramvol_wire)
+target_link_libraries(ramvol_sim PUBLIC ramvol_root)
+
+find_package(GTest REQUIRED)
+file(GLOB sources CONFIGURE_DEPENDS scenarios/*.cc)
+add_executable(sim_test EXCLUDE_FROM_ALL ${sources})
+target_link_libraries(sim_test ramvol_sim GTest::gmock GTest::gtest_main)
+set_target_properties(sim_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)

@@ -117,7 +117,9 @@ void SimulatedClient::attach_async(VolumeId volume_id, bool is_writer, Duration 
   VolumeEntry& volume = volumes_.at(volume_id);
   VolumeHistory& history = volume.history;
   data_client_->attach(
-      {.route = volume.route, .is_writer = is_writer, .busy_timeout = busy_timeout},
+      {.route = options_.uses_initial_routes ? volume.initial_route : volume.route,
+       .is_writer = is_writer,
+       .busy_timeout = busy_timeout},
       [this, &history, callback = std::move(callback), invocation = history.allocate_event_index(),
        start_time = get_scheduler().get_time()](Result<std::shared_ptr<VolumeIo>> result) {
         if (!result) {
@@ -150,8 +152,13 @@ void SimulatedClient::start_process() {
   process_ = std::make_unique<Process>(
       *this,
       ProcessOptions{.principal = options_.principal, .colocated_host = options_.colocated_node});
-  locator_ = std::make_unique<StaticLocator>(*this);
-  data_client_ = std::make_unique<DataClient>(*process_, *locator_, options_.data_client);
+  if (options_.root_client.seed_addresses.empty()) {
+    static_locator_ = std::make_unique<StaticLocator>(*this);
+  } else {
+    root_client_ = std::make_unique<RootClient>(*process_, options_.root_client);
+  }
+  data_client_ = std::make_unique<DataClient>(
+      *process_, root_client_ ? *root_client_ : *static_locator_, options_.data_client);
 }
 
 void SimulatedClient::stop_process() {
@@ -162,7 +169,8 @@ void SimulatedClient::stop_process() {
     }
   }
   data_client_.reset();
-  locator_.reset();
+  root_client_.reset();
+  static_locator_.reset();
   process_.reset();
 }
 

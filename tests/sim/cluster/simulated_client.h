@@ -5,9 +5,11 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "client/data_client.h"
+#include "root/root_client.h"
 #include "sim/check/recording_volume_io.h"
 #include "sim/cluster/pending_result.h"
 #include "sim/cluster/volume_directory.h"
@@ -19,7 +21,9 @@ class SimulatedClient;
 
 struct ClientOptions {
   DataClientOptions data_client;  // An empty holder_name becomes the name of the host.
+  RootClientOptions root_client;  // Without seed_addresses, routes come from the VolumeDirectory.
   Principal principal;
+  bool uses_initial_routes = false;  // Attaches with the route from the creation, as with a token.
   const Host* colocated_node = nullptr;  // Counts as local, but has its own clock and faults.
 };
 
@@ -64,8 +68,9 @@ class SimulatedClient : public Host {
   void restart_client();
   [[nodiscard]] std::uint64_t get_restart_count() const { return restart_count_; }
 
-  // Use these two only inside the client's process: in a task or a callback.
+  // Use these three only inside the client's process: in a task or a callback.
   [[nodiscard]] DataClient& get_data_client() const { return *data_client_; }
+  [[nodiscard]] RootClient& get_root_client() const { return *root_client_; }
   [[nodiscard]] Runtime& get_runtime() const { return *process_; }
 
   // Runs `task` inside the present process, in its first step after `delay`.
@@ -77,6 +82,15 @@ class SimulatedClient : public Host {
     PendingResult<T> result(get_scheduler());
     post_task([start = std::move(start), callback = result.create_callback()] { start(callback); });
     return result;
+  }
+
+  // For example: client.call_root(&RootClient::delete_volume, "name").wait_for_result().
+  template <typename... Parameters, typename... Arguments>
+  auto call_root(void (RootClient::*method)(Parameters...), Arguments... arguments) {
+    using LastParameter = std::tuple_element_t<sizeof...(Arguments), std::tuple<Parameters...>>;
+    return start_operation(std::function<void(LastParameter)>([=, this](LastParameter callback) {
+      (root_client_.get()->*method)(arguments..., std::move(callback));
+    }));
   }
 
   PendingResult<Attachment> start_attach(VolumeId volume_id, bool is_writer,
@@ -101,7 +115,8 @@ class SimulatedClient : public Host {
   ClientOptions options_;
   std::uint64_t restart_count_ = 0;
   std::unique_ptr<Process> process_;
-  std::unique_ptr<VolumeLocator> locator_;
+  std::unique_ptr<RootClient> root_client_;
+  std::unique_ptr<VolumeLocator> static_locator_;
   std::unique_ptr<DataClient> data_client_;
   std::vector<std::weak_ptr<RecordingVolumeIo>> attachments_;
 };

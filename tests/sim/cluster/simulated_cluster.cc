@@ -24,6 +24,9 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     add_node();
   }
   advance_time(1ms);
+  if (options_.has_root) {
+    init_cluster();
+  }
 }
 
 SimulatedCluster::~SimulatedCluster() { scheduler_.clear_events(); }
@@ -37,10 +40,16 @@ bool SimulatedCluster::wait_until(const std::function<bool()>& condition, Durati
 }
 
 SimulatedNode& SimulatedCluster::add_node() {
+  const std::size_t domain_count = options_.failure_domain_count;
+  const std::size_t domain_index = domain_count == 0 ? nodes_.size() : nodes_.size() % domain_count;
   SimulatedNode& node = nodes_.emplace_back(
       network_, fmt::format("node-{}", nodes_.size()),
       NodeOptions{.segment_bytes = options_.segment_bytes,
                   .tuning = options_.tuning,
+                  .control_tuning =
+                      options_.has_root ? std::optional(options_.control_tuning) : std::nullopt,
+                  .failure_domain = fmt::format("rack-{}", domain_index),
+                  .get_seed_addresses = [this] { return get_seed_addresses(); },
                   .restart_delay = options_.restart_delay,
                   .after_step = [this](auto& node) { replica_checker_.check_statuses(node); }});
   draw_clock_rate(node);
@@ -48,13 +57,26 @@ SimulatedNode& SimulatedCluster::add_node() {
 }
 
 SimulatedClient& SimulatedCluster::add_client(ClientOptions options) {
+  if (options_.has_root && options.root_client.seed_addresses.empty()) {
+    options.root_client.seed_addresses = get_seed_addresses();
+  }
   SimulatedClient& client = clients_.emplace_back(
       network_, fmt::format("client-{}", clients_.size()), volumes_, std::move(options));
   draw_clock_rate(client);
   return client;
 }
 
+SimulatedClient& SimulatedCluster::get_operator_client() {
+  if (operator_client_ == nullptr) {
+    operator_client_ = &add_client();
+  }
+  return *operator_client_;
+}
+
 Result<VolumeId> SimulatedCluster::create_volume(const VolumeOptions& options) {
+  if (options_.has_root) {
+    return create_volume_through_root(options);
+  }
   const VolumeId volume_id{volumes_.size() + 1};
   ReplicaSpec spec{.volume_id = volume_id,
                    .parameters = {options.size_bytes, options.ttl, options.kind},
@@ -67,10 +89,8 @@ Result<VolumeId> SimulatedCluster::create_volume(const VolumeOptions& options) {
                                    .flags = Member::kVoter | Member::kTarget,
                                    .replica_id = spec.replica_id});
   }
-  const std::string name = fmt::format("volume-{}", volume_id);
-  volumes_[volume_id] = {
-      .route = {volume_id, name, spec.parameters, spec.configuration, spec.initial_leader},
-      .history = {.volume_name = name, .size_bytes = options.size_bytes}};
+  register_volume(volumes_, {volume_id, fmt::format("volume-{}", volume_id), spec.parameters,
+                             spec.configuration, spec.initial_leader});
   for (const Member& member : spec.configuration.get_members()) {
     spec.replica_id = member.replica_id;
     RAMVOL_RETURN_IF_ERROR(create_replica(*find_node(member), spec));
@@ -187,6 +207,44 @@ Result<void> SimulatedCluster::check_consistency() {
     }
   }
   return {};
+}
+
+void SimulatedCluster::init_cluster() {
+  SimulatedClient& client = get_operator_client();
+  if (const auto result = client.call_root(&RootClient::init_cluster).wait_for_result(); !result) {
+    scheduler_.report_violation("cannot create the cluster: {}", format_error(result.error()));
+  }
+  for (const SimulatedTime deadline = get_time() + 30s;; advance_time(100ms)) {
+    const auto status = client.call_root(&RootClient::get_status).wait_for_result();
+    if (status && status->up_node_count() == nodes_.size()) {
+      return;
+    }
+    if (get_time() > deadline) {
+      scheduler_.report_violation("node_count={} nodes are not up after 30 s", nodes_.size());
+    }
+  }
+}
+
+Result<VolumeId> SimulatedCluster::create_volume_through_root(const VolumeOptions& options) {
+  const CreateVolumeOptions request{
+      .name = options.name.empty() ? fmt::format("volume-{}", ++volume_name_count_) : options.name,
+      .parameters = {options.size_bytes, options.ttl, options.kind},
+      .near_node =
+          options.node_indexes.empty() ? "" : get_node(options.node_indexes[0]).get_name()};
+  const Result<VolumeRoute> route =
+      get_operator_client().call_root(&RootClient::create_volume, request).wait_for_result();
+  RAMVOL_RETURN_IF_ERROR(route);
+  register_volume(volumes_, *route);
+  return route->volume_id;
+}
+
+std::vector<Address> SimulatedCluster::get_seed_addresses() const {
+  constexpr std::size_t kMaxSeedCount = 5;
+  std::vector<Address> addresses;
+  for (std::size_t index = 0; index < std::min(options_.node_count, kMaxSeedCount); ++index) {
+    addresses.push_back(nodes_[index].get_address());
+  }
+  return addresses;
 }
 
 void SimulatedCluster::draw_clock_rate(Host& host) {

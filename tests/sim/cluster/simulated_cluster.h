@@ -32,6 +32,10 @@ struct ClusterOptions {
   std::size_t node_count = 3;
   std::size_t segment_bytes = kMinSegmentBytes;
   Tuning tuning;
+  // Runs whole daemons, and creates a root group. Otherwise the nodes run only their data planes.
+  bool has_root = false;
+  ControlTuning control_tuning;
+  std::size_t failure_domain_count = 0;  // Node i is in domain i modulo this. 0: one for each node.
   NetworkOptions network;
   Duration restart_delay = 5ms;
   // Each host's clock rate is drawn from 1 +- this. Above kMaxAccurateClockRateError, the checks
@@ -46,13 +50,15 @@ struct VolumeOptions {
   std::uint64_t size_bytes = 1 * kMiB;
   VolumeKind kind = VolumeKind::kFiles;
   Duration ttl{};
-  // The nodes of the replicas with ids 1, 2, 3. The first one leads term 1.
+  std::string name;  // Only with a root. Empty: a new name is generated.
+  // The nodes of the replicas with ids 1, 2, 3; the first one leads term 1. With a root, that one
+  // is the near node and the root chooses the others.
   std::vector<std::size_t> node_indexes = {0, 1, 2};
 };
 
 class SimulatedCluster {
  public:
-  // Returns once every daemon runs.
+  // Returns once every daemon runs and, with a root, is up.
   explicit SimulatedCluster(ClusterOptions options);
   ~SimulatedCluster();
 
@@ -71,7 +77,10 @@ class SimulatedCluster {
   SimulatedNode& add_node();
   SimulatedClient& add_client(ClientOptions options = {});
 
-  // Creates the replicas directly, as a root group would.
+  // A client for root calls, which no fault affects unless a test injects one.
+  SimulatedClient& get_operator_client();
+
+  // Asks the root, or without one creates the replicas directly.
   Result<VolumeId> create_volume(const VolumeOptions& options = {});
   // Creates an empty replica that is not yet a member, for ReplicaHost::reconfigure().
   Result<Member> create_joining_replica(VolumeId volume_id, SimulatedNode& node);
@@ -101,6 +110,9 @@ class SimulatedCluster {
   Result<void> check_consistency();
 
  private:
+  void init_cluster();
+  Result<VolumeId> create_volume_through_root(const VolumeOptions& options);
+  [[nodiscard]] std::vector<Address> get_seed_addresses() const;
   void draw_clock_rate(Host& host);
   Result<void> create_replica(SimulatedNode& node, const ReplicaSpec& spec);
 
@@ -112,6 +124,8 @@ class SimulatedCluster {
   ReplicaChecker replica_checker_{volumes_};
   std::deque<SimulatedNode> nodes_;
   std::deque<SimulatedClient> clients_;
+  SimulatedClient* operator_client_ = nullptr;
+  std::uint64_t volume_name_count_ = 0;
   ReplicaId last_joining_replica_id_{kMaxMembers};
 };
 

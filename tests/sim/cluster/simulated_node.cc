@@ -39,6 +39,7 @@ void SimulatedNode::stop_daemon() {
   if (process_) {
     get_scheduler().trace_event(get_name(), "daemon ends");
     process_->terminate_process();
+    daemon_.reset();
     data_plane_.reset();
     process_.reset();
   }
@@ -81,9 +82,13 @@ void SimulatedNode::replace_anchor() {
     kill_anchor();
   }
   power_on();
-  incarnation_ = {get_random().generate(), get_random().generate()};
+  info_ = {.name = get_name(),
+           .failure_domain = options_.failure_domain,
+           .address = get_address(),
+           .incarnation = {get_random().generate(), get_random().generate()},
+           .daemon_path = "/usr/bin/ramvold"};
   get_scheduler().trace_event(get_name(), "anchor starts: address={} incarnation={}", get_address(),
-                              incarnation_);
+                              info_.incarnation);
   segment_.emplace(options_.segment_bytes);
   start_listening();
   start_daemon();
@@ -101,15 +106,43 @@ void SimulatedNode::open_daemon() {
   get_scheduler().trace_event(get_name(), "daemon starts");
   const SegmentHooks hooks{.before_store = [this] { count_store(); },
                            .restart_daemon = [] { throw ProcessKilled{}; }};
-  auto data_plane =
-      DataPlane::open(*process_, get_segment(),
-                      {.incarnation = incarnation_, .tuning = options_.tuning, .hooks = hooks});
-  if (!data_plane) {
-    get_scheduler().report_violation("{} cannot open its segment: {}", get_name(),
-                                     format_error(data_plane.error()));
+  const auto get_opened = [this](auto result) {
+    if (!result) {
+      get_scheduler().report_violation("{} cannot open its segment: {}", get_name(),
+                                       format_error(result.error()));
+    }
+    return std::move(*result);
+  };
+  ++info_.generation;
+  if (!options_.control_tuning) {
+    data_plane_ = get_opened(
+        DataPlane::open(*process_, get_segment(), {info_.incarnation, options_.tuning, hooks}));
+    return process_->set_accept_handler(*data_plane_);
   }
-  data_plane_ = std::move(*data_plane);
-  process_->set_accept_handler(*data_plane_);
+  info_.seed_addresses = options_.get_seed_addresses();
+  daemon_ = get_opened(
+      Daemon::open(*process_, get_segment(),
+                   {.node = info_,
+                    .tuning = options_.tuning,
+                    .control_tuning = *options_.control_tuning,
+                    .hooks = hooks,
+                    .request_upgrade = std::bind_front(&SimulatedNode::request_upgrade, this)}));
+}
+
+void SimulatedNode::request_upgrade(std::uint64_t upgrade_id, const std::string& daemon_path) {
+  get_scheduler().schedule_after(1ms, [=, this, incarnation = info_.incarnation] {
+    if (incarnation != info_.incarnation || upgrade_id == info_.last_upgrade.upgrade_id) {
+      return;
+    }
+    get_scheduler().trace_event(get_name(), "upgrade to daemon_path={}", daemon_path);
+    info_.last_upgrade = {.upgrade_id = upgrade_id};
+    if (daemon_path == kBrokenDaemonPath) {
+      info_.last_upgrade.failure = "the daemon exited with status=1";
+    } else {
+      info_.daemon_path = daemon_path;
+    }
+    crash_daemon();
+  });
 }
 
 void SimulatedNode::count_store() {

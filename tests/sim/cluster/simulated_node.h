@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "daemon/data_plane.h"
+#include "daemon/daemon.h"
 #include "sim/cluster/segment_memory.h"
 #include "sim/runtime/process.h"
 
@@ -16,9 +16,16 @@ class SimulatedNode;
 struct NodeOptions {
   std::size_t segment_bytes = kMinSegmentBytes;
   Tuning tuning;
+  // If set, the node runs the whole Daemon; otherwise only its DataPlane.
+  std::optional<ControlTuning> control_tuning;
+  std::string failure_domain;
+  std::function<std::vector<Address>()> get_seed_addresses;  // Called at each daemon start.
   Duration restart_delay = 5ms;  // From a daemon's crash to the start of its successor.
   std::function<void(SimulatedNode&)> after_step;  // Runs only while the daemon is open.
 };
+
+// An upgrade to this path fails, and the anchor rolls back.
+inline constexpr std::string_view kBrokenDaemonPath = "/broken/ramvold";
 
 enum class AnchorLoss : std::uint8_t {
   kKill,       // Connections are closed, and new ones are refused.
@@ -48,12 +55,15 @@ class SimulatedNode : public Host {
   void replace_anchor();
 
   [[nodiscard]] bool has_anchor() const { return segment_.has_value(); }
-  [[nodiscard]] const Incarnation& get_incarnation() const { return incarnation_; }
+  [[nodiscard]] const Incarnation& get_incarnation() const { return info_.incarnation; }
+  [[nodiscard]] const NodeInfo& get_info() const { return info_; }
   [[nodiscard]] std::uint64_t get_crash_count() const { return crash_count_; }
   [[nodiscard]] MutableBytes get_segment() const { return segment_->get_bytes(); }
 
   // Null until a daemon has recovered the segment. Use it only for calls that change nothing.
-  [[nodiscard]] DataPlane* get_data_plane() const { return data_plane_.get(); }
+  [[nodiscard]] DataPlane* get_data_plane() const {
+    return daemon_ ? &daemon_->get_data_plane() : data_plane_.get();
+  }
   // Empty if no daemon runs or the node has no replica of the volume.
   [[nodiscard]] std::optional<ReplicaStatus> get_status(VolumeId volume_id) const;
 
@@ -63,12 +73,14 @@ class SimulatedNode : public Host {
  private:
   void open_daemon();
   void count_store();
+  void request_upgrade(std::uint64_t upgrade_id, const std::string& daemon_path);
 
   NodeOptions options_;
-  Incarnation incarnation_;
+  NodeInfo info_;
   std::optional<SegmentMemory> segment_;
   std::unique_ptr<Process> process_;
-  std::unique_ptr<DataPlane> data_plane_;
+  std::unique_ptr<Daemon> daemon_;
+  std::unique_ptr<DataPlane> data_plane_;  // Only without a Daemon.
   std::uint64_t stop_count_ = 0;
   std::uint64_t crash_count_ = 0;
   std::uint64_t stores_until_crash_ = 0;

@@ -11,9 +11,19 @@ namespace ramvol::sim {
 
 struct VolumeEntry {
   VolumeRoute route;  // With the latest committed configuration that any replica has shown.
+  VolumeRoute initial_route;
   VolumeHistory history;
 };
 
 using VolumeDirectory = std::map<VolumeId, VolumeEntry>;
+
+// Does nothing if the volume is already known.
+inline void register_volume(VolumeDirectory& volumes, const VolumeRoute& route) {
+  volumes.try_emplace(route.volume_id,
+                      VolumeEntry{.route = route,
+                                  .initial_route = route,
+                                  .history = {.volume_name = route.name,
+                                              .size_bytes = route.parameters.size_bytes}});
+}
 
 }  // namespace ramvol::sim
