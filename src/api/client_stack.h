@@ -65,6 +65,9 @@ class ClientStack {
 
   explicit ClientStack(ClientConfig config);
 
+  Result<void> load_credential();
+  Result<void> create_clients(DataClientOptions options);
+
   ClientConfig config_;
   Credential credential_;
   std::optional<VolumeRoute> token_route_;

@@ -1,0 +1,138 @@
+// The limits on accepted connections, and the listeners across daemon restarts.
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <thread>
+
+#include "net/socket.h"
+#include "unit/net/loop_fixture.h"
+
+namespace ramvol {
+namespace {
+
+using ::testing::HasSubstr;
+
+FileDescriptor connect_silently(const Address& address) {
+  return connect_socket(to_tcp_socket_address(address)).value();
+}
+
+bool is_closed_by_peer(const FileDescriptor& socket) {
+  char byte = 0;
+  const ssize_t byte_count = recv(socket.get(), &byte, 1, 0);
+  return byte_count == 0 || (byte_count < 0 && errno != EAGAIN);
+}
+
+class AdmissionTest : public ::testing::Test {
+ protected:
+  Credential credential_{.key = generate_key()};
+  Endpoint client_{{.credential = credential_}};
+};
+
+TEST_F(AdmissionTest, ConnectionWaitsForNextDaemon) {
+  FileDescriptor listener = bind_tcp_listener(resolve_address("127.0.0.1:0").value()).value();
+  const Address address = get_bound_address(listener.get()).value();
+  EXPECT_EQ(bind_tcp_listener(address).error().code, ErrorCode::kAlreadyExists);
+  client_.send_frame(client_.connect(address), "request");
+  EXPECT_FALSE(run_until({&client_}, [&] { return !client_.closed.empty(); }, 50ms));
+
+  Endpoint server({.credential = credential_});
+  server.loop->add_listener(std::move(listener), address);
+  EXPECT_FALSE(run_until({&client_, &server}, [&] { return !server.accepted.empty(); }, 50ms));
+  server.loop->set_accept_handler(server);
+  EXPECT_TRUE(run_until({&client_, &server}, [&] { return !server.frames.empty(); }));
+}
+
+TEST_F(AdmissionTest, LocalClientUsesUnixSocketAndFallsBackToTcp) {
+  FileDescriptor listener = bind_tcp_listener(resolve_address("127.3.4.1:0").value()).value();
+  const Address address = get_bound_address(listener.get()).value();
+  Endpoint tcp_server({.credential = credential_});
+  tcp_server.loop->add_listener(std::move(listener), address);
+  tcp_server.loop->set_accept_handler(tcp_server);
+  Endpoint client({.credential = credential_, .prefers_unix_socket = true});
+  client.connect(address);
+  ASSERT_TRUE(run_until({&client, &tcp_server}, [&] { return !tcp_server.accepted.empty(); }));
+
+  Endpoint unix_server({.credential = credential_});
+  unix_server.loop->add_listener(bind_unix_listener(address).value(), address);
+  unix_server.loop->set_accept_handler(unix_server);
+  client.connect(address);
+  EXPECT_TRUE(run_until({&client, &unix_server}, [&] { return !unix_server.accepted.empty(); }));
+}
+
+TEST_F(AdmissionTest, ClosesSilentPeerAfterHandshakeTimeout) {
+  Endpoint server({.credential = credential_, .handshake_timeout = 300ms});
+  const FileDescriptor socket = connect_silently(server.start_listening());
+  EXPECT_TRUE(run_until({&server}, [&] { return is_closed_by_peer(socket); }));
+  EXPECT_THAT(server.warnings, HasSubstr("handshake_timeout=0.3s"));
+}
+
+TEST_F(AdmissionTest, StallOfServerDoesNotCountAsHandshakeTimeout) {
+  Endpoint server({.credential = credential_, .handshake_timeout = 1200ms});
+  client_.send_frame(client_.connect(server.start_listening()), "request");
+  server.loop->run_once(1s);  // Accepts.
+  std::this_thread::sleep_for(1500ms);
+  server.loop->run_once(1s);  // Answers the hello, and applies the timeouts.
+  EXPECT_TRUE(run_until({&client_, &server}, [&] { return !server.frames.empty(); }, 10s));
+}
+
+TEST_F(AdmissionTest, ClosesPeerThatUsesAnotherProtocol) {
+  Endpoint server({.credential = credential_});
+  const FileDescriptor socket = connect_silently(server.start_listening());
+  const std::string request = "GET / HTTP/1.1\r\nUser-Agent: " + std::string(64, 'x');
+  ASSERT_EQ(write(socket.get(), request.data(), request.size()), std::ssize(request));
+  EXPECT_TRUE(run_until({&server}, [&] { return is_closed_by_peer(socket); }));
+  EXPECT_THAT(server.warnings, HasSubstr("does not use the ramvol protocol"));
+}
+
+TEST_F(AdmissionTest, EvictsUnauthenticatedPeersAndThenRefusesAtLimit) {
+  Endpoint server({.credential = credential_, .max_accepted_connections = 2});
+  const Address address = server.start_listening();
+  const std::array sockets = {connect_silently(address), connect_silently(address)};
+  client_.connect(address);
+  const ConnectionId second_id = client_.connect(address);
+  ASSERT_TRUE(run_until({&client_, &server}, [&] { return server.accepted.size() == 2; }));
+  EXPECT_TRUE(is_closed_by_peer(sockets[0]) && is_closed_by_peer(sockets[1]));
+
+  const ConnectionId third_id = client_.connect(address);
+  ASSERT_TRUE(run_until({&client_, &server}, [&] { return client_.closed.contains(third_id); }));
+  EXPECT_THAT(server.warnings, HasSubstr("max_accepted_connections=2"));
+
+  client_.loop->close(second_id);
+  ASSERT_TRUE(run_until({&server}, [&] { return !server.closed.empty(); }));
+  client_.connect(address);
+  EXPECT_TRUE(run_until({&client_, &server}, [&] { return server.accepted.size() == 3; }));
+}
+
+TEST_F(AdmissionTest, LimitsConnectionsOfOneVolumesTokens) {
+  Endpoint server({.credential = credential_, .max_connections_per_volume = 1});
+  const Address address = server.start_listening();
+  Endpoint job({.credential = derive_credential(credential_.key, {VolumeId{1}})});
+  Endpoint other_job({.credential = derive_credential(credential_.key, {VolumeId{2}})});
+  job.connect(address);
+  job.connect(address);
+  other_job.connect(address);
+  EXPECT_TRUE(run_until({&job, &other_job, &server},
+                        [&] { return job.closed.size() == 1 && server.accepted.size() == 2; }));
+  EXPECT_TRUE(other_job.closed.empty());
+}
+
+TEST_F(AdmissionTest, SleepsWhileOutOfDescriptorsAndThenAccepts) {
+  Endpoint server({.credential = credential_});
+  client_.send_frame(client_.connect(server.start_listening()), "request");
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const rlimit exhausted_limit{0, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted_limit), 0);
+  int iteration_count = 0;
+  for (const Time end = server.loop->get_time() + 600ms; server.loop->get_time() < end;) {
+    server.loop->run_once(1s);
+    ++iteration_count;
+  }
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  EXPECT_LT(iteration_count, 20);
+  EXPECT_THAT(server.warnings, HasSubstr("Too many open files"));
+  EXPECT_TRUE(run_until({&client_, &server}, [&] { return !server.frames.empty(); }));
+}
+
+}  // namespace
+}  // namespace ramvol

@@ -1,0 +1,178 @@
+// Delivery, authentication and closing, over each kind of transport.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "net/hello.h"
+#include "unit/net/loop_fixture.h"
+
+namespace ramvol {
+namespace {
+
+using ::testing::HasSubstr;
+
+class ConnectionTest : public ::testing::TestWithParam<TransportKind> {
+ protected:
+  static TransportOptions make_options(const Credential& credential) {
+    return {.credential = credential,
+            .prefers_unix_socket = GetParam() == TransportKind::kUnix,
+            .tls_policy =
+                GetParam() == TransportKind::kTls ? TlsPolicy::kAlways : TlsPolicy::kBetweenHosts};
+  }
+
+  ConnectionId open_connection() {
+    const ConnectionId connection_id = client_.connect(address_);
+    EXPECT_TRUE(run_until({&client_, &server_}, [&] { return !server_.accepted.empty(); }));
+    return connection_id;
+  }
+
+  void expect_refusal(const Credential& credential) {
+    Endpoint client(make_options(credential));
+    const ConnectionId connection_id = client.connect(address_);
+    client.send_frame(connection_id, "request");
+    ASSERT_TRUE(run_until({&client, &server_}, [&] { return !client.closed.empty(); }));
+    EXPECT_EQ(client.closed.at(connection_id), CloseReason::kUnauthenticated);
+    EXPECT_THAT(client.warnings, HasSubstr("check secret_file or token"));
+    server_.loop->run_once(10ms);
+    EXPECT_TRUE(server_.accepted.empty() && server_.frames.empty() && server_.closed.empty());
+  }
+
+  Key secret_ = generate_key();
+  Endpoint server_{make_options({.key = secret_})};
+  Endpoint client_{make_options({.key = secret_})};
+  Address address_ = server_.start_listening();
+};
+
+TEST_P(ConnectionTest, DeliversFramesSentBeforeHandshakeAndReplies) {
+  server_.frame_observer = [&](ConnectionId id) {
+    EXPECT_TRUE(server_.accepted.at(id).has_cluster_secret());
+    server_.send_frame(id, "reply");
+  };
+  const ConnectionId connection_id = client_.connect(address_);
+  client_.loop->send(connection_id, FrameType::kHello, {to_bytes("a"), {}, to_bytes("b")},
+                     std::array{to_bytes("c"), Bytes(), to_bytes("d")});
+  client_.loop->send(connection_id, FrameType::kControl, {}, {});
+
+  ASSERT_TRUE(run_until({&client_, &server_}, [&] { return client_.frames.size() == 2; }));
+  EXPECT_EQ(server_.frames,
+            (std::vector<ReceivedFrame>{{FrameType::kHello, "ab", "cd"}, {FrameType::kControl}}));
+  EXPECT_EQ(client_.frames[1].body, "reply");
+  EXPECT_TRUE(client_.accepted.empty());
+}
+
+TEST_P(ConnectionTest, PreservesFramesOfAllSizesThroughFullSocket) {
+  const ConnectionId connection_id = open_connection();
+  std::mt19937_64 random(1);
+  const auto draw_size = [&](std::size_t limit) { return (random() % limit) >> (random() % 20); };
+  std::vector<ReceivedFrame> expected;
+  for (int round = 0; round < 3; ++round) {
+    for (int index = 0; index < 150; ++index) {
+      const bool is_largest = index % 40 == 7;
+      expected.push_back(
+          {FrameType::kControl,
+           make_pattern(is_largest ? kMaxFrameBodyBytes : draw_size(kMaxFrameBodyBytes), random()),
+           make_pattern(is_largest ? kMaxFramePayloadBytes : draw_size(kMaxFramePayloadBytes),
+                        random())});
+      // The copy is freed after the flush, as the contract of send() allows.
+      client_.send_frame(connection_id, expected.back().body, std::string(expected.back().payload));
+    }
+    EXPECT_GT(client_.loop->get_queued_bytes(connection_id), 0);
+    ASSERT_TRUE(
+        run_until({&client_, &server_}, [&] { return server_.frames.size() == expected.size(); }));
+  }
+  EXPECT_TRUE(server_.frames == expected);
+  EXPECT_EQ(client_.loop->get_queued_bytes(connection_id), 0);
+}
+
+TEST_P(ConnectionTest, SendsMoreScatteredPartsThanOneSystemCallTakes) {
+  const ConnectionId connection_id = open_connection();
+  const std::string source = make_pattern(10000, 2);
+  std::vector<Bytes> parts;
+  std::string expected;
+  for (std::size_t offset = 0; offset < source.size(); offset += 2) {
+    parts.push_back(to_bytes(source).subspan(offset, 1));
+    expected += source[offset];
+  }
+  client_.loop->send(connection_id, FrameType::kControl, {}, parts);
+  ASSERT_TRUE(run_until({&client_, &server_}, [&] { return !server_.frames.empty(); }));
+  EXPECT_EQ(server_.frames[0].payload, expected);
+}
+
+TEST_P(ConnectionTest, ReportsTokenPrincipal) {
+  for (const bool is_read_only : {false, true}) {
+    Endpoint client(make_options(derive_credential(secret_, {VolumeId{7}, is_read_only})));
+    server_.accepted.clear();
+    client.connect(address_);
+    ASSERT_TRUE(run_until({&client, &server_}, [&] { return !server_.accepted.empty(); }));
+    EXPECT_EQ(server_.accepted.begin()->second.token_volume_id, VolumeId{7});
+    EXPECT_EQ(server_.accepted.begin()->second.is_read_only, is_read_only);
+  }
+}
+
+TEST_P(ConnectionTest, RefusesWrongSecret) { expect_refusal({.key = generate_key()}); }
+
+TEST_P(ConnectionTest, RefusesTokenWithChangedClaims) {
+  const Key token_key = derive_credential(secret_, {VolumeId{7}, /*is_read_only=*/true}).key;
+  expect_refusal({{VolumeId{7}, /*is_read_only=*/false}, token_key});
+  expect_refusal({{VolumeId{8}, /*is_read_only=*/true}, token_key});
+  expect_refusal({.key = token_key});
+}
+
+TEST_P(ConnectionTest, ReportsRefusedConnectionFromLoopOnly) {
+  server_.loop.reset();
+  const ConnectionId connection_id = client_.connect(address_);
+  client_.send_frame(connection_id, "request");
+  EXPECT_TRUE(client_.closed.empty());
+  ASSERT_TRUE(run_until({&client_}, [&] { return !client_.closed.empty(); }));
+  EXPECT_EQ(client_.closed.at(connection_id), CloseReason::kRefused);
+}
+
+TEST_P(ConnectionTest, StopsDeliveringAfterCloseInsideHandler) {
+  const ConnectionId connection_id = open_connection();
+  server_.frame_observer = [&](ConnectionId id) { server_.loop->close(id); };
+  client_.loop->send(connection_id, FrameType::kControl, {to_bytes("first")}, {});
+  client_.send_frame(connection_id, "second");
+  ASSERT_TRUE(run_until({&client_, &server_}, [&] { return !client_.closed.empty(); }));
+  EXPECT_EQ(client_.closed.at(connection_id), CloseReason::kBroken);
+  EXPECT_EQ(server_.frames.size(), 1);
+  EXPECT_TRUE(server_.closed.empty());
+}
+
+TEST_P(ConnectionTest, ClosesConnectionWhosePeerDoesNotRead) {
+  const ConnectionId connection_id = open_connection();
+  const std::string payload(kMaxFramePayloadBytes, 'x');
+  for (int index = 0; index < 64; ++index) {
+    client_.send_frame(connection_id, "", payload);
+    EXPECT_LE(client_.loop->get_queued_bytes(connection_id), TransportOptions().max_queued_bytes);
+  }
+  ASSERT_TRUE(run_until({&client_}, [&] { return !client_.closed.empty(); }));
+  EXPECT_THAT(client_.warnings, HasSubstr("the peer does not read"));
+}
+
+TEST_P(ConnectionTest, BusyConnectionDoesNotStarveAnother) {
+  const ConnectionId busy_id = open_connection();
+  const ConnectionId quiet_id = client_.connect(address_);
+  ASSERT_TRUE(run_until({&client_, &server_}, [&] { return server_.accepted.size() == 2; }));
+  // The busy connection is refilled whenever the server takes a frame from it.
+  const std::string payload(64 * kKiB, 'x');
+  server_.frame_observer = [&](ConnectionId) { client_.send_frame(busy_id, "busy", payload); };
+  for (int index = 0; index < 16; ++index) {
+    client_.send_frame(busy_id, "busy", payload);
+  }
+  client_.send_frame(quiet_id, "quiet");
+  server_.loop->run_once(1s);
+  EXPECT_THAT(server_.frames, testing::Contains(ReceivedFrame{FrameType::kControl, "quiet"}));
+  EXPECT_LT(server_.frames.size(), 32);
+}
+
+std::string get_transport_name(const ::testing::TestParamInfo<TransportKind>& test) {
+  return std::array{"Unix", "Tcp", "Tls"}.at(test.index);
+}
+
+INSTANTIATE_TEST_SUITE_P(Transports, ConnectionTest,
+                         ::testing::Values(TransportKind::kUnix, TransportKind::kTcp,
+                                           TransportKind::kTls),
+                         get_transport_name);
+
+}  // namespace
+}  // namespace ramvol
