@@ -4,6 +4,8 @@ find_package(nlohmann_json REQUIRED)
 ramvol_add_library(cli
   ramvol_anchor
   ramvol_base
+  ramvol_api
+  ramvol_block
   ramvol_root
   CLI11::CLI11
   nlohmann_json::nlohmann_json)

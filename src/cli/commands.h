@@ -5,4 +5,11 @@ namespace ramvol {
 
 class CommandLine;
 
+void add_block_commands(CommandLine& command_line);
+void add_cluster_commands(CommandLine& command_line);
+void add_nbd_command(CommandLine& command_line);
+void add_node_commands(CommandLine& command_line);
+void add_repair_commands(CommandLine& command_line);
+void add_volume_commands(CommandLine& command_line);
+
 }  // namespace ramvol

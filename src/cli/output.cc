@@ -1,7 +1,6 @@
 #include "cli/output.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
@@ -9,7 +8,7 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "base/time.h"
+#include "base/units.h"
 
 namespace ramvol {
 namespace {
@@ -34,6 +33,14 @@ void print_json(const Json& value) {
 
 void print_line(std::string_view text) { std::puts(escape_control_characters(text).c_str()); }
 
+void print_result(const CommandContext& context, const Json& value, std::string_view text) {
+  if (context.is_json) {
+    print_json(value);
+  } else {
+    print_line(text);
+  }
+}
+
 void print_table(const std::vector<TableRow>& rows) {
   std::vector<std::size_t> widths;
   for (const TableRow& row : rows) {
@@ -56,15 +63,6 @@ std::string format_count(std::size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
-std::string format_names(const std::vector<std::string>& names, std::size_t limit) {
-  if (names.size() <= limit) {
-    return absl::StrJoin(names, ", ");
-  }
-  const auto end = names.begin() + static_cast<std::ptrdiff_t>(limit);
-  return fmt::format("{} and {} more", absl::StrJoin(names.begin(), end, ", "),
-                     names.size() - limit);
-}
-
 ProgressBar::~ProgressBar() {
   if (has_open_line_) {
     std::fputc('\n', stderr);
@@ -72,12 +70,20 @@ ProgressBar::~ProgressBar() {
 }
 
 void ProgressBar::show_progress(std::uint64_t completed, std::uint64_t total,
-                                std::string_view detail) {
+                                std::string_view label, std::string_view detail) {
   constexpr std::uint64_t kBarWidth = 20;
   const std::uint64_t filled_width = completed >= total ? kBarWidth : kBarWidth * completed / total;
   std::string line = fmt::format("[{:.<{}}] {}/{} {}", std::string(filled_width, '#'), kBarWidth,
-                                 completed, total, escape_control_characters(detail));
+                                 completed, total, label);
   const auto now = std::chrono::steady_clock::now();
+  if (completed != 0 && completed < total) {
+    const auto time_left = (now - start_time_) / completed * (total - completed);
+    line += fmt::format(", {} left",
+                        format_duration(std::chrono::ceil<std::chrono::seconds>(time_left)));
+  }
+  if (!detail.empty()) {
+    line += "; " + escape_control_characters(detail);
+  }
   winsize window{};
   if (ioctl(STDERR_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_col != 0) {
     line.resize(window.ws_col - 1, ' ');  // A wrapped line could not be redrawn.

@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "cli/command_context.h"
+
 namespace ramvol {
 
 using Json = nlohmann::ordered_json;
@@ -20,14 +22,14 @@ void print_json(const Json& value);
 // other machines. A write error is reported when the command returns.
 void print_line(std::string_view text);
 
+// Prints `value` if --json was given, and else the line `text`.
+void print_result(const CommandContext& context, const Json& value, std::string_view text);
+
 // Prints the rows with left-aligned columns. An empty cell shows as "-".
 void print_table(const std::vector<TableRow>& rows);
 
 // Returns "1 node" or "2 nodes".
 std::string format_count(std::size_t count, std::string_view noun);
-
-// Returns the first `limit` names, as in "a, b and 7 more".
-std::string format_names(const std::vector<std::string>& names, std::size_t limit);
 
 // Shows one line that is redrawn on a terminal. Elsewhere it prints a line at most every 5 s.
 class ProgressBar {
@@ -37,10 +39,13 @@ class ProgressBar {
   ProgressBar& operator=(const ProgressBar&) = delete;
   ~ProgressBar();
 
-  void show_progress(std::uint64_t completed, std::uint64_t total, std::string_view detail);
+  // Shows "[##..] <completed>/<total> <label>", the time left at the rate so far, and `detail`.
+  void show_progress(std::uint64_t completed, std::uint64_t total, std::string_view label,
+                     std::string_view detail);
 
  private:
   bool has_open_line_ = false;
+  std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   std::chrono::steady_clock::time_point next_print_time_;
 };
 

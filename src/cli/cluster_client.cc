@@ -1,0 +1,49 @@
+#include "cli/cluster_client.h"
+
+#include "base/error.h"
+
+namespace ramvol {
+
+Result<ClusterClient> ClusterClient::open(const CommandContext& context) {
+  const auto config = load_client_config(context.config_path);
+  RAMVOL_RETURN_IF_ERROR(config);
+  auto stack = ClientStack::create(*config);
+  RAMVOL_RETURN_IF_ERROR(stack);
+  return ClusterClient(std::move(*stack));
+}
+
+Result<VolumeRoute> ClusterClient::find_route(const std::string& volume_name) {
+  return call_method<VolumeRoute>(*stack_, &ClientStack::find_route, volume_name);
+}
+
+Result<control::ClusterStatus> ClusterClient::get_status() {
+  return call_root<control::ClusterStatus>(&RootClient::get_status);
+}
+
+Result<std::vector<control::NodeSummary>> ClusterClient::list_nodes() {
+  return call_root<std::vector<control::NodeSummary>>(&RootClient::list_nodes);
+}
+
+Result<void> ClusterClient::wait_until(const std::function<Result<bool>()>& is_complete) {
+  constexpr Duration kPollInterval = 200ms;
+  constexpr Duration kOutageTimeout = 30s;
+  EventLoop& loop = stack_->get_loop();
+  Time answer_time = loop.get_time();
+  while (true) {
+    const Result<bool> result = is_complete();
+    if (result.value_or(false)) {
+      return {};
+    }
+    const Time now = loop.get_time();
+    if (result) {
+      answer_time = now;
+    } else if (result.error().code != ErrorCode::kNoQuorum || now - answer_time > kOutageTimeout) {
+      return tl::unexpected(result.error());
+    }
+    for (Duration left = kPollInterval; left > 0s; left = now + kPollInterval - loop.get_time()) {
+      loop.run_once(left);
+    }
+  }
+}
+
+}  // namespace ramvol

@@ -1,0 +1,157 @@
+// `ramvol volume verify` and `salvage`.
+#include <algorithm>
+
+#include "base/error.h"
+#include "cli/cluster_client.h"
+#include "cli/command_line.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+
+namespace ramvol {
+namespace {
+
+struct RepairOptions {
+  std::string volume_name;
+  std::string new_volume_name;
+};
+
+// Falls back to the address, because a verification also works without the root group.
+std::string get_node_name(const control::VolumeSummary& volume, const Member& member) {
+  const auto replica = std::ranges::find(volume.replicas(), get_value(member.replica_id),
+                                         &control::ReplicaSummary::replica_id);
+  return replica == volume.replicas().end() ? format_address(member.address) : replica->node();
+}
+
+// Succeeds only if every voter has answered, and all replicas that did hold the same intact pages.
+Result<void> check_digests(const std::string& volume_name, const VerifyResult& result) {
+  std::optional<std::uint64_t> first_digest;
+  std::size_t silent_voter_count = 0;
+  for (const ReplicaDigest& replica : result.replicas) {
+    if (!replica.has_answered) {
+      silent_voter_count += replica.member.is_voter() ? 1 : 0;
+      continue;
+    }
+    first_digest = first_digest.value_or(replica.digest);
+    if (replica.corrupt_page_count != 0 || replica.digest != *first_digest) {
+      return make_error(ErrorCode::kSystem,
+                        "volume={}: the replicas differ or have corrupt pages at log_index={}; "
+                        "drain the node that is affected",
+                        volume_name, result.log_index);
+    }
+  }
+  if (silent_voter_count != 0) {
+    return make_error(ErrorCode::kUnknownOutcome,
+                      "volume={}: {} did not answer and the others agree; verify again once the "
+                      "volume is healthy",
+                      volume_name, format_count(silent_voter_count, "replica"));
+  }
+  return {};
+}
+
+Json convert_to_json(const control::VolumeSummary& volume, const ReplicaDigest& replica) {
+  return {{"node", get_node_name(volume, replica.member)},
+          {"answered", replica.has_answered},
+          {"digest", replica.has_answered ? Json(fmt::format("{:016x}", replica.digest)) : Json()},
+          {"page_count", replica.page_count},
+          {"repaired_page_count", replica.repaired_page_count},
+          {"corrupt_page_count", replica.corrupt_page_count}};
+}
+
+void print_digests(const control::VolumeSummary& volume, const VerifyResult& result) {
+  std::vector<TableRow> rows{{"NODE", "DIGEST", "PAGES", "REPAIRED", "CORRUPT"}};
+  for (const ReplicaDigest& replica : result.replicas) {
+    const std::string node_name = get_node_name(volume, replica.member);
+    rows.push_back(replica.has_answered
+                       ? TableRow{node_name, fmt::format("{:016x}", replica.digest),
+                                  std::to_string(replica.page_count),
+                                  std::to_string(replica.repaired_page_count),
+                                  std::to_string(replica.corrupt_page_count)}
+                       : TableRow{node_name, "no answer"});
+  }
+  print_table(rows);
+}
+
+Result<void> run_verify(CommandContext& context, const RepairOptions& options) {
+  auto client = ClusterClient::open(context);
+  RAMVOL_RETURN_IF_ERROR(client);
+  const auto route = client->find_route(options.volume_name);
+  RAMVOL_RETURN_IF_ERROR(route);
+  const auto result = client->call_data<VerifyResult>(&DataClient::verify_volume, *route);
+  RAMVOL_RETURN_IF_ERROR(result);
+  const control::VolumeSummary volume =
+      client->call_root<control::VolumeSummary>(&RootClient::get_volume_info, options.volume_name)
+          .value_or(control::VolumeSummary());
+  Result<void> verdict = check_digests(options.volume_name, *result);
+  if (context.is_json) {
+    Json replicas = Json::array();
+    for (const ReplicaDigest& replica : result->replicas) {
+      replicas.push_back(convert_to_json(volume, replica));
+    }
+    print_json({{"name", options.volume_name},
+                {"consistent", verdict.has_value()},
+                {"log_index", result->log_index},
+                {"replicas", replicas}});
+    return verdict;
+  }
+  print_digests(volume, *result);
+  if (verdict) {
+    print_line(fmt::format("The replicas are identical at log_index={}", result->log_index));
+  }
+  return verdict;
+}
+
+Result<LogIndex> copy_replica(ClusterClient& client, const VolumeRoute& source,
+                              const VolumeRoute& target) {
+  const auto attachment = client.call_data<std::shared_ptr<VolumeIo>>(
+      &DataClient::attach, AttachRequest{.route = target, .is_writer = true});
+  RAMVOL_RETURN_IF_ERROR(attachment);
+  auto log_index = client.call_data<LogIndex>(&DataClient::salvage_volume, source, *attachment);
+  // The copy is acknowledged. After a failed release the attachment lapses.
+  static_cast<void>(client.get_stack().wait_for_result<void>(
+      [&](Callback<void> callback) { (*attachment)->release_async(std::move(callback)); }));
+  return log_index;
+}
+
+Result<void> run_salvage(CommandContext& context, const RepairOptions& options) {
+  auto client = ClusterClient::open(context);
+  RAMVOL_RETURN_IF_ERROR(client);
+  const auto source = client->find_route(options.volume_name);
+  RAMVOL_RETURN_IF_ERROR(source);
+  const CreateVolumeOptions request{
+      .name = options.new_volume_name,
+      .parameters = {.size_bytes = source->parameters.size_bytes, .kind = source->parameters.kind},
+      .possibly_incomplete = true};
+  const auto target = client->call_root<VolumeRoute>(&RootClient::create_volume, request);
+  RAMVOL_RETURN_IF_ERROR(target);
+  auto log_index = copy_replica(*client, *source, *target);
+  if (!log_index && !client->call_root<void>(&RootClient::delete_volume, target->name)) {
+    log_index.error().message += fmt::format("; delete the partial copy volume={}", target->name);
+  }
+  RAMVOL_RETURN_IF_ERROR(log_index);
+  print_result(context,
+               {{"name", target->name},
+                {"source", source->name},
+                {"log_index", *log_index},
+                {"possibly_incomplete", true}},
+               fmt::format("Copied {} at log_index={} to {}, which may lack acknowledged writes",
+                           source->name, *log_index, target->name));
+  return {};
+}
+
+}  // namespace
+
+void add_repair_commands(CommandLine& command_line) {
+  auto [verify_command, verify_options] = command_line.add_command(
+      "volume verify", "Compare the replicas, and repair corrupt pages", run_verify);
+  verify_command.add_option("NAME", verify_options.volume_name, "Volume name")->required();
+
+  auto [salvage_command, salvage_options] = command_line.add_command(
+      "volume salvage", "Copy the surviving replica of a lost volume to a new volume", run_salvage);
+  salvage_command.add_option("NAME", salvage_options.volume_name, "The lost volume")->required();
+  salvage_command.add_option("NEW_NAME", salvage_options.new_volume_name, "The volume to create")
+      ->required();
+  salvage_command.footer(
+      "The copy may lack acknowledged writes, and is marked possibly incomplete.");
+}
+
+}  // namespace ramvol

@@ -1,0 +1,192 @@
+// `ramvol volume create`, `list`, `info`, `delete` and `seal`, and `ramvol token create`.
+#include <absl/strings/str_join.h>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "cli/cluster_client.h"
+#include "cli/command_line.h"
+#include "cli/commands.h"
+#include "cli/summary_json.h"
+#include "root/state_names.h"
+
+namespace ramvol {
+namespace {
+
+struct CreateOptions {
+  std::string volume_name;
+  VolumeOptions volume;
+  std::string kind = "files";
+};
+
+struct NamedVolumeOptions {
+  std::string volume_name;
+  Duration busy_timeout{};
+  bool is_read_only = false;
+};
+
+std::string format_attributes(const control::VolumeSummary& volume) {
+  std::vector<std::string> attributes;
+  if (volume.attached()) {
+    attributes.emplace_back("attached");
+  }
+  if (volume.sealed()) {
+    attributes.emplace_back("sealed");
+  }
+  if (volume.possibly_incomplete()) {
+    attributes.emplace_back("possibly-incomplete");
+  }
+  if (volume.ttl_ns() != 0) {
+    attributes.push_back("ttl=" + format_duration(Duration(volume.ttl_ns())));
+  }
+  return absl::StrJoin(attributes, ",");
+}
+
+Result<void> run_info(CommandContext& context, const NamedVolumeOptions& options) {
+  auto client = ClusterClient::open(context);
+  RAMVOL_RETURN_IF_ERROR(client);
+  const auto volume =
+      client->call_root<control::VolumeSummary>(&RootClient::get_volume_info, options.volume_name);
+  RAMVOL_RETURN_IF_ERROR(volume);
+  if (context.is_json) {
+    Json report = convert_to_json(*volume);
+    report["used_bytes"] = volume->used_bytes();
+    print_json(report);
+    return {};
+  }
+  print_table({{"Name", volume->name()},
+               {"Kind", get_kind_name(*volume)},
+               {"Size", fmt::format("{} ({} used)", format_size(volume->size_bytes()),
+                                    format_size(volume->used_bytes()))},
+               {"State", fmt::format("{}{}{}", get_state_name(volume->state()),
+                                     volume->reason().empty() ? "" : ": ", volume->reason())},
+               {"Attributes", format_attributes(*volume)},
+               {"Raft term", std::to_string(volume->raft_term())},
+               {"Writer term", std::to_string(volume->writer_term())}});
+  print_line("");
+  std::vector<TableRow> rows{{"NODE", "ROLE", "CONDITION"}};
+  for (const control::ReplicaSummary& replica : volume->replicas()) {
+    rows.push_back({replica.node(), replica.role(), replica.condition()});
+  }
+  print_table(rows);
+  return {};
+}
+
+Result<void> run_create(CommandContext& context, const CreateOptions& options) {
+  auto client = ClusterClient::open(context);
+  RAMVOL_RETURN_IF_ERROR(client);
+  const CreateVolumeOptions request{
+      .name = options.volume_name,
+      .parameters = {.size_bytes = options.volume.size_bytes,
+                     .ttl = options.volume.ttl,
+                     .kind = options.kind == "block" ? VolumeKind::kBlock : VolumeKind::kFiles},
+      .near_node = options.volume.near_node.empty() ? client->get_stack().get_config().local_node
+                                                    : options.volume.near_node};
+  const auto route = client->call_root<VolumeRoute>(&RootClient::create_volume, request);
+  RAMVOL_RETURN_IF_ERROR(route);
+  const std::uint64_t size_bytes = route->parameters.size_bytes;
+  print_result(context,
+               {{"name", route->name},
+                {"kind", options.kind},
+                {"size_bytes", size_bytes},
+                {"volume_id", get_value(route->volume_id)}},
+               fmt::format("Created {} volume {} of {}", options.kind, route->name,
+                           format_size(size_bytes)));
+  return {};
+}
+
+Result<void> run_list(CommandContext& context) {
+  auto client = ClusterClient::open(context);
+  RAMVOL_RETURN_IF_ERROR(client);
+  const auto volumes =
+      client->call_root<std::vector<control::VolumeSummary>>(&RootClient::list_volumes);
+  RAMVOL_RETURN_IF_ERROR(volumes);
+  if (context.is_json) {
+    print_json(convert_to_json_array(*volumes));
+    return {};
+  }
+  std::vector<TableRow> rows{{"NAME", "KIND", "SIZE", "STATE", "LEADER", "ATTRIBUTES"}};
+  for (const control::VolumeSummary& volume : *volumes) {
+    rows.push_back({volume.name(), get_kind_name(volume), format_size(volume.size_bytes()),
+                    get_state_name(volume.state()), volume.leader(), format_attributes(volume)});
+  }
+  print_table(rows);
+  return {};
+}
+
+Result<void> run_delete(CommandContext& context, const NamedVolumeOptions& options) {
+  auto client = ClusterClient::open(context);
+  RAMVOL_RETURN_IF_ERROR(client);
+  RAMVOL_RETURN_IF_ERROR(client->call_root<void>(&RootClient::delete_volume, options.volume_name));
+  print_result(context, {{"name", options.volume_name}, {"deleted", true}},
+               "Deleted volume " + options.volume_name);
+  return {};
+}
+
+Result<void> run_seal(CommandContext& context, const NamedVolumeOptions& options) {
+  auto client = ClusterClient::open(context);
+  RAMVOL_RETURN_IF_ERROR(client);
+  const auto route = client->find_route(options.volume_name);
+  RAMVOL_RETURN_IF_ERROR(route);
+  RAMVOL_RETURN_IF_ERROR(
+      client->call_data<void>(&DataClient::seal_volume, *route, options.busy_timeout));
+  print_result(context, {{"name", options.volume_name}, {"sealed", true}},
+               "Sealed volume " + options.volume_name);
+  return {};
+}
+
+Result<void> run_create_token(CommandContext& context, const NamedVolumeOptions& options) {
+  auto client = ClusterClient::open(context);
+  RAMVOL_RETURN_IF_ERROR(client);
+  const auto route = client->find_route(options.volume_name);
+  RAMVOL_RETURN_IF_ERROR(route);
+  const auto token = client->get_stack().create_token(*route, options.is_read_only);
+  RAMVOL_RETURN_IF_ERROR(token);
+  print_result(context,
+               {{"token", *token}, {"volume", route->name}, {"read_only", options.is_read_only}},
+               *token);
+  return {};
+}
+
+void add_create_command(CommandLine& command_line) {
+  auto [command, options] = command_line.add_command(
+      "volume create", "Create a volume, and reserve memory for its three replicas", run_create);
+  command.add_option("NAME", options.volume_name, "Letters, digits, '.', '_' and '-'")->required();
+  add_size_option(command, "--size", options.volume.size_bytes, "Such as 4096, 64MiB or 2GB");
+  command
+      .add_option("--kind", options.kind, "files for mount and run; block for write, read and nbd")
+      ->transform(CLI::IsMember({"files", "block"}, CLI::ignore_case))
+      ->capture_default_str();
+  command.add_option("--near", options.volume.near_node, "Put one replica here if there is room")
+      ->type_name("NODE");
+  add_duration_option(command, "--ttl", options.volume.ttl,
+                      "Delete the volume this long after its last attachment ends");
+}
+
+auto add_named_command(CommandLine& command_line, const std::string& path,
+                       const std::string& description,
+                       Result<void> (*handler)(CommandContext&, const NamedVolumeOptions&)) {
+  auto added = command_line.add_command(path, description, handler);
+  added.first.add_option("NAME", added.second.volume_name, "Volume name")->required();
+  return added;
+}
+
+}  // namespace
+
+void add_volume_commands(CommandLine& command_line) {
+  add_create_command(command_line);
+  command_line.add_command("volume list", "List the volumes with their state", run_list);
+  add_named_command(command_line, "volume info", "Show a volume's state and replicas", run_info);
+  add_named_command(command_line, "volume delete", "Delete a volume and its data", run_delete);
+  auto [seal_command, seal_options] =
+      add_named_command(command_line, "volume seal", "Make a volume read-only for good", run_seal);
+  add_wait_option(seal_command, seal_options.busy_timeout);
+
+  command_line.add_group("token", "Grant access to one volume");
+  auto [token_command, token_options] = add_named_command(
+      command_line, "token create", "Print a token for one volume", run_create_token);
+  token_command.add_flag("--read-only", token_options.is_read_only, "Allow only reads");
+  token_command.footer(
+      "A config file that holds only token = \"TOKEN\" gives access to the volume.");
+}
+
+}  // namespace ramvol
