@@ -8,6 +8,7 @@
 
 #include <CLI/CLI.hpp>
 #include <array>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -17,31 +18,35 @@
 namespace ramvol::bench {
 namespace {
 
-constexpr std::size_t kStoreBytes = 256 * kMiB;  // Larger than the last-level cache.
+constexpr std::size_t kTotalStoreBytes = 512 * kMiB;  // Per copy; larger than the CPU caches.
 constexpr std::size_t kHugePageBytes = 2 * kMiB;
 constexpr Duration kDuration = 1s;
 
 struct ProbeOptions {
   std::size_t write_size = 4 * kKiB;
   std::size_t batch_count = 1;
+  std::size_t group_count = 1;
   bool is_spinning = false;
 };
 
 // The memory of one replica, overwritten cyclically. It lasts until the process exits.
 class Store {
  public:
-  Store() : memory_(static_cast<std::byte*>(aligned_alloc(kHugePageBytes, kStoreBytes))) {
-    madvise(memory_, kStoreBytes, MADV_HUGEPAGE);
-    std::memset(memory_, 1, kStoreBytes);
+  explicit Store(std::size_t size)
+      : size_(divide_rounding_up(size, kHugePageBytes) * kHugePageBytes),
+        memory_(static_cast<std::byte*>(aligned_alloc(kHugePageBytes, size_))) {
+    madvise(memory_, size_, MADV_HUGEPAGE);
+    std::memset(memory_, 1, size_);
   }
 
   MutableBytes allocate_bytes(std::size_t size) {
-    const std::size_t offset = next_offset_ + size > kStoreBytes ? 0 : next_offset_;
+    const std::size_t offset = next_offset_ + size > size_ ? 0 : next_offset_;
     next_offset_ = offset + size;
     return {memory_ + offset, size};
   }
 
  private:
+  std::size_t size_;
   std::byte* memory_;
   std::size_t next_offset_ = 0;
 };
@@ -117,29 +122,46 @@ Link connect_link(const ProbeOptions& options) {
   }
 }
 
-BenchResult run_probe(const ProbeOptions& options) {
+// Starts a leader and two followers. Returns the client's endpoint.
+Endpoint start_group(const ProbeOptions& options) {
   const std::size_t size = options.write_size * options.batch_count;
+  const std::size_t store_size = std::max(kTotalStoreBytes / options.group_count, size);
   const std::array links{connect_link(options), connect_link(options), connect_link(options)};
-  const std::array<Store, 3> stores;
   std::thread(run_leader, links[0].receiver, std::array{links[1].sender, links[2].sender},
-              stores[0], size)
+              Store(store_size), size)
       .detach();
-  std::thread(run_follower, links[1].receiver, stores[1], size).detach();
-  std::thread(run_follower, links[2].receiver, stores[2], size).detach();
+  std::thread(run_follower, links[1].receiver, Store(store_size), size).detach();
+  std::thread(run_follower, links[2].receiver, Store(store_size), size).detach();
+  return links[0].sender;
+}
 
-  const std::vector<std::byte> payload(size, std::byte{7});
-  BenchResult result{.duration = kDuration, .start_time = std::chrono::system_clock::now()};
-  OperationMeasurements& writes = result.measurements.writes;
-  const CpuUsage initial_usage = read_cpu_usage({});
+Measurements run_client(Endpoint leader, const ProbeOptions& options) {
+  const std::vector<std::byte> payload(options.write_size * options.batch_count, std::byte{7});
+  Measurements measurements;
   auto send_time = std::chrono::steady_clock::now();
   for (const auto end_time = send_time + kDuration; send_time < end_time;) {
-    links[0].sender.send_bytes(payload);
-    links[0].sender.receive_acknowledgement();
+    leader.send_bytes(payload);
+    leader.receive_acknowledgement();
     const auto now = std::chrono::steady_clock::now();
-    writes.latencies.record_latency(now - send_time);
+    measurements.writes.latencies.record_latency(now - send_time);
+    measurements.writes.operation_count += options.batch_count;
+    measurements.writes.byte_count += payload.size();
     send_time = now;
-    writes.operation_count += options.batch_count;
-    writes.byte_count += size;
+  }
+  return measurements;
+}
+
+BenchResult run_probe(const ProbeOptions& options) {
+  std::vector<Endpoint> leaders(options.group_count);
+  std::ranges::generate(leaders, [&] { return start_group(options); });
+  BenchResult result{.duration = kDuration, .start_time = std::chrono::system_clock::now()};
+  const CpuUsage initial_usage = read_cpu_usage({});
+  std::vector<std::future<Measurements>> clients(leaders.size());
+  std::ranges::transform(leaders, clients.begin(), [&](Endpoint leader) {
+    return std::async(std::launch::async, run_client, leader, options);
+  });
+  for (auto& client : clients) {
+    result.measurements.merge_measurements(client.get());
   }
   result.cpu_usage = read_cpu_usage({}) - initial_usage;
   return result;
@@ -155,6 +177,8 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(1, 1 << 21));
   program.add_option("--batch", options.batch_count, "Writes per round trip")
       ->check(CLI::Range(1, 128));
+  program.add_option("--groups", options.group_count, "Independent groups, each with one client")
+      ->check(CLI::Range(1, 256));
   program.add_flag("--spin", options.is_spinning, "Poll the sockets instead of sleeping");
   CLI11_PARSE(program, argument_count, arguments);
   fmt::print("{}\n", build_json_report(run_probe(options), /*lists_volumes=*/false).dump());

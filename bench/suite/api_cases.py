@@ -3,8 +3,6 @@
 import contextlib
 import functools
 import json
-import statistics
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
@@ -69,13 +67,9 @@ def sample_valkey(
     return convert_report(report, operation_type)
 
 
-def sample_probe(settings: Settings, process_count: int, *options: object) -> Sample:
-    program = settings.get_program("bench/replication_probe")
-    with ThreadPoolExecutor(process_count) as executor:
-        outputs = executor.map(lambda _: run_command(program, *options), range(process_count))
-        samples = [convert_report(json.loads(output), "writes") for output in outputs]
-    return {name: (process_count if name.endswith("per_second") else 1)
-            * statistics.mean(sample[name] for sample in samples) for name in samples[0]}
+def sample_probe(settings: Settings, *options: object) -> Sample:
+    output = run_command(settings.get_program("bench/replication_probe"), *options)
+    return convert_report(json.loads(output), "writes")
 
 
 def start_valkey(
@@ -117,7 +111,7 @@ def prepare_latency_case(size: str, settings: Settings, stack: contextlib.ExitSt
                     "writes", *key_options)
     if settings.has_peers:
         can_spin = len(settings.cpus) >= CPUS_PER_SHARD
-        systems["probe"] = functools.partial(sample_probe, settings, 1, "--size", SIZE_BYTES[size],
+        systems["probe"] = functools.partial(sample_probe, settings, "--size", SIZE_BYTES[size],
                                              *(["--spin"] if can_spin else []))
     return systems
 
@@ -151,7 +145,7 @@ def prepare_throughput_case(size: str, settings: Settings, stack: contextlib.Exi
         systems |= prepare_valkey_systems(settings, stack, "writes", size,
                                           concurrency.valkey_batches)
         systems["probe"] = functools.partial(
-            sample_probe, settings, shard_count, "--size", SIZE_BYTES[size],
+            sample_probe, settings, "--groups", len(settings.cpus), "--size", SIZE_BYTES[size],
             "--batch", concurrency.probe_batch_count)
     return systems
 

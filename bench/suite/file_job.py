@@ -54,9 +54,8 @@ class FileJob:
         job_inputs.create_tree(inputs / "tree", generator, settings.file_count, settings.is_flat)
         run_command("tar", "-cf", inputs / "tree.tar", "--sort=name", "-C", inputs / "tree", ".")
         self._tree_checksums = compute_checksums(inputs / "tree")
-        small_file_count = max(settings.file_count // 4, 1)
-        job_inputs.create_repository(inputs / "git", generator, small_file_count)
-        job_inputs.create_npm_project(inputs / "npm", generator, small_file_count)
+        job_inputs.create_repository(inputs / "git", generator, max(settings.file_count // 4, 1))
+        job_inputs.create_npm_project(inputs / "npm", generator, settings.file_count // 8)
         verify_checkout = create_tree_check(inputs / "git" / "source", "source")
 
         def verify_clone(directory: Path) -> None:
