@@ -38,14 +38,21 @@ inline std::string_view to_string_view(Bytes bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+// Returns element `index` of the possibly unaligned array in `bytes`, which must contain it.
+template <Record T>
+T load_record(Bytes bytes, std::size_t index = 0) {
+  T record;
+  std::memcpy(static_cast<void*>(&record), bytes.data() + index * sizeof(T), sizeof(T));
+  return record;
+}
+
 // Removes one record from the front of `input`. Returns nothing if `input` is too short.
 template <Record T>
 std::optional<T> consume_record(Bytes& input) {
   if (input.size() < sizeof(T)) {
     return std::nullopt;
   }
-  T record;
-  std::memcpy(static_cast<void*>(&record), input.data(), sizeof(T));
+  const T record = load_record<T>(input);
   input = input.subspan(sizeof(T));
   return record;
 }

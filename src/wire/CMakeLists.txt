@@ -1,1 +1,1 @@
-ramvol_add_library(wire ramvol_base)
+ramvol_add_library(wire ramvol_base absl::inlined_vector)

@@ -23,6 +23,11 @@ bool Configuration::is_joint() const {
   });
 }
 
+std::optional<Configuration> consume_configuration(Bytes& input) {
+  const auto configuration = consume_record<Configuration>(input);
+  return configuration && configuration->member_count <= kMaxMembers ? configuration : std::nullopt;
+}
+
 std::uint64_t get_reservation_bytes(std::uint64_t size_bytes) {
   constexpr std::uint64_t kDataPagesPerIndexPage = 40;  // The page index's worst case.
   constexpr std::uint64_t kFixedPageCount = 8;          // Replica header, log and index root.

@@ -79,6 +79,9 @@ struct VolumeParameters {
 
 static_assert(Record<Configuration> && Record<VolumeParameters>);
 
+// Like consume_record(), but also returns nothing if member_count is out of range.
+std::optional<Configuration> consume_configuration(Bytes& input);
+
 // Returns the segment bytes that one full replica can occupy, with its index.
 std::uint64_t get_reservation_bytes(std::uint64_t size_bytes);
 

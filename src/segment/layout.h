@@ -1,0 +1,69 @@
+// The fixed regions of a segment. All references inside a segment are page numbers or offsets.
+//
+//   header | undo log | node record | replica slots | page descriptors | free ring | pages
+//
+// Changing any struct that is stored in a segment needs a new kLayoutVersion and a migration.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "ramvol/volume_io.h"
+
+namespace ramvol {
+
+inline constexpr std::uint64_t kSegmentMagic = 0x0a'6c'6f'76'6d'61'72'89;  // "\x89ramvol\n"
+inline constexpr std::uint64_t kLayoutVersion = 1;
+
+inline constexpr std::size_t kUndoLogBytes = 256 * kKiB;
+inline constexpr std::size_t kNodeRecordBytes = 16 * kKiB;
+inline constexpr std::size_t kMaxReplicaSlots = 16384;
+inline constexpr std::size_t kPageAlignment = 2 * kMiB;  // Of the first page: one huge page.
+
+// The offset of a page in the segment, divided by kPageSize. 0 means "none".
+enum class PageId : std::uint32_t {};
+inline constexpr PageId kNoPage{};
+
+using SlotIndex = std::uint16_t;
+
+struct AllocatorState {
+  std::uint64_t first_unused_page = 0;  // This page and all after it were never allocated.
+  std::uint64_t free_head = 0;          // Positions in the free ring, which only increase.
+  std::uint64_t free_tail = 0;
+};
+
+struct SegmentHeader {
+  std::uint64_t magic;  // Stored last when formatting. It and layout_version never move.
+  std::uint64_t layout_version;
+  Incarnation incarnation;
+  std::uint64_t segment_bytes;
+  std::uint64_t generation;
+  std::uint64_t undo_bytes;  // Nonzero while a transaction is open.
+  std::uint64_t command_watermark;
+  std::uint64_t node_record_bytes;
+  std::uint64_t slot_count;  // The slots at and above this index were never used.
+  AllocatorState allocator;
+};
+
+struct ReplicaSlot {
+  static constexpr std::uint32_t kIsDeleted = 1;  // Its pages are being freed.
+  static constexpr std::uint32_t kIsCorrupt = 2;
+
+  PageId header_page_id;  // None if the slot is free.
+  std::uint32_t flags;
+  std::uint64_t page_count;  // All pages that the slot owns.
+};
+
+// The owner's slot in the upper 14 bits, and the reference count (log, index) in the lower 2.
+using PageDescriptor = std::uint16_t;
+
+struct FixedRegions {
+  alignas(kPageSize) SegmentHeader header;
+  alignas(kPageSize) std::array<std::byte, kUndoLogBytes> undo_log;
+  std::array<char, kNodeRecordBytes> node_record;
+  std::array<ReplicaSlot, kMaxReplicaSlots> slots;
+};
+
+}  // namespace ramvol

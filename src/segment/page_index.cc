@@ -1,0 +1,258 @@
+#include "segment/page_index.h"
+
+#include <algorithm>
+#include <cstddef>
+
+namespace ramvol {
+namespace {
+
+constexpr std::size_t kNodeCapacity = kPageSize / sizeof(IndexEntry) - 1;
+// Siblings that fit into this many entries are merged. get_reservation_bytes() relies on it.
+constexpr std::size_t kMergeThreshold = kNodeCapacity * 3 / 4;
+
+std::uint32_t compute_entry_checksum(const IndexEntry& entry) {
+  return compute_crc32c(get_record_bytes(entry).first(offsetof(IndexEntry, entry_checksum)));
+}
+
+IndexEntry create_entry(PageKey key, PageId page_id, LogIndex write_index = 0,
+                        std::uint32_t page_checksum = 0) {
+  IndexEntry entry{key.stream_id, static_cast<std::uint32_t>(key.page_number), page_id, write_index,
+                   page_checksum};
+  entry.entry_checksum = compute_entry_checksum(entry);
+  return entry;
+}
+
+// The count is stored with its complement, so that a corrupt one is detected.
+struct EntryCount {
+  explicit EntryCount(std::size_t count) : value(count), complement(~count) {}
+
+  std::uint64_t value;
+  std::uint64_t complement;
+};
+
+}  // namespace
+
+// The first key of an inner node equals its key in the parent, or kFirstPageKey on the left edge.
+// A leaf may be empty.
+struct PageIndex::Node {
+  EntryCount count;
+  std::array<std::uint64_t, 2> reserved;
+  std::array<IndexEntry, kNodeCapacity> entries;
+
+  [[nodiscard]] std::span<const IndexEntry> get_entries() const {
+    return std::span(entries).first(count.value);
+  }
+};
+
+IndexRoot PageIndex::create_root(ReplicaPages& pages) {
+  const PageId page_id = pages.allocate_page();
+  pages.get_segment().get_unpublished(pages.get_page_as<Node>(page_id).count) = EntryCount(0);
+  return {.page_id = page_id};
+}
+
+PageIndex::PageIndex(ReplicaPages& pages, const CheckedCell<IndexRoot>& root)
+    : pages_(pages), root_(pages, root) {}
+
+const PageIndex::Node& PageIndex::load_node(PageId page_id) const {
+  const Node& node = pages_.get_page_as<Node>(page_id);
+  pages_.verify_metadata(
+      node.count.value == ~node.count.complement && node.count.value <= kNodeCapacity,
+      "index node");
+  return node;
+}
+
+const IndexEntry& PageIndex::verify_entry(const IndexEntry& entry) const {
+  pages_.verify_metadata(entry.entry_checksum == compute_entry_checksum(entry), "index entry");
+  return entry;
+}
+
+std::size_t PageIndex::search_node(const Node& node, PageKey key) const {
+  const auto entries = node.get_entries();
+  // In a densely written stream the position follows from the first key, which saves cache misses.
+  const std::size_t guess = key.page_number - node.entries[0].page_number;
+  if (guess < entries.size() && entries[guess].get_key() == key) {
+    return guess + 1;
+  }
+  return std::ranges::upper_bound(entries, key, {}, &IndexEntry::get_key) - entries.begin();
+}
+
+const IndexEntry* PageIndex::locate_key(PageKey key) {
+  if (key < leaf_first_key_ || key >= leaf_end_key_) {
+    leaf_first_key_ = kFirstPageKey;
+    leaf_end_key_ = kEndPageKey;
+    const Node* node = &load_node(root_->page_id);
+    for (std::size_t depth = 0; depth + 1 < root_->height; ++depth) {
+      const std::size_t position = search_node(*node, key);
+      pages_.verify_metadata(position > 0, "index order");
+      path_[depth] = {node, position};
+      if (position < node->count.value) {
+        leaf_end_key_ = verify_entry(node->entries[position]).get_key();
+      }
+      const IndexEntry& child = verify_entry(node->entries[position - 1]);
+      leaf_first_key_ = child.get_key();
+      node = &load_node(child.page_id);
+    }
+    get_leaf_step().node = node;
+  }
+  auto& [leaf, position] = get_leaf_step();
+  pages_.verify_metadata(leaf->count.value == ~leaf->count.complement, "index node");
+  position = search_node(*leaf, key);
+  if (position > 0 && verify_entry(leaf->entries[position - 1]).get_key() == key) {
+    return &leaf->entries[position - 1];
+  }
+  if (position < leaf->count.value) {
+    std::ignore = verify_entry(leaf->entries[position]);
+  }
+  return nullptr;
+}
+
+const IndexEntry* PageIndex::find_entry(PageKey key) { return locate_key(key); }
+
+void PageIndex::put_page(PageKey key, PageId page_id, LogIndex write_index,
+                         std::uint32_t page_checksum) {
+  const IndexEntry entry = create_entry(key, page_id, write_index, page_checksum);
+  if (const IndexEntry* displaced_entry = locate_key(key); displaced_entry != nullptr) {
+    pages_.remove_reference(displaced_entry->page_id);
+    pages_.get_segment().modify(*displaced_entry) = entry;
+    return;
+  }
+  insert_entry(root_->height - 1, get_leaf_step().position, entry);
+  root_.update([](IndexRoot& root) { ++root.entry_count; });
+}
+
+void PageIndex::insert_entry(std::size_t depth, std::size_t position, const IndexEntry& entry) {
+  const Node& node = *path_[depth].node;
+  if (node.count.value < kNodeCapacity) {
+    splice_entries(node, position, 0, {&entry, 1});
+    return;
+  }
+  // Appending to the whole index leaves full leaves behind; any other split is even.
+  const bool is_append = position == kNodeCapacity && leaf_end_key_ == kEndPageKey;
+  const std::size_t kept_count = is_append ? kNodeCapacity : kNodeCapacity / 2 + 1;
+  leaf_end_key_ = kFirstPageKey;
+  const PageId right_page_id = create_node(node.get_entries().subspan(kept_count));
+  const Node& right_node = load_node(right_page_id);
+  splice_entries(node, kept_count, kNodeCapacity - kept_count, {});
+  if (position < kept_count) {
+    splice_entries(node, position, 0, {&entry, 1});
+  } else {
+    splice_entries(right_node, position - kept_count, 0, {&entry, 1});
+  }
+  const IndexEntry separator =
+      create_entry(verify_entry(right_node.entries[0]).get_key(), right_page_id);
+  if (depth > 0) {
+    insert_entry(depth - 1, path_[depth - 1].position, separator);
+    return;
+  }
+  RAMVOL_CHECK(root_->height < kMaxHeight);
+  const PageId root_page_id =
+      create_node(std::array{create_entry(kFirstPageKey, root_->page_id), separator});
+  root_.store({root_page_id, root_->height + 1, root_->entry_count});
+}
+
+void PageIndex::splice_entries(const Node& node, std::size_t position, std::size_t erased_count,
+                               std::span<const IndexEntry> inserted_entries) {
+  Segment& segment = pages_.get_segment();
+  const auto moved_entries = node.get_entries().subspan(position + erased_count);
+  const std::size_t changed_count = inserted_entries.size() + moved_entries.size();
+  const auto changed_entries =
+      segment.modify(std::span<const IndexEntry>(node.entries).subspan(position, changed_count));
+  std::memmove(changed_entries.data() + inserted_entries.size(), moved_entries.data(),
+               moved_entries.size_bytes());
+  std::ranges::copy(inserted_entries, changed_entries.begin());
+  segment.modify(node.count) = EntryCount(position + changed_count);
+}
+
+PageId PageIndex::create_node(std::span<const IndexEntry> entries) {
+  const PageId page_id = pages_.allocate_page();
+  Node& node = pages_.get_segment().get_unpublished(pages_.get_page_as<Node>(page_id));
+  node.count = EntryCount(entries.size());
+  std::ranges::copy(entries, node.entries.begin());
+  return page_id;
+}
+
+PageKey PageIndex::erase_prefix(PageKey first_key, PageKey end_key) {
+  const bool is_first_present = locate_key(first_key) != nullptr;
+  const PageKey next_key = std::min(end_key, leaf_end_key_);
+  const Node& leaf = *get_leaf_step().node;
+  const std::size_t position = get_leaf_step().position - (is_first_present ? 1 : 0);
+  std::size_t erased_count = 0;
+  for (const IndexEntry& entry : leaf.get_entries().subspan(position)) {
+    if (verify_entry(entry).get_key() >= end_key) {
+      break;
+    }
+    pages_.remove_reference(entry.page_id);
+    ++erased_count;
+  }
+  if (erased_count > 0) {
+    splice_entries(leaf, position, erased_count, {});
+    root_.update([&](IndexRoot& root) { root.entry_count -= erased_count; });
+  }
+  if (erased_count > 0 || leaf.count.value == 0) {
+    rebalance_path();
+  }
+  return next_key;
+}
+
+bool PageIndex::merge_children(const Node& parent, std::size_t left_position) {
+  const Node& left_node = load_node(verify_entry(parent.entries[left_position]).page_id);
+  const PageId right_page_id = verify_entry(parent.entries[left_position + 1]).page_id;
+  const Node& right_node = load_node(right_page_id);
+  const std::size_t left_count = left_node.count.value;
+  const std::size_t right_count = right_node.count.value;
+  if (left_count > 0 && right_count > 0 && left_count + right_count > kMergeThreshold) {
+    return false;
+  }
+  splice_entries(left_node, left_count, 0, right_node.get_entries());
+  splice_entries(parent, left_position + 1, 1, {});
+  pages_.remove_reference(right_page_id);
+  return true;
+}
+
+void PageIndex::rebalance_path() {
+  leaf_end_key_ = kFirstPageKey;
+  for (std::size_t depth = root_->height - 1; depth > 0; --depth) {
+    const auto [parent, position] = path_[depth - 1];
+    const bool has_merged_right =
+        position < parent->count.value && merge_children(*parent, position - 1);
+    const bool has_merged_left = position > 1 && merge_children(*parent, position - 2);
+    if (!has_merged_right && !has_merged_left && parent->count.value > 1) {
+      break;
+    }
+  }
+  while (root_->height > 1 && load_node(root_->page_id).count.value == 1) {
+    const PageId child_page_id = verify_entry(load_node(root_->page_id).entries[0]).page_id;
+    pages_.remove_reference(root_->page_id);
+    root_.store({child_page_id, root_->height - 1, root_->entry_count});
+  }
+}
+
+void PageIndex::scan_entries(PageKey first_key,
+                             absl::FunctionRef<bool(const IndexEntry&)> visitor) {
+  for (PageKey key = first_key; key < kEndPageKey;) {
+    const bool is_present = locate_key(key) != nullptr;
+    const auto [leaf, position] = get_leaf_step();
+    key = leaf_end_key_;
+    for (const IndexEntry& entry : leaf->get_entries().subspan(position - (is_present ? 1 : 0))) {
+      if (!visitor(verify_entry(entry))) {
+        return;
+      }
+    }
+  }
+}
+
+void PageIndex::visit_references(absl::FunctionRef<void(PageId)> visitor) const {
+  visit_subtree(root_->page_id, root_->height, visitor);
+}
+
+void PageIndex::visit_subtree(PageId page_id, std::size_t height,
+                              absl::FunctionRef<void(PageId)> visitor) const {
+  visitor(page_id);
+  if (height > 0) {
+    for (const IndexEntry& entry : load_node(page_id).get_entries()) {
+      visit_subtree(verify_entry(entry).page_id, height - 1, visitor);
+    }
+  }
+}
+
+}  // namespace ramvol

@@ -1,0 +1,105 @@
+#include "segment/segment.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+#include "base/error.h"
+
+namespace ramvol {
+namespace {
+
+constexpr std::size_t kMaxSegmentBytes = std::size_t{UINT32_MAX} * kPageSize;
+
+std::size_t align_up(std::size_t offset, std::size_t alignment) {
+  return divide_rounding_up(offset, alignment) * alignment;
+}
+
+Result<void> validate_header(const SegmentHeader& header, Incarnation incarnation,
+                             std::size_t segment_bytes) {
+  if (header.magic != kSegmentMagic || header.layout_version != kLayoutVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "segment has magic={:#x} and layout_version={}, but this daemon supports "
+                      "magic={:#x} and layout_version={}",
+                      header.magic, header.layout_version, kSegmentMagic, kLayoutVersion);
+  }
+  if (header.incarnation != incarnation || header.segment_bytes != segment_bytes ||
+      header.undo_bytes > kUndoLogBytes || header.slot_count > kMaxReplicaSlots ||
+      header.node_record_bytes > kNodeRecordBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "segment header with incarnation={} and segment_bytes={} is corrupt or does "
+                      "not belong to incarnation={} with segment_bytes={}",
+                      header.incarnation, header.segment_bytes, incarnation, segment_bytes);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Segment>> Segment::open(MutableBytes memory, Incarnation incarnation,
+                                               SegmentHooks hooks) {
+  if (memory.size() < kMinSegmentBytes || memory.size() > kMaxSegmentBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "segment_bytes={} is not between {} and {}",
+                      memory.size(), kMinSegmentBytes, kMaxSegmentBytes);
+  }
+  std::unique_ptr<Segment> segment(new Segment(memory, std::move(hooks)));
+  const SegmentHeader& header = segment->get_header();
+  if (header.magic == 0) {
+    segment->format(incarnation);
+  }
+  RAMVOL_RETURN_IF_ERROR(validate_header(header, incarnation, memory.size()));
+  segment->roll_back();
+  ++segment->modify(header.generation);
+  segment->commit();
+  return segment;
+}
+
+Segment::Segment(MutableBytes memory, SegmentHooks hooks)
+    : memory_(memory),
+      hooks_(std::move(hooks)),
+      regions_(reinterpret_cast<FixedRegions*>(memory.data())) {
+  const std::size_t page_count = memory.size() / kPageSize;
+  std::size_t offset = sizeof(FixedRegions);
+  descriptors_ = {reinterpret_cast<const PageDescriptor*>(&memory[offset]), page_count};
+  offset = align_up(offset + descriptors_.size_bytes(), kPageSize);
+  free_ring_ = {reinterpret_cast<const PageId*>(&memory[offset]), page_count};
+  first_page_ = align_up(offset + free_ring_.size_bytes(), kPageAlignment) / kPageSize;
+}
+
+void Segment::format(Incarnation incarnation) {
+  get_unpublished(regions_->header) = {.layout_version = kLayoutVersion,
+                                       .incarnation = incarnation,
+                                       .segment_bytes = memory_.size(),
+                                       .allocator = {.first_unused_page = first_page_}};
+  publish_word(regions_->header.magic, kSegmentMagic);
+}
+
+// Idempotent, so a crash during recovery needs no special case.
+void Segment::roll_back() {
+  Bytes records = Bytes(regions_->undo_log).first(regions_->header.undo_bytes);
+  while (!records.empty()) {
+    mark_rare_branch("segment.roll_back");
+    RAMVOL_CHECK(records.size() >= sizeof(std::uint64_t));
+    const auto trailer = load_record<std::uint64_t>(records.last(sizeof(std::uint64_t)));
+    const std::size_t size = trailer & UINT16_MAX;
+    const std::size_t offset = trailer >> 16;
+    const std::size_t record_size = align_up(size, 8) + sizeof(trailer);
+    RAMVOL_CHECK(record_size <= records.size() && offset + size <= memory_.size());
+    call_store_hook();
+    std::memcpy(&memory_[offset], records.last(record_size).data(), size);
+    records = records.first(records.size() - record_size);
+  }
+  commit();
+}
+
+void Segment::fail_replica(SlotIndex slot_index, std::string_view cause) {
+  mark_rare_branch("segment.fail_replica");
+  spdlog::error("replica in slot={} has corrupt metadata ({}); restarting without it", slot_index,
+                cause);
+  roll_back();
+  modify(regions_->slots[slot_index].flags) |= ReplicaSlot::kIsCorrupt;
+  commit();
+  hooks_.restart_daemon();
+  std::abort();
+}
+
+}  // namespace ramvol

@@ -1,0 +1,108 @@
+// The frames between a client and a replica.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace ramvol {
+
+enum class RequestType : std::uint8_t {
+  kProbe = 0,  // Asks whether the replica leads. Any replica answers.
+  // Followed by the Extents. Argument: with kIsConditional, the "unchanged since" index. The
+  // response has one CRC32C for each piece, and the data as its payload.
+  kRead = 1,
+  kWrite = 2,  // Followed by the batch. Argument: the sequence number, from 1.
+  kGrant = 3,  // Followed by the holder's name. A kBusy response has the current holder's name.
+  kRenew = 4,  // Argument: the client's estimate of the group time.
+  kRelease = 5,
+  kRenewReader = 6,
+  kSeal = 7,
+  kVerify = 8,
+  kGetVerifyReport = 9,  // Argument: the index of the kVerify entry. Response: a VerifyReport.
+  kSalvage = 10,         // Followed by a PageKey. Response: the copy chunk from that key.
+};
+
+// Echoed in the response.
+struct CallTag {
+  std::uint64_t channel_id = 0;
+  std::uint64_t call_id = 0;
+  std::uint64_t attempt = 0;
+};
+
+struct ClientRequest {
+  static constexpr std::uint8_t kDependsOnPrevious = 1;
+  static constexpr std::uint8_t kIsConditional = 2;
+
+  CallTag tag;
+  VolumeId volume_id{};
+  std::uint64_t configuration_version = 0;  // The newest that the client knows.
+  WriterTerm writer_term{};                 // 0 for a read attachment.
+  AttachmentId attachment_id;
+  std::uint64_t argument = 0;
+  std::uint64_t headroom_bytes = 0;
+  ReplicaId replica_id{};
+  RequestType type = RequestType::kProbe;
+  std::uint8_t flags = 0;
+  std::uint16_t extent_count = 0;
+};
+
+enum class Verdict : std::uint8_t {
+  kOk = 0,
+  // These three say nothing about the outcome: the client sends the request again.
+  kNotLeader = 1,
+  kNoReplica = 2,
+  kRetry = 3,
+  // These come from committed state, after the duplicate check.
+  kBusy = 4,
+  kExpired = 5,
+  kNoSpace = 6,
+  kUnknownOutcome = 7,
+  kSealed = 8,
+  kRetired = 9,
+  // These come from the request alone.
+  kInvalid = 10,
+  kDenied = 11,
+};
+
+// Followed by a Configuration if kHasConfiguration, and then by what RequestType describes.
+struct ClientResponse {
+  static constexpr std::uint8_t kIsLeader = 1;
+  static constexpr std::uint8_t kHasConfiguration = 2;
+  static constexpr std::uint8_t kIsUnchanged = 4;
+  static constexpr std::uint8_t kIsSealed = 8;
+
+  CallTag tag;
+  RaftTerm raft_term{};
+  GroupTime group_time{};
+  LogIndex log_index = 0;
+  std::uint64_t used_bytes = 0;
+  WriterTerm writer_term{};
+  GroupTime expiry_time{};
+  ReplicaId replica_id{};
+  Verdict verdict = Verdict::kOk;
+  std::uint8_t flags = 0;
+  std::uint16_t reserved = 0;
+
+  [[nodiscard]] bool has_flag(std::uint8_t flag) const { return (flags & flag) != 0; }
+};
+
+struct VerifyReport {
+  enum class State : std::uint64_t {
+    kRunning = 0,
+    kComplete = 1,
+    kMissed = 2,  // The replica passed the index by a copy, or has restarted since.
+  };
+
+  State state = State::kRunning;
+  std::uint64_t digest = 0;
+  std::uint64_t page_count = 0;
+  std::uint64_t repaired_page_count = 0;
+  std::uint64_t corrupt_page_count = 0;
+};
+
+static_assert(Record<ClientRequest> && Record<ClientResponse> && Record<VerifyReport>);
+
+}  // namespace ramvol

@@ -1,0 +1,48 @@
+#include "wire/copy_chunk.h"
+
+namespace ramvol {
+
+BodyBuffer encode_copy_chunk(const CopyChunk& chunk) {
+  CopyResponse response = chunk.response;
+  response.run_count = static_cast<std::uint32_t>(chunk.runs.size());
+  response.page_count = static_cast<std::uint16_t>(chunk.versions.size());
+  BodyBuffer body;
+  append_bytes(body, get_record_bytes(response));
+  if (response.is_refused == 0) {
+    append_bytes(body, get_record_bytes(chunk.snapshot));
+    append_bytes(body, std::as_bytes(std::span(chunk.runs)));
+    append_bytes(body, std::as_bytes(std::span(chunk.versions)));
+  }
+  return body;
+}
+
+std::optional<CopyChunk> decode_copy_chunk(Bytes body, Bytes payload) {
+  const auto response = consume_record<CopyResponse>(body);
+  if (!response) {
+    return std::nullopt;
+  }
+  if (response->is_refused != 0) {
+    return CopyChunk{*response};
+  }
+  const auto snapshot = consume_record<Snapshot>(body);
+  if (!snapshot || snapshot->configuration.member_count > kMaxMembers ||
+      body.size() !=
+          response->run_count * sizeof(PageRun) + response->page_count * sizeof(PageVersion) ||
+      payload.size() != response->page_count * kPageSize) {
+    return std::nullopt;
+  }
+  CopyChunk chunk{*response, *snapshot};
+  for (std::size_t index = 0; index < response->run_count; ++index) {
+    chunk.runs.push_back(*consume_record<PageRun>(body));
+  }
+  for (std::size_t index = 0; index < response->page_count; ++index) {
+    const PageVersion& version = chunk.versions.emplace_back(*consume_record<PageVersion>(body));
+    if (version.key.page_number >= kMaxStreamBytes / kPageSize ||
+        version.checksum != compute_crc32c(payload.subspan(index * kPageSize, kPageSize))) {
+      return std::nullopt;
+    }
+  }
+  return chunk;
+}
+
+}  // namespace ramvol

@@ -1,0 +1,24 @@
+// One decoded chunk of a copy pass.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "wire/peer_messages.h"
+#include "wire/volume_state.h"
+
+namespace ramvol {
+
+struct CopyChunk {
+  CopyResponse response;
+  Snapshot snapshot;  // The source's state when it built this chunk.
+  std::vector<PageRun> runs;
+  std::vector<PageVersion> versions;
+};
+
+BodyBuffer encode_copy_chunk(const CopyChunk& chunk);
+
+// Returns nothing if the chunk is malformed or a page of `payload` fails its checksum.
+std::optional<CopyChunk> decode_copy_chunk(Bytes body, Bytes payload);
+
+}  // namespace ramvol

@@ -1,0 +1,21 @@
+#include "wire/entry.h"
+
+#include "wire/batch.h"
+#include "wire/configuration.h"
+
+namespace ramvol {
+
+bool is_valid_entry(const EntryHeader& header, Bytes body, std::size_t payload_bytes) {
+  if (header.kind == EntryKind::kWrite) {
+    return BatchView::is_valid(body, header.operation_count, payload_bytes);
+  }
+  if (header.kind > EntryKind::kVerify || header.operation_count != 0 || payload_bytes != 0) {
+    return false;
+  }
+  if (header.kind == EntryKind::kConfiguration) {
+    return consume_configuration(body) && body.empty();
+  }
+  return body.size() <= (header.kind == EntryKind::kGrant ? kMaxHolderNameBytes : 0);
+}
+
+}  // namespace ramvol

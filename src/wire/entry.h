@@ -1,0 +1,49 @@
+// The header of a log entry. Part of the wire and segment formats.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace ramvol {
+
+inline constexpr std::size_t kMaxHolderNameBytes = 63;
+
+enum class EntryKind : std::uint8_t {
+  kNoOp = 0,
+  kConfiguration = 1,  // Body: a Configuration.
+  kGrant = 2,          // Body: the holder's name. Argument: the aged renewal index.
+  kRenewal = 3,        // Argument: the client's estimate of the group time at which it sent this.
+  kRelease = 4,
+  kWrite = 5,          // Body: a batch (see batch.h). Argument: the sequence number.
+  kSeal = 6,           // Argument: the aged renewal index.
+  kReaderRenewal = 7,  // Keeps a volume with a ttl alive for a read attachment.
+  kRetire = 8,         // Ends a volume whose ttl has passed. Argument: the aged renewal index.
+  kVerify = 9,
+};
+
+// The "aged renewal index" is the index of the last accepted grant or renewal if the leader has
+// seen the full attachment duration pass since then on its unadjusted clock, and 0 otherwise.
+struct EntryHeader {
+  static constexpr std::uint8_t kDependsOnPrevious = 1;
+  static constexpr std::uint8_t kExceedsQuota = 2;  // The leader's verdict. The batch is omitted.
+  static constexpr std::uint8_t kIsUnfenced = 4;    // A write of the root group.
+
+  RaftTerm term{};
+  GroupTime stamp{};
+  WriterTerm writer_term{};
+  AttachmentId attachment_id;
+  std::uint64_t argument = 0;
+  EntryKind kind = EntryKind::kNoOp;
+  std::uint8_t flags = 0;
+  std::uint16_t operation_count = 0;
+  std::uint32_t reserved = 0;
+};
+static_assert(Record<EntryHeader>);
+
+// Returns whether `body` and `payload_bytes` are well-formed for `header`.
+bool is_valid_entry(const EntryHeader& header, Bytes body, std::size_t payload_bytes);
+
+}  // namespace ramvol

@@ -1,0 +1,118 @@
+// The frames that replicas exchange. Each body starts with the struct that is named after its
+// FrameType.
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "wire/batch.h"
+#include "wire/frame_type.h"
+
+namespace ramvol {
+
+// Names both ends of a data connection. If `receiver` is not its own incarnation, the accepting
+// daemon answers with a Hello and ignores everything else on the connection.
+struct Hello {
+  enum class Role : std::uint32_t { kClient = 0, kPeer = 1 };
+
+  std::uint32_t wire_version = kWireVersion;  // The highest that the sender supports.
+  Role role = Role::kClient;
+  Incarnation sender;  // None for a client.
+  Incarnation receiver;
+};
+
+enum class RaftMessageType : std::uint16_t {
+  // index, index_term: the candidate's last entry. For a pre-vote, `term` is the proposed term.
+  kPreVoteRequest = 1,
+  kPreVoteResponse = 2,
+  kVoteRequest = 3,
+  kVoteResponse = 4,
+  // index, index_term: the entry before this one. second_index: the start of the leader's log.
+  // Followed by an EntryHeader and its body (kHasEntry), or by a Member (kHasCopySource).
+  kAppend = 5,
+  // index: the last entry known to match, or the next one to probe if kIsRejected.
+  // commit_index: the follower's copy floor. second_index: the rejected index, or the base of the
+  // running pass if kIsCopying.
+  kAppendResponse = 6,
+  kReadIndexRequest = 7,
+  kReadIndexResponse = 8,  // commit_index: the read index.
+  kTimeoutNow = 9,
+};
+
+struct RaftMessage {
+  static constexpr std::uint16_t kIsRejected = 1 << 0;
+  static constexpr std::uint16_t kIsTransfer = 1 << 1;  // A vote request that the leader asked for.
+  static constexpr std::uint16_t kHasEntry = 1 << 2;
+  static constexpr std::uint16_t kHasCopySource = 1 << 3;  // Start copy passes on a mismatch.
+  static constexpr std::uint16_t kHasQuorum = 1 << 4;      // The leader hears from a majority.
+  static constexpr std::uint16_t kIsCopying = 1 << 5;
+  static constexpr std::uint16_t kIsWhole = 1 << 6;
+  static constexpr std::uint16_t kCannotStore = 1 << 7;  // No free page, or a bad payload checksum.
+
+  VolumeId volume_id{};
+  ReplicaId sender_id{};
+  ReplicaId receiver_id{};
+  RaftTerm term{};
+  GroupTime group_time{};
+  LogIndex index = 0;
+  RaftTerm index_term{};
+  LogIndex commit_index = 0;
+  LogIndex second_index = 0;
+  std::uint64_t read_round = 0;  // Echoed in the response. See ReadRounds.
+  Duration entry_age{};          // On the sender's unadjusted clock.
+  std::uint32_t copied_page_count = 0;  // A running total, if kIsCopying.
+  RaftMessageType type{};
+  std::uint16_t flags = 0;
+
+  [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (flags & flag) != 0; }
+};
+
+// Asks for the next chunk of a copy pass. The source keeps no state between chunks.
+struct CopyRequest {
+  VolumeId volume_id{};
+  ReplicaId source_id{};
+  std::uint32_t is_urgent = 0;  // The target is a voter, so the chunk is not paced.
+  std::uint64_t request_id = 0;
+  LogIndex base_index = 0;   // Pages that were last written at or before it are not sent.
+  LogIndex floor_index = 0;  // A source that has applied less refuses.
+  PageKey first_key;
+};
+
+// Consecutive pages that the source stores.
+struct PageRun {
+  PageKey first_key;
+  std::uint64_t page_count = 0;
+};
+
+// One page of the payload.
+struct PageVersion {
+  PageKey key;
+  LogIndex write_index = 0;
+  std::uint32_t checksum = 0;
+  std::uint32_t reserved = 0;
+};
+
+// Describes the keys from the request's first_key up to end_key. Unless refused, it is followed by
+// a Snapshot, the PageRuns and the PageVersions. A key outside every run is absent.
+struct CopyResponse {
+  VolumeId volume_id{};
+  std::uint64_t request_id = 0;
+  RaftTerm term{};
+  GroupTime group_time{};
+  PageKey end_key;
+  std::uint32_t run_count = 0;
+  std::uint16_t page_count = 0;
+  std::uint16_t is_refused = 0;
+};
+
+// As a request, asks for one version of one page. As a response, carries it as the payload.
+struct RepairMessage {
+  VolumeId volume_id{};
+  PageVersion version;
+};
+
+static_assert(Record<Hello> && Record<RaftMessage> && Record<CopyRequest> && Record<PageRun> &&
+              Record<CopyResponse> && Record<RepairMessage>);
+
+}  // namespace ramvol

@@ -1,0 +1,55 @@
+// The replicated state of a volume apart from its pages and configuration. It is a function of the
+// log alone. Part of the wire and segment formats.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "wire/configuration.h"
+#include "wire/entry.h"
+
+namespace ramvol {
+
+// The failover term is 10 s; the last 0.5 s is left for a successor to attach and write.
+inline constexpr Duration kAttachmentDuration = 9500ms;
+inline constexpr Duration kRenewalInterval = 2500ms;
+
+// The number of most recent batches whose verdicts are kept, and so the client's pipeline limit.
+inline constexpr std::uint64_t kVerdictWindow = 256;
+
+struct WriterRecord {
+  WriterTerm term{};
+  AttachmentId attachment_id;
+  std::uint64_t last_sequence = 0;
+  // Bit (sequence % kVerdictWindow) is set if that batch was refused for lack of space.
+  std::array<std::uint64_t, kVerdictWindow / 64> refusal_bits{};
+};
+
+struct VolumeState {
+  LogIndex applied_index = 0;
+  RaftTerm applied_term{};
+  GroupTime applied_stamp{};
+  LogIndex last_write_index = 0;
+
+  WriterRecord writer;
+  WriterRecord previous_writer;
+  GroupTime expiry_time{};         // Exclusive: a write with this stamp is refused.
+  LogIndex renewal_index = 0;      // The last accepted grant or renewal; 0 once released.
+  GroupTime reader_expiry_time{};  // Only maintained for a volume with a ttl.
+
+  std::array<char, kMaxHolderNameBytes + 1> holder_name{};  // Zero-terminated.
+  std::uint32_t is_sealed = 0;
+  std::uint32_t is_retired = 0;
+};
+
+// What a copy pass captures at its start and installs at its end.
+struct Snapshot {
+  VolumeState state;
+  Configuration configuration;
+  Duration renewal_age{};  // On the source's unadjusted clock.
+};
+static_assert(Record<Snapshot>);
+
+}  // namespace ramvol
