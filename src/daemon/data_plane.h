@@ -7,9 +7,10 @@
 #include <memory>
 
 #include "base/runtime.h"
+#include "base/tuning.h"
 #include "segment/segment_hooks.h"
+#include "volume/counters.h"
 #include "volume/replica_host.h"
-#include "volume/tuning.h"
 
 namespace ramvol {
 
@@ -17,19 +18,6 @@ struct DataPlaneOptions {
   Incarnation incarnation;
   Tuning tuning;
   SegmentHooks hooks;
-};
-
-// Totals since the daemon started.
-struct DataPlaneCounters {
-  std::uint64_t write_count = 0;  // Applied batches that this node acknowledged.
-  std::uint64_t write_bytes = 0;
-  std::uint64_t read_count = 0;
-  std::uint64_t read_bytes = 0;
-  std::uint64_t expired_count = 0;   // Requests refused as expired.
-  std::uint64_t election_count = 0;  // Terms that a replica of this node started.
-  std::uint64_t copied_bytes = 0;    // Received in copy passes.
-  std::uint64_t corrupt_page_count = 0;
-  std::uint64_t repaired_page_count = 0;
 };
 
 // One replica's position, for consistency checks.

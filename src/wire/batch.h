@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "ramvol/volume_io.h"
+#include "wire/configuration.h"
 
 namespace ramvol {
 
@@ -42,6 +43,13 @@ struct Piece {
 
 constexpr bool is_valid_extent(const Extent& extent) {
   return extent.offset <= kMaxStreamBytes && extent.length <= kMaxStreamBytes - extent.offset;
+}
+
+// A block volume has only stream 0, which ends at the volume's size.
+constexpr bool is_inside_volume(const VolumeParameters& parameters, const Extent& extent) {
+  return is_valid_extent(extent) &&
+         (parameters.kind != VolumeKind::kBlock ||
+          (extent.stream_id == 0 && extent.offset + extent.length <= parameters.size_bytes));
 }
 
 constexpr std::size_t count_pieces(const Extent& extent) {

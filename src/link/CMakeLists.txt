@@ -1,0 +1,1 @@
+ramvol_add_library(link ramvol_wire)

@@ -1,0 +1,200 @@
+#include "link/link_table.h"
+
+#include <vector>
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kScanInterval = 250ms;
+// TCP's own retransmission backs off for longer than a failover may take, so a silent connection is
+// replaced after 2 s.
+constexpr int kMaxSilentScans = 8;
+constexpr int kMaxReconnectScans = 4;  // A link that was unused for longer stops reconnecting.
+constexpr int kMaxIdleScans = 1200;
+constexpr Duration kMinBackoff = 1ms;
+constexpr Duration kMaxBackoff = 250ms;
+
+}  // namespace
+
+LinkTable::~LinkTable() {
+  for (const auto& [node, link] : links_) {
+    runtime_.close(link.connection_id);
+  }
+}
+
+ConnectionId LinkTable::acquire_connection(const Member& member) {
+  Link& link = links_[member.incarnation];
+  link.node = member.incarnation;
+  if (member.address.port != 0) {
+    link.address = member.address;
+  }
+  link.idle_scan_count = 0;
+  link.is_awaiting_frame = true;
+  if (scan_time_ == kNever) {
+    scan_time_ = runtime_.get_time() + kScanInterval;
+    runtime_.request_poll();
+  }
+  if (should_connect(link) && link.connect_time < connect_time_) {
+    connect_time_ = link.connect_time;
+    runtime_.request_poll();
+  }
+  return link.is_open ? link.connection_id : kNoConnection;
+}
+
+bool LinkTable::is_gone(Incarnation node) const {
+  const auto link = links_.find(node);
+  return link != links_.end() && link->second.is_gone;
+}
+
+bool LinkTable::should_connect(const Link& link) {
+  return link.connection_id == kNoConnection && !link.is_gone && link.address.port != 0 &&
+         link.idle_scan_count <= kMaxReconnectScans;
+}
+
+void LinkTable::connect_link(Link& link) {
+  link.connection_id = runtime_.connect(link.address, *this);
+  link.is_inbound = false;
+  link.is_awaiting_frame = true;
+  link.silent_scan_count = 0;
+  nodes_[link.connection_id] = link.node;
+  Hello hello = own_hello_;
+  hello.receiver = link.node;
+  runtime_.send(link.connection_id, FrameType::kHello, {get_record_bytes(hello)}, {});
+}
+
+void LinkTable::open_link(Link& link) {
+  link.is_open = true;
+  link.is_refused = false;
+  link.silent_scan_count = 0;
+  link.backoff = {};
+  listener_.handle_link_event(link.node, LinkEvent::kOpened);
+}
+
+// The first attempt after an open connection is immediate: the anchor accepts it at once.
+void LinkTable::close_link(Link& link) {
+  runtime_.close(link.connection_id);
+  nodes_.erase(link.connection_id);
+  link.connection_id = kNoConnection;
+  link.connect_time = runtime_.get_time() + link.backoff;
+  link.backoff = std::clamp(link.backoff * 2, kMinBackoff, kMaxBackoff);
+  connect_time_ = std::min(connect_time_, link.connect_time);
+  if (std::exchange(link.is_open, false)) {
+    listener_.handle_link_event(link.node, LinkEvent::kClosed);
+  }
+}
+
+void LinkTable::report_refusal(Link& link) {
+  if (!std::exchange(link.is_refused, true)) {
+    listener_.handle_link_event(link.node, LinkEvent::kRefused);
+  }
+}
+
+// When both nodes connect at once, both keep the connection that the lower incarnation opened.
+void LinkTable::adopt_connection(ConnectionId connection_id, Incarnation node) {
+  nodes_[connection_id] = node;
+  Link& link = links_[node];
+  link.node = node;
+  if (link.connection_id != kNoConnection && !link.is_inbound && own_hello_.sender < node) {
+    return;
+  }
+  runtime_.close(link.connection_id);
+  nodes_.erase(link.connection_id);
+  link.connection_id = connection_id;
+  link.is_inbound = true;
+  link.is_gone = false;
+  open_link(link);
+}
+
+void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
+  const auto found_node = nodes_.find(connection_id);
+  if (found_node == nodes_.end()) {
+    return;
+  }
+  const Incarnation node = found_node->second;
+  Link& link = links_[node];
+  if (link.connection_id == connection_id) {
+    link.is_awaiting_frame = false;
+    link.silent_scan_count = 0;
+    if (!link.is_open) {
+      handle_hello(link, frame);
+      return;
+    }
+  }
+  listener_.handle_link_frame(node, connection_id, frame);
+}
+
+void LinkTable::handle_hello(Link& link, const Frame& frame) {
+  Bytes body = frame.body;
+  const auto hello = consume_record<Hello>(body);
+  if (frame.type != FrameType::kHello || !hello) {
+    return;
+  }
+  if (hello->sender == link.node) {
+    open_link(link);
+    return;
+  }
+  link.is_gone = true;
+  close_link(link);
+  report_refusal(link);
+}
+
+void LinkTable::handle_close(ConnectionId connection_id, CloseReason reason) {
+  const auto node = nodes_.extract(connection_id);
+  const auto found_link = node ? links_.find(node.mapped()) : links_.end();
+  if (found_link == links_.end() || found_link->second.connection_id != connection_id) {
+    return;
+  }
+  Link& link = found_link->second;
+  close_link(link);
+  if (reason == CloseReason::kRefused) {
+    report_refusal(link);
+  } else if (reason == CloseReason::kUnauthenticated) {
+    listener_.handle_link_event(link.node, LinkEvent::kDenied);
+  }
+}
+
+void LinkTable::scan_links() {
+  bool has_active_link = false;
+  std::vector<Incarnation> idle_nodes;
+  for (auto& [node, link] : links_) {
+    const bool is_connected = link.connection_id != kNoConnection;
+    if (++link.idle_scan_count > kMaxIdleScans) {
+      idle_nodes.push_back(node);
+    }
+    if (is_connected && (link.idle_scan_count > kMaxIdleScans ||
+                         (link.is_awaiting_frame && ++link.silent_scan_count > kMaxSilentScans))) {
+      close_link(link);
+    }
+    has_active_link |= is_connected ? link.is_awaiting_frame : should_connect(link);
+  }
+  for (const Incarnation node : idle_nodes) {
+    if (links_[node].idle_scan_count > kMaxIdleScans) {  // The listener may have used it again.
+      links_.erase(node);
+    }
+  }
+  scan_time_ = has_active_link ? runtime_.get_time() + kScanInterval : scan_time_;
+}
+
+Time LinkTable::poll(Time now) {
+  if (now >= scan_time_) {
+    scan_time_ = kNever;
+    scan_links();
+  }
+  if (now >= connect_time_) {
+    connect_time_ = kNever;
+    for (auto& [node, link] : links_) {
+      if (!should_connect(link)) {
+        continue;
+      }
+      if (now >= link.connect_time) {
+        connect_link(link);
+        scan_time_ = std::min(scan_time_, now + kScanInterval);
+      } else {
+        connect_time_ = std::min(connect_time_, link.connect_time);
+      }
+    }
+  }
+  return std::min(scan_time_, connect_time_);
+}
+
+}  // namespace ramvol

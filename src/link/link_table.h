@@ -1,0 +1,91 @@
+// One data connection to each node that the owner talks to, shared by all groups or attachments.
+// A link names the node by incarnation, so it never reaches a successor at the same address. It
+// reconnects by itself while it is in use.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "base/runtime.h"
+#include "wire/configuration.h"
+#include "wire/peer_messages.h"
+
+namespace ramvol {
+
+enum class LinkEvent : std::uint8_t {
+  kOpened,   // Frames that were sent before this may have been lost.
+  kClosed,   // Frames in flight may have been lost.
+  kRefused,  // A hint that the anchor is dead. Reported once until the link opens again.
+  kDenied,   // The node rejected the credential.
+};
+
+class LinkListener {
+ public:
+  virtual ~LinkListener() = default;
+
+  virtual void handle_link_frame(Incarnation node, ConnectionId connection_id,
+                                 const Frame& frame) = 0;
+  virtual void handle_link_event(Incarnation node, LinkEvent event) = 0;
+};
+
+class LinkTable final : public ConnectionHandler {
+ public:
+  // `own_hello` gives the role and the sender of the outbound connections.
+  LinkTable(Runtime& runtime, LinkListener& listener, const Hello& own_hello)
+      : runtime_(runtime), listener_(listener), own_hello_(own_hello) {}
+  ~LinkTable() override;
+
+  // Returns the connection to send on, and from then on expects the node to send something. While
+  // the link is not open, connects and returns kNoConnection; kOpened follows on success. A member
+  // without an address is only reached over an existing connection.
+  ConnectionId acquire_connection(const Member& member);
+
+  // Returns whether another incarnation has answered at the node's address.
+  [[nodiscard]] bool is_gone(Incarnation node) const;
+
+  // Takes over a connection that the peer `node` opened. The owner must forward its later events.
+  void adopt_connection(ConnectionId connection_id, Incarnation node);
+
+  // Reconnects and detects silence. Returns the time of the next call.
+  Time poll(Time now);
+
+  void handle_frame(ConnectionId connection_id, const Frame& frame) override;
+  void handle_close(ConnectionId connection_id, CloseReason reason) override;
+
+ private:
+  struct Link {
+    Incarnation node;
+    Address address;
+    ConnectionId connection_id{};
+    bool is_open = false;
+    bool is_inbound = false;
+    bool is_refused = false;
+    bool is_gone = false;
+    bool is_awaiting_frame = false;
+    // Timeouts count scans, not time, so that a stall of this process closes nothing.
+    int silent_scan_count = 0;
+    int idle_scan_count = 0;
+    Duration backoff{};
+    Time connect_time{};  // The earliest next attempt.
+  };
+
+  static bool should_connect(const Link& link);
+  void connect_link(Link& link);
+  void open_link(Link& link);
+  void close_link(Link& link);
+  void report_refusal(Link& link);
+  void handle_hello(Link& link, const Frame& frame);
+  void scan_links();
+
+  Runtime& runtime_;
+  LinkListener& listener_;
+  Hello own_hello_;
+  std::map<Incarnation, Link> links_;
+  // Includes inbound connections that a link receives on but does not send on.
+  absl::flat_hash_map<ConnectionId, Incarnation> nodes_;
+  Time scan_time_ = kNever;
+  Time connect_time_ = kNever;
+};
+
+}  // namespace ramvol

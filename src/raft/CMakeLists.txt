@@ -1,0 +1,1 @@
+ramvol_add_library(raft ramvol_segment ramvol_link)

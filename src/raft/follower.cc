@@ -1,0 +1,146 @@
+#include "raft/follower.h"
+
+#include "base/coverage.h"
+
+namespace ramvol {
+
+// Every committed entry is in the log of every leader that this replica can still follow.
+bool Follower::has_entry(LogIndex index, RaftTerm term) const {
+  const LogStore& log = state_.store.log;
+  return index <= state_.get_commit_index() ||
+         (index <= log.get_last_index() && log.get_term(index) == term);
+}
+
+void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes payload) {
+  leader_round_ = std::max(leader_round_, message.read_round);
+  if (message.has_flag(RaftMessage::kHasCopySource)) {
+    copy_source_ = consume_record<Member>(trailer);
+  }
+  if (state_.store.is_copying()) {
+    is_response_due_ = true;
+    return;
+  }
+  if (!has_entry(message.index, message.index_term)) {
+    handle_mismatch(message);
+    return;
+  }
+  matched_index_ = std::max(matched_index_, message.index);
+  if (message.has_flag(RaftMessage::kHasEntry)) {
+    if (!store_entry(message, trailer, payload)) {
+      reject_append(message.index + 1, message.index, RaftMessage::kCannotStore);
+      commit_matched_entries(message.commit_index);
+      return;
+    }
+    matched_index_ = std::max(matched_index_, message.index + 1);
+  }
+  commit_matched_entries(message.commit_index);
+  is_response_due_ = true;
+}
+
+void Follower::handle_mismatch(const RaftMessage& message) {
+  ReplicaStore& store = state_.store;
+  if (!message.has_flag(RaftMessage::kHasCopySource)) {
+    const LogIndex last_index = store.log.get_last_index();
+    reject_append(message.index,
+                  message.index > last_index ? last_index : state_.get_commit_index(), 0);
+    return;
+  }
+  // The leader's log starts at a committed entry that this log lacks. So nothing that this replica
+  // has acknowledged at or after that index can commit, and a copy from there on loses nothing.
+  mark_rare_branch("raft.start_copy");
+  store.copy_state.update([&](CopyState& copy) {
+    copy = {.floor_index = std::max(copy.floor_index, message.index), .is_copying = 1};
+  });
+  store.commit();
+  is_response_due_ = true;
+}
+
+bool Follower::store_entry(const RaftMessage& message, Bytes trailer, Bytes payload) {
+  const auto header = consume_record<EntryHeader>(trailer);
+  if (!header || !is_valid_entry(*header, trailer, payload.size())) {
+    return false;
+  }
+  if (has_entry(message.index + 1, header->term)) {
+    return true;
+  }
+  const BatchView batch(trailer, header->operation_count);
+  if (!batch.matches_payload(payload)) {
+    mark_rare_branch("raft.bad_payload");
+    return false;
+  }
+  if (message.index < state_.store.log.get_last_index()) {
+    mark_rare_branch("raft.truncate_conflict");
+    state_.truncate_after(message.index);
+  }
+  if (!state_.store.log.has_space(batch.get_piece_count())) {
+    mark_rare_branch("raft.follower_full");
+    return false;
+  }
+  state_.append_entry(*header, trailer, payload,
+                      state_.context.runtime.get_time() - message.entry_age);
+  return true;
+}
+
+// The copy floor was applied by a source, so it is committed even if the leader does not know yet.
+void Follower::commit_matched_entries(LogIndex leader_commit_index) {
+  const LogIndex floor_index = state_.store.copy_state->floor_index;
+  state_.advance_commit_index(std::min(std::max(leader_commit_index, floor_index), matched_index_));
+}
+
+void Follower::handle_read_index(const RaftMessage& message) {
+  state_.read_rounds.confirm_round(message.read_round, message.commit_index);
+  if (!state_.store.is_copying()) {
+    commit_matched_entries(message.commit_index);
+  }
+}
+
+void Follower::add_copied_pages(std::uint32_t page_count) {
+  copied_page_count_ += page_count;
+  is_response_due_ = true;
+}
+
+RaftMessage Follower::create_response() const {
+  const ReplicaStore& store = state_.store;
+  RaftMessage response = state_.create_message(RaftMessageType::kAppendResponse, leader_);
+  response.read_round = leader_round_;
+  response.commit_index = store.copy_state->floor_index;
+  response.flags = store.is_whole() ? RaftMessage::kIsWhole : 0;
+  return response;
+}
+
+void Follower::reject_append(LogIndex rejected_index, LogIndex probe_index, std::uint16_t flags) {
+  if (std::exchange(has_rejected_, true)) {
+    return;
+  }
+  RaftMessage response = create_response();
+  response.index = probe_index;
+  response.second_index = rejected_index;
+  response.flags |= RaftMessage::kIsRejected | flags;
+  state_.send_message(leader_, response);
+}
+
+void Follower::send_messages() {
+  has_rejected_ = false;
+  if (std::exchange(is_response_due_, false)) {
+    const ReplicaStore& store = state_.store;
+    RaftMessage response = create_response();
+    if (store.is_copying()) {
+      response.flags |= RaftMessage::kIsCopying;
+      response.second_index = store.copy_state->pending_state.volume.applied_index;
+      response.copied_page_count = copied_page_count_;
+    } else {
+      response.index = std::max(matched_index_, state_.get_commit_index());
+    }
+    state_.send_message(leader_, response);
+  }
+  // One request is outstanding at a time, so that reads which arrive meanwhile share the next.
+  ReadRounds& rounds = state_.read_rounds;
+  const bool is_retry_due = std::exchange(is_read_retry_due_, false);
+  if (rounds.has_unconfirmed_round() ? is_retry_due : rounds.start_requested_round()) {
+    RaftMessage request = state_.create_message(RaftMessageType::kReadIndexRequest, leader_);
+    request.read_round = rounds.get_started_round();
+    state_.send_message(leader_, request);
+  }
+}
+
+}  // namespace ramvol

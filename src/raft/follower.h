@@ -1,0 +1,51 @@
+// A replica's side of log replication while it follows one leader in one term.
+#pragma once
+
+#include <optional>
+
+#include "raft/raft_state.h"
+
+namespace ramvol {
+
+class Follower {
+ public:
+  Follower(RaftState& state, const Member& leader) : state_(state), leader_(leader) {}
+
+  [[nodiscard]] const Member& get_leader() const { return leader_; }
+
+  // The replica that the leader last named as the source of copy passes.
+  [[nodiscard]] const std::optional<Member>& get_copy_source() const { return copy_source_; }
+
+  void handle_append(const RaftMessage& message, Bytes trailer, Bytes payload);
+  void handle_read_index(const RaftMessage& message);
+
+  // Tells the leader about the progress of a copy pass.
+  void add_copied_pages(std::uint32_t page_count);
+
+  // Repeats the last response and any unanswered read request, which may have been lost.
+  void schedule_response() { is_response_due_ = true; }
+  void schedule_read_retry() { is_read_retry_due_ = true; }
+
+  // Sends one response for all the appends since the last call, and starts a requested read round.
+  void send_messages();
+
+ private:
+  [[nodiscard]] bool has_entry(LogIndex index, RaftTerm term) const;
+  void handle_mismatch(const RaftMessage& message);
+  bool store_entry(const RaftMessage& message, Bytes trailer, Bytes payload);
+  void commit_matched_entries(LogIndex leader_commit_index);
+  [[nodiscard]] RaftMessage create_response() const;
+  void reject_append(LogIndex rejected_index, LogIndex probe_index, std::uint16_t flags);
+
+  RaftState& state_;
+  Member leader_;
+  std::optional<Member> copy_source_;
+  LogIndex matched_index_ = 0;  // The log equals this leader's up to here.
+  std::uint64_t leader_round_ = 0;
+  std::uint32_t copied_page_count_ = 0;
+  bool is_response_due_ = true;
+  bool is_read_retry_due_ = true;
+  bool has_rejected_ = false;  // Since the last send_messages().
+};
+
+}  // namespace ramvol

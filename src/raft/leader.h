@@ -1,0 +1,98 @@
+// A replica's side of log replication while it leads one term, in one daemon.
+//
+// A restarted leader builds a new Leader for the same term. That is safe because an entry is in the
+// segment before any byte of it is sent, and because the new Leader serves nothing before its own
+// no-op commits. See docs/warm-restart.md.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "raft/progress.h"
+#include "raft/raft_state.h"
+
+namespace ramvol {
+
+class Leader {
+ public:
+  explicit Leader(RaftState& state);
+
+  // Unique on this node, across restarts.
+  [[nodiscard]] std::uint64_t get_leadership_id() const { return leadership_id_; }
+  [[nodiscard]] std::span<const Progress> get_progresses() const { return progresses_; }
+
+  // Returns whether the no-op is applied, so that the state holds every committed entry.
+  [[nodiscard]] bool is_serving() const {
+    return no_op_index_ != 0 && state_.store.get_applied_index() >= no_op_index_;
+  }
+
+  // Returns whether an entry with `piece_count` pages of payload may be appended now. Only entries
+  // with a payload are throttled, so renewals pass a slow follower.
+  [[nodiscard]] bool can_append(std::size_t piece_count) const;
+
+  // Sets the entry's term and stamp, and returns its index.
+  LogIndex append_entry(EntryHeader header, Bytes body, Bytes payload);
+
+  void reconfigure(std::uint64_t intent_id, std::span<const Member> target);
+
+  // Stops appending, and asks `successor` (or the best voter) to campaign once it has the whole log.
+  void transfer_leadership(ReplicaId successor);
+
+  void handle_append_response(const RaftMessage& message);
+  void handle_read_request(const RaftMessage& message);
+  void handle_link_event(Incarnation node, LinkEvent event);
+
+  void tick(bool is_heartbeat_due);
+
+  // True once a majority was silent for an election timeout, or an uncommitted payload is corrupt.
+  [[nodiscard]] bool must_step_down() const { return must_step_down_; }
+
+  // Commits what a quorum has stored.
+  void advance_commit_index();
+
+  // Appends what is due, confirms reads and sends. Returns false if a full link held entries back.
+  bool send_messages();
+
+  // Returns the index through which no member needs the log. If `is_memory_short`, only members that
+  // are storing entries right now are considered.
+  [[nodiscard]] LogIndex get_releasable_index(bool is_memory_short) const;
+
+ private:
+  Progress* find_progress(ReplicaId replica_id);
+  void update_progresses();
+
+  // Returns the highest value that a quorum has reached. This replica's own is `own_value`.
+  [[nodiscard]] std::uint64_t get_quorum_value(std::uint64_t Progress::* field,
+                                               std::uint64_t own_value) const;
+  template <typename Predicate>
+  [[nodiscard]] bool has_quorum(const Predicate& predicate) const;
+
+  void handle_copy_progress(Progress& progress, const RaftMessage& message);
+  void handle_rejection(Progress& progress, const RaftMessage& message);
+  void handle_match(Progress& progress, LogIndex match_index);
+  void add_credit(Progress& progress, std::uint64_t stored_pages);
+
+  void advance_membership();
+  void advance_transfer();
+  void confirm_reads();
+
+  [[nodiscard]] RaftMessage create_append(Progress& progress) const;
+  [[nodiscard]] const Member& select_copy_source(const Progress& target) const;
+  bool send_entries(Progress& progress);
+  void send_heartbeat(Progress& progress);
+
+  RaftState& state_;
+  std::uint64_t leadership_id_;
+  LogIndex no_op_index_ = 0;
+  std::vector<Progress> progresses_;  // Every member of the latest configuration except this one.
+  Member own_member_;
+  bool must_step_down_ = false;
+  LogIndex corrupt_index_ = 0;  // A committed entry that cannot be sent, and must leave the log.
+
+  ReplicaId successor_id_{};
+  Duration transfer_deadline_{};
+  bool has_sent_timeout_now_ = false;
+};
+
+}  // namespace ramvol

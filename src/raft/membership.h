@@ -1,0 +1,28 @@
+// The configurations that lead from one set of voters to another:
+//
+//   plan (new members are learners) -> joint (old and new voters) -> final
+//
+// The target is recorded in the configuration, so any leader can take the next step.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "wire/configuration.h"
+
+namespace ramvol {
+
+// Keeps the voters, drops learners outside `target`, and adds the rest of `target` as learners.
+// Returns nothing if `target` is empty or the members would exceed kMaxMembers.
+std::optional<Configuration> plan_configuration(const Configuration& current,
+                                                std::uint64_t intent_id,
+                                                std::span<const Member> target);
+
+// Returns whether the voters are exactly the target.
+bool is_target_reached(const Configuration& current);
+
+// Returns the joint configuration after a plan, or the final one after a joint configuration.
+Configuration advance_configuration(const Configuration& current);
+
+}  // namespace ramvol

@@ -1,0 +1,77 @@
+// What a leader knows about one other member, and the throttle that keeps it within the log.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "raft/raft_state.h"
+
+namespace ramvol {
+
+struct Progress {
+  enum class Mode : std::uint8_t {
+    kProbe,   // Looking for the last matching entry, with empty appends.
+    kStream,  // Sending entries without waiting for responses.
+    kCopy,    // The member runs a copy pass and takes no entries.
+  };
+
+  // A follower's read request, which waits for a quorum.
+  struct PendingRead {
+    std::uint64_t follower_round;
+    std::uint64_t leader_round;  // 0 until the leader has needed a round of its own.
+  };
+
+  Member member;
+  Mode mode = Mode::kProbe;
+  LogIndex match_index = 0;
+  LogIndex next_index = 0;
+  bool is_heartbeat_due = true;
+  bool is_paused = false;  // Until the next tick, because the member could not store an entry.
+
+  bool has_responded = false;  // To this leader, on the current connection.
+  bool is_whole = false;
+  Duration response_time{};               // In running time. Starts at the leadership's start.
+  std::optional<Duration> advance_time;  // When it last stored entries or copied pages.
+
+  std::uint64_t sent_round = 0;
+  std::uint64_t acknowledged_round = 0;
+  std::optional<PendingRead> pending_read;
+
+  LogIndex pass_base_index = 0;  // Where it will need the log from, once its pass ends.
+  int pass_count = 0;            // Since it was last current.
+  std::uint32_t copied_page_count = 0;
+
+  // While the member is throttling, the pages that the leader may still append. The member earns one
+  // for every two that it stores, so it gains on the writer without ever stopping it.
+  std::int64_t credit_pages = 0;
+
+  [[nodiscard]] bool is_responsive(const RaftContext& context) const {
+    return has_responded &&
+           context.get_running_time() - response_time < context.tuning.election_timeout;
+  }
+
+  [[nodiscard]] bool is_advancing(const RaftContext& context) const {
+    return has_responded && advance_time &&
+           context.get_running_time() - *advance_time <
+               context.tuning.heartbeat_interval + context.tuning.tick_interval;
+  }
+
+  [[nodiscard]] bool is_current(const RaftState& state) const {
+    return is_responsive(state.context) && is_whole && mode != Mode::kCopy &&
+           match_index >= state.store.log.get_base_index();
+  }
+
+  [[nodiscard]] std::uint64_t get_lag_pages(const LogStore& log) const {
+    return log.get_weight(match_index, log.get_last_index());
+  }
+
+  // A member throttles if it keeps falling behind, or if its copy passes do not shrink.
+  [[nodiscard]] bool is_throttling(const RaftState& state) const {
+    return is_advancing(state.context) &&
+           (mode == Mode::kCopy
+                ? pass_count > 2
+                : get_lag_pages(state.store.log) > state.context.tuning.max_follower_lag_pages);
+  }
+};
+
+}  // namespace ramvol

@@ -1,0 +1,35 @@
+// What all Raft groups of one daemon share.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/runtime.h"
+#include "base/tuning.h"
+#include "link/link_table.h"
+
+namespace ramvol {
+
+struct RaftContext {
+  Runtime& runtime;
+  LinkTable& peers;
+  const Tuning& tuning;
+  std::uint64_t generation;
+  RunningClock running_clock;
+
+  std::uint64_t election_count = 0;
+  std::uint64_t leadership_count = 0;
+  std::vector<Bytes> payload_parts;  // Scratch space for one send.
+
+  // Failure detection uses this time, which leaves out the daemon's own stalls.
+  [[nodiscard]] Duration get_running_time() const { return running_clock.get_elapsed(); }
+
+  // Returns the start of a counter whose values exceed those of every earlier daemon.
+  [[nodiscard]] std::uint64_t get_generation_base() const { return generation << 40; }
+
+  Duration generate_duration(Duration minimum, Duration maximum) {
+    return minimum + Duration(runtime.generate_random() % ((maximum - minimum).count() + 1));
+  }
+};
+
+}  // namespace ramvol

@@ -1,0 +1,310 @@
+#include "raft/raft_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace ramvol {
+namespace {
+
+constexpr int kMaxFastCampaigns = 8;
+constexpr Duration kCampaignStagger = 10ms;  // Between the voters that got the same hint.
+
+}  // namespace
+
+RaftNode::RaftNode(RaftContext& context, ReplicaStore& store) : state_(context, store) {
+  const ReplicaId leader_id = store.hard_state->leader_id;
+  if (leader_id == state_.get_own_id()) {
+    leader_.emplace(state_);
+    return;
+  }
+  reset_election_timer();
+  if (const Member* leader = state_.get_configuration().find_member(leader_id)) {
+    follower_.emplace(state_, *leader);
+    leader_live_deadline_ = context.get_running_time() + context.tuning.election_timeout;
+  }
+  // The silence before the restart counts, except for the time that reconnecting may need.
+  const Duration silence =
+      std::min(state_.get_time_since_contact(), context.tuning.election_timeout / 2);
+  election_deadline_ -= silence;
+  leader_live_deadline_ -= state_.get_time_since_contact();
+}
+
+ReplicaId RaftNode::get_live_leader_id() const {
+  if (leader_) {
+    return state_.get_own_id();
+  }
+  return follower_ && state_.context.get_running_time() < leader_live_deadline_
+             ? follower_->get_leader().replica_id
+             : kNoReplica;
+}
+
+// A sender outside the configuration is answered over the connection that it has opened.
+Member RaftNode::find_sender(Incarnation node, ReplicaId replica_id) const {
+  const Member* member = state_.get_configuration().find_member(replica_id);
+  return member != nullptr ? *member : Member{.incarnation = node, .replica_id = replica_id};
+}
+
+// A voter whose removal is not yet committed may hold the only log that can win.
+bool RaftNode::can_campaign() const {
+  const auto is_voter = [&](const Configuration& configuration) {
+    const Member* member = configuration.find_member(state_.get_own_id());
+    return member != nullptr && member->is_voter();
+  };
+  return state_.store.is_whole() &&
+         (is_voter(state_.get_configuration()) || is_voter(*state_.store.configuration));
+}
+
+bool RaftNode::is_log_current(const RaftMessage& request) const {
+  const LogStore& log = state_.store.log;
+  return std::pair(request.index_term, request.index) >=
+         std::pair(log.get_term(log.get_last_index()), log.get_last_index());
+}
+
+void RaftNode::reset_election_timer() {
+  RaftContext& context = state_.context;
+  const Duration timeout = context.tuning.election_timeout;
+  election_deadline_ =
+      context.get_running_time() +
+      (fast_campaign_count_ > 0
+           ? context.generate_duration(2 * kCampaignStagger, 6 * kCampaignStagger)
+           : context.generate_duration(timeout, timeout * 3 / 2));
+}
+
+// The vote is kept while the term is unchanged.
+void RaftNode::step_down(RaftTerm term) {
+  const HardState& hard_state = *state_.store.hard_state;
+  state_.store_election_state(term, term == hard_state.term ? hard_state.voted_for : kNoReplica,
+                              kNoReplica);
+  if (leader_) {
+    spdlog::info("volume_id={} replica_id={} stopped leading in raft_term={}",
+                 state_.store.identity->volume_id, state_.get_own_id(), term);
+    reset_election_timer();
+  }
+  leader_.reset();
+  follower_.reset();
+  candidacy_ = Candidacy::kNone;
+}
+
+void RaftNode::follow_leader(const Member& leader, const RaftMessage& message) {
+  RAMVOL_CHECK(!leader_ && (!follower_ || follower_->get_leader().replica_id == leader.replica_id),
+               "two leaders in raft_term={}", message.term);
+  const bool is_new_leader = state_.store.hard_state->leader_id != leader.replica_id;
+  if (is_new_leader) {
+    state_.store_election_state(message.term, state_.store.hard_state->voted_for,
+                                leader.replica_id);
+  }
+  if (!follower_) {
+    follower_.emplace(state_, leader);
+  }
+  leader_base_index_ = message.second_index;
+  if (is_new_leader || message.has_flag(RaftMessage::kHasQuorum)) {
+    const RaftContext& context = state_.context;
+    const Duration live_deadline = context.get_running_time() + context.tuning.election_timeout;
+    if (std::exchange(leader_live_deadline_, live_deadline) != live_deadline ||
+        candidacy_ != Candidacy::kNone) {
+      candidacy_ = Candidacy::kNone;
+      fast_campaign_count_ = 0;
+      reset_election_timer();
+      state_.record_contact();
+    }
+  }
+}
+
+void RaftNode::start_campaign(Candidacy candidacy, std::uint16_t flags) {
+  leader_live_deadline_ = {};
+  if (candidacy == Candidacy::kVote) {
+    state_.store_election_state(get_next(state_.get_term()), state_.get_own_id(), kNoReplica);
+    follower_.reset();
+    ++state_.context.election_count;
+  }
+  candidacy_ = candidacy;
+  voter_ids_.clear();
+  reset_election_timer();
+  for (const Member& member : state_.get_configuration().get_members()) {
+    request_vote(member, flags);
+  }
+  count_vote(state_.get_own_id());
+}
+
+void RaftNode::request_vote(const Member& voter, std::uint16_t flags) {
+  if (!voter.is_voter() || voter.replica_id == state_.get_own_id()) {
+    return;
+  }
+  const bool is_pre_vote = candidacy_ == Candidacy::kPreVote;
+  RaftMessage request = state_.create_message(
+      is_pre_vote ? RaftMessageType::kPreVoteRequest : RaftMessageType::kVoteRequest, voter);
+  request.term = is_pre_vote ? get_next(request.term) : request.term;
+  request.index = state_.store.log.get_last_index();
+  request.index_term = state_.store.log.get_term(request.index);
+  request.flags = flags;
+  state_.send_message(voter, request);
+}
+
+void RaftNode::count_vote(ReplicaId voter_id) {
+  voter_ids_.push_back(voter_id);
+  if (!can_campaign() || !state_.get_configuration().has_quorum([&](const Member& member) {
+        return std::ranges::find(voter_ids_, member.replica_id) != voter_ids_.end();
+      })) {
+    return;
+  }
+  if (candidacy_ == Candidacy::kPreVote) {
+    start_campaign(Candidacy::kVote);
+    return;
+  }
+  state_.store_election_state(state_.get_term(), state_.get_own_id(), state_.get_own_id());
+  state_.record_contact();
+  candidacy_ = Candidacy::kNone;
+  fast_campaign_count_ = 0;
+  leader_.emplace(state_);
+  spdlog::info("volume_id={} replica_id={} leads raft_term={}", state_.store.identity->volume_id,
+               state_.get_own_id(), state_.get_term());
+}
+
+// A refusal carries this replica's term, so that a candidate with an older term learns it.
+void RaftNode::handle_pre_vote_request(const Member& sender, const RaftMessage& message) {
+  RaftMessage response = state_.create_message(RaftMessageType::kPreVoteResponse, sender);
+  if (message.term > state_.get_term() && get_live_leader_id() == kNoReplica &&
+      is_log_current(message)) {
+    response.term = message.term;
+  } else {
+    response.flags = RaftMessage::kIsRejected;
+  }
+  state_.send_message(sender, response);
+}
+
+void RaftNode::handle_vote_request(const Member& sender, const RaftMessage& message) {
+  const HardState& hard_state = *state_.store.hard_state;
+  const bool is_vote_available =
+      hard_state.voted_for == sender.replica_id ||
+      (hard_state.voted_for == kNoReplica && hard_state.leader_id == kNoReplica);
+  if (is_vote_available && is_log_current(message)) {
+    state_.store_election_state(message.term, sender.replica_id, hard_state.leader_id);
+    candidacy_ = Candidacy::kNone;
+    reset_election_timer();
+    state_.send_message(sender, state_.create_message(RaftMessageType::kVoteResponse, sender));
+  }
+}
+
+void RaftNode::observe_peer(RaftTerm term, GroupTime group_time) {
+  state_.advance_group_time(group_time);
+  if (term > state_.get_term()) {
+    step_down(term);
+  }
+}
+
+void RaftNode::handle_message(Incarnation node, const RaftMessage& message, Bytes trailer,
+                              Bytes payload) {
+  const Member sender = find_sender(node, message.sender_id);
+  if (sender.incarnation != node) {
+    return;
+  }
+  // The term of a pre-vote request, or of its grant, is only a proposal.
+  if (message.type == RaftMessageType::kPreVoteRequest) {
+    handle_pre_vote_request(sender, message);
+    return;
+  }
+  if (message.type == RaftMessageType::kPreVoteResponse &&
+      !message.has_flag(RaftMessage::kIsRejected)) {
+    if (candidacy_ == Candidacy::kPreVote && message.term == get_next(state_.get_term())) {
+      count_vote(sender.replica_id);
+    }
+    return;
+  }
+  if (message.type == RaftMessageType::kVoteRequest && get_live_leader_id() != kNoReplica &&
+      !message.has_flag(RaftMessage::kIsTransfer)) {
+    mark_rare_branch("raft.refuse_vote_while_leader_known");
+    return;
+  }
+  observe_peer(message.term, message.group_time);
+  if (message.term == state_.get_term()) {
+    handle_current_message(sender, message, trailer, payload);
+  } else if (message.type == RaftMessageType::kAppend) {
+    // Only the term matters: it deposes the sender. An append response would be read as current if
+    // the sender had meanwhile won this term.
+    RaftMessage response = state_.create_message(RaftMessageType::kPreVoteResponse, sender);
+    response.flags = RaftMessage::kIsRejected;
+    state_.send_message(sender, response);
+  }
+}
+
+void RaftNode::handle_current_message(const Member& sender, const RaftMessage& message,
+                                      Bytes trailer, Bytes payload) {
+  const RaftMessageType type = message.type;
+  if (type == RaftMessageType::kAppend) {
+    follow_leader(sender, message);
+    follower_->handle_append(message, trailer, payload);
+  } else if (type == RaftMessageType::kAppendResponse && leader_) {
+    leader_->handle_append_response(message);
+  } else if (type == RaftMessageType::kReadIndexRequest && leader_) {
+    leader_->handle_read_request(message);
+  } else if (type == RaftMessageType::kReadIndexResponse && follower_) {
+    follower_->handle_read_index(message);
+  } else if (type == RaftMessageType::kVoteRequest) {
+    handle_vote_request(sender, message);
+  } else if (type == RaftMessageType::kVoteResponse && candidacy_ == Candidacy::kVote) {
+    count_vote(sender.replica_id);
+  } else if (type == RaftMessageType::kTimeoutNow && follower_ && can_campaign()) {
+    start_campaign(Candidacy::kVote, RaftMessage::kIsTransfer);
+  }
+}
+
+void RaftNode::handle_link_event(Incarnation node, LinkEvent event) {
+  if (leader_) {
+    leader_->handle_link_event(node, event);
+    return;
+  }
+  const auto members = state_.get_configuration().get_members();
+  if (event == LinkEvent::kOpened && candidacy_ != Candidacy::kNone) {
+    if (const auto voter = std::ranges::find(members, node, &Member::incarnation);
+        voter != members.end()) {
+      request_vote(*voter, 0);
+    }
+  }
+  if (!follower_ || follower_->get_leader().incarnation != node) {
+    return;
+  }
+  if (event == LinkEvent::kOpened) {
+    follower_->schedule_response();
+    follower_->schedule_read_retry();
+  } else if (event == LinkEvent::kRefused) {
+    // A hint, not evidence: it only starts a pre-vote, which a live leader's followers refuse.
+    mark_rare_branch("raft.fast_campaign");
+    const auto rank = std::ranges::count_if(members, [&](const Member& member) {
+      return member.replica_id < state_.get_own_id() && member.incarnation != node;
+    });
+    leader_live_deadline_ = {};
+    fast_campaign_count_ = kMaxFastCampaigns;
+    election_deadline_ = state_.context.get_running_time() + rank * kCampaignStagger;
+  }
+}
+
+void RaftNode::tick(bool is_heartbeat_due) {
+  if (leader_) {
+    leader_->tick(is_heartbeat_due);
+    if (leader_->must_step_down()) {
+      mark_rare_branch("raft.check_quorum_failed");
+      step_down(state_.get_term());
+      election_deadline_ += state_.context.tuning.election_timeout / 2;  // Let the others go first.
+    }
+    return;
+  }
+  if (follower_ && is_heartbeat_due) {
+    follower_->schedule_read_retry();
+  }
+  if (state_.context.get_running_time() >= election_deadline_ && can_campaign()) {
+    fast_campaign_count_ = std::max(fast_campaign_count_ - 1, 0);
+    start_campaign(Candidacy::kPreVote);
+  }
+}
+
+bool RaftNode::send_messages() {
+  if (follower_) {
+    follower_->send_messages();
+  }
+  return !leader_ || leader_->send_messages();
+}
+
+}  // namespace ramvol

@@ -1,0 +1,79 @@
+// One member of one Raft group: its role, its elections, and the dispatch of its messages. It has
+// pre-vote, check-quorum, and vote refusal while a leader is known.
+//
+// Events only change state and note what is due. The owner then applies the committed entries and
+// calls send_messages(), so that one pass answers a whole batch of events.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "raft/follower.h"
+#include "raft/leader.h"
+#include "raft/raft_state.h"
+
+namespace ramvol {
+
+class RaftNode {
+ public:
+  // Resumes the role that the store records.
+  RaftNode(RaftContext& context, ReplicaStore& store);
+
+  RaftState& get_state() { return state_; }
+  [[nodiscard]] const RaftState& get_state() const { return state_; }
+
+  // Null in any other role. A candidate is neither.
+  Leader* get_leader() { return leader_ ? &*leader_ : nullptr; }
+  [[nodiscard]] const Leader* get_leader() const { return leader_ ? &*leader_ : nullptr; }
+  Follower* get_follower() { return follower_ ? &*follower_ : nullptr; }
+
+  // Returns kNoReplica unless this replica leads, or has recently heard from a leader.
+  [[nodiscard]] ReplicaId get_live_leader_id() const;
+
+  // Where the leader's log starts, as last heard. Followers keep their log from there too.
+  [[nodiscard]] LogIndex get_leader_base_index() const { return leader_base_index_; }
+
+  void handle_message(Incarnation node, const RaftMessage& message, Bytes trailer, Bytes payload);
+  void handle_link_event(Incarnation node, LinkEvent event);
+
+  // Adopts the term and group time that another replica has sent outside a RaftMessage.
+  void observe_peer(RaftTerm term, GroupTime group_time);
+
+  void tick(bool is_heartbeat_due);
+
+  // Returns false if a full link held entries back, so that it should be called again.
+  bool send_messages();
+
+ private:
+  enum class Candidacy : std::uint8_t { kNone, kPreVote, kVote };
+
+  [[nodiscard]] Member find_sender(Incarnation node, ReplicaId replica_id) const;
+  [[nodiscard]] bool can_campaign() const;
+  [[nodiscard]] bool is_log_current(const RaftMessage& request) const;
+
+  void reset_election_timer();
+  void step_down(RaftTerm term);
+  void follow_leader(const Member& leader, const RaftMessage& message);
+
+  void start_campaign(Candidacy candidacy, std::uint16_t flags = 0);
+  void request_vote(const Member& voter, std::uint16_t flags);
+  void count_vote(ReplicaId voter_id);
+  void handle_pre_vote_request(const Member& sender, const RaftMessage& message);
+  void handle_vote_request(const Member& sender, const RaftMessage& message);
+  void handle_current_message(const Member& sender, const RaftMessage& message, Bytes trailer,
+                              Bytes payload);
+
+  RaftState state_;
+  std::optional<Leader> leader_;
+  std::optional<Follower> follower_;
+  Candidacy candidacy_ = Candidacy::kNone;
+  std::vector<ReplicaId> voter_ids_;  // Those that granted the current candidacy.
+
+  // In running time.
+  Duration election_deadline_{};
+  Duration leader_live_deadline_{};
+  int fast_campaign_count_ = 0;  // Left after the leader's anchor refused a connection.
+  LogIndex leader_base_index_ = 0;
+};
+
+}  // namespace ramvol

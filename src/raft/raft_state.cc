@@ -1,0 +1,105 @@
+#include "raft/raft_state.h"
+
+namespace ramvol {
+
+RaftState::RaftState(RaftContext& raft_context, ReplicaStore& replica_store)
+    : context(raft_context), store(replica_store), read_rounds(context.get_generation_base()) {
+  reload_position();
+}
+
+// An entry is applied only after it commits, so the apply state is also the stored commit index.
+void RaftState::reload_position() {
+  const bool is_partly_applied = store.apply_state->operation_cursor != 0;
+  commit_index_ = store.get_applied_index() + (is_partly_applied ? 1 : 0);
+  reload_configuration();
+}
+
+void RaftState::reload_configuration() {
+  const LogIndex end_index = std::max(store.get_applied_index(), store.log.get_base_index());
+  for (LogIndex index = store.log.get_last_index(); index > end_index; --index) {
+    if (const LogEntry& entry = store.log.get_entry(index);
+        entry.header.kind == EntryKind::kConfiguration) {
+      configuration_ = load_record<Configuration>(entry.body);
+      configuration_index_ = index;
+      return;
+    }
+  }
+  configuration_ = *store.configuration;
+  configuration_index_ = 0;
+}
+
+void RaftState::store_election_state(RaftTerm term, ReplicaId voted_for, ReplicaId leader_id) {
+  const HardState& current = *store.hard_state;
+  RAMVOL_CHECK(term > current.term || (term == current.term && (current.voted_for == kNoReplica ||
+                                                                current.voted_for == voted_for)),
+               "term={} voted_for={} follows term={} voted_for={}", term, voted_for, current.term,
+               current.voted_for);
+  store.hard_state.update([&](HardState& state) {
+    state.term = term;
+    state.voted_for = voted_for;
+    state.leader_id = leader_id;
+  });
+  store.commit();
+}
+
+void RaftState::record_contact() {
+  const Time now = context.runtime.get_time();
+  if (now - store.hard_state->last_contact_time >= context.tuning.tick_interval) {
+    store.hard_state.update([&](HardState& state) { state.last_contact_time = now; });
+    store.commit();
+  }
+}
+
+Duration RaftState::get_time_since_contact() const {
+  return context.runtime.get_time() - store.hard_state->last_contact_time;
+}
+
+GroupTime RaftState::get_group_time() const {
+  return GroupTime(context.runtime.get_time().time_since_epoch() + store.hard_state->time_offset);
+}
+
+void RaftState::advance_group_time(GroupTime group_time) {
+  if (const Duration lag = group_time - get_group_time(); lag > Duration::zero()) {
+    store.hard_state.update([&](HardState& state) { state.time_offset += lag; });
+    store.commit();
+  }
+}
+
+void RaftState::append_entry(const EntryHeader& header, Bytes body, Bytes payload,
+                             Time local_time) {
+  store.log.append_entry(header, body, payload, local_time);
+  if (header.kind == EntryKind::kConfiguration) {
+    configuration_ = load_record<Configuration>(body);
+    configuration_index_ = store.log.get_last_index();
+  }
+}
+
+void RaftState::truncate_after(LogIndex index) {
+  RAMVOL_CHECK(index >= commit_index_, "index={} is below commit_index={}", index, commit_index_);
+  store.log.remove_after(index);
+  if (configuration_index_ > index) {
+    reload_configuration();
+  }
+}
+
+RaftMessage RaftState::create_message(RaftMessageType type, const Member& receiver) const {
+  return {.volume_id = store.identity->volume_id,
+          .sender_id = get_own_id(),
+          .receiver_id = receiver.replica_id,
+          .term = get_term(),
+          .group_time = get_group_time(),
+          .type = type};
+}
+
+bool RaftState::send_message(const Member& receiver, const RaftMessage& message,
+                             Bytes trailer) const {
+  const ConnectionId connection_id = context.peers.acquire_connection(receiver);
+  if (connection_id == kNoConnection) {
+    return false;
+  }
+  context.runtime.send(connection_id, FrameType::kRaftMessage, {get_record_bytes(message), trailer},
+                       {});
+  return true;
+}
+
+}  // namespace ramvol

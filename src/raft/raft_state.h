@@ -1,0 +1,62 @@
+// The state of one replica that outlives its role: term, log, configuration, commit index and group
+// time. Every mutator commits to the segment before it returns, so whatever a message depends on is
+// published before the message is queued.
+#pragma once
+
+#include <initializer_list>
+
+#include "raft/raft_context.h"
+#include "raft/read_rounds.h"
+#include "segment/replica_store.h"
+
+namespace ramvol {
+
+class RaftState {
+ public:
+  RaftState(RaftContext& raft_context, ReplicaStore& replica_store);
+
+  [[nodiscard]] ReplicaId get_own_id() const { return store.identity->replica_id; }
+  [[nodiscard]] RaftTerm get_term() const { return store.hard_state->term; }
+  [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
+
+  // The latest in the log, committed or not. Quorums are counted in it.
+  [[nodiscard]] const Configuration& get_configuration() const { return configuration_; }
+  [[nodiscard]] bool is_configuration_applied() const {
+    return configuration_index_ <= store.get_applied_index();
+  }
+
+  void store_election_state(RaftTerm term, ReplicaId voted_for, ReplicaId leader_id);
+  void record_contact();  // See HardState::last_contact_time.
+  [[nodiscard]] Duration get_time_since_contact() const;
+
+  // Reads the clock on every call: a stamp must not predate a pause of this daemon.
+  [[nodiscard]] GroupTime get_group_time() const;
+  void advance_group_time(GroupTime group_time);
+
+  void advance_commit_index(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
+
+  void append_entry(const EntryHeader& header, Bytes body, Bytes payload, Time local_time);
+  void truncate_after(LogIndex index);
+
+  // Derives the commit index and the configuration from the store, after a recovery or a copy pass.
+  void reload_position();
+
+  // Returns a message from this replica in its current term.
+  [[nodiscard]] RaftMessage create_message(RaftMessageType type, const Member& receiver) const;
+
+  // Returns false, and drops the message, while the link to `receiver` is not open.
+  bool send_message(const Member& receiver, const RaftMessage& message, Bytes trailer = {}) const;
+
+  RaftContext& context;
+  ReplicaStore& store;
+  ReadRounds read_rounds;
+
+ private:
+  void reload_configuration();
+
+  LogIndex commit_index_ = 0;
+  Configuration configuration_;
+  LogIndex configuration_index_ = 0;
+};
+
+}  // namespace ramvol

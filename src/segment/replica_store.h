@@ -1,0 +1,96 @@
+// Everything that one replica keeps in the segment. Its header page holds the cells below.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "segment/checked_value.h"
+#include "segment/log_store.h"
+#include "segment/page_index.h"
+#include "wire/volume_state.h"
+
+namespace ramvol {
+
+struct ReplicaIdentity {
+  VolumeId volume_id{};
+  VolumeParameters parameters;
+  ReplicaId replica_id{};
+  std::uint32_t label_bytes = 0;
+  std::array<char, 512> label{};  // Opaque to the data plane.
+};
+
+struct HardState {
+  RaftTerm term{};
+  ReplicaId voted_for{};
+  // The leader of `term`, if known. A replica that finds its own id here resumes the term.
+  ReplicaId leader_id{};
+  Duration time_offset{};  // Group time minus local time. Only ever increases.
+  // On a leader: when it last heard from a majority. On a follower: from such a leader. It is kept
+  // so that repeated restarts cannot postpone an election forever.
+  Time last_contact_time{};
+};
+
+struct ApplyState {
+  VolumeState volume;
+  Time renewal_time{};  // The local_time of the entry at volume.renewal_index.
+  // While the next entry is partly applied: one more than the number of completed operations.
+  std::uint64_t operation_cursor = 0;
+};
+
+struct CopyState {
+  // The highest applied index of any source so far. Pages may be as new as this.
+  LogIndex floor_index = 0;
+  std::uint64_t is_copying = 0;
+  PageKey next_key;  // Where the running pass continues.
+  // Captured by the first chunk of the running pass, and installed when the pass ends.
+  ApplyState pending_state;
+  Configuration pending_configuration;
+};
+
+struct ReplicaHeader {
+  CheckedCell<ReplicaIdentity> identity;
+  CheckedCell<HardState> hard_state;
+  CheckedCell<ApplyState> apply_state;
+  CheckedCell<Configuration> configuration;  // As of the applied index.
+  CheckedCell<CopyState> copy_state;
+  CheckedCell<LogBounds> log_bounds;
+  CheckedCell<IndexRoot> index_root;
+};
+
+// Constructing it recovers the replica, in time proportional to its log.
+struct ReplicaStore {
+  ReplicaStore(PageAllocator& allocator, SlotIndex slot_index, std::uint64_t& node_log_weight)
+      : pages(allocator, slot_index),
+        header(pages.get_page_as<ReplicaHeader>(
+            allocator.get_segment().get_regions().slots[slot_index].header_page_id)),
+        identity(pages, header.identity),
+        hard_state(pages, header.hard_state),
+        apply_state(pages, header.apply_state),
+        configuration(pages, header.configuration),
+        copy_state(pages, header.copy_state),
+        index(pages, header.index_root),
+        log(pages, header.log_bounds, node_log_weight) {}
+
+  void commit() const { pages.get_segment().commit(); }
+
+  [[nodiscard]] const VolumeState& get_volume_state() const { return apply_state->volume; }
+  [[nodiscard]] LogIndex get_applied_index() const { return apply_state->volume.applied_index; }
+  [[nodiscard]] bool is_copying() const { return copy_state->is_copying != 0; }
+
+  // Returns whether the pages are exactly the volume at the applied index.
+  [[nodiscard]] bool is_whole() const {
+    return !is_copying() && get_applied_index() >= std::max<LogIndex>(copy_state->floor_index, 1);
+  }
+
+  ReplicaPages pages;
+  const ReplicaHeader& header;
+  CheckedValue<ReplicaIdentity> identity;
+  CheckedValue<HardState> hard_state;
+  CheckedValue<ApplyState> apply_state;
+  CheckedValue<Configuration> configuration;
+  CheckedValue<CopyState> copy_state;
+  PageIndex index;
+  LogStore log;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,1 @@
+ramvol_add_library(volume ramvol_raft absl::btree)

@@ -1,0 +1,133 @@
+#include "volume/apply.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "volume/attachment.h"
+
+namespace ramvol {
+namespace {
+
+// Completes the new page with the old page's other bytes, and returns its checksum. If either input
+// is corrupt, returns a checksum that does not match, so that the page is never served but repaired.
+std::uint32_t merge_page(ReplicaStore& store, PageGuard& page_guard, const Piece& piece,
+                         PageId page_id, std::uint32_t piece_checksum) {
+  const MutableBytes page = store.pages.get_segment().get_unpublished(store.pages.get_page(page_id));
+  const MutableBytes head = page.first(piece.offset);
+  const MutableBytes tail = page.subspan(piece.offset + piece.length);
+  bool is_intact = compute_crc32c(page.subspan(piece.offset, piece.length)) == piece_checksum;
+  const IndexEntry* old_entry = store.index.find_entry(piece.key);
+  if (const auto old_page = old_entry != nullptr ? page_guard.load_page(*old_entry) : std::nullopt) {
+    std::memcpy(head.data(), old_page->data(), head.size());
+    std::memcpy(tail.data(), old_page->last(tail.size()).data(), tail.size());
+  } else {
+    is_intact &= old_entry == nullptr;
+    std::memset(head.data(), 0, head.size());
+    std::memset(tail.data(), 0, tail.size());
+  }
+  if (!is_intact) {
+    mark_rare_branch("volume.merge_corrupt_page");
+    page_guard.report_corrupt_page(piece.key);
+    return ~compute_crc32c(page);
+  }
+  return compute_crc32c(page);
+}
+
+// Repeating an unfinished operation is harmless: its pieces have distinct keys, and those that the
+// index already refers to are skipped.
+void apply_batch(ReplicaStore& store, PageGuard& page_guard, LogIndex index, const LogEntry& entry) {
+  const BatchView batch = entry.get_batch();
+  const std::uint64_t resumed_cursor = store.apply_state->operation_cursor;
+  std::size_t piece_index = 0;
+  for (std::uint64_t cursor = 1; cursor <= batch.get_operation_count(); ++cursor) {
+    const BatchOperation operation = batch.get_operation(cursor - 1);
+    const Extent& extent = operation.extent;
+    const auto commit_progress = [&] {
+      store.apply_state.update([&](ApplyState& state) { state.operation_cursor = cursor; });
+      store.commit();
+    };
+    if (cursor < resumed_cursor) {
+      piece_index += operation.is_discard ? 0 : count_pieces(extent);
+      continue;
+    }
+    if (operation.is_discard) {
+      const PageKey first_key{extent.stream_id, extent.offset / kPageSize};
+      erase_pages(store, first_key, first_key.advance(extent.length / kPageSize), commit_progress);
+      continue;
+    }
+    visit_pieces(extent, [&](const Piece& piece) {
+      const PageId page_id = entry.page_ids[piece_index];
+      std::uint32_t checksum = batch.get_checksum(piece_index++);
+      if (cursor == resumed_cursor) {
+        mark_rare_branch("volume.resume_apply");
+        const IndexEntry* stored_entry = store.index.find_entry(piece.key);
+        if (stored_entry != nullptr && stored_entry->page_id == page_id) {
+          return;
+        }
+      }
+      if (piece.length < kPageSize) {
+        checksum = merge_page(store, page_guard, piece, page_id, checksum);
+      }
+      store.pages.add_reference(page_id);
+      store.index.put_page(piece.key, page_id, index, checksum);
+      if (store.pages.get_segment().is_transaction_large()) {
+        commit_progress();
+      }
+    });
+  }
+}
+
+}  // namespace
+
+void erase_pages(ReplicaStore& store, PageKey first_key, PageKey end_key,
+                 absl::FunctionRef<void()> commit) {
+  for (PageKey key = first_key; key < end_key;) {
+    key = store.index.erase_prefix(key, end_key);
+    if (store.pages.get_segment().is_transaction_large()) {
+      commit();
+    }
+  }
+}
+
+// An extent splits at most the leaves at its two ends and one more for each half leaf that it fills.
+bool can_apply_entry(const ReplicaStore& store, const LogEntry& entry) {
+  return entry.page_ids.empty() || store.apply_state->operation_cursor != 0 ||
+         store.pages.get_available_count() >=
+             entry.header.operation_count * 2U + entry.page_ids.size() / 16 + PageIndex::kMaxHeight;
+}
+
+Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
+  const LogIndex index = store.get_applied_index() + 1;
+  const LogEntry& entry = store.log.get_entry(index);
+  const EntryHeader& header = entry.header;
+  WriteDecision decision{Verdict::kOk, false};
+  if (header.kind == EntryKind::kWrite) {
+    decision = decide_write(store.get_volume_state(), header);
+    if (decision.is_new && decision.verdict == Verdict::kOk) {
+      apply_batch(store, page_guard, index, entry);
+    }
+  } else if (header.kind == EntryKind::kConfiguration) {
+    store.configuration.store(load_record<Configuration>(entry.body));
+  }
+  store.apply_state.update([&](ApplyState& state) {
+    VolumeState& volume = state.volume;
+    RAMVOL_CHECK(header.stamp >= volume.applied_stamp, "stamp decreases at index={}", index);
+    if (header.kind != EntryKind::kWrite) {
+      decision.verdict = apply_attachment_entry(volume, index, header, entry.body,
+                                                store.identity->parameters.ttl);
+    } else if (decision.is_new) {
+      record_write(volume, index, header, decision.verdict);
+    }
+    if (volume.renewal_index == index) {
+      state.renewal_time = entry.local_time;
+    }
+    volume.applied_index = index;
+    volume.applied_term = header.term;
+    volume.applied_stamp = header.stamp;
+    state.operation_cursor = 0;
+  });
+  store.commit();
+  return decision.verdict;
+}
+
+}  // namespace ramvol

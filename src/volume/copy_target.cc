@@ -1,0 +1,126 @@
+#include "volume/copy_target.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "volume/apply.h"
+
+namespace ramvol {
+
+void CopyTarget::request_chunk() {
+  const Follower* follower = raft_.get_follower();
+  if (!store_.is_copying() || follower == nullptr || !follower->get_copy_source()) {
+    return;
+  }
+  const Member& source = *follower->get_copy_source();
+  RaftContext& raft_context = context_.raft;
+  if (raft_context.get_running_time() < retry_time_ && source.incarnation == source_node_) {
+    return;
+  }
+  source_node_ = source.incarnation;
+  retry_time_ = raft_context.get_running_time() + 2 * raft_context.tuning.election_timeout;
+  request_id_ = raft_context.get_generation_base() + ++context_.copy_request_count;
+  const Member* own_member = store_.configuration->find_member(store_.identity->replica_id);
+  const CopyRequest request{.volume_id = store_.identity->volume_id,
+                            .source_id = source.replica_id,
+                            .is_urgent = own_member != nullptr && own_member->is_voter() ? 1U : 0U,
+                            .request_id = request_id_,
+                            .base_index = store_.get_applied_index(),
+                            .floor_index = store_.copy_state->floor_index,
+                            .first_key = store_.copy_state->next_key};
+  raft_context.runtime.send(context_.copy_links.acquire_connection(source), FrameType::kCopyRequest,
+                            {get_record_bytes(request)}, {});
+}
+
+void CopyTarget::handle_link_event(Incarnation node) {
+  if (node == source_node_) {
+    retry_time_ = {};
+  }
+}
+
+void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
+  if (request_id_ == 0 || chunk.response.request_id != request_id_) {
+    return;
+  }
+  request_id_ = 0;
+  retry_time_ = context_.raft.get_running_time() + context_.raft.tuning.tick_interval;
+  const VolumeState& source_state = chunk.snapshot.state;
+  if (chunk.response.is_refused != 0 || source_state.applied_index < store_.copy_state->floor_index) {
+    mark_rare_branch("volume.copy_refused");
+    return;
+  }
+  // With the source's term, this replica follows only leaders that hold the entry at the new floor.
+  raft_.observe_peer(chunk.response.term, chunk.response.group_time);
+  store_.copy_state.update([&](CopyState& copy) {
+    copy.floor_index = source_state.applied_index;
+    if (copy.next_key == kFirstPageKey) {
+      copy.pending_state = {source_state,
+                            context_.raft.runtime.get_time() - chunk.snapshot.renewal_age};
+      copy.pending_configuration = chunk.snapshot.configuration;
+    }
+  });
+  store_.commit();
+
+  erase_absent_pages(chunk);
+  if (!chunk.versions.empty() && !store_.log.has_space(chunk.versions.size())) {
+    mark_rare_branch("volume.copy_target_full");
+    return;
+  }
+  store_pages(chunk, payload);
+  retry_time_ = {};
+  if (Follower* follower = raft_.get_follower(); follower != nullptr) {
+    follower->add_copied_pages(std::max<std::uint32_t>(chunk.response.page_count, 1));
+  }
+  if (chunk.response.end_key == kEndPageKey) {
+    finish_pass();
+  } else {
+    store_.copy_state.update([&](CopyState& copy) { copy.next_key = chunk.response.end_key; });
+    store_.commit();
+  }
+}
+
+void CopyTarget::erase_absent_pages(const CopyChunk& chunk) {
+  const auto commit = [&] { store_.commit(); };
+  PageKey key = store_.copy_state->next_key;
+  for (const PageRun& run : chunk.runs) {
+    erase_pages(store_, key, run.first_key, commit);
+    key = run.first_key.advance(run.page_count);
+  }
+  erase_pages(store_, key, chunk.response.end_key, commit);
+  commit();
+}
+
+void CopyTarget::store_pages(const CopyChunk& chunk, Bytes payload) {
+  Segment& segment = store_.pages.get_segment();
+  for (const PageVersion& version : chunk.versions) {
+    const PageId page_id = store_.pages.allocate_page();
+    std::memcpy(segment.get_unpublished(store_.pages.get_page(page_id)).data(), payload.data(),
+                kPageSize);
+    payload = payload.subspan(kPageSize);
+    store_.index.put_page(version.key, page_id, version.write_index, version.checksum);
+    segment.commit();
+  }
+  context_.counters.copied_bytes += chunk.versions.size() * kPageSize;
+}
+
+// The log is emptied from its start, so its last position, by which this replica votes, holds until
+// the single transaction that replaces it.
+void CopyTarget::finish_pass() {
+  mark_rare_branch("volume.finish_copy_pass");
+  store_.log.remove_through(store_.log.get_last_index());
+  const CopyState copy = *store_.copy_state;
+  const VolumeState& state = copy.pending_state.volume;
+  store_.log.reset(state.applied_index, state.applied_term);
+  store_.apply_state.store(copy.pending_state);
+  store_.configuration.store(copy.pending_configuration);
+  store_.copy_state.store({.floor_index = copy.floor_index});
+  store_.commit();
+  raft_.get_state().reload_position();
+  spdlog::info("volume_id={} replica_id={} finished a copy pass with base_index={} floor_index={}",
+               store_.identity->volume_id, store_.identity->replica_id, state.applied_index,
+               copy.floor_index);
+}
+
+}  // namespace ramvol

@@ -1,0 +1,42 @@
+// The target's side of copy passes, by which a replica that is behind the leader's log catches up.
+//
+// The invariant is that every page which no entry in (applied index, floor] touches is correct. A
+// pass fetches the pages written after the applied index and drops the absent ones, and raises the
+// floor to each source's applied index before it stores that source's pages. Its end installs the
+// state that its first chunk captured. Replaying the log from there to the floor then makes the
+// replica whole. The position is in the segment, so a pass survives restarts and changes of source.
+#pragma once
+
+#include <optional>
+
+#include "raft/raft_node.h"
+#include "volume/volume_context.h"
+#include "wire/copy_chunk.h"
+
+namespace ramvol {
+
+class CopyTarget {
+ public:
+  CopyTarget(VolumeContext& context, RaftNode& raft)
+      : context_(context), raft_(raft), store_(raft.get_state().store) {}
+
+  // Requests the next chunk if a pass is running and none is outstanding.
+  void request_chunk();
+
+  void handle_chunk(const CopyChunk& chunk, Bytes payload);
+  void handle_link_event(Incarnation node);
+
+ private:
+  void erase_absent_pages(const CopyChunk& chunk);
+  void store_pages(const CopyChunk& chunk, Bytes payload);
+  void finish_pass();
+
+  VolumeContext& context_;
+  RaftNode& raft_;
+  ReplicaStore& store_;
+  std::uint64_t request_id_ = 0;  // The outstanding request, or 0.
+  Incarnation source_node_;
+  Duration retry_time_{};  // In running time.
+};
+
+}  // namespace ramvol

@@ -1,0 +1,158 @@
+#include "volume/page_guard.h"
+
+#include <isa-l/crc64.h>
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+
+namespace ramvol {
+namespace {
+
+constexpr std::size_t kMaxCorruptKeys = 4096;  // The scrub finds any others again.
+constexpr std::size_t kMaxRepairsPerTick = 64;
+constexpr std::uint64_t kVerifiedPagesPerStep = 512;
+constexpr Duration kVerifyRepairTimeout = 3s;
+
+}  // namespace
+
+bool PageGuard::is_intact(const IndexEntry& entry) const {
+  return compute_crc32c(store_.pages.get_page(entry.page_id)) == entry.page_checksum;
+}
+
+std::optional<Bytes> PageGuard::load_page(const IndexEntry& entry) {
+  if (!is_intact(entry)) [[unlikely]] {
+    report_corrupt_page(entry.get_key());
+    return std::nullopt;
+  }
+  return store_.pages.get_page(entry.page_id);
+}
+
+void PageGuard::report_corrupt_page(PageKey key) {
+  if (corrupt_keys_.size() < kMaxCorruptKeys && corrupt_keys_.insert(key).second) {
+    mark_rare_branch("volume.corrupt_page");
+    ++context_.counters.corrupt_page_count;
+    spdlog::warn("volume_id={} stream_id={} page_number={} fails its checksum; repairing it",
+                 store_.identity->volume_id, key.stream_id, key.page_number);
+  }
+}
+
+void PageGuard::request_repairs() {
+  std::size_t request_count = 0;
+  for (auto key = corrupt_keys_.begin();
+       key != corrupt_keys_.end() && request_count < kMaxRepairsPerTick;) {
+    const IndexEntry* entry = store_.index.find_entry(*key);
+    if (entry == nullptr || is_intact(*entry)) {  // Overwritten or discarded since.
+      key = corrupt_keys_.erase(key);
+      continue;
+    }
+    const RepairMessage request{store_.identity->volume_id, {*key, entry->write_index}};
+    for (const Member& member : raft_state_.get_configuration().get_members()) {
+      if (member.replica_id != raft_state_.get_own_id()) {
+        context_.raft.runtime.send(context_.copy_links.acquire_connection(member),
+                                   FrameType::kRepairRequest, {get_record_bytes(request)}, {});
+      }
+    }
+    ++key;
+    ++request_count;
+  }
+}
+
+// A replica that is not whole may hold bytes that are newer than a page's write_index.
+void PageGuard::handle_repair_request(ConnectionId connection_id, const RepairMessage& request) {
+  RepairMessage response = request;
+  Bytes page;
+  const IndexEntry* entry = store_.index.find_entry(request.version.key);
+  if (store_.is_whole() && entry != nullptr && entry->write_index == request.version.write_index) {
+    response.version.checksum = entry->page_checksum;
+    page = load_page(*entry).value_or(Bytes());
+  }
+  context_.raft.runtime.send(connection_id, FrameType::kRepairResponse,
+                             {get_record_bytes(response)}, {&page, 1});
+}
+
+void PageGuard::handle_repair_response(const RepairMessage& response, Bytes payload) {
+  const PageVersion& version = response.version;
+  if (!corrupt_keys_.contains(version.key) || payload.size() != kPageSize ||
+      compute_crc32c(payload) != version.checksum) {
+    return;
+  }
+  const IndexEntry* entry = store_.index.find_entry(version.key);
+  if (entry == nullptr || entry->write_index != version.write_index) {
+    return;
+  }
+  // The repair is in place, so it also repairs the log entry that may still refer to the page.
+  const PageId page_id = entry->page_id;
+  std::ranges::copy(payload,
+                    store_.pages.get_segment().modify(store_.pages.get_page(page_id)).begin());
+  store_.pages.add_reference(page_id);
+  store_.index.put_page(version.key, page_id, version.write_index, version.checksum);
+  store_.commit();
+  mark_rare_branch("volume.repaired_page");
+  corrupt_keys_.erase(version.key);
+  ++context_.counters.repaired_page_count;
+  if (verification_) {
+    ++verification_->report.repaired_page_count;
+  }
+}
+
+bool PageGuard::check_pages(PageKey& next_key, std::uint64_t& page_budget) {
+  bool is_complete = true;
+  store_.index.scan_entries(std::exchange(next_key, kFirstPageKey), [&](const IndexEntry& entry) {
+    if (page_budget == 0) {
+      next_key = entry.get_key();
+      is_complete = false;
+      return false;
+    }
+    --page_budget;
+    load_page(entry);
+    return true;
+  });
+  return is_complete;
+}
+
+void PageGuard::start_verification() {
+  verification_ = Verification{
+      .index = store_.get_applied_index(),
+      .report = {.digest = compute_digest(store_), .page_count = store_.index.get_page_count()}};
+}
+
+bool PageGuard::advance_verification() {
+  if (!verification_ || !verification_->next_key) {
+    return false;
+  }
+  std::uint64_t page_budget = kVerifiedPagesPerStep;
+  if (check_pages(*verification_->next_key, page_budget)) {
+    verification_->next_key.reset();
+    verification_->repair_deadline = context_.raft.get_running_time() + kVerifyRepairTimeout;
+  }
+  return verification_->next_key.has_value();
+}
+
+VerifyReport PageGuard::get_verify_report(LogIndex index) const {
+  if (!verification_ || verification_->index != index) {
+    const bool is_pending = store_.is_whole() && store_.get_applied_index() < index;
+    return {.state = is_pending ? VerifyReport::State::kRunning : VerifyReport::State::kMissed};
+  }
+  VerifyReport report = verification_->report;
+  report.corrupt_page_count = corrupt_keys_.size();
+  if (!verification_->next_key &&
+      (corrupt_keys_.empty() ||
+       context_.raft.get_running_time() >= verification_->repair_deadline)) {
+    report.state = VerifyReport::State::kComplete;
+  }
+  return report;
+}
+
+std::uint64_t compute_digest(ReplicaStore& store) {
+  std::uint64_t digest = compute_crc32c(get_record_bytes(store.get_volume_state()),
+                                        compute_crc32c(get_record_bytes(*store.configuration)));
+  store.index.scan_entries(kFirstPageKey, [&](const IndexEntry& entry) {
+    const PageVersion version{entry.get_key(), entry.write_index, entry.page_checksum};
+    digest = crc64_ecma_refl(digest, reinterpret_cast<const unsigned char*>(&version),
+                             sizeof(version));
+    return true;
+  });
+  return digest;
+}
+
+}  // namespace ramvol

@@ -1,0 +1,62 @@
+// Keeps corrupt data pages from being served, and repairs them from a member that has the same
+// version. Also runs the background scrub and the scan of a verification.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "raft/raft_state.h"
+#include "volume/volume_context.h"
+
+namespace ramvol {
+
+class PageGuard {
+ public:
+  PageGuard(VolumeContext& context, const RaftState& raft_state)
+      : context_(context), raft_state_(raft_state), store_(raft_state.store) {}
+
+  // Returns the page if it matches its checksum. Otherwise starts a repair.
+  std::optional<Bytes> load_page(const IndexEntry& entry);
+
+  // Starts a repair of the page at `key`.
+  void report_corrupt_page(PageKey key);
+
+  void handle_repair_request(ConnectionId connection_id, const RepairMessage& request);
+  void handle_repair_response(const RepairMessage& response, Bytes payload);
+
+  // Repeats the requests of unfinished repairs.
+  void request_repairs();
+
+  // Checks the next pages, and subtracts them from `page_budget`. Returns true at the end of the
+  // volume, and then starts over.
+  bool scrub_pages(std::uint64_t& page_budget) { return check_pages(scrub_key_, page_budget); }
+
+  // Takes the digest of the applied state, and starts checking every page.
+  void start_verification();
+  // Returns whether more pages remain to be checked.
+  bool advance_verification();
+  [[nodiscard]] VerifyReport get_verify_report(LogIndex index) const;
+
+ private:
+  struct Verification {
+    LogIndex index;
+    VerifyReport report;
+    std::optional<PageKey> next_key = kFirstPageKey;
+    Duration repair_deadline{};
+  };
+
+  bool check_pages(PageKey& next_key, std::uint64_t& page_budget);
+  [[nodiscard]] bool is_intact(const IndexEntry& entry) const;
+
+  VolumeContext& context_;
+  const RaftState& raft_state_;
+  ReplicaStore& store_;
+  std::set<PageKey> corrupt_keys_;
+  PageKey scrub_key_;
+  std::optional<Verification> verification_;
+};
+
+// Returns a digest of the replicated state, with the checksums of the pages in place of their bytes.
+std::uint64_t compute_digest(ReplicaStore& store);
+
+}  // namespace ramvol

@@ -1,0 +1,163 @@
+#include "volume/proposer.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "volume/attachment.h"
+#include "volume/quota.h"
+
+namespace ramvol {
+namespace {
+
+std::size_t get_heap_bytes(const Proposal& proposal) {
+  return sizeof(Proposal) + proposal.body.size() + proposal.payload.size();
+}
+
+}  // namespace
+
+void Proposer::check_leadership() {
+  const Leader* leader = raft_.get_leader();
+  const std::uint64_t leadership_id = leader != nullptr ? leader->get_leadership_id() : 0;
+  if (std::exchange(leadership_id_, leadership_id) != leadership_id) {
+    abort_requests(Verdict::kNotLeader);
+  }
+}
+
+void Proposer::abort_requests(Verdict verdict) {
+  for (const AppendedRequest& request : std::exchange(appended_requests_, {})) {
+    responder_.send_response(request.requester, verdict);
+  }
+  while (!waiting_writes_.empty()) {
+    responder_.send_response(waiting_writes_.front().proposal.requester, verdict);
+    pop_waiting_write();
+  }
+}
+
+void Proposer::propose_entry(const Proposal& proposal) {
+  check_leadership();
+  if (raft_.get_leader() == nullptr) {
+    responder_.send_response(proposal.requester, Verdict::kNotLeader);
+  } else if (proposal.header.kind != EntryKind::kWrite) {
+    if (!append_proposal(proposal)) {
+      responder_.send_response(proposal.requester, Verdict::kRetry);
+    }
+  } else if (!waiting_writes_.empty() || !append_proposal(proposal)) {
+    queue_write(proposal);
+  }
+}
+
+void Proposer::propose_retirement() {
+  Leader* leader = raft_.get_leader();
+  const VolumeState& state = store_.get_volume_state();
+  if (leader != nullptr && state.is_retired == 0 &&
+      state.applied_index == store_.log.get_last_index() && leader->can_append(0) &&
+      is_ttl_over(state, store_.identity->parameters.ttl, raft_.get_state().get_group_time()) &&
+      get_aged_renewal_index() == state.renewal_index) {
+    leader->append_entry({.argument = state.renewal_index, .kind = EntryKind::kRetire}, {}, {});
+  }
+}
+
+void Proposer::queue_write(const Proposal& proposal) {
+  const bool is_local = proposal.requester.connection_id == kNoConnection;
+  if (!is_local && !context_.can_hold_request(get_heap_bytes(proposal))) {
+    mark_rare_branch("volume.write_overload");
+    responder_.send_response(proposal.requester, Verdict::kRetry);
+    return;
+  }
+  mark_rare_branch("volume.write_waits");
+  const std::size_t body_bytes = proposal.body.size();
+  auto storage = std::make_unique_for_overwrite<std::byte[]>(body_bytes + proposal.payload.size());
+  std::ranges::copy(proposal.payload, std::ranges::copy(proposal.body, storage.get()).out);
+  Proposal stored_proposal = proposal;
+  stored_proposal.body = {storage.get(), body_bytes};
+  stored_proposal.payload = {storage.get() + body_bytes, proposal.payload.size()};
+  waiting_writes_.push_back({stored_proposal, std::move(storage)});
+  context_.waiting_bytes += get_heap_bytes(proposal);
+}
+
+void Proposer::pop_waiting_write() {
+  context_.waiting_bytes -= get_heap_bytes(waiting_writes_.front().proposal);
+  waiting_writes_.pop_front();
+}
+
+bool Proposer::append_waiting_writes() {
+  while (!waiting_writes_.empty() && append_proposal(waiting_writes_.front().proposal)) {
+    pop_waiting_write();
+  }
+  return !waiting_writes_.empty();
+}
+
+// Far from the limit an upper bound decides. Near it, the batch waits until the entries before it
+// are applied, and its exact effect decides. A block volume cannot exceed its size.
+Proposer::QuotaVerdict Proposer::check_quota(const Proposal& proposal) const {
+  const VolumeParameters& parameters = store_.identity->parameters;
+  const BatchView batch(proposal.body, proposal.header.operation_count);
+  if (batch.get_piece_count() == 0 || parameters.kind == VolumeKind::kBlock ||
+      (proposal.header.flags & EntryHeader::kIsUnfenced) != 0) {
+    return QuotaVerdict::kFits;
+  }
+  const std::uint64_t limit_pages =
+      (parameters.size_bytes - std::min(parameters.size_bytes, proposal.headroom_bytes)) / kPageSize;
+  const std::uint64_t used_pages = store_.index.get_page_count();
+  const std::uint64_t pending_pages =
+      store_.log.get_weight(store_.get_applied_index(), store_.log.get_last_index());
+  if (used_pages + pending_pages + batch.get_piece_count() <= limit_pages) {
+    return QuotaVerdict::kFits;
+  }
+  if (pending_pages > 0) {
+    return QuotaVerdict::kUndecided;
+  }
+  mark_rare_branch("volume.exact_quota");
+  return count_pages_after(store_.index, batch) <= std::max(limit_pages, used_pages)
+             ? QuotaVerdict::kFits
+             : QuotaVerdict::kExceeds;
+}
+
+LogIndex Proposer::get_aged_renewal_index() const {
+  const Duration age = context_.raft.runtime.get_time() - store_.apply_state->renewal_time;
+  return age >= kAttachmentDuration ? store_.get_volume_state().renewal_index : 0;
+}
+
+bool Proposer::append_proposal(Proposal proposal) {
+  Leader& leader = *raft_.get_leader();
+  EntryHeader& header = proposal.header;
+  const std::size_t piece_count = BatchView(proposal.body, header.operation_count).get_piece_count();
+  // An empty log may always take one entry, so groups without a quorum cannot starve the others.
+  const bool is_pool_full = piece_count > 0 && context_.is_log_pool_full() &&
+                            store_.log.get_base_index() < store_.log.get_last_index();
+  if (is_pool_full || !leader.can_append(piece_count)) {
+    return false;
+  }
+  const QuotaVerdict quota_verdict = check_quota(proposal);
+  if (quota_verdict == QuotaVerdict::kUndecided) {
+    return false;
+  }
+  if (quota_verdict == QuotaVerdict::kExceeds) {
+    header.flags |= EntryHeader::kExceedsQuota;
+    header.operation_count = 0;
+    proposal.body = proposal.payload = {};
+  }
+  if (header.kind == EntryKind::kGrant || header.kind == EntryKind::kSeal) {
+    header.argument = get_aged_renewal_index();
+  }
+  appended_requests_.push_back({leader.append_entry(header, proposal.body, proposal.payload),
+                                proposal.requester, proposal.payload.size()});
+  return true;
+}
+
+void Proposer::handle_applied_entry(LogIndex index, const LogEntry& entry, Verdict verdict) {
+  if (appended_requests_.empty() || appended_requests_.front().index != index) {
+    return;
+  }
+  const AppendedRequest& request = appended_requests_.front();
+  if (entry.header.kind == EntryKind::kWrite && verdict == Verdict::kOk) {
+    ++context_.counters.write_count;
+    context_.counters.write_bytes += request.payload_bytes;
+  }
+  responder_.send_response(
+      request.requester, verdict,
+      verdict == Verdict::kBusy ? to_bytes(store_.get_volume_state().holder_name.data()) : Bytes());
+  appended_requests_.pop_front();
+}
+
+}  // namespace ramvol

@@ -1,0 +1,71 @@
+// Turns requests into log entries on a leader, and answers each when its entry is applied.
+//
+// A write that the log cannot take yet waits on the heap, in arrival order, within the node's limit.
+// Beyond that limit its sender is told to retry.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "volume/responder.h"
+
+namespace ramvol {
+
+struct Proposal {
+  Requester requester;
+  EntryHeader header;
+  std::uint64_t headroom_bytes = 0;
+  Bytes body;
+  Bytes payload;
+};
+
+class Proposer {
+ public:
+  Proposer(VolumeContext& context, RaftNode& raft, const Responder& responder)
+      : context_(context), raft_(raft), store_(raft.get_state().store), responder_(responder) {}
+
+  // The entry must be valid. The spans of `proposal` need to last only for this call.
+  void propose_entry(const Proposal& proposal);
+
+  // Proposes the end of the volume if its ttl has passed.
+  void propose_retirement();
+
+  // Returns whether writes are still waiting.
+  bool append_waiting_writes();
+
+  // Sends back every request of a leadership that has ended. Call it before applying any entry.
+  void check_leadership();
+  void abort_requests(Verdict verdict);
+
+  void handle_applied_entry(LogIndex index, const LogEntry& entry, Verdict verdict);
+
+ private:
+  struct WaitingWrite {
+    Proposal proposal;
+    std::unique_ptr<std::byte[]> storage;
+  };
+
+  struct AppendedRequest {
+    LogIndex index;
+    Requester requester;
+    std::size_t payload_bytes;
+  };
+
+  enum class QuotaVerdict : std::uint8_t { kFits, kExceeds, kUndecided };
+
+  [[nodiscard]] QuotaVerdict check_quota(const Proposal& proposal) const;
+  [[nodiscard]] LogIndex get_aged_renewal_index() const;
+  bool append_proposal(Proposal proposal);
+  void queue_write(const Proposal& proposal);
+  void pop_waiting_write();
+
+  VolumeContext& context_;
+  RaftNode& raft_;
+  ReplicaStore& store_;
+  const Responder& responder_;
+  std::uint64_t leadership_id_ = 0;
+  std::deque<WaitingWrite> waiting_writes_;
+  std::deque<AppendedRequest> appended_requests_;
+};
+
+}  // namespace ramvol

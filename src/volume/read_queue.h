@@ -1,0 +1,54 @@
+// Holds reads until their round is confirmed, then answers them from the pages. Any whole replica
+// that knows a leader serves reads.
+#pragma once
+
+#include <deque>
+
+#include "volume/page_guard.h"
+#include "volume/responder.h"
+
+namespace ramvol {
+
+class ReadQueue {
+ public:
+  ReadQueue(VolumeContext& context, RaftNode& raft, const Responder& responder,
+            PageGuard& page_guard)
+      : context_(context),
+        raft_(raft),
+        store_(raft.get_state().store),
+        responder_(responder),
+        page_guard_(page_guard) {}
+
+  // `extents` must be valid.
+  void add_read(const Requester& requester, const ClientRequest& request, Bytes extents);
+
+  // Returns whether confirmed reads are waiting for their connection to drain.
+  bool serve_reads();
+
+  // Sends back the reads that have waited for too long, or that this replica can no longer confirm.
+  void expire_reads();
+  void abort_reads(Verdict verdict);
+
+ private:
+  struct PendingRead {
+    Requester requester;
+    ClientRequest request;
+    BodyBuffer extents;
+    std::uint64_t round;
+    Duration deadline;  // In running time.
+  };
+
+  [[nodiscard]] bool can_serve() const;
+  void serve_read(const PendingRead& read);
+  bool gather_pieces(const Extent& extent, BodyBuffer& checksums, std::vector<Bytes>& parts);
+  void pop_read();
+
+  VolumeContext& context_;
+  RaftNode& raft_;
+  ReplicaStore& store_;
+  const Responder& responder_;
+  PageGuard& page_guard_;
+  std::deque<PendingRead> reads_;  // By round.
+};
+
+}  // namespace ramvol

@@ -1,0 +1,241 @@
+#include "volume/replica.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "volume/apply.h"
+#include "volume/copy_source.h"
+
+namespace ramvol {
+
+Replica::Replica(VolumeContext& context, SlotIndex slot_index)
+    : context_(context),
+      store_(context.allocator, slot_index, context.log_weight),
+      raft_(context.raft, store_),
+      responder_(context, raft_),
+      page_guard_(context, raft_.get_state()),
+      proposer_(context, raft_, responder_),
+      read_queue_(context, raft_, responder_, page_guard_),
+      copy_target_(context, raft_) {
+  apply_committed_entries();
+}
+
+void Replica::handle_request(const Requester& requester, const ClientRequest& request,
+                             Bytes trailer, Bytes payload) {
+  switch (request.type) {
+    case RequestType::kProbe:
+      return responder_.send_response(requester, Verdict::kOk);
+    case RequestType::kRead:
+      return handle_read(requester, request, trailer);
+    case RequestType::kWrite:
+      return handle_write(requester, request, trailer, payload);
+    case RequestType::kGrant:
+      return handle_attachment_request(requester, request, EntryKind::kGrant, trailer);
+    case RequestType::kRenew:
+      return handle_attachment_request(requester, request, EntryKind::kRenewal, trailer);
+    case RequestType::kRelease:
+      return handle_attachment_request(requester, request, EntryKind::kRelease, trailer);
+    case RequestType::kRenewReader:
+      return handle_attachment_request(requester, request, EntryKind::kReaderRenewal, trailer);
+    case RequestType::kSeal:
+      return handle_attachment_request(requester, request, EntryKind::kSeal, trailer);
+    case RequestType::kVerify:
+      return handle_attachment_request(requester, request, EntryKind::kVerify, trailer);
+    case RequestType::kGetVerifyReport:
+      return responder_.send_response(
+          requester, Verdict::kOk,
+          get_record_bytes(page_guard_.get_verify_report(request.argument)));
+    case RequestType::kSalvage:
+      return handle_salvage(requester, trailer);
+  }
+  responder_.send_response(requester, Verdict::kInvalid);
+}
+
+void Replica::handle_write(const Requester& requester, const ClientRequest& request, Bytes body,
+                           Bytes payload) {
+  const BatchView batch(body, request.extent_count);
+  bool is_valid = request.argument > 0 && request.writer_term != WriterTerm{} &&
+                  BatchView::is_valid(body, request.extent_count, payload.size());
+  for (std::size_t index = 0; is_valid && index < batch.get_operation_count(); ++index) {
+    is_valid = is_inside_volume(store_.identity->parameters, batch.get_operation(index).extent);
+  }
+  if (!is_valid) {
+    responder_.send_response(requester, Verdict::kInvalid);
+    return;
+  }
+  if (!batch.matches_payload(payload)) {
+    mark_rare_branch("volume.bad_client_payload");
+    responder_.send_response(requester, Verdict::kRetry);
+    return;
+  }
+  const bool is_dependent = (request.flags & ClientRequest::kDependsOnPrevious) != 0;
+  const EntryHeader header{.writer_term = request.writer_term,
+                           .attachment_id = request.attachment_id,
+                           .argument = request.argument,
+                           .kind = EntryKind::kWrite,
+                           .flags = is_dependent ? EntryHeader::kDependsOnPrevious : std::uint8_t{},
+                           .operation_count = request.extent_count};
+  proposer_.propose_entry({requester, header, request.headroom_bytes, body, payload});
+}
+
+void Replica::propose_unfenced_write(const Requester& requester, const WriteBatch& batch,
+                                     Bytes body) {
+  std::vector<std::byte> payload;
+  for (const auto& [extent, data] : batch.get_operations()) {
+    payload.insert(payload.end(), data, data == nullptr ? data : data + extent.length);
+  }
+  const EntryHeader header{
+      .kind = EntryKind::kWrite,
+      .flags = EntryHeader::kIsUnfenced,
+      .operation_count = static_cast<std::uint16_t>(batch.get_operations().size())};
+  proposer_.propose_entry({requester, header, 0, body, payload});
+}
+
+void Replica::handle_read(const Requester& requester, const ClientRequest& request, Bytes extents) {
+  bool is_valid = request.extent_count <= kMaxBatchExtents &&
+                  extents.size() == request.extent_count * sizeof(Extent);
+  std::uint64_t total_bytes = 0;
+  for (std::size_t index = 0; is_valid && index < request.extent_count; ++index) {
+    const auto extent = load_record<Extent>(extents, index);
+    total_bytes += extent.length;
+    is_valid = is_inside_volume(store_.identity->parameters, extent) && total_bytes <= kMaxBatchBytes;
+  }
+  if (is_valid) {
+    read_queue_.add_read(requester, request, extents);
+  } else {
+    responder_.send_response(requester, Verdict::kInvalid);
+  }
+}
+
+void Replica::handle_attachment_request(const Requester& requester, const ClientRequest& request,
+                                        EntryKind kind, Bytes body) {
+  const EntryHeader header{.writer_term = request.writer_term,
+                           .attachment_id = request.attachment_id,
+                           .argument = request.argument,
+                           .kind = kind};
+  if (!is_valid_entry(header, body, 0) ||
+      (kind == EntryKind::kGrant && request.attachment_id == AttachmentId{})) {
+    responder_.send_response(requester, Verdict::kInvalid);
+    return;
+  }
+  // One entry in each half renewal interval serves any number of readers.
+  const VolumeState& state = store_.get_volume_state();
+  if (kind == EntryKind::kReaderRenewal && raft_.get_leader() != nullptr &&
+      state.reader_expiry_time - raft_.get_state().get_group_time() >
+          kAttachmentDuration - kRenewalInterval / 2) {
+    responder_.send_response(requester, Verdict::kOk);
+    return;
+  }
+  proposer_.propose_entry({requester, header, 0, body});
+}
+
+void Replica::handle_salvage(const Requester& requester, Bytes trailer) {
+  const auto first_key = consume_record<PageKey>(trailer);
+  if (!first_key) {
+    responder_.send_response(requester, Verdict::kInvalid);
+    return;
+  }
+  std::vector<Bytes>& parts = context_.raft.payload_parts;
+  const CopyChunk chunk =
+      build_copy_chunk(raft_.get_state(), page_guard_, {.first_key = *first_key}, parts);
+  responder_.send_response(requester, Verdict::kOk, encode_copy_chunk(chunk), parts);
+}
+
+void Replica::tick(bool is_heartbeat_due) {
+  raft_.tick(is_heartbeat_due);
+  read_queue_.expire_reads();
+  if (is_heartbeat_due) {
+    page_guard_.request_repairs();
+    proposer_.propose_retirement();
+  }
+}
+
+bool Replica::process() {
+  proposer_.check_leadership();
+  if (Leader* leader = raft_.get_leader(); leader != nullptr) {
+    leader->advance_commit_index();
+  }
+  bool is_blocked = apply_committed_entries();
+  release_log();
+  is_blocked |= proposer_.append_waiting_writes();
+  is_blocked |= !raft_.send_messages();
+  is_blocked |= read_queue_.serve_reads();
+  copy_target_.request_chunk();
+  if (page_guard_.advance_verification()) {
+    context_.raft.runtime.request_poll();
+    is_blocked = true;
+  }
+  return is_blocked;
+}
+
+bool Replica::apply_committed_entries() {
+  while (!store_.is_copying() &&
+         store_.get_applied_index() < raft_.get_state().get_commit_index()) {
+    const LogIndex index = store_.get_applied_index() + 1;
+    const LogEntry& entry = store_.log.get_entry(index);
+    if (!can_apply_entry(store_, entry)) {
+      mark_rare_branch("volume.apply_waits");
+      return true;
+    }
+    const Verdict verdict = apply_next_entry(store_, page_guard_);
+    context_.applied_write_count += entry.header.kind == EntryKind::kWrite ? 1 : 0;
+    if (entry.header.kind == EntryKind::kVerify && store_.is_whole()) {
+      page_guard_.start_verification();
+    }
+    proposer_.handle_applied_entry(index, entry, verdict);
+  }
+  return false;
+}
+
+void Replica::release_log() {
+  LogStore& log = store_.log;
+  const LogIndex applied_index = store_.get_applied_index();
+  if (log.get_base_index() >= applied_index) {
+    return;
+  }
+  const bool is_memory_short = context_.is_memory_short();
+  const Leader* leader = raft_.get_leader();
+  LogIndex index = is_memory_short ? applied_index : raft_.get_leader_base_index();
+  if (leader != nullptr) {
+    index = leader->get_releasable_index(is_memory_short);
+  }
+  index = std::clamp(index, log.get_base_index(), applied_index);
+  while (index < applied_index &&
+         log.get_weight(index, log.get_last_index()) > context_.raft.tuning.max_retained_pages) {
+    ++index;
+  }
+  log.remove_through(index);
+}
+
+void Replica::abort_requests() {
+  proposer_.abort_requests(Verdict::kNoReplica);
+  read_queue_.abort_reads(Verdict::kNoReplica);
+}
+
+ReplicaStatus Replica::get_status() const {
+  const RaftState& raft_state = raft_.get_state();
+  const VolumeState& state = store_.get_volume_state();
+  const Leader* leader = raft_.get_leader();
+  ReplicaStatus status{
+      .volume_id = store_.identity->volume_id,
+      .replica_id = raft_state.get_own_id(),
+      .raft_term = raft_state.get_term(),
+      .leader_id = raft_.get_live_leader_id(),
+      .is_serving = leader != nullptr && leader->is_serving(),
+      .is_whole = store_.is_whole(),
+      .is_sealed = state.is_sealed != 0,
+      .is_retired = state.is_retired != 0,
+      .writer_term = state.writer.term,
+      .is_attached = state.renewal_index != 0 && raft_state.get_group_time() < state.expiry_time,
+      .configuration = *store_.configuration};
+  if (leader != nullptr) {
+    status.members.push_back({status.replica_id, true, true});
+    for (const Progress& progress : leader->get_progresses()) {
+      status.members.push_back({progress.member.replica_id, progress.is_responsive(context_.raft),
+                                progress.is_current(raft_state)});
+    }
+  }
+  return status;
+}
+
+}  // namespace ramvol

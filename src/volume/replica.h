@@ -1,0 +1,64 @@
+// One replica of one volume: its store, its Raft member, and the paths of its requests.
+//
+// The handlers only record events. process() then applies, answers and sends, once for a whole batch
+// of them. The destructor stores nothing.
+#pragma once
+
+#include "volume/copy_target.h"
+#include "volume/page_guard.h"
+#include "volume/proposer.h"
+#include "volume/read_queue.h"
+#include "volume/replica_host.h"
+
+namespace ramvol {
+
+class Replica {
+ public:
+  // Recovers the replica, and completes an apply that a crash interrupted.
+  Replica(VolumeContext& context, SlotIndex slot_index);
+
+  ReplicaStore& get_store() { return store_; }
+  RaftNode& get_raft() { return raft_; }
+  PageGuard& get_page_guard() { return page_guard_; }
+  CopyTarget& get_copy_target() { return copy_target_; }
+
+  // The caller has checked that the sender may make this type of request.
+  void handle_request(const Requester& requester, const ClientRequest& request, Bytes trailer,
+                      Bytes payload);
+
+  // Proposes a batch of the root group, which has no attachment.
+  void propose_unfenced_write(const Requester& requester, const WriteBatch& batch, Bytes body);
+
+  void tick(bool is_heartbeat_due);
+
+  // Returns whether work is waiting for memory or a connection, so that it should run in every poll.
+  bool process();
+
+  // Sends back all pending requests, before the replica is deleted.
+  void abort_requests();
+
+  [[nodiscard]] ReplicaStatus get_status() const;
+
+ private:
+  void handle_write(const Requester& requester, const ClientRequest& request, Bytes body,
+                    Bytes payload);
+  void handle_read(const Requester& requester, const ClientRequest& request, Bytes extents);
+  void handle_attachment_request(const Requester& requester, const ClientRequest& request,
+                                 EntryKind kind, Bytes body);
+  void handle_salvage(const Requester& requester, Bytes trailer);
+
+  // Returns whether a committed entry is waiting for a free page.
+  bool apply_committed_entries();
+  void release_log();
+
+  VolumeContext& context_;
+  ReplicaStore store_;
+  RaftNode raft_;
+  Responder responder_;
+  PageGuard page_guard_;
+  Proposer proposer_;
+  ReadQueue read_queue_;
+  CopyTarget copy_target_;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,36 @@
+#include "volume/responder.h"
+
+namespace ramvol {
+
+void Responder::send_response(const Requester& requester, Verdict verdict, Bytes trailer,
+                              std::span<const Bytes> payload, std::uint8_t flags) const {
+  context_.counters.expired_count += verdict == Verdict::kExpired ? 1 : 0;
+  if (requester.connection_id == kNoConnection) {
+    context_.local_results.emplace_back(requester.tag, verdict);
+    return;
+  }
+  const RaftState& raft_state = raft_.get_state();
+  const ReplicaStore& store = raft_state.store;
+  const VolumeState& state = store.get_volume_state();
+  Bytes configuration;
+  if (store.configuration->version > requester.configuration_version) {
+    flags |= ClientResponse::kHasConfiguration;
+    configuration = get_record_bytes(*store.configuration);
+  }
+  flags |= raft_.get_leader() != nullptr ? ClientResponse::kIsLeader : 0;
+  flags |= state.is_sealed != 0 ? ClientResponse::kIsSealed : 0;
+  const ClientResponse response{.tag = requester.tag,
+                                .raft_term = raft_state.get_term(),
+                                .group_time = raft_state.get_group_time(),
+                                .log_index = state.applied_index,
+                                .used_bytes = store.index.get_page_count() * kPageSize,
+                                .writer_term = state.writer.term,
+                                .expiry_time = state.expiry_time,
+                                .replica_id = raft_state.get_own_id(),
+                                .verdict = verdict,
+                                .flags = flags};
+  context_.raft.runtime.send(requester.connection_id, FrameType::kClientResponse,
+                             {get_record_bytes(response), configuration, trailer}, payload);
+}
+
+}  // namespace ramvol

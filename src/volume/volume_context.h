@@ -1,0 +1,50 @@
+// What all replicas of one daemon share, above Raft.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "raft/raft_context.h"
+#include "segment/page_allocator.h"
+#include "volume/counters.h"
+#include "wire/client_messages.h"
+
+namespace ramvol {
+
+// Where a response goes. Without a connection, the request came from this daemon's control plane.
+struct Requester {
+  ConnectionId connection_id{};
+  CallTag tag;
+  std::uint64_t configuration_version = 0;
+};
+
+struct VolumeContext {
+  RaftContext raft;
+  LinkTable& copy_links;  // Separate from the peers' links, so that copies never delay heartbeats.
+  PageAllocator& allocator;
+
+  // The pages of the segment that are set aside for logs, and the weight of all logs.
+  std::uint64_t log_pool_pages = 0;
+  std::uint64_t log_weight = 0;
+  std::size_t waiting_bytes = 0;  // Of the requests that wait on the heap.
+  std::uint64_t copy_request_count = 0;
+  std::uint64_t applied_write_count = 0;
+
+  DataPlaneCounters counters;
+  std::vector<std::pair<CallTag, Verdict>> local_results;
+
+  // Then logs keep only what a member is fetching right now.
+  [[nodiscard]] bool is_memory_short() const {
+    return log_weight > log_pool_pages / 2 || allocator.get_available_count() < log_pool_pages / 2;
+  }
+
+  // Leaders leave the last quarter of the pool to followers, or full nodes could wait for each other.
+  [[nodiscard]] bool is_log_pool_full() const { return log_weight >= log_pool_pages * 3 / 4; }
+
+  [[nodiscard]] bool can_hold_request(std::size_t bytes) const {
+    return waiting_bytes + bytes <= raft.tuning.max_waiting_bytes;
+  }
+};
+
+}  // namespace ramvol
