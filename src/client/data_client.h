@@ -13,9 +13,11 @@
 
 namespace ramvol {
 
+class Dispatcher;
+
 struct DataClientOptions {
   std::string holder_name;  // Shown to other writers in a kBusy error. At most 63 bytes are kept.
-  Duration operation_timeout = 9s;
+  Duration operation_timeout = 8s;
   // Only for tests of the daemon's fencing: makes the client send writes after its own deadline.
   bool skips_deadline_check = false;
 };
@@ -60,12 +62,11 @@ class DataClient {
   // Copies the most advanced whole replica of `source` that answers, without a quorum, into
   // `target`. The copy may lack acknowledged writes. Needs the cluster secret. Returns the log
   // index that was copied.
-  void salvage_volume(VolumeRoute source, std::shared_ptr<VolumeIo> target,
+  void salvage_volume(const VolumeRoute& source, std::shared_ptr<VolumeIo> target,
                       Callback<LogIndex> callback);
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  std::unique_ptr<Dispatcher> dispatcher_;
 };
 
 }  // namespace ramvol

@@ -46,6 +46,11 @@ bool LinkTable::is_gone(Incarnation node) const {
   return link != links_.end() && link->second.is_gone;
 }
 
+bool LinkTable::has_failed(Incarnation node) const {
+  const auto link = links_.find(node);
+  return link != links_.end() && link->second.backoff > Duration::zero();
+}
+
 bool LinkTable::should_connect(const Link& link) {
   return link.connection_id == kNoConnection && !link.is_gone && link.address.port != 0 &&
          link.idle_scan_count <= kMaxReconnectScans;
@@ -120,7 +125,7 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
       return;
     }
   }
-  listener_.handle_link_frame(node, connection_id, frame);
+  listener_.handle_link_frame(node, frame);
 }
 
 void LinkTable::handle_hello(Link& link, const Frame& frame) {

@@ -24,8 +24,7 @@ class LinkListener {
  public:
   virtual ~LinkListener() = default;
 
-  virtual void handle_link_frame(Incarnation node, ConnectionId connection_id,
-                                 const Frame& frame) = 0;
+  virtual void handle_link_frame(Incarnation node, const Frame& frame) = 0;
   virtual void handle_link_event(Incarnation node, LinkEvent event) = 0;
 };
 
@@ -43,6 +42,9 @@ class LinkTable final : public ConnectionHandler {
 
   // Returns whether another incarnation has answered at the node's address.
   [[nodiscard]] bool is_gone(Incarnation node) const;
+
+  // Returns whether the last connection or attempt has failed, and none has opened since.
+  [[nodiscard]] bool has_failed(Incarnation node) const;
 
   // Takes over a connection that the peer `node` opened. The owner must forward its later events.
   void adopt_connection(ConnectionId connection_id, Incarnation node);

@@ -80,9 +80,12 @@ bool Leader::can_append(std::size_t piece_count) const {
   if (piece_count == 0) {
     return pages < max_pages + kMaxBatchBytes / kPageSize * 4;
   }
-  return pages < max_pages && std::ranges::none_of(progresses_, [&](const Progress& progress) {
-           return progress.credit_pages < 0 && progress.is_throttling(state_);
-         });
+  return pages < max_pages && std::ranges::none_of(
+                                  progresses_,
+                                  [&](const Progress& progress) {
+                                    return progress.credit_pages < 0 &&
+                                           progress.is_throttling(state_);
+                                  });
 }
 
 LogIndex Leader::append_entry(EntryHeader header, Bytes body, Bytes payload) {
@@ -157,7 +160,8 @@ void Leader::transfer_leadership(ReplicaId successor) {
                                   ? (progress.member.flags & Member::kTarget) != 0
                                   : progress.member.replica_id == successor;
     if (is_candidate && (progress.member.flags & Member::kVoter) != 0 &&
-        progress.is_current(state_) && (best == nullptr || progress.match_index > best->match_index)) {
+        progress.is_current(state_) &&
+        (best == nullptr || progress.match_index > best->match_index)) {
       best = &progress;
     }
   }
@@ -267,9 +271,9 @@ void Leader::handle_match(Progress& progress, LogIndex match_index) {
 
 void Leader::add_credit(Progress& progress, std::uint64_t stored_pages) {
   progress.advance_time = state_.context.get_running_time();
-  progress.credit_pages =
-      std::min<std::int64_t>(progress.credit_pages + static_cast<std::int64_t>(stored_pages + 1) / 2,
-                             static_cast<std::int64_t>(state_.context.tuning.max_uncommitted_pages));
+  progress.credit_pages = std::min<std::int64_t>(
+      progress.credit_pages + static_cast<std::int64_t>(stored_pages + 1) / 2,
+      static_cast<std::int64_t>(state_.context.tuning.max_uncommitted_pages));
 }
 
 void Leader::handle_read_request(const RaftMessage& message) {
@@ -283,7 +287,8 @@ void Leader::handle_read_request(const RaftMessage& message) {
 void Leader::handle_link_event(Incarnation node, LinkEvent event) {
   for (Progress& progress : progresses_) {
     if (progress.member.incarnation == node) {
-      progress.mode = progress.mode == Progress::Mode::kCopy ? progress.mode : Progress::Mode::kProbe;
+      progress.mode =
+          progress.mode == Progress::Mode::kCopy ? progress.mode : Progress::Mode::kProbe;
       progress.has_responded = false;
       progress.is_heartbeat_due = event == LinkEvent::kOpened;
     }
@@ -327,8 +332,8 @@ void Leader::confirm_reads() {
     return;
   }
   if (rounds.has_unconfirmed_round()) {
-    rounds.confirm_round(get_quorum_value(&Progress::acknowledged_round, rounds.get_started_round()),
-                         read_index);
+    rounds.confirm_round(
+        get_quorum_value(&Progress::acknowledged_round, rounds.get_started_round()), read_index);
   }
   for (Progress& requester : progresses_) {
     if (!requester.pending_read) {

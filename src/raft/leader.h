@@ -36,7 +36,8 @@ class Leader {
 
   void reconfigure(std::uint64_t intent_id, std::span<const Member> target);
 
-  // Stops appending, and asks `successor` (or the best voter) to campaign once it has the whole log.
+  // Stops appending, and asks `successor` (or the best voter) to campaign once it has the whole
+  // log.
   void transfer_leadership(ReplicaId successor);
 
   void handle_append_response(const RaftMessage& message);
@@ -54,8 +55,8 @@ class Leader {
   // Appends what is due, confirms reads and sends. Returns false if a full link held entries back.
   bool send_messages();
 
-  // Returns the index through which no member needs the log. If `is_memory_short`, only members that
-  // are storing entries right now are considered.
+  // Returns the index through which no member needs the log. If `is_memory_short`, only members
+  // that are storing entries right now are considered.
   [[nodiscard]] LogIndex get_releasable_index(bool is_memory_short) const;
 
  private:

@@ -30,7 +30,7 @@ struct Progress {
 
   bool has_responded = false;  // To this leader, on the current connection.
   bool is_whole = false;
-  Duration response_time{};               // In running time. Starts at the leadership's start.
+  Duration response_time{};              // In running time. Starts at the leadership's start.
   std::optional<Duration> advance_time;  // When it last stored entries or copied pages.
 
   std::uint64_t sent_round = 0;
@@ -41,8 +41,8 @@ struct Progress {
   int pass_count = 0;            // Since it was last current.
   std::uint32_t copied_page_count = 0;
 
-  // While the member is throttling, the pages that the leader may still append. The member earns one
-  // for every two that it stores, so it gains on the writer without ever stopping it.
+  // While the member is throttling, the pages that the leader may still append. The member earns
+  // one for every two that it stores, so it gains on the writer without ever stopping it.
   std::int64_t credit_pages = 0;
 
   [[nodiscard]] bool is_responsive(const RaftContext& context) const {

@@ -66,11 +66,10 @@ bool RaftNode::is_log_current(const RaftMessage& request) const {
 void RaftNode::reset_election_timer() {
   RaftContext& context = state_.context;
   const Duration timeout = context.tuning.election_timeout;
-  election_deadline_ =
-      context.get_running_time() +
-      (fast_campaign_count_ > 0
-           ? context.generate_duration(2 * kCampaignStagger, 6 * kCampaignStagger)
-           : context.generate_duration(timeout, timeout * 3 / 2));
+  election_deadline_ = context.get_running_time() +
+                       (fast_campaign_count_ > 0
+                            ? context.generate_duration(2 * kCampaignStagger, 6 * kCampaignStagger)
+                            : context.generate_duration(timeout, timeout * 3 / 2));
 }
 
 // The vote is kept while the term is unchanged.

@@ -199,7 +199,8 @@ void LogStore::reset(LogIndex base_index, RaftTerm base_term) {
 void LogStore::get_payload(const LogEntry& entry, std::vector<Bytes>& parts) const {
   parts.clear();
   entry.get_batch().visit_written_pieces([&](std::size_t piece_index, const Piece& piece) {
-    parts.push_back(pages_.get_page(entry.page_ids[piece_index]).subspan(piece.offset, piece.length));
+    parts.push_back(
+        pages_.get_page(entry.page_ids[piece_index]).subspan(piece.offset, piece.length));
   });
 }
 

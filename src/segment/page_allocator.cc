@@ -26,9 +26,10 @@ std::uint64_t PageAllocator::get_allocated_count() const {
 
 PageId PageAllocator::allocate_page(SlotIndex owner) {
   const auto ring = segment_.get_free_ring();
-  const std::uint64_t page = state_.free_head < reusable_tail_
-                                 ? get_value(ring[segment_.modify(state_.free_head)++ % ring.size()])
-                                 : segment_.modify(state_.first_unused_page)++;
+  const std::uint64_t page =
+      state_.free_head < reusable_tail_
+          ? get_value(ring[segment_.modify(state_.free_head)++ % ring.size()])
+          : segment_.modify(state_.first_unused_page)++;
   RAMVOL_CHECK(page >= segment_.get_first_page() && page < segment_.get_end_page() &&
                    segment_.get_descriptors()[page] == 0,
                "page={} is not a free page", page);

@@ -1,8 +1,8 @@
 // The map from (stream, page number) to page: a B+tree whose nodes are segment pages.
 //
-// Every entry has its own checksum. A search verifies the two entries between which it ends, at each
-// level, which proves the result whatever else in the node is corrupt. The index holds one reference
-// to each page. Changes join the open transaction; nothing here commits.
+// Every entry has its own checksum. A search verifies the two entries between which it ends, at
+// each level, which proves the result whatever else in the node is corrupt. The index holds one
+// reference to each page. Changes join the open transaction; nothing here commits.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -16,7 +16,7 @@ struct ReplicaIdentity {
   VolumeParameters parameters;
   ReplicaId replica_id{};
   std::uint32_t label_bytes = 0;
-  std::array<char, 512> label{};  // Opaque to the data plane.
+  std::array<char, 256> label{};  // Opaque to the data plane.
 };
 
 struct HardState {

@@ -141,8 +141,9 @@ Result<void> SlotTable::check_references(const ReplicaStore& store) const {
   for (const auto& [page_id, expected_count] : reference_counts) {
     if (const int count = allocator_.get_reference_count(page_id, slot_index);
         count != expected_count) {
-      return make_error(ErrorCode::kSystem, "page={} of slot={} has reference_count={}, expected {}",
-                        page_id, slot_index, count, expected_count);
+      return make_error(ErrorCode::kSystem,
+                        "page={} of slot={} has reference_count={}, expected {}", page_id,
+                        slot_index, count, expected_count);
     }
   }
   if (reference_counts.size() != slot.page_count) {

@@ -22,9 +22,9 @@ class SlotTable {
   // Returns nothing for a free or deleted slot, or if the identity itself is corrupt.
   [[nodiscard]] std::optional<ReplicaIdentity> load_identity(SlotIndex slot_index) const;
 
-  // Joins the open transaction. An initial member starts at log index 1 of term 1, so that a replica
-  // that joins later, at index 0, always starts with a copy. Returns nothing if no slot or page is
-  // free.
+  // Joins the open transaction. An initial member starts at log index 1 of term 1, so that a
+  // replica that joins later, at index 0, always starts with a copy. Returns nothing if no slot or
+  // page is free.
   std::optional<SlotIndex> create_slot(const ReplicaIdentity& identity, const HardState& hard_state,
                                        const Configuration& configuration);
 

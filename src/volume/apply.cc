@@ -9,15 +9,18 @@ namespace ramvol {
 namespace {
 
 // Completes the new page with the old page's other bytes, and returns its checksum. If either input
-// is corrupt, returns a checksum that does not match, so that the page is never served but repaired.
+// is corrupt, returns a checksum that does not match, so that the page is never served but
+// repaired.
 std::uint32_t merge_page(ReplicaStore& store, PageGuard& page_guard, const Piece& piece,
                          PageId page_id, std::uint32_t piece_checksum) {
-  const MutableBytes page = store.pages.get_segment().get_unpublished(store.pages.get_page(page_id));
+  const MutableBytes page =
+      store.pages.get_segment().get_unpublished(store.pages.get_page(page_id));
   const MutableBytes head = page.first(piece.offset);
   const MutableBytes tail = page.subspan(piece.offset + piece.length);
   bool is_intact = compute_crc32c(page.subspan(piece.offset, piece.length)) == piece_checksum;
   const IndexEntry* old_entry = store.index.find_entry(piece.key);
-  if (const auto old_page = old_entry != nullptr ? page_guard.load_page(*old_entry) : std::nullopt) {
+  if (const auto old_page =
+          old_entry != nullptr ? page_guard.load_page(*old_entry) : std::nullopt) {
     std::memcpy(head.data(), old_page->data(), head.size());
     std::memcpy(tail.data(), old_page->last(tail.size()).data(), tail.size());
   } else {
@@ -35,7 +38,8 @@ std::uint32_t merge_page(ReplicaStore& store, PageGuard& page_guard, const Piece
 
 // Repeating an unfinished operation is harmless: its pieces have distinct keys, and those that the
 // index already refers to are skipped.
-void apply_batch(ReplicaStore& store, PageGuard& page_guard, LogIndex index, const LogEntry& entry) {
+void apply_batch(ReplicaStore& store, PageGuard& page_guard, LogIndex index,
+                 const LogEntry& entry) {
   const BatchView batch = entry.get_batch();
   const std::uint64_t resumed_cursor = store.apply_state->operation_cursor;
   std::size_t piece_index = 0;
@@ -89,7 +93,8 @@ void erase_pages(ReplicaStore& store, PageKey first_key, PageKey end_key,
   }
 }
 
-// An extent splits at most the leaves at its two ends and one more for each half leaf that it fills.
+// An extent splits at most the leaves at its two ends and one more for each half leaf that it
+// fills.
 bool can_apply_entry(const ReplicaStore& store, const LogEntry& entry) {
   return entry.page_ids.empty() || store.apply_state->operation_cursor != 0 ||
          store.pages.get_available_count() >=
@@ -113,8 +118,8 @@ Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
     VolumeState& volume = state.volume;
     RAMVOL_CHECK(header.stamp >= volume.applied_stamp, "stamp decreases at index={}", index);
     if (header.kind != EntryKind::kWrite) {
-      decision.verdict = apply_attachment_entry(volume, index, header, entry.body,
-                                                store.identity->parameters.ttl);
+      decision.verdict =
+          apply_attachment_entry(volume, index, header, entry.body, store.identity->parameters.ttl);
     } else if (decision.is_new) {
       record_write(volume, index, header, decision.verdict);
     }

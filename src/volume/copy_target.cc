@@ -47,7 +47,8 @@ void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
   request_id_ = 0;
   retry_time_ = context_.raft.get_running_time() + context_.raft.tuning.tick_interval;
   const VolumeState& source_state = chunk.snapshot.state;
-  if (chunk.response.is_refused != 0 || source_state.applied_index < store_.copy_state->floor_index) {
+  if (chunk.response.is_refused != 0 ||
+      source_state.applied_index < store_.copy_state->floor_index) {
     mark_rare_branch("volume.copy_refused");
     return;
   }

@@ -135,9 +135,8 @@ VerifyReport PageGuard::get_verify_report(LogIndex index) const {
   }
   VerifyReport report = verification_->report;
   report.corrupt_page_count = corrupt_keys_.size();
-  if (!verification_->next_key &&
-      (corrupt_keys_.empty() ||
-       context_.raft.get_running_time() >= verification_->repair_deadline)) {
+  if (!verification_->next_key && (corrupt_keys_.empty() || context_.raft.get_running_time() >=
+                                                                verification_->repair_deadline)) {
     report.state = VerifyReport::State::kComplete;
   }
   return report;
@@ -148,8 +147,8 @@ std::uint64_t compute_digest(ReplicaStore& store) {
                                         compute_crc32c(get_record_bytes(*store.configuration)));
   store.index.scan_entries(kFirstPageKey, [&](const IndexEntry& entry) {
     const PageVersion version{entry.get_key(), entry.write_index, entry.page_checksum};
-    digest = crc64_ecma_refl(digest, reinterpret_cast<const unsigned char*>(&version),
-                             sizeof(version));
+    digest =
+        crc64_ecma_refl(digest, reinterpret_cast<const unsigned char*>(&version), sizeof(version));
     return true;
   });
   return digest;

@@ -56,7 +56,8 @@ class PageGuard {
   std::optional<Verification> verification_;
 };
 
-// Returns a digest of the replicated state, with the checksums of the pages in place of their bytes.
+// Returns a digest of the replicated state, with the checksums of the pages in place of their
+// bytes.
 std::uint64_t compute_digest(ReplicaStore& store);
 
 }  // namespace ramvol

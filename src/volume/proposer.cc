@@ -97,7 +97,8 @@ Proposer::QuotaVerdict Proposer::check_quota(const Proposal& proposal) const {
     return QuotaVerdict::kFits;
   }
   const std::uint64_t limit_pages =
-      (parameters.size_bytes - std::min(parameters.size_bytes, proposal.headroom_bytes)) / kPageSize;
+      (parameters.size_bytes - std::min(parameters.size_bytes, proposal.headroom_bytes)) /
+      kPageSize;
   const std::uint64_t used_pages = store_.index.get_page_count();
   const std::uint64_t pending_pages =
       store_.log.get_weight(store_.get_applied_index(), store_.log.get_last_index());
@@ -121,7 +122,8 @@ LogIndex Proposer::get_aged_renewal_index() const {
 bool Proposer::append_proposal(Proposal proposal) {
   Leader& leader = *raft_.get_leader();
   EntryHeader& header = proposal.header;
-  const std::size_t piece_count = BatchView(proposal.body, header.operation_count).get_piece_count();
+  const std::size_t piece_count =
+      BatchView(proposal.body, header.operation_count).get_piece_count();
   // An empty log may always take one entry, so groups without a quorum cannot starve the others.
   const bool is_pool_full = piece_count > 0 && context_.is_log_pool_full() &&
                             store_.log.get_base_index() < store_.log.get_last_index();

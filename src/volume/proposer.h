@@ -1,7 +1,7 @@
 // Turns requests into log entries on a leader, and answers each when its entry is applied.
 //
-// A write that the log cannot take yet waits on the heap, in arrival order, within the node's limit.
-// Beyond that limit its sender is told to retry.
+// A write that the log cannot take yet waits on the heap, in arrival order, within the node's
+// limit. Beyond that limit its sender is told to retry.
 #pragma once
 
 #include <deque>

@@ -98,7 +98,8 @@ void Replica::handle_read(const Requester& requester, const ClientRequest& reque
   for (std::size_t index = 0; is_valid && index < request.extent_count; ++index) {
     const auto extent = load_record<Extent>(extents, index);
     total_bytes += extent.length;
-    is_valid = is_inside_volume(store_.identity->parameters, extent) && total_bytes <= kMaxBatchBytes;
+    is_valid =
+        is_inside_volume(store_.identity->parameters, extent) && total_bytes <= kMaxBatchBytes;
   }
   if (is_valid) {
     read_queue_.add_read(requester, request, extents);

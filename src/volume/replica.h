@@ -1,7 +1,7 @@
 // One replica of one volume: its store, its Raft member, and the paths of its requests.
 //
-// The handlers only record events. process() then applies, answers and sends, once for a whole batch
-// of them. The destructor stores nothing.
+// The handlers only record events. process() then applies, answers and sends, once for a whole
+// batch of them. The destructor stores nothing.
 #pragma once
 
 #include "volume/copy_target.h"
@@ -31,7 +31,8 @@ class Replica {
 
   void tick(bool is_heartbeat_due);
 
-  // Returns whether work is waiting for memory or a connection, so that it should run in every poll.
+  // Returns whether work is waiting for memory or a connection, so that it should run in every
+  // poll.
   bool process();
 
   // Sends back all pending requests, before the replica is deleted.

@@ -39,7 +39,8 @@ struct VolumeContext {
     return log_weight > log_pool_pages / 2 || allocator.get_available_count() < log_pool_pages / 2;
   }
 
-  // Leaders leave the last quarter of the pool to followers, or full nodes could wait for each other.
+  // Leaders leave the last quarter of the pool to followers, or full nodes could wait for each
+  // other.
   [[nodiscard]] bool is_log_pool_full() const { return log_weight >= log_pool_pages * 3 / 4; }
 
   [[nodiscard]] bool can_hold_request(std::size_t bytes) const {

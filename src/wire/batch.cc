@@ -60,9 +60,10 @@ Result<BodyBuffer> encode_batch(const WriteBatch& batch) {
   BodyBuffer body;
   for (auto [extent, data] : operations) {
     if (!is_valid_extent(extent)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "extent with offset={} and length={} ends past the stream limit of {} bytes",
-                        extent.offset, extent.length, kMaxStreamBytes);
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "extent with offset={} and length={} ends past the stream limit of {} bytes",
+          extent.offset, extent.length, kMaxStreamBytes);
     }
     extent.length |= data == nullptr ? kDiscardBit : 0;
     append_bytes(body, get_record_bytes(extent));

@@ -1,5 +1,5 @@
-// The encoding of a write batch: its operations, then one CRC32C for each piece. A piece is the part
-// of a written extent that falls into one page. The payload is the pieces, concatenated.
+// The encoding of a write batch: its operations, then one CRC32C for each piece. A piece is the
+// part of a written extent that falls into one page. The payload is the pieces, concatenated.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -53,8 +53,9 @@ constexpr bool is_inside_volume(const VolumeParameters& parameters, const Extent
 }
 
 constexpr std::size_t count_pieces(const Extent& extent) {
-  return extent.length == 0 ? 0
-                            : divide_rounding_up(extent.offset % kPageSize + extent.length, kPageSize);
+  return extent.length == 0
+             ? 0
+             : divide_rounding_up(extent.offset % kPageSize + extent.length, kPageSize);
 }
 
 template <typename Visitor>
@@ -90,7 +91,8 @@ class BatchView {
                : (body_.size() - operation_count_ * sizeof(Extent)) / sizeof(std::uint32_t);
   }
   [[nodiscard]] std::uint32_t get_checksum(std::size_t piece_index) const {
-    return load_record<std::uint32_t>(body_.subspan(operation_count_ * sizeof(Extent)), piece_index);
+    return load_record<std::uint32_t>(body_.subspan(operation_count_ * sizeof(Extent)),
+                                      piece_index);
   }
 
   // Calls visitor(piece_index, piece) in payload order.

@@ -59,8 +59,8 @@ struct RaftMessage {
   RaftTerm index_term{};
   LogIndex commit_index = 0;
   LogIndex second_index = 0;
-  std::uint64_t read_round = 0;  // Echoed in the response. See ReadRounds.
-  Duration entry_age{};          // On the sender's unadjusted clock.
+  std::uint64_t read_round = 0;         // Echoed in the response. See ReadRounds.
+  Duration entry_age{};                 // On the sender's unadjusted clock.
   std::uint32_t copied_page_count = 0;  // A running total, if kIsCopying.
   RaftMessageType type{};
   std::uint16_t flags = 0;

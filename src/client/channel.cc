@@ -1,0 +1,360 @@
+#include "client/channel.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/coverage.h"
+#include "base/error.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kStallTime = 200ms;  // Without a verdict for this long, the channel probes.
+constexpr Duration kProbeInterval = 50ms;
+constexpr Duration kLocateInterval = 500ms;
+constexpr Duration kResendTime = 3s;
+constexpr Duration kMinRetryDelay = 1ms;
+constexpr Duration kMaxRetryDelay = 25ms;
+constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;  // On one connection, over all channels.
+constexpr std::uint64_t kProbeCallId = 0;
+
+bool is_any_call(const Call& /*call*/) { return true; }
+
+// Checks the data of a read against the checksums that the replica has stored or computed.
+bool is_reply_intact(const Call& call, const Reply& reply) {
+  if (call.request.type != RequestType::kRead || reply.response.verdict != Verdict::kOk ||
+      reply.response.has_flag(ClientResponse::kIsUnchanged)) {
+    return true;
+  }
+  Bytes checksums = reply.trailer;
+  Bytes data = reply.payload;
+  bool is_intact = true;
+  for (std::size_t index = 0; index < call.request.extent_count; ++index) {
+    visit_pieces(load_record<Extent>(call.trailer, index), [&](const Piece& piece) {
+      is_intact =
+          is_intact && data.size() >= piece.length &&
+          consume_record<std::uint32_t>(checksums) == compute_crc32c(data.first(piece.length));
+      data = data.subspan(std::min(piece.length, data.size()));
+    });
+  }
+  return is_intact && data.empty();
+}
+
+}  // namespace
+
+Channel::Channel(Dispatcher& dispatcher, VolumeRoute route, ReplicaId pinned_id)
+    : dispatcher_(dispatcher),
+      id_(dispatcher.add_channel(*this)),
+      route_(std::move(route)),
+      is_pinned_(pinned_id != kNoReplica),
+      target_id_(is_pinned_ ? pinned_id : route_.leader_hint),
+      is_target_lost_(route_.configuration.find_member(target_id_) == nullptr) {}
+
+GroupTime Channel::estimate_group_time(Time now) const {
+  return GroupTime(now.time_since_epoch() + group_time_offset_.value());
+}
+
+void Channel::select_nearest_replica() {
+  Runtime& runtime = dispatcher_.get_runtime();
+  std::pair<bool, std::uint64_t> best_rank;
+  for (const Member& member : route_.configuration.get_members()) {
+    const std::pair rank(runtime.is_local_address(member.address), runtime.generate_random());
+    if (member.is_voter() && rank >= best_rank) {
+      best_rank = rank;
+      target_id_ = member.replica_id;
+      is_target_lost_ = false;
+    }
+  }
+}
+
+void Channel::submit_call(Call call) {
+  const Duration now = dispatcher_.get_running_time();
+  if (is_idle()) {
+    progress_time_ = rewind_time_ = now;
+    is_probe_due_ = is_target_lost_;
+  }
+  call.deadline = now + dispatcher_.get_options().operation_timeout;
+  calls_.push_back(std::move(call));
+  dispatcher_.activate_channel(id_);
+}
+
+Call* Channel::find_call(std::uint64_t call_id) {
+  const std::uint64_t index = call_id - first_call_id_;
+  return index < calls_.size() && calls_[index].callback ? &calls_[index] : nullptr;
+}
+
+void Channel::send_call(ConnectionId connection_id, const Member& member, CallTag tag,
+                        const Call& call) {
+  ClientRequest request = call.request;
+  request.tag = tag;
+  request.volume_id = route_.volume_id;
+  request.replica_id = member.replica_id;
+  request.configuration_version = route_.configuration.version;
+  absl::InlinedVector<Bytes, 8> payload;
+  for (const auto& [extent, data] : call.batch.get_operations()) {
+    if (data != nullptr) {
+      payload.emplace_back(data, extent.length);
+    }
+  }
+  dispatcher_.get_runtime().send(connection_id, FrameType::kClientRequest,
+                                 {get_record_bytes(request), call.trailer}, payload);
+}
+
+void Channel::send_probes() {
+  for (const Member& member : route_.configuration.get_members()) {
+    send_call(dispatcher_.get_links().acquire_connection(member), member, {id_, kProbeCallId},
+              {.request = {.type = RequestType::kProbe}});
+  }
+}
+
+bool Channel::send_calls(Time now) {
+  const Member* target = route_.configuration.find_member(target_id_);
+  if (target != nullptr && !is_target_lost_ && !is_pinned_ &&
+      dispatcher_.get_links().has_failed(target->incarnation)) {
+    lose_target();
+  }
+  if (std::exchange(is_probe_due_, false) && !is_pinned_) {
+    send_probes();
+  }
+  next_unsent_id_ = std::max(next_unsent_id_, first_call_id_);
+  const std::uint64_t end_id = first_call_id_ + calls_.size();
+  if (target == nullptr || is_target_lost_ || is_retry_pending_ || next_unsent_id_ == end_id) {
+    return true;
+  }
+  const ConnectionId connection_id = dispatcher_.get_links().acquire_connection(*target);
+  for (; connection_id != kNoConnection && next_unsent_id_ < end_id; ++next_unsent_id_) {
+    Call* call = find_call(next_unsent_id_);
+    if (call == nullptr || (is_holding_calls_ && (call->request.type != RequestType::kWrite ||
+                                                  !call->first_send_time))) {
+      continue;
+    }
+    if (call->batch.get_payload_bytes() > 0 &&
+        dispatcher_.get_runtime().get_queued_bytes(connection_id) >= kMaxQueuedBytes) {
+      return false;
+    }
+    send_call(connection_id, *target, {id_, next_unsent_id_, attempt_}, *call);
+    call->first_send_time = call->first_send_time.value_or(now);
+  }
+  return true;
+}
+
+void Channel::finish_call(std::uint64_t call_id, const Result<Reply>& reply) {
+  Call& stored_call = calls_[call_id - first_call_id_];
+  const auto callback = std::exchange(stored_call.callback, nullptr);
+  Call call = std::move(stored_call);
+  while (!calls_.empty() && !calls_.front().callback) {
+    calls_.pop_front();
+    ++first_call_id_;
+  }
+  callback(call, reply);
+}
+
+void Channel::fail_calls(const Error& error, const std::function<bool(const Call&)>& predicate) {
+  const auto self = shared_from_this();
+  const std::uint64_t end_id = first_call_id_ + calls_.size();
+  for (std::uint64_t call_id = first_call_id_; call_id < end_id; ++call_id) {
+    if (const Call* call = find_call(call_id); call != nullptr && predicate(*call)) {
+      finish_call(call_id, tl::unexpected(error));
+    }
+  }
+}
+
+void Channel::drop_calls() {
+  const auto self = shared_from_this();
+  std::exchange(calls_, {});
+}
+
+void Channel::handle_response(Reply reply) {
+  const auto self = shared_from_this();
+  const ClientResponse& response = reply.response;
+  if (response.has_flag(ClientResponse::kHasConfiguration)) {
+    const auto configuration = consume_configuration(reply.trailer);
+    if (!configuration) {
+      return;
+    }
+    update_route(*configuration);
+  }
+  if (response.raft_term != RaftTerm{}) {  // It comes from a replica, not only from its node.
+    const Duration offset = response.group_time.time_since_epoch() -
+                            dispatcher_.get_runtime().get_time().time_since_epoch();
+    group_time_offset_ = std::max(group_time_offset_.value_or(offset), offset);
+  }
+  if (response.tag.call_id == kProbeCallId) {
+    handle_probe_response(response);
+    return;
+  }
+  const Call* call = find_call(response.tag.call_id);
+  if (call == nullptr) {
+    return;
+  }
+  const bool is_misdirected = !is_pinned_ && (response.verdict == Verdict::kNotLeader ||
+                                              response.verdict == Verdict::kNoReplica);
+  if (!is_misdirected && response.verdict != Verdict::kRetry && is_reply_intact(*call, reply)) {
+    progress_time_ = dispatcher_.get_running_time();
+    retry_delay_ = {};
+    finish_call(response.tag.call_id, reply);
+  } else if (response.tag.attempt == attempt_) {
+    mark_rare_branch("client.retry");
+    rewind_calls();
+    is_target_lost_ |= is_misdirected;
+    schedule_retry();
+  }
+}
+
+// The stale leader of an older term may still claim to lead, and must not take the target back.
+void Channel::handle_probe_response(const ClientResponse& response) {
+  if (response.verdict == Verdict::kDenied) {
+    fail_calls({ErrorCode::kPermissionDenied,
+                fmt::format("the token does not give access to volume \"{}\"", route_.name)},
+               is_any_call);
+    return;
+  }
+  if (!response.has_flag(ClientResponse::kIsLeader) || response.raft_term < leader_term_) {
+    return;
+  }
+  leader_term_ = response.raft_term;
+  if (is_target_lost_ || target_id_ != response.replica_id) {
+    target_id_ = response.replica_id;
+    is_target_lost_ = false;
+    is_retry_pending_ = false;
+    rewind_calls();
+  } else {
+    probe_time_ = dispatcher_.get_running_time() + kStallTime;  // It is alive, only slow.
+  }
+}
+
+void Channel::update_route(const Configuration& configuration) {
+  if (configuration.version > route_.configuration.version && !is_pinned_) {
+    route_.configuration = configuration;
+    if (configuration.find_member(target_id_) == nullptr) {
+      lose_target();
+    }
+  }
+}
+
+void Channel::lose_target() {
+  is_target_lost_ = !is_pinned_;
+  is_probe_due_ = true;
+  rewind_calls();
+  schedule_retry();
+}
+
+void Channel::rewind_calls() {
+  ++attempt_;
+  next_unsent_id_ = first_call_id_;
+  rewind_time_ = dispatcher_.get_running_time();
+  dispatcher_.activate_channel(id_);
+}
+
+// Resends, or probes until a leader answers, after a delay that grows while nothing completes.
+void Channel::schedule_retry() {
+  if (std::exchange(is_retry_pending_, true)) {
+    return;
+  }
+  const Time time = dispatcher_.get_runtime().get_time() + retry_delay_;
+  retry_delay_ = std::clamp(retry_delay_ * 2, kMinRetryDelay, kMaxRetryDelay);
+  dispatcher_.start_timer(time, [weak_self = weak_from_this()] {
+    const auto self = weak_self.lock();
+    if (self && std::exchange(self->is_retry_pending_, false) && !self->is_idle()) {
+      self->is_probe_due_ |= self->is_target_lost_;
+      self->dispatcher_.activate_channel(self->id_);
+      if (self->is_target_lost_ && self->retry_delay_ < kMaxRetryDelay) {
+        self->schedule_retry();
+      }
+    }
+  });
+}
+
+void Channel::handle_link_event(Incarnation node, LinkEvent event) {
+  const auto members = route_.configuration.get_members();
+  const auto member = std::ranges::find(members, node, &Member::incarnation);
+  if (member == members.end() || is_idle()) {
+    return;
+  }
+  const bool is_target = member->replica_id == target_id_;
+  if (event == LinkEvent::kOpened) {
+    is_probe_due_ |= is_target_lost_;
+    dispatcher_.activate_channel(id_);
+  } else if (is_target && event == LinkEvent::kDenied) {
+    fail_calls({ErrorCode::kPermissionDenied,
+                fmt::format("the node at {} rejects the credential for volume \"{}\"; check the "
+                            "secret or token in the configuration",
+                            member->address, route_.name)},
+               is_any_call);
+  } else if (is_target) {
+    lose_target();
+  }
+}
+
+void Channel::tick() {
+  const auto self = shared_from_this();
+  const Duration now = dispatcher_.get_running_time();
+  const Duration stall_time = now - progress_time_;
+  if (calls_.front().deadline <= now) {
+    fail_calls(describe_outage(), [&](const Call& call) { return call.deadline <= now; });
+    return;
+  }
+  if (is_target_lost_ || (stall_time >= kStallTime && now >= probe_time_)) {
+    probe_time_ = now + kProbeInterval;
+    is_probe_due_ = true;
+    dispatcher_.activate_channel(id_);
+  }
+  if (stall_time >= kResendTime && now - rewind_time_ >= kResendTime) {
+    rewind_calls();
+  }
+  if (stall_time >= kStallTime && now >= locate_time_ && !is_pinned_) {
+    locate_volume();
+  }
+}
+
+void Channel::locate_volume() {
+  if (std::exchange(is_locating_, true)) {
+    return;
+  }
+  dispatcher_.get_locator().locate_volume(
+      route_.volume_id, [weak_self = weak_from_this()](const Result<VolumeRoute>& route) {
+        const auto self = weak_self.lock();
+        if (!self) {
+          return;
+        }
+        self->is_locating_ = false;
+        self->locate_time_ = self->dispatcher_.get_running_time() + kLocateInterval;
+        if (route) {
+          self->update_route(route->configuration);
+          self->route_.is_lost = route->is_lost;
+          if (route->is_lost) {
+            self->fail_calls(self->describe_outage(), is_any_call);
+          }
+        } else if (route.error().code == ErrorCode::kNotFound) {
+          self->fail_calls(
+              {ErrorCode::kNotFound, fmt::format("volume \"{}\" was deleted", self->route_.name)},
+              is_any_call);
+        }
+      });
+}
+
+bool Channel::has_outage() const {
+  return !is_idle() && dispatcher_.get_running_time() - progress_time_ >= kLocateInterval * 2;
+}
+
+Error Channel::describe_outage() const {
+  const LinkTable& links = dispatcher_.get_links();
+  std::vector<Address> addresses;
+  for (const Member& member : route_.configuration.get_members()) {
+    addresses.push_back(member.address);
+  }
+  const bool can_recover = route_.configuration.has_quorum(
+      [&](const Member& member) { return !links.is_gone(member.incarnation); });
+  if (route_.is_lost || !can_recover) {
+    return {ErrorCode::kLost,
+            fmt::format("volume \"{}\" has lost a majority of its anchors ({}) for good; "
+                        "`ramvol volume salvage` copies what is left",
+                        route_.name, fmt::join(addresses, ", "))};
+  }
+  return {ErrorCode::kNoQuorum,
+          fmt::format("volume \"{}\" is unavailable: no quorum of its replicas ({}) has answered; "
+                      "see `ramvol status`",
+                      route_.name, fmt::join(addresses, ", "))};
+}
+
+}  // namespace ramvol

@@ -1,0 +1,125 @@
+// Delivers calls to one volume's group, in order, until each has a verdict or times out.
+//
+// Calls go to one target replica. When that replica refuses, its link breaks or it falls silent,
+// the channel probes all members for the leader and sends every open call again. The group detects
+// duplicates, so repeating a call is always safe.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "client/dispatcher.h"
+#include "wire/batch.h"
+
+namespace ramvol {
+
+// The spans are valid only during the callback.
+struct Reply {
+  ClientResponse response;
+  Bytes trailer;
+  Bytes payload;
+};
+
+struct Call {
+  ClientRequest request;  // The channel sets the tag and the routing fields.
+  BodyBuffer trailer;
+  WriteBatch batch;  // Holds the payload.
+
+  // Gets the call back, with a verdict that is not a request to retry or with an error that says
+  // why none came. A call that fails with first_send_time unset was never sent.
+  std::function<void(Call& call, const Result<Reply>& reply)> callback;
+
+  Time submit_time{};  // For the callback's own use.
+  std::optional<Time> first_send_time;
+  Duration deadline{};  // In running time. Set by the channel.
+};
+
+// Create it with std::make_shared.
+class Channel : public std::enable_shared_from_this<Channel> {
+ public:
+  // With a `pinned_id`, the channel talks to that replica only, whatever its role.
+  Channel(Dispatcher& dispatcher, VolumeRoute route, ReplicaId pinned_id = kNoReplica);
+  ~Channel() { dispatcher_.remove_channel(id_); }
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+
+  [[nodiscard]] const VolumeRoute& get_route() const { return route_; }
+  [[nodiscard]] bool is_idle() const { return calls_.empty(); }
+
+  // Returns a lower bound of the group's time, if the clocks run at the same rate.
+  [[nodiscard]] GroupTime estimate_group_time(Time now) const;
+
+  // Sends to a voter on this machine, or else to a random one, until that one fails.
+  void select_nearest_replica();
+
+  void submit_call(Call call);
+
+  // Fails the open calls that satisfy `predicate`. Their callbacks run before this returns.
+  void fail_calls(const Error& error, const std::function<bool(const Call&)>& predicate);
+
+  // From now on, sends only the writes that were sent before.
+  void hold_unsent_calls() { is_holding_calls_ = true; }
+
+  // Returns whether the group has left the open calls unanswered while this process was running.
+  [[nodiscard]] bool has_outage() const;
+
+  // Returns kLost or kNoQuorum, with what is known about the members.
+  [[nodiscard]] Error describe_outage() const;
+
+  // The rest is for the Dispatcher.
+  struct Listing {
+    bool is_sending = false;
+    bool is_busy = false;
+  };
+  Listing listing;
+
+  // Runs no callback. Returns false if calls wait for the connection to drain.
+  bool send_calls(Time now);
+  void handle_response(Reply reply);
+  void handle_link_event(Incarnation node, LinkEvent event);
+  void tick();
+  void drop_calls();
+
+ private:
+  void send_call(ConnectionId connection_id, const Member& member, CallTag tag, const Call& call);
+  void send_probes();
+  void finish_call(std::uint64_t call_id, const Result<Reply>& reply);
+  [[nodiscard]] Call* find_call(std::uint64_t call_id);
+
+  void update_route(const Configuration& configuration);
+  void handle_probe_response(const ClientResponse& response);
+  void lose_target();
+  void rewind_calls();
+  void schedule_retry();
+  void locate_volume();
+
+  Dispatcher& dispatcher_;
+  std::uint64_t id_;
+  VolumeRoute route_;
+  bool is_pinned_;
+  std::optional<Duration> group_time_offset_;
+
+  std::deque<Call> calls_;  // A finished call has no callback. The first is never finished.
+  std::uint64_t first_call_id_ = 1;
+  std::uint64_t next_unsent_id_ = 1;
+  std::uint64_t attempt_ = 0;  // Increases with each rewind, to tell old requests to retry apart.
+
+  ReplicaId target_id_;
+  RaftTerm leader_term_{};       // The highest in which a replica has answered as the leader.
+  bool is_target_lost_ = false;  // Nothing is sent to it until a probe names a leader.
+  bool is_probe_due_ = false;
+  bool is_retry_pending_ = false;
+  bool is_locating_ = false;
+  bool is_holding_calls_ = false;
+  Duration retry_delay_{};
+
+  // In running time.
+  Duration progress_time_{};
+  Duration rewind_time_{};
+  Duration probe_time_{};
+  Duration locate_time_{};
+};
+
+}  // namespace ramvol

@@ -1,0 +1,83 @@
+#include "client/data_client.h"
+
+#include "base/error.h"
+#include "client/dispatcher.h"
+#include "client/exclusive_call.h"
+#include "client/inspection.h"
+#include "client/session.h"
+#include "client/verdict_error.h"
+
+namespace ramvol {
+namespace {
+
+Time compute_deadline(Dispatcher& dispatcher, Duration timeout) {
+  const Time now = dispatcher.get_runtime().get_time();
+  return now + std::min(timeout, kNever - now);
+}
+
+}  // namespace
+
+DataClient::DataClient(Runtime& runtime, VolumeLocator& locator, DataClientOptions options)
+    : dispatcher_(std::make_unique<Dispatcher>(runtime, locator, std::move(options))) {}
+
+DataClient::~DataClient() = default;
+
+void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo>> callback) {
+  Dispatcher& dispatcher = *dispatcher_;
+  const auto channel = std::make_shared<Channel>(dispatcher, std::move(request.route));
+  if (channel->get_route().is_lost) {
+    dispatcher.post_task([channel, callback = std::move(callback)] {
+      callback(tl::unexpected(channel->describe_outage()));
+    });
+    return;
+  }
+  auto start_session = [&dispatcher, channel, callback = std::move(callback)](
+                           const Call& call, const Result<Reply>& reply) {
+    callback(check_verdict(channel->get_route(), reply).map([&](const Reply& ok) {
+      const bool is_writer = call.request.type == RequestType::kGrant;
+      const Session::Grant grant{is_writer ? ok.response.writer_term : WriterTerm{},
+                                 call.request.attachment_id, *call.first_send_time};
+      auto session = std::make_shared<Session>(dispatcher, channel, grant);
+      session->start_renewal();
+      return std::shared_ptr<VolumeIo>(std::move(session));
+    }));
+  };
+  if (request.is_writer) {
+    submit_exclusive_call(dispatcher, channel, {.type = RequestType::kGrant},
+                          compute_deadline(dispatcher, request.busy_timeout), start_session);
+    return;
+  }
+  // A reader's first request shows that the volume is available.
+  const bool has_ttl = channel->get_route().parameters.ttl > Duration::zero();
+  if (!has_ttl) {
+    channel->select_nearest_replica();
+  }
+  channel->submit_call(
+      {.request = {.type = has_ttl ? RequestType::kRenewReader : RequestType::kRead},
+       .callback = std::move(start_session)});
+}
+
+void DataClient::seal_volume(VolumeRoute route, Duration busy_timeout, Callback<void> callback) {
+  submit_exclusive_call(
+      *dispatcher_, std::make_shared<Channel>(*dispatcher_, std::move(route)),
+      {.type = RequestType::kSeal}, compute_deadline(*dispatcher_, busy_timeout),
+      [callback = std::move(callback)](const Call& call, const Result<Reply>& reply) {
+        if (!reply && reply.error().code == ErrorCode::kNoQuorum && call.first_send_time) {
+          callback(make_error(ErrorCode::kUnknownOutcome, "the seal may or may not be applied: {}",
+                              format_error(reply.error())));
+        } else {
+          callback(reply.map([](const Reply&) {}));
+        }
+      });
+}
+
+void DataClient::verify_volume(VolumeRoute route, Callback<VerifyResult> callback) {
+  start_verification(*dispatcher_, std::move(route), std::move(callback));
+}
+
+void DataClient::salvage_volume(const VolumeRoute& source, std::shared_ptr<VolumeIo> target,
+                                Callback<LogIndex> callback) {
+  start_salvage(*dispatcher_, source, std::move(target), std::move(callback));
+}
+
+}  // namespace ramvol

@@ -1,0 +1,139 @@
+#include "client/dispatcher.h"
+
+#include <algorithm>
+
+#include "client/channel.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kTickInterval = 25ms;
+constexpr Duration kMaxRunningStep = 250ms;
+
+}  // namespace
+
+Dispatcher::Dispatcher(Runtime& runtime, VolumeLocator& locator, DataClientOptions options)
+    : runtime_(runtime),
+      locator_(locator),
+      options_(std::move(options)),
+      links_(runtime, *this, {}),
+      running_clock_(kMaxRunningStep) {
+  runtime_.add_poller(*this);
+}
+
+// The closures own channels, whose destructors call back into this object.
+Dispatcher::~Dispatcher() {
+  runtime_.remove_poller(*this);
+  for (const std::uint64_t channel_id : std::exchange(busy_channel_ids_, {})) {
+    if (Channel* channel = find_channel(channel_id); channel != nullptr) {
+      channel->drop_calls();
+    }
+  }
+  while (!tasks_.empty() || !timers_.empty()) {
+    std::exchange(tasks_, {});
+    std::exchange(timers_, {});
+  }
+}
+
+void Dispatcher::post_task(std::function<void()> task) {
+  tasks_.push_back(std::move(task));
+  runtime_.request_poll();
+}
+
+Dispatcher::TimerId Dispatcher::start_timer(Time time, std::function<void()> task) {
+  const TimerId timer_id(time, ++timer_count_);
+  if (timers_.empty() || timer_id < timers_.begin()->first) {
+    runtime_.request_poll();
+  }
+  timers_.emplace(timer_id, std::move(task));
+  return timer_id;
+}
+
+std::uint64_t Dispatcher::add_channel(Channel& channel) {
+  channels_[++channel_count_] = &channel;
+  return channel_count_;
+}
+
+void Dispatcher::remove_channel(std::uint64_t channel_id) { channels_.erase(channel_id); }
+
+Channel* Dispatcher::find_channel(std::uint64_t channel_id) const {
+  const auto channel = channels_.find(channel_id);
+  return channel == channels_.end() ? nullptr : channel->second;
+}
+
+void Dispatcher::activate_channel(std::uint64_t channel_id) {
+  Channel::Listing& listing = channels_.at(channel_id)->listing;
+  if (!std::exchange(listing.is_sending, true)) {
+    sending_channel_ids_.push_back(channel_id);
+  }
+  runtime_.request_poll();
+  if (!std::exchange(listing.is_busy, true)) {
+    busy_channel_ids_.push_back(channel_id);
+  }
+}
+
+void Dispatcher::handle_link_frame(Incarnation /*node*/, const Frame& frame) {
+  Bytes trailer = frame.body;
+  const auto response = consume_record<ClientResponse>(trailer);
+  if (frame.type != FrameType::kClientResponse || !response) {
+    return;
+  }
+  if (Channel* channel = find_channel(response->tag.channel_id); channel != nullptr) {
+    channel->handle_response({*response, trailer, frame.payload});
+  }
+}
+
+// Callbacks may add and destroy channels, so the loops here go by index and by id.
+void Dispatcher::handle_link_event(Incarnation node, LinkEvent event) {
+  for (std::size_t index = 0; index < busy_channel_ids_.size(); ++index) {  // NOLINT(*-convert)
+    if (Channel* channel = find_channel(busy_channel_ids_[index]); channel != nullptr) {
+      channel->handle_link_event(node, event);
+    }
+  }
+}
+
+void Dispatcher::tick_channels(Time now) {
+  for (const std::uint64_t channel_id : std::exchange(busy_channel_ids_, {})) {
+    Channel* channel = find_channel(channel_id);
+    if (channel != nullptr && (channel->listing.is_busy = !channel->is_idle())) {
+      busy_channel_ids_.push_back(channel_id);
+      channel->tick();
+    }
+  }
+  tick_time_ = busy_channel_ids_.empty() ? kNever : now + kTickInterval;
+}
+
+void Dispatcher::run_tasks(Time now) {
+  while (!timers_.empty() && timers_.begin()->first.first <= now) {
+    const std::function<void()> task = std::move(timers_.extract(timers_.begin()).mapped());
+    task();
+  }
+  if (!tasks_.empty()) {
+    for (const auto& task : std::exchange(tasks_, {})) {
+      task();
+    }
+  }
+}
+
+// Payloads are borrowed from their callers, so no callback runs between a send and the flush.
+Time Dispatcher::poll() {
+  const Time now = runtime_.get_time();
+  running_clock_.advance(now);
+  run_tasks(now);
+  if (now >= tick_time_) {
+    tick_channels(now);
+  }
+  if (!sending_channel_ids_.empty()) {
+    // A channel that is still listed does not list itself again while it sends.
+    std::erase_if(sending_channel_ids_, [&](std::uint64_t channel_id) {
+      Channel* channel = find_channel(channel_id);
+      return channel == nullptr || !(channel->listing.is_sending = !channel->send_calls(now));
+    });
+    runtime_.flush();
+    tick_time_ = std::min(tick_time_, now + kTickInterval);
+  }
+  const Time link_time = links_.poll(now);
+  return std::min({link_time, tick_time_, timers_.empty() ? kNever : timers_.begin()->first.first});
+}
+
+}  // namespace ramvol

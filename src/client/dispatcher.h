@@ -1,0 +1,74 @@
+// The client's share of the event loop: its links, its timers, and the channels that use them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "client/data_client.h"
+#include "link/link_table.h"
+#include "wire/client_messages.h"
+
+namespace ramvol {
+
+class Channel;
+
+class Dispatcher final : private Poller, private LinkListener {
+ public:
+  using TimerId = std::pair<Time, std::uint64_t>;
+
+  Dispatcher(Runtime& runtime, VolumeLocator& locator, DataClientOptions options);
+  // Drops every pending task, timer and callback.
+  ~Dispatcher() override;
+
+  [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
+  [[nodiscard]] VolumeLocator& get_locator() const { return locator_; }
+  [[nodiscard]] const DataClientOptions& get_options() const { return options_; }
+  LinkTable& get_links() { return links_; }
+
+  // Timeouts use this time, so that a client that was paused reads its sockets before it gives up.
+  [[nodiscard]] Duration get_running_time() const { return running_clock_.get_elapsed(); }
+
+  // Runs `task` in the next poll.
+  void post_task(std::function<void()> task);
+  TimerId start_timer(Time time, std::function<void()> task);
+  void cancel_timer(const TimerId& timer_id) { timers_.erase(timer_id); }
+
+  // Returns the id that the channel's responses carry.
+  std::uint64_t add_channel(Channel& channel);
+  void remove_channel(std::uint64_t channel_id);
+
+  // Calls the channel's send_calls() in the next poll. Until the channel is idle again, it also
+  // gets link events and ticks.
+  void activate_channel(std::uint64_t channel_id);
+
+ private:
+  Time poll() override;
+  void handle_link_frame(Incarnation node, const Frame& frame) override;
+  void handle_link_event(Incarnation node, LinkEvent event) override;
+
+  Channel* find_channel(std::uint64_t channel_id) const;
+  void run_tasks(Time now);
+  void tick_channels(Time now);
+
+  Runtime& runtime_;
+  VolumeLocator& locator_;
+  DataClientOptions options_;
+  LinkTable links_;
+  RunningClock running_clock_;
+
+  absl::flat_hash_map<std::uint64_t, Channel*> channels_;
+  std::uint64_t channel_count_ = 0;
+  std::vector<std::uint64_t> sending_channel_ids_;
+  std::vector<std::uint64_t> busy_channel_ids_;  // May hold channels that have since become idle.
+  Time tick_time_ = kNever;
+
+  std::vector<std::function<void()>> tasks_;
+  std::map<TimerId, std::function<void()>> timers_;
+  std::uint64_t timer_count_ = 0;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,42 @@
+#include "client/exclusive_call.h"
+
+#include <algorithm>
+
+#include "client/verdict_error.h"
+#include "wire/entry.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kMinBusyDelay = 5ms;
+constexpr Duration kMaxBusyDelay = 50ms;
+
+}  // namespace
+
+// Each attempt has a new attachment id, so that the grant which succeeds cannot be older than the
+// call from which the client counts its deadline.
+void submit_exclusive_call(Dispatcher& dispatcher, const std::shared_ptr<Channel>& channel,
+                           ClientRequest request, Time busy_deadline,
+                           const decltype(Call::callback)& callback) {
+  Call call{request};
+  if (request.type == RequestType::kGrant) {
+    call.request.attachment_id = generate_random_id<AttachmentId>(dispatcher.get_runtime());
+    const std::string_view holder_name = dispatcher.get_options().holder_name;
+    append_bytes(call.trailer, to_bytes(holder_name.substr(0, kMaxHolderNameBytes)));
+  }
+  call.callback = [=, &dispatcher](Call& finished_call, const Result<Reply>& reply) {
+    const Time now = dispatcher.get_runtime().get_time();
+    if (!reply || reply->response.verdict != Verdict::kBusy || now >= busy_deadline) {
+      callback(finished_call, check_verdict(channel->get_route(), reply));
+      return;
+    }
+    const Duration time_left = reply->response.expiry_time - reply->response.group_time;
+    const Time retry_time = now + std::clamp(time_left, kMinBusyDelay, kMaxBusyDelay);
+    dispatcher.start_timer(std::min(retry_time, busy_deadline), [=, &dispatcher] {
+      submit_exclusive_call(dispatcher, channel, request, busy_deadline, callback);
+    });
+  };
+  channel->submit_call(std::move(call));
+}
+
+}  // namespace ramvol

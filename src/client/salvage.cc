@@ -1,0 +1,138 @@
+#include "base/error.h"
+#include "client/inspection.h"
+#include "client/verdict_error.h"
+#include "wire/copy_chunk.h"
+
+namespace ramvol {
+namespace {
+
+// How long the other replicas get to answer after the first one has.
+constexpr Duration kSelectionTime = 500ms;
+
+class Salvage : public std::enable_shared_from_this<Salvage> {
+ public:
+  Salvage(Dispatcher& dispatcher, std::shared_ptr<VolumeIo> target, Callback<LogIndex> callback)
+      : dispatcher_(dispatcher), target_(std::move(target)), callback_(std::move(callback)) {}
+
+  void select_source(const VolumeRoute& route) {
+    volume_name_ = route.name;
+    pending_count_ = route.configuration.member_count;
+    for (const Member& member : route.configuration.get_members()) {
+      const auto channel = std::make_shared<Channel>(dispatcher_, route, member.replica_id);
+      request_chunk(channel, kEndPageKey, [this, channel](const auto& chunk, Bytes /*payload*/) {
+        handle_candidate(channel, chunk);
+      });
+    }
+  }
+
+ private:
+  using ChunkHandler = std::function<void(const Result<CopyChunk>& chunk, Bytes payload)>;
+
+  void request_chunk(const std::shared_ptr<Channel>& channel, PageKey first_key,
+                     ChunkHandler handler) {
+    Call call{{.type = RequestType::kSalvage}};
+    append_bytes(call.trailer, get_record_bytes(first_key));
+    call.callback = [self = shared_from_this(), channel, handler = std::move(handler)](
+                        const Call&, const Result<Reply>& reply) {
+      const auto checked_reply = check_verdict(channel->get_route(), reply);
+      handler(checked_reply.and_then([&](const Reply& ok) { return self->decode_chunk(ok); }),
+              reply ? reply->payload : Bytes());
+    };
+    channel->submit_call(std::move(call));
+  }
+
+  Result<CopyChunk> decode_chunk(const Reply& reply) const {
+    auto chunk = decode_copy_chunk(reply.trailer, reply.payload);
+    if (!chunk || chunk->response.is_refused != 0) {
+      return make_error(ErrorCode::kLost,
+                        "replica_id={} of volume \"{}\" is incomplete or has a corrupt page",
+                        reply.response.replica_id, volume_name_);
+    }
+    return std::move(*chunk);
+  }
+
+  void handle_candidate(const std::shared_ptr<Channel>& channel, const Result<CopyChunk>& chunk) {
+    if (has_started_) {
+      return;
+    }
+    if (chunk && (!source_ || chunk->snapshot.state.applied_index > source_state_.applied_index)) {
+      source_ = channel;
+      source_state_ = chunk->snapshot.state;
+      dispatcher_.start_timer(dispatcher_.get_runtime().get_time() + kSelectionTime,
+                              [self = shared_from_this()] { self->start_copy(); });
+    }
+    if (--pending_count_ == 0) {
+      start_copy();
+    }
+  }
+
+  void start_copy() {
+    if (std::exchange(has_started_, true)) {
+      return;
+    }
+    if (source_) {
+      copy_from(kFirstPageKey);
+    } else {
+      callback_(make_error(ErrorCode::kLost,
+                           "no whole replica of volume \"{}\" answers, so nothing can be salvaged",
+                           volume_name_));
+    }
+  }
+
+  void copy_from(PageKey first_key) {
+    request_chunk(source_, first_key, [this](const Result<CopyChunk>& chunk, Bytes payload) {
+      if (!chunk) {
+        callback_(tl::unexpected(chunk.error()));
+      } else if (chunk->snapshot.state.last_write_index != source_state_.last_write_index) {
+        callback_(
+            make_error(ErrorCode::kBusy,
+                       "volume \"{}\" was written during the salvage, so it still has a quorum",
+                       volume_name_));
+      } else {
+        write_chunk(*chunk, payload);
+      }
+    });
+  }
+
+  void write_chunk(const CopyChunk& chunk, Bytes payload) {
+    const AttachmentInfo info = target_->get_info();
+    WriteBatch batch;
+    for (const PageVersion& version : chunk.versions) {
+      // The last page of a block volume may reach past its size.
+      const std::uint64_t offset = version.key.page_number * kPageSize;
+      const bool is_cut = info.kind == VolumeKind::kBlock && offset < info.size_bytes;
+      const std::size_t length = is_cut ? std::min(kPageSize, info.size_bytes - offset) : kPageSize;
+      batch.add_write(version.key.stream_id, offset, payload.first(length));
+      payload = payload.subspan(kPageSize);
+    }
+    target_->write_async(
+        std::move(batch), [self = shared_from_this(),
+                           end_key = chunk.response.end_key](const Result<WriteResult>& result) {
+          if (result && end_key != kEndPageKey) {
+            self->copy_from(end_key);
+          } else {
+            self->callback_(
+                result.map([&](const WriteResult&) { return self->source_state_.applied_index; }));
+          }
+        });
+  }
+
+  Dispatcher& dispatcher_;
+  std::shared_ptr<VolumeIo> target_;
+  Callback<LogIndex> callback_;
+  std::string volume_name_;
+  std::uint64_t pending_count_ = 0;
+  bool has_started_ = false;
+  std::shared_ptr<Channel> source_;
+  VolumeState source_state_;
+};
+
+}  // namespace
+
+void start_salvage(Dispatcher& dispatcher, const VolumeRoute& source,
+                   std::shared_ptr<VolumeIo> target, Callback<LogIndex> callback) {
+  std::make_shared<Salvage>(dispatcher, std::move(target), std::move(callback))
+      ->select_source(source);
+}
+
+}  // namespace ramvol

@@ -1,0 +1,329 @@
+#include "client/session.h"
+
+#include "base/coverage.h"
+#include "base/error.h"
+#include "client/verdict_error.h"
+#include "wire/volume_state.h"
+
+namespace ramvol {
+namespace {
+
+constexpr std::size_t kMaxPipelineBytes = 8 * kMiB;
+
+// Only a write that was sent has an unknown outcome. The requests after it are never sent.
+Error convert_to_refusal(const Error& end_error) {
+  if (end_error.code != ErrorCode::kUnknownOutcome) {
+    return end_error;
+  }
+  return {ErrorCode::kExpired,
+          "the request was not sent, because of an earlier error: " + format_error(end_error)};
+}
+
+}  // namespace
+
+Session::Session(Dispatcher& dispatcher, std::shared_ptr<Channel> channel, const Grant& grant)
+    : dispatcher_(dispatcher),
+      channel_(std::move(channel)),
+      grant_(grant),
+      deadline_(is_writer() ? grant.send_time + kAttachmentDuration : kNever) {}
+
+AttachmentInfo Session::get_info() const {
+  const VolumeRoute& route = channel_->get_route();
+  return {route.name, route.parameters.kind, route.parameters.size_bytes,
+          get_value(grant_.writer_term)};
+}
+
+ClientRequest Session::create_request(RequestType type) const {
+  return {.writer_term = grant_.writer_term, .attachment_id = grant_.attachment_id, .type = type};
+}
+
+Result<void> Session::check_attachment() {
+  if (!end_error_ && dispatcher_.get_runtime().get_time() >= deadline_ &&
+      !dispatcher_.get_options().skips_deadline_check) {
+    mark_rare_branch("client.deadline_passed");
+    const std::string cause = channel_->has_outage()
+                                  ? "because " + format_error(channel_->describe_outage())
+                                  : "as happens when the process is paused; attach again";
+    end_attachment({ErrorCode::kExpired,
+                    fmt::format("the attachment to volume \"{}\" (writer_term={}) has lapsed: it "
+                                "was not renewed for {} s, {}",
+                                channel_->get_route().name, grant_.writer_term,
+                                to_seconds(kAttachmentDuration), cause)});
+  }
+  return end_error_ ? Result<void>(tl::unexpected(*end_error_)) : Result<void>();
+}
+
+Duration Session::get_remaining_time() {
+  return is_writer() && !end_error_ && !is_released_
+             ? std::max(deadline_ - dispatcher_.get_runtime().get_time(), Duration::zero())
+             : Duration::zero();
+}
+
+Result<void> Session::check_usable() {
+  if (is_released_) {
+    return make_error(ErrorCode::kExpired,
+                      "the attachment to volume \"{}\" was released; attach again",
+                      channel_->get_route().name);
+  }
+  return check_attachment().map_error(convert_to_refusal);
+}
+
+// Writes that were sent stay in the channel, because only the group knows their outcome.
+void Session::end_attachment(const Error& error) {
+  if (end_error_) {
+    return;
+  }
+  end_error_ = error;
+  dispatcher_.cancel_timer(timer_id_);
+  channel_->hold_unsent_calls();
+  dispatcher_.post_task([self = shared_from_this()] {
+    const Error refusal = convert_to_refusal(*self->end_error_);
+    for (PendingWrite& write : self->writes_) {
+      if (write.call) {
+        write.call.reset();
+        write.result = tl::unexpected(refusal);
+      }
+    }
+    self->channel_->fail_calls(refusal, [](const Call& call) {
+      return call.request.type != RequestType::kWrite || !call.first_send_time;
+    });
+    self->deliver_results();
+  });
+}
+
+void Session::start_renewal() {
+  if (is_writer() || channel_->get_route().parameters.ttl > Duration::zero()) {
+    start_timer(grant_.send_time + kRenewalInterval);
+  }
+}
+
+void Session::start_timer(Time time) {
+  dispatcher_.cancel_timer(timer_id_);
+  timer_id_ = dispatcher_.start_timer(time, [weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock()) {
+      self->handle_timer();
+    }
+  });
+}
+
+void Session::handle_timer() {
+  if (!check_attachment() || is_renewing_) {
+    return;
+  }
+  is_renewing_ = true;
+  const Time now = dispatcher_.get_runtime().get_time();
+  Call call{create_request(is_writer() ? RequestType::kRenew : RequestType::kRenewReader)};
+  if (is_writer()) {
+    call.request.argument = channel_->estimate_group_time(now).time_since_epoch().count();
+    start_timer(deadline_);
+  }
+  call.callback = [weak_self = weak_from_this()](const Call& renewal, const Result<Reply>& reply) {
+    if (const auto self = weak_self.lock()) {
+      self->handle_renewal_reply(renewal, reply);
+    }
+  };
+  call.submit_time = now;
+  channel_->submit_call(std::move(call));
+}
+
+// The group counts the renewal from the estimate that it carries, so the client does too.
+void Session::handle_renewal_reply(const Call& call, const Result<Reply>& reply) {
+  is_renewing_ = false;
+  const auto checked_reply = check_verdict(channel_->get_route(), reply);
+  if (end_error_) {
+    return;
+  }
+  if (!is_writer() || checked_reply) {
+    deadline_ = is_writer() ? call.submit_time + kAttachmentDuration : kNever;
+    start_timer(call.submit_time + kRenewalInterval);
+  } else if (checked_reply.error().code == ErrorCode::kNoQuorum) {
+    handle_timer();
+  } else {
+    end_attachment(checked_reply.error());
+  }
+}
+
+Result<void> Session::validate_extent(const Extent& extent) const {
+  const VolumeRoute& route = channel_->get_route();
+  if (is_inside_volume(route.parameters, extent)) {
+    return {};
+  }
+  const bool is_block = route.parameters.kind == VolumeKind::kBlock;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "extent with stream_id={} offset={} length={} is outside volume \"{}\", {} {} "
+                    "bytes",
+                    extent.stream_id, extent.offset, extent.length, route.name,
+                    is_block ? "which has only stream 0 of" : "whose streams end at",
+                    is_block ? route.parameters.size_bytes : kMaxStreamBytes);
+}
+
+Result<Call> Session::prepare_write(WriteBatch batch) {
+  if (!is_writer()) {
+    return make_error(ErrorCode::kReadOnly, "volume \"{}\" is attached for reading only",
+                      channel_->get_route().name);
+  }
+  RAMVOL_RETURN_IF_ERROR(check_usable());
+  for (const WriteBatch::Operation& operation : batch.get_operations()) {
+    RAMVOL_RETURN_IF_ERROR(validate_extent(operation.extent));
+  }
+  auto body = encode_batch(batch);
+  RAMVOL_RETURN_IF_ERROR(body);
+  Call call{create_request(RequestType::kWrite), std::move(*body)};
+  call.request.argument = ++last_sequence_;
+  call.request.headroom_bytes = batch.headroom_bytes;
+  call.request.extent_count = static_cast<std::uint16_t>(batch.get_operations().size());
+  if (batch.depends_on_previous && !writes_.empty()) {
+    call.request.flags = ClientRequest::kDependsOnPrevious;
+  }
+  call.batch = std::move(batch);
+  return call;
+}
+
+void Session::write_async(WriteBatch batch, Callback<WriteResult> callback) {
+  auto call = prepare_write(std::move(batch));
+  PendingWrite& write = writes_.emplace_back();
+  write.callback = std::move(callback);
+  if (call) {
+    write.call = std::move(*call);
+    fill_pipeline();
+  } else {
+    write.result = tl::unexpected(call.error());
+    post_delivery();
+  }
+}
+
+// The group remembers kVerdictWindow verdicts, so no more batches than that may lack theirs.
+void Session::fill_pipeline() {
+  next_unsent_write_id_ = std::max(next_unsent_write_id_, first_write_id_);
+  const std::uint64_t end_id = first_write_id_ + std::min(writes_.size(), kVerdictWindow);
+  for (; next_unsent_write_id_ < end_id && pipeline_bytes_ < kMaxPipelineBytes && !end_error_;
+       ++next_unsent_write_id_) {
+    std::optional<Call>& call = writes_[next_unsent_write_id_ - first_write_id_].call;
+    if (!call) {
+      continue;
+    }
+    pipeline_bytes_ += call->batch.get_payload_bytes();
+    call->callback = [self = shared_from_this(), write_id = next_unsent_write_id_](
+                         const Call& write, const Result<Reply>& reply) {
+      self->handle_write_reply(write_id, write, reply);
+    };
+    channel_->submit_call(std::move(*call));
+    call.reset();
+  }
+}
+
+void Session::handle_write_reply(std::uint64_t write_id, const Call& call,
+                                 const Result<Reply>& reply) {
+  pipeline_bytes_ -= call.batch.get_payload_bytes();
+  Result<WriteResult> result = check_verdict(channel_->get_route(), reply).map([](const Reply& ok) {
+    return WriteResult{ok.response.log_index, ok.response.used_bytes};
+  });
+  if (!reply && call.first_send_time) {
+    mark_rare_branch("client.unknown_outcome");
+    result = make_error(ErrorCode::kUnknownOutcome,
+                        "a write may or may not be applied, and the attachment has ended: {}",
+                        format_error(reply.error()));
+  }
+  if (!result && result.error().code != ErrorCode::kNoSpace) {
+    end_attachment(result.error());
+  }
+  writes_[write_id - first_write_id_].result = std::move(result);
+  deliver_results();
+}
+
+void Session::post_delivery() {
+  dispatcher_.post_task([self = shared_from_this()] { self->deliver_results(); });
+}
+
+void Session::deliver_results() {
+  while (!writes_.empty() && writes_.front().result) {
+    const Callback<WriteResult> callback = std::move(writes_.front().callback);
+    Result<WriteResult> result = std::move(*writes_.front().result);
+    writes_.pop_front();
+    ++first_write_id_;
+    callback(std::move(result));
+  }
+  fill_pipeline();
+  if (writes_.empty() && !release_callbacks_.empty()) {
+    advance_release();
+  }
+}
+
+Result<Call> Session::prepare_read(const ReadRequest& request) {
+  RAMVOL_RETURN_IF_ERROR(check_usable());
+  Call call{create_request(RequestType::kRead)};
+  std::uint64_t total_bytes = 0;
+  for (const Extent& extent : request.extents) {
+    RAMVOL_RETURN_IF_ERROR(validate_extent(extent));
+    total_bytes += extent.length;
+    if (request.extents.size() > kMaxBatchExtents || total_bytes > kMaxBatchBytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "read with extent_count={} and at least {} bytes exceeds the limit of {} "
+                        "extents and {} bytes; split it",
+                        request.extents.size(), total_bytes, kMaxBatchExtents, kMaxBatchBytes);
+    }
+    append_bytes(call.trailer, get_record_bytes(extent));
+  }
+  call.request.extent_count = static_cast<std::uint16_t>(request.extents.size());
+  if (request.unchanged_since_index) {
+    call.request.flags = ClientRequest::kIsConditional;
+    call.request.argument = *request.unchanged_since_index;
+  }
+  return call;
+}
+
+void Session::read_async(ReadRequest request, Callback<ReadResult> callback) {
+  auto call = prepare_read(request);
+  if (!call) {
+    dispatcher_.post_task([callback = std::move(callback), error = call.error()] {
+      callback(tl::unexpected(error));
+    });
+    return;
+  }
+  call->callback = [self = shared_from_this(), callback = std::move(callback)](
+                       const Call& /*call*/, const Result<Reply>& reply) {
+    const auto checked_reply = check_verdict(self->channel_->get_route(), reply);
+    if (!checked_reply && checked_reply.error().code == ErrorCode::kExpired) {
+      self->end_attachment(checked_reply.error());
+    }
+    callback(checked_reply.map([](const Reply& ok) {
+      return ReadResult{ok.response.log_index, ok.response.used_bytes,
+                        ok.response.has_flag(ClientResponse::kIsUnchanged),
+                        ok.response.has_flag(ClientResponse::kIsSealed), ok.payload};
+    }));
+  };
+  channel_->submit_call(std::move(*call));
+}
+
+void Session::release_async(Callback<void> callback) {
+  is_released_ = true;
+  release_callbacks_.push_back(std::move(callback));
+  post_delivery();
+}
+
+// An attachment that has already ended is not released: its group may be unreachable.
+void Session::advance_release() {
+  if (!std::exchange(has_started_release_, true)) {
+    const Result<void> status = check_attachment();
+    end_error_ = end_error_.value_or(check_usable().error());
+    dispatcher_.cancel_timer(timer_id_);
+    if (!is_writer() || !status) {
+      release_result_ = status;
+    } else {
+      Call call{create_request(RequestType::kRelease)};
+      call.callback = [self = shared_from_this()](const Call&, const Result<Reply>& reply) {
+        self->release_result_ =
+            check_verdict(self->channel_->get_route(), reply).map([](const Reply&) {});
+        self->advance_release();
+      };
+      channel_->submit_call(std::move(call));
+    }
+  }
+  if (release_result_) {
+    for (const Callback<void>& callback : std::exchange(release_callbacks_, {})) {
+      callback(*release_result_);
+    }
+  }
+}
+
+}  // namespace ramvol

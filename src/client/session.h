@@ -1,0 +1,81 @@
+// One attachment: its renewal and local deadline, its pipeline of writes, and its reads.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/channel.h"
+#include "ramvol/volume_io.h"
+
+namespace ramvol {
+
+// Create it with std::make_shared. Calls in flight keep it alive; its timer does not.
+class Session final : public VolumeIo, public std::enable_shared_from_this<Session> {
+ public:
+  struct Grant {
+    WriterTerm writer_term{};  // 0 for a read attachment.
+    AttachmentId attachment_id;
+    Time send_time{};  // The first transmission of the grant.
+  };
+
+  Session(Dispatcher& dispatcher, std::shared_ptr<Channel> channel, const Grant& grant);
+  ~Session() override { dispatcher_.cancel_timer(timer_id_); }
+
+  // Starts the renewals. A reader renews only to keep a volume with a ttl alive.
+  void start_renewal();
+
+  [[nodiscard]] AttachmentInfo get_info() const override;
+  void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
+  void read_async(ReadRequest request, Callback<ReadResult> callback) override;
+  void release_async(Callback<void> callback) override;
+  Result<void> check_attachment() override;
+  Duration get_remaining_time() override;
+
+ private:
+  struct PendingWrite {
+    std::optional<Call> call;  // Until the pipeline has room for it.
+    Callback<WriteResult> callback;
+    std::optional<Result<WriteResult>> result;
+  };
+
+  [[nodiscard]] bool is_writer() const { return grant_.writer_term != WriterTerm{}; }
+  [[nodiscard]] ClientRequest create_request(RequestType type) const;
+  [[nodiscard]] Result<void> validate_extent(const Extent& extent) const;
+  [[nodiscard]] Result<Call> prepare_write(WriteBatch batch);
+  [[nodiscard]] Result<Call> prepare_read(const ReadRequest& request);
+  [[nodiscard]] Result<void> check_usable();
+
+  void fill_pipeline();
+  void handle_write_reply(std::uint64_t write_id, const Call& call, const Result<Reply>& reply);
+  void deliver_results();
+  void post_delivery();
+  void advance_release();
+
+  void start_timer(Time time);
+  void handle_timer();
+  void handle_renewal_reply(const Call& call, const Result<Reply>& reply);
+  void end_attachment(const Error& error);
+
+  Dispatcher& dispatcher_;
+  std::shared_ptr<Channel> channel_;
+  Grant grant_;
+
+  Time deadline_;
+  Dispatcher::TimerId timer_id_;
+  bool is_renewing_ = false;
+  std::optional<Error> end_error_;  // Why the attachment has ended.
+  bool is_released_ = false;        // Set when the release is requested.
+  bool has_started_release_ = false;
+  std::optional<Result<void>> release_result_;
+  std::vector<Callback<void>> release_callbacks_;
+
+  std::deque<PendingWrite> writes_;  // In submission order.
+  std::uint64_t first_write_id_ = 0;
+  std::uint64_t next_unsent_write_id_ = 0;
+  std::uint64_t last_sequence_ = 0;
+  std::size_t pipeline_bytes_ = 0;
+};
+
+}  // namespace ramvol

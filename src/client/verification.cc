@@ -1,0 +1,107 @@
+#include <algorithm>
+
+#include "client/inspection.h"
+#include "client/verdict_error.h"
+
+namespace ramvol {
+namespace {
+
+constexpr int kMaxAttempts = 3;
+constexpr Duration kReportInterval = 20ms;
+constexpr Duration kReportTimeout = 120s;
+
+class Verification : public std::enable_shared_from_this<Verification> {
+ public:
+  Verification(Dispatcher& dispatcher, VolumeRoute route, Callback<VerifyResult> callback)
+      : dispatcher_(dispatcher),
+        channel_(std::make_shared<Channel>(dispatcher, std::move(route))),
+        callback_(std::move(callback)) {}
+
+  void propose_entry() {
+    ++attempt_count_;
+    channel_->submit_call({.request = {.type = RequestType::kVerify},
+                           .callback = [self = shared_from_this()](const Call&, const auto& reply) {
+                             self->handle_entry_reply(reply);
+                           }});
+  }
+
+ private:
+  void handle_entry_reply(const Result<Reply>& reply) {
+    const VolumeRoute& route = channel_->get_route();
+    if (const auto checked_reply = check_verdict(route, reply); !checked_reply) {
+      callback_(tl::unexpected(checked_reply.error()));
+      return;
+    }
+    result_ = {.log_index = reply->response.log_index};
+    has_missed_ = false;
+    deadline_ = dispatcher_.get_runtime().get_time() + kReportTimeout;
+    for (const Member& member : route.configuration.get_members()) {
+      if (member.is_voter()) {
+        result_.replicas.push_back({member});
+        ++pending_count_;
+        request_report(std::make_shared<Channel>(dispatcher_, route, member.replica_id),
+                       result_.replicas.size() - 1);
+      }
+    }
+  }
+
+  void request_report(const std::shared_ptr<Channel>& channel, std::size_t replica_index) {
+    channel->submit_call(
+        {.request = {.argument = result_.log_index, .type = RequestType::kGetVerifyReport},
+         .callback = [self = shared_from_this(), channel, replica_index](const Call&,
+                                                                         const auto& reply) {
+           self->handle_report(channel, replica_index, reply);
+         }});
+  }
+
+  void handle_report(const std::shared_ptr<Channel>& channel, std::size_t replica_index,
+                     const Result<Reply>& reply) {
+    Bytes trailer = reply ? reply->trailer : Bytes();
+    const auto report = consume_record<VerifyReport>(trailer);
+    const Time now = dispatcher_.get_runtime().get_time();
+    if (report && report->state == VerifyReport::State::kRunning && now < deadline_) {
+      dispatcher_.start_timer(now + kReportInterval,
+                              [self = shared_from_this(), channel, replica_index] {
+                                self->request_report(channel, replica_index);
+                              });
+      return;
+    }
+    if (report && report->state == VerifyReport::State::kComplete) {
+      ReplicaDigest& digest = result_.replicas[replica_index];
+      digest = {digest.member,
+                true,
+                report->digest,
+                report->page_count,
+                report->repaired_page_count,
+                report->corrupt_page_count};
+    }
+    has_missed_ |= report && report->state == VerifyReport::State::kMissed;
+    if (--pending_count_ > 0) {
+      return;
+    }
+    if (has_missed_ && attempt_count_ < kMaxAttempts) {
+      propose_entry();
+    } else {
+      callback_(result_);
+    }
+  }
+
+  Dispatcher& dispatcher_;
+  std::shared_ptr<Channel> channel_;
+  Callback<VerifyResult> callback_;
+  VerifyResult result_;
+  Time deadline_{};
+  int attempt_count_ = 0;
+  int pending_count_ = 0;
+  bool has_missed_ = false;
+};
+
+}  // namespace
+
+void start_verification(Dispatcher& dispatcher, VolumeRoute route,
+                        Callback<VerifyResult> callback) {
+  std::make_shared<Verification>(dispatcher, std::move(route), std::move(callback))
+      ->propose_entry();
+}
+
+}  // namespace ramvol

@@ -1,0 +1,133 @@
+#include "daemon/frame_router.h"
+
+namespace ramvol {
+namespace {
+
+bool is_allowed(const Principal& principal, const ClientRequest& request) {
+  if (is_root_volume(request.volume_id)) {
+    return false;
+  }
+  if (principal.has_cluster_secret()) {
+    return true;
+  }
+  switch (request.type) {
+    case RequestType::kProbe:
+    case RequestType::kRead:
+    case RequestType::kRenewReader:
+      return principal.token_volume_id == request.volume_id;
+    case RequestType::kWrite:
+    case RequestType::kGrant:
+    case RequestType::kRenew:
+    case RequestType::kRelease:
+      return principal.token_volume_id == request.volume_id && !principal.is_read_only;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+void FrameRouter::handle_accept(ConnectionId connection_id, const Principal& principal) {
+  connections_[connection_id] = {principal};
+}
+
+void FrameRouter::handle_close(ConnectionId connection_id, CloseReason reason) {
+  connections_.erase(connection_id);
+  context_.raft.peers.handle_close(connection_id, reason);
+}
+
+void FrameRouter::handle_frame(ConnectionId connection_id, const Frame& frame) {
+  const auto found_connection = connections_.find(connection_id);
+  if (found_connection == connections_.end()) {
+    context_.raft.peers.handle_frame(connection_id, frame);
+    return;
+  }
+  AcceptedConnection& connection = found_connection->second;
+  if (!connection.has_sent_hello) {
+    if (frame.type == FrameType::kHello) {
+      handle_hello(connection_id, connection, frame.body);
+    }
+  } else if (frame.type == FrameType::kClientRequest) {
+    handle_client_request(connection_id, connection.principal, frame);
+  } else if (connection.principal.has_cluster_secret()) {
+    handle_replica_request(connection_id, frame);
+  }
+}
+
+// A new anchor at an old address thus never votes, acknowledges or answers for its predecessor.
+void FrameRouter::handle_hello(ConnectionId connection_id, AcceptedConnection& connection,
+                               Bytes body) {
+  const auto hello = consume_record<Hello>(body);
+  if (!hello) {
+    return;
+  }
+  const Hello response{
+      .role = Hello::Role::kPeer, .sender = incarnation_, .receiver = hello->sender};
+  context_.raft.runtime.send(connection_id, FrameType::kHello, {get_record_bytes(response)}, {});
+  connection.has_sent_hello = hello->receiver == incarnation_;
+  if (connection.has_sent_hello && hello->role == Hello::Role::kPeer &&
+      connection.principal.has_cluster_secret()) {
+    connections_.erase(connection_id);
+    context_.raft.peers.adopt_connection(connection_id, hello->sender);
+  }
+}
+
+void FrameRouter::handle_client_request(ConnectionId connection_id, const Principal& principal,
+                                        const Frame& frame) {
+  Bytes trailer = frame.body;
+  const auto request = consume_record<ClientRequest>(trailer);
+  if (!request) {
+    return;
+  }
+  const bool is_request_allowed = is_allowed(principal, *request);
+  Replica* replica = is_request_allowed ? replicas_.activate_replica(request->volume_id) : nullptr;
+  if (replica != nullptr && replica->get_store().identity->replica_id == request->replica_id) {
+    replica->handle_request({connection_id, request->tag, request->configuration_version}, *request,
+                            trailer, frame.payload);
+    return;
+  }
+  const ClientResponse response{
+      .tag = request->tag,
+      .replica_id = request->replica_id,
+      .verdict = is_request_allowed ? Verdict::kNoReplica : Verdict::kDenied};
+  context_.raft.runtime.send(connection_id, FrameType::kClientResponse,
+                             {get_record_bytes(response)}, {});
+}
+
+void FrameRouter::handle_replica_request(ConnectionId connection_id, const Frame& frame) {
+  Bytes body = frame.body;
+  if (frame.type == FrameType::kCopyRequest) {
+    if (const auto request = consume_record<CopyRequest>(body)) {
+      copy_scheduler_.add_request(connection_id, *request);
+    }
+  } else if (frame.type == FrameType::kRepairRequest) {
+    const auto request = consume_record<RepairMessage>(body);
+    if (Replica* replica = request ? replicas_.find_replica(request->volume_id) : nullptr) {
+      replica->get_page_guard().handle_repair_request(connection_id, *request);
+    }
+  }
+}
+
+void FrameRouter::handle_link_frame(Incarnation node, const Frame& frame) {
+  Bytes body = frame.body;
+  if (frame.type == FrameType::kRaftMessage) {
+    const auto message = consume_record<RaftMessage>(body);
+    Replica* replica = message ? replicas_.activate_replica(message->volume_id) : nullptr;
+    if (replica != nullptr && replica->get_store().identity->replica_id == message->receiver_id) {
+      replica->get_raft().handle_message(node, *message, body, frame.payload);
+    }
+  } else if (frame.type == FrameType::kCopyResponse) {
+    const auto chunk = decode_copy_chunk(body, frame.payload);
+    if (Replica* replica =
+            chunk ? replicas_.activate_replica(chunk->response.volume_id) : nullptr) {
+      replica->get_copy_target().handle_chunk(*chunk, frame.payload);
+    }
+  } else if (frame.type == FrameType::kRepairResponse) {
+    const auto response = consume_record<RepairMessage>(body);
+    if (Replica* replica = response ? replicas_.find_replica(response->volume_id) : nullptr) {
+      replica->get_page_guard().handle_repair_response(*response, frame.payload);
+    }
+  }
+}
+
+}  // namespace ramvol

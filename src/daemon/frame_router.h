@@ -1,0 +1,48 @@
+// Authorizes the frames of data connections, and passes each to its replica.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "daemon/copy_scheduler.h"
+#include "daemon/replica_set.h"
+#include "link/link_table.h"
+
+namespace ramvol {
+
+class FrameRouter {
+ public:
+  FrameRouter(Incarnation incarnation, VolumeContext& context, ReplicaSet& replicas,
+              CopyScheduler& copy_scheduler)
+      : incarnation_(incarnation),
+        context_(context),
+        replicas_(replicas),
+        copy_scheduler_(copy_scheduler) {}
+
+  // For accepted connections.
+  void handle_accept(ConnectionId connection_id, const Principal& principal);
+  void handle_frame(ConnectionId connection_id, const Frame& frame);
+  void handle_close(ConnectionId connection_id, CloseReason reason);
+
+  // For a frame that has arrived over a link to the daemon `node`.
+  void handle_link_frame(Incarnation node, const Frame& frame);
+
+ private:
+  struct AcceptedConnection {
+    Principal principal;
+    bool has_sent_hello = false;  // With this node's incarnation as the receiver.
+  };
+
+  void handle_hello(ConnectionId connection_id, AcceptedConnection& connection, Bytes body);
+  void handle_client_request(ConnectionId connection_id, const Principal& principal,
+                             const Frame& frame);
+  void handle_replica_request(ConnectionId connection_id, const Frame& frame);
+
+  Incarnation incarnation_;
+  VolumeContext& context_;
+  ReplicaSet& replicas_;
+  CopyScheduler& copy_scheduler_;
+  // A peer's connection leaves this map when the link table adopts it.
+  absl::flat_hash_map<ConnectionId, AcceptedConnection> connections_;
+};
+
+}  // namespace ramvol

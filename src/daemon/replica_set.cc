@@ -1,0 +1,237 @@
+#include "daemon/replica_set.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace ramvol {
+namespace {
+
+// After a peer's anchor refuses a connection, elections run on a finer timer for a moment.
+constexpr Duration kFastTickInterval = 5ms;
+constexpr Duration kFastTickDuration = 500ms;
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(VolumeContext& context) : context_(context), slot_table_(context.allocator) {
+  for (std::size_t slot_index = 0; slot_index < slot_table_.get_slots().size(); ++slot_index) {
+    open_slot(static_cast<SlotIndex>(slot_index));
+  }
+}
+
+void ReplicaSet::open_slot(SlotIndex slot_index) {
+  slots_.resize(slot_table_.get_slots().size());
+  Slot& slot = slots_[slot_index];
+  slot.identity = slot_table_.load_identity(slot_index);
+  if (!slot.identity) {
+    return;
+  }
+  slot_indexes_[slot.identity->volume_id] = slot_index;
+  reserved_bytes_ += get_reservation_bytes(slot.identity->parameters.size_bytes);
+  if (is_root_volume(slot.identity->volume_id)) {
+    root_slot_indexes_.push_back(slot_index);
+  }
+  if ((slot_table_.get_slots()[slot_index].flags & ReplicaSlot::kIsCorrupt) == 0) {
+    slot.replica = std::make_unique<Replica>(context_, slot_index);
+    schedule_slot(slot_index);
+  }
+}
+
+void ReplicaSet::schedule_slot(SlotIndex slot_index) {
+  if (!std::exchange(slots_[slot_index].is_scheduled, true)) {
+    scheduled_slots_.push_back(slot_index);
+  }
+}
+
+Replica* ReplicaSet::find_replica(VolumeId volume_id) const {
+  const auto slot_index = slot_indexes_.find(volume_id);
+  return slot_index == slot_indexes_.end() ? nullptr : slots_[slot_index->second].replica.get();
+}
+
+Replica* ReplicaSet::activate_replica(VolumeId volume_id) {
+  Replica* replica = find_replica(volume_id);
+  if (replica != nullptr) {
+    schedule_slot(replica->get_store().pages.get_slot_index());
+  }
+  return replica;
+}
+
+template <typename Visitor>
+void ReplicaSet::activate_all(const Visitor& visitor) {
+  for (std::size_t slot_index = 0; slot_index < slots_.size(); ++slot_index) {
+    if (slots_[slot_index].replica) {
+      visitor(*slots_[slot_index].replica);
+      schedule_slot(static_cast<SlotIndex>(slot_index));
+    }
+  }
+}
+
+const ReplicaIdentity* ReplicaSet::find_identity(VolumeId volume_id) const {
+  const auto slot_index = slot_indexes_.find(volume_id);
+  return slot_index == slot_indexes_.end() ? nullptr : &*slots_[slot_index->second].identity;
+}
+
+std::vector<VolumeId> ReplicaSet::list_volumes() const {
+  std::vector<VolumeId> volume_ids;
+  for (const Slot& slot : slots_) {
+    if (slot.identity) {
+      volume_ids.push_back(slot.identity->volume_id);
+    }
+  }
+  return volume_ids;
+}
+
+SegmentUsage ReplicaSet::get_segment_usage() const {
+  const Segment& segment = context_.allocator.get_segment();
+  std::uint64_t used_pages = context_.allocator.get_allocated_count();
+  for (const SlotIndex slot_index : root_slot_indexes_) {
+    used_pages -= slot_table_.get_slots()[slot_index].page_count;
+  }
+  const std::uint64_t page_count = segment.get_end_page() - segment.get_first_page();
+  return {.segment_bytes = segment.get_header().segment_bytes,
+          .capacity_bytes = (page_count - context_.log_pool_pages) * kPageSize,
+          .reserved_bytes = reserved_bytes_,
+          .used_bytes = used_pages * kPageSize,
+          .replica_count = slot_indexes_.size(),
+          .max_replica_count = kMaxReplicaSlots,
+          .generation = segment.get_header().generation};
+}
+
+Result<void> ReplicaSet::create_replica(const ReplicaSpec& spec, std::uint64_t command_sequence) {
+  Segment& segment = context_.allocator.get_segment();
+  const std::uint64_t& watermark = segment.get_header().command_watermark;
+  if (command_sequence <= watermark || slot_indexes_.contains(spec.volume_id)) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "volume_id={} exists, or command_sequence={} is not above watermark={}",
+                      spec.volume_id, command_sequence, watermark);
+  }
+  RAMVOL_CHECK(spec.label.size() <= kMaxReplicaLabelBytes);
+  ReplicaIdentity identity{spec.volume_id, spec.parameters, spec.replica_id,
+                           static_cast<std::uint32_t>(spec.label.size())};
+  std::ranges::copy(spec.label, identity.label.begin());
+  // Group time starts at zero. Every initial member has voted for the initial leader in term 1.
+  const Time now = context_.raft.runtime.get_time();
+  const HardState hard_state{.term = RaftTerm{spec.initial_leader != kNoReplica ? 1U : 0U},
+                             .voted_for = spec.initial_leader,
+                             .leader_id = spec.initial_leader,
+                             .time_offset = -now.time_since_epoch(),
+                             .last_contact_time = now};
+
+  const SegmentUsage usage = get_segment_usage();
+  const std::uint64_t reservation_bytes = get_reservation_bytes(spec.parameters.size_bytes);
+  const auto slot_index = usage.reserved_bytes + reservation_bytes <= usage.capacity_bytes
+                              ? slot_table_.create_slot(identity, hard_state, spec.configuration)
+                              : std::nullopt;
+  if (!slot_index) {
+    return make_error(ErrorCode::kNoSpace,
+                      "no room for volume_id={} with reservation_bytes={}: reserved_bytes={} "
+                      "capacity_bytes={} replica_count={}",
+                      spec.volume_id, reservation_bytes, usage.reserved_bytes, usage.capacity_bytes,
+                      usage.replica_count);
+  }
+  segment.modify(watermark) = command_sequence;
+  segment.commit();
+  open_slot(*slot_index);
+  return {};
+}
+
+void ReplicaSet::delete_replica(VolumeId volume_id) {
+  const SlotIndex slot_index = slot_indexes_.extract(volume_id).mapped();
+  Slot& slot = slots_[slot_index];
+  if (slot.replica) {
+    slot.replica->abort_requests();
+  }
+  reserved_bytes_ -= get_reservation_bytes(slot.identity->parameters.size_bytes);
+  std::erase(root_slot_indexes_, slot_index);
+  slot.replica.reset();
+  slot.identity.reset();
+  slot_table_.delete_slot(slot_index);
+}
+
+void ReplicaSet::handle_peer_event(Incarnation node, LinkEvent event) {
+  activate_all([&](Replica& replica) { replica.get_raft().handle_link_event(node, event); });
+  if (event == LinkEvent::kRefused) {
+    tick_time_ = context_.raft.runtime.get_time();
+    fast_tick_end_time_ = tick_time_ + kFastTickDuration;
+  }
+}
+
+void ReplicaSet::handle_copy_link_event(Incarnation node) {
+  activate_all([&](Replica& replica) {
+    replica.get_copy_target().handle_link_event(node);
+    replica.get_page_guard().request_repairs();
+  });
+}
+
+// All groups send their heartbeats in the same poll, so each peer gets them in one write.
+void ReplicaSet::tick_replicas(Time now) {
+  const Tuning& tuning = context_.raft.tuning;
+  const bool is_heartbeat_due = now + tuning.tick_interval / 2 >= heartbeat_time_;
+  if (is_heartbeat_due) {
+    heartbeat_time_ = now + tuning.heartbeat_interval;
+    scrub_pages(tuning.heartbeat_interval);
+  }
+  activate_all([&](Replica& replica) { replica.tick(is_heartbeat_due); });
+  tick_time_ = now + (now < fast_tick_end_time_ ? std::min(kFastTickInterval, tuning.tick_interval)
+                                                : tuning.tick_interval);
+}
+
+void ReplicaSet::scrub_pages(Duration elapsed) {
+  std::uint64_t page_budget = context_.raft.tuning.scrub_pages_per_second * elapsed / 1s;
+  // A small node is scrubbed less often than the rate would allow: one replica in each step.
+  for (std::size_t step = 0; step < slots_.size() && page_budget > 0; ++step) {
+    Replica* replica = slots_[scrub_slot_index_ % slots_.size()].replica.get();
+    if (replica == nullptr || replica->get_page_guard().scrub_pages(page_budget)) {
+      ++scrub_slot_index_;
+    }
+    if (replica != nullptr) {
+      break;
+    }
+  }
+}
+
+Time ReplicaSet::process_replicas(Time now) {
+  if (now >= tick_time_) {
+    tick_replicas(now);
+  }
+  previous_available_count_ = context_.allocator.get_available_count();
+  previous_log_weight_ = context_.log_weight;
+  running_slots_.swap(scheduled_slots_);
+  for (const SlotIndex slot_index : running_slots_) {
+    Slot& slot = slots_[slot_index];
+    slot.is_scheduled = false;
+    if (slot.replica && slot.replica->process()) {
+      schedule_slot(slot_index);
+    }
+  }
+  running_slots_.clear();
+  return tick_time_;
+}
+
+bool ReplicaSet::reclaim_pages() {
+  const bool has_deleted_pages = slot_table_.reclaim_pages();
+  context_.allocator.recycle_freed_pages();
+  // A blocked replica may have run before the replica that freed the memory it waits for.
+  const bool has_freed_memory =
+      context_.log_weight < previous_log_weight_ ||
+      context_.allocator.get_available_count() > previous_available_count_;
+  return has_deleted_pages || (has_freed_memory && !scheduled_slots_.empty());
+}
+
+Result<void> ReplicaSet::check_page_accounting() const {
+  RAMVOL_RETURN_IF_ERROR(context_.allocator.check_free_pages());
+  std::uint64_t owned_count = 0;
+  for (std::size_t slot_index = 0; slot_index < slots_.size(); ++slot_index) {
+    owned_count += slot_table_.get_slots()[slot_index].page_count;
+    if (const auto& replica = slots_[slot_index].replica) {
+      RAMVOL_RETURN_IF_ERROR(slot_table_.check_references(replica->get_store()));
+    }
+  }
+  if (owned_count != context_.allocator.get_allocated_count()) {
+    return make_error(ErrorCode::kSystem, "slots own {} pages, but {} are allocated", owned_count,
+                      context_.allocator.get_allocated_count());
+  }
+  return {};
+}
+
+}  // namespace ramvol
