@@ -17,12 +17,6 @@ void ByteQueue::append_bytes(Bytes bytes) {
   }
 }
 
-void ByteQueue::append_parts(std::span<const iovec> parts) {
-  for (const iovec& part : parts) {
-    append_bytes(to_bytes(part));
-  }
-}
-
 Bytes ByteQueue::get_front() const {
   if (is_empty()) {
     return {};

@@ -23,7 +23,6 @@ class ByteQueue {
   [[nodiscard]] bool is_empty() const { return size_ == 0; }
 
   void append_bytes(Bytes bytes);
-  void append_parts(std::span<const iovec> parts);
 
   // Returns a contiguous prefix, which is empty only if the queue is.
   [[nodiscard]] Bytes get_front() const;

@@ -70,12 +70,23 @@ Result<std::size_t> Channel::decode_input(Bytes& input, MutableBytes output) {
   return byte_count;
 }
 
-Result<void> Channel::encode_output(std::span<const iovec> parts) {
-  if (principal_ && tls_session_) {
-    return tls_session_->encrypt_parts(parts);
+Result<std::size_t> Channel::encode_output(std::span<const iovec> parts, std::size_t max_bytes) {
+  const bool is_encrypted = principal_ && tls_session_;
+  TlsSession::RecordBuffer record;
+  std::size_t total_bytes = 0;
+  for (auto part = parts.begin(); part != parts.end() && total_bytes < max_bytes; ++part) {
+    const Bytes bytes = to_bytes(*part).first(std::min(part->iov_len, max_bytes - total_bytes));
+    total_bytes += bytes.size();
+    if (is_encrypted) {
+      RAMVOL_RETURN_IF_ERROR(tls_session_->encrypt_bytes(bytes, record));
+    } else {
+      (principal_ ? output_ : held_frames_).append_bytes(bytes);
+    }
   }
-  (principal_ ? output_ : held_frames_).append_parts(parts);
-  return {};
+  if (is_encrypted) {
+    RAMVOL_RETURN_IF_ERROR(tls_session_->finish_record(record));
+  }
+  return total_bytes;
 }
 
 }  // namespace ramvol

@@ -30,8 +30,9 @@ class Channel {
   // `output`. Returns 0 only when all of `input` has been delivered.
   Result<std::size_t> decode_input(Bytes& input, MutableBytes output);
 
-  // Copies or encrypts frames into the output. They are held back until the peer is authenticated.
-  Result<void> encode_output(std::span<const iovec> parts);
+  // Copies or encrypts up to `max_bytes` of frames into the output, and returns how many it took.
+  // They are held back until the peer is authenticated.
+  Result<std::size_t> encode_output(std::span<const iovec> parts, std::size_t max_bytes = SIZE_MAX);
 
   // The bytes that the socket must send next.
   ByteQueue& get_output() { return output_; }

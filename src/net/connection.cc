@@ -12,6 +12,8 @@ namespace {
 
 // After this much input, the other connections and the pollers get their turn.
 constexpr std::size_t kReceiveBudgetBytes = 1 * kMiB;
+// The peer decrypts one slice while this side encrypts the next, and both stay in the cache.
+constexpr std::size_t kEncodeSliceBytes = 128 * kKiB;
 
 // Removes `byte_count` bytes from the front of `parts`.
 std::span<iovec> skip_bytes(std::span<iovec> parts, std::size_t byte_count) {
@@ -169,15 +171,20 @@ void Connection::flush_output() {
 
 void Connection::send_staged_parts() {
   std::span<iovec> parts = staged_parts_;
-  if (channel_.is_transparent() && channel_.get_output().is_empty()) {
-    while (!parts.empty() && !is_blocked_ && !close_reason_) {
-      parts =
-          skip_bytes(parts, send_parts(parts.first(std::min<std::size_t>(parts.size(), IOV_MAX))));
+  while (!parts.empty() && !close_reason_) {
+    if (channel_.is_transparent() && channel_.get_output().is_empty() && !is_blocked_) {
+      const std::size_t part_count = std::min<std::size_t>(parts.size(), IOV_MAX);
+      parts = skip_bytes(parts, send_parts(parts.first(part_count)));
+      continue;
     }
-  }
-  if (!parts.empty() && !close_reason_) {
-    if (const Result<void> result = channel_.encode_output(parts); !result) {
-      fail_with_error(result.error());
+    const Result<std::size_t> byte_count = channel_.encode_output(parts, kEncodeSliceBytes);
+    if (!byte_count) {
+      fail_with_error(byte_count.error());
+      return;
+    }
+    parts = skip_bytes(parts, *byte_count);
+    if (!is_blocked_) {
+      send_queued_output();
     }
   }
 }

@@ -1,5 +1,7 @@
 #include "net/epoll.h"
 
+#include <sched.h>
+
 #include <bit>
 #include <cerrno>
 
@@ -8,6 +10,11 @@
 #include "net/boot_clock.h"
 
 namespace ramvol {
+namespace {
+
+constexpr int kMaxSpinBackoffCount = 63;
+
+}  // namespace
 
 int Epoll::control_descriptor(int operation, int descriptor, EventKey key, std::uint32_t events) {
   epoll_event event{.events = events, .data = {.u64 = std::bit_cast<std::uint64_t>(key)}};
@@ -30,6 +37,38 @@ void Epoll::remove_descriptor(int descriptor) {
 }
 
 std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
+  if (max_spin_ == Duration::zero() || timeout <= max_spin_) {
+    return sleep_for_events(timeout);
+  }
+  const Time start_time = read_boot_clock();
+  std::span<const epoll_event> events;
+  if (was_last_wait_short_ && --remaining_backoff_count_ < 0) {
+    events = spin_for_events(start_time + max_spin_);
+    // An event that was seen late means that another thread had the core.
+    const bool is_success = !events.empty() && read_boot_clock() - start_time < 2 * max_spin_;
+    spin_backoff_count_ = is_success ? spin_backoff_count_ / 2
+                                     : std::min(2 * spin_backoff_count_ + 1, kMaxSpinBackoffCount);
+    remaining_backoff_count_ = is_success ? 0 : spin_backoff_count_;
+    timeout -= timeout == Duration::max() ? Duration::zero() : max_spin_;
+  }
+  if (events.empty()) {
+    events = sleep_for_events(timeout);
+  }
+  // A wait that slept also contains wake-ups, which spinning on all sides would remove.
+  was_last_wait_short_ = read_boot_clock() - start_time < 4 * max_spin_;
+  return events;
+}
+
+std::span<const epoll_event> Epoll::spin_for_events(Time deadline) {
+  std::span<const epoll_event> events = sleep_for_events(Duration::zero());
+  while (events.empty() && read_boot_clock() < deadline) {
+    sched_yield();  // The sender of the next event may be waiting for this core.
+    events = sleep_for_events(Duration::zero());
+  }
+  return events;
+}
+
+std::span<const epoll_event> Epoll::sleep_for_events(Duration timeout) {
   const timespec timeout_spec = to_timespec(timeout);
   const int event_count =
       epoll_pwait2(descriptor_.get(), events_.data(), static_cast<int>(events_.size()),
@@ -38,7 +77,7 @@ std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
     // SIGCONT also interrupts the wait. A process that was paused must see its sockets before its
     // pollers see the elapsed time.
     RAMVOL_CHECK(errno == EINTR, "epoll_pwait2 failed with errno={}; it needs Linux 5.11", errno);
-    return wait_for_events(Duration::zero());
+    return sleep_for_events(Duration::zero());
   }
   return std::span(events_).first(static_cast<std::size_t>(event_count));
 }

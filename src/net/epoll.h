@@ -22,7 +22,9 @@ struct EventKey {
 
 class Epoll {
  public:
-  explicit Epoll(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+  // See TransportOptions::max_spin.
+  Epoll(FileDescriptor descriptor, Duration max_spin)
+      : descriptor_(std::move(descriptor)), max_spin_(max_spin) {}
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
@@ -39,8 +41,14 @@ class Epoll {
 
  private:
   int control_descriptor(int operation, int descriptor, EventKey key, std::uint32_t events);
+  std::span<const epoll_event> sleep_for_events(Duration timeout);
+  std::span<const epoll_event> spin_for_events(Time deadline);
 
   FileDescriptor descriptor_;
+  Duration max_spin_;
+  bool was_last_wait_short_ = false;
+  int spin_backoff_count_ = 0;       // Doubles with each spin that finds no event.
+  int remaining_backoff_count_ = 0;  // Waits that sleep at once before the next spin.
   std::array<epoll_event, 256> events_{};
 };
 

@@ -14,14 +14,15 @@
 namespace ramvol {
 
 Result<std::unique_ptr<EventLoop>> EventLoop::create(TransportOptions options) {
-  FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  FileDescriptor epoll_descriptor(epoll_create1(EPOLL_CLOEXEC));
   FileDescriptor wake_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!epoll.is_valid() || !wake_event.is_valid()) {
+  if (!epoll_descriptor.is_valid() || !wake_event.is_valid()) {
     return make_system_error("cannot create an event loop");
   }
   const int wake_descriptor = wake_event.get();
-  std::unique_ptr<EventLoop> loop(new EventLoop(
-      std::move(options), std::make_unique<Epoll>(std::move(epoll)), std::move(wake_event)));
+  auto epoll = std::make_unique<Epoll>(std::move(epoll_descriptor), options.max_spin);
+  std::unique_ptr<EventLoop> loop(
+      new EventLoop(std::move(options), std::move(epoll), std::move(wake_event)));
   RAMVOL_RETURN_IF_ERROR(loop->watch_descriptor(wake_descriptor, [wake_descriptor] {
     eventfd_t count = 0;
     eventfd_read(wake_descriptor, &count);

@@ -11,7 +11,6 @@
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kMaxRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
 
 // Empties OpenSSL's error queue of this thread, which SSL_get_error() would consult later.
@@ -178,27 +177,26 @@ Result<void> TlsSession::write_records(Bytes plaintext) {
   return {};
 }
 
-Result<void> TlsSession::encrypt_parts(std::span<const iovec> parts) {
-  std::array<std::byte, kMaxRecordBytes> record;
-  std::size_t record_bytes = 0;
-  for (const iovec& part : parts) {
-    for (Bytes rest = to_bytes(part); !rest.empty();) {
-      std::size_t byte_count = rest.size() - rest.size() % kMaxRecordBytes;
-      if (record_bytes == 0 && byte_count > 0) {
-        RAMVOL_RETURN_IF_ERROR(write_records(rest.first(byte_count)));
-      } else {
-        byte_count = std::min(rest.size(), kMaxRecordBytes - record_bytes);
-        std::memcpy(&record[record_bytes], rest.data(), byte_count);
-        record_bytes += byte_count;
-      }
-      rest = rest.subspan(byte_count);
-      if (record_bytes == kMaxRecordBytes) {
-        RAMVOL_RETURN_IF_ERROR(write_records(record));
-        record_bytes = 0;
-      }
+Result<void> TlsSession::encrypt_bytes(Bytes plaintext, RecordBuffer& record) {
+  while (!plaintext.empty()) {
+    std::size_t byte_count = plaintext.size() - plaintext.size() % record.data.size();
+    if (record.size == 0 && byte_count > 0) {
+      RAMVOL_RETURN_IF_ERROR(write_records(plaintext.first(byte_count)));
+    } else {
+      byte_count = std::min(plaintext.size(), record.data.size() - record.size);
+      std::memcpy(&record.data[record.size], plaintext.data(), byte_count);
+      record.size += byte_count;
+    }
+    plaintext = plaintext.subspan(byte_count);
+    if (record.size == record.data.size()) {
+      RAMVOL_RETURN_IF_ERROR(finish_record(record));
     }
   }
-  return write_records(Bytes(record).first(record_bytes));
+  return {};
+}
+
+Result<void> TlsSession::finish_record(RecordBuffer& record) {
+  return write_records(Bytes(record.data).first(std::exchange(record.size, 0)));
 }
 
 Result<std::size_t> TlsSession::decrypt_input(Bytes& input, MutableBytes plaintext) {

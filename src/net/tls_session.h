@@ -16,6 +16,12 @@ inline constexpr std::byte kTlsHandshakeRecordType{0x16};
 
 class TlsSession final : public Handshake {
  public:
+  // Gathers small parts, because each record has a fixed cost.
+  struct RecordBuffer {
+    std::array<std::byte, 16 * kKiB> data;
+    std::size_t size = 0;
+  };
+
   // Records are appended to `output`, which must outlive the session.
   TlsSession(const Hello& hello, const Credential& credential, ByteQueue& output);
   TlsSession(const AcceptPolicy& policy, ByteQueue& output);
@@ -25,8 +31,9 @@ class TlsSession final : public Handshake {
 
   Result<std::optional<Principal>> advance_handshake(Bytes& input) override;
 
-  // Packs `parts` into records that are as large as possible.
-  Result<void> encrypt_parts(std::span<const iovec> parts);
+  // Writes full records, and leaves the rest in `record` for the next call or finish_record().
+  Result<void> encrypt_bytes(Bytes plaintext, RecordBuffer& record);
+  Result<void> finish_record(RecordBuffer& record);
 
   // Consumes records from `input`, and returns the number of bytes written to `plaintext`. Returns
   // 0 only once `input` is exhausted and no plaintext is left.

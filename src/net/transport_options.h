@@ -26,6 +26,10 @@ struct TransportOptions {
   bool prefers_unix_socket = false;
   TlsPolicy tls_policy = TlsPolicy::kBetweenHosts;
 
+  // While events arrive this close together, the loop polls for the next one instead of sleeping.
+  // It backs off when that finds none. Zero disables it (journal/transport.md).
+  Duration max_spin = 50us;
+
   std::size_t max_queued_bytes = 64 * kMiB;  // A connection whose output exceeds it is closed.
   std::size_t max_accepted_connections = 16384;
   std::size_t max_connections_per_volume = 1024;  // Of holders of tokens for one volume.
