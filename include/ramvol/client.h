@@ -32,7 +32,7 @@ struct VolumeOptions {
   std::chrono::nanoseconds ttl{};  // Deletes the volume this long after its last attachment ends.
 };
 
-enum class VolumeState : std::uint8_t { kHealthy = 0, kDegraded = 1, kUnavailable = 2, kLost = 3 };
+enum class VolumeHealth : std::uint8_t { kHealthy = 0, kDegraded = 1, kUnavailable = 2, kLost = 3 };
 
 struct ReplicaInfo {
   std::string node_name;
@@ -43,7 +43,7 @@ struct VolumeInfo {
   std::string name;
   VolumeKind kind = VolumeKind::kFiles;
   std::uint64_t size_bytes = 0;
-  VolumeState state = VolumeState::kHealthy;
+  VolumeHealth state = VolumeHealth::kHealthy;
   std::string leader_node_name;  // Empty if no leader is known.
   std::vector<ReplicaInfo> replicas;
   std::uint64_t raft_term = 0;

@@ -1,1 +1,1 @@
-ramvol_add_library(api ramvol_net ramvol_root $<TARGET_NAME_IF_EXISTS:ramvol_client>)
+ramvol_add_library(api ramvol_net ramvol_root ramvol_client)

@@ -60,7 +60,7 @@ class SharedAttachment final : public Attachment {
 
   Result<ReadResult> read(ReadRequest request, std::span<std::byte> output) override {
     RAMVOL_RETURN_IF_ERROR(check_output_size(request, output.size()));
-    return core_->wait_for_result<ReadResult>([&](auto callback) {
+    return core_->wait_for_result<ReadResult>([&](const auto& callback) {
       volume_->read_async(std::move(request), [output, callback](Result<ReadResult> result) {
         if (result) {
           const std::size_t byte_count = std::min(result->data.size(), output.size());

@@ -10,16 +10,16 @@
 namespace ramvol {
 namespace {
 
-static_assert(int{control::VOLUME_HEALTHY} == get_value(VolumeState::kHealthy) &&
-              int{control::VOLUME_DEGRADED} == get_value(VolumeState::kDegraded) &&
-              int{control::VOLUME_UNAVAILABLE} == get_value(VolumeState::kUnavailable) &&
-              int{control::VOLUME_LOST} == get_value(VolumeState::kLost));
+static_assert(int{control::VOLUME_HEALTHY} == get_value(VolumeHealth::kHealthy) &&
+              int{control::VOLUME_DEGRADED} == get_value(VolumeHealth::kDegraded) &&
+              int{control::VOLUME_UNAVAILABLE} == get_value(VolumeHealth::kUnavailable) &&
+              int{control::VOLUME_LOST} == get_value(VolumeHealth::kLost));
 
 VolumeInfo to_volume_info(const control::VolumeSummary& summary) {
   VolumeInfo info{.name = summary.name(),
                   .kind = static_cast<VolumeKind>(summary.kind()),
                   .size_bytes = summary.size_bytes(),
-                  .state = static_cast<VolumeState>(summary.state()),
+                  .state = static_cast<VolumeHealth>(summary.state()),
                   .leader_node_name = summary.leader(),
                   .raft_term = summary.raft_term(),
                   .writer_term = summary.writer_term()};

@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 void Admission::start_handshake(ConnectionId connection_id, Time now) {
   clock_.advance(now);
@@ -48,4 +48,4 @@ std::optional<ConnectionId> Admission::take_expired_handshake() {
   return take_oldest_handshake();
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net

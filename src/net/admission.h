@@ -8,7 +8,7 @@
 
 #include "net/transport_options.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 class Admission {
  public:
@@ -42,4 +42,4 @@ class Admission {
   absl::flat_hash_map<VolumeId, std::size_t> token_connection_counts_;
 };
 
-}  // namespace ramvol
+}  // namespace ramvol::net

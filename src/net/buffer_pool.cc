@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 BufferPool::~BufferPool() { unmap_oldest_buffers(free_buffers_.size()); }
 
@@ -41,4 +41,4 @@ void BufferPool::unmap_oldest_buffers(std::size_t count) {
                       free_buffers_.begin() + static_cast<std::ptrdiff_t>(count));
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net

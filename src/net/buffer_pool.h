@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 class BufferPool {
  public:
@@ -42,4 +42,4 @@ class BufferPool {
   std::size_t min_free_count_ = 0;  // Since the previous trim_buffers().
 };
 
-}  // namespace ramvol
+}  // namespace ramvol::net

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace ramvol {
+namespace ramvol::net {
 
 void ByteQueue::append_bytes(Bytes bytes) {
   while (!bytes.empty()) {
@@ -34,4 +34,4 @@ void ByteQueue::consume_front(std::size_t byte_count) {
   }
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net

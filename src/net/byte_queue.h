@@ -7,11 +7,11 @@
 
 #include "net/buffer_pool.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 inline iovec to_iovec(Bytes bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 
-inline Bytes to_bytes(const iovec& part) {
+inline Bytes get_part_bytes(const iovec& part) {
   return {static_cast<const std::byte*>(part.iov_base), part.iov_len};
 }
 
@@ -36,4 +36,4 @@ class ByteQueue {
   std::size_t size_ = 0;
 };
 
-}  // namespace ramvol
+}  // namespace ramvol::net

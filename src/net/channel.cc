@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "base/error.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 Channel::Channel(BufferPool& pool, const Hello& hello, const Credential& credential)
     : output_(pool), held_frames_(pool) {
@@ -75,7 +75,8 @@ Result<std::size_t> Channel::encode_output(std::span<const iovec> parts, std::si
   TlsSession::RecordBuffer record;
   std::size_t total_bytes = 0;
   for (auto part = parts.begin(); part != parts.end() && total_bytes < max_bytes; ++part) {
-    const Bytes bytes = to_bytes(*part).first(std::min(part->iov_len, max_bytes - total_bytes));
+    const Bytes bytes =
+        get_part_bytes(*part).first(std::min(part->iov_len, max_bytes - total_bytes));
     total_bytes += bytes.size();
     if (is_encrypted) {
       RAMVOL_RETURN_IF_ERROR(tls_session_->encrypt_bytes(bytes, record));
@@ -89,4 +90,4 @@ Result<std::size_t> Channel::encode_output(std::span<const iovec> parts, std::si
   return total_bytes;
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net

@@ -7,7 +7,7 @@
 #include "net/handshake.h"
 #include "net/tls_session.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 class Channel {
  public:
@@ -52,4 +52,4 @@ class Channel {
   std::optional<Principal> principal_;
 };
 
-}  // namespace ramvol
+}  // namespace ramvol::net

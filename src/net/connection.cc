@@ -7,7 +7,7 @@
 #include <climits>
 #include <system_error>
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 // After this much input, the other connections and the pollers get their turn.
@@ -22,7 +22,7 @@ std::span<iovec> skip_bytes(std::span<iovec> parts, std::size_t byte_count) {
     parts = parts.subspan(1);
   }
   if (!parts.empty()) {
-    parts.front() = to_iovec(to_bytes(parts.front()).subspan(byte_count));
+    parts.front() = to_iovec(get_part_bytes(parts.front()).subspan(byte_count));
   }
   return parts;
 }
@@ -141,7 +141,7 @@ void Connection::stage_bytes(Bytes bytes) {
       context_.spare_part_lists.pop_back();
     }
   } else if (iovec& last = staged_parts_.back();
-             std::to_address(to_bytes(last).end()) == bytes.data()) {
+             std::to_address(get_part_bytes(last).end()) == bytes.data()) {
     last.iov_len += bytes.size();
     return;
   }
@@ -258,4 +258,4 @@ void Connection::fail_with_errno(int errno_value) {
   }
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net

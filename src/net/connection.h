@@ -10,7 +10,7 @@
 #include "net/epoll.h"
 #include "net/frame_codec.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 class Connection;
 
@@ -99,4 +99,4 @@ class Connection {
   bool is_queue_observed_ = false;
 };
 
-}  // namespace ramvol
+}  // namespace ramvol::net

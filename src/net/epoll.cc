@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "net/boot_clock.h"
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 constexpr int kMaxSpinBackoffCount = 63;
@@ -87,4 +87,4 @@ EventKey Epoll::get_key(const epoll_event& event) {
   return std::bit_cast<EventKey>(value);
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net

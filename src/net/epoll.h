@@ -11,7 +11,7 @@
 #include "base/time.h"
 #include "ramvol/error.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 enum class EventSource : std::uint8_t { kConnection, kListener, kDescriptor };
 
@@ -52,4 +52,4 @@ class Epoll {
   std::array<epoll_event, 256> events_{};
 };
 
-}  // namespace ramvol
+}  // namespace ramvol::net

@@ -13,6 +13,11 @@
 
 namespace ramvol {
 
+using net::Epoll;
+using net::EventKey;
+using net::EventSource;
+using net::Transport;
+
 Result<std::unique_ptr<EventLoop>> EventLoop::create(TransportOptions options) {
   FileDescriptor epoll_descriptor(epoll_create1(EPOLL_CLOEXEC));
   FileDescriptor wake_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));

@@ -17,8 +17,10 @@
 
 namespace ramvol {
 
+namespace net {
 class Epoll;
 class Transport;
+}  // namespace net
 
 class EventLoop final : public Runtime {
  public:
@@ -72,13 +74,13 @@ class EventLoop final : public Runtime {
   bool is_local_address(const Address& address) override;
 
  private:
-  EventLoop(TransportOptions options, std::unique_ptr<Epoll> epoll, FileDescriptor wake_event);
+  EventLoop(TransportOptions options, std::unique_ptr<net::Epoll> epoll, FileDescriptor wake_event);
 
   Duration get_wait_timeout(Duration max_wait);
   void handle_events(std::span<const epoll_event> events);
 
-  std::unique_ptr<Epoll> epoll_;
-  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<net::Epoll> epoll_;
+  std::unique_ptr<net::Transport> transport_;
   FileDescriptor wake_event_;
   std::atomic<bool> is_stop_requested_ = false;
 

@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "base/error.h"
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 static_assert(Record<FrameHeader>);
@@ -106,4 +106,4 @@ void FrameDecoder::release_idle_buffer() {
   }
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net

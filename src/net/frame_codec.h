@@ -7,7 +7,7 @@
 #include "base/runtime.h"
 #include "net/buffer_pool.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 struct FrameHeader {
   std::uint32_t checksum = 0;  // CRC32C of the rest of the header, and of the body.
@@ -65,4 +65,4 @@ class FrameDecoder {
   std::size_t partial_frame_bytes_ = 0;  // That frame's full size, once its header is known.
 };
 
-}  // namespace ramvol
+}  // namespace ramvol::net

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 struct Challenge {
@@ -148,4 +148,4 @@ std::unique_ptr<Handshake> make_acceptor_handshake(const AcceptPolicy& policy, B
   return std::make_unique<AcceptorHandshake>(policy, output);
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net

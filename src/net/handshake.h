@@ -11,7 +11,7 @@
 #include "net/byte_queue.h"
 #include "net/hello.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 class Handshake {
  public:
@@ -34,4 +34,4 @@ inline constexpr std::string_view kKeyMismatchMessage =
     "authentication failed: the secret or token does not belong to the node's cluster; check "
     "secret_file or token";
 
-}  // namespace ramvol
+}  // namespace ramvol::net

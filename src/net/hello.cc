@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 static_assert(Record<Hello> && sizeof(Hello) == 64);
 
@@ -59,4 +59,4 @@ Error make_verdict_error(HelloVerdict verdict, const Hello& hello) {
   return {ErrorCode::kPermissionDenied, "handshake refused: " + cause};
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net

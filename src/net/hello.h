@@ -8,7 +8,7 @@
 
 #include "net/credential.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 enum class TransportKind : std::uint8_t { kUnix = 1, kTcp = 2, kTls = 3 };
 enum class Access : std::uint8_t { kCluster = 1, kReadWriteToken = 2, kReadOnlyToken = 3 };
@@ -57,4 +57,4 @@ Credential derive_claimed_credential(const Hello& hello, const Key& secret);
 // Returns kPermissionDenied with the cause and the next step.
 Error make_verdict_error(HelloVerdict verdict, const Hello& hello);
 
-}  // namespace ramvol
+}  // namespace ramvol::net

@@ -10,7 +10,7 @@
 #include "base/bytes.h"
 #include "net/boot_clock.h"
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 void set_socket_option(int descriptor, int level, int name, int value) {
@@ -81,4 +81,4 @@ void LocalAddresses::reload_addresses() {
   freeifaddrs(interfaces);
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net

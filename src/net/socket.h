@@ -7,7 +7,7 @@
 #include "base/listener.h"
 #include "base/time.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 // Starts a non-blocking connect. The error is an errno value.
 tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address);
@@ -27,4 +27,4 @@ class LocalAddresses {
   Time expiry_time_{};
 };
 
-}  // namespace ramvol
+}  // namespace ramvol::net

@@ -8,7 +8,7 @@
 #include "base/check.h"
 #include "base/error.h"
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
@@ -217,4 +217,4 @@ Result<std::size_t> TlsSession::decrypt_input(Bytes& input, MutableBytes plainte
   return make_error(ErrorCode::kInvalidArgument, "TLS read failed: {}", take_openssl_error());
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net

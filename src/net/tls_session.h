@@ -9,7 +9,7 @@
 
 #include "net/handshake.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 // The first byte that a TLS client sends. A Hello starts with another one.
 inline constexpr std::byte kTlsHandshakeRecordType{0x16};
@@ -55,4 +55,4 @@ class TlsSession final : public Handshake {
   HelloVerdict verdict_ = HelloVerdict::kAccepted;
 };
 
-}  // namespace ramvol
+}  // namespace ramvol::net

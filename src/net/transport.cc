@@ -6,7 +6,7 @@
 #include "base/error.h"
 #include "net/boot_clock.h"
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 constexpr int kMaxAcceptsPerEvent = 64;
@@ -260,4 +260,4 @@ void Transport::report_warning(const std::string& message) {
   }
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net

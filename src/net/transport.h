@@ -11,7 +11,7 @@
 #include "net/socket.h"
 #include "net/transport_options.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 class Transport {
  public:
@@ -80,4 +80,4 @@ class Transport {
   Time next_warning_time_{};
 };
 
-}  // namespace ramvol
+}  // namespace ramvol::net

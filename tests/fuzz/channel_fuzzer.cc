@@ -8,7 +8,7 @@
 #include "net/channel.h"
 #include "net/frame_codec.h"
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 constexpr Key kSecret{std::byte{1}};
@@ -165,10 +165,10 @@ void fuzz_input(Bytes input) {
 }
 
 }  // namespace
-}  // namespace ramvol
+}  // namespace ramvol::net
 
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer defines the name.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  ramvol::fuzz_input(std::as_bytes(std::span(data, size)));
+  ramvol::net::fuzz_input(std::as_bytes(std::span(data, size)));
   return 0;
 }

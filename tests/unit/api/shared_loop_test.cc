@@ -74,24 +74,25 @@ class SharedLoopTest : public ::testing::Test {
   }
 
   Result<std::string> echo_text(const std::string& text) {
-    return shared_loop_->wait_for_result<std::string>([&](auto callback) {
+    return shared_loop_->wait_for_result<std::string>([&](const auto& callback) {
       client_.echo_text(text, [callback](const auto& result) { callback(get_text(result)); });
     });
   }
 
   void echo_text_async(const std::string& text, Callback<ReadResult> callback) {
-    shared_loop_->submit_operation([&](auto wrapper) { client_.echo_text(text, wrapper); },
+    shared_loop_->submit_operation([&](const auto& wrapper) { client_.echo_text(text, wrapper); },
                                    std::move(callback));
   }
 
   void complete_after(Duration delay, const std::string& text, Callback<ReadResult> callback) {
     shared_loop_->submit_operation(
-        [&](auto wrapper) { client_.complete_after(delay, text, wrapper); }, std::move(callback));
+        [&](const auto& wrapper) { client_.complete_after(delay, text, wrapper); },
+        std::move(callback));
   }
 
   Credential credential_{.key = generate_key()};
-  Endpoint server_{{.credential = credential_}};
-  Endpoint endpoint_{{.credential = credential_, .prefers_unix_socket = true}};
+  net::Endpoint server_{{.credential = credential_}};
+  net::Endpoint endpoint_{{.credential = credential_, .prefers_unix_socket = true}};
   EchoClient client_{*endpoint_.loop, server_.start_listening()};
   std::unique_ptr<SharedLoop> shared_loop_ = SharedLoop::create(*endpoint_.loop).value();
   std::jthread server_thread_;
@@ -100,9 +101,10 @@ class SharedLoopTest : public ::testing::Test {
 TEST_F(SharedLoopTest, BlockingCallReadsItsOwnResponse) {
   for (int round = 0; round < 3; ++round) {
     std::this_thread::sleep_for(30ms);  // The background thread now watches the loop.
-    const auto thread_id = shared_loop_->wait_for_result<std::thread::id>([&](auto callback) {
-      client_.echo_text("", [callback](const auto&) { callback(std::this_thread::get_id()); });
-    });
+    const auto thread_id =
+        shared_loop_->wait_for_result<std::thread::id>([&](const auto& callback) {
+          client_.echo_text("", [callback](const auto&) { callback(std::this_thread::get_id()); });
+        });
     EXPECT_EQ(*thread_id, std::this_thread::get_id());
   }
 }
@@ -110,7 +112,7 @@ TEST_F(SharedLoopTest, BlockingCallReadsItsOwnResponse) {
 TEST_F(SharedLoopTest, BackgroundThreadRunsTimersOfIdleClient) {
   ASSERT_EQ(echo_text("a").value(), "a");
   std::promise<void> is_fired;
-  ASSERT_TRUE(shared_loop_->wait_for_result<void>([&](auto callback) {
+  ASSERT_TRUE(shared_loop_->wait_for_result<void>([&](const auto& callback) {
     client_.complete_after(200ms, "", [&](const auto&) { is_fired.set_value(); });
     client_.echo_text("", [callback](const auto&) { callback({}); });
   }));
@@ -157,7 +159,7 @@ TEST_F(SharedLoopTest, SubmissionShortensWaitOfSleepingLeader) {
   std::latch is_started(1);
   Callback<void> finish_wait;
   const std::jthread leader([&] {
-    EXPECT_TRUE(shared_loop_->wait_for_result<void>([&](auto callback) {
+    EXPECT_TRUE(shared_loop_->wait_for_result<void>([&](const auto& callback) {
       finish_wait = callback;
       is_started.count_down();
     }));
@@ -165,9 +167,9 @@ TEST_F(SharedLoopTest, SubmissionShortensWaitOfSleepingLeader) {
   is_started.wait();
   std::this_thread::sleep_for(50ms);  // The leader now waits without any deadline.
   EXPECT_TRUE(shared_loop_->wait_for_result<ReadResult>(
-      [&](auto callback) { client_.complete_after(20ms, "", callback); }));
+      [&](const auto& callback) { client_.complete_after(20ms, "", callback); }));
   // This completes the leader's operation on another thread.
-  EXPECT_TRUE(shared_loop_->wait_for_result<ReadResult>([&](auto callback) {
+  EXPECT_TRUE(shared_loop_->wait_for_result<ReadResult>([&](const auto& callback) {
     client_.complete_after(0s, "", [&, callback](const auto& result) {
       finish_wait({});
       callback(result);

@@ -7,7 +7,7 @@
 #include "net/socket.h"
 #include "unit/net/loop_fixture.h"
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 using ::testing::HasSubstr;
@@ -135,4 +135,4 @@ TEST_F(AdmissionTest, SleepsWhileOutOfDescriptorsAndThenAccepts) {
 }
 
 }  // namespace
-}  // namespace ramvol
+}  // namespace ramvol::net

@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 using ::testing::HasSubstr;
@@ -152,4 +152,4 @@ TEST_P(TlsChannelTest, LimitsBytesBeforeAuthentication) {
 INSTANTIATE_TEST_SUITE_P(Tls, TlsChannelTest, ::testing::Values(TransportKind::kTls));
 
 }  // namespace
-}  // namespace ramvol
+}  // namespace ramvol::net

@@ -6,7 +6,7 @@
 #include "net/hello.h"
 #include "unit/net/loop_fixture.h"
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 using ::testing::HasSubstr;
@@ -175,4 +175,4 @@ INSTANTIATE_TEST_SUITE_P(Transports, ConnectionTest,
                          get_transport_name);
 
 }  // namespace
-}  // namespace ramvol
+}  // namespace ramvol::net

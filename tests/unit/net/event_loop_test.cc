@@ -5,7 +5,7 @@
 
 #include "unit/net/loop_fixture.h"
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 struct FunctionPoller : Poller {
@@ -135,4 +135,4 @@ TEST_F(EventLoopTest, RecognizesLocalAddresses) {
 }
 
 }  // namespace
-}  // namespace ramvol
+}  // namespace ramvol::net

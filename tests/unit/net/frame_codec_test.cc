@@ -7,7 +7,7 @@
 #include "net/byte_queue.h"
 #include "unit/net/loop_fixture.h"
 
-namespace ramvol {
+namespace ramvol::net {
 namespace {
 
 class FrameCodecTest : public ::testing::Test {
@@ -104,4 +104,4 @@ TEST_F(FrameCodecTest, PoolUnmapsBuffersOfDrainedQueue) {
 }
 
 }  // namespace
-}  // namespace ramvol
+}  // namespace ramvol::net

@@ -12,7 +12,7 @@
 #include "net/event_loop.h"
 #include "wire/frame_type.h"
 
-namespace ramvol {
+namespace ramvol::net {
 
 struct ReceivedFrame {
   FrameType type;
@@ -93,4 +93,4 @@ inline std::string make_pattern(std::size_t size, std::uint64_t seed) {
   return text;
 }
 
-}  // namespace ramvol
+}  // namespace ramvol::net
