@@ -47,19 +47,17 @@ Result<void> SegmentMapping::lock_on_fault() const {
   return {};
 }
 
-Result<void> SegmentMapping::collapse_chunks(ChunkIndex first, std::size_t count) const {
+Result<void> SegmentMapping::collapse_chunk(ChunkIndex chunk) const {
   // MADV_COLLAPSE refuses a chunk that has no page at all.
-  for (ChunkIndex chunk = first; chunk < first + count; ++chunk) {
-    madvise(get_chunk_address(chunk), 1, MADV_POPULATE_WRITE);
-  }
-  if (madvise(get_chunk_address(first), count * kHugePageBytes, MADV_COLLAPSE) != 0) {
-    return make_system_error("MADV_COLLAPSE");
+  if (madvise(get_chunk_address(chunk), 1, MADV_POPULATE_WRITE) != 0 ||
+      madvise(get_chunk_address(chunk), kHugePageBytes, MADV_COLLAPSE) != 0) {
+    return make_system_error("madvise");
   }
   return {};
 }
 
-void SegmentMapping::populate_chunks(ChunkIndex first, std::size_t count) const {
-  madvise(get_chunk_address(first), count * kHugePageBytes, MADV_POPULATE_WRITE);
+void SegmentMapping::populate_chunk(ChunkIndex chunk) const {
+  madvise(get_chunk_address(chunk), kHugePageBytes, MADV_POPULATE_WRITE);
 }
 
 void SegmentMapping::unmap_chunk(ChunkIndex chunk) const {

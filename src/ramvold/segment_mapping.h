@@ -27,11 +27,10 @@ class SegmentMapping {
   // Keeps each page in RAM from its first use on. Fails if RLIMIT_MEMLOCK is too low.
   [[nodiscard]] Result<void> lock_on_fault() const;
 
-  // Backs each chunk of the range with a huge page and maps it. After a failure, any of them may
-  // still have small pages or holes.
-  [[nodiscard]] Result<void> collapse_chunks(ChunkIndex first, std::size_t count) const;
-  // Fills the holes of the range with small pages, and maps them.
-  void populate_chunks(ChunkIndex first, std::size_t count) const;
+  // Backs a chunk with a huge page and maps it. SIGKILL waits for this call, so it takes one chunk.
+  [[nodiscard]] Result<void> collapse_chunk(ChunkIndex chunk) const;
+  // Fills the holes of a chunk with small pages, and maps them.
+  void populate_chunk(ChunkIndex chunk) const;
   // Drops the page table entries of a chunk. Its pages stay in the segment.
   void unmap_chunk(ChunkIndex chunk) const;
 

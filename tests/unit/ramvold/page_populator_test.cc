@@ -76,7 +76,7 @@ class HugePageTest : public PagePopulatorTest {
     PagePopulatorTest::SetUp();
     FileDescriptor probe(memfd_create("probe", MFD_CLOEXEC));
     ASSERT_EQ(ftruncate(probe.get(), kHugePageBytes), 0);
-    if (const auto result = SegmentMapping::create(std::move(probe)).value()->collapse_chunks(0, 1);
+    if (const auto result = SegmentMapping::create(std::move(probe)).value()->collapse_chunk(0);
         !result) {
       GTEST_SKIP() << "this kernel provides no huge pages: " << result.error().message;
     }
@@ -100,8 +100,8 @@ TEST_F(PagePopulatorTest, KeepsOneChunkAheadOfASlowAllocator) {
 }
 
 TEST_F(PagePopulatorTest, PopulatesFurtherAheadOfAFastAllocatorUpToTheLimit) {
-  PagePopulator populator(*mapping_, 0,
-                          {.max_lookahead_bytes = 32 * kMiB, .inherited_chunk_delay = 0s});
+  PagePopulator populator(
+      *mapping_, 0, {.max_lookahead_bytes = 32 * kMiB, .collapser = {.inherited_chunk_delay = 0s}});
   for (ChunkIndex chunk = 1; chunk <= 32; ++chunk) {
     populator.set_unused_offset(chunk * kHugePageBytes, Time(chunk * 1ms));
   }
@@ -127,7 +127,9 @@ TEST_F(PagePopulatorTest, FindsOnlyChunksWithoutHoles) {
 
 TEST_F(HugePageTest, NextMappingGetsHugePagesOnFirstAccess) {
   fill_pattern(8 * kMiB);
-  ASSERT_TRUE(wait_until([&] { return mapping_->collapse_chunks(0, 4).has_value(); }));
+  for (ChunkIndex chunk = 0; chunk < 4; ++chunk) {
+    ASSERT_TRUE(wait_until([&] { return mapping_->collapse_chunk(chunk).has_value(); }));
+  }
   remap_segment();
   EXPECT_EQ(get_huge_mapped_bytes(), 0);
   expect_pattern(8 * kMiB);
@@ -137,13 +139,13 @@ TEST_F(HugePageTest, NextMappingGetsHugePagesOnFirstAccess) {
 TEST_F(HugePageTest, CollapsesWhatAnEarlierDaemonLeftOnSmallPages) {
   fill_pattern(32 * kMiB);
   remap_segment();
-  const PagePopulator populator(*mapping_, 32 * kMiB, {.inherited_chunk_delay = 0s});
+  const PagePopulator populator(*mapping_, 32 * kMiB, {.collapser = {.inherited_chunk_delay = 0s}});
   EXPECT_TRUE(wait_until([&] { return get_huge_mapped_bytes() == 36 * kMiB; }));
   expect_pattern(32 * kMiB);
 }
 
 TEST_F(HugePageTest, LosesNoStoreThatRacesWithACollapse) {
-  PagePopulator populator(*mapping_, 0, {.inherited_chunk_delay = 0s});
+  PagePopulator populator(*mapping_, 0, {.collapser = {.inherited_chunk_delay = 0s}});
   for (std::size_t offset = 0; offset < kSegmentBytes; offset += 4 * kKiB) {
     std::memcpy(&mapping_->get_memory()[offset], &offset, sizeof(offset));
     // Reports late, so that the thread works on chunks that this loop is still filling.
@@ -163,7 +165,8 @@ TEST_F(SmallPageTest, BoundsTheMappedSetAndKeepsTheContent) {
   constexpr std::size_t kMappedLimit = 64 * kMiB;
   std::ignore = mapping_->lock_on_fault();  // Locked pages must be unmapped too.
   fill_pattern(kSegmentBytes);
-  const PagePopulator populator(*mapping_, kSegmentBytes, {.max_small_mapped_bytes = kMappedLimit});
+  const PagePopulator populator(*mapping_, kSegmentBytes,
+                                {.collapser = {.max_small_mapped_bytes = kMappedLimit}});
   for (int round = 0; round < 2; ++round) {
     EXPECT_TRUE(wait_until([&] { return SegmentMapping::get_mapped_bytes() <= kMappedLimit; }));
     expect_pattern(kSegmentBytes);
