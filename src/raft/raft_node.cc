@@ -120,15 +120,16 @@ void RaftNode::start_campaign(Candidacy candidacy, std::uint16_t flags) {
     ++state_.context.election_count;
   }
   candidacy_ = candidacy;
+  request_flags_ = flags;
   voter_ids_.clear();
   reset_election_timer();
   for (const Member& member : state_.get_configuration().get_members()) {
-    request_vote(member, flags);
+    request_vote(member);
   }
   count_vote(state_.get_own_id());
 }
 
-void RaftNode::request_vote(const Member& voter, std::uint16_t flags) {
+void RaftNode::request_vote(const Member& voter) {
   if (!voter.is_voter() || voter.replica_id == state_.get_own_id()) {
     return;
   }
@@ -138,7 +139,7 @@ void RaftNode::request_vote(const Member& voter, std::uint16_t flags) {
   request.term = is_pre_vote ? get_next(request.term) : request.term;
   request.index = state_.store.log.get_last_index();
   request.index_term = state_.store.log.get_term(request.index);
-  request.flags = flags;
+  request.flags = request_flags_;
   state_.send_message(voter, request);
 }
 
@@ -259,7 +260,7 @@ void RaftNode::handle_link_event(Incarnation node, LinkEvent event) {
   if (event == LinkEvent::kOpened && candidacy_ != Candidacy::kNone) {
     if (const auto voter = std::ranges::find(members, node, &Member::incarnation);
         voter != members.end()) {
-      request_vote(*voter, 0);
+      request_vote(*voter);
     }
   }
   if (!follower_ || follower_->get_leader().incarnation != node) {

@@ -56,7 +56,7 @@ class RaftNode {
   void follow_leader(const Member& leader, const RaftMessage& message);
 
   void start_campaign(Candidacy candidacy, std::uint16_t flags = 0);
-  void request_vote(const Member& voter, std::uint16_t flags);
+  void request_vote(const Member& voter);
   void count_vote(ReplicaId voter_id);
   void handle_pre_vote_request(const Member& sender, const RaftMessage& message);
   void handle_vote_request(const Member& sender, const RaftMessage& message);
@@ -67,6 +67,7 @@ class RaftNode {
   std::optional<Leader> leader_;
   std::optional<Follower> follower_;
   Candidacy candidacy_ = Candidacy::kNone;
+  std::uint16_t request_flags_ = 0;   // Of the current candidacy's requests, repeated ones too.
   std::vector<ReplicaId> voter_ids_;  // Those that granted the current candidacy.
 
   // In running time.
