@@ -24,6 +24,7 @@ void Proposer::check_leadership() {
 }
 
 void Proposer::abort_requests(Verdict verdict) {
+  last_proposed_write_ = {};
   for (const AppendedRequest& request : std::exchange(appended_requests_, {})) {
     responder_.send_response(request.requester, verdict);
   }
@@ -41,9 +42,31 @@ void Proposer::propose_entry(const Proposal& proposal) {
     if (!append_proposal(proposal)) {
       responder_.send_response(proposal.requester, Verdict::kRetry);
     }
-  } else if (!waiting_writes_.empty() || !append_proposal(proposal)) {
-    queue_write(proposal);
+  } else {
+    propose_write(proposal);
   }
+}
+
+// Apply would refuse a write that follows a gap. If such writes were queued, they could fill the
+// queue and keep out the retry that closes the gap. Only apply's own check is needed for safety.
+bool Proposer::is_in_sequence(const EntryHeader& header) const {
+  const VolumeState& state = store_.get_volume_state();
+  const auto [term, sequence] =
+      std::max(last_proposed_write_, std::pair(state.writer.term, state.writer.last_sequence));
+  return header.writer_term != term || header.argument <= sequence + 1 ||
+         !raft_.get_leader()->is_serving() ||
+         !is_attachment_live(state, term, header.attachment_id, raft_.get_state().get_group_time());
+}
+
+void Proposer::propose_write(const Proposal& proposal) {
+  const EntryHeader& header = proposal.header;
+  if (!is_in_sequence(header)) {
+    mark_rare_branch("volume.write_after_gap");
+  } else if ((waiting_writes_.empty() && append_proposal(proposal)) || queue_write(proposal)) {
+    last_proposed_write_ = std::max(last_proposed_write_, {header.writer_term, header.argument});
+    return;
+  }
+  responder_.send_response(proposal.requester, Verdict::kRetry);
 }
 
 void Proposer::propose_retirement() {
@@ -57,12 +80,11 @@ void Proposer::propose_retirement() {
   }
 }
 
-void Proposer::queue_write(const Proposal& proposal) {
+bool Proposer::queue_write(const Proposal& proposal) {
   const bool is_local = proposal.requester.connection_id == kNoConnection;
   if (!is_local && !context_.can_hold_request(get_heap_bytes(proposal))) {
     mark_rare_branch("volume.write_overload");
-    responder_.send_response(proposal.requester, Verdict::kRetry);
-    return;
+    return false;
   }
   mark_rare_branch("volume.write_waits");
   const std::size_t body_bytes = proposal.body.size();
@@ -73,6 +95,7 @@ void Proposer::queue_write(const Proposal& proposal) {
   stored_proposal.payload = {storage.get() + body_bytes, proposal.payload.size()};
   waiting_writes_.push_back({stored_proposal, std::move(storage)});
   context_.waiting_bytes += get_heap_bytes(proposal);
+  return true;
 }
 
 void Proposer::pop_waiting_write() {
@@ -152,6 +175,9 @@ void Proposer::handle_applied_entry(LogIndex index, const LogEntry& entry, Verdi
     return;
   }
   const AppendedRequest& request = appended_requests_.front();
+  if (verdict == Verdict::kRetry) {  // A gap that this leader could not yet see.
+    last_proposed_write_ = {};
+  }
   if (entry.header.kind == EntryKind::kWrite && verdict == Verdict::kOk) {
     ++context_.counters.write_count;
     context_.counters.write_bytes += request.payload_bytes;

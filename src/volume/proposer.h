@@ -1,11 +1,13 @@
 // Turns requests into log entries on a leader, and answers each when its entry is applied.
 //
 // A write that the log cannot take yet waits on the heap, in arrival order, within the node's
-// limit. Beyond that limit its sender is told to retry.
+// limit. Beyond that limit its sender is told to retry, and so is the sender of a write whose
+// predecessor was turned away.
 #pragma once
 
 #include <deque>
 #include <memory>
+#include <utility>
 
 #include "volume/responder.h"
 
@@ -55,8 +57,10 @@ class Proposer {
 
   [[nodiscard]] QuotaVerdict check_quota(const Proposal& proposal) const;
   [[nodiscard]] LogIndex get_aged_renewal_index() const;
+  [[nodiscard]] bool is_in_sequence(const EntryHeader& header) const;
+  void propose_write(const Proposal& proposal);
   bool append_proposal(Proposal proposal);
-  void queue_write(const Proposal& proposal);
+  bool queue_write(const Proposal& proposal);
   void pop_waiting_write();
 
   VolumeContext& context_;
@@ -64,6 +68,8 @@ class Proposer {
   ReplicaStore& store_;
   const Responder& responder_;
   std::uint64_t leadership_id_ = 0;
+  // The highest (writer_term, sequence) that this leadership has appended or queued.
+  std::pair<WriterTerm, std::uint64_t> last_proposed_write_;
   std::deque<WaitingWrite> waiting_writes_;
   std::deque<AppendedRequest> appended_requests_;
 };
