@@ -1,10 +1,16 @@
-file(GLOB sources CONFIGURE_DEPENDS runtime/*.cc check/*.cc cluster/*.cc)
+find_package(CLI11 REQUIRED)
+find_package(GTest REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS runtime/*.cc check/*.cc cluster/*.cc random/*.cc)
 add_library(ramvol_sim STATIC ${sources})
 target_include_directories(ramvol_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(ramvol_sim PUBLIC ramvol_root)
+target_link_libraries(ramvol_sim PUBLIC ramvol_client ramvol_daemon ramvol_root)
 
-find_package(GTest REQUIRED)
+add_executable(ramvol-sim EXCLUDE_FROM_ALL main.cc)
+target_link_libraries(ramvol-sim ramvol_sim CLI11::CLI11)
+
 file(GLOB sources CONFIGURE_DEPENDS scenarios/*.cc)
 add_executable(sim_test EXCLUDE_FROM_ALL ${sources})
 target_link_libraries(sim_test ramvol_sim GTest::gmock GTest::gtest_main)
-set_target_properties(sim_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+set_target_properties(sim_test ramvol-sim PROPERTIES
+                      RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)

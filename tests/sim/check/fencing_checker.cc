@@ -35,9 +35,9 @@ CheckFailure check_grants(const VolumeHistory& history, bool has_accurate_clocks
   return {};
 }
 
-// Returns the first event after which a write attachment is certainly not current.
+// Returns the first event after which a write attachment has certainly been replaced.
 EventIndex find_attachment_end(const VolumeHistory& history, const AttachmentRecord& attachment) {
-  EventIndex end = attachment.lapse;
+  EventIndex end = kPending;
   for (const AttachmentRecord& other : history.attachments) {
     if (other.writer_term > attachment.writer_term) {
       end = std::min(end, other.interval.completion);
@@ -53,8 +53,9 @@ CheckFailure check_attachment_ends(const VolumeHistory& history) {
         attachment.writer_term == 0 ? kPending : find_attachment_end(history, attachment);
   }
   for (const WriteRecord& write : history.writes) {
-    const EventIndex end = std::min(
-        {ends[write.attachment], write.attachment->release_invocation, history.seal_completion});
+    const EventIndex end =
+        std::min({ends[write.attachment], write.attachment->lapse,
+                  write.attachment->release_invocation, history.seal_completion});
     if (write.get_outcome() == WriteOutcome::kAcknowledged &&
         (write.attachment->writer_term == 0 || write.interval.invocation > end)) {
       return fmt::format("{} succeeded, although its right to write ended at event={}",

@@ -13,7 +13,7 @@ namespace ramvol::sim {
 using CheckFailure = std::optional<std::string>;
 
 // Fencing: each term has one writer, terms and log indexes increase in real time, and no operation
-// succeeds that began after its attachment had lapsed or been replaced, or after a seal. If
+// succeeds that began after its attachment was replaced, nor a write after a lapse or a seal. If
 // `has_accurate_clocks`, also that no grant precedes the end of its predecessor's local deadline.
 CheckFailure check_fencing(const VolumeHistory& history, bool has_accurate_clocks);
 

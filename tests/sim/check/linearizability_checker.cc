@@ -91,16 +91,17 @@ class Search {
   }
 
   void build_groups() {
-    std::unordered_map<const WriteRecord*, std::size_t> write_indexes;
+    std::unordered_map<const WriteRecord*, std::size_t> write_counts;
     for (const WriteRecord* write : writes_) {
-      write_indexes.emplace(write, write_indexes.size());
+      // An empty batch changes nothing, so a read may report "unchanged" across it.
+      const std::size_t write_count = write_counts.size() + 1;
+      write_counts.emplace(write, write->operations.empty() ? 0 : write_count);
     }
     for (const Observation& observation : list_observations(history_)) {
       const ReadRecord* read = observation.read;
       ObservationGroup group{.observations = {observation},
-                             .min_write_count = read != nullptr
-                                                    ? count_fenced_writes(*read)
-                                                    : write_indexes[observation.write] + 1,
+                             .min_write_count = read != nullptr ? count_fenced_writes(*read)
+                                                                : write_counts[observation.write],
                              .min_completion = observation.interval.completion};
       const std::uint64_t min_log_index =
           read != nullptr && read->result.is_unchanged
@@ -190,6 +191,9 @@ class Search {
   // Returns why `write` cannot apply to `candidate`, or nothing if it can.
   [[nodiscard]] std::string_view find_conflict(const Candidate& candidate,
                                                const WriteRecord& write) const {
+    if (write.operations.empty()) {
+      return {};
+    }
     if (candidate.group_count < groups_.size() &&
         groups_[candidate.group_count].min_completion < write.interval.invocation) {
       return "no state before the next write matches the next observations";

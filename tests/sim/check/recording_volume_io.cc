@@ -18,6 +18,7 @@ struct RecordingVolumeIo::Recorder {
   AttachmentRecord& attachment;
   std::deque<WriteRecord*> pending_writes;
   bool is_submitting = false;
+  SimulatedTime last_verdict_time{};  // A write may wait for as long as those before it succeed.
 
   // Checks what all callbacks have in common.
   void check_completion(std::string_view operation, SimulatedTime start_time) const {
@@ -42,6 +43,9 @@ struct RecordingVolumeIo::Recorder {
     pending_writes.pop_front();
     write.interval.completion = history.allocate_event_index();
     write.result = result;
+    if (result || result.error().code == ErrorCode::kNoSpace) {
+      last_verdict_time = host.get_scheduler().get_time();
+    }
     if (host.get_scheduler().is_tracing(TraceLevel::kEvents)) {
       trace_operation(format_write(write));
     }
@@ -108,13 +112,13 @@ void RecordingVolumeIo::write_async(WriteBatch batch, Callback<WriteResult> call
   }
   recorder.pending_writes.push_back(&write);
   recorder.is_submitting = true;
-  volume_io_->write_async(std::move(batch),
-                          [recorder = recorder_, &write, callback = std::move(callback),
-                           start_time = recorder.host.get_scheduler().get_time()](auto result) {
-                            recorder->check_completion("write", start_time);
-                            recorder->complete_write(write, result);
-                            callback(std::move(result));
-                          });
+  volume_io_->write_async(
+      std::move(batch), [recorder = recorder_, &write, callback = std::move(callback),
+                         start_time = recorder.host.get_scheduler().get_time()](auto result) {
+        recorder->check_completion("write", std::max(start_time, recorder->last_verdict_time));
+        recorder->complete_write(write, result);
+        callback(std::move(result));
+      });
   recorder.is_submitting = false;
 }
 

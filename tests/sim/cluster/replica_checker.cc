@@ -49,6 +49,28 @@ void ReplicaChecker::check_contents(SimulatedNode& node) {
   });
 }
 
+std::vector<VolumeId> ReplicaChecker::list_groups() const {
+  std::vector<VolumeId> volume_ids;
+  for (const auto& [volume_id, group] : groups_) {
+    volume_ids.push_back(volume_id);
+  }
+  return volume_ids;
+}
+
+const Configuration& ReplicaChecker::get_configuration(VolumeId volume_id) const {
+  static const Configuration empty_configuration;
+  const auto group = groups_.find(volume_id);
+  return group == groups_.end() || group->second.configurations.empty()
+             ? empty_configuration
+             : group->second.configurations.rbegin()->second;
+}
+
+bool ReplicaChecker::is_corrupt(VolumeId volume_id, ReplicaId replica_id) const {
+  const auto& replicas = groups_.at(volume_id).replicas;
+  const auto replica = replicas.find(replica_id);
+  return replica != replicas.end() && replica->second.status.is_corrupt;
+}
+
 void ReplicaChecker::check_status(const SimulatedNode& node, const ReplicaStatus& status) {
   GroupRecord& group = groups_[status.volume_id];
   ReplicaRecord& replica =

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <map>
-#include <utility>
+#include <vector>
 
 #include "sim/cluster/simulated_node.h"
 #include "sim/cluster/volume_directory.h"
@@ -19,6 +19,12 @@ class ReplicaChecker {
 
   // Whole replicas with the same applied index have the same digest, and no page is leaked.
   void check_contents(SimulatedNode& node);
+
+  // Returns the groups of which any replica was seen.
+  [[nodiscard]] std::vector<VolumeId> list_groups() const;
+  // Returns the latest committed configuration that any replica has shown, or an empty one.
+  [[nodiscard]] const Configuration& get_configuration(VolumeId volume_id) const;
+  [[nodiscard]] bool is_corrupt(VolumeId volume_id, ReplicaId replica_id) const;
 
  private:
   struct ReplicaRecord {

@@ -39,6 +39,17 @@ bool SimulatedCluster::wait_until(const std::function<bool()>& condition, Durati
   return scheduler_.run_until(condition, timeout);
 }
 
+bool SimulatedCluster::poll_until(const std::function<bool()>& condition, Duration timeout,
+                                  Duration interval) {
+  for (const SimulatedTime deadline = get_time() + timeout; !condition();) {
+    if (get_time() >= deadline) {
+      return false;
+    }
+    advance_time(std::min(interval, deadline - get_time()));
+  }
+  return true;
+}
+
 SimulatedNode& SimulatedCluster::add_node() {
   const std::size_t domain_count = options_.failure_domain_count;
   const std::size_t domain_index = domain_count == 0 ? nodes_.size() : nodes_.size() % domain_count;
@@ -160,6 +171,16 @@ RaftTerm SimulatedCluster::get_raft_term(VolumeId volume_id) {
   return term;
 }
 
+bool SimulatedCluster::is_member_lost(VolumeId volume_id, const Member& member) {
+  return find_node(member) == nullptr || replica_checker_.is_corrupt(volume_id, member.replica_id);
+}
+
+std::size_t SimulatedCluster::count_lost_members(VolumeId volume_id) {
+  return std::ranges::count_if(
+      get_configuration(volume_id).get_members(),
+      [&](const Member& member) { return is_member_lost(volume_id, member); });
+}
+
 SimulatedNode* SimulatedCluster::find_node(const Member& member) {
   const auto node = std::ranges::find(nodes_, member.incarnation, &SimulatedNode::get_incarnation);
   return node != nodes_.end() && node->has_anchor() ? &*node : nullptr;
@@ -167,7 +188,7 @@ SimulatedNode* SimulatedCluster::find_node(const Member& member) {
 
 bool SimulatedCluster::is_converged(VolumeId volume_id) {
   std::optional<LogIndex> applied_index;
-  for (const Member& member : volumes_.at(volume_id).route.configuration.get_members()) {
+  for (const Member& member : get_configuration(volume_id).get_members()) {
     const SimulatedNode* node = find_node(member);
     if (node == nullptr) {
       continue;
@@ -214,14 +235,12 @@ void SimulatedCluster::init_cluster() {
   if (const auto result = client.call_root(&RootClient::init_cluster).wait_for_result(); !result) {
     scheduler_.report_violation("cannot create the cluster: {}", format_error(result.error()));
   }
-  for (const SimulatedTime deadline = get_time() + 30s;; advance_time(100ms)) {
+  const auto are_all_nodes_up = [&] {
     const auto status = client.call_root(&RootClient::get_status).wait_for_result();
-    if (status && status->up_node_count() == nodes_.size()) {
-      return;
-    }
-    if (get_time() > deadline) {
-      scheduler_.report_violation("node_count={} nodes are not up after 30 s", nodes_.size());
-    }
+    return status && status->up_node_count() == nodes_.size();
+  };
+  if (!poll_until(are_all_nodes_up, 30s)) {
+    scheduler_.report_violation("node_count={} nodes are not up after 30 s", nodes_.size());
   }
 }
 
@@ -256,6 +275,7 @@ Result<void> SimulatedCluster::create_replica(SimulatedNode& node, const Replica
       make_error(ErrorCode::kUnknownOutcome, "the daemon of {} is not running", node.get_name());
   node.call_data_plane([&](DataPlane& data_plane) {
     result = data_plane.create_replica(spec, data_plane.get_command_watermark() + 1);
+    replica_checker_.check_statuses(node);
   });
   return result;
 }

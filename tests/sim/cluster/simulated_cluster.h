@@ -71,6 +71,11 @@ class SimulatedCluster {
   // Returns false if `timeout` elapses first. Evaluates `condition` after every event.
   [[nodiscard]] bool wait_until(const std::function<bool()>& condition, Duration timeout = 10s);
 
+  // Like wait_until(), but evaluates `condition` only once per `interval`. It may run the
+  // simulation.
+  [[nodiscard]] bool poll_until(const std::function<bool()>& condition, Duration timeout,
+                                Duration interval = 50ms);
+
   // Nodes are named node-0, node-1 and so on. References to nodes and clients stay valid.
   [[nodiscard]] std::deque<SimulatedNode>& get_nodes() { return nodes_; }
   [[nodiscard]] SimulatedNode& get_node(std::size_t node_index) { return nodes_.at(node_index); }
@@ -99,6 +104,15 @@ class SimulatedCluster {
   std::vector<SimulatedNode*> get_followers(VolumeId volume_id);
   // Returns the highest term of any running replica.
   [[nodiscard]] RaftTerm get_raft_term(VolumeId volume_id);
+  // These two also know root groups, and volumes whose creation did not succeed.
+  [[nodiscard]] std::vector<VolumeId> list_groups() const { return replica_checker_.list_groups(); }
+  // Returns the latest committed configuration that any replica has shown.
+  [[nodiscard]] const Configuration& get_configuration(VolumeId volume_id) const {
+    return replica_checker_.get_configuration(volume_id);
+  }
+  // A member is lost if its anchor is gone or it has reported corrupt metadata.
+  [[nodiscard]] bool is_member_lost(VolumeId volume_id, const Member& member);
+  [[nodiscard]] std::size_t count_lost_members(VolumeId volume_id);
   // Returns null if the anchor of `member` is gone.
   [[nodiscard]] SimulatedNode* find_node(const Member& member);
   // Returns whether every member that still has its anchor runs, is whole and has applied the same.

@@ -1,0 +1,35 @@
+// The administrative actions of a random run.
+#pragma once
+
+#include <memory>
+
+#include "sim/random/workload.h"
+
+namespace ramvol::sim {
+
+class Operator {
+ public:
+  virtual ~Operator() = default;
+
+  // Starts one random action, and does not wait for it.
+  virtual void start_action() = 0;
+
+  // After the last fault: runs until every volume that can be repaired has three current replicas
+  // and no other replica exists. Reports a violation if that does not happen.
+  virtual void check_final_state() = 0;
+};
+
+// Stands in for the root group: moves replicas through ReplicaHost, more often than a root would.
+std::unique_ptr<Operator> create_direct_operator(SimulatedCluster& cluster, Random random);
+
+// Creates, deletes and lists volumes, and drains, adds and upgrades nodes, through the root group.
+std::unique_ptr<Operator> create_root_operator(SimulatedCluster& cluster, Workload& workload,
+                                               const RunOptions& options, Random random);
+
+VolumeOptions draw_volume_options(Random& random, const ClusterOptions& options);
+
+// Returns whether the volume has three voters and no learner, all whole and at one log index, and
+// no other node has a replica of it.
+bool is_fully_replicated(SimulatedCluster& cluster, VolumeId volume_id);
+
+}  // namespace ramvol::sim

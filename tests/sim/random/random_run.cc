@@ -1,0 +1,193 @@
+#include "sim/random/random_run.h"
+
+#include "sim/random/actor.h"
+#include "sim/random/fault_injector.h"
+#include "sim/random/operator.h"
+
+namespace ramvol::sim {
+namespace {
+
+constexpr Duration kFailoverBound = 10s;
+
+class RandomRun {
+ public:
+  explicit RandomRun(const RunOptions& options)
+      : options_(options),
+        random_(Random(options.cluster.seed).generate()),
+        cluster_(options.cluster),
+        workload_(cluster_, options_, random_.create_child()),
+        faults_(cluster_, workload_, options_, random_.create_child()) {}
+
+  RunSummary run_rounds() {
+    get_scheduler().trace_event("run", "{}", format_run_options(options_));
+    create_volumes();
+    for (std::size_t round = 0; round < options_.round_count; ++round) {
+      run_fault_period();
+      check_progress();
+    }
+    stop_workload();
+    operator_->check_final_state();
+    check_final_contents();
+    RunSummary summary{get_scheduler().get_fingerprint(), 0, cluster_.get_time()};
+    for (const auto& [volume_id, volume] : cluster_.get_volumes()) {
+      summary.operation_count += volume.history.writes.size() + volume.history.reads.size();
+    }
+    return summary;
+  }
+
+ private:
+  Scheduler& get_scheduler() { return cluster_.get_scheduler(); }
+
+  [[nodiscard]] bool is_warm_restart() const {
+    return options_.fault_profile == FaultProfile::kWarmRestart;
+  }
+
+  template <typename T>
+  T require_success(Result<T> result, std::string_view action) {
+    if (!result) {
+      get_scheduler().report_violation("{}: {}", action, format_error(result.error()));
+    }
+    if constexpr (!std::is_void_v<T>) {
+      return std::move(*result);
+    }
+  }
+
+  void create_volumes() {
+    for (std::size_t index = 0; index < options_.volume_count; ++index) {
+      workload_.add_volume(require_success(
+          cluster_.create_volume(draw_volume_options(random_, options_.cluster)), "create"));
+    }
+    operator_ = options_.cluster.has_root
+                    ? create_root_operator(cluster_, workload_, options_, random_.create_child())
+                    : create_direct_operator(cluster_, random_.create_child());
+  }
+
+  void run_fault_period() {
+    const bool can_act = options_.cluster.has_root || !is_warm_restart();
+    const double action_probability = can_act ? random_.draw_choice({0.0, 0.1, 0.4}) : 0;
+    workload_.set_cooperative(false);
+    faults_.start_faults();
+    for (const auto end = cluster_.get_time() + options_.fault_period; cluster_.get_time() < end;) {
+      cluster_.advance_time(random_.draw_duration(100ms, 1s));
+      if (random_.draw_boolean(action_probability)) {
+        operator_->start_action();
+      }
+      if (random_.draw_boolean(0.3)) {
+        cluster_.check_replicas();
+      }
+      if (random_.draw_boolean(0.02)) {
+        start_volume_action(random_.draw_element(workload_.get_volumes()));
+      }
+    }
+    faults_.stop_faults();
+  }
+
+  void start_volume_action(VolumeWorkload& volume) {
+    SimulatedClient& client = *random_.draw_element(workload_.get_clients());
+    if (&volume != &workload_.get_volumes().front() && random_.draw_boolean(0.5)) {
+      volume.may_be_sealed = true;
+      client.start_seal(volume.volume_id, 12s);
+    } else {
+      client.start_verify(volume.volume_id);
+    }
+  }
+
+  // With all faults ended, or all but those of one node, every reader must succeed within the
+  // failover bound. A writer gets as long again, because an attachment may have to lapse first.
+  void check_progress() {
+    const bool has_disabled_node = !is_warm_restart() && random_.draw_boolean(0.5);
+    if (has_disabled_node) {
+      faults_.disable_node(random_.draw_element(cluster_.get_nodes()));
+    }
+    workload_.set_cooperative(true);
+    const SimulatedTime start_time = cluster_.get_time();
+    const auto bound =
+        std::chrono::ceil<Duration>(kFailoverBound / (1 - options_.cluster.max_clock_rate_error));
+    for (const bool is_writer : {false, true}) {
+      const VolumeWorkload* stalled_volume = nullptr;
+      const auto has_progress = [&] {
+        stalled_volume = find_stalled_volume(is_writer, start_time, has_disabled_node ? 0 : 1);
+        return stalled_volume == nullptr;
+      };
+      if (!cluster_.poll_until(has_progress, bound)) {
+        get_scheduler().report_violation(
+            "volume_id={} has no successful {} although a majority has been connected since "
+            "time={:.6f}s",
+            stalled_volume->volume_id, is_writer ? "write" : "read", to_seconds(start_time));
+      }
+    }
+    faults_.stop_faults();
+  }
+
+  const VolumeWorkload* find_stalled_volume(bool is_writer, SimulatedTime start_time,
+                                            std::size_t max_lost_member_count) {
+    for (const VolumeWorkload& volume : workload_.get_volumes()) {
+      if (volume.may_be_deleted || (is_writer && volume.may_be_sealed) ||
+          cluster_.count_lost_members(volume.volume_id) > max_lost_member_count) {
+        continue;
+      }
+      std::size_t stalled_count = 0;
+      std::size_t actor_count = 0;
+      for (const Actor* actor : volume.actors) {
+        if (actor->is_writer() == is_writer) {
+          ++actor_count;
+          stalled_count += actor->get_last_success_time() <= start_time ? 1 : 0;
+        }
+      }
+      if (is_writer ? stalled_count == actor_count : stalled_count > 0) {
+        return &volume;
+      }
+    }
+    return nullptr;
+  }
+
+  void stop_workload() {
+    workload_.stop_actors();
+    if (!cluster_.poll_until([this] { return !workload_.has_running_actor(); }, 60s)) {
+      get_scheduler().report_violation("an operation of the workload never completed");
+    }
+  }
+
+  void check_final_contents() {
+    for (const VolumeWorkload& volume : workload_.get_volumes()) {
+      if (!volume.may_be_deleted && cluster_.count_lost_members(volume.volume_id) == 0) {
+        read_volume(volume);
+      }
+      if (const RaftTerm term = cluster_.get_raft_term(volume.volume_id);
+          is_warm_restart() && term != RaftTerm{1}) {
+        get_scheduler().report_violation("volume_id={} has raft_term={} after warm restarts only",
+                                         volume.volume_id, term);
+      }
+    }
+    require_success(cluster_.check_consistency(), "history");
+  }
+
+  void read_volume(const VolumeWorkload& volume) {
+    SimulatedClient& client = cluster_.get_operator_client();
+    const Attachment reader = require_success(
+        client.start_attach(volume.volume_id, /*is_writer=*/false).wait_for_result(), "attach");
+    for (const Extent& region : volume.generator.get_regions()) {
+      const auto start_read = [&](Callback<ReadResult> callback) {
+        reader.get_volume_io()->read_async({.extents = {region}}, std::move(callback));
+      };
+      require_success(client.start_operation<ReadResult>(start_read).wait_for_result(), "read");
+    }
+  }
+
+  RunOptions options_;
+  Random random_;
+  SimulatedCluster cluster_;
+  Workload workload_;
+  FaultInjector faults_;
+  std::unique_ptr<Operator> operator_;
+};
+
+}  // namespace
+
+RunSummary run_seed(std::uint64_t seed, TraceLevel trace_level) {
+  RunOptions options = draw_run_options(seed);
+  options.cluster.trace_level = trace_level;
+  return RandomRun(options).run_rounds();
+}
+
+}  // namespace ramvol::sim

@@ -1,0 +1,90 @@
+#include "sim/random/request_generator.h"
+
+namespace ramvol::sim {
+namespace {
+
+constexpr std::size_t kTypicalMaxExtentBytes = 6 * kPageSize;
+
+}  // namespace
+
+Bytes draw_payload(Random& random, std::size_t length) {
+  static const std::vector<std::uint64_t> pool = [] {
+    std::vector<std::uint64_t> words(2 * kMaxBatchBytes / sizeof(std::uint64_t));
+    std::ranges::generate(words, [random = Random(0)]() mutable { return random.generate(); });
+    return words;
+  }();
+  return std::as_bytes(std::span(pool)).subspan(random.draw_index(kMaxBatchBytes), length);
+}
+
+RequestGenerator::RequestGenerator(Random random, const VolumeParameters& parameters)
+    : random_(random),
+      discard_probability_(random_.draw_choice({0.0, 0.1, 0.3})),
+      alignment_probability_(random_.draw_choice({0.0, 0.5, 0.9})) {
+  if (parameters.kind == VolumeKind::kBlock) {
+    regions_.push_back({0, 0, std::min<std::uint64_t>(parameters.size_bytes, kMaxBatchBytes)});
+    return;
+  }
+  const std::uint64_t max_region_pages = random_.draw_boolean(0.1) ? 512 : 32;
+  std::uint64_t total_bytes = 0;
+  for (std::size_t count = random_.draw_integer(1, 5); count > 0; --count) {
+    const std::uint64_t length = random_.draw_log_uniform(2, max_region_pages) * kPageSize;
+    const std::uint64_t offset = random_.draw_choice<std::uint64_t>(
+        {0, 0, kMaxStreamBytes - length, random_.draw_log_uniform(1, 1 << 30) * kPageSize});
+    const auto stream_id =
+        random_.draw_choice<std::uint64_t>({0, 1, 2, random_.generate(), UINT64_MAX});
+    regions_.push_back({stream_id, offset, length});
+    total_bytes += length;
+  }
+  if (const std::uint64_t quota_bytes = total_bytes * random_.draw_integer(3, 9) / 10;
+      quota_bytes < parameters.size_bytes && random_.draw_boolean(0.4)) {
+    headroom_bytes_ = parameters.size_bytes - quota_bytes;
+  }
+}
+
+WriteBatch RequestGenerator::draw_batch() {
+  WriteBatch batch;
+  batch.headroom_bytes = random_.draw_boolean(0.9) ? headroom_bytes_ : 0;
+  batch.depends_on_previous = random_.draw_boolean(0.3);
+  // An unaligned discard counts as up to three extents, with up to two pages of zeros.
+  const bool has_many_extents = random_.draw_boolean(0.01);
+  const std::size_t extent_count = has_many_extents ? random_.draw_integer(0, kMaxBatchExtents / 3)
+                                                    : random_.draw_log_uniform(1, 3);
+  const std::uint64_t max_length = has_many_extents             ? kPageSize
+                                   : random_.draw_boolean(0.02) ? kMaxBatchBytes / 4
+                                                                : kTypicalMaxExtentBytes;
+  for (std::size_t index = 0; index < extent_count; ++index) {
+    if (random_.draw_boolean(discard_probability_)) {
+      const Extent extent = draw_extent(kMaxBatchBytes);
+      batch.add_discard(extent.stream_id, extent.offset, extent.length);
+    } else {
+      const Extent extent = draw_extent(max_length);
+      batch.add_borrowed_write(extent.stream_id, extent.offset,
+                               draw_payload(random_, extent.length));
+    }
+  }
+  return batch;
+}
+
+ReadRequest RequestGenerator::draw_read() {
+  ReadRequest request;
+  if (random_.draw_boolean(0.05)) {
+    request.extents.push_back(random_.draw_element(regions_));
+    return request;
+  }
+  for (std::size_t count = random_.draw_integer(0, 3); count > 0; --count) {
+    request.extents.push_back(draw_extent(kTypicalMaxExtentBytes));
+  }
+  return request;
+}
+
+Extent RequestGenerator::draw_extent(std::uint64_t max_length) {
+  const Extent& region = random_.draw_element(regions_);
+  const std::uint64_t unit = random_.draw_boolean(alignment_probability_) ? kPageSize : 1;
+  const std::uint64_t offset = random_.draw_index(region.length / unit) * unit;
+  max_length = std::min(max_length, region.length - offset) / unit;
+  const std::uint64_t length = random_.draw_boolean(0.5) ? random_.draw_integer(0, max_length)
+                                                         : random_.draw_log_uniform(1, max_length);
+  return {region.stream_id, region.offset + offset, length * unit};
+}
+
+}  // namespace ramvol::sim

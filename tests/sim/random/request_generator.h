@@ -1,0 +1,35 @@
+// Random batches and reads within a few small regions of one volume, so that they overlap often.
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "sim/runtime/random.h"
+#include "wire/configuration.h"
+
+namespace ramvol::sim {
+
+// Returns `length` bytes of a constant random pool, from a random offset. length <= kMaxBatchBytes.
+Bytes draw_payload(Random& random, std::size_t length);
+
+class RequestGenerator {
+ public:
+  RequestGenerator(Random random, const VolumeParameters& parameters);
+
+  WriteBatch draw_batch();
+  ReadRequest draw_read();
+
+  // Together they cover everything that a batch can write. Each fits into one read.
+  [[nodiscard]] const std::vector<Extent>& get_regions() const { return regions_; }
+
+ private:
+  Extent draw_extent(std::uint64_t max_length);
+
+  Random random_;
+  std::vector<Extent> regions_;
+  std::uint64_t headroom_bytes_ = 0;  // Makes the quota smaller than the regions.
+  double discard_probability_;
+  double alignment_probability_;
+};
+
+}  // namespace ramvol::sim

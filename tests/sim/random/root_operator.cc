@@ -1,0 +1,232 @@
+#include <set>
+
+#include "base/coverage.h"
+#include "sim/random/operator.h"
+
+namespace ramvol::sim {
+namespace {
+
+constexpr Duration kRepairTimeout = 90s;
+constexpr std::size_t kMaxVolumeCount = 5;
+constexpr std::size_t kMaxNodeCount = 8;
+
+class RootOperator : public Operator {
+ public:
+  RootOperator(SimulatedCluster& cluster, Workload& workload, const RunOptions& options,
+               Random random)
+      : cluster_(cluster),
+        workload_(workload),
+        client_(cluster.get_operator_client()),
+        is_warm_restart_(options.fault_profile == FaultProfile::kWarmRestart),
+        random_(random) {}
+
+  void start_action() override {
+    using Self = RootOperator;
+    // Drains and new nodes move replicas, which changes terms.
+    const auto action =
+        is_warm_restart_
+            ? random_.draw_choice({&Self::create_volume, &Self::start_upgrade, &Self::query_root})
+            : random_.draw_choice({&Self::create_volume, &Self::create_volume, &Self::delete_volume,
+                                   &Self::drain_node, &Self::drain_node, &Self::add_node,
+                                   &Self::start_upgrade, &Self::query_root});
+    ++pending_count_;
+    client_.post_task([this, action] { (this->*action)(); });
+  }
+
+  void check_final_state() override {
+    require(cluster_.wait_until([this] { return pending_count_ == 0; }, 11s),
+            "a root call did not complete within 10 s");
+    for (const std::string& name : drained_node_names_) {
+      require(cluster_.poll_until(
+                  [&] {
+                    return client_.call_root(&RootClient::drain_node, name, false)
+                        .wait_for_result()
+                        .has_value();
+                  },
+                  20s),
+              "cannot end the drain of " + name);
+    }
+    std::string difference;
+    require(cluster_.poll_until([&] { return (difference = find_difference()).empty(); },
+                                kRepairTimeout, 1s),
+            difference);
+  }
+
+ private:
+  void require(bool condition, const std::string& message) const {
+    if (!condition) {
+      cluster_.get_scheduler().report_violation("{}", message);
+    }
+  }
+
+  // Returns a callback that ends the action, and checks that an error is one that can occur.
+  template <typename T>
+  Callback<T> create_callback(std::string action, std::set<ErrorCode> expected_codes = {},
+                              std::function<void(const T*)> handler = {}) {
+    if (!is_warm_restart_) {
+      expected_codes.insert({ErrorCode::kNoQuorum, ErrorCode::kUnknownOutcome});
+    }
+    cluster_.get_scheduler().trace_event("operator", "{}", action);
+    return [=, this](const Result<T>& result) {
+      --pending_count_;
+      const std::string outcome =
+          fmt::format("{} -> {}", action, result ? "success" : format_error(result.error()));
+      cluster_.get_scheduler().trace_event("operator", "{}", outcome);
+      require(result || expected_codes.contains(result.error().code), outcome);
+      if (result && handler) {
+        if constexpr (std::is_void_v<T>) {
+          handler(nullptr);
+        } else {
+          handler(&*result);
+        }
+      }
+    };
+  }
+
+  void create_volume() {
+    if (workload_.get_volumes().size() >= kMaxVolumeCount) {
+      return query_root();
+    }
+    const VolumeOptions options = draw_volume_options(random_, cluster_.get_options());
+    const Duration ttl = random_.draw_choice<Duration>({0s, 0s, 1s, 5s});
+    const CreateVolumeOptions request{
+        .name = fmt::format("created-{}", ++creation_count_),
+        .parameters = {options.size_bytes, is_warm_restart_ ? 0s : ttl, options.kind}};
+    client_.get_root_client().create_volume(
+        request, create_callback<VolumeRoute>(
+                     "create " + request.name, {ErrorCode::kNoSpace}, [this](const auto* route) {
+                       require(!cluster_.get_volumes().contains(route->volume_id),
+                               fmt::format("volume_id={} is reused", route->volume_id));
+                       register_volume(cluster_.get_volumes(), *route);
+                       workload_.add_volume(route->volume_id);
+                     }));
+  }
+
+  void delete_volume() {
+    VolumeWorkload& volume = random_.draw_element(workload_.get_volumes());
+    if (&volume == &workload_.get_volumes().front()) {
+      return query_root();
+    }
+    std::set<ErrorCode> expected_codes;
+    if (std::exchange(volume.may_be_deleted, true)) {
+      expected_codes.insert(ErrorCode::kNotFound);
+    }
+    const std::string& name = cluster_.get_volumes().at(volume.volume_id).route.name;
+    client_.get_root_client().delete_volume(
+        name, create_callback<void>("delete " + name, expected_codes,
+                                    [this, volume_id = volume.volume_id](const void* /*result*/) {
+                                      deleted_volume_ids_.insert(volume_id);
+                                    }));
+  }
+
+  void drain_node() {
+    const std::string& name = random_.draw_element(cluster_.get_nodes()).get_name();
+    const bool is_draining = drained_node_names_.insert(name).second || random_.draw_boolean(0.3);
+    client_.get_root_client().drain_node(
+        name, is_draining,
+        create_callback<void>(fmt::format("drain {} is_draining={}", name, is_draining),
+                              {ErrorCode::kNotFound}));
+  }
+
+  void add_node() {
+    if (cluster_.get_nodes().size() < kMaxNodeCount) {
+      cluster_.add_node();
+    }
+    --pending_count_;
+  }
+
+  void start_upgrade() {
+    const std::string path = random_.draw_boolean(0.2)
+                                 ? std::string(kBrokenDaemonPath)
+                                 : fmt::format("/opt/{}/ramvold", random_.draw_index(1000));
+    client_.get_root_client().start_upgrade(
+        path, random_.draw_choice({0.5, 5.0}),
+        create_callback<std::uint64_t>("upgrade to " + path, {ErrorCode::kBusy}));
+  }
+
+  void query_root() {
+    client_.get_root_client().list_nodes(create_callback<std::vector<control::NodeSummary>>(
+        "list nodes", {}, [this](const auto* nodes) {
+          for (const control::NodeSummary& node : *nodes) {
+            require(node.reserved_bytes() <= node.capacity_bytes(),
+                    fmt::format("{} has reserved_bytes={} above capacity_bytes={}", node.name(),
+                                node.reserved_bytes(), node.capacity_bytes()));
+          }
+        }));
+  }
+
+  // Returns how the root's records or the replicas differ from the final state, or nothing.
+  std::string find_difference() {
+    const auto status = client_.call_root(&RootClient::get_status).wait_for_result();
+    const auto summaries = client_.call_root(&RootClient::list_volumes).wait_for_result();
+    if (!status || !summaries) {
+      return format_error(status ? summaries.error() : status.error());
+    }
+    if (status->up_node_count() != cluster_.get_nodes().size() ||
+        status->root().state() != control::VOLUME_HEALTHY ||
+        status->upgrade().state() == control::UPGRADE_RUNNING) {
+      return fmt::format("up_node_count={} root_state={} ({}) upgrade_state={} ({})",
+                         status->up_node_count(), static_cast<int>(status->root().state()),
+                         status->root().reason(), static_cast<int>(status->upgrade().state()),
+                         status->upgrade().reason());
+    }
+    std::set<VolumeId> listed_ids;
+    for (const control::VolumeSummary& summary : *summaries) {
+      const VolumeId volume_id{summary.volume_id()};
+      listed_ids.insert(volume_id);
+      if (deleted_volume_ids_.contains(volume_id) || summary.ttl_ns() != 0) {
+        if (summary.state() != control::VOLUME_LOST || summary.ttl_ns() == 0) {
+          return fmt::format("{} was deleted or has outlived its ttl, but is listed",
+                             summary.name());
+        }
+      } else if (summary.state() == control::VOLUME_LOST
+                     ? cluster_.count_lost_members(volume_id) < 2
+                     : summary.state() != control::VOLUME_HEALTHY ||
+                           !is_fully_replicated(cluster_, volume_id)) {
+        return fmt::format("{} has state={} ({}) blocked_reason=\"{}\"", summary.name(),
+                           static_cast<int>(summary.state()), summary.reason(),
+                           status->rebuild().blocked_reason());
+      }
+    }
+    for (const VolumeWorkload& volume : workload_.get_volumes()) {
+      if (!volume.may_be_deleted && !listed_ids.contains(volume.volume_id)) {
+        return fmt::format("volume_id={} was never deleted, but is not listed", volume.volume_id);
+      }
+    }
+    return find_orphan(listed_ids);
+  }
+
+  std::string find_orphan(const std::set<VolumeId>& listed_ids) const {
+    for (const SimulatedNode& node : cluster_.get_nodes()) {
+      if (node.get_data_plane() == nullptr) {
+        return node.get_name() + " has no daemon";
+      }
+      for (const VolumeId volume_id : node.get_data_plane()->list_volumes()) {
+        if (!is_root_volume(volume_id) && !listed_ids.contains(volume_id)) {
+          return fmt::format("{} keeps a replica of volume_id={}, which is not listed",
+                             node.get_name(), volume_id);
+        }
+      }
+    }
+    return {};
+  }
+
+  SimulatedCluster& cluster_;
+  Workload& workload_;
+  SimulatedClient& client_;
+  bool is_warm_restart_;
+  Random random_;
+  std::size_t pending_count_ = 0;
+  std::size_t creation_count_ = 0;
+  std::set<std::string> drained_node_names_;
+  std::set<VolumeId> deleted_volume_ids_;
+};
+
+}  // namespace
+
+std::unique_ptr<Operator> create_root_operator(SimulatedCluster& cluster, Workload& workload,
+                                               const RunOptions& options, Random random) {
+  return std::make_unique<RootOperator>(cluster, workload, options, random);
+}
+
+}  // namespace ramvol::sim

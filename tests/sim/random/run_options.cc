@@ -1,0 +1,99 @@
+#include "sim/random/run_options.h"
+
+namespace ramvol::sim {
+namespace {
+
+// Small limits make throttling, copy passes and blocked queues common.
+Tuning draw_tuning(Random& random) {
+  Tuning tuning;
+  const auto vary = [&](auto& value, std::uint64_t minimum, std::uint64_t maximum) {
+    if (random.draw_boolean(0.7)) {
+      value = random.draw_log_uniform(minimum, maximum);
+    }
+  };
+  if (random.draw_boolean(0.3)) {
+    tuning.election_timeout = random.draw_duration(300ms, 1s);
+    tuning.heartbeat_interval = tuning.election_timeout / 4;
+  }
+  vary(tuning.max_uncommitted_pages, 2, 128);
+  vary(tuning.max_follower_lag_pages, 2, 128);
+  tuning.max_retained_pages = tuning.max_follower_lag_pages * random.draw_log_uniform(1, 8);
+  vary(tuning.max_peer_queue_bytes, 1 * kKiB, 256 * kKiB);
+  vary(tuning.max_client_queue_bytes, 1 * kKiB, 256 * kKiB);
+  vary(tuning.max_waiting_bytes, 64 * kKiB, 4 * kMiB);
+  vary(tuning.copy_chunk_pages, 1, 32);
+  tuning.scrub_pages_per_second = random.draw_choice({20, 20, 200});
+  return tuning;
+}
+
+ControlTuning draw_control_tuning(Random& random) {
+  ControlTuning tuning;
+  if (random.draw_boolean(0.8)) {
+    tuning.dead_timeout = random.draw_duration(4s, 10s);
+  }
+  tuning.cell_size = random.draw_choice({3, 4, 33});
+  tuning.max_copies_per_node = random.draw_choice({1, 2, 16});
+  return tuning;
+}
+
+NetworkOptions draw_network_options(Random& random) {
+  NetworkOptions options;
+  options.min_latency = random.draw_duration(10us, 2ms);
+  options.max_latency = options.min_latency * random.draw_log_uniform(1, 16);
+  options.bytes_per_second = static_cast<double>(random.draw_log_uniform(20 * kMiB, 4 * kGiB));
+  options.socket_buffer_bytes = random.draw_log_uniform(64 * kKiB, 4 * kMiB);
+  options.has_retransmission_backoff = random.draw_boolean(0.5);
+  return options;
+}
+
+}  // namespace
+
+RunOptions draw_run_options(std::uint64_t seed) {
+  Random random(~seed);
+  RunOptions options;
+  const double profile_fraction = random.draw_fraction();
+  options.fault_profile = profile_fraction < 0.1    ? FaultProfile::kWarmRestart
+                          : profile_fraction < 0.95 ? FaultProfile::kMinorityLoss
+                                                    : FaultProfile::kMajorityLoss;
+  ClusterOptions& cluster = options.cluster;
+  cluster.seed = seed;
+  cluster.has_root = seed % 2 == 1;
+  cluster.node_count = random.draw_integer(3, cluster.has_root ? 7 : 5);
+  cluster.tuning = draw_tuning(random);
+  cluster.control_tuning = draw_control_tuning(random);
+  cluster.failure_domain_count = random.draw_choice({0, 0, 3, 4});
+  cluster.network = draw_network_options(random);
+  cluster.restart_delay = random.draw_duration(100us, 30ms);
+  cluster.max_clock_rate_error = random.draw_choice({0.0, 0.001, 0.001, 0.001, 0.2});
+  if (options.fault_profile == FaultProfile::kWarmRestart) {
+    cluster.tuning.election_timeout = Tuning{}.election_timeout;
+    cluster.tuning.heartbeat_interval = Tuning{}.heartbeat_interval;
+    cluster.network.max_latency = std::min<Duration>(cluster.network.max_latency, 2ms);
+  }
+  options.round_count = random.draw_integer(1, 3);
+  options.fault_period = random.draw_duration(8s, 40s) / options.round_count;
+  options.mean_fault_interval = random.draw_duration(200ms, 3s);
+  options.client_count = random.draw_integer(2, 4);
+  options.volume_count = random.draw_choice({1, 1, 2, 3});
+  return options;
+}
+
+std::string format_run_options(const RunOptions& options) {
+  const ClusterOptions& cluster = options.cluster;
+  const Tuning& tuning = cluster.tuning;
+  return fmt::format(
+      "fault_profile={} has_root={} node_count={} failure_domain_count={} volume_count={} "
+      "max_clock_rate_error={} election_timeout={}s max_uncommitted_pages={} "
+      "max_follower_lag_pages={} max_retained_pages={} max_peer_queue_bytes={} "
+      "max_client_queue_bytes={} max_waiting_bytes={} copy_chunk_pages={} max_latency={}s "
+      "has_retransmission_backoff={} dead_timeout={}s cell_size={}",
+      static_cast<int>(options.fault_profile), cluster.has_root, cluster.node_count,
+      cluster.failure_domain_count, options.volume_count, cluster.max_clock_rate_error,
+      to_seconds(tuning.election_timeout), tuning.max_uncommitted_pages,
+      tuning.max_follower_lag_pages, tuning.max_retained_pages, tuning.max_peer_queue_bytes,
+      tuning.max_client_queue_bytes, tuning.max_waiting_bytes, tuning.copy_chunk_pages,
+      to_seconds(cluster.network.max_latency), cluster.network.has_retransmission_backoff,
+      to_seconds(cluster.control_tuning.dead_timeout), cluster.control_tuning.cell_size);
+}
+
+}  // namespace ramvol::sim

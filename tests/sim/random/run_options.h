@@ -1,0 +1,34 @@
+// Everything that a seed decides before its run starts.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "sim/cluster/simulated_cluster.h"
+
+namespace ramvol::sim {
+
+enum class FaultProfile : std::uint8_t {
+  // Only daemon crashes with a prompt restart. No operation may fail and no term may change.
+  kWarmRestart,
+  // Every fault, but never the loss of a majority of any group.
+  kMinorityLoss,
+  // Also the loss of a majority. Such a volume need not make progress, but must stay correct.
+  kMajorityLoss,
+};
+
+struct RunOptions {
+  ClusterOptions cluster;
+  FaultProfile fault_profile = FaultProfile::kMinorityLoss;
+  std::size_t round_count = 1;  // A round is a period of faults, then a check of progress.
+  Duration fault_period{};
+  Duration mean_fault_interval{};
+  std::size_t client_count = 1;
+  std::size_t volume_count = 1;
+};
+
+RunOptions draw_run_options(std::uint64_t seed);
+
+std::string format_run_options(const RunOptions& options);
+
+}  // namespace ramvol::sim

@@ -1,0 +1,87 @@
+#include "sim/random/workload.h"
+
+#include "base/coverage.h"
+#include "sim/random/actor.h"
+
+namespace ramvol::sim {
+
+Workload::Workload(SimulatedCluster& cluster, const RunOptions& options, Random random)
+    : cluster_(cluster), fault_profile_(options.fault_profile), random_(random) {
+  while (clients_.size() < options.client_count) {
+    // Leadership follows a colocated writer, which would change the term.
+    const bool is_colocated =
+        fault_profile_ != FaultProfile::kWarmRestart && random_.draw_boolean(0.4);
+    clients_.push_back(&cluster.add_client(
+        {.data_client = {.skips_deadline_check = random_.draw_boolean(0.5)},
+         .uses_initial_routes = random_.draw_boolean(0.3),
+         .colocated_node = is_colocated ? &random_.draw_element(cluster.get_nodes()) : nullptr}));
+  }
+}
+
+Workload::~Workload() = default;
+
+VolumeWorkload& Workload::add_volume(VolumeId volume_id) {
+  const VolumeParameters& parameters = cluster_.get_volumes().at(volume_id).route.parameters;
+  VolumeWorkload& volume = volumes_.emplace_back(
+      VolumeWorkload{.volume_id = volume_id,
+                     .generator = RequestGenerator(random_.create_child(), parameters),
+                     .max_think_time = random_.draw_duration(1s, 6s),
+                     .may_be_deleted = parameters.ttl != Duration::zero()});
+  const auto add_actors = [&](auto create_actor, std::size_t count) {
+    for (; count > 0; --count) {
+      actors_.push_back(create_actor(
+          ActorContext{*this, volume, *random_.draw_element(clients_), random_.create_child()}));
+      volume.actors.push_back(actors_.back().get());
+      actors_.back()->start_actor();
+    }
+  };
+  add_actors(create_block_writer, random_.draw_integer(1, 3));
+  add_actors(create_block_reader, random_.draw_integer(1, 3));
+  return volume;
+}
+
+void Workload::restart_client(SimulatedClient& client) {
+  client.restart_client();
+  for (const auto& actor : actors_) {
+    if (&actor->get_client() == &client) {
+      actor->start_actor();
+    }
+  }
+}
+
+bool Workload::has_running_actor() const {
+  return std::ranges::any_of(actors_, &Actor::is_running);
+}
+
+void Workload::check_error(const VolumeWorkload& volume, const Error& error) const {
+  bool is_legitimate = false;
+  switch (error.code) {
+    case ErrorCode::kBusy:
+    case ErrorCode::kNoSpace:
+      is_legitimate = true;
+      break;
+    case ErrorCode::kExpired:
+    case ErrorCode::kNoQuorum:
+    case ErrorCode::kUnknownOutcome:
+      is_legitimate = fault_profile_ != FaultProfile::kWarmRestart || volume.may_be_deleted;
+      break;
+    case ErrorCode::kLost:
+      is_legitimate = cluster_.count_lost_members(volume.volume_id) > 1;
+      break;
+    case ErrorCode::kNotFound:
+      is_legitimate = volume.may_be_deleted;
+      break;
+    case ErrorCode::kReadOnly:
+      is_legitimate = volume.may_be_sealed;
+      break;
+    default:
+      break;
+  }
+  if (!is_legitimate) {
+    cluster_.get_scheduler().report_violation("unexpected error on volume_id={}: {}",
+                                              volume.volume_id, format_error(error));
+  }
+  mark_rare_branch(get_error_name(error.code).data());
+}
+
+}  // namespace ramvol::sim

@@ -1,0 +1,65 @@
+// The applications of a random run: competing writers and readers on each volume.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "sim/cluster/simulated_cluster.h"
+#include "sim/random/request_generator.h"
+#include "sim/random/run_options.h"
+
+namespace ramvol::sim {
+
+class Actor;
+
+// The state that the actors of one volume share.
+struct VolumeWorkload {
+  VolumeId volume_id{};
+  RequestGenerator generator;
+  Duration max_think_time{};
+  std::vector<Actor*> actors;
+
+  // The operator sets these before it tries, so they say which errors are legitimate.
+  bool may_be_sealed = false;
+  bool may_be_deleted = false;
+};
+
+class Workload {
+ public:
+  Workload(SimulatedCluster& cluster, const RunOptions& options, Random random);
+  ~Workload();
+
+  // Starts the actors of a volume of the cluster's directory.
+  VolumeWorkload& add_volume(VolumeId volume_id);
+
+  [[nodiscard]] std::deque<VolumeWorkload>& get_volumes() { return volumes_; }
+  [[nodiscard]] const std::vector<SimulatedClient*>& get_clients() const { return clients_; }
+
+  // Kills the client's process, and restarts its actors in the next one.
+  void restart_client(SimulatedClient& client);
+
+  // While set, no writer abandons an attachment, and actors retry promptly.
+  void set_cooperative(bool is_cooperative) { is_cooperative_ = is_cooperative; }
+  [[nodiscard]] bool is_cooperative() const { return is_cooperative_; }
+
+  // Makes each actor end after its present operations.
+  void stop_actors() { is_stopping_ = true; }
+  [[nodiscard]] bool is_stopping() const { return is_stopping_; }
+  [[nodiscard]] bool has_running_actor() const;
+
+  // Reports a violation unless the faults and the operator's actions can explain `error`.
+  void check_error(const VolumeWorkload& volume, const Error& error) const;
+
+ private:
+  SimulatedCluster& cluster_;
+  FaultProfile fault_profile_;
+  Random random_;
+  std::vector<SimulatedClient*> clients_;
+  std::deque<VolumeWorkload> volumes_;
+  std::vector<std::unique_ptr<Actor>> actors_;
+  bool is_cooperative_ = false;
+  bool is_stopping_ = false;
+};
+
+}  // namespace ramvol::sim

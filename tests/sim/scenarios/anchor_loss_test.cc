@@ -1,0 +1,84 @@
+// An anchor that restarts is a new node with an empty segment. It never stands in for the old one.
+#include "sim/scenarios/group_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+using AnchorReplacement = GroupTest;
+
+TEST_F(AnchorReplacement, IgnoresMessagesForThePreviousIncarnation) {
+  transfer_leadership(ReplicaId{3});
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_leader(volume_id) == &node_c; }));
+  node_b.replace_anchor();
+  node_a.pause_host();
+  std::size_t message_count = 0;
+  filter_frames(FrameAction::kDeliver, [&](const Host& source, const Host&, const Frame& frame) {
+    message_count += &source == &node_b && parse_raft_message(frame) ? 1 : 0;
+    return true;
+  });
+
+  EXPECT_FALSE(writer.write_bytes(0, "no majority"));
+
+  EXPECT_EQ(message_count, 0);
+  EXPECT_EQ(cluster.find_leader(volume_id), nullptr);
+}
+
+TEST(RootAnchorReplacement, DoesNotRestoreTheMajorityOfTheRoot) {
+  SimulatedCluster cluster({.has_root = true});
+  cluster.get_node(1).pause_host();
+  cluster.get_node(2).replace_anchor();
+
+  cluster.advance_time(5s);
+
+  SimulatedClient& client = cluster.get_operator_client();
+  EXPECT_ERROR(client.call_root(&RootClient::get_status).wait_for_result(), ErrorCode::kNoQuorum);
+  cluster.get_node(1).resume_host();
+  EXPECT_OK(client.call_root(&RootClient::get_status).wait_for_result());
+}
+
+TEST_F(AnchorReplacement, DoesNotElectAReplicaThatLacksACommittedWrite) {
+  partition_from_peers(node_c);
+  ASSERT_OK(writer.write_bytes(0, "on A and B"));
+  network.reset_connections(node_a);  // Drops the entry that is waiting for C.
+  node_b.replace_anchor();
+  node_a.pause_host();
+  network.heal_partitions();
+
+  EXPECT_EQ(read_text(10), "no_quorum");
+  EXPECT_EQ(cluster.find_leader(volume_id), nullptr);
+
+  node_a.resume_host();
+  EXPECT_EQ(read_text(10), "on A and B");
+}
+
+TEST_F(AnchorReplacement, KeepsTheWriterAttachedWhenTheLeaderIsLost) {
+  ASSERT_OK(writer.write_bytes(0, "before"));
+  const SimulatedTime loss_time = cluster.get_time();
+
+  node_a.kill_anchor();
+
+  EXPECT_OK(writer.write_bytes(6, " after"));
+  EXPECT_LT(cluster.get_time() - loss_time, 250ms);
+  EXPECT_EQ(read_text(12), "before after");
+}
+
+TEST(MajorityLoss, IsReportedAsLostAndNeverAsZerosOrNotFound) {
+  GroupScenario scenario({.node_count = 7, .has_root = true});
+  SimulatedCluster& cluster = scenario.cluster;
+  ASSERT_OK(scenario.writer.write_bytes(0, "data"));
+  SimulatedNode& leader = cluster.get_leader(scenario.volume_id);
+
+  for (SimulatedNode* follower : cluster.get_followers(scenario.volume_id)) {
+    follower->replace_anchor();
+  }
+
+  EXPECT_FALSE(scenario.writer.write_bytes(0, "late"));
+  EXPECT_EQ(scenario.read_text(4), "lost");
+  cluster.advance_time(10s);  // The root group replaces its own lost members.
+  leader.replace_anchor();
+  EXPECT_EQ(scenario.read_text(4), "lost");
+  EXPECT_ERROR(cluster.attach_writer(scenario.volume_id), ErrorCode::kLost);
+}
+
+}  // namespace
+}  // namespace ramvol::sim

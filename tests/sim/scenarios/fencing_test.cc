@@ -1,0 +1,106 @@
+// Expiry of attachments: it follows the log, whatever happens to leaders, clocks and messages.
+#include "sim/scenarios/group_scenario.h"
+#include "wire/volume_state.h"
+
+namespace ramvol::sim {
+namespace {
+
+using Fencing = GroupTest;
+
+TEST_F(Fencing, KeepsALiveWriterAttachedThroughALongPauseOfTheLeader) {
+  node_a.pause_host();
+  EXPECT_TRUE(write_within_failover("during"));
+  cluster.advance_time(12s);
+
+  node_a.resume_host();
+  EXPECT_ERROR(cluster.attach_writer(volume_id, /*busy_timeout=*/15s), ErrorCode::kBusy);
+
+  EXPECT_OK(writer.write_bytes(0, "after"));
+  EXPECT_EQ(node_a.get_status(volume_id)->writer_term, WriterTerm{1});
+}
+
+TEST_F(Fencing, DoesNotExtendAnAttachmentAcrossLeaderChanges) {
+  const SimulatedTime pause_time = cluster.get_time();
+  writer.get_client().pause_host(ClockMode::kFrozen);
+  for (int change_count = 0; change_count < 3; ++change_count) {
+    cluster.advance_time(3s);
+    transfer_leadership();
+  }
+
+  const Attachment successor = cluster.attach_writer(volume_id, 20s).value();
+
+  EXPECT_LT(cluster.get_time() - pause_time, 10s);
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{4});
+  EXPECT_OK(successor.write_bytes(0, "current"));
+}
+
+TEST_F(Fencing, RefusesAWriteAfterTheLapseAlthoughNoSuccessorExists) {
+  writer.get_client().pause_host(ClockMode::kFrozen);
+  for (int change_count = 0; change_count < 4; ++change_count) {
+    transfer_leadership();
+    cluster.advance_time(3s);
+  }
+  writer.get_client().resume_host();
+
+  EXPECT_ERROR(writer.write_bytes(0, "late"), ErrorCode::kExpired);
+  EXPECT_EQ(read_text(4), std::string(4, '\0'));
+}
+
+TEST_F(Fencing, RefusesAWriteAndARenewalThatArriveAfterTheSuccessor) {
+  filter_frames(FrameAction::kHold, [&](const Host& source, const Host&, const Frame&) {
+    return &source == &writer.get_client();
+  });
+  cluster.advance_time(kRenewalInterval);
+  const auto write = writer.start_write(0, "delayed");
+  cluster.advance_time(10ms);
+  writer.get_client().pause_host(ClockMode::kFrozen);
+  const Attachment successor = cluster.attach_writer(volume_id, 20s).value();
+  ASSERT_OK(successor.write_bytes(0, "current"));
+
+  clear_frame_filter();
+  network.release_held_frames();
+  writer.get_client().resume_host();
+
+  EXPECT_ERROR(write.wait_for_result(), ErrorCode::kExpired);
+  EXPECT_ERROR(writer.write_bytes(0, "another"), ErrorCode::kExpired);
+  EXPECT_EQ(successor.read_bytes(0, 7), "current");
+}
+
+TEST_F(Fencing, RefusesTheWriteThatAFrozenLeaderHadInItsSocket) {
+  node_a.pause_host(ClockMode::kFrozen);
+  const auto write = writer.start_write(0, "expired");
+  cluster.advance_time(10ms);
+  writer.get_client().pause_host(ClockMode::kFrozen);
+  const SimulatedTime pause_time = cluster.get_time();
+  const Attachment successor = cluster.attach_writer(volume_id, 20s).value();
+  ASSERT_OK(successor.write_bytes(0, "current"));
+  EXPECT_LT(cluster.get_time() - pause_time, 10s);
+  cluster.advance_time(2s);
+
+  node_a.resume_host();
+  writer.get_client().resume_host();
+
+  EXPECT_ERROR(write.wait_for_result(), ErrorCode::kExpired);
+  EXPECT_EQ(read_text(7), "current");
+}
+
+TEST_F(Fencing, NeverCompletesAWriteThatOnlyTheDeposedLeaderStored) {
+  partition_from_peers(node_a);
+  const auto write = writer.start_write(0, "only on A");
+  cluster.advance_time(10ms);
+  writer.get_client().pause_host(ClockMode::kFrozen);
+  node_a.pause_host(ClockMode::kFrozen);
+  const Attachment successor = cluster.attach_writer(volume_id, 20s).value();
+
+  // A and C could be a majority for the old write, if C had not taken part in the takeover.
+  network.heal_partitions();
+  network.partition_hosts(node_a, node_b);
+  node_a.resume_host();
+  writer.get_client().resume_host();
+
+  EXPECT_ERROR(write.wait_for_result(), ErrorCode::kExpired);
+  EXPECT_EQ(successor.read_bytes(0, 9), std::string(9, '\0'));
+}
+
+}  // namespace
+}  // namespace ramvol::sim
