@@ -6,6 +6,7 @@ ramvol_add_library(cli
   ramvol_base
   ramvol_api
   ramvol_block
+  ramvol_mount
   ramvol_root
   CLI11::CLI11
   nlohmann_json::nlohmann_json)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 
@@ -75,6 +76,10 @@ std::string CommandLine::describe_usage_error(const CLI::ParseError& error) cons
 }
 
 int CommandLine::run_command(int argument_count, const char* const* arguments) {
+  const auto* const end = arguments + argument_count;
+  if (const auto* separator = std::find(arguments, end, std::string_view("--")); separator != end) {
+    context_.trailing_arguments.assign(separator + 1, end);
+  }
   try {
     program_.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {

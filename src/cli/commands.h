@@ -7,9 +7,11 @@ class CommandLine;
 
 void add_block_commands(CommandLine& command_line);
 void add_cluster_commands(CommandLine& command_line);
+void add_mount_command(CommandLine& command_line);
 void add_nbd_command(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
 void add_repair_commands(CommandLine& command_line);
+void add_run_command(CommandLine& command_line);
 void add_volume_commands(CommandLine& command_line);
 
 }  // namespace ramvol

@@ -247,21 +247,29 @@ bool FileTree::change_pages(const PageRecord& record, bool is_addition) {
   return true;
 }
 
+// The order does not depend on hash tables, so that a simulation is reproducible.
 void FileTree::encode_checkpoint(FrameEncoder& encoder) const {
-  encoder.add_record(RecordType::kNextInodeId, next_inode_id_);
+  std::vector<std::pair<InodeId, const Inode*>> sorted_inodes;
+  sorted_inodes.reserve(inodes_.size());
   for (const auto& [inode_id, inode] : inodes_) {
+    sorted_inodes.emplace_back(inode_id, &inode);
+  }
+  std::ranges::sort(sorted_inodes);
+
+  encoder.add_record(RecordType::kNextInodeId, next_inode_id_);
+  for (const auto& [inode_id, inode] : sorted_inodes) {
     encoder.add_record(
         inode_id == kRootInodeId ? RecordType::kUpdateInode : RecordType::kCreateInode,
-        inode.attributes, inode.link_target);
-    for (const auto& [end_page, first_page] : inode.pages.get_ranges()) {
+        inode->attributes, inode->link_target);
+    for (const auto& [end_page, first_page] : inode->pages.get_ranges()) {
       encoder.add_record(RecordType::kAddPages, PageRecord{inode_id, first_page, end_page});
     }
   }
-  for (const auto& [inode_id, inode] : inodes_) {
-    if (inode.directory) {
-      for (const auto& [name, entry] : inode.directory->entries) {
-        encoder.add_record(RecordType::kAddEntry,
-                           EntryRecord{inode_id, entry.inode_id, entry.cookie}, name);
+  for (const auto& [inode_id, inode] : sorted_inodes) {
+    if (const Directory* directory = inode->directory.get()) {
+      for (const auto& [cookie, name] : directory->names_by_cookie) {
+        const EntryRecord record{inode_id, directory->find_entry(name)->inode_id, cookie};
+        encoder.add_record(RecordType::kAddEntry, record, name);
       }
     }
   }

@@ -10,9 +10,17 @@
 namespace ramvol {
 namespace {
 
-// Without S_IXGRP, S_ISGID grants nothing and stays.
-std::uint32_t remove_privilege_bits(std::uint32_t mode) {
-  return mode & ~(S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+bool may_set_group_id_bit(const Caller& caller, std::uint32_t gid) {
+  return caller.uid == 0 || is_in_group(caller, gid);
+}
+
+// As on Linux, S_ISGID without S_IXGRP stays if the caller could have set it.
+void remove_privilege_bits(const Caller& caller, InodeAttributes& attributes) {
+  attributes.mode &= ~S_ISUID;
+  if ((attributes.mode & S_ISGID) != 0 &&
+      ((attributes.mode & S_IXGRP) != 0 || !may_set_group_id_bit(caller, attributes.gid))) {
+    attributes.mode &= ~S_ISGID;
+  }
 }
 
 void apply_time_change(const TimeChange& change, Timestamp now, Timestamp& time) {
@@ -33,7 +41,7 @@ InodeAttributes Planner::mark_modified(const Inode& inode) const {
   InodeAttributes attributes = mark_changed(inode);
   attributes.modification_time = now_;
   if (inode.is_regular_file() && caller_.uid != 0) {
-    attributes.mode = remove_privilege_bits(attributes.mode);
+    remove_privilege_bits(caller_, attributes);
   }
   return attributes;
 }
@@ -96,15 +104,14 @@ FileResult<Transaction> Planner::plan_attribute_change(InodeId inode_id,
     transaction.zero_data(inode, *change.size, kMaxFileBytes);
   }
   attributes.size = change.size.value_or(attributes.size);
+  if ((change.uid || change.gid) && !inode.directory) {
+    remove_privilege_bits(caller_, attributes);
+  }
   attributes.uid = change.uid.value_or(attributes.uid);
   attributes.gid = change.gid.value_or(attributes.gid);
-  if ((change.uid || change.gid) && !inode.directory) {
-    attributes.mode = remove_privilege_bits(attributes.mode);
-  }
   if (change.mode) {
     attributes.mode = (attributes.mode & S_IFMT) | (*change.mode & ALLPERMS);
-    if ((attributes.mode & S_ISGID) != 0 && caller_.uid != 0 &&
-        !is_in_group(caller_, attributes.gid)) {
+    if ((attributes.mode & S_ISGID) != 0 && !may_set_group_id_bit(caller_, attributes.gid)) {
       attributes.mode &= ~S_ISGID;
     }
   }

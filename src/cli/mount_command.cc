@@ -1,0 +1,42 @@
+// `ramvol mount`: serves one volume in the foreground.
+#include "base/error.h"
+#include "cli/commands.h"
+#include "cli/mounted_volumes.h"
+
+namespace ramvol {
+namespace {
+
+Result<void> run_mount(CommandContext& context, const MountRequest& arguments) {
+  const Result<std::filesystem::path> directory =
+      resolve_mount_directory(arguments.options.directory);
+  RAMVOL_RETURN_IF_ERROR(directory);
+  MountRequest request = arguments;
+  request.options.directory = *directory;
+
+  bool is_stop_requested = false;
+  const auto volumes = MountedVolumes::create(context, [&](const signalfd_siginfo& signal) {
+    is_stop_requested |= signal.ssi_signo != SIGCHLD;
+  });
+  RAMVOL_RETURN_IF_ERROR(volumes);
+  const Result<void> mount_result =
+      (*volumes)->mount_volume(request, [&] { return is_stop_requested; });
+  if (mount_result) {
+    (*volumes)->serve_until(
+        [&] { return is_stop_requested || (*volumes)->get_mounts().front()->is_unmounted(); });
+  }
+  const Result<void> unmount_result = (*volumes)->unmount_all();
+  return mount_result ? unmount_result : mount_result;
+}
+
+}  // namespace
+
+void add_mount_command(CommandLine& command_line) {
+  auto [command, request] = command_line.add_command(
+      "mount", "Mount a files volume, until it is unmounted or SIGTERM arrives", run_mount);
+  command.add_option("NAME", request.volume_name, "The volume")->required();
+  command.add_option("DIR", request.options.directory, "An existing directory")->required();
+  command.add_flag("--read-only", request.is_read_only, "Mount as one of any number of readers");
+  add_mount_options(command, request);
+}
+
+}  // namespace ramvol

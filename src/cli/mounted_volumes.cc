@@ -1,0 +1,134 @@
+#include "cli/mounted_volumes.h"
+
+#include <sys/mount.h>
+#include <sys/stat.h>
+
+#include "base/error.h"
+#include "root/root_client.h"
+
+namespace ramvol {
+
+void add_mount_options(CLI::App& command, MountRequest& request) {
+  add_wait_option(command, request.busy_timeout);
+  command.add_flag("--no-entry-cache{false}", request.options.caches_entries,
+                   "Confirm every path component with the volume; much slower");
+}
+
+Result<std::filesystem::path> resolve_mount_directory(const std::filesystem::path& directory) {
+  struct stat status{};
+  if (stat(directory.c_str(), &status) != 0 && errno == ENOTCONN &&
+      umount2(directory.c_str(), MNT_DETACH) != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "directory={} has a mount whose process has died; remove it with "
+                      "`fusermount3 -u`",
+                      directory.string());
+  }
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::canonical(directory, error);
+  if (error || !std::filesystem::is_directory(path, error)) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot mount on directory={}: {}",
+                      directory.string(), error ? error.message() : "Not a directory");
+  }
+  return path;
+}
+
+Result<std::unique_ptr<MountedVolumes>> MountedVolumes::create(const CommandContext& context,
+                                                               SignalHandler signal_handler) {
+  const Result<ClientConfig> config = load_client_config(context.config_path);
+  RAMVOL_RETURN_IF_ERROR(config);
+  Result<std::unique_ptr<ClientStack>> stack = ClientStack::create(*config);
+  RAMVOL_RETURN_IF_ERROR(stack);
+  auto volumes = std::make_unique<MountedVolumes>();
+  volumes->stack_ = std::move(*stack);
+  RAMVOL_RETURN_IF_ERROR(volumes->receive_signals(std::move(signal_handler)));
+  return volumes;
+}
+
+Result<void> MountedVolumes::receive_signals(SignalHandler signal_handler) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGCHLD}) {
+    sigaddset(&signals, signal_number);
+  }
+  struct sigaction hangup_action{};
+  sigaction(SIGHUP, nullptr, &hangup_action);
+  if (hangup_action.sa_handler != SIG_IGN) {  // As under nohup.
+    sigaddset(&signals, SIGHUP);
+  }
+  std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit status.
+  signal_descriptor_.reset(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  sigaddset(&signals, SIGPIPE);  // A closed stderr must not end the mounts.
+  if (!signal_descriptor_.is_valid() ||
+      sigprocmask(SIG_BLOCK, &signals, &original_signal_mask_) != 0) {
+    return make_system_error("signalfd");
+  }
+  return stack_->get_loop().watch_descriptor(
+      signal_descriptor_.get(), [this, signal_handler = std::move(signal_handler)] {
+        signalfd_siginfo signal{};
+        if (read(signal_descriptor_.get(), &signal, sizeof(signal)) == sizeof(signal)) {
+          signal_handler(signal);
+        }
+      });
+}
+
+void MountedVolumes::start_attach(const MountRequest& request,
+                                  const Callback<std::shared_ptr<VolumeIo>>& callback) {
+  const auto attach = [this, request, callback](Result<VolumeRoute> route) {
+    if (route) {
+      stack_->get_data_client().attach({.route = std::move(*route),
+                                        .is_writer = !request.is_read_only,
+                                        .busy_timeout = request.busy_timeout},
+                                       callback);
+    } else {
+      callback(tl::unexpected(route.error()));
+    }
+  };
+  const ClientConfig& config = stack_->get_config();
+  if (request.creation && config.token.empty()) {
+    const VolumeOptions& options = *request.creation;
+    stack_->get_root_client().create_volume(
+        {.name = request.volume_name,
+         .parameters = {.size_bytes = options.size_bytes, .ttl = options.ttl, .kind = options.kind},
+         .near_node = options.near_node.empty() ? config.local_node : options.near_node,
+         .accepts_existing = true},
+        attach);
+  } else {
+    stack_->find_route(request.volume_name, attach);
+  }
+}
+
+Result<void> MountedVolumes::mount_volume(const MountRequest& request,
+                                          const std::function<bool()>& is_cancelled) {
+  const auto attachment = std::make_shared<std::optional<Attachment>>();
+  start_attach(request, [attachment](Attachment result) { *attachment = std::move(result); });
+  serve_until([&] { return attachment->has_value() || is_cancelled(); });
+  if (!attachment->has_value()) {
+    return {};
+  }
+  Attachment volume = std::move(**attachment);
+  if (!volume) {
+    stack_->add_connection_warning(volume.error());
+    return tl::unexpected(volume.error());
+  }
+  mounts_.push_back(std::make_unique<Mount>(stack_->get_loop(), std::move(*volume), request.options,
+                                            report_error));
+  return mounts_.back()->start();
+}
+
+void MountedVolumes::serve_until(const std::function<bool()>& condition) {
+  stack_->get_loop().request_poll();
+  while (!condition()) {
+    stack_->get_loop().run_once();
+  }
+}
+
+Result<void> MountedVolumes::unmount_all() {
+  Result<void> first_result;
+  for (const std::unique_ptr<Mount>& mount : mounts_) {
+    const Result<void> result = mount->stop();
+    first_result = first_result ? result : first_result;
+  }
+  return first_result;
+}
+
+}  // namespace ramvol

@@ -1,0 +1,62 @@
+"""Helpers for tests of file system behaviour."""
+
+import contextlib
+import errno
+import os
+import platform
+import re
+import stat
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import pytest
+
+MIB = 1 << 20
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="switches between users")
+
+
+def supports_shared_mappings() -> bool:
+    """Return whether the kernel allows MAP_SHARED on a read-only mount."""
+    return tuple(map(int, re.findall(r"\d+", platform.release())[:2])) >= (6, 6)
+
+
+@contextlib.contextmanager
+def assert_errno(*expected_errnos: int) -> Iterator[None]:
+    with pytest.raises(OSError) as raised:
+        yield
+    assert raised.value.errno in expected_errnos, [errno.errorcode[n] for n in expected_errnos]
+
+
+@contextlib.contextmanager
+def switch_user(uid: int, gid: int, groups: Sequence[int] = ()) -> Iterator[None]:
+    """Change the real and effective ids of this process, which must be root, within the block."""
+    original_groups = os.getgroups()
+    os.setgroups(groups)
+    os.setresgid(gid, gid, 0)
+    os.setresuid(uid, uid, 0)
+    try:
+        yield
+    finally:
+        os.setresuid(0, 0, 0)
+        os.setresgid(0, 0, 0)
+        os.setgroups(original_groups)
+
+
+def describe_status(status: os.stat_result) -> tuple[object, ...]:
+    """Return the fields that are the same on every file system."""
+    size = None if stat.S_ISDIR(status.st_mode) else status.st_size
+    return stat.filemode(status.st_mode), status.st_nlink, status.st_uid, status.st_gid, size
+
+
+def describe_tree(path: Path) -> tuple[object, ...]:
+    """Return the status and contents of `path` and of everything below it."""
+    status = path.lstat()
+    contents: object = None
+    if stat.S_ISDIR(status.st_mode):
+        contents = {child.name: describe_tree(child) for child in path.iterdir()}
+    elif stat.S_ISLNK(status.st_mode):
+        contents = os.readlink(path)
+    elif stat.S_ISREG(status.st_mode):
+        contents = path.read_bytes()
+    return *describe_status(status), contents

@@ -1,0 +1,197 @@
+"""An acknowledged change is visible through every mount, whatever the kernel has cached."""
+
+import errno
+import mmap
+import os
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.files import MIB, assert_errno
+from harness.front_ends import is_mounted, mount_volume
+from harness.processes import kill_processes, pause_processes
+from harness.programs import assert_error, run_command
+from harness.waiting import FAILOVER_SECONDS, assert_duration_below, wait_until
+
+
+@pytest.fixture
+def writer(cluster):
+    with mount_volume(cluster, cluster.create_volume("files")) as mount:
+        yield mount
+
+
+@pytest.fixture
+def reader(cluster, writer):
+    with mount_volume(cluster, "files", "--read-only") as mount:
+        yield mount
+
+
+def test_reader_sees_each_change_at_once(writer, reader):
+    for index in range(200):
+        assert not (reader.path / "directory/file").exists()
+        (writer.path / "directory").mkdir()
+        assert os.listdir(reader.path / "directory") == []
+        with open(writer.path / "directory/file", "wb", buffering=0) as output:
+            with open(reader.path / "directory/file", "rb", buffering=0) as file:
+                assert file.read() == b""
+                output.write(b"first")
+                assert file.read() == b"first"
+                # Neither the size nor the modification time shows this change.
+                status = os.fstat(file.fileno())
+                os.pwrite(output.fileno(), b"other", 0)
+                os.utime(output.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
+                assert os.pread(file.fileno(), 10, 0) == b"other"
+                output.truncate(2)
+                assert os.fstat(file.fileno()).st_size == 2
+        (writer.path / "directory").rename(writer.path / f"moved-{index}")
+        assert (reader.path / f"moved-{index}/file").read_bytes() == b"ot"
+
+
+def test_reader_cannot_change_anything(writer, reader):
+    (writer.path / "file").touch()
+    for change in (lambda path: open(path, "w"), os.unlink, lambda path: os.chmod(path, 0)):
+        with assert_errno(errno.EROFS):
+            change(reader.path / "file")
+
+
+def test_readers_see_whole_artifacts_in_order(writer, reader):
+    """Several thousand renames also make the reader follow checkpoints."""
+    published_version = 0
+    has_finished = threading.Event()
+
+    def make_contents(version):
+        return b"%08d" % version * (1 + version * 37 % 5000)
+
+    def read_artifacts():
+        read_count = 0
+        while not has_finished.is_set():
+            minimum_version = published_version
+            contents = (reader.path / "artifact").read_bytes()
+            assert int(contents[:8]) >= minimum_version
+            assert contents == make_contents(int(contents[:8]))
+            read_count += 1
+        return read_count
+
+    (writer.path / "artifact").write_bytes(make_contents(0))
+    with ThreadPoolExecutor(4) as executor:
+        futures = [executor.submit(read_artifacts) for _ in range(4)]
+        try:
+            for version in range(1, 3000):
+                (writer.path / "temporary").write_bytes(make_contents(version))
+                (writer.path / "temporary").rename(writer.path / "artifact")
+                published_version = version
+        finally:
+            has_finished.set()
+        assert all(future.result() > 10 for future in futures)
+
+
+def test_reader_never_sees_part_of_a_write(writer, reader):
+    length = MIB // 2
+    with open(writer.path / "file", "wb", buffering=0) as output, ThreadPoolExecutor(1) as executor:
+
+        def overwrite_range():
+            for value in range(256):
+                os.pwrite(output.fileno(), bytes([value]) * length, 100)
+
+        os.pwrite(output.fileno(), bytes(length), 100)
+        future = executor.submit(overwrite_range)
+        with open(reader.path / "file", "rb") as file:
+            while not future.done():
+                data = os.pread(file.fileno(), length, 100)
+                assert data == data[:1] * length
+        future.result()
+
+
+def test_mapping_is_current_at_open_and_follows_changes(writer, reader):
+    def map_file():
+        with open(reader.path / "mapped", "rb") as file:
+            return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+
+    with open(writer.path / "mapped", "wb", buffering=0) as output:
+        output.write(b"first")
+        with map_file() as first_mapping:
+            assert first_mapping[:] == b"first"
+            os.pwrite(output.fileno(), b"other", 0)
+            wait_until(lambda: first_mapping[:] == b"other", "the mapping was invalidated")
+            os.pwrite(output.fileno(), b"third", 0)
+            with map_file() as second_mapping:
+                assert second_mapping[:] == b"third"
+
+
+def test_lapsed_mount_answers_nothing_and_stays_failed(cluster, writer):
+    (writer.path / "directory").mkdir()
+    path = writer.path / "directory/file"
+    path.write_text("old")
+    with open(path, "r+b", buffering=0) as file, ThreadPoolExecutor(16) as executor:
+        calls = [
+            path.stat,
+            path.read_text,
+            lambda: os.open(path, os.O_PATH),
+            lambda: os.listdir(path.parent),
+            lambda: os.stat(path.parent / "missing"),
+            lambda: os.fstat(file.fileno()),
+            lambda: os.pread(file.fileno(), 3, 0),
+            lambda: os.pwrite(file.fileno(), b"bad", 0),
+        ]
+        assert os.pread(file.fileno(), 3, 0) == b"old"
+        with pause_processes(writer.get_processes()):
+            with mount_volume(cluster, "files", "--wait", "15s") as successor:
+                (successor.path / "directory/file").write_text("new")
+                (successor.path / "directory/missing").touch()
+            futures = [executor.submit(call) for call in calls]
+        for call in [future.result for future in futures] + calls:
+            with assert_errno(errno.ESTALE):
+                call()
+    assert writer.stop() == 5
+    assert "expired:" in writer.log_path.read_text()
+    with mount_volume(cluster, "files") as successor:
+        assert (successor.path / "directory/file").read_text() == "new"
+
+
+def test_reader_fails_within_bound_and_resumes_with_majority(cluster, writer, reader):
+    (writer.path / "file").write_text("data")
+    assert writer.stop() == 0
+    assert (reader.path / "file").read_text() == "data"
+    with cluster.pause_daemons(*cluster.get_replica_nodes("files")[:2]):
+        with assert_duration_below(FAILOVER_SECONDS, "the failed stat"), assert_errno(errno.EIO):
+            (reader.path / "file").stat()
+    wait_until(lambda: os.access(reader.path / "file", os.R_OK), "the reader resumed")
+    assert (reader.path / "file").read_text() == "data"
+    assert reader.stop() == 0
+
+
+def test_unmount_releases_attachment(cluster, writer, tmp_path):
+    assert_error(cluster.run("mount", "files", tmp_path, check=False), "busy")
+    run_command("fusermount3", "-u", writer.path)
+    assert writer.process.wait(30) == 0
+    with mount_volume(cluster, "files") as successor, open(successor.path / "open", "w"):
+        successor.process.send_signal(signal.SIGINT)
+        assert successor.process.wait(30) == 0
+        assert not is_mounted(successor.path)
+        cluster.run("run", "--volume", f"files:{tmp_path}", "--", "test", "-f", tmp_path / "open")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can remove the dead mount")
+def test_successor_replaces_dead_mount(cluster, writer):
+    (writer.path / "file").write_text("saved")
+    kill_processes(writer.get_processes())
+    volume = f"files:{writer.path}"
+    result = cluster.run(
+        "run", "--wait", "15s", "--volume", volume, "--", "cat", writer.path / "file"
+    )
+    assert result.stdout == b"saved"
+    assert not is_mounted(writer.path)
+
+
+def test_mount_refuses_bad_arguments(cluster, tmp_path):
+    cluster.create_volume("disk", kind="block")
+    assert_error(cluster.run("mount", "missing", tmp_path, check=False), "not_found")
+    assert_error(
+        cluster.run("mount", "disk", tmp_path / "missing", check=False), "invalid_argument"
+    )
+    assert "kind=block" in assert_error(
+        cluster.run("mount", "disk", tmp_path, check=False), "invalid_argument"
+    )
+    cluster.write_volume("disk", b"the attachment was released")
