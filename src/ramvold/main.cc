@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 
 #include "anchor/logging.h"
-#include "api/client_config.h"
 #include "base/error.h"
 #include "daemon/daemon.h"
 #include "net/event_loop.h"
