@@ -4,7 +4,7 @@ find_package(GTest REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS runtime/*.cc check/*.cc cluster/*.cc random/*.cc)
 add_library(ramvol_sim STATIC ${sources})
 target_include_directories(ramvol_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(ramvol_sim PUBLIC ramvol_client ramvol_daemon ramvol_root)
+target_link_libraries(ramvol_sim PUBLIC ramvol_client ramvol_daemon ramvol_fs ramvol_root)
 
 add_executable(ramvol-sim EXCLUDE_FROM_ALL main.cc)
 target_link_libraries(ramvol-sim ramvol_sim CLI11::CLI11)

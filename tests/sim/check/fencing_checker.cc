@@ -25,7 +25,8 @@ CheckFailure check_grants(const VolumeHistory& history, bool has_accurate_clocks
         return fmt::format("writer_term does not increase from {} to {}", format_attachment(later),
                            format_attachment(earlier));
       }
-      if (has_accurate_clocks && later.interval.completion < earlier.last_local_check) {
+      if (has_accurate_clocks && earlier.checks_deadline &&
+          later.interval.completion < earlier.last_local_check) {
         return fmt::format("{} passed check_attachment() at event={}, after {}",
                            format_attachment(earlier), earlier.last_local_check,
                            format_attachment(later));

@@ -27,6 +27,7 @@ struct AttachmentRecord {
   std::string client_name;
   std::uint64_t writer_term = 0;  // 0 for a read attachment.
   Interval interval;
+  bool checks_deadline = true;
   EventIndex release_invocation = kPending;
   // The latest time at which check_attachment() succeeded on a clock that counts pauses.
   EventIndex last_local_check = 0;

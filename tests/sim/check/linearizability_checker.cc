@@ -27,7 +27,6 @@ struct Candidate {
   std::size_t group_count = 0;       // Groups that have matched.
   bool is_term_ended = false;        // A batch of this term never reached the log.
   bool is_previous_refused = false;  // The previous batch of this term got kNoSpace.
-  bool is_sealed = false;
   VolumeModel model;
 
   bool operator==(const Candidate&) const = default;
@@ -97,16 +96,20 @@ class Search {
       const std::size_t write_count = write_counts.size() + 1;
       write_counts.emplace(write, write->operations.empty() ? 0 : write_count);
     }
+    std::uint64_t sealed_index = UINT64_MAX;  // The state never changes after it.
     for (const Observation& observation : list_observations(history_)) {
       const ReadRecord* read = observation.read;
       ObservationGroup group{.observations = {observation},
                              .min_write_count = read != nullptr ? count_fenced_writes(*read)
                                                                 : write_counts[observation.write],
                              .min_completion = observation.interval.completion};
-      const std::uint64_t min_log_index =
-          read != nullptr && read->result.is_unchanged
-              ? std::min(observation.log_index, *read->request.unchanged_since_index)
-              : observation.log_index;
+      if (read != nullptr && read->result.is_sealed) {
+        sealed_index = std::min(sealed_index, observation.log_index);
+      }
+      std::uint64_t min_log_index = std::min(observation.log_index, sealed_index);
+      if (read != nullptr && read->result.is_unchanged) {
+        min_log_index = std::min(min_log_index, *read->request.unchanged_since_index);
+      }
       while (!groups_.empty() && groups_.back().observations.back().log_index >= min_log_index) {
         ObservationGroup& earlier = groups_.back();
         std::ranges::copy(group.observations, std::back_inserter(earlier.observations));
@@ -144,9 +147,6 @@ class Search {
           !std::ranges::all_of(group.observations, is_model_match)) {
         return;
       }
-      candidate.is_sealed |= std::ranges::any_of(group.observations, [](const auto& observation) {
-        return observation.read != nullptr && observation.read->result.is_sealed;
-      });
     }
   }
 
@@ -201,8 +201,8 @@ class Search {
     if (candidate.is_term_ended) {
       return "the next write applied although an earlier one of its term did not";
     }
-    if (candidate.is_sealed || write.interval.invocation > write.attachment->lapse) {
-      return "the next write applied after a seal or a lapse";
+    if (write.interval.invocation > write.attachment->lapse) {
+      return "the next write applied after a lapse";
     }
     return {};
   }

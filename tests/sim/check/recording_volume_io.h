@@ -26,6 +26,9 @@ class RecordingVolumeIo : public VolumeIo {
   void read_async(ReadRequest request, Callback<ReadResult> callback) override;
   void release_async(Callback<void> callback) override;
   [[nodiscard]] Result<void> check_attachment() override;
+  [[nodiscard]] Duration get_remaining_time() override {
+    return volume_io_ ? volume_io_->get_remaining_time() : Duration::zero();
+  }
 
  private:
   // Outlives this object in the callbacks, so that they do not keep the attachment alive.

@@ -32,7 +32,8 @@ void ReplicaChecker::check_contents(SimulatedNode& node) {
   node.call_data_plane([&](DataPlane& data_plane) {
     for (const VolumeId volume_id : data_plane.list_volumes()) {
       const auto inspection = data_plane.inspect_replica(volume_id);
-      if (!inspection || !inspection->is_whole) {
+      // A page that was merged with a corrupt one has a wrong checksum until it is repaired.
+      if (!inspection || !inspection->is_whole || node.has_flipped_bit()) {
         continue;
       }
       const auto [entry, is_new] =
@@ -65,10 +66,18 @@ const Configuration& ReplicaChecker::get_configuration(VolumeId volume_id) const
              : group->second.configurations.rbegin()->second;
 }
 
-bool ReplicaChecker::is_corrupt(VolumeId volume_id, ReplicaId replica_id) const {
+bool ReplicaChecker::is_corrupt(const SimulatedNode& node, VolumeId volume_id,
+                                ReplicaId replica_id) const {
   const auto& replicas = groups_.at(volume_id).replicas;
   const auto replica = replicas.find(replica_id);
-  return replica != replicas.end() && replica->second.status.is_corrupt;
+  if (replica == replicas.end()) {
+    return false;
+  }
+  // Recovery deletes a replica whose identity is corrupt.
+  const bool is_missing =
+      node.has_flipped_bit() && node.get_data_plane() != nullptr &&
+      node.get_status(volume_id).value_or(ReplicaStatus{}).replica_id != replica_id;
+  return is_missing || replica->second.status.is_corrupt;
 }
 
 void ReplicaChecker::check_status(const SimulatedNode& node, const ReplicaStatus& status) {

@@ -24,7 +24,8 @@ class ReplicaChecker {
   [[nodiscard]] std::vector<VolumeId> list_groups() const;
   // Returns the latest committed configuration that any replica has shown, or an empty one.
   [[nodiscard]] const Configuration& get_configuration(VolumeId volume_id) const;
-  [[nodiscard]] bool is_corrupt(VolumeId volume_id, ReplicaId replica_id) const;
+  [[nodiscard]] bool is_corrupt(const SimulatedNode& node, VolumeId volume_id,
+                                ReplicaId replica_id) const;
 
  private:
   struct ReplicaRecord {

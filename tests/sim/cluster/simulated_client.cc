@@ -130,7 +130,8 @@ void SimulatedClient::attach_async(VolumeId volume_id, bool is_writer, Duration 
         AttachmentRecord& record = history.attachments.emplace_back(
             AttachmentRecord{.client_name = get_name(),
                              .writer_term = (*result)->get_info().writer_term,
-                             .interval = {invocation, history.allocate_event_index()}});
+                             .interval = {invocation, history.allocate_event_index()},
+                             .checks_deadline = !options_.data_client.skips_deadline_check});
         get_scheduler().trace_event(get_name(), "{}: {}", history.volume_name,
                                     format_attachment(record));
         auto volume_io = std::make_shared<RecordingVolumeIo>(*this, std::move(*result), history,

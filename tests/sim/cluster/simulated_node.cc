@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "segment/layout.h"
 
 namespace ramvol::sim {
 
@@ -65,6 +66,33 @@ void SimulatedNode::start_daemon() {
   process_->post_task([this] { open_daemon(); });
 }
 
+void SimulatedNode::flip_stored_bit(Random& random) {
+  if (get_data_plane() == nullptr) {
+    return;
+  }
+  // The page descriptors follow the fixed regions.
+  const auto& regions = *reinterpret_cast<const FixedRegions*>(get_segment().data());
+  const auto* descriptors = reinterpret_cast<const PageDescriptor*>(&regions + 1);
+  std::vector<std::size_t> page_indexes;
+  for (std::size_t index = 0; index < regions.header.allocator.first_unused_page; ++index) {
+    if (descriptors[index] != 0) {
+      page_indexes.push_back(index);
+    }
+  }
+  if (page_indexes.empty()) {
+    return;
+  }
+  // Metadata is densest at the start of a page.
+  const std::size_t offset =
+      random.draw_element(page_indexes) * kPageSize +
+      random.draw_index(random.draw_choice<std::size_t>({8, 512, kPageSize}));
+  get_scheduler().trace_event(get_name(), "flip a bit in page={} at offset={}", offset / kPageSize,
+                              offset % kPageSize);
+  get_segment()[offset] ^= std::byte{1} << random.draw_index(8);
+  has_flipped_bit_ = true;
+  mark_rare_branch("sim.flip_stored_bit");
+}
+
 void SimulatedNode::kill_anchor(AnchorLoss loss) {
   get_scheduler().trace_event(get_name(), "anchor ends: is_power_loss={}",
                               loss == AnchorLoss::kPowerLoss);
@@ -75,6 +103,7 @@ void SimulatedNode::kill_anchor(AnchorLoss loss) {
   stop_listening();
   resume_host();
   segment_.reset();
+  has_flipped_bit_ = false;
 }
 
 void SimulatedNode::replace_anchor() {

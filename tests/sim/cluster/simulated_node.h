@@ -49,6 +49,10 @@ class SimulatedNode : public Host {
   // Does nothing if a daemon runs or the anchor is dead.
   void start_daemon();
 
+  // Flips one bit of an allocated page: data, log, index or a replica's header.
+  void flip_stored_bit(Random& random);
+  [[nodiscard]] bool has_flipped_bit() const { return has_flipped_bit_; }
+
   // Loses the segment.
   void kill_anchor(AnchorLoss loss = AnchorLoss::kKill);
   // Starts a new incarnation at the same address, after killing the anchor if it lives.
@@ -81,6 +85,7 @@ class SimulatedNode : public Host {
   std::unique_ptr<Process> process_;
   std::unique_ptr<Daemon> daemon_;
   std::unique_ptr<DataPlane> data_plane_;  // Only without a Daemon.
+  bool has_flipped_bit_ = false;
   std::uint64_t stop_count_ = 0;
   std::uint64_t crash_count_ = 0;
   std::uint64_t stores_until_crash_ = 0;

@@ -75,5 +75,8 @@ class Actor {
 std::unique_ptr<Actor> create_block_writer(const ActorContext& context);
 // Reads at random times and right after acknowledgements.
 std::unique_ptr<Actor> create_block_reader(const ActorContext& context);
+// The same through the file system.
+std::unique_ptr<Actor> create_file_writer(const ActorContext& context);
+std::unique_ptr<Actor> create_file_reader(const ActorContext& context);
 
 }  // namespace ramvol::sim

@@ -27,10 +27,8 @@ class BlockWriter : public Actor {
   }
 
   void start_burst() {
-    if (!client_.get_options().data_client.skips_deadline_check) {
-      (void)volume_io_->check_attachment();  // The history records a success.
-    }
-    const bool exceeds_window = random_.draw_boolean(0.002);
+    std::ignore = volume_io_->check_attachment();  // The history records a success.
+    const bool exceeds_window = !volume_.generator.is_heavy() && random_.draw_boolean(0.002);
     unsent_count_ = exceeds_window ? kVerdictWindow + 20 : random_.draw_log_uniform(1, 12);
     pending_count_ = 0;
     has_failed_ = false;

@@ -70,7 +70,11 @@ class DirectOperator : public Operator {
 
   void reconcile_replica(SimulatedNode& node, const ReplicaStatus& status, const Intent& intent) {
     const Configuration& configuration = cluster_.get_configuration(status.volume_id);
-    if (configuration.intent_id < intent.intent_id) {
+    if (status.is_corrupt) {  // Without a spare node, its replacement needs this one.
+      node.call_data_plane([&](DataPlane& data_plane) {
+        data_plane.delete_replica(status.volume_id, status.replica_id);
+      });
+    } else if (configuration.intent_id < intent.intent_id) {
       node.call_data_plane([&](DataPlane& data_plane) {
         data_plane.reconfigure(status.volume_id, intent.intent_id, intent.target);
       });
@@ -87,8 +91,11 @@ class DirectOperator : public Operator {
   // Does nothing if the drawn node cannot take a replica now.
   void replace_member(VolumeId volume_id, Intent& intent, Member& member) {
     SimulatedNode& node = random_.draw_element(cluster_.get_nodes());
-    if (node.is_paused() || node.get_status(volume_id)) {
+    if (node.is_paused()) {
       return;
+    }
+    if (const auto status = node.get_status(volume_id)) {
+      return keep_voter(*status, intent, member);
     }
     if (const Result<Member> successor = cluster_.create_joining_replica(volume_id, node)) {
       mark_rare_branch("sim.replace_member");
@@ -96,6 +103,17 @@ class DirectOperator : public Operator {
           "operator", "replace volume_id={} replica_id={} by replica_id={} on {}", volume_id,
           member.replica_id, successor->replica_id, node.get_name());
       member = *successor;
+      ++intent.intent_id;
+    }
+  }
+
+  // Gives up the move of a voter, in favor of replacing `member` by it.
+  void keep_voter(const ReplicaStatus& status, Intent& intent, Member& member) {
+    const Member* voter =
+        cluster_.get_configuration(status.volume_id).find_member(status.replica_id);
+    if (voter != nullptr && !status.is_corrupt &&
+        std::ranges::count(intent.target, status.replica_id, &Member::replica_id) == 0) {
+      member = *voter;
       ++intent.intent_id;
     }
   }

@@ -32,6 +32,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload,
   if (options.fault_profile == FaultProfile::kMajorityLoss) {
     faults_.push_back(&Self::kill_anchor);
   }
+  if (options.has_faulty_memory) {
+    faults_.insert(faults_.end(), 6, &Self::flip_stored_bit);
+  }
   do {
     for (const Fault kind : kinds) {
       faults_.insert(faults_.end(), random_.draw_choice({0, 0, 1, 3}), kind);
@@ -178,6 +181,10 @@ void FaultInjector::kill_anchor(SimulatedNode& node) {
   schedule_undo(draw_fault_duration(), [&node] { node.replace_anchor(); });
 }
 
+void FaultInjector::flip_stored_bit(SimulatedNode& /*node*/) {
+  cluster_.get_node(0).flip_stored_bit(random_);
+}
+
 void FaultInjector::isolate_node(SimulatedNode& node) {
   network_.isolate_host(node);
   schedule_undo(draw_fault_duration(), [this, &node] { network_.reconnect_host(node); });
@@ -281,6 +288,9 @@ std::vector<Host*> FaultInjector::list_hosts() const {
 }
 
 bool FaultInjector::can_lose_node(const SimulatedNode& node) const {
+  if (options_.has_faulty_memory && &node != &cluster_.get_node(0)) {
+    return false;
+  }
   return std::ranges::none_of(cluster_.list_groups(), [&](VolumeId volume_id) {
     const bool must_survive =
         options_.fault_profile != FaultProfile::kMajorityLoss || is_root_volume(volume_id);

@@ -48,6 +48,7 @@ class FaultInjector {
   void stop_daemon(SimulatedNode& node);
   void pause_daemon(SimulatedNode& node);
   void kill_anchor(SimulatedNode& node);
+  void flip_stored_bit(SimulatedNode& node);
   void isolate_node(SimulatedNode& node);
   void block_links(SimulatedNode& node);
   void split_network(SimulatedNode& node);

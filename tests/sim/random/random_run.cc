@@ -8,6 +8,7 @@ namespace ramvol::sim {
 namespace {
 
 constexpr Duration kFailoverBound = 10s;
+constexpr std::uint64_t kHeavyVolumeBytes = 4400 * kKiB;  // Three fit into the smallest segment.
 
 class RandomRun {
  public:
@@ -26,6 +27,9 @@ class RandomRun {
       check_progress();
     }
     stop_workload();
+    if (options_.has_faulty_memory) {
+      expose_corruption();
+    }
     operator_->check_final_state();
     check_final_contents();
     RunSummary summary{get_scheduler().get_fingerprint(), 0, cluster_.get_time()};
@@ -54,8 +58,12 @@ class RandomRun {
 
   void create_volumes() {
     for (std::size_t index = 0; index < options_.volume_count; ++index) {
-      workload_.add_volume(require_success(
-          cluster_.create_volume(draw_volume_options(random_, options_.cluster)), "create"));
+      VolumeOptions options = draw_volume_options(random_, options_.cluster);
+      if (options_.is_heavy) {
+        options.kind = VolumeKind::kFiles;
+        options.size_bytes = kHeavyVolumeBytes;
+      }
+      workload_.add_volume(require_success(cluster_.create_volume(options), "create"));
     }
     operator_ = options_.cluster.has_root
                     ? create_root_operator(cluster_, workload_, options_, random_.create_child())
@@ -94,10 +102,12 @@ class RandomRun {
 
   // With all faults ended, or all but those of one node, every reader must succeed within the
   // failover bound. A writer gets as long again, because an attachment may have to lapse first.
+  // That wait counts from the arrival of the last renewal, which a retransmission can delay.
   void check_progress() {
     const bool has_disabled_node = !is_warm_restart() && random_.draw_boolean(0.5);
     if (has_disabled_node) {
-      faults_.disable_node(random_.draw_element(cluster_.get_nodes()));
+      faults_.disable_node(options_.has_faulty_memory ? cluster_.get_node(0)
+                                                      : random_.draw_element(cluster_.get_nodes()));
     }
     workload_.set_cooperative(true);
     const SimulatedTime start_time = cluster_.get_time();
@@ -109,7 +119,8 @@ class RandomRun {
         stalled_volume = find_stalled_volume(is_writer, start_time, has_disabled_node ? 0 : 1);
         return stalled_volume == nullptr;
       };
-      if (!cluster_.poll_until(has_progress, bound)) {
+      const bool may_wait_twice = is_writer && options_.cluster.network.has_retransmission_backoff;
+      if (!cluster_.poll_until(has_progress, may_wait_twice ? 2 * bound : bound)) {
         get_scheduler().report_violation(
             "volume_id={} has no successful {} although a majority has been connected since "
             "time={:.6f}s",
@@ -148,10 +159,43 @@ class RandomRun {
     }
   }
 
+  // A recovery checks the headers and logs, and an inspection checks the indexes.
+  void expose_corruption() {
+    cluster_.get_node(0).crash_daemon();
+    for (std::size_t count = 0; count <= cluster_.list_groups().size(); ++count) {
+      cluster_.advance_time(100ms);
+      cluster_.check_replicas();
+    }
+  }
+
+  // The first verification may have to repair pages.
+  void verify_volume(VolumeId volume_id) {
+    std::string difference;
+    const auto is_verified = [&] {
+      const VerifyResult result = require_success(
+          cluster_.get_operator_client().start_verify(volume_id).wait_for_result(), "verify");
+      difference.clear();
+      for (const ReplicaDigest& replica : result.replicas) {
+        if (!replica.has_answered || replica.corrupt_page_count > 0 ||
+            replica.digest != result.replicas.front().digest) {
+          difference = fmt::format("replica_id={} has_answered={} corrupt_page_count={}",
+                                   replica.member.replica_id, replica.has_answered,
+                                   replica.corrupt_page_count);
+        }
+      }
+      return difference.empty();
+    };
+    if (!cluster_.poll_until(is_verified, 10s, 1s)) {
+      get_scheduler().report_violation("volume_id={} fails its verification: {}", volume_id,
+                                       difference);
+    }
+  }
+
   void check_final_contents() {
     for (const VolumeWorkload& volume : workload_.get_volumes()) {
       if (!volume.may_be_deleted && cluster_.count_lost_members(volume.volume_id) == 0) {
         read_volume(volume);
+        verify_volume(volume.volume_id);
       }
       if (const RaftTerm term = cluster_.get_raft_term(volume.volume_id);
           is_warm_restart() && term != RaftTerm{1}) {

@@ -16,12 +16,19 @@ Bytes draw_payload(Random& random, std::size_t length) {
   return std::as_bytes(std::span(pool)).subspan(random.draw_index(kMaxBatchBytes), length);
 }
 
-RequestGenerator::RequestGenerator(Random random, const VolumeParameters& parameters)
+RequestGenerator::RequestGenerator(Random random, const VolumeParameters& parameters, bool is_heavy)
     : random_(random),
+      is_heavy_(is_heavy),
       discard_probability_(random_.draw_choice({0.0, 0.1, 0.3})),
       alignment_probability_(random_.draw_choice({0.0, 0.5, 0.9})) {
   if (parameters.kind == VolumeKind::kBlock) {
     regions_.push_back({0, 0, std::min<std::uint64_t>(parameters.size_bytes, kMaxBatchBytes)});
+    return;
+  }
+  if (is_heavy) {
+    for (std::uint64_t offset = 0; offset <= parameters.size_bytes; offset += kMaxBatchBytes) {
+      regions_.push_back({0, offset, kMaxBatchBytes});
+    }
     return;
   }
   const std::uint64_t max_region_pages = random_.draw_boolean(0.1) ? 512 : 32;
@@ -45,6 +52,12 @@ WriteBatch RequestGenerator::draw_batch() {
   WriteBatch batch;
   batch.headroom_bytes = random_.draw_boolean(0.9) ? headroom_bytes_ : 0;
   batch.depends_on_previous = random_.draw_boolean(0.3);
+  if (is_heavy_ && random_.draw_boolean(0.7)) {
+    Extent extent = random_.draw_element(regions_);
+    extent.length /= random_.draw_integer(1, 2);
+    batch.add_borrowed_write(extent.stream_id, extent.offset, draw_payload(random_, extent.length));
+    return batch;
+  }
   // An unaligned discard counts as up to three extents, with up to two pages of zeros.
   const bool has_many_extents = random_.draw_boolean(0.01);
   const std::size_t extent_count = has_many_extents ? random_.draw_integer(0, kMaxBatchExtents / 3)

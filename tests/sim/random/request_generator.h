@@ -14,7 +14,10 @@ Bytes draw_payload(Random& random, std::size_t length);
 
 class RequestGenerator {
  public:
-  RequestGenerator(Random random, const VolumeParameters& parameters);
+  // With `is_heavy` the regions exceed the volume, and batches have up to kMaxBatchBytes.
+  RequestGenerator(Random random, const VolumeParameters& parameters, bool is_heavy);
+
+  [[nodiscard]] bool is_heavy() const { return is_heavy_; }
 
   WriteBatch draw_batch();
   ReadRequest draw_read();
@@ -26,6 +29,7 @@ class RequestGenerator {
   Extent draw_extent(std::uint64_t max_length);
 
   Random random_;
+  bool is_heavy_;
   std::vector<Extent> regions_;
   std::uint64_t headroom_bytes_ = 0;  // Makes the quota smaller than the regions.
   double discard_probability_;

@@ -75,6 +75,15 @@ RunOptions draw_run_options(std::uint64_t seed) {
   options.mean_fault_interval = random.draw_duration(200ms, 3s);
   options.client_count = random.draw_integer(2, 4);
   options.volume_count = random.draw_choice({1, 1, 2, 3});
+  options.has_faulty_memory =
+      options.fault_profile == FaultProfile::kMinorityLoss && random.draw_boolean(0.15);
+  options.is_heavy = !cluster.has_root && random.draw_boolean(0.01);
+  if (options.is_heavy) {
+    options.volume_count = 3;
+    options.fault_period /= 2;
+    cluster.tuning = {.scrub_pages_per_second = 200};
+    cluster.network.bytes_per_second = std::max(cluster.network.bytes_per_second, 200e6);
+  }
   return options;
 }
 
@@ -86,14 +95,16 @@ std::string format_run_options(const RunOptions& options) {
       "max_clock_rate_error={} election_timeout={}s max_uncommitted_pages={} "
       "max_follower_lag_pages={} max_retained_pages={} max_peer_queue_bytes={} "
       "max_client_queue_bytes={} max_waiting_bytes={} copy_chunk_pages={} max_latency={}s "
-      "has_retransmission_backoff={} dead_timeout={}s cell_size={}",
+      "has_retransmission_backoff={} dead_timeout={}s cell_size={} is_heavy={} "
+      "has_faulty_memory={}",
       static_cast<int>(options.fault_profile), cluster.has_root, cluster.node_count,
       cluster.failure_domain_count, options.volume_count, cluster.max_clock_rate_error,
       to_seconds(tuning.election_timeout), tuning.max_uncommitted_pages,
       tuning.max_follower_lag_pages, tuning.max_retained_pages, tuning.max_peer_queue_bytes,
       tuning.max_client_queue_bytes, tuning.max_waiting_bytes, tuning.copy_chunk_pages,
       to_seconds(cluster.network.max_latency), cluster.network.has_retransmission_backoff,
-      to_seconds(cluster.control_tuning.dead_timeout), cluster.control_tuning.cell_size);
+      to_seconds(cluster.control_tuning.dead_timeout), cluster.control_tuning.cell_size,
+      options.is_heavy, options.has_faulty_memory);
 }
 
 }  // namespace ramvol::sim

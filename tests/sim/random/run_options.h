@@ -25,6 +25,11 @@ struct RunOptions {
   Duration mean_fault_interval{};
   std::size_t client_count = 1;
   std::size_t volume_count = 1;
+  // Full volumes take the whole capacity of the segments, and large batches fill their log pools.
+  bool is_heavy = false;
+  // Bits flip in the segment of node 0. No other node loses its anchor, as that would be a second
+  // loss in the same group.
+  bool has_faulty_memory = false;
 };
 
 RunOptions draw_run_options(std::uint64_t seed);

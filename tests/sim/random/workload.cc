@@ -6,7 +6,10 @@
 namespace ramvol::sim {
 
 Workload::Workload(SimulatedCluster& cluster, const RunOptions& options, Random random)
-    : cluster_(cluster), fault_profile_(options.fault_profile), random_(random) {
+    : cluster_(cluster),
+      fault_profile_(options.fault_profile),
+      is_heavy_(options.is_heavy),
+      random_(random) {
   while (clients_.size() < options.client_count) {
     // Leadership follows a colocated writer, which would change the term.
     const bool is_colocated =
@@ -24,8 +27,8 @@ VolumeWorkload& Workload::add_volume(VolumeId volume_id) {
   const VolumeParameters& parameters = cluster_.get_volumes().at(volume_id).route.parameters;
   VolumeWorkload& volume = volumes_.emplace_back(
       VolumeWorkload{.volume_id = volume_id,
-                     .generator = RequestGenerator(random_.create_child(), parameters),
-                     .max_think_time = random_.draw_duration(1s, 6s),
+                     .generator = RequestGenerator(random_.create_child(), parameters, is_heavy_),
+                     .max_think_time = is_heavy_ ? 20s : random_.draw_duration(1s, 6s),
                      .may_be_deleted = parameters.ttl != Duration::zero()});
   const auto add_actors = [&](auto create_actor, std::size_t count) {
     for (; count > 0; --count) {
@@ -35,8 +38,12 @@ VolumeWorkload& Workload::add_volume(VolumeId volume_id) {
       actors_.back()->start_actor();
     }
   };
-  add_actors(create_block_writer, random_.draw_integer(1, 3));
-  add_actors(create_block_reader, random_.draw_integer(1, 3));
+  const bool uses_file_system =
+      parameters.kind == VolumeKind::kFiles && !is_heavy_ && random_.draw_boolean(0.3);
+  add_actors(uses_file_system ? create_file_writer : create_block_writer,
+             random_.draw_integer(1, 3));
+  add_actors(uses_file_system ? create_file_reader : create_block_reader,
+             random_.draw_integer(1, 3));
   return volume;
 }
 

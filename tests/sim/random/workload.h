@@ -1,10 +1,12 @@
 // The applications of a random run: competing writers and readers on each volume.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <memory>
 #include <vector>
 
+#include "sim/check/file_model.h"
 #include "sim/cluster/simulated_cluster.h"
 #include "sim/random/request_generator.h"
 #include "sim/random/run_options.h"
@@ -13,12 +15,18 @@ namespace ramvol::sim {
 
 class Actor;
 
+inline constexpr std::size_t kFileCount = 4;
+
 // The state that the actors of one volume share.
 struct VolumeWorkload {
   VolumeId volume_id{};
   RequestGenerator generator;
   Duration max_think_time{};
   std::vector<Actor*> actors;
+
+  // Only if the actors use the file system.
+  std::array<FileModel, kFileCount> files;
+  std::uint64_t max_writer_term = 0;
 
   // The operator sets these before it tries, so they say which errors are legitimate.
   bool may_be_sealed = false;
@@ -54,6 +62,7 @@ class Workload {
  private:
   SimulatedCluster& cluster_;
   FaultProfile fault_profile_;
+  bool is_heavy_;
   Random random_;
   std::vector<SimulatedClient*> clients_;
   std::deque<VolumeWorkload> volumes_;

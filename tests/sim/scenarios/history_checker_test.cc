@@ -136,6 +136,13 @@ TEST_F(HistoryChecker, RejectsAWrongClaimOfNoChange) {
   EXPECT_FALSE(is_valid());
 }
 
+TEST_F(HistoryChecker, RejectsAChangeAfterAReadThatReportedTheSeal) {
+  add_write(writer, "bb", create_error(ErrorCode::kUnknownOutcome));
+  add_read("aa", 2).result.is_sealed = true;
+  add_read("bb", 3);
+  EXPECT_FALSE(is_valid());
+}
+
 TEST_F(HistoryChecker, RejectsTwoWritersInOneTerm) {
   add_attachment(1);
   EXPECT_FALSE(is_valid());
