@@ -45,11 +45,12 @@ class RootClient : public VolumeLocator {
   // Creates a cluster from the nodes at the seed addresses, which must be at least 3 and must all
   // answer. Succeeds once all of them are up, so that volumes can be created. Fails with
   // kAlreadyExists if one of them belongs to a cluster. Other nodes join through their own seeds.
+  // Each of its four steps has operation_timeout.
   void init_cluster(Callback<ClusterId> callback);
 
   // Replaces a root group that has lost its majority by a new one, which rebuilds its records from
   // the nodes' reports. Fails with kInvalidArgument if a root leader answers. Returns the new
-  // epoch. Takes up to twice operation_timeout.
+  // epoch. Waits for a leader first, so it takes more than operation_timeout.
   void recover_root(Callback<std::uint64_t> callback);
 
   // Succeeds once all three replicas exist. The limits are in root/limits.h.

@@ -1,0 +1,85 @@
+// Searches for the root leader in rounds. A round probes the hinted leader, the root's members and
+// a few other nodes, one after another, and does not wait long for any of them. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "root/rpc_channel.h"
+
+namespace ramvol {
+
+class LeaderFinder {
+ public:
+  struct Options {
+    // A node sends its view with each probe, and backs off further, because it never gives up.
+    bool is_node = false;
+    std::function<void(const control::ClusterView&)> handle_view;  // Optional.
+    std::function<void(const Address&)> handle_leader;             // The search has stopped.
+  };
+
+  // `channel` must not call back after the finder is destroyed.
+  LeaderFinder(Runtime& runtime, RpcChannel& channel, Options options);
+
+  void add_address(const Address& address);
+  void add_view(const control::ClusterView& view);
+
+  // Does nothing while a search is running.
+  void start_search();
+  void stop_search();
+
+  [[nodiscard]] const std::vector<Address>& get_addresses() const { return addresses_; }
+
+  // Returns whether the current search has found that waiting for a leader is pointless: the
+  // credential is rejected, or nothing listens at any known address.
+  [[nodiscard]] bool has_failed() const;
+
+  // Says why the current search has not found a leader.
+  [[nodiscard]] Error describe_failure() const;
+
+ private:
+  struct Candidate {
+    bool is_probing = false;
+    std::uint64_t probed_round = 0;
+    std::uint64_t result_round = 0;  // The round in which the next two fields were set.
+    std::optional<RpcFailure> failure;
+    Incarnation incarnation;
+  };
+
+  struct Tally {
+    std::size_t answered_count = 0;
+    std::size_t refused_count = 0;
+    std::size_t unauthenticated_count = 0;
+  };
+
+  void start_round();
+  void enqueue_root_members();
+  void probe_next_candidate();
+  void handle_probe_result(const Address& address, const RpcResult& result);
+  [[nodiscard]] Duration get_backoff();
+  // Returns null unless `address` has answered or failed during the current search.
+  [[nodiscard]] const Candidate* find_result(const Address& address) const;
+  [[nodiscard]] Tally count_results() const;
+
+  Runtime& runtime_;
+  RpcChannel& channel_;
+  Options options_;
+  TimerQueue timers_;
+  TimerId timer_;
+  control::ClusterView view_;
+  std::vector<Address> addresses_;
+  std::map<Address, Candidate> candidates_;
+  std::size_t address_cursor_;
+  std::deque<Address> round_queue_;
+  std::uint64_t round_ = 0;
+  std::uint64_t first_round_ = 0;  // Of the current search.
+  Time start_time_{};
+  bool is_searching_ = false;
+  bool is_backing_off_ = false;
+};
+
+}  // namespace ramvol
