@@ -94,8 +94,10 @@ void RootBootstrap::send_probe(const Address& address) {
   channel_.get_rpc_channel().send_request(
       address, std::move(request), timeout, [this, address](const RpcResult& result) {
         if (result && result->has_probe()) {
-          // A removed node, and any node that answers a token, does not give its address.
-          if (const auto& node = result->probe(); !node.address().empty()) {
+          const control::ProbeResponse& node = result->probe();
+          if (node.address().empty()) {
+            is_unauthenticated_ = true;  // The credential is a token.
+          } else if (!node.is_removed()) {
             nodes_[decode_record<Address>(node.address())] = node;
           }
         } else if (!result && result.error() == RpcFailure::kUnauthenticated) {
@@ -128,8 +130,8 @@ void RootBootstrap::plan_first_root() {
                       silent_addresses_.front())});
   } else if (nodes_.size() < kReplicaCount || nodes_.size() > kMaxNodeCount) {
     fail({ErrorCode::kInvalidArgument,
-          fmt::format("a cluster needs {} to {} nodes with different advertised addresses and the "
-                      "cluster secret, but the seeds name node_count={}",
+          fmt::format("a cluster needs {} to {} nodes with different advertised addresses, "
+                      "but the seeds name node_count={}",
                       kReplicaCount, kMaxNodeCount, nodes_.size())});
   } else {
     make_plan(encode_record(generate_random_id<ClusterId>(runtime_)), 1);

@@ -1,0 +1,57 @@
+#include "daemon/daemon.h"
+
+#include <utility>
+
+#include "base/error.h"
+#include "root/limits.h"
+#include "root/node_agent.h"
+#include "wire/frame_type.h"
+
+namespace ramvol {
+
+Result<std::unique_ptr<Daemon>> Daemon::open(Runtime& runtime, MutableBytes memory,
+                                             DaemonOptions options) {
+  RAMVOL_RETURN_IF_ERROR(validate_node_names(options.node.name, options.node.failure_domain));
+  auto data_plane = DataPlane::open(runtime, memory,
+                                    {.incarnation = options.node.incarnation,
+                                     .tuning = options.tuning,
+                                     .hooks = std::move(options.hooks)});
+  RAMVOL_RETURN_IF_ERROR(data_plane);
+  auto agent = std::make_unique<NodeAgent>(
+      runtime, **data_plane,
+      NodeAgentOptions{.node = std::move(options.node),
+                       .tuning = options.control_tuning,
+                       .request_upgrade = std::move(options.request_upgrade)});
+  std::unique_ptr<Daemon> daemon(new Daemon(std::move(*data_plane), std::move(agent)));
+  runtime.set_accept_handler(*daemon);
+  return daemon;
+}
+
+Daemon::Daemon(std::unique_ptr<DataPlane> data_plane, std::unique_ptr<NodeAgent> agent)
+    : data_plane_(std::move(data_plane)), agent_(std::move(agent)) {}
+
+Daemon::~Daemon() = default;
+
+void Daemon::handle_accept(ConnectionId connection_id, const Principal& principal) {
+  data_plane_->handle_accept(connection_id, principal);
+  agent_->handle_accept(connection_id, principal);
+}
+
+void Daemon::handle_frame(ConnectionId connection_id, const Frame& frame) {
+  if (frame.type == FrameType::kControl) {
+    agent_->handle_frame(connection_id, frame);
+    return;
+  }
+  if (frame.type == FrameType::kHello) {
+    // The data plane may close a data connection, and the agent would not be told.
+    agent_->handle_close(connection_id, CloseReason::kBroken);
+  }
+  data_plane_->handle_frame(connection_id, frame);
+}
+
+void Daemon::handle_close(ConnectionId connection_id, CloseReason reason) {
+  data_plane_->handle_close(connection_id, reason);
+  agent_->handle_close(connection_id, reason);
+}
+
+}  // namespace ramvol

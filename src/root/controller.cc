@@ -1,0 +1,202 @@
+#include "root/controller.h"
+
+#include <utility>
+
+#include "base/error.h"
+#include "root/limits.h"
+#include "root/replica_reports.h"
+
+namespace ramvol {
+
+Controller::Parts::Parts(ControllerContext& context, const control::ClusterView& view)
+    : membership(context, view),
+      creator(context, membership),
+      rebuilder(context),
+      reconciler(context, creator, rebuilder),
+      upgrader(context, membership),
+      refresher(context, membership),
+      summarizer(context, reconciler, rebuilder, upgrader) {
+  membership.registration_observer = [this](const Node& node) {
+    upgrader.handle_registration(node);
+    rebuilder.retry_blocked_volumes();
+  };
+}
+
+Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning& tuning,
+                       LeadershipId leadership_id, std::uint64_t epoch)
+    : leadership_id_(leadership_id),
+      timers_(runtime),
+      store_(runtime, host, get_root_volume_id(epoch), leadership_id),
+      state_(store_, epoch, tuning.cell_size),
+      context_{runtime, tuning, timers_, store_, state_} {}
+
+Result<std::unique_ptr<Controller>> Controller::load(Runtime& runtime, ReplicaHost& host,
+                                                     const ControlTuning& tuning,
+                                                     LeadershipId leadership_id,
+                                                     const control::ClusterView& view) {
+  std::unique_ptr<Controller> controller(
+      new Controller(runtime, host, tuning, leadership_id, view.epoch()));
+  RAMVOL_RETURN_IF_ERROR(controller->state_.load_records());
+  apply_root_configuration(controller->state_, decode_configuration(view.configuration()));
+  controller->parts_.emplace(controller->context_, view);
+  return controller;
+}
+
+Time Controller::poll() {
+  parts_->membership.advance_clock();
+  parts_->reconciler.reconcile_dirty_volumes();
+  parts_->refresher.run_ready_functions();
+  store_.flush();
+  if (state_.has_dirty_volumes()) {
+    context_.runtime.request_poll();
+  }
+  return context_.runtime.get_time() + Membership::kMaxClockStep / 2;
+}
+
+void Controller::resign() {
+  control::Response response;
+  response.mutable_interrupted();
+  for (const RequestOrigin& origin : context_.open_requests) {
+    send_response(context_.runtime, origin, response);
+  }
+  parts_->membership.end_sessions();
+}
+
+void Controller::respond_as_leader(const RequestOrigin& origin, control::Response response) {
+  context_.open_requests.insert(origin);
+  context_.respond(origin, std::move(response));
+}
+
+void Controller::handle_request(const RequestOrigin& origin, const Principal& principal,
+                                const control::Request& request) {
+  context_.open_requests.insert(origin);
+  Parts& parts = *parts_;
+  switch (request.body_case()) {
+    case control::Request::kCreateVolume:
+      return parts.creator.create_volume(origin, request.create_volume(),
+                                         Duration(std::max<std::int64_t>(0, request.timeout_ns())));
+    case control::Request::kDeleteVolumeId:
+      if (const auto volume = find_active_volume(VolumeId{request.delete_volume_id()})) {
+        context_.delete_volume(**volume);
+      }
+      return context_.respond_done(origin, {});
+    case control::Request::kLocateVolumeId:
+      return respond_with_route(origin, {}, find_active_volume(VolumeId{request.locate_volume_id()}));
+    case control::Request::kFindVolumeName:
+      return respond_with_route(origin, principal, find_active_volume(request.find_volume_name()));
+    case control::Request::kInspectVolumeName:
+      return inspect_volume(origin, request.inspect_volume_name());
+    case control::Request::kListVolumesAfter:
+      return respond_after_refresh(origin, {}, [&, name = request.list_volumes_after()](auto& out) {
+        *out.mutable_volume_page() = parts.summarizer.list_volumes_after(name);
+      });
+    case control::Request::kListNodes:
+      return respond_after_refresh(origin, state_.list_nodes(), [&](auto& out) {
+        *out.mutable_node_list() = parts.summarizer.list_nodes();
+      });
+    case control::Request::kGetStatus:
+      return respond_after_refresh(origin, {}, [&](auto& out) {
+        *out.mutable_status() = parts.summarizer.summarize_cluster(parts.membership.get_view());
+      });
+    case control::Request::kDrainNode:
+      return context_.respond_done(origin,
+                                   parts.membership.drain_node(request.drain_node().name(),
+                                                               request.drain_node().is_draining()));
+    case control::Request::kRemoveNodeName:
+      return remove_node(origin, request.remove_node_name());
+    case control::Request::kStartUpgrade:
+      return context_.respond_done(origin, parts.upgrader.start_upgrade(request.start_upgrade()));
+    case control::Request::kCancelUpgrade:
+      parts.upgrader.cancel_upgrade();
+      return context_.respond_done(origin, {});
+    default:
+      return context_.respond_done(
+          origin, make_error(ErrorCode::kInvalidArgument,
+                             "the root leader runs version={}, which does not know this request",
+                             RAMVOL_VERSION));
+  }
+}
+
+Result<Volume*> Controller::find_active_volume(const std::string& name) {
+  RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
+  Volume* volume = state_.find_volume_by_name(name);
+  if (volume == nullptr || volume->phase != control::PHASE_ACTIVE) {
+    return make_error(ErrorCode::kNotFound, "volume={} does not exist; see `ramvol volume list`",
+                      name);
+  }
+  return volume;
+}
+
+Result<Volume*> Controller::find_active_volume(VolumeId volume_id) {
+  Volume* volume = state_.find_volume(volume_id);
+  const bool is_of_this_epoch = get_value(volume_id) >> kRootEpochShift == state_.get_epoch();
+  if (volume == nullptr && !is_of_this_epoch) {
+    return make_error(ErrorCode::kNoQuorum,
+                      "no node has reported volume_id={} since the root group was recovered",
+                      volume_id);
+  }
+  if (volume == nullptr || volume->phase != control::PHASE_ACTIVE || volume->is_root()) {
+    return make_error(ErrorCode::kNotFound, "volume_id={} was deleted", volume_id);
+  }
+  return volume;
+}
+
+void Controller::respond_with_route(const RequestOrigin& origin, const Principal& principal,
+                                    const Result<Volume*>& volume) {
+  // A token does not learn which other names exist.
+  if (principal.token_volume_id && (!volume || (*volume)->volume_id != principal.token_volume_id)) {
+    context_.respond_done(origin, make_token_error());
+  } else if (volume) {
+    context_.respond_with_route(origin, **volume);
+  } else {
+    context_.respond(origin, encode_error(volume.error()));
+  }
+}
+
+void Controller::inspect_volume(const RequestOrigin& origin, const std::string& name) {
+  std::vector<Node*> nodes;
+  std::optional<VolumeId> volume_id;
+  if (const auto volume = find_active_volume(name)) {
+    volume_id = (*volume)->volume_id;
+    std::ranges::transform((*volume)->replicas, std::back_inserter(nodes), &Replica::node);
+  }
+  parts_->refresher.run_after_refresh(nodes, volume_id, [this, origin, name] {
+    const auto volume = find_active_volume(name);
+    if (!volume) {
+      context_.respond(origin, encode_error(volume.error()));
+      return;
+    }
+    control::Response response;
+    *response.mutable_volume() = parts_->summarizer.summarize_volume(**volume);
+    response.mutable_volume()->set_used_bytes((*volume)->get_used_bytes());
+    context_.respond(origin, std::move(response));
+  });
+}
+
+void Controller::remove_node(const RequestOrigin& origin, const std::string& name) {
+  std::vector<Node*> nodes;
+  if (Node* node = state_.find_node_by_name(name)) {
+    nodes.push_back(node);
+  }
+  parts_->refresher.run_after_refresh(nodes, std::nullopt, [this, origin, name] {
+    context_.respond_done(origin, parts_->membership.remove_node(name));
+  });
+}
+
+void Controller::respond_after_refresh(const RequestOrigin& origin, const std::vector<Node*>& nodes,
+                                       std::function<void(control::Response&)> fill_response) {
+  parts_->refresher.run_after_refresh(nodes, std::nullopt,
+                                      [this, origin, fill_response = std::move(fill_response)] {
+                                        control::Response response;
+                                        fill_response(response);
+                                        context_.respond(origin, std::move(response));
+                                      });
+}
+
+tl::unexpected<Error> make_token_error() {
+  return make_error(ErrorCode::kPermissionDenied,
+                    "a token gives access only to the content of its own volume; this request "
+                    "needs the cluster secret");
+}
+
+}  // namespace ramvol

@@ -1,0 +1,43 @@
+// Brings each dirty volume one step closer to its record. Every step is idempotent and starts from
+// the current state, so lost, repeated and reordered commands only cost time. Not thread-safe.
+#pragma once
+
+#include <array>
+#include <set>
+
+#include "root/controller_context.h"
+#include "root/rebuilder.h"
+#include "root/volume_creator.h"
+
+namespace ramvol {
+
+class Reconciler {
+ public:
+  Reconciler(ControllerContext& context, VolumeCreator& creator, Rebuilder& rebuilder)
+      : context_(context), state_(context.state), creator_(creator), rebuilder_(rebuilder) {}
+
+  // Reconciles a bounded number of volumes. Some may stay dirty.
+  void reconcile_dirty_volumes();
+
+  // The active volumes in `state` as of their last reconciliation, without the root group.
+  [[nodiscard]] const std::set<VolumeId>& get_volume_ids(control::VolumeState state) const {
+    return volume_ids_by_state_[state];
+  }
+
+ private:
+  void reconcile_volume(Volume& volume);
+  void release_removed_replicas(Volume& volume);
+  void update_state(Volume& volume);
+  void set_counted_state(Volume& volume, std::optional<control::VolumeState> state);
+  void drive_intent(Volume& volume);
+  void revisit_later(const Volume& volume);
+
+  ControllerContext& context_;
+  ClusterState& state_;
+  VolumeCreator& creator_;
+  Rebuilder& rebuilder_;
+  std::array<std::set<VolumeId>, control::VolumeState_ARRAYSIZE> volume_ids_by_state_;
+  std::set<VolumeId> revisited_ids_;  // Volumes that wait for a timeout or repeat a command.
+};
+
+}  // namespace ramvol

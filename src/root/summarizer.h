@@ -1,0 +1,36 @@
+// Describes volumes, nodes and the cluster for users.
+#pragma once
+
+#include <string>
+
+#include "root/reconciler.h"
+#include "root/upgrader.h"
+
+namespace ramvol {
+
+class Summarizer {
+ public:
+  Summarizer(ControllerContext& context, const Reconciler& reconciler, const Rebuilder& rebuilder,
+             const Upgrader& upgrader)
+      : context_(context),
+        state_(context.state),
+        reconciler_(reconciler),
+        rebuilder_(rebuilder),
+        upgrader_(upgrader) {}
+
+  [[nodiscard]] control::VolumeSummary summarize_volume(const Volume& volume) const;
+  [[nodiscard]] control::VolumePage list_volumes_after(const std::string& name) const;
+  [[nodiscard]] control::NodeList list_nodes() const;
+  [[nodiscard]] control::ClusterStatus summarize_cluster(const control::ClusterView& view) const;
+
+ private:
+  [[nodiscard]] const Volume& get_root_volume() const;
+
+  ControllerContext& context_;
+  ClusterState& state_;
+  const Reconciler& reconciler_;
+  const Rebuilder& rebuilder_;
+  const Upgrader& upgrader_;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,200 @@
+#include "root/upgrader.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "root/limits.h"
+#include "root/state_names.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kStepInterval = 25ms;
+constexpr std::size_t kMaxCandidatesPerStep = 16;
+constexpr std::size_t kMaxFailureLength = 1024;
+
+}  // namespace
+
+Upgrader::Upgrader(ControllerContext& context, Membership& membership)
+    : context_(context), state_(context.state), membership_(membership) {
+  schedule_step();
+}
+
+std::uint64_t Upgrader::get_upgrade_id() const {
+  return state_.get_upgrade().request().upgrade_id();
+}
+
+bool Upgrader::is_upgraded(const Node& node) const {
+  return node.registration.upgrade_id() == get_upgrade_id() &&
+         node.registration.upgrade_failure().empty();
+}
+
+bool Upgrader::is_restarting(const Node& node) const {
+  return node.registration.pending_upgrade_id() != 0;
+}
+
+Result<void> Upgrader::start_upgrade(const control::StartUpgradeRequest& request) {
+  RAMVOL_RETURN_IF_ERROR(validate_upgrade_request(request));
+  if (request.upgrade_id() == get_upgrade_id()) {
+    return {};
+  }
+  if (state_.get_upgrade().state() == control::UPGRADE_RUNNING) {
+    return make_error(ErrorCode::kBusy,
+                      "an upgrade to daemon_path=\"{}\" is running; wait for it or cancel it",
+                      absl::CHexEscape(state_.get_upgrade().request().daemon_path()));
+  }
+  spdlog::info("upgrade to daemon_path=\"{}\" starts", absl::CHexEscape(request.daemon_path()));
+  control::UpgradeRecord record;
+  *record.mutable_request() = request;
+  record.set_state(control::UPGRADE_RUNNING);
+  state_.set_upgrade(std::move(record));
+  next_restart_time_ = {};
+  wait_reason_.clear();
+  schedule_step();
+  return {};
+}
+
+void Upgrader::cancel_upgrade() {
+  if (state_.get_upgrade().state() == control::UPGRADE_RUNNING) {
+    finish_upgrade(control::UPGRADE_CANCELLED);
+  }
+}
+
+void Upgrader::handle_registration(const Node& node) {
+  const control::Registration& registration = node.registration;
+  if (registration.upgrade_id() == get_upgrade_id() && !registration.upgrade_failure().empty() &&
+      state_.get_upgrade().state() != control::UPGRADE_FAILED) {
+    finish_upgrade(control::UPGRADE_FAILED, fmt::format("node={} rolled back: {}", node.get_name(),
+                                                        registration.upgrade_failure()));
+  }
+}
+
+void Upgrader::finish_upgrade(control::UpgradeState state, const std::string& failure) {
+  spdlog::log(failure.empty() ? spdlog::level::info : spdlog::level::err, "upgrade is {} {}",
+              get_state_name(state), absl::CHexEscape(failure));
+  control::UpgradeRecord record = state_.get_upgrade();
+  record.set_state(state);
+  record.set_failure(failure.substr(0, kMaxFailureLength));
+  state_.set_upgrade(std::move(record));
+}
+
+void Upgrader::schedule_step() {
+  context_.timers.reschedule(step_timer_, kStepInterval, [this] { run_step(); });
+}
+
+void Upgrader::run_step() {
+  if (state_.get_upgrade().state() != control::UPGRADE_RUNNING) {
+    return;
+  }
+  schedule_step();
+  if (membership_.is_warming_up()) {
+    return;
+  }
+  std::vector<Node*> candidates;
+  const Node* restarting_node = nullptr;
+  bool has_succeeded = false;
+  for (Node* node : state_.get_topology().nodes) {
+    if (node->liveness == Liveness::kDead && is_restarting(*node) && !node->is_refusing &&
+        node->registration.pending_upgrade_id() == get_upgrade_id()) {
+      finish_upgrade(control::UPGRADE_FAILED,
+                     fmt::format("node={} did not return after its restart", node->get_name()));
+      return;
+    }
+    if (is_upgraded(*node)) {
+      has_succeeded = true;
+    } else if (node->liveness != Liveness::kDead && is_restarting(*node)) {
+      restarting_node = node;
+    } else if (node->liveness != Liveness::kDead) {
+      candidates.push_back(node);
+    }
+  }
+  if (restarting_node == nullptr && candidates.empty()) {
+    finish_upgrade(control::UPGRADE_DONE);
+    return;
+  }
+  // Until the new binary has worked once, only one node at a time gets it.
+  if (restarting_node != nullptr && (!has_succeeded || candidates.empty())) {
+    wait_reason_ = fmt::format("node={} is restarting", restarting_node->get_name());
+    return;
+  }
+  const Time now = context_.runtime.get_time();
+  for (std::size_t count = 0;
+       count < std::min(candidates.size(), kMaxCandidatesPerStep) && now >= next_restart_time_;
+       ++count) {
+    Node& node = *candidates[candidate_cursor_++ % candidates.size()];
+    const std::optional<std::string> obstacle = find_obstacle(node);
+    wait_reason_ = obstacle.value_or("");
+    if (!obstacle) {
+      restart_node(node);
+      if (!has_succeeded) {
+        return;
+      }
+    }
+  }
+}
+
+std::optional<std::string> Upgrader::find_obstacle(const Node& node) const {
+  if (!node.is_connected()) {
+    return fmt::format("node={} is not up", node.get_name());
+  }
+  for (const VolumeId volume_id : node.volume_ids) {
+    const Volume& volume = *state_.find_volume(volume_id);
+    const auto is_possible = [](const Replica& replica) {
+      return !replica.is_destroyed() && !replica.node->is_dead_or_gone();
+    };
+    const bool has_voter_here = std::ranges::any_of(volume.replicas, [&](const Replica& replica) {
+      return replica.node == &node && replica.is_voter();
+    });
+    if (volume.phase != control::PHASE_ACTIVE || !has_voter_here ||
+        !volume.has_quorum(is_possible)) {
+      continue;
+    }
+    const Replica* leader = volume.find_leader();
+    if (leader == nullptr || !volume.has_quorum([&](const Replica& replica) {
+          return replica.node != &node && replica.is_reachable() &&
+                 !is_restarting(*replica.node) && is_current(*leader, replica);
+        })) {
+      return fmt::format("volume={} needs node={} for its quorum", volume.get_name(),
+                         node.get_name());
+    }
+  }
+  return std::nullopt;
+}
+
+void Upgrader::restart_node(Node& node) {
+  const control::StartUpgradeRequest& request = state_.get_upgrade().request();
+  next_restart_time_ = std::max(next_restart_time_, context_.runtime.get_time() - kStepInterval) +
+                       std::chrono::duration_cast<Duration>(1s / request.nodes_per_second());
+  // The node's next registration replaces this, and so tells whether the command arrived.
+  node.registration.set_pending_upgrade_id(request.upgrade_id());
+  control::NodeCommand command;
+  command.mutable_upgrade_daemon()->set_upgrade_id(request.upgrade_id());
+  command.mutable_upgrade_daemon()->set_daemon_path(request.daemon_path());
+  context_.send_command(node, std::move(command));
+}
+
+control::UpgradeStatus Upgrader::get_status() const {
+  const control::UpgradeRecord& record = state_.get_upgrade();
+  control::UpgradeStatus status;
+  if (record.state() == control::UPGRADE_NONE) {
+    return status;
+  }
+  status.set_upgrade_id(get_upgrade_id());
+  status.set_state(record.state());
+  status.set_daemon_path(record.request().daemon_path());
+  status.set_reason(record.state() == control::UPGRADE_RUNNING ? wait_reason_ : record.failure());
+  for (const auto& [incarnation, node] : state_.get_nodes()) {
+    if (node.liveness == Liveness::kDead) {
+      status.set_skipped_count(status.skipped_count() + 1);
+    } else if (!node.is_gone()) {
+      status.set_node_count(status.node_count() + 1);
+      status.set_upgraded_count(status.upgraded_count() + (is_upgraded(node) ? 1 : 0));
+    }
+  }
+  return status;
+}
+
+}  // namespace ramvol

@@ -1,0 +1,91 @@
+#include "root/volume_health.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace ramvol {
+namespace {
+
+bool is_grace_period_over(const Volume& volume, Time now) {
+  return volume.leaderless_time && now - *volume.leaderless_time >= kElectionGracePeriod;
+}
+
+bool is_lost(const Volume& volume, Time now) {
+  // Version 0 is a volume of which a recovered root has seen only a learner.
+  if (volume.configuration_version == 0 || volume.has_quorum(std::not_fn(&Replica::is_destroyed))) {
+    return false;
+  }
+  const auto is_survivor = [&](const Replica& replica) {
+    return !volume.is_removed(replica) && !replica.is_destroyed();
+  };
+  if (!volume.has_pending_intent() || std::ranges::count_if(volume.replicas, is_survivor) < 2) {
+    return true;
+  }
+  // The group may be further through a membership change than its reports show. If so, its
+  // survivors can elect a leader.
+  return is_grace_period_over(volume, now) &&
+         std::ranges::all_of(volume.replicas, [&](const Replica& replica) {
+           return !is_survivor(replica) || replica.node->is_connected();
+         });
+}
+
+}  // namespace
+
+control::VolumeState assess_volume(const Volume& volume, Time now) {
+  if (is_lost(volume, now)) {
+    return control::VOLUME_LOST;
+  }
+  const Replica* leader = volume.find_leader();
+  if (leader == nullptr) {
+    const bool is_electing =
+        volume.has_quorum(std::mem_fn(&Replica::is_reachable)) && !is_grace_period_over(volume, now);
+    return is_electing ? control::VOLUME_DEGRADED : control::VOLUME_UNAVAILABLE;
+  }
+  const bool is_healthy = std::ranges::all_of(volume.replicas, [&](const Replica& replica) {
+    return !replica.is_voter() || (replica.is_reachable() && is_current(*leader, replica));
+  });
+  return is_healthy ? control::VOLUME_HEALTHY : control::VOLUME_DEGRADED;
+}
+
+std::string_view get_replica_condition(const Volume& volume, const Replica& replica) {
+  if (replica.is_destroyed()) {
+    return replica.is_absent() ? "gone" : "corrupt";
+  }
+  if (!replica.node->is_connected()) {
+    return replica.node->is_dead_or_gone() ? "dead" : "silent";
+  }
+  if (!replica.observation || !replica.observation->is_whole) {
+    return "behind";
+  }
+  const Replica* leader = volume.find_leader();
+  if (leader == nullptr || is_current(*leader, replica)) {
+    return "current";
+  }
+  return is_responsive(*leader, replica) ? "behind" : "silent";
+}
+
+std::string describe_volume_state(const Volume& volume, control::VolumeState state) {
+  if (state == control::VOLUME_HEALTHY) {
+    return {};
+  }
+  std::vector<std::string> causes;
+  for (const Replica& replica : volume.replicas) {
+    const std::string_view condition = get_replica_condition(volume, replica);
+    if (replica.is_voter() && condition != "current") {
+      causes.push_back(
+          fmt::format("the replica on {} is {}", replica.node->get_name(), condition));
+    }
+  }
+  if (state == control::VOLUME_LOST) {
+    causes.emplace_back(
+        "a majority is gone for good; `ramvol volume salvage` copies a remaining replica, which "
+        "may lack acknowledged writes");
+  } else if (state == control::VOLUME_UNAVAILABLE) {
+    causes.emplace_back("no leader has a majority; the volume resumes when one returns");
+  } else if (volume.find_leader() == nullptr) {
+    causes.emplace_back("a leader is being elected");
+  }
+  return fmt::format("{}", fmt::join(causes, "; "));
+}
+
+}  // namespace ramvol
