@@ -20,7 +20,7 @@ struct NodeCounts {
   std::size_t eligible_count = 0;  // See Node::is_eligible().
   std::size_t reconnecting_count = 0;
   std::size_t connected_count = 0;
-  std::size_t silent_count = 0;                          // Suspect or dead.
+  std::size_t silent_count = 0;                            // Suspect or dead.
   std::map<std::string, std::size_t> available_by_domain;  // See Node::is_available(). No zeros.
 };
 

@@ -81,7 +81,8 @@ void Controller::handle_request(const RequestOrigin& origin, const Principal& pr
       }
       return context_.respond_done(origin, {});
     case control::Request::kLocateVolumeId:
-      return respond_with_route(origin, {}, find_active_volume(VolumeId{request.locate_volume_id()}));
+      return respond_with_route(origin, {},
+                                find_active_volume(VolumeId{request.locate_volume_id()}));
     case control::Request::kFindVolumeName:
       return respond_with_route(origin, principal, find_active_volume(request.find_volume_name()));
     case control::Request::kInspectVolumeName:

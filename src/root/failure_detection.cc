@@ -57,9 +57,9 @@ void Membership::check_node(Node& node) {
     probe_node(node);
     delay = tuning.heartbeat_interval;
     if (node.liveness != Liveness::kDead) {
-      delay = std::min(delay, node.liveness == Liveness::kReconnecting
-                                  ? reconnect_time_left
-                                  : tuning.dead_timeout - silence);
+      delay =
+          std::min(delay, node.liveness == Liveness::kReconnecting ? reconnect_time_left
+                                                                   : tuning.dead_timeout - silence);
     }
   }
   schedule_check(node, std::max(delay, kMinCheckDelay));

@@ -24,8 +24,8 @@ class LocalState {
   // the epoch changed.
   bool learn_view(const control::ClusterView& view);
 
-  // The same for a view from the root leader, whose sample of nodes replaces the stored one. Deletes
-  // the replica of any root group that this leader's has superseded.
+  // The same for a view from the root leader, whose sample of nodes replaces the stored one.
+  // Deletes the replica of any root group that this leader's has superseded.
   void learn_leader_view(const control::ClusterView& view);
 
   // Returns the plan that holds this node's claim, which is `plan` if no other has it.

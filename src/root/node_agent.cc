@@ -52,8 +52,8 @@ Controller* NodeAgent::update_controller() {
   if (controller_ || !leadership_id || runtime_.get_time() < next_load_time_) {
     return controller_.get();
   }
-  auto controller = Controller::load(runtime_, host_, options_.tuning, *leadership_id,
-                                     local_state_.get_view());
+  auto controller =
+      Controller::load(runtime_, host_, options_.tuning, *leadership_id, local_state_.get_view());
   if (!controller) {
     spdlog::warn("cannot load the root records yet: {}", format_error(controller.error()));
     next_load_time_ = runtime_.get_time() + kLoadRetryDelay;

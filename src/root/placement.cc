@@ -79,7 +79,8 @@ std::vector<std::size_t> list_cells(const Topology& topology, const PlacementReq
     return {};
   }
   const Node* pinned_node = request.kept_nodes.empty() ? nullptr : request.kept_nodes.front();
-  if (request.near_node != nullptr && can_take_replica(*request.near_node, request, Horizon::kNow)) {
+  if (request.near_node != nullptr &&
+      can_take_replica(*request.near_node, request, Horizon::kNow)) {
     pinned_node = request.near_node;
   }
   if (pinned_node != nullptr) {

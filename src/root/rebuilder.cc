@@ -82,8 +82,8 @@ bool Rebuilder::is_mass_silence() const {
 
 void Rebuilder::run_step() {
   const Time now = context_.runtime.get_time();
-  const auto rate_interval = std::chrono::duration_cast<Duration>(
-      1s / context_.tuning.mass_silence_rebuilds_per_second);
+  const auto rate_interval =
+      std::chrono::duration_cast<Duration>(1s / context_.tuning.mass_silence_rebuilds_per_second);
   std::size_t plan_count = 0;
   for (auto next = queue_.lower_bound(cursor_); next != queue_.end();) {
     if (plan_count == kMaxPlansPerStep) {

@@ -89,7 +89,8 @@ void Reconciler::update_state(Volume& volume) {
   // The log leaves out the short gaps of daemon restarts and root failovers.
   const bool is_failing = state >= control::VOLUME_UNAVAILABLE;
   const control::VolumeState logged_state = is_failing ? state : control::VOLUME_HEALTHY;
-  if (logged_state != volume.logged_state && (!is_in_grace_period || state == control::VOLUME_LOST)) {
+  if (logged_state != volume.logged_state &&
+      (!is_in_grace_period || state == control::VOLUME_LOST)) {
     volume.logged_state = logged_state;
     spdlog::log(is_failing ? spdlog::level::err : spdlog::level::info, "volume={} is {}{}{}",
                 volume.get_name(), get_state_name(state), is_failing ? ": " : " again",

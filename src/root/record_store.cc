@@ -88,7 +88,8 @@ void RecordStore::remove_record(const RecordLocation& location) {
 }
 
 void RecordStore::set_free_bytes(std::uint32_t page_index, std::size_t free_bytes) {
-  pages_by_free_bytes_.erase({std::exchange(pages_[page_index].free_bytes, free_bytes), page_index});
+  pages_by_free_bytes_.erase(
+      {std::exchange(pages_[page_index].free_bytes, free_bytes), page_index});
   pages_by_free_bytes_.emplace(free_bytes, page_index);
 }
 
@@ -137,15 +138,15 @@ void RecordStore::flush() {
   if (dirty_pages_.empty()) {
     return;
   }
-  host_.propose_write(volume_id_, leadership_id_, encode_dirty_pages(),
-                      guard_callback([this, batch_count = ++proposed_batch_count_] {
-                        while (!waiting_functions_.empty() &&
-                               waiting_functions_.front().first <= batch_count) {
-                          waiting_functions_.front().second();
-                          waiting_functions_.pop_front();
-                        }
-                        committed_batch_count_ = std::max(committed_batch_count_, batch_count);
-                      }));
+  host_.propose_write(
+      volume_id_, leadership_id_, encode_dirty_pages(),
+      guard_callback([this, batch_count = ++proposed_batch_count_] {
+        while (!waiting_functions_.empty() && waiting_functions_.front().first <= batch_count) {
+          waiting_functions_.front().second();
+          waiting_functions_.pop_front();
+        }
+        committed_batch_count_ = std::max(committed_batch_count_, batch_count);
+      }));
   dirty_pages_.clear();
 }
 

@@ -235,9 +235,8 @@ void RootSession::run_scan() {
   const Time now = runtime_.get_time();
   scan_timer_ = timers_.schedule(tuning.scan_interval, [this] { run_scan(); });
   // Counting scans instead of time keeps a daemon that was paused from suspecting the leader.
-  if (unanswered_scan_count_ > 0 &&
-      ++unanswered_scan_count_ * tuning.scan_interval >
-          tuning.suspect_timeout - tuning.heartbeat_interval) {
+  if (unanswered_scan_count_ > 0 && ++unanswered_scan_count_ * tuning.scan_interval >
+                                        tuning.suspect_timeout - tuning.heartbeat_interval) {
     search_leader(0s);
   }
   control::NodeReport report;

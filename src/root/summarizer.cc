@@ -26,7 +26,7 @@ control::NodeSummary summarize_node(const Node& node, const Volume& root) {
   control::NodeSummary summary;
   summary.set_name(node.get_name());
   summary.set_state(get_node_state(node));
-  summary.set_incarnation(fmt::to_string(node.incarnation));
+  summary.set_incarnation(fmt::format("{}", node.incarnation));
   summary.set_generation(node.registration.generation());
   summary.set_anchor_pid(node.registration.anchor_pid());
   summary.set_daemon_pid(node.registration.daemon_pid());
@@ -123,7 +123,7 @@ control::NodeList Summarizer::list_nodes() const {
 
 control::ClusterStatus Summarizer::summarize_cluster(const control::ClusterView& view) const {
   control::ClusterStatus status;
-  status.set_cluster_id(fmt::to_string(decode_record<ClusterId>(view.cluster_id())));
+  status.set_cluster_id(fmt::format("{}", decode_record<ClusterId>(view.cluster_id())));
   status.set_root_epoch(view.epoch());
   *status.mutable_root() = summarize_volume(get_root_volume());
 

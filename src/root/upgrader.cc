@@ -154,8 +154,8 @@ std::optional<std::string> Upgrader::find_obstacle(const Node& node) const {
     }
     const Replica* leader = volume.find_leader();
     if (leader == nullptr || !volume.has_quorum([&](const Replica& replica) {
-          return replica.node != &node && replica.is_reachable() &&
-                 !is_restarting(*replica.node) && is_current(*leader, replica);
+          return replica.node != &node && replica.is_reachable() && !is_restarting(*replica.node) &&
+                 is_current(*leader, replica);
         })) {
       return fmt::format("volume={} needs node={} for its quorum", volume.get_name(),
                          node.get_name());

@@ -65,11 +65,13 @@ Configuration Volume::get_target() const {
 
 bool Volume::has_pending_intent() const {
   return configuration_intent_id < intent_id ||
-         std::ranges::any_of(replicas, [](const Replica& replica) {
-           const std::uint16_t flags = replica.member_flags.value_or(0);
-           return replica.is_target() ? flags != (Member::kVoter | Member::kTarget)
-                                      : replica.member_flags.has_value();
-         });
+         std::ranges::any_of(
+             replicas,
+             [](const Replica& replica) {
+               const std::uint16_t flags = replica.member_flags.value_or(0);
+               return replica.is_target() ? flags != (Member::kVoter | Member::kTarget)
+                                          : replica.member_flags.has_value();
+             });
 }
 
 bool Volume::is_removed(const Replica& replica) const {

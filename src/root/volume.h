@@ -31,7 +31,7 @@ struct Replica {
   ReplicaId replica_id{};
   std::uint64_t command_sequence = 0;         // Of its creation. 0 if this root did not create it.
   std::optional<std::uint16_t> member_flags;  // Empty if it is not in the configuration.
-  std::uint64_t dropped_intent_id = 0;        // The first intent without it. 0 while it is a target.
+  std::uint64_t dropped_intent_id = 0;  // The first intent without it. 0 while it is a target.
 
   // Not stored.
   std::optional<Observation> observation;
@@ -81,7 +81,7 @@ struct Volume {
   bool is_dirty = false;  // Queued for reconciliation.
   std::optional<control::VolumeState> counted_state;
   control::VolumeState logged_state = control::VOLUME_HEALTHY;
-  std::optional<Time> leaderless_time;    // Since when no replica is known to serve.
+  std::optional<Time> leaderless_time;     // Since when no replica is known to serve.
   std::optional<Time> learner_stall_time;  // Since when a learner does not answer its leader.
   Time last_command_time{};
 

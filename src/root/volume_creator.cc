@@ -74,8 +74,8 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
   }
   const Duration age = context_.runtime.get_time() - creation.plan_time;
   // If no node has answered, the delay is more likely here than there.
-  const bool is_overdue =
-      age >= context_.tuning.create_timeout && std::ranges::any_of(volume.replicas, has_observation);
+  const bool is_overdue = age >= context_.tuning.create_timeout &&
+                          std::ranges::any_of(volume.replicas, has_observation);
   bool has_failed_node = false;
   for (const Replica& replica : volume.replicas) {
     if (!replica.observation && is_overdue && replica.node->is_connected()) {
@@ -84,9 +84,8 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
     has_failed_node |= !replica.observation && !replica.node->is_available();
   }
   // Without an alternative, the plan waits for its node.
-  const bool should_replace =
-      has_failed_node && !creation.waiters.empty() &&
-      !choose_initial_nodes(creation.waiters.front().request).nodes.empty();
+  const bool should_replace = has_failed_node && !creation.waiters.empty() &&
+                              !choose_initial_nodes(creation.waiters.front().request).nodes.empty();
   if (should_replace || std::ranges::any_of(volume.replicas, &Replica::is_destroyed) ||
       (creation.waiters.empty() && age >= kMaxCreationTime)) {
     mark_rare_branch("root.abort_creation");
@@ -233,13 +232,14 @@ Error VolumeCreator::describe_placement_failure(const control::CreateVolumeReque
   free_bytes.resize(std::min(free_bytes.size(), kReplicaCount));
   std::vector<std::string> free_sizes;
   std::ranges::transform(free_bytes, std::back_inserter(free_sizes), format_size);
-  return {ErrorCode::kNoSpace,
-          fmt::format("volume={} size={} needs a free replica slot and {} on {} nodes in {} failure "
-                      "domains, and the emptiest nodes of different domains have {} left below 90% "
-                      "of their segments; use a smaller --size, delete volumes or add nodes",
-                      request.label().name(), format_size(parameters.size_bytes),
-                      format_size(get_reservation_bytes(parameters.size_bytes)), kReplicaCount,
-                      state_.get_required_domain_count(), fmt::join(free_sizes, ", "))};
+  return {
+      ErrorCode::kNoSpace,
+      fmt::format("volume={} size={} needs a free replica slot and {} on {} nodes in {} failure "
+                  "domains, and the emptiest nodes of different domains have {} left below 90% "
+                  "of their segments; use a smaller --size, delete volumes or add nodes",
+                  request.label().name(), format_size(parameters.size_bytes),
+                  format_size(get_reservation_bytes(parameters.size_bytes)), kReplicaCount,
+                  state_.get_required_domain_count(), fmt::join(free_sizes, ", "))};
 }
 
 }  // namespace ramvol

@@ -37,8 +37,8 @@ control::VolumeState assess_volume(const Volume& volume, Time now) {
   }
   const Replica* leader = volume.find_leader();
   if (leader == nullptr) {
-    const bool is_electing =
-        volume.has_quorum(std::mem_fn(&Replica::is_reachable)) && !is_grace_period_over(volume, now);
+    const bool is_electing = volume.has_quorum(std::mem_fn(&Replica::is_reachable)) &&
+                             !is_grace_period_over(volume, now);
     return is_electing ? control::VOLUME_DEGRADED : control::VOLUME_UNAVAILABLE;
   }
   const bool is_healthy = std::ranges::all_of(volume.replicas, [&](const Replica& replica) {
@@ -72,8 +72,7 @@ std::string describe_volume_state(const Volume& volume, control::VolumeState sta
   for (const Replica& replica : volume.replicas) {
     const std::string_view condition = get_replica_condition(volume, replica);
     if (replica.is_voter() && condition != "current") {
-      causes.push_back(
-          fmt::format("the replica on {} is {}", replica.node->get_name(), condition));
+      causes.push_back(fmt::format("the replica on {} is {}", replica.node->get_name(), condition));
     }
   }
   if (state == control::VOLUME_LOST) {
