@@ -6,5 +6,14 @@ int main(int argument_count, char** arguments) {
   command_line.add_group("cluster", "Create, upgrade and recover a cluster");
   command_line.add_group("node", "List, drain and remove nodes");
   command_line.add_group("volume", "Create, inspect and delete volumes");
+  ramvol::add_local_cluster_commands(command_line);
+  ramvol::add_cluster_commands(command_line);
+  ramvol::add_node_commands(command_line);
+  ramvol::add_volume_commands(command_line);
+  ramvol::add_repair_commands(command_line);
+  ramvol::add_block_commands(command_line);
+  ramvol::add_mount_command(command_line);
+  ramvol::add_run_command(command_line);
+  ramvol::add_nbd_command(command_line);
   return command_line.run_command(argument_count, arguments);
 }
