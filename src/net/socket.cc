@@ -26,18 +26,20 @@ bool is_loopback(const Address& address) {
 
 }  // namespace
 
-tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address) {
+tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address, bool is_peer_local) {
   const int family = address.storage.ss_family;
   FileDescriptor descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!descriptor.is_valid() ||
-      (connect(descriptor.get(), address.get(), address.length) != 0 && errno != EINPROGRESS)) {
+  if (!descriptor.is_valid()) {
     return tl::unexpected(errno);
   }
-  configure_socket(descriptor.get(), family);
+  configure_socket(descriptor.get(), family, is_peer_local);
+  if (connect(descriptor.get(), address.get(), address.length) != 0 && errno != EINPROGRESS) {
+    return tl::unexpected(errno);
+  }
   return descriptor;
 }
 
-void configure_socket(int descriptor, int family) {
+void configure_socket(int descriptor, int family, bool is_peer_local) {
   if (family == AF_UNIX) {
     // Bytes that the socket does not take cost one more copy. The first call is capped at
     // net.core.wmem_max; the second needs CAP_NET_ADMIN.
@@ -48,6 +50,11 @@ void configure_socket(int descriptor, int family) {
   }
   // TCP sizes its buffers itself, which setting them would disable.
   set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (is_peer_local) {
+    // There is no network to protect, and pacing by BBR is slow (journal/transport.md).
+    constexpr std::string_view kAlgorithm = "reno";  // Every user may select this one.
+    setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+  }
   // Frees an idle connection 60 s after its peer has lost power.
   set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 30);

@@ -10,10 +10,10 @@
 namespace ramvol::net {
 
 // Starts a non-blocking connect. The error is an errno value.
-tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address);
+tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address, bool is_peer_local);
 
 // Sets the options of a connection. `family` is AF_UNIX, AF_INET or AF_INET6.
-void configure_socket(int descriptor, int family);
+void configure_socket(int descriptor, int family, bool is_peer_local);
 
 class LocalAddresses {
  public:

@@ -39,20 +39,21 @@ Connection& Transport::add_connection(const Arguments&... arguments) {
   return *connection;
 }
 
-bool Transport::requires_tls(const Address& peer_address) {
+bool Transport::requires_tls(bool is_peer_local) const {
   return options_.tls_policy == TlsPolicy::kAlways ||
-         (options_.tls_policy == TlsPolicy::kBetweenHosts && !is_local_address(peer_address));
+         (options_.tls_policy == TlsPolicy::kBetweenHosts && !is_peer_local);
 }
 
 ConnectionId Transport::connect(const Address& address, ConnectionHandler& handler) {
   tl::expected<FileDescriptor, int> socket = tl::unexpected(0);
   TransportKind kind = TransportKind::kUnix;
-  if (options_.prefers_unix_socket && is_local_address(address)) {
-    socket = connect_socket(to_unix_socket_address(address));
+  const bool is_peer_local = is_local_address(address);
+  if (options_.prefers_unix_socket && is_peer_local) {
+    socket = connect_socket(to_unix_socket_address(address), is_peer_local);
   }
   if (!socket) {  // Also if the node advertises another of its addresses, or its backlog is full.
-    kind = requires_tls(address) ? TransportKind::kTls : TransportKind::kTcp;
-    socket = connect_socket(to_tcp_socket_address(address));
+    kind = requires_tls(is_peer_local) ? TransportKind::kTls : TransportKind::kTcp;
+    socket = connect_socket(to_tcp_socket_address(address), is_peer_local);
   }
   Connection& connection =
       add_connection(format_address(address),
@@ -169,13 +170,15 @@ void Transport::start_accepted_connection(FileDescriptor socket, const SocketAdd
                       .node_address = node_address,
                       .bound_address = node_address};
   std::string peer_name = "unix";
+  bool is_peer_local = true;
   if (!policy.is_unix_socket) {
     const Address peer_address = to_address(*peer.get());
     peer_name = format_address(peer_address);
-    policy.requires_tls = requires_tls(peer_address);
+    is_peer_local = is_local_address(peer_address);
+    policy.requires_tls = requires_tls(is_peer_local);
     policy.bound_address = get_bound_address(socket.get()).value_or(node_address);
   }
-  configure_socket(socket.get(), peer.storage.ss_family);
+  configure_socket(socket.get(), peer.storage.ss_family, is_peer_local);
   Connection& connection = add_connection(peer_name, policy);
   admission_.start_handshake(connection.get_id(), read_boot_clock());
   connection.start_io(std::move(socket));

@@ -50,7 +50,7 @@ class Transport {
   Connection* find_open_connection(ConnectionId connection_id);
   template <typename... Arguments>
   Connection& add_connection(const Arguments&... arguments);
-  bool requires_tls(const Address& peer_address);
+  [[nodiscard]] bool requires_tls(bool is_peer_local) const;
 
   void set_accepting(bool is_accepting);
   void accept_connections(const Listener& listener);

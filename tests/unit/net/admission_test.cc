@@ -13,7 +13,7 @@ namespace {
 using ::testing::HasSubstr;
 
 FileDescriptor connect_silently(const Address& address) {
-  return connect_socket(to_tcp_socket_address(address)).value();
+  return connect_socket(to_tcp_socket_address(address), /*is_peer_local=*/true).value();
 }
 
 bool is_closed_by_peer(const FileDescriptor& socket) {
