@@ -5,6 +5,7 @@ ramvol_add_library(cli
   ramvol_anchor
   ramvol_base
   ramvol_api
+  ramvol_bench
   ramvol_block
   ramvol_mount
   ramvol_root

@@ -5,6 +5,7 @@ namespace ramvol {
 
 class CommandLine;
 
+void add_bench_command(CommandLine& command_line);
 void add_block_commands(CommandLine& command_line);
 void add_cluster_commands(CommandLine& command_line);
 void add_local_cluster_commands(CommandLine& command_line);
