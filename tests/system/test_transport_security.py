@@ -1,0 +1,73 @@
+"""Authentication and encryption between hosts, which are network namespaces here."""
+
+import contextlib
+import secrets
+import sys
+from pathlib import Path
+
+from harness.programs import assert_error
+from harness.waiting import wait_until
+
+MARKER = b"plaintext marker"
+DATA = MARKER * 4096
+# Copies every packet of its network namespace to stdout.
+CAPTURE_PROGRAM = """
+import os, socket
+ETH_P_ALL, SO_RCVBUFFORCE = 3, 33
+capture = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL))
+capture.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
+os.write(1, b"ready")
+while True:
+    os.write(1, capture.recv(1 << 17))
+"""
+
+
+@contextlib.contextmanager
+def capture_packets(cluster, min_bytes):
+    """Yield the path of a file that afterwards holds at least `min_bytes` of bridge traffic."""
+    path = cluster.make_path("packets")
+    with path.open("wb") as file:
+        process, _ = cluster.spawn("-c", CAPTURE_PROGRAM, program=Path(sys.executable), stdout=file)
+    wait_until(lambda: path.stat().st_size > 0, "the capture had started")
+    yield path
+    wait_until(lambda: path.stat().st_size >= min_bytes, "the packets were captured")
+    process.kill()
+
+
+def use_config_text(cluster, text):
+    path = cluster.make_path("client.toml")
+    path.write_text(text)
+    return cluster.use_config(path)
+
+
+def test_data_between_hosts_is_encrypted(start_cluster):
+    cluster = start_cluster(3, "256MiB", uses_namespaces=True)
+    cluster.create_volume("v", kind="block")
+    token = cluster.run("token", "create", "v").stdout.decode().strip()
+    job = use_config_text(cluster, f'token = "{token}"')
+
+    # The data crosses the bridge to the leader, to both followers and back to the reader.
+    with capture_packets(cluster, min_bytes=4 * len(DATA)) as path:
+        job.write_volume("v", DATA)
+        assert cluster.read_volume("v", len(DATA)) == DATA
+    assert MARKER not in path.read_bytes()
+
+
+def test_plaintext_from_another_host_is_refused(start_cluster):
+    cluster = start_cluster(3, "256MiB", uses_namespaces=True)
+    client = use_config_text(cluster, cluster.config_path.read_text() + 'tls = "never"\n')
+    with capture_packets(cluster, min_bytes=500) as path:
+        message = assert_error(client.run("volume", "list", check=False), "permission_denied")
+    assert "requires TLS" in message
+    wait_until(lambda: b"rmvl" in path.read_bytes(), "the capture showed the plaintext handshake")
+
+
+def test_wrong_secret_is_refused_over_tls(start_cluster):
+    cluster = start_cluster(3, "256MiB", uses_namespaces=True)
+    secret_path = cluster.make_path("secret")
+    secret_path.touch(mode=0o600)
+    secret_path.write_text(secrets.token_hex(32))
+    seed = cluster.list_nodes()[0]["address"]
+    client = use_config_text(cluster, f'seeds = ["{seed}"]\nsecret_file = "{secret_path}"')
+    message = assert_error(client.run("volume", "list", check=False), "permission_denied")
+    assert "check secret_file or token" in message
