@@ -14,3 +14,4 @@ ramvol_add_library(cli
 
 add_executable(ramvol main.cc)
 target_link_libraries(ramvol ramvol_cli)
+add_dependencies(ramvol ramvol_nbd_plugin)

@@ -159,7 +159,10 @@ void add_create_command(CommandLine& command_line) {
   command.add_option("--near", options.volume.near_node, "Put one replica here if there is room")
       ->type_name("NODE");
   add_duration_option(command, "--ttl", options.volume.ttl,
-                      "Delete the volume this long after its last attachment ends");
+                      "Delete the volume this long after its last attachment ends")
+      ->check([](const std::string& text) {
+        return parse_duration(text) == 0s ? "must not be 0; omit it to keep the volume" : "";
+      });
 }
 
 auto add_named_command(CommandLine& command_line, const std::string& path,

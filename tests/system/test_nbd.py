@@ -1,0 +1,205 @@
+"""`ramvol nbd` with libnbd, fio and qemu-img as clients."""
+
+import errno
+import os
+import random
+
+import nbd
+import pytest
+
+from harness.front_ends import FrontEnd, export_volume, run_front_end
+from harness.processes import kill_processes, pause_processes
+from harness.programs import assert_error, run_command
+from harness.waiting import repeat_in_background, wait_until
+
+MIB = 1 << 20
+
+
+def assert_nbd_error(expected_errno, operation, *arguments):
+    with pytest.raises(nbd.Error) as error:
+        operation(*arguments)
+    assert error.value.errnum == expected_errno
+
+
+def test_fio_verifies_while_daemons_are_killed(cluster, is_full_size):
+    job_size = (256 if is_full_size else 32) * MIB
+    cluster.create_volume("v", kind="block", size=2 * job_size)
+    node_names = cluster.get_replica_nodes("v")
+    with export_volume(cluster, "v") as export:
+        with repeat_in_background(lambda: cluster.kill_daemons(*node_names), interval=1):
+            for block_sizes in ["--bs=4k", "--bsrange=512-4m"]:
+                run_command(
+                    *("fio", "--name=verify", "--ioengine=nbd", f"--uri={export.get_nbd_uri()}"),
+                    *("--rw=randwrite", block_sizes, "--iodepth=16", "--numjobs=2"),
+                    *(f"--size={job_size}", f"--offset_increment={job_size}"),
+                    *("--verify=crc32c", "--verify_fatal=1", "--verify_state_save=0"),
+                )
+
+    assert cluster.get_volume_info("v")["used_bytes"] == 2 * job_size
+    assert cluster.run_json("volume", "verify", "v")["consistent"]
+
+
+def test_qemu_img_converts_a_sparse_image_over_old_data(cluster):
+    cluster.create_volume("v", kind="block", size=64 * MIB)
+    cluster.write_volume("v", os.urandom(64 * MIB))
+    image_path = cluster.make_path("image.raw")
+    with image_path.open("wb") as image_file:
+        image_file.truncate(64 * MIB)
+        for offset in [0, 9 * MIB + 512, 40 * MIB + 1]:
+            image_file.seek(offset)
+            image_file.write(os.urandom(5 * MIB))
+
+    with export_volume(cluster, "v") as export:
+        uri = export.get_nbd_uri()
+        run_command("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", image_path, uri)
+    with export_volume(cluster, "v", "--read-only") as export:
+        uri = export.get_nbd_uri()
+        run_command("qemu-img", "compare", "-f", "raw", "-F", "raw", image_path, uri)
+
+    assert cluster.run("read", "v").stdout == image_path.read_bytes()
+    assert cluster.get_volume_info("v")["used_bytes"] < 32 * MIB
+
+
+def test_random_requests_match_a_model_on_every_connection(cluster):
+    model = bytearray(40 * MIB + 123)
+    cluster.create_volume("v", kind="block", size=len(model))
+    generator = random.Random(1)
+    with (
+        export_volume(cluster, "v") as export,
+        export_volume(cluster, "v", "--read-only") as reader,
+    ):
+        connections = [export.connect_nbd(), export.connect_nbd(), reader.connect_nbd()]
+        assert connections[0].get_size() == len(model)
+        assert connections[0].can_multi_conn()
+        for _ in range(150):
+            length = int(2 ** generator.uniform(0, 25))
+            max_offset = len(model) - length
+            offset = generator.choice([max_offset, generator.randrange(max_offset)])
+            writer = generator.choice(connections[:2])
+            operation = generator.choice(["write", "write", "trim", "zero"])
+            data = generator.randbytes(length) if operation == "write" else bytes(length)
+            if operation == "write":
+                writer.pwrite(data, offset, generator.choice([0, nbd.CMD_FLAG_FUA]))
+            elif operation == "trim":
+                writer.trim(length, offset)
+            else:
+                writer.zero(length, offset, nbd.CMD_FLAG_FAST_ZERO)
+            model[offset:offset + length] = data
+
+            start = max(offset - 5000, 0)
+            end = min(offset + min(length, 16 * MIB) + 5000, len(model))
+            assert generator.choice(connections).pread(end - start, start) == model[start:end]
+        connections[0].flush()
+        assert cluster.run("read", "v").stdout == model
+
+        connections[0].trim(len(model), 0)
+        assert cluster.get_volume_info("v")["used_bytes"] <= 4096
+
+
+def test_invalid_requests_change_nothing(cluster):
+    cluster.create_volume("v", kind="block", size=MIB)
+    with (
+        export_volume(cluster, "v") as export,
+        export_volume(cluster, "v", "--read-only") as reader,
+    ):
+        writer_connection, reader_connection = export.connect_nbd(), reader.connect_nbd()
+        writer_connection.set_strict_mode(0)
+        reader_connection.set_strict_mode(0)
+
+        assert reader_connection.is_read_only()
+        assert_nbd_error(errno.EPERM, reader_connection.pwrite, b"x", 0)
+        assert_nbd_error(errno.ENOSPC, writer_connection.pwrite, b"xx", MIB - 1)
+        assert_nbd_error(errno.EINVAL, writer_connection.pread, 2, MIB - 1)
+        assert writer_connection.pread(MIB, 0) == bytes(MIB)
+
+
+def test_failed_start_gives_its_exit_code_and_leaves_no_socket(cluster):
+    for name in ["attached", "sealed", "free"]:
+        cluster.create_volume(name, kind="block")
+    cluster.create_volume("files")
+    cluster.run("volume", "seal", "sealed")
+    directory = cluster.make_path("sockets")
+    directory.mkdir()
+    (directory / "file").write_text("content")
+
+    with export_volume(cluster, "attached") as export:
+        for volume_name, socket_path, error_name in [
+            ("absent", directory / "s", "not_found"),
+            ("attached", directory / "s", "busy"),
+            ("sealed", directory / "s", "read_only"),
+            ("files", directory / "s", "invalid_argument"),
+            ("a=b c", directory / "s", "invalid_argument"),
+            ("free", directory / ("s" * 108), "invalid_argument"),
+            ("free", directory / "absent" / "s", "invalid_argument"),
+            ("free", directory / "file", "already_exists"),
+            ("free", export.path, "already_exists"),
+        ]:
+            result = cluster.run("nbd", volume_name, "--socket", socket_path, check=False)
+            assert_error(result, error_name)
+        export.connect_nbd().pwrite(b"still served", 0)
+
+    assert os.listdir(directory) == ["file"]
+    assert (directory / "file").read_text() == "content"
+    cluster.write_volume("free", b"not attached")
+
+
+def test_sigterm_releases_while_a_client_is_connected(cluster):
+    cluster.create_volume("v", kind="block")
+    with export_volume(cluster, "v") as export:
+        connection = export.connect_nbd()
+        connection.pwrite(b"first", 0)
+
+        assert export.stop() == 0
+        assert not export.path.exists()
+        assert export.log_path.read_text() == ""
+
+    cluster.write_volume("v", b"second", offset=5)
+    assert cluster.read_volume("v", 11) == b"firstsecond"
+
+
+def test_successor_of_a_killed_export_reuses_its_socket_path(cluster):
+    cluster.create_volume("v", kind="block")
+    with export_volume(cluster, "v") as export:
+        export.connect_nbd().pwrite(b"data", 0)
+        kill_processes([export.process])
+
+    assert_error(cluster.run("nbd", "v", "--socket", export.path, check=False), "busy")
+    assert not export.path.exists()
+    command = cluster.spawn("nbd", "v", "--socket", export.path, "--wait", "60s")
+    with run_front_end(FrontEnd(export.path, *command), os.path.exists) as successor:
+        assert successor.connect_nbd().pread(4, 0) == b"data"
+
+
+def test_lapsed_export_stays_failed(cluster):
+    cluster.create_volume("v", kind="block")
+    with export_volume(cluster, "v") as export:
+        old_connection = export.connect_nbd()
+        with pause_processes([export.process]):
+            cluster.run("write", "v", "--wait", "60s", input=b"new")
+
+        for connection in [old_connection, export.connect_nbd()]:
+            assert_nbd_error(errno.EPERM, connection.pwrite, b"old", 0)
+            assert_nbd_error(errno.EPERM, connection.trim, 4096, 0)
+            assert_nbd_error(errno.EPERM, connection.pread, 3, 0)
+            assert_nbd_error(errno.EPERM, connection.flush)
+        assert export.stop() == 5
+        assert export.log_path.read_text().startswith("expired:")
+
+    assert cluster.read_volume("v", 3) == b"new"
+
+
+def test_reads_fail_with_eio_once_the_volume_is_deleted(cluster):
+    cluster.create_volume("v", kind="block")
+    with export_volume(cluster, "v", "--read-only") as export:
+        connection = export.connect_nbd()
+        cluster.run("volume", "delete", "v")
+
+        def is_failed():
+            try:
+                connection.pread(1, 0)
+            except nbd.Error:
+                return True
+            return False
+
+        wait_until(is_failed, "the replicas were deleted")
+        assert_nbd_error(errno.EIO, connection.pread, 1, 0)
