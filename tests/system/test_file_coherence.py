@@ -166,11 +166,14 @@ def test_unmount_releases_attachment(cluster, writer, tmp_path):
     assert_error(cluster.run("mount", "files", tmp_path, check=False), "busy")
     run_command("fusermount3", "-u", writer.path)
     assert writer.process.wait(30) == 0
-    with mount_volume(cluster, "files") as successor, open(successor.path / "open", "w"):
+    with mount_volume(cluster, "files") as successor:
+        (successor.path / "open").mkdir()
+        descriptor = os.open(successor.path / "open", os.O_RDONLY)
         successor.process.send_signal(signal.SIGINT)
         assert successor.process.wait(30) == 0
         assert not is_mounted(successor.path)
-        cluster.run("run", "--volume", f"files:{tmp_path}", "--", "test", "-f", tmp_path / "open")
+        os.close(descriptor)
+        cluster.run("run", "--volume", f"files:{tmp_path}", "--", "test", "-d", tmp_path / "open")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can remove the dead mount")

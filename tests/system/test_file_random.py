@@ -17,8 +17,9 @@ from harness.front_ends import mount_volume
 LIBC = ctypes.CDLL(None, use_errno=True)
 DESCRIPTOR_COUNT = 6
 USERS = [(0, 0, []), (1001, 2001, [2002]), (1002, 2002, [])]
-# If two errors apply, POSIX allows either. The kernel checks file types before it asks the mount.
-REORDERED_ERRORS = {("EACCES", "ENOTDIR"), ("EACCES", "EISDIR")}
+# If two errors apply, POSIX allows either. The kernel checks file types, and resolves the second
+# path of a call, before the mount checks the permissions of the first.
+REORDERED_ERRORS = {("EACCES", name) for name in ("ENOTDIR", "EISDIR", "ELOOP", "ENOENT")}
 
 
 def call_libc(function, *arguments):
