@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import multiprocessing
 import os
 import shutil
 import signal
@@ -12,7 +13,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -178,7 +179,10 @@ def inject_fault(
     cluster: Cluster, job: BuildJob, description: str, pid_field: str, node_names: list[str]
 ) -> None:
     old_term = cluster.get_volume_info()["raft_term"]
-    stall = measure_stall(job.writer_directory, cluster.get_pids(pid_field, node_names))
+    victim_pids = cluster.get_pids(pid_field, node_names)
+    # In a process of its own, because the build's threads would add their waits for the GIL.
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        stall = executor.submit(measure_stall, job.writer_directory, victim_pids).result()
     info = cluster.get_volume_info()
     outcome = "no election" if info["raft_term"] == old_term else f"{info['leader']} was elected"
     print_result(f"{description:<42} longest write {stall:6.1f} ms, {outcome}")
