@@ -12,9 +12,9 @@ import time
 from pathlib import Path
 
 from suite.cases import CASES
-from suite.environment import BenchmarkError, Settings, enter_namespaces, report_progress
+from suite.environment import BenchmarkError, Settings, enter_namespaces
 from suite.rows import LINES, ROW_NAMES
-from suite.samples import Results, run_case
+from suite.samples import Recorder
 from suite.table import format_table
 from suite.valkey import install_valkey
 
@@ -91,19 +91,15 @@ def run_benchmarks(arguments: argparse.Namespace) -> int:
     enter_namespaces(settings)
 
     start_time = time.monotonic()
-    results: Results = {}
-    failures = []
+    recorder = Recorder(settings)
     for case_name in dict.fromkeys(line.case for line in lines):
-        try:
-            results[case_name] = run_case(case_name, CASES[case_name], settings)
-        except BenchmarkError as error:
-            failures.append(f"{case_name} failed: {error}")
-            report_progress(failures[-1])
+        recorder.run_case(case_name, CASES[case_name])
+    results, failures = recorder.results, recorder.failures
     if arguments.json:
         arguments.json.write_text(json.dumps({"results": results, "failures": failures}) + "\n")
     print(format_table(lines, results))
     print(f"\n{len(settings.cpus)} CPUs, {settings.run_count} runs, {settings.file_count} files, "
-          f"{time.monotonic() - start_time:.0f} s, {len(failures)} failed cases")
+          f"{time.monotonic() - start_time:.0f} s, {len(failures)} failures")
     return 1 if failures else 0
 
 

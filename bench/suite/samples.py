@@ -2,8 +2,9 @@
 
 import contextlib
 from collections.abc import Callable
+from dataclasses import dataclass, field
 
-from suite.environment import Settings, report_progress
+from suite.environment import BenchmarkError, Settings, report_progress
 
 Sample = dict[str, float]  # The metrics of one run of one system.
 # Each system is named FAMILY or FAMILY/CONFIGURATION. Calling it takes one sample.
@@ -24,14 +25,36 @@ def bind_new_stack(sampler: Callable[[contextlib.ExitStack], Sample]) -> Callabl
     return take_sample
 
 
-def run_case(case_name: str, case: Case, settings: Settings) -> CaseResults:
-    results: CaseResults = {}
-    with contextlib.ExitStack() as stack:
-        systems = case(settings, stack)
-        for run_index in range(settings.run_count):
-            for system_name, take_sample in systems.items():
-                sample = take_sample()
-                results.setdefault(system_name, []).append(sample)
-                metrics = " ".join(f"{name}={value:.4g}" for name, value in sample.items())
-                report_progress(f"{case_name} run {run_index + 1} {system_name}: {metrics}")
-    return results
+@dataclass
+class Recorder:
+    """A system that fails has no result. The other systems and cases still run."""
+
+    settings: Settings
+    results: Results = field(default_factory=dict)
+    failures: list[str] = field(default_factory=list)
+
+    def run_case(self, case_name: str, case: Case) -> None:
+        try:
+            with contextlib.ExitStack() as stack:
+                self._run_systems(case_name, case(self.settings, stack))
+        except BenchmarkError as error:
+            self._record_failure(case_name, error)
+
+    def _run_systems(self, case_name: str, systems: Systems) -> None:
+        results = self.results[case_name] = {name: [] for name in systems}
+        for run_index in range(self.settings.run_count):
+            for system_name in list(results):
+                label = f"{case_name}, run {run_index + 1}, {system_name}"
+                try:
+                    sample = systems[system_name]()
+                except BenchmarkError as error:
+                    self._record_failure(label, error)
+                    del results[system_name]
+                    continue
+                results[system_name].append(sample)
+                metrics = " ".join(f"{name}={value:.5g}" for name, value in sample.items())
+                report_progress(f"{label}: {metrics}")
+
+    def _record_failure(self, label: str, error: BenchmarkError) -> None:
+        self.failures.append(f"{label} failed: {error}")
+        report_progress(self.failures[-1])
