@@ -12,6 +12,9 @@
 
 namespace ramvol {
 
+// Bounds the memory of a mount, and the time for which a checkpoint blocks the renewal.
+inline constexpr std::uint64_t kMaxMetadataBytes = 256 * kMiB;
+
 struct SpaceBudget {
   // Returns an upper bound of the pages of a checkpoint, frame headers included.
   [[nodiscard]] constexpr std::uint64_t get_checkpoint_pages() const {
@@ -31,7 +34,7 @@ struct SpaceBudget {
   }
 
   [[nodiscard]] constexpr bool is_within_quota() const {
-    return get_charged_pages() <= total_pages;
+    return get_charged_pages() <= total_pages && metadata_bytes <= kMaxMetadataBytes;
   }
 
   // Returns whether the invariant holds for a journal of `journal_bytes`.

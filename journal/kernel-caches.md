@@ -1,0 +1,63 @@
+# What the kernel may cache
+
+## Problem
+
+A read through any mount must see every acknowledged write, with no assumption about clocks. So each
+system call needs one exchange with the volume that starts after the call does. But the mount sees FUSE
+requests, not system calls, and with no caching a `stat` at depth 5 is six requests and six round trips.
+The statements about the kernel below are from `fs/fuse` of Linux 6.12.
+
+## The writer keeps names
+
+All changes pass through the writer's own kernel, so its caches are right for as long as the attachment
+is current. It is enough that the *last* request of each call confirms that.
+
+| Call | Last request, if attributes and missing names are never cached |
+|---|---|
+| `stat`, `fstat`, `lseek(SEEK_END)` | `GETATTR` |
+| `open`, `opendir`, `execve` | `OPEN`, `OPENDIR` |
+| `read`, `readdir`, `readlink` | `READ`, `READDIR`, `READLINK` |
+| `access`, `chdir` | `ACCESS` |
+| Any call on a missing name; `EEXIST` | `LOOKUP` |
+
+What remains is `open(O_PATH)` and errors that follow from a file's type, such as `ENOTDIR`. They return
+no data, attributes or listing, but they do reveal a name. Entries therefore expire 0.5 s before the
+attachment's deadline, so a paused mount's kernel stops answering before a successor can write. That
+fails only if the clock misses a pause, or a pause falls between computing a timeout and sending it.
+`--no-entry-cache` is for users who cannot accept this.
+
+`default_permissions` would send a `GETATTR` for each component, so the mount checks permissions itself.
+It cannot see a walk through cached names, so it checks the file's ancestors in the last request. The
+alternatives were worse. Invalidating the children after a `chmod` needs the directory's lock, which the
+`chmod` still holds. Failing with `ESTALE` to force a fresh walk would leak that error to `fstat`.
+
+## A reader keeps nothing
+
+A reader's cached name can be wrong while all is healthy, and the last request does not say which path
+led to it. Two schemes were worked out and rejected without being built:
+
+- Answer intermediate lookups from memory, and fail the last request with `ESTALE` if the path has
+  changed, which makes the kernel walk again. `O_PATH` and `realpath` would then be stale on a healthy
+  mount, and `fstat`, which the kernel does not retry, could not be told from `stat`.
+- Treat consecutive requests of one thread as one call. `mkdir` of an existing directory followed by a
+  relative `stat` looks exactly like one walk.
+
+## Data bypasses the page cache
+
+With the page cache, a `read` is a `GETATTR` and then, if cold, a `READ`. An unaligned `write` is split
+in two. Coherence would rest on the modification time, which `utimes` can restore, and a second thread can
+read old pages between the kernel's update of the attributes and its invalidation. With `direct_io` each
+call is one request and one atomic operation.
+
+`direct_io` excludes `MAP_SHARED` unless the mount sets `FUSE_DIRECT_IO_ALLOW_MMAP` (Linux 6.6). libfuse
+3.14 does not know that flag, so a hook adds it to the `INIT` reply. On older kernels the writer uses the
+page cache, which is coherent for it, and a reader gives up `MAP_SHARED`.
+
+Invalidating mapped pages waits for their pending `READ`s, so it runs on a second thread. It is sent from
+a timer, not when a request learns of the change: it would race with that request's reply, the kernel
+would discard the new size, and a mapping of that size would get `SIGBUS`.
+
+## The 10 s bound
+
+When the `LOOKUP` of a cached name fails, the kernel sends another. Two timeouts of 8 s would exceed the
+bound, so reads fail at once for 250 ms after a failed one.
