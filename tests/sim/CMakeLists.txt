@@ -6,11 +6,11 @@ add_library(ramvol_sim STATIC ${sources})
 target_include_directories(ramvol_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(ramvol_sim PUBLIC ramvol_client ramvol_daemon ramvol_fs ramvol_root)
 
-add_executable(ramvol-sim EXCLUDE_FROM_ALL main.cc)
+add_executable(ramvol-sim main.cc)
 target_link_libraries(ramvol-sim ramvol_sim CLI11::CLI11)
 
 file(GLOB sources CONFIGURE_DEPENDS scenarios/*.cc)
-add_executable(sim_test EXCLUDE_FROM_ALL ${sources})
+add_executable(sim_test ${sources})
 target_link_libraries(sim_test ramvol_sim GTest::gmock GTest::gtest_main)
 set_target_properties(sim_test ramvol-sim PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
