@@ -319,6 +319,7 @@ void Channel::locate_volume() {
         }
         self->is_locating_ = false;
         self->locate_time_ = self->dispatcher_.get_running_time() + kLocateInterval;
+        self->is_root_lost_ = !route && route.error().code == ErrorCode::kLost;
         if (route) {
           self->update_route(route->configuration);
           self->route_.is_lost = route->is_lost;
@@ -345,7 +346,8 @@ Error Channel::describe_outage() const {
   }
   const bool can_recover = route_.configuration.has_quorum(
       [&](const Member& member) { return !links.is_gone(member.incarnation); });
-  if (route_.is_lost || !can_recover) {
+  // The group may have moved since this route was current. Only the root knows, unless it is lost.
+  if (route_.is_lost || (!can_recover && is_root_lost_)) {
     return {ErrorCode::kLost,
             fmt::format("volume \"{}\" has lost a majority of its anchors ({}) for good; "
                         "`ramvol volume salvage` copies what is left",

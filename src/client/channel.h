@@ -112,6 +112,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool is_probe_due_ = false;
   bool is_retry_pending_ = false;
   bool is_locating_ = false;
+  bool is_root_lost_ = false;  // As of the last locate_volume().
   bool is_holding_calls_ = false;
   Duration retry_delay_{};
 
