@@ -14,3 +14,8 @@ add_executable(sim_test ${sources})
 target_link_libraries(sim_test ramvol_sim GTest::gmock GTest::gtest_main)
 set_target_properties(sim_test ramvol-sim PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+
+add_test(NAME sim_test COMMAND sim_test)
+add_test(NAME sim_seeds
+         COMMAND ramvol-sim --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/seeds.txt --jobs 2)
+set_tests_properties(sim_seeds PROPERTIES PROCESSORS 2)

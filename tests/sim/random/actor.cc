@@ -24,8 +24,10 @@ void Actor::run_after_delay(std::function<void()> step, Duration delay) {
   // Short, so that a check of progress does not wait for a think time that began before it.
   static constexpr Duration kMaxSleep = 200ms;
   if (workload_.is_stopping()) {
-    is_running_ = false;
-    return;
+    return client_.post_task([this] {
+      drop_attachment();
+      is_running_ = false;
+    });
   }
   client_.post_task(
       [this, step = std::move(step), delay] {

@@ -46,6 +46,10 @@ class RootOperator : public Operator {
                   20s),
               "cannot end the drain of " + name);
     }
+    // A corrupt replica is replaced only on another node, and the root group may be on five.
+    while (cluster_.get_node(0).has_flipped_bit() && cluster_.get_nodes().size() < 6) {
+      cluster_.add_node();
+    }
     std::string difference;
     require(cluster_.poll_until([&] { return (difference = find_difference()).empty(); },
                                 kRepairTimeout, 1s),

@@ -80,5 +80,36 @@ TEST(MajorityLoss, IsReportedAsLostAndNeverAsZerosOrNotFound) {
   EXPECT_ERROR(cluster.attach_writer(scenario.volume_id), ErrorCode::kLost);
 }
 
+TEST(MajorityLoss, IsReportedWhenTheRootIsLostToo) {
+  GroupScenario scenario({.has_root = true});
+
+  scenario.node_b.replace_anchor();
+  scenario.node_c.replace_anchor();
+  scenario.cluster.advance_time(2s);  // The root's leader steps down.
+
+  EXPECT_EQ(scenario.read_text(4), "lost");
+}
+
+TEST(MajorityLoss, IsNotInferredFromAnOutdatedRoute) {
+  GroupScenario scenario({.node_count = 7, .has_root = true});
+  SimulatedCluster& cluster = scenario.cluster;
+  const std::vector<SimulatedNode*> former_members = cluster.get_followers(scenario.volume_id);
+  for (SimulatedNode* node : former_members) {
+    node->replace_anchor();
+    cluster.advance_time(10s);
+  }
+  ASSERT_EQ(cluster.count_lost_members(scenario.volume_id), 0);
+
+  SimulatedClient& client = cluster.add_client({.uses_initial_routes = true});
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (std::ranges::count(former_members, &node) == 0) {
+      scenario.network.partition_hosts(client, node);
+    }
+  }
+
+  EXPECT_ERROR(client.start_attach(scenario.volume_id, /*is_writer=*/false).wait_for_result(),
+               ErrorCode::kNoQuorum);
+}
+
 }  // namespace
 }  // namespace ramvol::sim
