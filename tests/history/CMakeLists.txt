@@ -11,9 +11,13 @@ target_link_libraries(ramvol_history PUBLIC ramvol_base)
 add_executable(ramvol-check-history checker/main.cc)
 target_link_libraries(ramvol-check-history ramvol_history)
 
+add_executable(ramvol-record-history recorder/main.cc recorder/load_generator.cc
+               recorder/api_target.cc recorder/mount_target.cc recorder/nbd_target.cc)
+target_link_libraries(ramvol-record-history ramvol_history ramvol_api PkgConfig::libnbd)
+
 add_executable(history_checker_test checker_test.cc)
 target_link_libraries(history_checker_test ramvol_history GTest::gmock GTest::gtest_main)
 add_test(NAME history_checker_test COMMAND history_checker_test)
 
-set_target_properties(ramvol-check-history history_checker_test PROPERTIES
+set_target_properties(ramvol-check-history ramvol-record-history history_checker_test PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)

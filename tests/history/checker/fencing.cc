@@ -20,9 +20,11 @@ struct AttachmentEnd {
 };
 
 bool ends_attachment(const Record& record) {
-  return record.has_failed() &&
-         (record.error == ErrorCode::kExpired ||
-          (record.kind == OperationKind::kWrite && record.error == ErrorCode::kUnknownOutcome));
+  const bool is_terminal_write_error =
+      record.kind == OperationKind::kWrite &&
+      (record.error == ErrorCode::kUnknownOutcome || record.error == ErrorCode::kNoQuorum ||
+       record.error == ErrorCode::kLost);
+  return record.has_failed() && (record.error == ErrorCode::kExpired || is_terminal_write_error);
 }
 
 bool is_granted_later(const Record& attach, const Record& other_attach) {

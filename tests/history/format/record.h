@@ -47,8 +47,7 @@ struct Record {
 
   // Returns true for the errors that promise that a write was never applied.
   [[nodiscard]] bool is_refused() const {
-    return has_failed() && error != ErrorCode::kUnknownOutcome && error != ErrorCode::kLost &&
-           error != kIoError;
+    return has_failed() && error != ErrorCode::kUnknownOutcome && error != kIoError;
   }
 };
 static_assert(sizeof(Record) == 64);

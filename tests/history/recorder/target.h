@@ -1,0 +1,46 @@
+// The three interfaces through which the recorder reaches a volume.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "format/history_file.h"
+
+namespace ramvol::history {
+
+struct TargetOptions {
+  std::string location;  // A volume name, an NBD socket or a mount directory.
+  bool is_writer = false;
+  std::size_t slot_size = 4096;
+  bool skips_deadline_check = false;  // API only.
+};
+
+// The operations that an interface promises to execute atomically and in order.
+struct TargetLimits {
+  std::size_t max_slot_count = 1;
+  std::size_t max_depth = 1;
+  bool needs_uniform_range = false;  // Adjacent slots that are all written or all discarded.
+};
+
+class Target {
+ public:
+  virtual ~Target() = default;
+
+  [[nodiscard]] virtual TargetLimits get_limits() const = 0;
+  [[nodiscard]] virtual std::uint64_t get_writer_term() const { return 0; }
+
+  // Each of these calls complete_record(), at the latest before wait_for_completions() returns.
+  virtual void submit_write(Record& record) = 0;
+  virtual void submit_read(Record& record) = 0;
+  virtual void wait_for_completions() {}
+
+  // Does nothing if another process holds the attachment.
+  virtual void release_attachment(HistoryWriter& /*history*/) {}
+};
+
+// A writer waits up to 20 s for its predecessor, and then fails with kBusy.
+Result<std::unique_ptr<Target>> open_api_target(const TargetOptions& options);
+Result<std::unique_ptr<Target>> open_nbd_target(const TargetOptions& options);
+Result<std::unique_ptr<Target>> open_mount_target(const TargetOptions& options);
+
+}  // namespace ramvol::history

@@ -1,0 +1,35 @@
+"""Records the clients' histories under random faults and checks them against the promises."""
+
+import json
+
+import pytest
+
+from harness.clients import INTERFACES
+from harness.fault_injector import FaultInjector
+from harness.history import History
+from harness.workload import Workload
+
+
+@pytest.mark.timeout(0)  # The duration is an option, and every wait has its own timeout.
+def test_history_under_faults_violates_no_promise(start_cluster, is_full_size, request):
+    cluster = start_cluster(5, "1GiB", uses_namespaces=True)
+    history = History(cluster.make_path("history"))
+    workload = Workload(cluster.hosts, history, client_rate=2500 if is_full_size else 100)
+    injector = FaultInjector(cluster, history)
+    workload.create_volumes(cluster)
+
+    with workload.run_clients():
+        injector.inject_faults(request.config.getoption("--history-seconds"))
+        cluster.wait_until_settled()
+
+    counts = injector.counts + workload.counts
+    print(json.dumps(counts, indent=2, sort_keys=True))
+    report = history.check_promises()
+    print(json.dumps(report, indent=2))
+    for name in workload.get_volume_names():
+        cluster.run("volume", "verify", name)
+    for interface in INTERFACES:
+        assert report["counts"][f"{interface}.write.ok"] > 0
+        assert report["counts"][f"{interface}.read.ok"] > 0
+    start_errors = {name.partition(".")[2] for name in counts if name.startswith("start_error.")}
+    assert start_errors <= {"busy", "no_quorum", "expired", "unknown_outcome", "invoke_time"}
