@@ -1,0 +1,4 @@
+add_executable(ramvol-api-driver api_driver.cc)
+target_link_libraries(ramvol-api-driver ramvol_api)
+set_target_properties(ramvol-api-driver PROPERTIES
+                      RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)

@@ -1,0 +1,103 @@
+"""Repair and recovery beyond a plain rebuild: interrupted copies, corruption and a lost root."""
+
+import mmap
+import os
+import random
+from pathlib import Path
+
+from harness.history import run_checked_load
+from harness.stored_data import MIB, StoredData, assert_replicas_agree
+from harness.waiting import repeat_in_background, wait_until
+
+PAGE_SIZE = 4096
+
+
+def test_volume_without_room_is_degraded_until_node_is_added(start_cluster):
+    cluster = start_cluster(3, "256MiB")
+    volume = cluster.create_volume("job", kind="block", size="8MiB")
+    with run_checked_load(cluster, [volume]):
+        cluster.kill_anchors("node-2")
+        cluster.run("node", "remove", "node-2")
+        cluster.wait_for_volume_state(volume, "degraded")
+        assert cluster.get_volume_info(volume)["reason"]
+        wait_until(lambda: cluster.run_json("status")["rebuild"]["blocked_reason"], "a reason")
+
+        cluster.start_node("node-3")
+        cluster.wait_until_settled()
+    assert "node-3" in cluster.get_replica_nodes(volume)
+    assert_replicas_agree(cluster, [volume])
+
+
+def test_rebuild_completes_while_daemons_are_killed(start_cluster, is_full_size):
+    cluster = start_cluster(5, "4GiB" if is_full_size else "512MiB")
+    stored_data = StoredData(cluster, (128 if is_full_size else 32) * MIB)
+    stored_data.add_volumes(16 if is_full_size else 6)
+    volume = cluster.create_volume("job", "--near", "node-0", kind="block")
+    survivors = [name for name in cluster.anchors if name != "node-0"]
+
+    with run_checked_load(cluster, [volume], "--slot-size", 65536, "--rate", 200):
+        cluster.kill_anchors("node-0")
+        with repeat_in_background(lambda: cluster.kill_daemons(random.choice(survivors)), 0.2):
+            cluster.start_node("node-0")
+            cluster.wait_until_settled()
+    stored_data.assert_intact()
+    assert_replicas_agree(cluster, [volume])
+
+
+def corrupt_page(anchor, page):
+    """Flip one bit of `page` in the segment of a node that this test started."""
+    descriptors = Path(f"/proc/{anchor.pid}/fd").iterdir()
+    segment_path = next(path for path in descriptors if "ramvol-segment" in os.readlink(path))
+    with segment_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as segment:
+        offset = segment.find(page)
+        assert offset >= 0
+        segment[offset + 100] ^= 1
+
+
+def test_corrupt_pages_are_never_served_and_are_repaired(start_cluster):
+    cluster = start_cluster(3, "128MiB")
+    stored_data = StoredData(cluster, MIB)
+    stored_data.add_volume("v")
+    content = stored_data.generate_content("v")
+    pages = [content[offset:][:PAGE_SIZE] for offset in range(0, 6 * PAGE_SIZE, PAGE_SIZE)]
+    assert_replicas_agree(cluster, ["v"])
+
+    # Every replica has a corrupt page, so the read meets one whichever replica serves it.
+    for anchor, page in zip(cluster.anchors.values(), pages[:3]):
+        corrupt_page(anchor, page)
+    stored_data.assert_intact()
+
+    for anchor, page in zip(cluster.anchors.values(), pages[3:]):
+        corrupt_page(anchor, page)
+    replicas = cluster.run_json("volume", "verify", "v")["replicas"]
+    assert [replica["repaired_page_count"] for replica in replicas] == [1, 1, 1]
+    stored_data.assert_intact()
+
+
+def test_recover_root_restores_volumes_from_node_reports(start_cluster):
+    cluster = start_cluster(9, "256MiB")
+    stored_data = StoredData(cluster, MIB)
+    stored_data.add_volumes(20)
+    victims = set(cluster.get_root_voters()[:3])
+    lost_names = [
+        name
+        for name in stored_data.volume_names
+        if len(victims & set(cluster.get_replica_nodes(name))) >= 2
+    ]
+    for name in lost_names:
+        cluster.run("volume", "delete", name)
+        stored_data.volume_names.remove(name)
+    volume = stored_data.volume_names.pop()
+    cluster.write_volume(volume, bytes(MIB))
+
+    with run_checked_load(cluster, [volume]):
+        cluster.kill_anchors(*victims)
+        cluster.run("cluster", "recover-root")
+        expected_names = {volume, *stored_data.volume_names}
+        wait_until(
+            lambda: {item["name"] for item in cluster.run_json("volume", "list")} >= expected_names,
+            "every volume was listed",
+        )
+        cluster.wait_until_settled()
+        stored_data.add_volume("after-recovery")
+    stored_data.assert_intact()
