@@ -78,8 +78,9 @@ class Cluster:
         self.directory = directory
         self.exit_stack = exit_stack
         os.environ["RAMVOL_CONFIG"] = str(directory / "cluster" / "client.toml")
+        down_command = [program, "cluster", "down", "--dir", directory / "cluster"]
+        exit_stack.callback(subprocess.run, down_command, capture_output=True)
         self.run_command("cluster", "up", "--dir", directory / "cluster", "--nodes", 5)
-        exit_stack.callback(self.run_command, "cluster", "down", "--dir", directory / "cluster")
 
     def run_command(self, *arguments: object) -> Any:
         return json.loads(run_program(self.program, *arguments, "--json") or "null")

@@ -36,7 +36,9 @@ inline constexpr const char* kFailedMessage = "failed";
 inline constexpr const char* kProgressMessage = "progress";
 inline constexpr const char* kUpgradeMessage = "upgrade";
 
-// The descriptors of a start message, in this order.
+// The descriptors of a start message, in this order. An exiting process releases its lowest
+// descriptor last. So when a node dies, its peers see the sockets close before the kernel spends
+// seconds on freeing the segment.
 enum StartDescriptor : std::uint8_t {
   kSegment,
   kTcpListener,

@@ -12,7 +12,6 @@
 #include <deque>
 #include <fstream>
 #include <map>
-#include <thread>
 
 #include "anchor/node_resources.h"
 #include "base/error.h"
@@ -26,7 +25,6 @@ using Clock = std::chrono::steady_clock;
 // Each anchor that is starting or stopping takes one descriptor of this process.
 constexpr std::size_t kMaxBatchSize = 128;
 constexpr Duration kExitTimeout = 30s;
-constexpr Duration kReapTimeout = 200ms;
 
 struct StartingAnchor {
   LocalNode* node;
@@ -154,13 +152,6 @@ Result<std::size_t> stop_batch(const LocalClusterDirectory& directory,
   for (const FileDescriptor& process : processes) {
     if (!wait_for_exit(process, exit_deadline)) {
       send_signal(process, SIGKILL);
-    }
-  }
-  // Until init has reaped them, the pids still exist for `kill -0` and `ps`.
-  const Clock::time_point reap_deadline = Clock::now() + kReapTimeout;
-  for (const FileDescriptor& process : processes) {
-    while (send_signal(process, 0) && Clock::now() < reap_deadline) {
-      std::this_thread::sleep_for(1ms);
     }
   }
   return processes.size();
