@@ -1,0 +1,279 @@
+// Failure detection, rebuild, reconciliation and drains.
+#include <gmock/gmock.h>
+
+#include <array>
+
+#include "sim/scenarios/root_scenario.h"
+#include "wire/frame_type.h"
+
+namespace ramvol::sim {
+namespace {
+
+using testing::HasSubstr;
+
+bool is_member(SimulatedCluster& cluster, VolumeId volume_id, const SimulatedNode& node) {
+  const auto members = cluster.get_configuration(volume_id).get_members();
+  return std::ranges::count(members, node.get_incarnation(), &Member::incarnation) > 0;
+}
+
+// Runs until a node has a replica of the volume that is not yet whole, and returns that node.
+SimulatedNode& wait_for_learner(SimulatedCluster& cluster, VolumeId volume_id) {
+  const auto find_learner = [&] {
+    return std::ranges::find_if(cluster.get_nodes(), [&](const SimulatedNode& node) {
+      return !node.get_status(volume_id).value_or(ReplicaStatus{.is_whole = true}).is_whole;
+    });
+  };
+  if (!cluster.wait_until([&] { return find_learner() != cluster.get_nodes().end(); }, 30s)) {
+    cluster.get_scheduler().report_violation("volume_id={} has no learner", volume_id);
+  }
+  return *find_learner();
+}
+
+TEST_F(RootTest, SurvivesTheLossOfAllOriginalAnchorsOfAVolume) {
+  start_load(4);
+  for (SimulatedNode* node : get_voters(volumes[0].volume_id)) {
+    node->kill_anchor(AnchorLoss::kPowerLoss);
+    cluster.advance_time(18s);
+    EXPECT_TRUE(is_member(cluster, volumes[0].volume_id, *node));
+    ASSERT_TRUE(wait_until_settled(12s));
+    EXPECT_EQ(get_node_summary(*node).state(), control::NODE_DEAD);
+  }
+  EXPECT_TRUE(check_load());
+}
+
+TEST_F(RootTest, RebuildsAtOnceWhenANewAnchorTakesTheAddress) {
+  start_load(8);
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.replace_anchor();
+    ASSERT_TRUE(wait_until_settled(4s)) << node.get_name();
+  }
+  EXPECT_TRUE(check_load());
+  EXPECT_EQ(get_status().up_node_count(), 7);
+  EXPECT_EQ(get_status().dead_node_count(), 0);
+}
+
+TEST(RootRebuild, NodesAndClientsFindTheRootAfterAllItsFirstVotersAreGone) {
+  RootScenario scenario({.node_count = 11});
+  scenario.start_load(4);
+  SimulatedNode& absent_node = scenario.cluster.get_node(10);
+  absent_node.stop_daemon();
+  for (SimulatedNode* node : scenario.get_voters(scenario.get_root_id())) {
+    node->kill_anchor();
+    scenario.cluster.advance_time(25s);
+  }
+  absent_node.start_daemon();
+  ASSERT_TRUE(scenario.wait_until_settled());
+  EXPECT_EQ(scenario.get_status().root().replicas_size(), 5);
+  EXPECT_EQ(scenario.get_status().up_node_count(), 6);
+  EXPECT_OK(scenario.create_volume("later"));
+  for (const LoadedVolume& volume : scenario.volumes) {
+    EXPECT_FALSE(volume.write_error);
+  }
+}
+
+TEST_F(RootTest, APauseOfTwelveSecondsRebuildsNothing) {
+  start_load(8);
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.pause_host();
+    cluster.advance_time(12s);
+    node.resume_host();
+    cluster.advance_time(3s);
+  }
+  for (const VolumeId volume_id : cluster.list_groups()) {
+    EXPECT_EQ(cluster.get_configuration(volume_id).version, 1);
+  }
+  EXPECT_TRUE(check_load());
+}
+
+TEST_F(RootTest, ReplacesOnlyTheDeadMemberWhileAnotherIsBrieflyUnreachable) {
+  start_load(1);
+  const VolumeId volume_id = volumes[0].volume_id;
+  const std::vector<SimulatedNode*> voters = get_voters(volume_id);
+  voters[1]->kill_anchor();
+  cluster.advance_time(18s);
+  network.isolate_host(*voters[2]);
+  cluster.advance_time(4s);
+  network.heal_partitions();
+  ASSERT_TRUE(wait_until_settled());
+  EXPECT_TRUE(is_member(cluster, volume_id, *voters[0]));
+  EXPECT_TRUE(is_member(cluster, volume_id, *voters[2]));
+  EXPECT_TRUE(check_load());
+}
+
+TEST(RootRebuild, ATransferSurvivesTheFailureOfEachParticipant) {
+  for (int fault_index = 0; fault_index < 8; ++fault_index) {
+    RootScenario scenario({.node_count = 9, .network = {.bytes_per_second = 1e6}});
+    scenario.start_load(1, 1 * kMiB);
+    const VolumeId volume_id = scenario.volumes[0].volume_id;
+    const std::vector<SimulatedNode*> voters = scenario.get_voters(volume_id);
+    // A drain keeps three voters, so that the group can afford the loss of one.
+    ASSERT_OK(scenario.call_root(&RootClient::drain_node, voters[2]->get_name(), true));
+    SimulatedNode* learner = &wait_for_learner(scenario.cluster, volume_id);
+    scenario.cluster.advance_time(300ms);
+    SimulatedNode& node =
+        *std::array{voters[0], voters[1], learner,
+                    &scenario.cluster.get_leader(scenario.get_root_id())}[fault_index / 2];
+    fault_index % 2 == 0 ? node.crash_daemon() : node.kill_anchor(AnchorLoss::kPowerLoss);
+    scenario.cluster.advance_time(4s);
+    ASSERT_TRUE(scenario.wait_until_settled()) << "fault_index=" << fault_index;
+    EXPECT_TRUE(scenario.check_load()) << "fault_index=" << fault_index;
+  }
+}
+
+TEST_F(RootTest, ReplacesALearnerThatItsLeaderCannotReach) {
+  start_load(1);
+  const VolumeId volume_id = volumes[0].volume_id;
+  const std::vector<SimulatedNode*> voters = get_voters(volume_id);
+  voters[2]->kill_anchor();
+  SimulatedNode& learner = wait_for_learner(cluster, volume_id);
+  network.set_frame_filter([&](const Host&, const Host& destination, const Frame& frame) {
+    return &destination == &learner && frame.type != FrameType::kControl ? FrameAction::kDrop
+                                                                         : FrameAction::kDeliver;
+  });
+  ASSERT_TRUE(cluster.poll_until([&] { return !learner.get_status(volume_id); }, 25s));
+  network.set_frame_filter({});
+  ASSERT_TRUE(wait_until_settled());
+  EXPECT_TRUE(check_load());
+}
+
+TEST(RootRebuild, StaysDegradedWithoutRoomAndHealsWhenANodeIsAdded) {
+  RootScenario scenario({.node_count = 3});
+  scenario.start_load(3);
+  scenario.cluster.get_node(2).kill_anchor();
+  scenario.cluster.advance_time(25s);
+  EXPECT_EQ(scenario.get_volume("loaded-0").state(), control::VOLUME_DEGRADED);
+  EXPECT_THAT(scenario.get_volume("loaded-0").reason(), HasSubstr("no room"));
+  EXPECT_EQ(scenario.get_status().rebuild().blocked_count(), 4);  // With the root group.
+  scenario.cluster.add_node();
+  EXPECT_TRUE(scenario.wait_until_settled(3s));
+  EXPECT_TRUE(scenario.check_load());
+}
+
+TEST(RootRebuild, ReportsProgressAndTheTimeLeft) {
+  RootScenario scenario({.node_count = 6, .network = {.bytes_per_second = 1e6}});
+  scenario.start_load(12, 2 * kMiB);
+  scenario.cluster.get_node(5).replace_anchor();
+  control::RebuildStatus status;
+  ASSERT_TRUE(scenario.cluster.poll_until(
+      [&] { return (status = scenario.get_status().rebuild()).has_seconds_left(); }, 10s));
+  EXPECT_GE(status.total_bytes(), 5 * 2 * kMiB);
+  EXPECT_LT(status.copied_bytes(), status.total_bytes());
+  EXPECT_GT(status.seconds_left(), 0);
+  ASSERT_TRUE(scenario.wait_until_settled());
+  EXPECT_EQ(scenario.get_status().rebuild().total_bytes(), 0);
+}
+
+TEST_F(RootTest, DeletesARemovedReplicaWhenItsNodeReturns) {
+  start_load(6);
+  SimulatedNode& node = *get_voters(volumes[0].volume_id)[0];
+  network.isolate_host(node);
+  cluster.advance_time(40s);
+  EXPECT_FALSE(is_member(cluster, volumes[0].volume_id, node));
+  const RaftTerm raft_term = cluster.get_raft_term(volumes[0].volume_id);
+  node.crash_daemon();
+  network.heal_partitions();
+  ASSERT_TRUE(wait_until_settled(10s));
+  EXPECT_THAT(node.get_data_plane()->list_volumes(), testing::IsEmpty());
+  EXPECT_EQ(cluster.get_raft_term(volumes[0].volume_id), raft_term);
+  EXPECT_TRUE(check_load());
+}
+
+TEST(RootRebuild, ConvergesWithDelayedControlMessagesAndRootFailovers) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    RootScenario scenario({.seed = seed, .node_count = 7});
+    scenario.start_load(5);
+    Random random(seed);
+    // Each round holds back everything on some connections, breaks them, and delivers it later.
+    for (int round = 0; round < 30; ++round) {
+      SimulatedNode& node = random.draw_element(scenario.cluster.get_nodes());
+      const std::string& drained_name =
+          random.draw_element(scenario.cluster.get_nodes()).get_name();
+      scenario.network.release_held_frames();
+      scenario.filter_control_messages(
+          [&](const Host& source, const Host& destination, const control::Envelope& envelope) {
+            const bool is_held = round % 2 == 0 ? &source == &node && envelope.has_report()
+                                                : &destination == &node && envelope.has_command();
+            return is_held ? FrameAction::kHold : FrameAction::kDeliver;
+          });
+      ASSERT_OK(scenario.call_root(&RootClient::drain_node, drained_name, true));
+      scenario.cluster.advance_time(random.draw_index(600) * 1ms);
+      ASSERT_OK(scenario.call_root(&RootClient::drain_node, drained_name, false));
+      scenario.network.set_frame_filter({});
+      scenario.cluster.get_leader(scenario.get_root_id()).call_data_plane([&](DataPlane& plane) {
+        plane.transfer_leadership(scenario.get_root_id(), kNoReplica);
+      });
+      node.crash_daemon();
+      scenario.cluster.advance_time(random.draw_index(200) * 1ms);
+    }
+    scenario.network.release_held_frames();
+    ASSERT_TRUE(scenario.wait_until_settled()) << "seed=" << seed;
+    EXPECT_TRUE(scenario.check_load()) << "seed=" << seed;
+  }
+}
+
+TEST(RootRebuild, APartitionOfAFifthOfAFullFleetIsRateLimitedAndSettles) {
+  RootScenario scenario({.node_count = 30, .segment_bytes = 256 * kMiB, .failure_domain_count = 5});
+  scenario.start_load(10);
+  ASSERT_EQ(scenario.create_volumes("full", 1040, 2 * kMiB), 1040);  // 85% of the segments.
+  for (std::size_t index = 0; index < 30; index += 5) {
+    scenario.network.isolate_host(scenario.cluster.get_node(index));
+  }
+  bool was_rate_limited = false;
+  for (int second = 0; second < 60; ++second) {
+    scenario.cluster.advance_time(1s);
+    was_rate_limited |= scenario.get_status().rebuild().rate_limited();
+    const auto nodes = scenario.call_root(&RootClient::list_nodes);
+    for (const control::NodeSummary& node : nodes.value()) {
+      ASSERT_LE(node.reserved_bytes(), (node.capacity_bytes() + node.segment_bytes() / 10 * 9) / 2);
+    }
+  }
+  EXPECT_TRUE(was_rate_limited);
+  EXPECT_EQ(scenario.get_status().lost_volume_count(), 0);
+  scenario.network.heal_partitions();
+  ASSERT_TRUE(scenario.wait_until_settled(20s));
+  EXPECT_TRUE(scenario.check_load());
+}
+
+TEST(RootRebuild, SpreadsAVolumeAgainWhenAThirdFailureDomainReturns) {
+  RootScenario scenario({.node_count = 5, .failure_domain_count = 3});
+  SimulatedNode& only_node_of_rack = scenario.cluster.get_node(2);
+  only_node_of_rack.kill_anchor();
+  scenario.start_load(2);
+  only_node_of_rack.replace_anchor();
+  scenario.cluster.advance_time(3s);
+  ASSERT_TRUE(scenario.wait_until_settled());
+  for (const LoadedVolume& volume : scenario.volumes) {
+    EXPECT_TRUE(is_member(scenario.cluster, volume.volume_id, only_node_of_rack));
+  }
+  EXPECT_TRUE(scenario.check_load());
+}
+
+TEST_F(RootTest, DrainsAndRemovesTheRootLeader) {
+  start_load(8);
+  SimulatedNode& node = cluster.get_leader(get_root_id());
+  EXPECT_ERROR(call_root(&RootClient::remove_node, node.get_name()), ErrorCode::kBusy);
+  ASSERT_OK(call_root(&RootClient::drain_node, node.get_name(), true));
+  ASSERT_TRUE(wait_until_settled(5s));
+  ASSERT_OK(create_volume("elsewhere", 1 * kMiB, node.get_name()));
+  EXPECT_EQ(get_node_summary(node).state(), control::NODE_DRAINING);
+  EXPECT_EQ(get_node_summary(node).replica_count(), 0);
+
+  ASSERT_OK(call_root(&RootClient::remove_node, node.get_name()));
+  node.crash_daemon();
+  cluster.advance_time(5s);
+  EXPECT_EQ(call_root(&RootClient::list_nodes)->size(), 6);
+  node.replace_anchor();
+  EXPECT_TRUE(wait_until_settled(5s));
+  EXPECT_TRUE(check_load());
+}
+
+TEST(RootRebuild, DrainsOneOfFiveRootVotersByShrinkingTheRootGroup) {
+  RootScenario scenario({.node_count = 5});
+  ASSERT_OK(scenario.call_root(&RootClient::drain_node, "node-1", true));
+  ASSERT_TRUE(scenario.wait_until_settled(6s));
+  EXPECT_EQ(scenario.get_status().root().replicas_size(), 3);
+  EXPECT_EQ(scenario.get_node_summary(scenario.cluster.get_node(1)).replica_count(), 0);
+}
+
+}  // namespace
+}  // namespace ramvol::sim
