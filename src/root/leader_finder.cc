@@ -113,7 +113,7 @@ Duration LeaderFinder::get_backoff() {
   if (view_.cluster_id().empty() && round_count * kOtherNodesPerRound < addresses_.size()) {
     return 0s;  // Some seeds have not been tried yet.
   }
-  const Duration backoff = std::clamp((runtime_.get_time() - start_time_) / 4, kMinBackoff,
+  const Duration backoff = std::clamp(get_search_duration() / 4, kMinBackoff,
                                       options_.is_node ? kMaxNodeBackoff : kMaxClientBackoff);
   const Duration spread = options_.is_node ? 2 * get_reconnect_spread(view_.node_count()) : 0s;
   return backoff + generate_random_delay(runtime_, backoff + spread);
@@ -172,7 +172,7 @@ bool LeaderFinder::has_failed() const {
   if (tally.answered_count == 0 && tally.unauthenticated_count > 0) {
     return have_all_failed || tally.unauthenticated_count >= kOtherNodesPerRound;
   }
-  return have_all_failed && runtime_.get_time() - start_time_ >= kRefusalTimeout;
+  return have_all_failed && get_search_duration() >= kRefusalTimeout;
 }
 
 Error LeaderFinder::describe_failure() const {

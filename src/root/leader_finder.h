@@ -32,6 +32,8 @@ class LeaderFinder {
   void start_search();
   void stop_search();
 
+  [[nodiscard]] bool is_searching() const { return is_searching_; }
+  [[nodiscard]] Duration get_search_duration() const { return runtime_.get_time() - start_time_; }
   [[nodiscard]] const std::vector<Address>& get_addresses() const { return addresses_; }
 
   // Returns whether the current search has found that waiting for a leader is pointless: the

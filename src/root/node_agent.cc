@@ -10,6 +10,8 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kLoadRetryDelay = 200ms;
+// A parsed message can take far more memory than its encoding.
+constexpr std::size_t kMaxTokenMessageBytes = 16 * kKiB;
 
 bool is_permitted(const Principal& principal, const control::Request& request) {
   return principal.has_cluster_secret() || request.has_probe() || request.has_find_volume_name() ||
@@ -82,11 +84,16 @@ void NodeAgent::handle_close(ConnectionId connection_id, CloseReason /*reason*/)
 
 void NodeAgent::handle_frame(ConnectionId connection_id, const Frame& frame) {
   const auto entry = principals_.find(connection_id);
-  const std::optional<control::Envelope> envelope = parse_envelope(frame);
-  if (entry == principals_.end() || !envelope) {
+  if (entry == principals_.end()) {
     return;
   }
   const Principal principal = entry->second;
+  const bool is_too_large =
+      !principal.has_cluster_secret() && frame.body.size() > kMaxTokenMessageBytes;
+  const auto envelope = is_too_large ? std::nullopt : parse_envelope(frame);
+  if (!envelope) {
+    return;
+  }
   if (envelope->has_request()) {
     handle_request({connection_id, envelope->request_id()}, principal, envelope->request());
   } else if (envelope->has_report() && principal.has_cluster_secret()) {

@@ -138,6 +138,15 @@ tl::expected<RebuildPlan, PlanFailure> plan_shrink(const Replica& leader, Replic
   return make_plan(kept);
 }
 
+// A node has at most one replica of a volume. If only the node of a corrupt replica could take its
+// successor, the group drops that replica first. It has no vote, so the quorum stays the same.
+bool can_replace_in_place(const Replica& leader, const Targets& targets) {
+  return targets.failed.size() == 1 && targets.draining.empty() && targets.kept.size() >= 2 &&
+         targets.failed.front()->is_destroyed() && targets.failed.front()->node->is_available() &&
+         std::ranges::all_of(targets.kept,
+                             [&](auto* replica) { return is_sound_voter(leader, *replica); });
+}
+
 // Replaces as many of the leaving targets as there is room for, the failed ones first.
 tl::expected<RebuildPlan, PlanFailure> plan_replacement(const ControllerContext& context,
                                                         const Volume& volume, Targets targets,
@@ -174,7 +183,8 @@ std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
     return std::nullopt;
   }
   const Targets targets = classify_targets(context, volume, *leader);
-  if (targets.failed.empty() && targets.draining.empty()) {
+  const bool is_incomplete = !targets.failed.empty() || targets.get_size() < kReplicaCount;
+  if (!is_incomplete && targets.draining.empty()) {
     const bool is_needed = targets.get_size() < get_voter_count(context.state, volume) ||
                            should_spread(context.state, volume, *leader, targets.kept) ||
                            needs_first_intent(volume);
@@ -183,14 +193,14 @@ std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
   if (volume.is_root()) {
     return RebuildNeed{RebuildPriority::kRootGroup};
   }
-  if (targets.failed.empty()) {
+  if (!is_incomplete) {
     return RebuildNeed{RebuildPriority::kDrain};
   }
   const auto sound_count = std::ranges::count_if(
       targets.kept, [&](const Replica* replica) { return is_sound_voter(*leader, *replica); });
   return RebuildNeed{
       .priority = sound_count < 2 ? RebuildPriority::kNoSpareVoter : RebuildPriority::kMissingVoter,
-      .is_caused_by_silence = std::ranges::none_of(targets.failed, &Replica::is_destroyed)};
+      .is_caused_by_silence = !targets.failed.empty() && std::ranges::none_of(targets.failed, &Replica::is_destroyed)};
 }
 
 tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& context,
@@ -224,7 +234,11 @@ tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& con
   if (targets.kept.size() == voter_count) {
     return make_plan(targets.kept);
   }
-  return plan_replacement(context, volume, std::move(targets), voter_count, space_limit);
+  auto plan = plan_replacement(context, volume, targets, voter_count, space_limit);
+  if (!plan && plan.error() == PlanFailure::kNoRoom && can_replace_in_place(*leader, targets)) {
+    return make_plan(targets.kept);
+  }
+  return plan;
 }
 
 }  // namespace ramvol

@@ -85,10 +85,11 @@ void Rebuilder::run_step() {
   const auto rate_interval =
       std::chrono::duration_cast<Duration>(1s / context_.tuning.mass_silence_rebuilds_per_second);
   std::size_t plan_count = 0;
+  bool has_started_rebuild = false;
   for (auto next = queue_.lower_bound(cursor_); next != queue_.end();) {
     if (plan_count == kMaxPlansPerStep) {
       cursor_ = next->first;
-      schedule_step(kStepInterval);
+      schedule_step(has_started_rebuild ? kStepInterval : kWaitRetryInterval);
       return;
     }
     auto& [key, entry] = *next++;
@@ -111,6 +112,7 @@ void Rebuilder::run_step() {
         rate_limit_time_ = std::max(rate_limit_time_, now - kWaitRetryInterval) + rate_interval;
       }
       start_rebuild(volume, *plan);
+      has_started_rebuild = true;
     }
   }
   cursor_ = {};

@@ -16,9 +16,9 @@ std::size_t get_stored_size(const std::string& record) {
 
 }  // namespace
 
-RecordStore::RecordStore(Runtime& runtime, ReplicaHost& host, VolumeId volume_id,
-                         LeadershipId leadership_id)
-    : runtime_(runtime), host_(host), volume_id_(volume_id), leadership_id_(leadership_id) {}
+RecordStore::RecordStore(ReplicaHost& host, VolumeId volume_id,
+                         LeadershipId leadership_id, std::function<void()> request_poll)
+    : host_(host), volume_id_(volume_id), leadership_id_(leadership_id), request_poll_(std::move(request_poll)) {}
 
 Result<void> RecordStore::load_records(
     const std::function<void(RecordLocation, std::string_view)>& visitor) {
@@ -95,7 +95,7 @@ void RecordStore::set_free_bytes(std::uint32_t page_index, std::size_t free_byte
 
 void RecordStore::mark_dirty(std::uint32_t page_index) {
   dirty_pages_.insert(page_index);
-  runtime_.request_poll();
+  request_poll_();
 }
 
 void RecordStore::flush_if_batch_is_full() {
@@ -116,7 +116,7 @@ void RecordStore::run_after_commit(std::function<void()> function) {
 
 void RecordStore::run_after_confirmation(std::function<void()> function) {
   unconfirmed_functions_.push_back(std::move(function));
-  runtime_.request_poll();
+  request_poll_();
 }
 
 void RecordStore::flush() {
@@ -178,7 +178,7 @@ Callback<void> RecordStore::guard_callback(std::function<void()> function) {
       function();
     } else {
       has_failed_ = true;
-      runtime_.request_poll();
+      request_poll_();
     }
   };
 }

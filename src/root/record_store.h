@@ -16,7 +16,6 @@
 #include <string>
 #include <vector>
 
-#include "base/runtime.h"
 #include "volume/replica_host.h"
 
 namespace ramvol {
@@ -31,7 +30,8 @@ struct RecordLocation {
 
 class RecordStore {
  public:
-  RecordStore(Runtime& runtime, ReplicaHost& host, VolumeId volume_id, LeadershipId leadership_id);
+  // `request_poll` is called when flush() has work to do, and after a failure.
+  RecordStore(ReplicaHost& host, VolumeId volume_id, LeadershipId leadership_id, std::function<void()> request_poll);
 
   // Call once, before anything else. Fails if a page is corrupt.
   Result<void> load_records(const std::function<void(RecordLocation, std::string_view)>& visitor);
@@ -72,10 +72,10 @@ class RecordStore {
   // Returns a callback that runs `function` on success, unless this store has failed or is gone.
   Callback<void> guard_callback(std::function<void()> function);
 
-  Runtime& runtime_;
   ReplicaHost& host_;
   VolumeId volume_id_;
   LeadershipId leadership_id_;
+  std::function<void()> request_poll_;
   std::vector<Page> pages_;
   absl::btree_set<std::pair<std::size_t, std::uint32_t>> pages_by_free_bytes_;
   absl::btree_set<std::uint32_t> dirty_pages_;

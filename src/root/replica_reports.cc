@@ -93,6 +93,7 @@ void apply_observation(ClusterState& state, Volume& volume, Replica& replica,
   const RaftTerm raft_term{report.raft_term()};
   replica.observation = {
       .raft_term = raft_term,
+      .leader_id = ReplicaId{report.leader_id()},
       .is_serving = report.is_serving(),
       .is_whole = report.is_whole(),
       .is_corrupt = report.is_corrupt(),

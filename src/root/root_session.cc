@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kMaxReplicasPerReport = 500;
 constexpr Duration kWatchInterval = 5ms;
+constexpr Duration kWarningInterval = 6s;
 
 }  // namespace
 
@@ -59,8 +60,26 @@ void RootSession::search_leader(Duration delay) {
     finder_.add_view(local_state_.get_view());
     if (local_state_.get_rejection().empty() && !finder_.get_addresses().empty()) {
       finder_.start_search();
+      if (!timers_.is_pending(warning_timer_)) {
+        warning_timer_ = timers_.schedule(kWarningInterval, [this] { log_search_failure(); });
+      }
     }
   });
+}
+
+void RootSession::log_search_failure() {
+  if (finder_.is_searching() && finder_.get_search_duration() >= kWarningInterval / 2) {
+    log_warning("cannot reach the root leader: " + format_error(finder_.describe_failure()));
+  }
+  if (finder_.is_searching()) {
+    warning_timer_ = timers_.schedule(kWarningInterval, [this] { log_search_failure(); });
+  }
+}
+
+void RootSession::log_warning(const std::string& message) {
+  if (std::exchange(logged_warning_, message) != message) {
+    spdlog::warn("{}", message);
+  }
 }
 
 void RootSession::handle_leader(const Address& address) {
@@ -142,7 +161,9 @@ void RootSession::execute_command(const control::NodeCommand& command) {
     case control::NodeCommand::kView:
       is_accepted_ = true;
       leader_term_ = command.view().raft_term();
-      logged_rejection_.clear();
+      if (!std::exchange(logged_warning_, {}).empty()) {
+        spdlog::info("the root leader at {} has accepted this node", leader_address_);
+      }
       local_state_.learn_leader_view(command.view());
       return;
     case control::NodeCommand::kRedirect:
@@ -190,9 +211,7 @@ void RootSession::handle_rejection(const control::Rejection& rejection) {
     spdlog::error("{}; stop this anchor, and start a new one to rejoin", rejection.reason());
     return;
   }
-  if (std::exchange(logged_rejection_, rejection.reason()) != rejection.reason()) {
-    spdlog::warn("the root leader refused this node for now: {}", rejection.reason());
-  }
+  log_warning("the root leader refused this node for now: " + rejection.reason());
   search_leader(options_.tuning.heartbeat_interval);
 }
 

@@ -35,6 +35,8 @@ class RootSession final : private ConnectionHandler {
   void open_session(const Address& address);
   void close_session();
   void search_leader(Duration delay);
+  void log_search_failure();
+  void log_warning(const std::string& message);
   void handle_leader(const Address& address);
   void execute_command(const control::NodeCommand& command);
   void handle_rejection(const control::Rejection& rejection);
@@ -62,6 +64,7 @@ class RootSession final : private ConnectionHandler {
   bool is_accepted_ = false;
   std::uint64_t leader_term_ = 0;  // Of an accepted session.
   TimerId reconnect_timer_;
+  TimerId warning_timer_;
   TimerId scan_timer_;
   TimerId prompt_timer_;
   Time heartbeat_time_{};
@@ -70,7 +73,7 @@ class RootSession final : private ConnectionHandler {
   bool is_report_due_ = false;
   bool is_full_scan_due_ = false;
   std::uint64_t pending_upgrade_id_ = 0;
-  std::string logged_rejection_;
+  std::string logged_warning_;  // Since the last accepted session.
 };
 
 }  // namespace ramvol

@@ -17,6 +17,7 @@ namespace ramvol {
 // What a replica last reported about itself.
 struct Observation {
   RaftTerm raft_term{};
+  ReplicaId leader_id{};
   bool is_serving = false;
   bool is_whole = false;
   bool is_corrupt = false;

@@ -3,11 +3,26 @@
 #include <algorithm>
 #include <functional>
 
+#include "root/limits.h"
+
 namespace ramvol {
 namespace {
 
 bool is_grace_period_over(const Volume& volume, Time now) {
   return volume.leaderless_time && now - *volume.leaderless_time >= kElectionGracePeriod;
+}
+
+std::size_t count_voters(const Volume& volume) {
+  return std::ranges::count_if(volume.replicas, &Replica::is_voter);
+}
+
+// The root may be cut off from a leader that a majority still follows.
+bool has_unreachable_leader(const Volume& volume) {
+  const Replica* leader = volume.find_replica(volume.leader_hint);
+  return leader != nullptr && !leader->node->is_connected() && !leader->is_destroyed() &&
+         volume.has_quorum([&](const Replica& replica) {
+           return replica.is_reachable() && replica.observation->leader_id == leader->replica_id;
+         });
 }
 
 bool is_lost(const Volume& volume, Time now) {
@@ -39,12 +54,12 @@ control::VolumeState assess_volume(const Volume& volume, Time now) {
   if (leader == nullptr) {
     const bool is_electing = volume.has_quorum(std::mem_fn(&Replica::is_reachable)) &&
                              !is_grace_period_over(volume, now);
-    return is_electing ? control::VOLUME_DEGRADED : control::VOLUME_UNAVAILABLE;
+    return is_electing || has_unreachable_leader(volume) ? control::VOLUME_DEGRADED : control::VOLUME_UNAVAILABLE;
   }
   const bool is_healthy = std::ranges::all_of(volume.replicas, [&](const Replica& replica) {
     return !replica.is_voter() || (replica.is_reachable() && is_current(*leader, replica));
   });
-  return is_healthy ? control::VOLUME_HEALTHY : control::VOLUME_DEGRADED;
+  return is_healthy && count_voters(volume) >= kReplicaCount ? control::VOLUME_HEALTHY : control::VOLUME_DEGRADED;
 }
 
 std::string_view get_replica_condition(const Volume& volume, const Replica& replica) {
@@ -81,8 +96,10 @@ std::string describe_volume_state(const Volume& volume, control::VolumeState sta
         "may lack acknowledged writes");
   } else if (state == control::VOLUME_UNAVAILABLE) {
     causes.emplace_back("no leader has a majority; the volume resumes when one returns");
+  } else if (count_voters(volume) < kReplicaCount) {
+    causes.push_back(fmt::format("the group has only {} voters", count_voters(volume)));
   } else if (volume.find_leader() == nullptr) {
-    causes.emplace_back("a leader is being elected");
+    causes.emplace_back("no leader has reported");
   }
   return fmt::format("{}", fmt::join(causes, "; "));
 }

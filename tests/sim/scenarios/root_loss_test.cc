@@ -31,6 +31,18 @@ TEST_F(RootTest, SilenceMakesAVolumeUnavailableAndNeverLost) {
   EXPECT_EQ(cluster.attach_reader(volume_id)->read_bytes(0, 5).value(), "saved");
 }
 
+TEST_F(RootTest, AVolumeWhoseLeaderOnlyTheRootCannotReachIsNotUnavailable) {
+  ASSERT_OK(cluster.create_volume({.name = "volume", .node_indexes = {6}}));
+  SimulatedNode& leader = cluster.get_node(6);
+  filter_control_messages([&](const Host& source, const Host&, const control::Envelope&) {
+    return &source == &leader ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  cluster.advance_time(15s);
+  EXPECT_EQ(get_volume("volume").state(), control::VOLUME_DEGRADED);
+  network.set_frame_filter({});
+  EXPECT_TRUE(wait_until_settled(5s));
+}
+
 TEST_F(RootTest, TwoReplacedAnchorsMakeAVolumeLost) {
   const VolumeId volume_id = create_volume("volume")->volume_id;
   const std::vector<SimulatedNode*> voters = get_voters(volume_id);

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "segment/layout.h"
 #include "sim/scenarios/root_scenario.h"
 #include "wire/frame_type.h"
 
@@ -102,8 +103,8 @@ TEST_F(RootTest, ReplacesOnlyTheDeadMemberWhileAnotherIsBrieflyUnreachable) {
 
 TEST(RootRebuild, ATransferSurvivesTheFailureOfEachParticipant) {
   for (int fault_index = 0; fault_index < 8; ++fault_index) {
-    RootScenario scenario({.node_count = 9, .network = {.bytes_per_second = 1e6}});
-    scenario.start_load(1, 1 * kMiB);
+    RootScenario scenario({.node_count = 9, .network = {.bytes_per_second = 4e6}});
+    scenario.start_load(1, 4 * kMiB);
     const VolumeId volume_id = scenario.volumes[0].volume_id;
     const std::vector<SimulatedNode*> voters = scenario.get_voters(volume_id);
     // A drain keeps three voters, so that the group can afford the loss of one.
@@ -149,14 +150,38 @@ TEST(RootRebuild, StaysDegradedWithoutRoomAndHealsWhenANodeIsAdded) {
   EXPECT_TRUE(scenario.check_load());
 }
 
+TEST(RootRebuild, ReplacesACorruptReplicaEvenIfOnlyItsOwnNodeHasRoom) {
+  for (const std::size_t node_count : {3, 6}) {
+    RootScenario scenario({.node_count = node_count});
+    scenario.start_load(1);
+    const VolumeId volume_id = scenario.volumes[0].volume_id;
+    SimulatedNode& node = *scenario.get_voters(volume_id)[1];
+    const ReplicaId replica_id = node.get_status(volume_id)->replica_id;
+    // Marks the root replica, if any, and the volume's, as a daemon does on finding bad metadata.
+    const std::size_t replica_count = node.get_data_plane()->list_volumes().size();
+    node.stop_daemon();
+    auto& regions = *reinterpret_cast<FixedRegions*>(node.get_segment().data());
+    for (ReplicaSlot& slot : std::span(regions.slots).first(replica_count)) {
+      slot.flags |= ReplicaSlot::kIsCorrupt;
+    }
+    node.start_daemon();
+    scenario.cluster.advance_time(10ms);
+    ASSERT_EQ(scenario.get_volume("loaded-0").state(), control::VOLUME_DEGRADED);
+    ASSERT_TRUE(scenario.wait_until_settled(10s));
+    EXPECT_EQ(scenario.cluster.get_configuration(volume_id).find_member(replica_id), nullptr);
+    EXPECT_EQ(scenario.cluster.get_configuration(volume_id).member_count, 3);
+    EXPECT_TRUE(scenario.check_load());
+  }
+}
+
 TEST(RootRebuild, ReportsProgressAndTheTimeLeft) {
-  RootScenario scenario({.node_count = 6, .network = {.bytes_per_second = 1e6}});
-  scenario.start_load(12, 2 * kMiB);
+  RootScenario scenario({.node_count = 6, .segment_bytes = 128 * kMiB, .network = {.bytes_per_second = 4e6}});
+  scenario.start_load(8, 4 * kMiB);
   scenario.cluster.get_node(5).replace_anchor();
   control::RebuildStatus status;
   ASSERT_TRUE(scenario.cluster.poll_until(
       [&] { return (status = scenario.get_status().rebuild()).has_seconds_left(); }, 10s));
-  EXPECT_GE(status.total_bytes(), 5 * 2 * kMiB);
+  EXPECT_GE(status.total_bytes(), 3 * 4 * kMiB);
   EXPECT_LT(status.copied_bytes(), status.total_bytes());
   EXPECT_GT(status.seconds_left(), 0);
   ASSERT_TRUE(scenario.wait_until_settled());
@@ -212,10 +237,10 @@ TEST(RootRebuild, ConvergesWithDelayedControlMessagesAndRootFailovers) {
 }
 
 TEST(RootRebuild, APartitionOfAFifthOfAFullFleetIsRateLimitedAndSettles) {
-  RootScenario scenario({.node_count = 30, .segment_bytes = 256 * kMiB, .failure_domain_count = 5});
+  RootScenario scenario({.node_count = 20, .segment_bytes = 512 * kMiB, .failure_domain_count = 5});
   scenario.start_load(10);
-  ASSERT_EQ(scenario.create_volumes("full", 1040, 2 * kMiB), 1040);  // 85% of the segments.
-  for (std::size_t index = 0; index < 30; index += 5) {
+  ASSERT_EQ(scenario.create_volumes("full", 176, 16 * kMiB), 176);  // 85% of the segments.
+  for (std::size_t index = 0; index < 20; index += 5) {
     scenario.network.isolate_host(scenario.cluster.get_node(index));
   }
   bool was_rate_limited = false;

@@ -66,7 +66,10 @@ void RootScenario::start_load(std::size_t volume_count, std::size_t initial_byte
         get_or_throw(create_volume(name, kRecordAreaBytes + initial_bytes)).volume_id;
     LoadedVolume& volume = volumes.emplace_back(
         LoadedVolume{volume_id, name, get_or_throw(cluster.attach_writer(volume_id))});
-    get_or_throw(volume.writer.write_bytes(kRecordAreaBytes, std::string(initial_bytes, 'x')));
+    const std::string chunk(64 * kKiB, 'x');
+    for (std::size_t offset = 0; offset < initial_bytes; offset += chunk.size()) {
+      get_or_throw(volume.writer.write_bytes(kRecordAreaBytes + offset, chunk));
+    }
     write_next_record(volume);
   }
 }

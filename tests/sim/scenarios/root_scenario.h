@@ -37,7 +37,7 @@ struct RootScenario {
   // Creates the volumes in one burst, and returns how many succeeded.
   std::size_t create_volumes(const std::string& name_prefix, std::size_t volume_count,
                              std::uint64_t size_bytes);
-  // Each volume starts with `initial_bytes` of data after the records.
+  // Each volume starts with `initial_bytes` of data after the records, a multiple of 64 KiB.
   void start_load(std::size_t volume_count, std::size_t initial_bytes = 64 * kKiB);
 
   // Fails if a write has failed, no further write succeeds, or a new reader misses a record.

@@ -96,13 +96,14 @@ TEST(RootVolumes, FillsEachSegmentToNinetyPercentInDistinctDomains) {
   EXPECT_OK(scenario.create_volume("successor", 8 * kMiB));
 }
 
-TEST_F(RootTest, ListsMoreVolumesThanOnePageAndReloadsThemAfterAFailover) {
-  ASSERT_EQ(create_volumes("volume", 1200, kPageSize), 1200);
-  cluster.get_leader(get_root_id()).crash_daemon();
-  const auto summaries = call_root(&RootClient::list_volumes).value();
+TEST(RootVolumes, ListsMoreVolumesThanOnePageAndReloadsThemAfterAFailover) {
+  RootScenario scenario({.node_count = 12});
+  ASSERT_EQ(scenario.create_volumes("volume", 1200, kPageSize), 1200);
+  scenario.cluster.get_leader(scenario.get_root_id()).crash_daemon();
+  const auto summaries = scenario.call_root(&RootClient::list_volumes).value();
   EXPECT_EQ(summaries.size(), 1200);
   EXPECT_TRUE(std::ranges::is_sorted(summaries, {}, &control::VolumeSummary::name));
-  EXPECT_TRUE(wait_until_settled(3s));
+  EXPECT_TRUE(scenario.wait_until_settled(3s));
 }
 
 TEST(RootVolumes, CreatesPromptlyWhicheverNodeFailsDuringTheCreation) {

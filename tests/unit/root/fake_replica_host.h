@@ -1,0 +1,65 @@
+// The pages of a root volume, with commits that the test controls.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "volume/replica_host.h"
+
+namespace ramvol {
+
+class FakeReplicaHost : public ReplicaHost {
+ public:
+  // Applies and acknowledges the oldest proposal. Returns false if there is none.
+  bool commit_next_batch() {
+    if (proposals.empty()) {
+      return false;
+    }
+    const auto [batch, callback] = std::move(proposals.front());
+    proposals.pop_front();
+    for (const auto& [extent, data] : batch.get_operations()) {
+      if (data == nullptr) {
+        pages.erase(extent.offset);
+      } else {
+        pages[extent.offset] = to_string_view({data, extent.length});
+      }
+    }
+    callback({});
+    return true;
+  }
+
+  void propose_write(VolumeId, LeadershipId, WriteBatch batch, Callback<void> callback) override {
+    proposals.emplace_back(std::move(batch), std::move(callback));
+  }
+  void confirm_leadership(VolumeId, LeadershipId, Callback<void> callback) override {
+    confirmations.push_back(std::move(callback));
+  }
+  Result<void> scan_pages(VolumeId, const PageVisitor& visitor) override {
+    for (const auto& [offset, page] : pages) {
+      visitor(0, offset, to_bytes(page));
+    }
+    return {};
+  }
+
+  // The record store uses none of these.
+  SegmentUsage get_segment_usage() const override { return {}; }
+  std::string load_node_record() const override { return {}; }
+  void store_node_record(std::string_view) override {}
+  std::uint64_t get_command_watermark() const override { return 0; }
+  void advance_command_watermark(std::uint64_t) override {}
+  Result<void> create_replica(const ReplicaSpec&, std::uint64_t) override { return {}; }
+  void delete_replica(VolumeId, ReplicaId) override {}
+  std::vector<VolumeId> list_volumes() const override { return {}; }
+  std::optional<ReplicaStatus> get_status(VolumeId) const override { return {}; }
+  std::optional<ReplicaUsage> get_usage(VolumeId) const override { return {}; }
+  void reconfigure(VolumeId, std::uint64_t, std::span<const Member>) override {}
+  void transfer_leadership(VolumeId, ReplicaId) override {}
+  std::optional<LeadershipId> get_leadership(VolumeId) const override { return 1; }
+
+  std::map<std::uint64_t, std::string> pages;  // By offset.
+  std::deque<std::pair<WriteBatch, Callback<void>>> proposals;
+  std::deque<Callback<void>> confirmations;
+};
+
+}  // namespace ramvol
