@@ -26,7 +26,8 @@ Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning&
                        LeadershipId leadership_id, std::uint64_t epoch)
     : leadership_id_(leadership_id),
       timers_(runtime),
-      store_(host, get_root_volume_id(epoch), leadership_id, [&runtime] { runtime.request_poll(); }),
+      store_(host, get_root_volume_id(epoch), leadership_id,
+             [&runtime] { runtime.request_poll(); }),
       state_(store_, epoch, tuning.cell_size),
       context_{runtime, tuning, timers_, store_, state_} {}
 

@@ -200,7 +200,8 @@ std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
       targets.kept, [&](const Replica* replica) { return is_sound_voter(*leader, *replica); });
   return RebuildNeed{
       .priority = sound_count < 2 ? RebuildPriority::kNoSpareVoter : RebuildPriority::kMissingVoter,
-      .is_caused_by_silence = !targets.failed.empty() && std::ranges::none_of(targets.failed, &Replica::is_destroyed)};
+      .is_caused_by_silence =
+          !targets.failed.empty() && std::ranges::none_of(targets.failed, &Replica::is_destroyed)};
 }
 
 tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& context,

@@ -16,9 +16,12 @@ std::size_t get_stored_size(const std::string& record) {
 
 }  // namespace
 
-RecordStore::RecordStore(ReplicaHost& host, VolumeId volume_id,
-                         LeadershipId leadership_id, std::function<void()> request_poll)
-    : host_(host), volume_id_(volume_id), leadership_id_(leadership_id), request_poll_(std::move(request_poll)) {}
+RecordStore::RecordStore(ReplicaHost& host, VolumeId volume_id, LeadershipId leadership_id,
+                         std::function<void()> request_poll)
+    : host_(host),
+      volume_id_(volume_id),
+      leadership_id_(leadership_id),
+      request_poll_(std::move(request_poll)) {}
 
 Result<void> RecordStore::load_records(
     const std::function<void(RecordLocation, std::string_view)>& visitor) {

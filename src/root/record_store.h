@@ -31,7 +31,8 @@ struct RecordLocation {
 class RecordStore {
  public:
   // `request_poll` is called when flush() has work to do, and after a failure.
-  RecordStore(ReplicaHost& host, VolumeId volume_id, LeadershipId leadership_id, std::function<void()> request_poll);
+  RecordStore(ReplicaHost& host, VolumeId volume_id, LeadershipId leadership_id,
+              std::function<void()> request_poll);
 
   // Call once, before anything else. Fails if a page is corrupt.
   Result<void> load_records(const std::function<void(RecordLocation, std::string_view)>& visitor);

@@ -54,12 +54,14 @@ control::VolumeState assess_volume(const Volume& volume, Time now) {
   if (leader == nullptr) {
     const bool is_electing = volume.has_quorum(std::mem_fn(&Replica::is_reachable)) &&
                              !is_grace_period_over(volume, now);
-    return is_electing || has_unreachable_leader(volume) ? control::VOLUME_DEGRADED : control::VOLUME_UNAVAILABLE;
+    return is_electing || has_unreachable_leader(volume) ? control::VOLUME_DEGRADED
+                                                         : control::VOLUME_UNAVAILABLE;
   }
   const bool is_healthy = std::ranges::all_of(volume.replicas, [&](const Replica& replica) {
     return !replica.is_voter() || (replica.is_reachable() && is_current(*leader, replica));
   });
-  return is_healthy && count_voters(volume) >= kReplicaCount ? control::VOLUME_HEALTHY : control::VOLUME_DEGRADED;
+  return is_healthy && count_voters(volume) >= kReplicaCount ? control::VOLUME_HEALTHY
+                                                             : control::VOLUME_DEGRADED;
 }
 
 std::string_view get_replica_condition(const Volume& volume, const Replica& replica) {

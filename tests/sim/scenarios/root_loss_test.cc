@@ -40,6 +40,7 @@ TEST_F(RootTest, AVolumeWhoseLeaderOnlyTheRootCannotReachIsNotUnavailable) {
   cluster.advance_time(15s);
   EXPECT_EQ(get_volume("volume").state(), control::VOLUME_DEGRADED);
   network.set_frame_filter({});
+  network.reset_connections(leader);  // A connection that has lost data does not continue.
   EXPECT_TRUE(wait_until_settled(5s));
 }
 

@@ -175,7 +175,8 @@ TEST(RootRebuild, ReplacesACorruptReplicaEvenIfOnlyItsOwnNodeHasRoom) {
 }
 
 TEST(RootRebuild, ReportsProgressAndTheTimeLeft) {
-  RootScenario scenario({.node_count = 6, .segment_bytes = 128 * kMiB, .network = {.bytes_per_second = 4e6}});
+  RootScenario scenario(
+      {.node_count = 6, .segment_bytes = 128 * kMiB, .network = {.bytes_per_second = 4e6}});
   scenario.start_load(8, 4 * kMiB);
   scenario.cluster.get_node(5).replace_anchor();
   control::RebuildStatus status;

@@ -80,9 +80,10 @@ TEST_F(ClusterStateTest, ReportsInAnyOrderGiveTheLatestConfigurationAndLeader) {
       make_report(1, 2, 2, {kSettledVoter, kSettledVoter, Member::kVoter, Member::kTarget}),
       make_report(2, 3, 4, {kSettledVoter, kSettledVoter, -1, kSettledVoter}),
       make_report(4, 4, 4, {kSettledVoter, kSettledVoter, -1, kSettledVoter})};
-  const Volume initial = *volume;
+  Volume initial = *volume;
   std::array<std::size_t, 4> order{0, 1, 2, 3};
   do {
+    initial.location = volume->location;
     state.update_volume(*volume, [&] { *volume = initial; });
     for (const std::size_t index : order) {
       apply_report(reports[index]);
@@ -104,7 +105,8 @@ TEST_F(ClusterStateTest, OnlyACommittedConfigurationProvesARemoval) {
     volume->replicas[3].dropped_intent_id = volume->intent_id;
   });
   EXPECT_EQ(count_removed(), 0);
-  apply_report(make_report(1, 1, 2, {kSettledVoter, kSettledVoter, Member::kVoter, Member::kTarget}));
+  apply_report(
+      make_report(1, 1, 2, {kSettledVoter, kSettledVoter, Member::kVoter, Member::kTarget}));
   EXPECT_EQ(count_removed(), 0);
   apply_report(make_report(1, 1, 4, {kSettledVoter, kSettledVoter, -1, kSettledVoter}));
   EXPECT_EQ(count_removed(), 1);
