@@ -23,7 +23,8 @@ TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
 
 all:
 	@scripts/install-packages build
-	@test -f $(BUILD)/build.ninja || cmake -G Ninja -B $(BUILD) -DSANITIZE=$(SANITIZE)
+	@test -f $(BUILD)/build.ninja -o -f $(BUILD)/Makefile || \
+	  cmake -G Ninja -B $(BUILD) -DSANITIZE=$(SANITIZE)
 	cmake --build $(BUILD) --parallel $(JOBS) --target programs
 
 demo: all
@@ -34,7 +35,7 @@ test: all
 	@scripts/install-packages demo test
 	cmake --build $(BUILD) --parallel $(JOBS)
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
-	RAMVOL_BUILD_DIRECTORY=$(abspath $(BUILD)) $(PYTHON) -m pytest -n $(TEST_JOBS) tests/system
+	RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" $(PYTHON) -m pytest -n $(TEST_JOBS) tests/system
 
 bench-programs: all
 	@scripts/install-packages demo test bench

@@ -78,8 +78,8 @@ class Cluster:
         self.directory = directory
         self.exit_stack = exit_stack
         os.environ["RAMVOL_CONFIG"] = str(directory / "cluster" / "client.toml")
-        down_command = [program, "cluster", "down", "--dir", directory / "cluster"]
-        exit_stack.callback(subprocess.run, down_command, capture_output=True)
+        down_command = [str(program), "cluster", "down", "--dir", str(directory / "cluster")]
+        exit_stack.callback(lambda: subprocess.run(down_command, capture_output=True))
         self.run_command("cluster", "up", "--dir", directory / "cluster", "--nodes", 5)
 
     def run_command(self, *arguments: object) -> Any:

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -18,7 +19,16 @@ void report_ready(const NodeResources& resources) {
   dup2(STDERR_FILENO, STDOUT_FILENO);
 }
 
+// Otherwise the segment could become descriptor 2, and be overwritten by the log.
+void open_standard_descriptors() {
+  FileDescriptor descriptor(open("/dev/null", O_RDWR));
+  while (descriptor.is_valid() && descriptor.get() <= STDERR_FILENO) {
+    descriptor.reset(dup(descriptor.release()));
+  }
+}
+
 Result<void> run_anchor(const AnchorOptions& options) {
+  open_standard_descriptors();
   // Losing the terminal or the log's reader must not end the node. Daemons inherit both.
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);

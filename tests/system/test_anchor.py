@@ -115,6 +115,13 @@ def test_segment_size_is_sealed(node):
             os.truncate(path, size_bytes)
 
 
+def test_closed_standard_descriptors_do_not_become_the_segment(node):
+    node.anchor = psutil.Popen(["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh", *node.get_command()])
+    assert node.wait_for_start(1)["previous_pid"] == 0
+    for descriptor in range(3):
+        assert os.readlink(f"/proc/{node.anchor.pid}/fd/{descriptor}") == "/dev/null"
+
+
 def test_stopped_daemon_dies_with_its_anchor_and_a_successor_is_a_new_node(node):
     report = node.start_anchor()
     daemon = node.get_daemon(1)
