@@ -35,7 +35,7 @@ typename Map::mapped_type find_pointer(const Map& index, const typename Map::key
 }
 
 void account_leader(Volume& volume, int sign) {
-  if (const Replica* leader = volume.find_replica(volume.leader_hint)) {
+  if (const PlacedReplica* leader = volume.find_replica(volume.leader_hint)) {
     add_if(volume.phase != control::PHASE_DELETED, leader->node->leader_count, sign);
   }
 }
@@ -96,11 +96,11 @@ void ClusterState::load_volume(RecordLocation location, const control::VolumeRec
             .next_replica_id = record.next_replica_id(),
             .location = location};
   for (const control::ReplicaRecord& stored : record.replicas()) {
-    Replica& replica = volume.replicas.emplace_back(
-        Replica{.node = &nodes_.at(decode_record<Incarnation>(stored.incarnation())),
-                .replica_id = ReplicaId{stored.replica_id()},
-                .command_sequence = stored.command_sequence(),
-                .dropped_intent_id = stored.dropped_intent_id()});
+    PlacedReplica& replica = volume.replicas.emplace_back(
+        PlacedReplica{.node = &nodes_.at(decode_record<Incarnation>(stored.incarnation())),
+                      .replica_id = ReplicaId{stored.replica_id()},
+                      .command_sequence = stored.command_sequence(),
+                      .dropped_intent_id = stored.dropped_intent_id()});
     if (stored.has_member_flags()) {
       replica.member_flags = static_cast<std::uint16_t>(stored.member_flags());
     }
@@ -133,7 +133,7 @@ void ClusterState::store_volume(Volume& volume) {
   record.set_configuration_version(volume.configuration_version);
   record.set_configuration_intent_id(volume.configuration_intent_id);
   record.set_next_replica_id(volume.next_replica_id);
-  for (const Replica& replica : volume.replicas) {
+  for (const PlacedReplica& replica : volume.replicas) {
     control::ReplicaRecord& stored = *record.add_replicas();
     stored.set_incarnation(replica.node->record.incarnation());
     stored.set_replica_id(get_value(replica.replica_id));
@@ -298,7 +298,7 @@ void ClusterState::account_volume(Volume& volume, int sign) {
   account_leader(volume, sign);
   const std::uint64_t reservation_bytes =
       volume.is_root() ? 0 : get_reservation_bytes(volume.parameters.size_bytes);
-  for (const Replica& replica : volume.replicas) {
+  for (const PlacedReplica& replica : volume.replicas) {
     Node& node = *replica.node;
     const bool is_removed = volume.is_removed(replica);
     add_if(true, node.reserved_bytes, sign, reservation_bytes);

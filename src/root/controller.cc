@@ -160,7 +160,7 @@ void Controller::inspect_volume(const RequestOrigin& origin, const std::string& 
   std::optional<VolumeId> volume_id;
   if (const auto volume = find_active_volume(name)) {
     volume_id = (*volume)->volume_id;
-    std::ranges::transform((*volume)->replicas, std::back_inserter(nodes), &Replica::node);
+    std::ranges::transform((*volume)->replicas, std::back_inserter(nodes), &PlacedReplica::node);
   }
   parts_->refresher.run_after_refresh(nodes, volume_id, [this, origin, name] {
     const auto volume = find_active_volume(name);

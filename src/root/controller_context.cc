@@ -17,7 +17,7 @@ void ControllerContext::send_command(const Node& node, control::NodeCommand comm
   }
 }
 
-void ControllerContext::send_creation(const Volume& volume, const Replica& replica) {
+void ControllerContext::send_creation(const Volume& volume, const PlacedReplica& replica) {
   control::NodeCommand command;
   control::CreateReplica& create = *command.mutable_create_replica();
   create.set_command_sequence(replica.command_sequence);

@@ -16,7 +16,7 @@ struct ControllerContext {
   void send_command(const Node& node, control::NodeCommand command);
 
   // A node skips every sequence below its watermark, so send its creations in sequence order.
-  void send_creation(const Volume& volume, const Replica& replica);
+  void send_creation(const Volume& volume, const PlacedReplica& replica);
 
   // Answers a request once all changes so far have committed and the leadership is confirmed.
   void respond(const RequestOrigin& origin, control::Response response);

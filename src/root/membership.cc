@@ -117,7 +117,7 @@ Node* Membership::open_session(ConnectionId connection_id,
   node.view_version = 0;
   node.refresh_id = refresh_count_;  // The inventory is newer than every refresh so far.
   for (const VolumeId volume_id : node.volume_ids) {
-    for (Replica& replica : state_.find_volume(volume_id)->replicas) {
+    for (PlacedReplica& replica : state_.find_volume(volume_id)->replicas) {
       if (replica.node == &node) {
         replica.observation.reset();
       }
@@ -181,10 +181,10 @@ std::optional<std::string> Membership::admit_node(const control::Registration& r
 
 void Membership::complete_inventory(Node& node) {
   node.has_inventory = true;
-  std::map<std::uint64_t, std::pair<const Volume*, const Replica*>> missing_replicas;
+  std::map<std::uint64_t, std::pair<const Volume*, const PlacedReplica*>> missing_replicas;
   for (const VolumeId volume_id : node.volume_ids) {
     const Volume& volume = *state_.find_volume(volume_id);
-    for (const Replica& replica : volume.replicas) {
+    for (const PlacedReplica& replica : volume.replicas) {
       if (replica.node == &node && replica.command_sequence > node.command_watermark &&
           !volume.is_removed(replica)) {
         missing_replicas[replica.command_sequence] = {&volume, &replica};

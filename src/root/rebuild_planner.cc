@@ -7,7 +7,7 @@
 namespace ramvol {
 namespace {
 
-using Replicas = std::vector<const Replica*>;
+using Replicas = std::vector<const PlacedReplica*>;
 
 // Removed replicas on silent nodes accumulate in a record, which has to fit into a page.
 constexpr std::size_t kMaxRecordedReplicaCount = 48;
@@ -24,12 +24,12 @@ struct Targets {
 };
 
 Targets classify_targets(const ControllerContext& context, const Volume& volume,
-                         const Replica& leader) {
+                         const PlacedReplica& leader) {
   const bool has_stalled_learner =
       volume.learner_stall_time &&
       context.runtime.get_time() - *volume.learner_stall_time >= context.tuning.dead_timeout;
   Targets targets;
-  for (const Replica& replica : volume.replicas) {
+  for (const PlacedReplica& replica : volume.replicas) {
     if (!replica.is_target()) {
       continue;
     }
@@ -45,11 +45,11 @@ Targets classify_targets(const ControllerContext& context, const Volume& volume,
 
 std::vector<Node*> get_nodes(const Replicas& replicas) {
   std::vector<Node*> nodes;
-  std::ranges::transform(replicas, std::back_inserter(nodes), &Replica::node);
+  std::ranges::transform(replicas, std::back_inserter(nodes), &PlacedReplica::node);
   return nodes;
 }
 
-std::size_t count_in_domain(const Replicas& replicas, const Replica& replica) {
+std::size_t count_in_domain(const Replicas& replicas, const PlacedReplica& replica) {
   return std::ranges::count(get_nodes(replicas), replica.node->get_domain(), &Node::get_domain);
 }
 
@@ -58,11 +58,11 @@ std::size_t get_voter_count(const ClusterState& state, const Volume& volume) {
                           : kReplicaCount;
 }
 
-bool is_sound_voter(const Replica& leader, const Replica& replica) {
+bool is_sound_voter(const PlacedReplica& leader, const PlacedReplica& replica) {
   return replica.is_voter() && replica.is_reachable() && is_current(leader, replica);
 }
 
-bool should_spread(const ClusterState& state, const Volume& volume, const Replica& leader,
+bool should_spread(const ClusterState& state, const Volume& volume, const PlacedReplica& leader,
                    const Replicas& kept) {
   return count_domains(get_nodes(kept)) < state.get_required_domain_count() &&
          !volume.has_pending_intent() &&
@@ -71,14 +71,14 @@ bool should_spread(const ClusterState& state, const Volume& volume, const Replic
 
 // A replica that an earlier root created can be deleted only under an intent of this one.
 bool needs_first_intent(const Volume& volume) {
-  return std::ranges::any_of(volume.replicas, [&](const Replica& replica) {
+  return std::ranges::any_of(volume.replicas, [&](const PlacedReplica& replica) {
     return replica.dropped_intent_id > volume.intent_id;
   });
 }
 
 RebuildPlan make_plan(const Replicas& kept, std::vector<Node*> new_nodes = {}) {
   RebuildPlan plan{.new_nodes = std::move(new_nodes)};
-  std::ranges::transform(kept, std::back_inserter(plan.kept_ids), &Replica::replica_id);
+  std::ranges::transform(kept, std::back_inserter(plan.kept_ids), &PlacedReplica::replica_id);
   return plan;
 }
 
@@ -107,10 +107,10 @@ Placement place_replicas(const ControllerContext& context, const Volume& volume,
 
 // Moves one follower out of the failure domain that has the most replicas.
 tl::expected<RebuildPlan, PlanFailure> plan_spread(const ControllerContext& context,
-                                                   const Volume& volume, const Replica& leader,
-                                                   Replicas kept) {
+                                                   const Volume& volume,
+                                                   const PlacedReplica& leader, Replicas kept) {
   const std::size_t domain_count = count_domains(get_nodes(kept));
-  kept.erase(std::ranges::max_element(kept, {}, [&](const Replica* replica) {
+  kept.erase(std::ranges::max_element(kept, {}, [&](const PlacedReplica* replica) {
     return std::pair(count_in_domain(kept, *replica), replica != &leader);
   }));
   Placement placement =
@@ -121,7 +121,7 @@ tl::expected<RebuildPlan, PlanFailure> plan_spread(const ControllerContext& cont
   return make_plan(kept, std::move(placement.nodes));
 }
 
-tl::expected<RebuildPlan, PlanFailure> plan_shrink(const Replica& leader, Replicas candidates,
+tl::expected<RebuildPlan, PlanFailure> plan_shrink(const PlacedReplica& leader, Replicas candidates,
                                                    std::size_t voter_count) {
   std::erase_if(candidates, [&](auto* replica) { return !is_sound_voter(leader, *replica); });
   if (candidates.size() < voter_count) {
@@ -129,7 +129,7 @@ tl::expected<RebuildPlan, PlanFailure> plan_shrink(const Replica& leader, Replic
   }
   Replicas kept;
   while (kept.size() < voter_count) {
-    const auto best = std::ranges::min_element(candidates, {}, [&](const Replica* replica) {
+    const auto best = std::ranges::min_element(candidates, {}, [&](const PlacedReplica* replica) {
       return std::pair(count_in_domain(kept, *replica), replica != &leader);
     });
     kept.push_back(*best);
@@ -140,7 +140,7 @@ tl::expected<RebuildPlan, PlanFailure> plan_shrink(const Replica& leader, Replic
 
 // A node has at most one replica of a volume. If only the node of a corrupt replica could take its
 // successor, the group drops that replica first. It has no vote, so the quorum stays the same.
-bool can_replace_in_place(const Replica& leader, const Targets& targets) {
+bool can_replace_in_place(const PlacedReplica& leader, const Targets& targets) {
   return targets.failed.size() == 1 && targets.draining.empty() && targets.kept.size() >= 2 &&
          targets.failed.front()->is_destroyed() && targets.failed.front()->node->is_available() &&
          std::ranges::all_of(targets.kept,
@@ -178,7 +178,7 @@ tl::expected<RebuildPlan, PlanFailure> plan_replacement(const ControllerContext&
 
 std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
                                              const Volume& volume) {
-  const Replica* leader = volume.find_leader();
+  const PlacedReplica* leader = volume.find_leader();
   if (leader == nullptr || volume.phase != control::PHASE_ACTIVE) {
     return std::nullopt;
   }
@@ -196,18 +196,19 @@ std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
   if (!is_incomplete) {
     return RebuildNeed{RebuildPriority::kDrain};
   }
-  const auto sound_count = std::ranges::count_if(
-      targets.kept, [&](const Replica* replica) { return is_sound_voter(*leader, *replica); });
+  const auto sound_count = std::ranges::count_if(targets.kept, [&](const PlacedReplica* replica) {
+    return is_sound_voter(*leader, *replica);
+  });
   return RebuildNeed{
       .priority = sound_count < 2 ? RebuildPriority::kNoSpareVoter : RebuildPriority::kMissingVoter,
-      .is_caused_by_silence =
-          !targets.failed.empty() && std::ranges::none_of(targets.failed, &Replica::is_destroyed)};
+      .is_caused_by_silence = !targets.failed.empty() &&
+                              std::ranges::none_of(targets.failed, &PlacedReplica::is_destroyed)};
 }
 
 tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& context,
                                                     const Volume& volume, SpaceLimit space_limit,
                                                     bool may_shrink) {
-  const Replica* leader = volume.find_leader();
+  const PlacedReplica* leader = volume.find_leader();
   if (leader == nullptr || volume.replicas.size() >= kMaxRecordedReplicaCount) {
     return tl::unexpected(PlanFailure::kWait);
   }
@@ -223,7 +224,7 @@ tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& con
     return tl::unexpected(PlanFailure::kWait);
   }
   // A voter that an earlier intent gave up may have returned.
-  for (const Replica& replica : volume.replicas) {
+  for (const PlacedReplica& replica : volume.replicas) {
     if (targets.kept.size() < voter_count && !replica.is_target() && replica.node->is_eligible() &&
         is_sound_voter(*leader, replica)) {
       targets.kept.push_back(&replica);

@@ -18,8 +18,8 @@ constexpr Duration kBlockedRetryInterval = 1s;
 // A replacement anchor usually follows its predecessor within this time.
 constexpr Duration kRootShrinkDelay = 3s;
 
-const Replica* find_new_replica(const Volume& volume) {
-  const auto replica = std::ranges::find_if(volume.replicas, [](const Replica& candidate) {
+const PlacedReplica* find_new_replica(const Volume& volume) {
+  const auto replica = std::ranges::find_if(volume.replicas, [](const PlacedReplica& candidate) {
     return candidate.is_target() && !candidate.is_voter();
   });
   return replica == volume.replicas.end() ? nullptr : &*replica;
@@ -126,7 +126,7 @@ void Rebuilder::start_rebuild(Volume& volume, const RebuildPlan& plan) {
     volume.intent_id = intent_id;
     volume.learner_stall_time.reset();
     volume.last_command_time = {};
-    for (Replica& replica : volume.replicas) {
+    for (PlacedReplica& replica : volume.replicas) {
       if (absl::c_linear_search(plan.kept_ids, replica.replica_id)) {
         replica.dropped_intent_id = 0;
       } else if (replica.is_target()) {
@@ -140,7 +140,7 @@ void Rebuilder::start_rebuild(Volume& volume, const RebuildPlan& plan) {
     }
   });
   std::vector<std::string> target_names;
-  for (const Replica& replica : volume.replicas) {
+  for (const PlacedReplica& replica : volume.replicas) {
     if (replica.command_sequence == intent_id) {
       context_.send_creation(volume, replica);
     }
@@ -156,7 +156,7 @@ control::RebuildStatus Rebuilder::get_status() const {
   std::uint64_t copied_bytes = 0;
   std::uint64_t total_bytes = 0;
   for (const auto& [volume_id, stored_bytes] : active_bytes_) {
-    const Replica* replica = find_new_replica(*state_.find_volume(volume_id));
+    const PlacedReplica* replica = find_new_replica(*state_.find_volume(volume_id));
     total_bytes += stored_bytes;
     if (replica == nullptr) {
       copied_bytes += stored_bytes;
@@ -201,7 +201,7 @@ std::string Rebuilder::describe_rebuild(const Volume& volume) const {
     const QueueEntry& entry = queue_.at({priority->second, volume.volume_id});
     return entry.is_blocked ? describe_blockage(volume, entry) : "a rebuild is queued";
   }
-  const Replica* replica = find_new_replica(volume);
+  const PlacedReplica* replica = find_new_replica(volume);
   return replica == nullptr ? "" : "rebuilding on " + replica->node->get_name();
 }
 

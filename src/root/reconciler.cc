@@ -52,13 +52,13 @@ void Reconciler::reconcile_volume(Volume& volume) {
 }
 
 void Reconciler::release_removed_replicas(Volume& volume) {
-  const auto is_released = [&](const Replica& replica) {
+  const auto is_released = [&](const PlacedReplica& replica) {
     return volume.is_removed(replica) && replica.is_absent();
   };
   if (std::ranges::any_of(volume.replicas, is_released)) {
     state_.update_volume(volume, [&] { std::erase_if(volume.replicas, is_released); });
   }
-  for (Replica& replica : volume.replicas) {
+  for (PlacedReplica& replica : volume.replicas) {
     const Node& node = *replica.node;
     if (volume.is_removed(replica) && node.accepts_commands() &&
         std::exchange(replica.deletion_session_id, node.session_id) != node.session_id) {
@@ -112,7 +112,7 @@ void Reconciler::set_counted_state(Volume& volume, std::optional<control::Volume
 }
 
 void Reconciler::drive_intent(Volume& volume) {
-  const Replica* leader = volume.find_leader();
+  const PlacedReplica* leader = volume.find_leader();
   if (leader == nullptr || !volume.has_pending_intent()) {
     volume.learner_stall_time.reset();
     return;
@@ -121,7 +121,7 @@ void Reconciler::drive_intent(Volume& volume) {
   const Time now = context_.runtime.get_time();
   bool has_silent_learner = false;
   bool is_creating_learner = false;
-  for (const Replica& replica : volume.replicas) {
+  for (const PlacedReplica& replica : volume.replicas) {
     if (replica.is_target() && !replica.is_voter()) {
       has_silent_learner |= !is_responsive(*leader, replica);
       is_creating_learner |=

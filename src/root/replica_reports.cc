@@ -15,12 +15,12 @@ constexpr int kReplicaIdEpochShift = 16;
 
 // Adds a replica that an earlier root created. It is deleted only after the group has committed an
 // intent of this epoch without it, because an earlier intent may still make it a voter.
-Replica& add_inherited_replica(ClusterState& state, Volume& volume, Node& node,
-                               ReplicaId replica_id) {
+PlacedReplica& add_inherited_replica(ClusterState& state, Volume& volume, Node& node,
+                                     ReplicaId replica_id) {
   return volume.replicas.emplace_back(
-      Replica{.node = &node,
-              .replica_id = replica_id,
-              .dropped_intent_id = get_epoch_base(state.get_epoch())});
+      PlacedReplica{.node = &node,
+                    .replica_id = replica_id,
+                    .dropped_intent_id = get_epoch_base(state.get_epoch())});
 }
 
 void apply_configuration(ClusterState& state, Volume& volume, const Configuration& configuration) {
@@ -41,7 +41,7 @@ void apply_configuration(ClusterState& state, Volume& volume, const Configuratio
     // Until this root has an intent of its own, it continues the one that the group has.
     const std::uint64_t epoch_base = get_epoch_base(state.get_epoch());
     const bool inherits_intent = volume.intent_id < epoch_base;
-    for (Replica& replica : volume.replicas) {
+    for (PlacedReplica& replica : volume.replicas) {
       const Member* member = configuration.find_member(replica.replica_id);
       replica.member_flags = member == nullptr ? std::nullopt : std::optional(member->flags);
       if (inherits_intent) {
@@ -53,7 +53,8 @@ void apply_configuration(ClusterState& state, Volume& volume, const Configuratio
 }
 
 Volume& add_inherited_volume(ClusterState& state, Volume volume) {
-  // Replica ids that the earlier root allocated may be unknown, so each epoch has its own range.
+  // PlacedReplica ids that the earlier root allocated may be unknown, so each epoch has its own
+  // range.
   volume.next_replica_id = static_cast<std::uint32_t>(state.get_epoch() << kReplicaIdEpochShift);
   return state.add_volume(std::move(volume));
 }
@@ -88,7 +89,7 @@ Volume& adopt_volume(ClusterState& state, const control::ReplicaReport& report) 
   return add_inherited_volume(state, std::move(volume));
 }
 
-void apply_observation(ClusterState& state, Volume& volume, Replica& replica,
+void apply_observation(ClusterState& state, Volume& volume, PlacedReplica& replica,
                        const control::ReplicaReport& report) {
   const RaftTerm raft_term{report.raft_term()};
   replica.observation = {
@@ -130,7 +131,7 @@ void apply_replica_report(ClusterState& state, Node& node, const control::Replic
     volume = &adopt_volume(state, report);
   }
   state.mark_dirty(*volume);
-  for (Replica& replica : volume->replicas) {
+  for (PlacedReplica& replica : volume->replicas) {
     if (replica.node == &node) {
       replica.observation.reset();
     }
@@ -144,7 +145,7 @@ void apply_replica_report(ClusterState& state, Node& node, const control::Replic
   if (volume->find_replica(replica_id) == nullptr) {
     state.update_volume(*volume, [&] { add_inherited_replica(state, *volume, node, replica_id); });
   }
-  if (Replica& replica = *volume->find_replica(replica_id); replica.node == &node) {
+  if (PlacedReplica& replica = *volume->find_replica(replica_id); replica.node == &node) {
     apply_observation(state, *volume, replica, report);
   }
 }

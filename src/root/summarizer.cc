@@ -33,7 +33,7 @@ control::NodeSummary summarize_node(const Node& node, const Volume& root) {
   summary.set_capacity_bytes(node.record.capacity_bytes());
   summary.set_reserved_bytes(node.reserved_bytes);
   summary.set_used_bytes(node.used_bytes);
-  for (const Replica& replica : root.replicas) {
+  for (const PlacedReplica& replica : root.replicas) {
     if (replica.node == &node && replica.is_voter()) {
       summary.set_root_voter(true);
       summary.set_root_leader(replica.replica_id == root.leader_hint);
@@ -69,11 +69,12 @@ control::VolumeSummary Summarizer::summarize_volume(const Volume& volume) const 
       *summary.mutable_reason() += "; " + rebuild;
     }
   }
-  const Replica* leader = summary.state() == control::VOLUME_LOST ? nullptr : volume.find_leader();
+  const PlacedReplica* leader =
+      summary.state() == control::VOLUME_LOST ? nullptr : volume.find_leader();
   if (leader != nullptr) {
     summary.set_leader(leader->node->get_name());
   }
-  for (const Replica& replica : volume.replicas) {
+  for (const PlacedReplica& replica : volume.replicas) {
     if (replica.member_flags || replica.is_target()) {
       control::ReplicaSummary& entry = *summary.add_replicas();
       entry.set_node(replica.node->get_name());

@@ -142,18 +142,18 @@ std::optional<std::string> Upgrader::find_obstacle(const Node& node) const {
   }
   for (const VolumeId volume_id : node.volume_ids) {
     const Volume& volume = *state_.find_volume(volume_id);
-    const auto is_possible = [](const Replica& replica) {
+    const auto is_possible = [](const PlacedReplica& replica) {
       return !replica.is_destroyed() && !replica.node->is_dead_or_gone();
     };
-    const bool has_voter_here = std::ranges::any_of(volume.replicas, [&](const Replica& replica) {
-      return replica.node == &node && replica.is_voter();
-    });
+    const bool has_voter_here = std::ranges::any_of(
+        volume.replicas,
+        [&](const PlacedReplica& replica) { return replica.node == &node && replica.is_voter(); });
     if (volume.phase != control::PHASE_ACTIVE || !has_voter_here ||
         !volume.has_quorum(is_possible)) {
       continue;
     }
-    const Replica* leader = volume.find_leader();
-    if (leader == nullptr || !volume.has_quorum([&](const Replica& replica) {
+    const PlacedReplica* leader = volume.find_leader();
+    if (leader == nullptr || !volume.has_quorum([&](const PlacedReplica& replica) {
           return replica.node != &node && replica.is_reachable() && !is_restarting(*replica.node) &&
                  is_current(*leader, replica);
         })) {

@@ -27,7 +27,7 @@ struct Observation {
 };
 
 // A replica that exists, or may yet be created. Its node keeps a reservation for it.
-struct Replica {
+struct PlacedReplica {
   Node* node = nullptr;
   ReplicaId replica_id{};
   std::uint64_t command_sequence = 0;         // Of its creation. 0 if this root did not create it.
@@ -69,7 +69,7 @@ struct Volume {
   std::uint64_t configuration_version = 0;
   std::uint64_t configuration_intent_id = 0;
   std::uint32_t next_replica_id = 1;
-  std::vector<Replica> replicas;
+  std::vector<PlacedReplica> replicas;
 
   // Not stored.
   RecordLocation location;
@@ -90,11 +90,11 @@ struct Volume {
   [[nodiscard]] bool is_root() const { return is_root_volume(volume_id); }
 
   // Returns null if no replica has `replica_id`.
-  [[nodiscard]] const Replica* find_replica(ReplicaId replica_id) const;
-  Replica* find_replica(ReplicaId replica_id);
+  [[nodiscard]] const PlacedReplica* find_replica(ReplicaId replica_id) const;
+  PlacedReplica* find_replica(ReplicaId replica_id);
 
   // Returns the reachable replica that serves in the highest reported term, or null.
-  [[nodiscard]] const Replica* find_leader() const;
+  [[nodiscard]] const PlacedReplica* find_leader() const;
 
   // As of the latest report of the leader, or without one of any reachable replica.
   [[nodiscard]] std::uint64_t get_used_bytes() const;
@@ -110,7 +110,7 @@ struct Volume {
   // Returns whether committed state proves that `replica` will never again be a member: the volume
   // is deleted, or the group has committed a configuration without it under an intent that, like
   // all later ones, leaves it out.
-  [[nodiscard]] bool is_removed(const Replica& replica) const;
+  [[nodiscard]] bool is_removed(const PlacedReplica& replica) const;
 
   // Returns whether the voters that satisfy `predicate` are a quorum of the configuration.
   template <typename Predicate>
@@ -121,7 +121,7 @@ struct Volume {
 };
 
 // Returns whether `leader` has reported that `member` answers it, or is up to date.
-bool is_responsive(const Replica& leader, const Replica& member);
-bool is_current(const Replica& leader, const Replica& member);
+bool is_responsive(const PlacedReplica& leader, const PlacedReplica& member);
+bool is_current(const PlacedReplica& leader, const PlacedReplica& member);
 
 }  // namespace ramvol

@@ -17,7 +17,7 @@ constexpr Duration kRetryInterval = 25ms;
 constexpr Duration kMaxCreationTime = 6s;
 constexpr Duration kResponseMargin = 500ms;
 
-bool has_observation(const Replica& replica) { return replica.observation.has_value(); }
+bool has_observation(const PlacedReplica& replica) { return replica.observation.has_value(); }
 
 }  // namespace
 
@@ -68,7 +68,7 @@ void VolumeCreator::advance_all_creations() {
 
 void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
   if (std::ranges::all_of(volume.replicas, has_observation) &&
-      std::ranges::none_of(volume.replicas, &Replica::is_destroyed)) {
+      std::ranges::none_of(volume.replicas, &PlacedReplica::is_destroyed)) {
     state_.update_volume(volume, [&] { volume.phase = control::PHASE_ACTIVE; });
     return;
   }
@@ -77,7 +77,7 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
   const bool is_overdue = age >= context_.tuning.create_timeout &&
                           std::ranges::any_of(volume.replicas, has_observation);
   bool has_failed_node = false;
-  for (const Replica& replica : volume.replicas) {
+  for (const PlacedReplica& replica : volume.replicas) {
     if (!replica.observation && is_overdue && replica.node->is_connected()) {
       membership_.mark_suspect(*replica.node);
     }
@@ -86,7 +86,7 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
   // Without an alternative, the plan waits for its node.
   const bool should_replace = has_failed_node && !creation.waiters.empty() &&
                               !choose_initial_nodes(creation.waiters.front().request).nodes.empty();
-  if (should_replace || std::ranges::any_of(volume.replicas, &Replica::is_destroyed) ||
+  if (should_replace || std::ranges::any_of(volume.replicas, &PlacedReplica::is_destroyed) ||
       (creation.waiters.empty() && age >= kMaxCreationTime)) {
     mark_rare_branch("root.abort_creation");
     context_.delete_volume(volume);
@@ -158,7 +158,7 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
   volume.leader_hint = volume.replicas.front().replica_id;
 
   const Volume& added = state_.add_volume(std::move(volume));
-  for (const Replica& replica : added.replicas | std::views::reverse) {
+  for (const PlacedReplica& replica : added.replicas | std::views::reverse) {
     context_.send_creation(added, replica);
   }
   creation.plan_time = context_.runtime.get_time();
@@ -189,7 +189,7 @@ void VolumeCreator::expire_waiters(Creation& creation, const std::string& name) 
       return true;
     }
     std::vector<std::string> node_names;
-    for (const Replica& replica : volume->replicas) {
+    for (const PlacedReplica& replica : volume->replicas) {
       if (!replica.observation) {
         node_names.push_back(replica.node->get_name());
       }

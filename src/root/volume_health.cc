@@ -13,24 +13,25 @@ bool is_grace_period_over(const Volume& volume, Time now) {
 }
 
 std::size_t count_voters(const Volume& volume) {
-  return std::ranges::count_if(volume.replicas, &Replica::is_voter);
+  return std::ranges::count_if(volume.replicas, &PlacedReplica::is_voter);
 }
 
 // The root may be cut off from a leader that a majority still follows.
 bool has_unreachable_leader(const Volume& volume) {
-  const Replica* leader = volume.find_replica(volume.leader_hint);
+  const PlacedReplica* leader = volume.find_replica(volume.leader_hint);
   return leader != nullptr && !leader->node->is_connected() && !leader->is_destroyed() &&
-         volume.has_quorum([&](const Replica& replica) {
+         volume.has_quorum([&](const PlacedReplica& replica) {
            return replica.is_reachable() && replica.observation->leader_id == leader->replica_id;
          });
 }
 
 bool is_lost(const Volume& volume, Time now) {
   // Version 0 is a volume of which a recovered root has seen only a learner.
-  if (volume.configuration_version == 0 || volume.has_quorum(std::not_fn(&Replica::is_destroyed))) {
+  if (volume.configuration_version == 0 ||
+      volume.has_quorum(std::not_fn(&PlacedReplica::is_destroyed))) {
     return false;
   }
-  const auto is_survivor = [&](const Replica& replica) {
+  const auto is_survivor = [&](const PlacedReplica& replica) {
     return !volume.is_removed(replica) && !replica.is_destroyed();
   };
   if (!volume.has_pending_intent() || std::ranges::count_if(volume.replicas, is_survivor) < 2) {
@@ -39,7 +40,7 @@ bool is_lost(const Volume& volume, Time now) {
   // The group may be further through a membership change than its reports show. If so, its
   // survivors can elect a leader.
   return is_grace_period_over(volume, now) &&
-         std::ranges::all_of(volume.replicas, [&](const Replica& replica) {
+         std::ranges::all_of(volume.replicas, [&](const PlacedReplica& replica) {
            return !is_survivor(replica) || replica.node->is_connected();
          });
 }
@@ -50,21 +51,21 @@ control::VolumeState assess_volume(const Volume& volume, Time now) {
   if (is_lost(volume, now)) {
     return control::VOLUME_LOST;
   }
-  const Replica* leader = volume.find_leader();
+  const PlacedReplica* leader = volume.find_leader();
   if (leader == nullptr) {
-    const bool is_electing = volume.has_quorum(std::mem_fn(&Replica::is_reachable)) &&
+    const bool is_electing = volume.has_quorum(std::mem_fn(&PlacedReplica::is_reachable)) &&
                              !is_grace_period_over(volume, now);
     return is_electing || has_unreachable_leader(volume) ? control::VOLUME_DEGRADED
                                                          : control::VOLUME_UNAVAILABLE;
   }
-  const bool is_healthy = std::ranges::all_of(volume.replicas, [&](const Replica& replica) {
+  const bool is_healthy = std::ranges::all_of(volume.replicas, [&](const PlacedReplica& replica) {
     return !replica.is_voter() || (replica.is_reachable() && is_current(*leader, replica));
   });
   return is_healthy && count_voters(volume) >= kReplicaCount ? control::VOLUME_HEALTHY
                                                              : control::VOLUME_DEGRADED;
 }
 
-std::string_view get_replica_condition(const Volume& volume, const Replica& replica) {
+std::string_view get_replica_condition(const Volume& volume, const PlacedReplica& replica) {
   if (replica.is_destroyed()) {
     return replica.is_absent() ? "gone" : "corrupt";
   }
@@ -74,7 +75,7 @@ std::string_view get_replica_condition(const Volume& volume, const Replica& repl
   if (!replica.observation || !replica.observation->is_whole) {
     return "behind";
   }
-  const Replica* leader = volume.find_leader();
+  const PlacedReplica* leader = volume.find_leader();
   if (leader == nullptr || is_current(*leader, replica)) {
     return "current";
   }
@@ -86,7 +87,7 @@ std::string describe_volume_state(const Volume& volume, control::VolumeState sta
     return {};
   }
   std::vector<std::string> causes;
-  for (const Replica& replica : volume.replicas) {
+  for (const PlacedReplica& replica : volume.replicas) {
     const std::string_view condition = get_replica_condition(volume, replica);
     if (replica.is_voter() && condition != "current") {
       causes.push_back(fmt::format("the replica on {} is {}", replica.node->get_name(), condition));

@@ -15,7 +15,7 @@ inline constexpr Duration kElectionGracePeriod = 4s;
 control::VolumeState assess_volume(const Volume& volume, Time now);
 
 // Returns the value of ReplicaSummary::condition.
-std::string_view get_replica_condition(const Volume& volume, const Replica& replica);
+std::string_view get_replica_condition(const Volume& volume, const PlacedReplica& replica);
 
 // Says which replicas cause `state`, and what to do. Empty for a healthy volume.
 std::string describe_volume_state(const Volume& volume, control::VolumeState state);

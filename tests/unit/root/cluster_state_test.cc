@@ -12,8 +12,8 @@ namespace {
 
 constexpr std::uint16_t kSettledVoter = Member::kVoter | Member::kTarget;
 
-// A volume on nodes 1 to 3, whose replica on node 3 is being replaced by one on node 4. Replica N
-// is on node N.
+// A volume on nodes 1 to 3, whose replica on node 3 is being replaced by one on node 4.
+// PlacedReplica N is on node N.
 class ClusterStateTest : public testing::Test {
  protected:
   ClusterStateTest() {
@@ -96,8 +96,9 @@ TEST_F(ClusterStateTest, ReportsInAnyOrderGiveTheLatestConfigurationAndLeader) {
 
 TEST_F(ClusterStateTest, OnlyACommittedConfigurationProvesARemoval) {
   const auto count_removed = [&] {
-    return std::ranges::count_if(
-        volume->replicas, [&](const Replica& replica) { return volume->is_removed(replica); });
+    return std::ranges::count_if(volume->replicas, [&](const PlacedReplica& replica) {
+      return volume->is_removed(replica);
+    });
   };
   // The group may still add the learner of the earlier intent.
   state.update_volume(*volume, [&] {

@@ -1,0 +1,110 @@
+// The control plane of a fleet whose 2 GB volumes are reserved but not written. With
+// RAMVOL_SIM_NODE_COUNT=1000 the fleet has the design size, and the test prints its figures.
+#include <absl/strings/numbers.h>
+
+#include <cstdlib>
+#include <map>
+
+#include "root/encoding.h"
+#include "sim/scenarios/assertions.h"
+#include "sim/scenarios/root_new_nodes.h"
+
+namespace ramvol::sim {
+namespace {
+
+constexpr std::uint64_t kGigabyte = 1'000'000'000;
+constexpr std::size_t kBurstSize = 1000;
+
+class RootScaleTest : public testing::Test {
+ protected:
+  static std::size_t get_node_count() {
+    const char* text = std::getenv("RAMVOL_SIM_NODE_COUNT");
+    std::size_t node_count = 0;
+    return text != nullptr && absl::SimpleAtoi(text, &node_count) ? node_count : 66;
+  }
+
+  RootScaleTest() {
+    cluster.get_network().set_frame_filter([this](const Host&, const Host&, const Frame& frame) {
+      if (const std::optional<control::Envelope> envelope = parse_envelope(frame)) {
+        ++message_count;
+        if (envelope->report().has_registration()) {
+          ++registrations_by_interval[cluster.get_time() / 100ms];
+        }
+      }
+      return FrameAction::kDeliver;
+    });
+  }
+
+  PendingResult<VolumeRoute> start_creation(const std::string& name) {
+    return client.call_root(&RootClient::create_volume, CreateVolumeOptions{name, {2 * kGigabyte}});
+  }
+
+  control::ClusterStatus get_status() {
+    return client.call_root(&RootClient::get_status).wait_for_result().value();
+  }
+
+  // Returns the duration of the slowest burst.
+  Duration create_volumes() {
+    Duration longest_duration{};
+    for (std::size_t first = 0; first < volume_count; first += kBurstSize) {
+      const SimulatedTime start_time = cluster.get_time();
+      std::vector<PendingResult<VolumeRoute>> results;
+      for (std::size_t index = first; index < std::min(first + kBurstSize, volume_count); ++index) {
+        results.push_back(start_creation(fmt::format("volume-{}", index)));
+      }
+      for (const PendingResult<VolumeRoute>& result : results) {
+        EXPECT_OK(result.wait_for_result());
+      }
+      longest_duration = std::max(longest_duration, cluster.get_time() - start_time);
+    }
+    return longest_duration;
+  }
+
+  void print_figure(const char* name, double value) const {
+    fmt::print("node_count={} volume_count={} {}={:.3f}\n", node_count, volume_count, name, value);
+  }
+
+  const std::size_t node_count = get_node_count();
+  const std::size_t volume_count = 36 * node_count;  // 85% of the segments.
+  NewNodes fleet{node_count, 1, 8, 265 * kGigabyte / (2 * kMiB) * (2 * kMiB)};
+  SimulatedCluster& cluster = fleet.cluster;
+  SimulatedClient& client = fleet.add_client(0, node_count);
+  std::size_t message_count = 0;
+  std::map<std::int64_t, std::size_t> registrations_by_interval;
+};
+
+TEST_F(RootScaleTest, IdlesFailsOverAndRebuildsWithConstantLoadPerNode) {
+  ASSERT_OK(fleet.init_cluster());
+  print_figure("longest_burst_seconds", to_seconds(create_volumes()));
+  cluster.advance_time(2s);
+  ASSERT_EQ(get_status().healthy_volume_count(), volume_count);
+
+  message_count = 0;
+  cluster.advance_time(5s);
+  const double message_rate =
+      static_cast<double>(message_count) / 5 / static_cast<double>(node_count);
+  print_figure("idle_messages_per_node_second", message_rate);
+  EXPECT_LE(message_rate, 2.1);
+
+  const std::string leader_name = get_status().root().leader();
+  std::ranges::find(fleet.nodes, leader_name, &SimulatedNode::get_name)->kill_anchor();
+  const SimulatedTime failure_time = cluster.get_time();
+  registrations_by_interval.clear();
+  ASSERT_OK(start_creation("after-failover").wait_for_result());
+  print_figure("seconds_until_creation", to_seconds(cluster.get_time() - failure_time));
+  EXPECT_EQ(get_status().up_node_count(), node_count - 1);
+  print_figure("seconds_until_all_nodes_report", to_seconds(cluster.get_time() - failure_time));
+  std::size_t peak_count = 0;
+  for (const auto& [interval, count] : registrations_by_interval) {
+    peak_count = std::max(peak_count, count);
+  }
+  print_figure("peak_registrations_per_100ms", static_cast<double>(peak_count));
+  EXPECT_LE(peak_count, 200);
+
+  ASSERT_TRUE(cluster.poll_until(
+      [&] { return get_status().healthy_volume_count() == volume_count + 1; }, 25s, 250ms));
+  print_figure("seconds_until_rebuilt", to_seconds(cluster.get_time() - failure_time));
+}
+
+}  // namespace
+}  // namespace ramvol::sim
