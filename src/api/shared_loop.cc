@@ -91,45 +91,94 @@ void SharedLoop::send_submission() {
   }
 }
 
-void SharedLoop::wait_for_completion(Waiter& waiter, std::unique_lock<std::mutex>& lock) {
-  send_submission();
-  if (has_leader_) {
-    followers_.push_back(&waiter);
-    waiter.condition.wait(lock, [&] { return waiter.is_complete || !has_leader_; });
-    std::erase(followers_, &waiter);
+void SharedLoop::wait_for_completion(Waiter& waiter) {
+  if (enqueue_waiter(waiter)) {
+    std::unique_lock lock(mutex_);
+    start_queued_waiters();
+    if (!has_leader_ && !waiter.is_complete && blocking_operation_count_ == 1) {
+      lead_until_complete(waiter, lock);
+    }
+    wake_background_if_needed();
+    unlock_and_wake_waiters(lock);
   }
-  if (!waiter.is_complete) {
-    has_leader_ = true;
-    leader_waiter_ = &waiter;
-    for (run_deferred_callbacks(); !waiter.is_complete; run_deferred_callbacks()) {
+  while (sem_wait(&waiter.semaphore) != 0) {  // A signal handler interrupts it.
+  }
+  for (Waiter* child : waiter.children) {
+    if (child != nullptr) {
+      sem_post(&child->semaphore);
+    }
+  }
+}
+
+bool SharedLoop::enqueue_waiter(Waiter& waiter) {
+  const std::lock_guard lock(queue_mutex_);
+  queued_waiters_.push_back(&waiter);
+  return queued_waiters_.size() == 1;
+}
+
+void SharedLoop::start_queued_waiters() {
+  starting_waiters_.clear();
+  {
+    const std::lock_guard lock(queue_mutex_);
+    starting_waiters_.swap(queued_waiters_);
+  }
+  blocking_operation_count_ += starting_waiters_.size();
+  for (Waiter* waiter : starting_waiters_) {
+    waiter->start_operation(waiter);
+  }
+  send_submission();
+}
+
+void SharedLoop::lead_until_complete(const Waiter& waiter, std::unique_lock<std::mutex>& lock) {
+  has_leader_ = true;
+  leader_waiter_ = &waiter;
+  for (run_deferred_callbacks(); !waiter.is_complete; run_deferred_callbacks()) {
+    if (completed_waiters_.empty()) {
       leader_deadline_ = loop_.get_deadline();
       loop_.run_once(Duration::max(), lock);
       ++caller_iteration_count_;
+    } else {
+      unlock_and_wake_waiters(lock);
+      lock.lock();
     }
-    leader_waiter_ = nullptr;
-    has_leader_ = false;
   }
-  promote_successor();
+  leader_waiter_ = nullptr;
+  has_leader_ = false;
 }
 
-void SharedLoop::promote_successor() {
-  if (has_leader_) {
-    return;
-  }
-  // A follower that is complete promotes its own successor when it wakes.
-  const auto follower = std::ranges::find(followers_, false, &Waiter::is_complete);
-  if (follower != followers_.end()) {
-    (*follower)->condition.notify_one();
+void SharedLoop::complete_waiter(Waiter& waiter) {
+  waiter.is_complete = true;
+  --blocking_operation_count_;
+  if (&waiter == leader_waiter_) {
+    sem_post(&waiter.semaphore);  // Costs no system call, because the leader is not waiting on it.
   } else {
-    wake_background_if_needed();
+    completed_waiters_.push_back(&waiter);
   }
+}
+
+// A wake-up costs its sender several microseconds, so the waiters form a binary tree in which each
+// wakes its children, and none is sent under the lock.
+void SharedLoop::unlock_and_wake_waiters(std::unique_lock<std::mutex>& lock) {
+  Waiter* const root = completed_waiters_.empty() ? nullptr : completed_waiters_.front();
+  for (std::size_t index = 1; index < completed_waiters_.size(); ++index) {
+    completed_waiters_[(index - 1) / 2]->children[(index - 1) % 2] = completed_waiters_[index];
+  }
+  completed_waiters_.clear();
+  lock.unlock();
+  if (root != nullptr) {
+    sem_post(&root->semaphore);
+  }
+}
+
+bool SharedLoop::has_pending_operation() const {
+  return async_operation_count_ + blocking_operation_count_ > 0;
 }
 
 void SharedLoop::wake_background_if_needed() {
   if (has_leader_ || background_deadline_ == Time{}) {
     return;
   }
-  if (!deferred_callbacks_.empty() || (async_operation_count_ > 0 && !is_background_watching_) ||
+  if (!deferred_callbacks_.empty() || (has_pending_operation() && !is_background_watching_) ||
       (is_background_watching_ && loop_.get_deadline() < background_deadline_)) {
     background_deadline_ = Time{};
     eventfd_write(background_event_.get(), 1);
@@ -143,7 +192,7 @@ void SharedLoop::run_background_thread() {
   while (!is_stopping_ || async_operation_count_ > 0) {
     const bool are_callers_active =
         std::exchange(seen_iteration_count, caller_iteration_count_) != caller_iteration_count_;
-    if (has_leader_ || (are_callers_active && async_operation_count_ == 0)) {
+    if (has_leader_ || (are_callers_active && !has_pending_operation())) {
       sleep_in_background(read_boot_clock() + kCallerActivityInterval, /*is_watching=*/false, lock);
       continue;
     }
@@ -151,7 +200,6 @@ void SharedLoop::run_background_thread() {
     run_deferred_callbacks();
     loop_.run_once(Duration::zero());
     has_leader_ = false;
-    promote_successor();
     if (!is_stopping_ || async_operation_count_ > 0) {
       sleep_in_background(std::min(loop_.get_deadline(), read_boot_clock() + kMaxBackgroundSleep),
                           /*is_watching=*/true, lock);
@@ -165,7 +213,7 @@ void SharedLoop::sleep_in_background(Time deadline, bool is_watching,
   is_background_watching_ = is_watching;
   std::array<pollfd, 2> descriptors = {{{.fd = background_event_.get(), .events = POLLIN},
                                         {.fd = loop_.get_descriptor(), .events = POLLIN}}};
-  lock.unlock();
+  unlock_and_wake_waiters(lock);
   const timespec timeout = to_timespec(get_time_until(deadline));
   ppoll(descriptors.data(), is_watching ? 2 : 1, &timeout, nullptr);
   if (descriptors[0].revents != 0) {

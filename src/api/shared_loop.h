@@ -1,12 +1,14 @@
 // Lets many threads use one EventLoop without handing their requests to another thread.
 //
-// Every submitter sends from its own thread. At most one thread at a time, the leader, reads the
-// sockets. A blocking caller becomes the leader if there is none, and otherwise sleeps until the
-// leader completes its operation or resigns. The background thread leads only for asynchronous
-// operations and for renewals. It sleeps outside the loop, so a caller never has to displace it.
+// A submitter sends from its own thread. Of the blocking callers that find the lock taken, only the
+// first waits for it, and submits for all of them in one flush. At most one thread at a time, the
+// leader, reads the sockets: a blocking caller if it is the only one, and otherwise the background
+// thread. That thread sleeps outside the loop, so a caller never has to displace it.
 #pragma once
 
-#include <condition_variable>
+#include <absl/functional/function_ref.h>
+#include <semaphore.h>
+
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -37,7 +39,8 @@ class SharedLoop {
     return std::forward<Function>(function)();
   }
 
-  // Calls start(callback) under the lock, and blocks until that callback has run.
+  // Calls start(callback) under the lock, possibly on another thread, and blocks until that
+  // callback has run.
   template <typename T, typename Start>
   Result<T> wait_for_result(Start&& start) {
     if (is_in_callback()) {
@@ -46,14 +49,14 @@ class SharedLoop {
                         "the asynchronous call or another thread");
     }
     std::optional<Result<T>> result;
-    Waiter waiter;
-    std::unique_lock lock(mutex_);
-    std::forward<Start>(start)(Callback<T>([&result, &waiter](Result<T> value) {
-      result = std::move(value);
-      waiter.is_complete = true;
-      waiter.condition.notify_one();
-    }));
-    wait_for_completion(waiter, lock);
+    const auto start_operation = [&](Waiter* waiter) {
+      std::forward<Start>(start)(Callback<T>([&result, waiter](Result<T> value) {
+        result = std::move(value);
+        waiter->loop.complete_waiter(*waiter);
+      }));
+    };
+    Waiter waiter(*this, start_operation);
+    wait_for_completion(waiter);
     return std::move(*result);
   }
 
@@ -61,7 +64,7 @@ class SharedLoop {
   // in the order of completion and without the lock.
   template <typename T, typename Start>
   void submit_operation(Start&& start, Callback<T> callback) {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     ++async_operation_count_;
     std::forward<Start>(start)(
         Callback<T>([this, callback = std::move(callback)](Result<T> result) mutable {
@@ -69,12 +72,23 @@ class SharedLoop {
         }));
     send_submission();
     wake_background_if_needed();
+    unlock_and_wake_waiters(lock);
   }
 
  private:
+  // A blocking call, on its caller's stack.
   struct Waiter {
-    std::condition_variable condition;
+    Waiter(SharedLoop& owner, absl::FunctionRef<void(Waiter*)> start)
+        : loop(owner), start_operation(start) {
+      sem_init(&semaphore, /*pshared=*/0, /*value=*/0);
+    }
+    ~Waiter() { sem_destroy(&semaphore); }
+
+    SharedLoop& loop;
+    absl::FunctionRef<void(Waiter*)> start_operation;
     bool is_complete = false;
+    sem_t semaphore{};  // The last access to the waiter by another thread is the post.
+    std::array<Waiter*, 2> children{};  // Waiters that this one wakes in turn.
   };
 
   SharedLoop(EventLoop& loop, FileDescriptor background_event);
@@ -109,21 +123,32 @@ class SharedLoop {
   void run_deferred_callbacks();
 
   void send_submission();
-  void wait_for_completion(Waiter& waiter, std::unique_lock<std::mutex>& lock);
-  void promote_successor();
+  void wait_for_completion(Waiter& waiter);
+  // Returns whether `waiter` is the first in the queue, and so has to start all of them.
+  bool enqueue_waiter(Waiter& waiter);
+  void start_queued_waiters();
+  void lead_until_complete(const Waiter& waiter, std::unique_lock<std::mutex>& lock);
+  void complete_waiter(Waiter& waiter);
+  void unlock_and_wake_waiters(std::unique_lock<std::mutex>& lock);
+  [[nodiscard]] bool has_pending_operation() const;
 
   void run_background_thread();
   void sleep_in_background(Time deadline, bool is_watching, std::unique_lock<std::mutex>& lock);
   void wake_background_if_needed();
 
   EventLoop& loop_;
+  std::mutex queue_mutex_;
+  std::vector<Waiter*> queued_waiters_;  // Not started yet. Guarded by queue_mutex_.
+
   std::mutex mutex_;  // Guards the loop, its users and the fields below.
 
   bool has_leader_ = false;
   const Waiter* leader_waiter_ = nullptr;  // Null while the background thread leads.
   Time leader_deadline_ = kNever;          // When its wait for events ends.
   std::uint64_t caller_iteration_count_ = 0;
-  std::vector<Waiter*> followers_;
+  std::vector<Waiter*> starting_waiters_;     // Swapped with queued_waiters_, to keep its capacity.
+  std::size_t blocking_operation_count_ = 0;  // Started and not complete.
+  std::vector<Waiter*> completed_waiters_;    // Not woken yet.
 
   bool is_leader_in_callback_ = false;  // The lock is free, but the loop is in an iteration.
   bool is_submitter_polling_ = false;   // Callbacks must be deferred to a leader.

@@ -177,6 +177,21 @@ TEST_F(SharedLoopTest, SubmissionShortensWaitOfSleepingLeader) {
   }));
 }
 
+TEST_F(SharedLoopTest, ManyBlockingCallersEachGetTheirOwnResults) {
+  std::vector<std::jthread> threads(48);
+  for (std::size_t thread_index = 0; thread_index < threads.size(); ++thread_index) {
+    threads[thread_index] = std::jthread([this, thread_index] {
+      // The threads end one by one, so the leadership passes back to a caller.
+      for (std::size_t round = 0; round < 10 * thread_index; ++round) {
+        const std::string text = fmt::format("{}/{}", thread_index, round);
+        EXPECT_EQ(echo_text(text).value(), text);
+        EXPECT_TRUE(shared_loop_->wait_for_result<ReadResult>(
+            [&](const auto& callback) { client_.complete_after(0s, "", callback); }));
+      }
+    });
+  }
+}
+
 TEST_F(SharedLoopTest, MixedThreadsEachGetTheirOwnResults) {
   constexpr int kThreadCount = 6;
   constexpr int kRoundCount = 1500;
