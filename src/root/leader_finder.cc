@@ -15,6 +15,8 @@ constexpr Duration kMinBackoff = 4ms;
 constexpr Duration kMaxClientBackoff = 100ms;
 constexpr Duration kMaxNodeBackoff = 1s;
 constexpr Duration kRefusalTimeout = 1s;  // Anchors that are just starting refuse connections.
+// Long enough to hear of newer root members, and shorter than a volume operation's timeout.
+constexpr Duration kLossTimeout = 4s;
 constexpr std::size_t kOtherNodesPerRound = 3;
 
 }  // namespace
@@ -172,7 +174,10 @@ bool LeaderFinder::has_failed() const {
   if (tally.answered_count == 0 && tally.unauthenticated_count > 0) {
     return have_all_failed || tally.unauthenticated_count >= kOtherNodesPerRound;
   }
-  return have_all_failed && get_search_duration() >= kRefusalTimeout;
+  if (have_all_failed) {
+    return get_search_duration() >= kRefusalTimeout;
+  }
+  return get_search_duration() >= kLossTimeout && describe_failure().code == ErrorCode::kLost;
 }
 
 Error LeaderFinder::describe_failure() const {
