@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 #include "root/limits.h"
@@ -13,6 +14,7 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kStepInterval = 25ms;
+constexpr Duration kFirstNodeTrialTime = 1s;
 constexpr std::size_t kMaxCandidatesPerStep = 16;
 constexpr std::size_t kMaxFailureLength = 1024;
 
@@ -52,6 +54,7 @@ Result<void> Upgrader::start_upgrade(const control::StartUpgradeRequest& request
   record.set_state(control::UPGRADE_RUNNING);
   state_.set_upgrade(std::move(record));
   next_restart_time_ = {};
+  has_started_trial_ = false;
   wait_reason_.clear();
   schedule_step();
   return {};
@@ -85,6 +88,25 @@ void Upgrader::schedule_step() {
   context_.timers.reschedule(step_timer_, kStepInterval, [this] { run_step(); });
 }
 
+Upgrader::Survey Upgrader::survey_nodes() const {
+  Survey survey;
+  for (Node* node : state_.get_topology().nodes) {
+    if (is_upgraded(*node)) {
+      ++survey.upgraded_count;
+    } else if (node->liveness == Liveness::kDead) {
+      // The death of an anchor says nothing about the binary.
+      if (node->registration.pending_upgrade_id() == get_upgrade_id() && !node->is_refusing) {
+        survey.missing_node = node;
+      }
+    } else if (is_restarting(*node)) {
+      survey.restarting_node = node;
+    } else {
+      survey.candidates.push_back(node);
+    }
+  }
+  return survey;
+}
+
 void Upgrader::run_step() {
   if (state_.get_upgrade().state() != control::UPGRADE_RUNNING) {
     return;
@@ -93,34 +115,26 @@ void Upgrader::run_step() {
   if (membership_.is_warming_up()) {
     return;
   }
-  std::vector<Node*> candidates;
-  const Node* restarting_node = nullptr;
-  bool has_succeeded = false;
-  for (Node* node : state_.get_topology().nodes) {
-    if (node->liveness == Liveness::kDead && is_restarting(*node) && !node->is_refusing &&
-        node->registration.pending_upgrade_id() == get_upgrade_id()) {
-      finish_upgrade(control::UPGRADE_FAILED,
-                     fmt::format("node={} did not return after its restart", node->get_name()));
-      return;
-    }
-    if (is_upgraded(*node)) {
-      has_succeeded = true;
-    } else if (node->liveness != Liveness::kDead && is_restarting(*node)) {
-      restarting_node = node;
-    } else if (node->liveness != Liveness::kDead) {
-      candidates.push_back(node);
-    }
+  const auto [candidates, restarting_node, missing_node, upgraded_count] = survey_nodes();
+  if (missing_node != nullptr) {
+    finish_upgrade(control::UPGRADE_FAILED, fmt::format("node={} did not return after its restart",
+                                                        missing_node->get_name()));
+    return;
   }
   if (restarting_node == nullptr && candidates.empty()) {
     finish_upgrade(control::UPGRADE_DONE);
     return;
   }
-  // Until the new binary has worked once, only one node at a time gets it.
-  if (restarting_node != nullptr && (!has_succeeded || candidates.empty())) {
+  // Until the new binary has served for a while on one node, no other gets it.
+  const Time now = context_.runtime.get_time();
+  if (restarting_node != nullptr && (upgraded_count == 0 || candidates.empty())) {
     wait_reason_ = fmt::format("node={} is restarting", restarting_node->get_name());
     return;
   }
-  const Time now = context_.runtime.get_time();
+  if (upgraded_count == 1 && !std::exchange(has_started_trial_, true) &&
+      restarting_node == nullptr) {
+    next_restart_time_ = std::max(next_restart_time_, now + kFirstNodeTrialTime);
+  }
   for (std::size_t count = 0;
        count < std::min(candidates.size(), kMaxCandidatesPerStep) && now >= next_restart_time_;
        ++count) {
@@ -129,7 +143,7 @@ void Upgrader::run_step() {
     wait_reason_ = obstacle.value_or("");
     if (!obstacle) {
       restart_node(node);
-      if (!has_succeeded) {
+      if (upgraded_count == 0) {
         return;
       }
     }

@@ -23,6 +23,14 @@ class Upgrader {
   [[nodiscard]] control::UpgradeStatus get_status() const;
 
  private:
+  struct Survey {
+    std::vector<Node*> candidates;  // Neither upgraded, nor restarting, nor dead.
+    const Node* restarting_node = nullptr;
+    const Node* missing_node = nullptr;  // Was told to restart, and is now dead.
+    std::size_t upgraded_count = 0;
+  };
+
+  [[nodiscard]] Survey survey_nodes() const;
   [[nodiscard]] std::uint64_t get_upgrade_id() const;
   [[nodiscard]] bool is_upgraded(const Node& node) const;
   [[nodiscard]] bool is_restarting(const Node& node) const;
@@ -38,6 +46,7 @@ class Upgrader {
   Membership& membership_;
   TimerId step_timer_;
   Time next_restart_time_{};
+  bool has_started_trial_ = false;
   std::size_t candidate_cursor_ = 0;
   std::string wait_reason_;
 };

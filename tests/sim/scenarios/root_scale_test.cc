@@ -1,4 +1,4 @@
-// The control plane of a fleet whose 2 GB volumes are reserved but not written. With
+// The control plane of a fleet whose volumes are reserved but not written. With
 // RAMVOL_SIM_NODE_COUNT=1000 the fleet has the design size, and the test prints its figures.
 #include <absl/strings/numbers.h>
 
@@ -12,7 +12,9 @@
 namespace ramvol::sim {
 namespace {
 
-constexpr std::uint64_t kGigabyte = 1'000'000'000;
+// A tenth of 2 GiB and 265 GiB, so that 1,000 segments fit into one address space.
+constexpr std::uint64_t kVolumeBytes = 200 * kMiB;
+constexpr std::uint64_t kSegmentBytes = 26'500 * kMiB;
 constexpr std::size_t kBurstSize = 1000;
 
 class RootScaleTest : public testing::Test {
@@ -36,7 +38,7 @@ class RootScaleTest : public testing::Test {
   }
 
   PendingResult<VolumeRoute> start_creation(const std::string& name) {
-    return client.call_root(&RootClient::create_volume, CreateVolumeOptions{name, {2 * kGigabyte}});
+    return client.call_root(&RootClient::create_volume, CreateVolumeOptions{name, {kVolumeBytes}});
   }
 
   control::ClusterStatus get_status() {
@@ -65,8 +67,8 @@ class RootScaleTest : public testing::Test {
   }
 
   const std::size_t node_count = get_node_count();
-  const std::size_t volume_count = 36 * node_count;  // 85% of the segments.
-  NewNodes fleet{node_count, 1, 8, 265 * kGigabyte / (2 * kMiB) * (2 * kMiB)};
+  const std::size_t volume_count = 36 * node_count;  // Reserves 84% of the segments.
+  NewNodes fleet{node_count, 1, 8, kSegmentBytes};
   SimulatedCluster& cluster = fleet.cluster;
   SimulatedClient& client = fleet.add_client(0, node_count);
   std::size_t message_count = 0;
