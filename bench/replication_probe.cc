@@ -18,7 +18,7 @@
 namespace ramvol::bench {
 namespace {
 
-constexpr std::size_t kTotalStoreBytes = 512 * kMiB;  // Per copy; larger than the CPU caches.
+constexpr std::size_t kTotalStoreBytes = 128 * kMiB;  // Per copy; larger than the CPU caches.
 constexpr std::size_t kHugePageBytes = 2 * kMiB;
 constexpr Duration kDuration = 1s;
 

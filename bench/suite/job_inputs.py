@@ -11,7 +11,7 @@ from suite.environment import run_command
 
 FILES_PER_DIRECTORY = 10
 FILES_PER_PACKAGE = 25
-C_FILE_COUNT = 200
+C_FILE_COUNT = 100
 CXX_FILE_COUNT = 16
 # Log-normal file sizes with a mean of 14 KB, like those of /usr/include.
 MEDIAN_FILE_BYTES = 5000
