@@ -85,7 +85,7 @@ void SharedLoop::send_submission() {
   is_submitter_polling_ = false;
   // A leader that is not in a callback has released the lock only to wait for events.
   if (has_leader_ && (loop_.get_deadline() < leader_deadline_ || !deferred_callbacks_.empty() ||
-                      leader_waiter_->is_complete)) {
+                      is_leader_finished())) {
     leader_deadline_ = Time{};
     loop_.wake();
   }
@@ -96,7 +96,7 @@ void SharedLoop::wait_for_completion(Waiter& waiter) {
     std::unique_lock lock(mutex_);
     start_queued_waiters();
     if (!has_leader_ && !waiter.is_complete && blocking_operation_count_ == 1) {
-      lead_until_complete(waiter, lock);
+      lead_until_complete(&waiter, lock);
     }
     wake_background_if_needed();
     unlock_and_wake_waiters(lock);
@@ -129,14 +129,14 @@ void SharedLoop::start_queued_waiters() {
   send_submission();
 }
 
-void SharedLoop::lead_until_complete(const Waiter& waiter, std::unique_lock<std::mutex>& lock) {
+void SharedLoop::lead_until_complete(const Waiter* waiter, std::unique_lock<std::mutex>& lock) {
   has_leader_ = true;
-  leader_waiter_ = &waiter;
-  for (run_deferred_callbacks(); !waiter.is_complete; run_deferred_callbacks()) {
+  leader_waiter_ = waiter;
+  for (run_deferred_callbacks(); !is_leader_finished(); run_deferred_callbacks()) {
     if (completed_waiters_.empty()) {
       leader_deadline_ = loop_.get_deadline();
       loop_.run_once(Duration::max(), lock);
-      ++caller_iteration_count_;
+      caller_iteration_count_ += waiter != nullptr ? 1 : 0;
     } else {
       unlock_and_wake_waiters(lock);
       lock.lock();
@@ -144,6 +144,10 @@ void SharedLoop::lead_until_complete(const Waiter& waiter, std::unique_lock<std:
   }
   leader_waiter_ = nullptr;
   has_leader_ = false;
+}
+
+bool SharedLoop::is_leader_finished() const {
+  return leader_waiter_ != nullptr ? leader_waiter_->is_complete : !has_pending_operation();
 }
 
 void SharedLoop::complete_waiter(Waiter& waiter) {
@@ -196,11 +200,11 @@ void SharedLoop::run_background_thread() {
       sleep_in_background(read_boot_clock() + kCallerActivityInterval, /*is_watching=*/false, lock);
       continue;
     }
-    has_leader_ = true;
-    run_deferred_callbacks();
-    loop_.run_once(Duration::zero());
-    has_leader_ = false;
-    if (!is_stopping_ || async_operation_count_ > 0) {
+    if (!has_pending_operation()) {
+      loop_.run_once(Duration::zero());  // Runs no callback, so it keeps the lock throughout.
+    }
+    lead_until_complete(/*waiter=*/nullptr, lock);
+    if (!is_stopping_) {
       sleep_in_background(std::min(loop_.get_deadline(), read_boot_clock() + kMaxBackgroundSleep),
                           /*is_watching=*/true, lock);
     }

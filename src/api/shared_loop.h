@@ -3,7 +3,8 @@
 // A submitter sends from its own thread. Of the blocking callers that find the lock taken, only the
 // first waits for it, and submits for all of them in one flush. At most one thread at a time, the
 // leader, reads the sockets: a blocking caller if it is the only one, and otherwise the background
-// thread. That thread sleeps outside the loop, so a caller never has to displace it.
+// thread. While no operation is pending, that thread sleeps outside the loop, so a caller does not
+// have to displace it.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -127,7 +128,9 @@ class SharedLoop {
   // Returns whether `waiter` is the first in the queue, and so has to start all of them.
   bool enqueue_waiter(Waiter& waiter);
   void start_queued_waiters();
-  void lead_until_complete(const Waiter& waiter, std::unique_lock<std::mutex>& lock);
+  // Leads until `waiter` is complete or, if it is null, until no operation is pending.
+  void lead_until_complete(const Waiter* waiter, std::unique_lock<std::mutex>& lock);
+  [[nodiscard]] bool is_leader_finished() const;
   void complete_waiter(Waiter& waiter);
   void unlock_and_wake_waiters(std::unique_lock<std::mutex>& lock);
   [[nodiscard]] bool has_pending_operation() const;
