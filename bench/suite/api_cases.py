@@ -86,9 +86,8 @@ def get_shard_count(settings: Settings) -> int:
 
 
 def get_fleet_options(settings: Settings) -> tuple[object, ...]:
-    shard_count = get_shard_count(settings)
-    volume_count = VOLUMES_PER_SHARD * shard_count
-    return ("--threads", shard_count, "--volumes", volume_count,
+    volume_count = VOLUMES_PER_SHARD * get_shard_count(settings)
+    return ("--volumes", volume_count,
             "--volume-size", f"{max(settings.working_set_mib // volume_count, 1)}MiB")
 
 
@@ -138,7 +137,7 @@ def prepare_throughput_case(size: str, settings: Settings, stack: contextlib.Exi
     systems: Systems = {
         f"ramvol/{shard_count}x{depth}": functools.partial(
             sample_ramvol, settings, cluster, settings.cpus, "writes", "--size", size,
-            "--depth", depth, *get_fleet_options(settings))
+            "--threads", shard_count, "--depth", depth, *get_fleet_options(settings))
         for depth in concurrency.ramvol_depths
     }
     if settings.has_peers:
@@ -155,11 +154,10 @@ def prepare_read_case(settings: Settings, stack: contextlib.ExitStack) -> System
     shard_count = get_shard_count(settings)
     cluster = Cluster(settings, stack, 3 * shard_count)
     sample_reads = functools.partial(sample_ramvol, settings, cluster, settings.cpus, "reads",
-                                     "--depth", 256)
+                                     "--threads", 2 * shard_count, "--depth", 256)
     systems: Systems = {
         "ramvol": functools.partial(sample_reads, "--readers", 1, *get_fleet_options(settings)),
         "ramvol hot": functools.partial(sample_reads, "--readers", 256,
-                                        "--threads", 2 * shard_count,
                                         "--volume-size", f"{settings.working_set_mib}MiB"),
     }
     if settings.has_peers:

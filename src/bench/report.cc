@@ -96,7 +96,8 @@ Json build_series(const BenchResult& result) {
 }
 
 std::string format_latency(const Json& microseconds) {
-  return format_duration(Duration(std::llround(microseconds.get<double>() * 1e3)));
+  const double value = microseconds.get<double>();
+  return value < 1000 ? fmt::format("{:.1f} us", value) : fmt::format("{:.2f} ms", value / 1000);
 }
 
 std::string format_operations(std::string_view label, const Json& operations) {

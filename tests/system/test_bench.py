@@ -1,8 +1,11 @@
-"""`ramvol bench` on a real cluster."""
+"""`ramvol bench` and bench/compare.py on real clusters."""
+
+import json
+import os
 
 import pytest
 
-from harness.programs import assert_error
+from harness.programs import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, assert_error, run_command
 
 
 def test_open_loop_reports_checked_load_and_deletes_its_volumes(cluster):
@@ -41,3 +44,19 @@ def test_named_volume_is_overwritten_only_on_request(cluster):
     assert contents[: 2**20] != data[: 2**20]
     assert contents[2**20:] == data[2**20:]
     cluster.write_volume(name, data)  # The benchmark has released its attachment.
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="bench/compare.py needs root")
+def test_comparison_runs_a_file_job_and_a_fault(tmp_path):
+    result = run_command(
+        REPOSITORY_DIRECTORY / "bench" / "compare.py", "--build", BUILD_DIRECTORY, "--quick",
+        "--no-peers", "--files", 100, "--rows", "S3,R2", "--json", tmp_path / "samples.json",
+    )
+
+    rows = [line.split("|")[1] for line in result.stdout.decode().splitlines() if "|" in line]
+    assert rows[2:] == ["S3", "S3", "R2"]
+    results = json.loads((tmp_path / "samples.json").read_text())["results"]
+    assert results["files"]["ramvol"][0]["read_s"] > 0
+    [fault_sample] = results["kill leader anchor"]["ramvol"]
+    assert fault_sample["election_count"] >= 1
+    assert fault_sample["error_count"] == 0
