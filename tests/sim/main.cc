@@ -77,7 +77,7 @@ int run_main(int argument_count, char** arguments) {
   const auto start_time = std::chrono::steady_clock::now();
   const RunnerReport report = run_seeds(seeds, options);
   print_report(report, std::chrono::steady_clock::now() - start_time, prints_branches);
-  return report.failure_count == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+  return report.pass_count > 0 && report.failure_count == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
 }  // namespace

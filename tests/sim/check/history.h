@@ -37,7 +37,7 @@ struct AttachmentRecord {
 
 struct WriteOperation {
   Extent extent;
-  std::optional<std::string> data;  // Empty for a discard.
+  std::optional<std::string_view> data;  // Empty for a discard.
 };
 
 enum class WriteOutcome : std::uint8_t { kAcknowledged, kNoSpace, kRefused, kUnknown };
@@ -68,6 +68,7 @@ struct VolumeHistory {
   std::deque<AttachmentRecord> attachments;
   std::deque<WriteRecord> writes;  // In the order of invocation.
   std::deque<ReadRecord> reads;
+  std::deque<std::string> payloads;  // Those of the writes that are not in the payload pool.
   EventIndex seal_completion = kPending;
   EventIndex last_event_index = 0;
 

@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "sim/check/payload_pool.h"
 
 namespace ramvol::sim {
 namespace {
@@ -107,7 +108,9 @@ void RecordingVolumeIo::write_async(WriteBatch batch, Callback<WriteResult> call
   for (const auto& [extent, data] : batch.get_operations()) {
     write.operations.push_back({extent, std::nullopt});
     if (data != nullptr) {
-      write.operations.back().data.emplace(to_string_view({data, extent.length}));
+      const std::string_view payload = to_string_view({data, extent.length});
+      write.operations.back().data =
+          is_pooled_payload(data) ? payload : recorder.history.payloads.emplace_back(payload);
     }
   }
   recorder.pending_writes.push_back(&write);

@@ -182,6 +182,18 @@ std::size_t SimulatedCluster::count_lost_members(VolumeId volume_id) {
       [&](const Member& member) { return is_member_lost(volume_id, member); });
 }
 
+std::size_t SimulatedCluster::count_lost_root_members() {
+  std::size_t lost_count = 0;
+  for (const VolumeId volume_id : list_groups()) {
+    lost_count = is_root_volume(volume_id) ? count_lost_members(volume_id) : lost_count;
+  }
+  return lost_count;
+}
+
+bool SimulatedCluster::has_lost_root() {
+  return std::ranges::count_if(list_groups(), is_root_volume) > 1 || count_lost_root_members() > 1;
+}
+
 SimulatedNode* SimulatedCluster::find_node(const Member& member) {
   const auto node = std::ranges::find(nodes_, member.incarnation, &SimulatedNode::get_incarnation);
   return node != nodes_.end() && node->has_anchor() ? &*node : nullptr;

@@ -113,6 +113,10 @@ class SimulatedCluster {
   // A member is lost if its anchor is gone or it has reported corrupt metadata.
   [[nodiscard]] bool is_member_lost(VolumeId volume_id, const Member& member);
   [[nodiscard]] std::size_t count_lost_members(VolumeId volume_id);
+  // Counts in the root group of the latest epoch. Returns 0 if there is none.
+  [[nodiscard]] std::size_t count_lost_root_members();
+  // Returns whether a root group may have lost its majority, now or in an earlier epoch.
+  [[nodiscard]] bool has_lost_root();
   // Returns null if the anchor of `member` is gone.
   [[nodiscard]] SimulatedNode* find_node(const Member& member);
   // Returns whether every member that still has its anchor runs, is whole and has applied the same.

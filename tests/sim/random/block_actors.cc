@@ -28,12 +28,14 @@ class BlockWriter : public Actor {
 
   void start_burst() {
     std::ignore = volume_io_->check_attachment();  // The history records a success.
-    const bool exceeds_window = !volume_.generator.is_heavy() && random_.draw_boolean(0.002);
-    unsent_count_ = exceeds_window ? kVerdictWindow + 20 : random_.draw_log_uniform(1, 12);
+    const bool is_heavy = volume_.generator.is_heavy();
+    const bool exceeds_window = !is_heavy && random_.draw_boolean(0.002);
+    unsent_count_ =
+        exceeds_window ? kVerdictWindow + 20 : random_.draw_log_uniform(is_heavy ? 8 : 1, 12);
     pending_count_ = 0;
     has_failed_ = false;
     const std::size_t depth =
-        exceeds_window ? unsent_count_ : random_.draw_integer(1, unsent_count_);
+        exceeds_window || is_heavy ? unsent_count_ : random_.draw_integer(1, unsent_count_);
     for (std::size_t index = 0; index < depth; ++index) {
       submit_write();
     }

@@ -155,11 +155,12 @@ void FaultInjector::crash_all_daemons(SimulatedNode& /*node*/) {
 }
 
 void FaultInjector::crash_at_store(SimulatedNode& node) {
-  node.crash_daemon_at_store(random_.draw_log_uniform(1, 500), [this, &node] {
-    if (random_.draw_boolean(0.4)) {
-      node.crash_daemon_at_store(random_.draw_log_uniform(1, 30));
-    }
-  });
+  node.crash_daemon_at_store(random_.draw_log_uniform(1, options_.is_heavy ? 50'000 : 1000),
+                             [this, &node] {
+                               if (random_.draw_boolean(0.4)) {
+                                 node.crash_daemon_at_store(random_.draw_log_uniform(1, 30));
+                               }
+                             });
 }
 
 void FaultInjector::stop_daemon(SimulatedNode& node) {
@@ -291,10 +292,11 @@ bool FaultInjector::can_lose_node(const SimulatedNode& node) const {
   if (options_.has_faulty_memory && &node != &cluster_.get_node(0)) {
     return false;
   }
+  if (options_.fault_profile == FaultProfile::kMajorityLoss) {
+    return &node != &cluster_.get_node(0);  // A recovery of the root needs one former member.
+  }
   return std::ranges::none_of(cluster_.list_groups(), [&](VolumeId volume_id) {
-    const bool must_survive =
-        options_.fault_profile != FaultProfile::kMajorityLoss || is_root_volume(volume_id);
-    return must_survive && cluster_.count_lost_members(volume_id) > 0 &&
+    return cluster_.count_lost_members(volume_id) > 0 &&
            std::ranges::count(cluster_.get_configuration(volume_id).get_members(),
                               node.get_incarnation(), &Member::incarnation) > 0;
   });

@@ -14,6 +14,9 @@ class Operator {
   // Starts one random action, and does not wait for it.
   virtual void start_action() = 0;
 
+  // After a period of faults: recovers the root group if it is lost.
+  virtual void restore_root() {}
+
   // After the last fault: runs until every volume that can be repaired has three current replicas
   // and no other replica exists. Reports a violation if that does not happen.
   virtual void check_final_state() = 0;

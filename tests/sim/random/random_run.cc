@@ -60,8 +60,9 @@ class RandomRun {
     for (std::size_t index = 0; index < options_.volume_count; ++index) {
       VolumeOptions options = draw_volume_options(random_, options_.cluster);
       if (options_.is_heavy) {
-        options.kind = VolumeKind::kFiles;
         options.size_bytes = kHeavyVolumeBytes;
+        options.kind =
+            random_.draw_choice({VolumeKind::kFiles, VolumeKind::kBlock, VolumeKind::kBlock});
       }
       workload_.add_volume(require_success(cluster_.create_volume(options), "create"));
     }
@@ -88,6 +89,7 @@ class RandomRun {
       }
     }
     faults_.stop_faults();
+    operator_->restore_root();
   }
 
   void start_volume_action(VolumeWorkload& volume) {
@@ -104,7 +106,9 @@ class RandomRun {
   // failover bound. A writer gets as long again, because an attachment may have to lapse first.
   // That wait counts from the arrival of the last renewal, which a retransmission can delay.
   void check_progress() {
-    const bool has_disabled_node = !is_warm_restart() && random_.draw_boolean(0.5);
+    // A client with an outdated route needs the root.
+    const bool has_disabled_node =
+        !is_warm_restart() && cluster_.count_lost_root_members() == 0 && random_.draw_boolean(0.5);
     if (has_disabled_node) {
       faults_.disable_node(options_.has_faulty_memory ? cluster_.get_node(0)
                                                       : random_.draw_element(cluster_.get_nodes()));

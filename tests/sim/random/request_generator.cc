@@ -7,27 +7,16 @@ constexpr std::size_t kTypicalMaxExtentBytes = 6 * kPageSize;
 
 }  // namespace
 
-Bytes draw_payload(Random& random, std::size_t length) {
-  static const std::vector<std::uint64_t> pool = [] {
-    std::vector<std::uint64_t> words(2 * kMaxBatchBytes / sizeof(std::uint64_t));
-    std::ranges::generate(words, [random = Random(0)]() mutable { return random.generate(); });
-    return words;
-  }();
-  return std::as_bytes(std::span(pool)).subspan(random.draw_index(kMaxBatchBytes), length);
-}
-
 RequestGenerator::RequestGenerator(Random random, const VolumeParameters& parameters, bool is_heavy)
     : random_(random),
       is_heavy_(is_heavy),
       discard_probability_(random_.draw_choice({0.0, 0.1, 0.3})),
       alignment_probability_(random_.draw_choice({0.0, 0.5, 0.9})) {
-  if (parameters.kind == VolumeKind::kBlock) {
-    regions_.push_back({0, 0, std::min<std::uint64_t>(parameters.size_bytes, kMaxBatchBytes)});
-    return;
-  }
-  if (is_heavy) {
-    for (std::uint64_t offset = 0; offset <= parameters.size_bytes; offset += kMaxBatchBytes) {
-      regions_.push_back({0, offset, kMaxBatchBytes});
+  const bool is_block = parameters.kind == VolumeKind::kBlock;
+  if (is_block || is_heavy) {
+    const std::uint64_t end = parameters.size_bytes + (is_block ? 0 : kMaxBatchBytes / 2);
+    for (std::uint64_t offset = 0; offset < end; offset += kMaxBatchBytes) {
+      regions_.push_back({0, offset, std::min<std::uint64_t>(end - offset, kMaxBatchBytes)});
     }
     return;
   }

@@ -3,18 +3,14 @@
 
 #include <vector>
 
-#include "base/bytes.h"
-#include "sim/runtime/random.h"
+#include "sim/check/payload_pool.h"
 #include "wire/configuration.h"
 
 namespace ramvol::sim {
 
-// Returns `length` bytes of a constant random pool, from a random offset. length <= kMaxBatchBytes.
-Bytes draw_payload(Random& random, std::size_t length);
-
 class RequestGenerator {
  public:
-  // With `is_heavy` the regions exceed the volume, and batches have up to kMaxBatchBytes.
+  // With `is_heavy` the regions fill the volume, and batches have up to kMaxBatchBytes.
   RequestGenerator(Random random, const VolumeParameters& parameters, bool is_heavy);
 
   [[nodiscard]] bool is_heavy() const { return is_heavy_; }

@@ -33,6 +33,21 @@ class RootOperator : public Operator {
     client_.post_task([this, action] { (this->*action)(); });
   }
 
+  void restore_root() override {
+    const auto is_restored = [this] {
+      if (cluster_.count_lost_root_members() < 2 ||
+          client_.call_root(&RootClient::get_status).wait_for_result()) {
+        return true;
+      }
+      mark_rare_branch("sim.recover_root");
+      const auto epoch = client_.call_root(&RootClient::recover_root).wait_for_result();
+      cluster_.get_scheduler().trace_event("operator", "recover the root -> {}",
+                                           epoch ? "success" : format_error(epoch.error()));
+      return epoch.has_value();
+    };
+    require(cluster_.poll_until(is_restored, 60s), "cannot recover the root group");
+  }
+
   void check_final_state() override {
     require(cluster_.wait_until([this] { return pending_count_ == 0; }, 11s),
             "a root call did not complete within 10 s");
@@ -45,10 +60,6 @@ class RootOperator : public Operator {
                   },
                   20s),
               "cannot end the drain of " + name);
-    }
-    // A corrupt replica is replaced only on another node, and the root group may be on five.
-    while (cluster_.get_node(0).has_flipped_bit() && cluster_.get_nodes().size() < 6) {
-      cluster_.add_node();
     }
     std::string difference;
     require(cluster_.poll_until([&] { return (difference = find_difference()).empty(); },
@@ -76,7 +87,9 @@ class RootOperator : public Operator {
       const std::string outcome =
           fmt::format("{} -> {}", action, result ? "success" : format_error(result.error()));
       cluster_.get_scheduler().trace_event("operator", "{}", outcome);
-      require(result || expected_codes.contains(result.error().code), outcome);
+      require(result || expected_codes.contains(result.error().code) ||
+                  (result.error().code == ErrorCode::kLost && cluster_.has_lost_root()),
+              outcome);
       if (result && handler) {
         if constexpr (std::is_void_v<T>) {
           handler(nullptr);
@@ -112,9 +125,10 @@ class RootOperator : public Operator {
       return query_root();
     }
     std::set<ErrorCode> expected_codes;
-    if (std::exchange(volume.may_be_deleted, true)) {
+    if (workload_.may_be_missing(volume) || cluster_.has_lost_root()) {
       expected_codes.insert(ErrorCode::kNotFound);
     }
+    volume.may_be_deleted = true;
     const std::string& name = cluster_.get_volumes().at(volume.volume_id).route.name;
     client_.get_root_client().delete_volume(
         name, create_callback<void>("delete " + name, expected_codes,
@@ -176,28 +190,41 @@ class RootOperator : public Operator {
     }
     std::set<VolumeId> listed_ids;
     for (const control::VolumeSummary& summary : *summaries) {
-      const VolumeId volume_id{summary.volume_id()};
-      listed_ids.insert(volume_id);
-      if (deleted_volume_ids_.contains(volume_id) || summary.ttl_ns() != 0) {
-        if (summary.state() != control::VOLUME_LOST || summary.ttl_ns() == 0) {
-          return fmt::format("{} was deleted or has outlived its ttl, but is listed",
-                             summary.name());
-        }
-      } else if (summary.state() == control::VOLUME_LOST
-                     ? cluster_.count_lost_members(volume_id) < 2
-                     : summary.state() != control::VOLUME_HEALTHY ||
-                           !is_fully_replicated(cluster_, volume_id)) {
-        return fmt::format("{} has state={} ({}) blocked_reason=\"{}\"", summary.name(),
-                           static_cast<int>(summary.state()), summary.reason(),
-                           status->rebuild().blocked_reason());
+      listed_ids.insert(VolumeId{summary.volume_id()});
+      if (!is_final(summary)) {
+        return fmt::format("{} is listed with state={} ttl_ns={} ({}) blocked_reason=\"{}\"",
+                           summary.name(), static_cast<int>(summary.state()), summary.ttl_ns(),
+                           summary.reason(), status->rebuild().blocked_reason());
       }
     }
     for (const VolumeWorkload& volume : workload_.get_volumes()) {
-      if (!volume.may_be_deleted && !listed_ids.contains(volume.volume_id)) {
+      if (!workload_.may_be_missing(volume) && !listed_ids.contains(volume.volume_id)) {
         return fmt::format("volume_id={} was never deleted, but is not listed", volume.volume_id);
       }
     }
     return find_orphan(listed_ids);
+  }
+
+  bool is_final(const control::VolumeSummary& summary) {
+    const VolumeId volume_id{summary.volume_id()};
+    const bool may_be_lost = cluster_.count_lost_members(volume_id) > 1;
+    // A recovered root adopts the remains of deleted and of unfinished volumes, and cannot tell
+    // that a volume is lost if only a learner is left.
+    if (cluster_.has_lost_root()) {
+      const auto& volumes = workload_.get_volumes();
+      const auto volume = std::ranges::find(volumes, volume_id, &VolumeWorkload::volume_id);
+      if (volume == volumes.end() || workload_.may_be_missing(*volume)) {
+        return true;
+      }
+    }
+    if (deleted_volume_ids_.contains(volume_id)) {
+      return false;
+    }
+    if (summary.state() == control::VOLUME_LOST) {
+      return may_be_lost;
+    }
+    return summary.ttl_ns() == 0 && summary.state() == control::VOLUME_HEALTHY &&
+           is_fully_replicated(cluster_, volume_id);
   }
 
   std::string find_orphan(const std::set<VolumeId>& listed_ids) const {

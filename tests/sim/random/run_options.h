@@ -13,7 +13,8 @@ enum class FaultProfile : std::uint8_t {
   kWarmRestart,
   // Every fault, but never the loss of a majority of any group.
   kMinorityLoss,
-  // Also the loss of a majority. Such a volume need not make progress, but must stay correct.
+  // Also the loss of a majority. Such a volume need not make progress, but must stay correct. A
+  // lost root group is recovered.
   kMajorityLoss,
 };
 

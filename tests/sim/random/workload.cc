@@ -60,6 +60,11 @@ bool Workload::has_running_actor() const {
   return std::ranges::any_of(actors_, &Actor::is_running);
 }
 
+bool Workload::may_be_missing(const VolumeWorkload& volume) const {
+  return volume.may_be_deleted ||
+         (cluster_.has_lost_root() && cluster_.count_lost_members(volume.volume_id) > 1);
+}
+
 void Workload::check_error(const VolumeWorkload& volume, const Error& error) const {
   bool is_legitimate = false;
   switch (error.code) {
@@ -73,10 +78,11 @@ void Workload::check_error(const VolumeWorkload& volume, const Error& error) con
       is_legitimate = fault_profile_ != FaultProfile::kWarmRestart || volume.may_be_deleted;
       break;
     case ErrorCode::kLost:
-      is_legitimate = cluster_.count_lost_members(volume.volume_id) > 1;
+      // Without a root, a client has only its own route to judge by.
+      is_legitimate = cluster_.count_lost_members(volume.volume_id) > 1 || cluster_.has_lost_root();
       break;
     case ErrorCode::kNotFound:
-      is_legitimate = volume.may_be_deleted;
+      is_legitimate = may_be_missing(volume);
       break;
     case ErrorCode::kReadOnly:
       is_legitimate = volume.may_be_sealed;

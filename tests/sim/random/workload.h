@@ -56,6 +56,9 @@ class Workload {
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }
   [[nodiscard]] bool has_running_actor() const;
 
+  // A recovered root does not know a volume of which no replica is left.
+  [[nodiscard]] bool may_be_missing(const VolumeWorkload& volume) const;
+
   // Reports a violation unless the faults and the operator's actions can explain `error`.
   void check_error(const VolumeWorkload& volume, const Error& error) const;
 

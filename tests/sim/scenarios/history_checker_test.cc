@@ -21,7 +21,7 @@ class HistoryChecker : public testing::Test {
         AttachmentRecord{.writer_term = writer_term, .interval = allocate_interval()});
   }
 
-  WriteRecord& add_write(const AttachmentRecord& attachment, const std::string& data,
+  WriteRecord& add_write(const AttachmentRecord& attachment, std::string_view data,
                          Result<WriteResult> result) {
     return history.writes.emplace_back(WriteRecord{.attachment = &attachment,
                                                    .interval = allocate_interval(),

@@ -1,5 +1,5 @@
 // Moves of a replica: learner, copy passes, joint consensus and removal, under faults and load.
-#include "sim/random/request_generator.h"
+#include "sim/check/payload_pool.h"
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {

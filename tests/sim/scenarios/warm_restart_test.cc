@@ -1,6 +1,6 @@
 // Daemon crashes. The segment survives, so nothing may be lost and no term may change.
 #include "segment/layout.h"
-#include "sim/random/request_generator.h"
+#include "sim/check/payload_pool.h"
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
