@@ -1,6 +1,7 @@
 #include "root/cluster_state.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/check.h"
@@ -159,11 +160,8 @@ void ClusterState::set_upgrade(control::UpgradeRecord upgrade) {
 }
 
 std::vector<Node*> ClusterState::list_nodes() {
-  std::vector<Node*> nodes;
-  for (const auto& [name, node] : nodes_by_name_) {
-    nodes.push_back(node);
-  }
-  return nodes;
+  const auto nodes = std::views::values(nodes_by_name_);
+  return {nodes.begin(), nodes.end()};
 }
 
 Node* ClusterState::find_node(const Incarnation& incarnation) {
@@ -282,6 +280,8 @@ Volume* ClusterState::find_volume_by_name(const std::string& name) {
   return find_pointer(volumes_by_name_, name);
 }
 
+const Volume& ClusterState::get_root_volume() { return volumes_.at(get_root_volume_id(epoch_)); }
+
 Volume& ClusterState::add_volume(Volume volume) {
   const auto [entry, is_new] = volumes_.emplace(volume.volume_id, std::move(volume));
   RAMVOL_CHECK(is_new);
@@ -303,7 +303,8 @@ void ClusterState::account_volume(Volume& volume, int sign) {
     const bool is_removed = volume.is_removed(replica);
     add_if(true, node.reserved_bytes, sign, reservation_bytes);
     add_if(is_removed, node.releasing_bytes, sign, reservation_bytes);
-    add_if(!is_removed && replica.is_target() && !replica.is_voter(), node.copy_count, sign);
+    add_if(!is_removed && !volume.is_stalled && replica.is_target() && !replica.is_voter(),
+           node.copy_count, sign);
     if (sign > 0) {
       node.volume_ids.insert(volume.volume_id);
     } else {

@@ -75,6 +75,7 @@ class ClusterState {
   }
   Volume* find_volume(VolumeId volume_id);
   Volume* find_volume_by_name(const std::string& name);
+  const Volume& get_root_volume();
   Volume& add_volume(Volume volume);
 
   // `change` may modify anything but the id. Stores the record if it differs, and marks the volume
@@ -92,7 +93,10 @@ class ClusterState {
   [[nodiscard]] bool has_dirty_volumes() const { return !dirty_volume_ids_.empty(); }
   Volume* take_dirty_volume();  // Returns null if there is none.
 
-  [[nodiscard]] std::uint64_t get_root_bytes() const { return store_.get_stored_bytes(); }
+  // Returns what a replica of the root group takes from its node's capacity.
+  [[nodiscard]] std::uint64_t get_root_bytes() const {
+    return get_reservation_bytes(store_.get_stored_bytes());
+  }
 
  private:
   // `sign` is 1 to add the node or volume to the indexes and totals, and -1 to take it out.

@@ -66,7 +66,8 @@ PlacementRequest ControllerContext::make_placement_request(
   return {.reservation_bytes = get_reservation_bytes(parameters.size_bytes),
           .domain_count = state.get_required_domain_count(),
           .root_bytes = state.get_root_bytes(),
-          .random_seed = runtime.generate_random()};
+          .random_seed = runtime.generate_random(),
+          .now = runtime.get_time()};
 }
 
 tl::unexpected<Error> make_unknown_node_error(const std::string& name) {

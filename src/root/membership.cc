@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kReconnectTimeout = 250ms;  // Covers a daemon restart.
 constexpr Duration kWarmUpTimeout = 1s;
+constexpr Duration kPlacementBackoff = 1s;
 constexpr std::size_t kAddressSampleSize = 16;
 
 }  // namespace
@@ -34,7 +35,7 @@ Membership::Membership(ControllerContext& context, control::ClusterView view)
 
 const control::ClusterView& Membership::get_view() {
   if (std::exchange(view_version_, state_.get_view_version()) != view_version_) {
-    const Volume& root = *state_.find_volume(get_root_volume_id(state_.get_epoch()));
+    const Volume& root = state_.get_root_volume();
     view_.set_configuration(encode_configuration(root.get_configuration()));
     view_.set_node_count(static_cast<std::uint32_t>(state_.get_node_counts().total_count));
     // Incarnations are random, so the first ones are a uniform sample, and a stable one.
@@ -76,6 +77,9 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   node->command_watermark = report.command_watermark();
   node->used_bytes = report.used_bytes();
   node->refresh_id = std::max(node->refresh_id, report.refresh_id());
+  if (report.has_failed_creation()) {
+    node->placement_backoff_time = context_.runtime.get_time() + kPlacementBackoff;
+  }
   if (!node->has_inventory) {
     complete_inventory(*node);
   }

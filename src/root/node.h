@@ -31,7 +31,7 @@ struct Node {
   absl::btree_set<VolumeId> volume_ids;
   std::uint64_t reserved_bytes = 0;   // Without the root group.
   std::uint64_t releasing_bytes = 0;  // The part of it that belongs to replicas being deleted.
-  std::uint32_t copy_count = 0;       // Replicas that are to become voters.
+  std::uint32_t copy_count = 0;       // Copies in progress, to become voters.
   std::uint32_t leader_count = 0;
   bool has_root_replica = false;
 
@@ -43,6 +43,8 @@ struct Node {
   std::uint64_t used_bytes = 0;
   std::uint64_t refresh_id = 0;
   std::uint64_t view_version = 0;  // Of the last view that it was sent.
+
+  Time placement_backoff_time{};  // It has failed to create a replica, and gets none until then.
 
   // Failure detection.
   Duration last_report_time{};  // On the controller's RunningClock.

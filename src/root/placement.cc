@@ -13,7 +13,8 @@ enum class Horizon : std::uint8_t { kNow, kEventually };
 bool can_take_replica(const Node& node, const PlacementRequest& request, Horizon horizon) {
   const bool is_now = horizon == Horizon::kNow;
   if (!node.is_available() ||
-      (is_now && (!node.is_connected() || node.copy_count >= request.max_copy_count))) {
+      (is_now && (!node.is_connected() || request.now < node.placement_backoff_time ||
+                  node.copy_count >= request.max_copy_count))) {
     return false;
   }
   const std::uint64_t needed_bytes =

@@ -35,6 +35,7 @@ struct PlacementRequest {
   std::uint32_t max_copy_count = UINT32_MAX;  // Nodes with this many copies in progress are busy.
   std::uint64_t root_bytes = 0;               // Also needed on a node that has a root replica.
   std::uint64_t random_seed = 0;
+  Time now{};
 };
 
 struct Placement {

@@ -96,7 +96,7 @@ Placement place_replicas(const ControllerContext& context, const Volume& volume,
   request.kept_nodes = get_nodes(kept);
   request.volume_id = volume.volume_id;
   if (volume.is_root()) {
-    request.reservation_bytes += request.root_bytes;
+    request.reservation_bytes = request.root_bytes;
     request.space_limit = SpaceLimit::kRebuild;
     request.is_fleet_wide = true;
   } else {

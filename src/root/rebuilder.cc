@@ -31,7 +31,7 @@ void Rebuilder::update_volume(const Volume& volume) {
   if (queue_.empty() && active_bytes_.empty()) {
     completed_bytes_ = 0;
   }
-  if (volume.phase == control::PHASE_ACTIVE && volume.has_pending_intent()) {
+  if (volume.phase == control::PHASE_ACTIVE && volume.has_pending_intent() && !volume.is_stalled) {
     if (active_bytes_.empty() && completed_bytes_ == 0) {
       start_time_ = context_.runtime.get_time();
     }

@@ -83,6 +83,10 @@ void Reconciler::update_state(Volume& volume) {
   if (is_in_grace_period) {
     revisit_later(volume);
   }
+  if (const bool is_stalled = volume.leaderless_time && !is_in_grace_period;
+      is_stalled != volume.is_stalled) {
+    state_.update_volume(volume, [&] { volume.is_stalled = is_stalled; });
+  }
   const control::VolumeState state = assess_volume(volume, now);
   set_counted_state(volume, state);
 

@@ -1,6 +1,7 @@
 #include "root/root_bootstrap.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/error.h"
@@ -234,11 +235,8 @@ void RootBootstrap::handle_claim_result(int address_index, const RpcResult& resu
 void RootBootstrap::publish_view(const control::ClusterView& view, Step next_step) {
   published_view_ = view;
   channel_.get_finder().add_view(view);
-  std::vector<Address> addresses;
-  for (const auto& [address, node] : nodes_) {
-    addresses.push_back(address);
-  }
-  probe_nodes(std::move(addresses), step_timeout_, next_step);
+  const auto addresses = std::views::keys(nodes_);
+  probe_nodes({addresses.begin(), addresses.end()}, step_timeout_, next_step);
 }
 
 void RootBootstrap::start_waiting() {

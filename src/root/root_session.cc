@@ -232,6 +232,7 @@ void RootSession::create_replica(const control::CreateReplica& command) {
   if (!result) {
     spdlog::warn("cannot create a replica of volume_id={}: {}", volume_id,
                  format_error(result.error()));
+    has_failed_creation_ = true;
     skip_command_sequence(command.command_sequence());
   }
 }
@@ -297,6 +298,7 @@ void RootSession::send_reports(ReplicaReporter::Reports replicas, control::NodeR
   part.set_has_more(false);
   part.set_command_watermark(host_.get_command_watermark());
   part.set_used_bytes(host_.get_segment_usage().used_bytes);
+  part.set_has_failed_creation(std::exchange(has_failed_creation_, false));
   part.set_refresh_id(refresh_id_);
   send_envelope(runtime_, connection_id_, envelope);
 }

@@ -71,6 +71,7 @@ class RootSession final : private ConnectionHandler {
   std::uint32_t unanswered_scan_count_ = 0;  // Scans since the first unanswered heartbeat.
   std::uint64_t refresh_id_ = 0;
   bool is_report_due_ = false;
+  bool has_failed_creation_ = false;
   bool is_full_scan_due_ = false;
   std::uint64_t pending_upgrade_id_ = 0;
   std::string logged_warning_;  // Since the last accepted session.

@@ -52,10 +52,6 @@ control::NodeSummary summarize_node(const Node& node, const Volume& root) {
 
 }  // namespace
 
-const Volume& Summarizer::get_root_volume() const {
-  return *state_.find_volume(get_root_volume_id(state_.get_epoch()));
-}
-
 control::VolumeSummary Summarizer::summarize_volume(const Volume& volume) const {
   control::VolumeSummary summary;
   summary.set_name(volume.get_name());
@@ -112,7 +108,7 @@ control::NodeList Summarizer::list_nodes() const {
   control::NodeList list;
   for (const auto& [incarnation, node] : state_.get_nodes()) {
     if (!node.is_gone()) {
-      *list.add_nodes() = summarize_node(node, get_root_volume());
+      *list.add_nodes() = summarize_node(node, state_.get_root_volume());
     }
   }
   std::sort(list.mutable_nodes()->pointer_begin(), list.mutable_nodes()->pointer_end(),
@@ -126,7 +122,7 @@ control::ClusterStatus Summarizer::summarize_cluster(const control::ClusterView&
   control::ClusterStatus status;
   status.set_cluster_id(fmt::format("{}", decode_record<ClusterId>(view.cluster_id())));
   status.set_root_epoch(view.epoch());
-  *status.mutable_root() = summarize_volume(get_root_volume());
+  *status.mutable_root() = summarize_volume(state_.get_root_volume());
 
   std::array<std::uint32_t, control::NodeState_ARRAYSIZE> node_counts{};
   std::set<std::string_view> domains;

@@ -24,8 +24,6 @@ class Summarizer {
   [[nodiscard]] control::ClusterStatus summarize_cluster(const control::ClusterView& view) const;
 
  private:
-  [[nodiscard]] const Volume& get_root_volume() const;
-
   ControllerContext& context_;
   ClusterState& state_;
   const Reconciler& reconciler_;

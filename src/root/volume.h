@@ -79,7 +79,8 @@ struct Volume {
   bool is_attached = false;
   bool is_sealed = false;
   bool is_retired = false;
-  bool is_dirty = false;  // Queued for reconciliation.
+  bool is_stalled = false;  // Has had no leader for a while, so its copies make no progress.
+  bool is_dirty = false;    // Queued for reconciliation.
   std::optional<control::VolumeState> counted_state;
   control::VolumeState logged_state = control::VOLUME_HEALTHY;
   std::optional<Time> leaderless_time;     // Since when no replica is known to serve.

@@ -19,6 +19,20 @@ constexpr Duration kResponseMargin = 500ms;
 
 bool has_observation(const PlacedReplica& replica) { return replica.observation.has_value(); }
 
+// The root volume grows after its voters' capacity has been reserved. A small excess comes out of
+// their log pools.
+const Node* find_full_root_voter(ClusterState& state) {
+  constexpr std::uint64_t kMaxExcessBytes = 2 * kMiB;
+  for (const PlacedReplica& replica : state.get_root_volume().replicas) {
+    const Node& node = *replica.node;
+    if (node.is_connected() && node.reserved_bytes + state.get_root_bytes() >
+                                   node.record.capacity_bytes() + kMaxExcessBytes) {
+      return &node;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void VolumeCreator::create_volume(const RequestOrigin& origin,
@@ -113,6 +127,11 @@ bool VolumeCreator::start_plan(Creation& creation) {
   } else if (state_.get_volumes_by_name().size() >= kMaxVolumeCount) {
     refusal = make_error(ErrorCode::kNoSpace, "the cluster has its maximum of {} volumes",
                          kMaxVolumeCount);
+  } else if (const Node* voter = find_full_root_voter(state_)) {
+    refusal = make_error(ErrorCode::kNoSpace,
+                         "root voter node={} has no room for more volume records; delete volumes, "
+                         "or drain it",
+                         voter->get_name());
   } else if (const Placement placement = choose_initial_nodes(waiter.request);
              !placement.nodes.empty()) {
     add_plan(creation, placement.nodes);
@@ -146,7 +165,7 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
 
   // The first replica leads term 1.
   std::vector<Node*> ordered_nodes = nodes;
-  std::ranges::stable_sort(ordered_nodes, {}, [&](const Node* node) {
+  std::ranges::sort(ordered_nodes, {}, [&](const Node* node) {
     return std::pair(node->get_name() != request.near_node(), node->leader_count);
   });
   for (Node* node : ordered_nodes) {
@@ -224,10 +243,8 @@ Error VolumeCreator::describe_placement_failure(const control::CreateVolumeReque
                         "see `ramvol node list`",
                         request.label().name(), kReplicaCount, usable_count)};
   }
-  std::vector<std::uint64_t> free_bytes;
-  for (const auto& [domain, bytes] : free_bytes_by_domain) {
-    free_bytes.push_back(bytes);
-  }
+  const auto values = std::views::values(free_bytes_by_domain);
+  std::vector<std::uint64_t> free_bytes(values.begin(), values.end());
   std::ranges::sort(free_bytes, std::greater());
   free_bytes.resize(std::min(free_bytes.size(), kReplicaCount));
   std::vector<std::string> free_sizes;

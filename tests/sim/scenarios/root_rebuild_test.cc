@@ -174,6 +174,30 @@ TEST(RootRebuild, ReplacesACorruptReplicaEvenIfOnlyItsOwnNodeHasRoom) {
   }
 }
 
+TEST(RootRebuild, RebuildsThatLostTheirQuorumDoNotBlockOthers) {
+  RootScenario scenario({.node_count = 7,
+                         .control_tuning = {.max_copies_per_node = 1},
+                         .network = {.bytes_per_second = 4e6}});
+  scenario.start_load(16, 1 * kMiB);
+  // Every copy stalls, until all nodes are busy and a second node is lost.
+  scenario.network.set_frame_filter([](const Host&, const Host&, const Frame& frame) {
+    return frame.type == FrameType::kCopyRequest ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  scenario.cluster.get_node(6).replace_anchor();
+  scenario.cluster.advance_time(2s);
+  for (const std::size_t node_index : {4, 5}) {
+    scenario.cluster.get_node(node_index).kill_anchor();
+    ASSERT_OK(scenario.call_root(&RootClient::remove_node, fmt::format("node-{}", node_index)));
+  }
+  scenario.network.set_frame_filter({});
+  scenario.network.release_held_frames();
+  scenario.cluster.advance_time(20s);
+  const control::ClusterStatus status = scenario.get_status();
+  EXPECT_GT(status.lost_volume_count(), 0);
+  EXPECT_EQ(status.lost_volume_count() + status.healthy_volume_count(), 16);
+  EXPECT_EQ(status.rebuild().active_count() + status.rebuild().waiting_count(), 0);
+}
+
 TEST(RootRebuild, ReportsProgressAndTheTimeLeft) {
   RootScenario scenario(
       {.node_count = 6, .segment_bytes = 128 * kMiB, .network = {.bytes_per_second = 4e6}});

@@ -1,5 +1,5 @@
 // The control plane of a fleet whose volumes are reserved but not written. With
-// RAMVOL_SIM_NODE_COUNT=1000 the fleet has the design size, and the test prints its figures.
+// RAMVOL_SIM_NODE_COUNT=1000 the fleet has the design size.
 #include <absl/strings/numbers.h>
 
 #include <cstdlib>
@@ -103,9 +103,11 @@ TEST_F(RootScaleTest, IdlesFailsOverAndRebuildsWithConstantLoadPerNode) {
   print_figure("peak_registrations_per_100ms", static_cast<double>(peak_count));
   EXPECT_LE(peak_count, 200);
 
+  const SimulatedTime removal_time = cluster.get_time();
+  ASSERT_OK(client.call_root(&RootClient::remove_node, leader_name).wait_for_result());
   ASSERT_TRUE(cluster.poll_until(
-      [&] { return get_status().healthy_volume_count() == volume_count + 1; }, 25s, 250ms));
-  print_figure("seconds_until_rebuilt", to_seconds(cluster.get_time() - failure_time));
+      [&] { return get_status().healthy_volume_count() == volume_count + 1; }, 5s));
+  print_figure("seconds_to_rebuild", to_seconds(cluster.get_time() - removal_time));
 }
 
 }  // namespace

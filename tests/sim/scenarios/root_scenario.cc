@@ -49,6 +49,7 @@ Result<VolumeRoute> RootScenario::create_volume(const std::string& name, std::ui
 std::size_t RootScenario::create_volumes(const std::string& name_prefix, std::size_t volume_count,
                                          std::uint64_t size_bytes) {
   std::vector<PendingResult<VolumeRoute>> results;
+  results.reserve(volume_count);
   for (std::size_t index = 0; index < volume_count; ++index) {
     results.push_back(cluster.get_operator_client().call_root(
         &RootClient::create_volume,

@@ -28,8 +28,10 @@ struct RootScenario {
 
   // For example: call_root(&RootClient::delete_volume, "name").
   template <typename Method, typename... Arguments>
-  auto call_root(Method method, Arguments... arguments) {
-    return cluster.get_operator_client().call_root(method, arguments...).wait_for_result();
+  auto call_root(Method method, Arguments&&... arguments) {
+    return cluster.get_operator_client()
+        .call_root(method, std::forward<Arguments>(arguments)...)
+        .wait_for_result();
   }
 
   Result<VolumeRoute> create_volume(const std::string& name, std::uint64_t size_bytes = 1 * kMiB,

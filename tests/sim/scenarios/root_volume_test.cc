@@ -59,7 +59,7 @@ TEST_F(RootTest, ATokenLocatesOnlyItsOwnVolume) {
   const VolumeId other_id = create_volume("other")->volume_id;
   SimulatedClient& job = cluster.add_client({.principal = {.token_volume_id = own_id}});
   const auto call = [&](auto method, auto... arguments) {
-    return job.call_root(method, arguments...).wait_for_result();
+    return job.call_root(method, std::move(arguments)...).wait_for_result();
   };
   EXPECT_OK(call(&RootClient::locate_volume, own_id));
   EXPECT_OK(call(&RootClient::find_volume, "own"));
@@ -135,6 +135,22 @@ TEST(RootVolumes, RefusesACreationWithTwoNodesAndLeavesNothingBehind) {
   node.resume_host();
   ASSERT_TRUE(scenario.wait_until_settled(3s));
   EXPECT_ERROR(scenario.call_root(&RootClient::find_volume, "volume"), ErrorCode::kNotFound);
+}
+
+TEST_F(RootTest, AvoidsANodeThatCannotCreateAReplica) {
+  // The root does not know this replica, which takes all of the node's capacity.
+  cluster.get_node(6).call_data_plane([](DataPlane& data_plane) {
+    const std::uint64_t size_bytes = data_plane.get_segment_usage().capacity_bytes / 100 * 95;
+    ASSERT_OK(data_plane.create_replica(
+        {VolumeId{get_epoch_base(1) + 999}, ReplicaId{1}, {size_bytes}}, 1));
+  });
+  const SimulatedTime start_time = cluster.get_time();
+  ASSERT_OK(create_volume("volume", 1 * kMiB, "node-6"));
+  EXPECT_LT(cluster.get_time() - start_time, 100ms);
+  cluster.get_node(6).crash_daemon();
+  cluster.advance_time(30s);
+  EXPECT_THAT(cluster.get_node(6).get_data_plane()->list_volumes(), testing::SizeIs(1))
+      << "an unknown replica must never be deleted";
 }
 
 TEST_F(RootTest, ARetriedDeletionSparesALaterVolumeOfTheSameName) {
