@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import tempfile
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
@@ -19,6 +20,11 @@ LOG_TAIL_LINE_COUNT = 30
 MAX_LOG_COUNT = 20
 CLUSTER_DIRECTORIES = pytest.StashKey[list[Path]]()
 HAS_FAILED = pytest.StashKey[bool]()
+
+
+def pytest_configure() -> None:
+    # A shell starts a background job with SIGINT ignored, which the tested programs would inherit.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

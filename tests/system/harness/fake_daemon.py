@@ -26,8 +26,8 @@ def main(behavior: str, directory: Path) -> None:
     signal.signal(signal.SIGUSR2, request_upgrade)
     send_message("loaded")
     message, descriptors, _, _ = socket.recv_fds(channel, 65536, 3)
-    start: dict[str, object] = dict(part.split("=", 1) for part in message.decode().split("\0")[1:])
-    start.update(behavior=behavior, time=time.monotonic())
+    fields = dict(part.split("=", 1) for part in message.decode().split("\0")[1:])
+    start: dict[str, object] = {**fields, "behavior": behavior, "time": time.monotonic()}
     # Each daemon reads the pid that its predecessor left in the segment.
     previous_pid = int.from_bytes(os.pread(descriptors[0], 4, 0), "little")
     os.pwrite(descriptors[0], os.getpid().to_bytes(4, "little"), 0)
