@@ -1,6 +1,8 @@
 #include "cli/command_line.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -11,6 +13,15 @@
 
 namespace ramvol {
 namespace {
+
+// Keeps a socket from taking the number of a closed standard stream. Using the stream still fails.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) {
+      open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+    }
+  }
+}
 
 template <typename Value>
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value& target,
@@ -76,6 +87,7 @@ std::string CommandLine::describe_usage_error(const CLI::ParseError& error) cons
 }
 
 int CommandLine::run_command(int argument_count, const char* const* arguments) {
+  reserve_standard_descriptors();
   const auto* const end = arguments + argument_count;
   if (const auto* separator = std::find(arguments, end, std::string_view("--")); separator != end) {
     context_.trailing_arguments.assign(separator + 1, end);

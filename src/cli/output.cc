@@ -89,7 +89,7 @@ void ProgressBar::show_progress(std::uint64_t completed, std::uint64_t total,
     line.resize(window.ws_col - 1, ' ');  // A wrapped line could not be redrawn.
     std::fputs(("\r" + line).c_str(), stderr);
     has_open_line_ = true;
-  } else if (now >= next_print_time_) {
+  } else if (now >= next_print_time_ || completed >= total) {
     std::fputs((line + "\n").c_str(), stderr);
     next_print_time_ = now + 5s;
   }

@@ -31,7 +31,8 @@ void print_table(const std::vector<TableRow>& rows);
 // Returns "1 node" or "2 nodes".
 std::string format_count(std::size_t count, std::string_view noun);
 
-// Shows one line that is redrawn on a terminal. Elsewhere it prints a line at most every 5 s.
+// Shows one line that is redrawn on a terminal. Elsewhere it prints a line every 5 s, and one at
+// the end.
 class ProgressBar {
  public:
   ProgressBar() = default;

@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from harness.processes import pause_processes
-from harness.programs import RAMVOL, assert_error
+from harness.programs import RAMVOL, assert_error, run_command
 from harness.waiting import FAILOVER_SECONDS, wait_until
 
 MIB = 1 << 20
@@ -86,6 +86,14 @@ def test_files_volume_is_refused(cluster):
     for command in ["write", "write", "read"]:  # A leaked attachment would make the second busy.
         result = cluster.run(command, "v", input=b"x", check=False)
         assert "kind=files" in assert_error(result, "invalid_argument")
+
+
+def test_closed_standard_stream_is_an_error(cluster):
+    cluster.create_volume("v", kind="block")
+    for command in ['"$0" write v <&-', '"$0" read v >&-']:
+        result = run_command("sh", "-c", command, RAMVOL, env=cluster.environment, check=False)
+        assert result.returncode == 1
+        assert b"Bad file descriptor" in result.stderr
 
 
 def test_writer_keeps_its_attachment_while_the_input_is_idle(cluster):

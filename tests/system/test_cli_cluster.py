@@ -1,12 +1,41 @@
 """The status, node and cluster commands: their reports, errors and exit codes."""
 
 import json
+import random
 import shutil
 
 import psutil
 
-from harness.programs import RAMVOLD, assert_error
+from harness.cluster import Cluster
+from harness.programs import RAMVOL_ANCHOR, RAMVOLD, assert_error
 from harness.waiting import wait_until
+
+
+def test_configure_and_init_create_a_cluster_from_running_anchors(cluster_directory_factory):
+    cluster = Cluster(cluster_directory_factory())
+    host = "127." + ".".join(str(random.randrange(1, 255)) for _ in range(3))
+    addresses = [f"{host}:{port}" for port in (7401, 7402, 7403)]
+    seed_options = ("--seed", ",".join(addresses))
+    cluster.run("cluster", "configure", "--dir", cluster.directory, *seed_options)
+    cluster.run("cluster", "configure", "--dir", cluster.directory / "other", *seed_options)
+    try:
+        for index, address in enumerate(addresses):
+            _, log_path = cluster.spawn(
+                *("--secret-file", cluster.directory / "secret", "--name", f"host-{index}"),
+                *("--listen", address, "--segment-size", "256MiB"),
+                program=RAMVOL_ANCHOR,
+            )
+            wait_until(lambda: "ready address" in log_path.read_text(), "the anchor was ready")
+
+        other_config = ("--config", cluster.directory / "other" / "client.toml")
+        result = cluster.run("cluster", "init", *other_config, check=False)
+        assert_error(result, "permission_denied")
+        cluster_id = cluster.run_json("cluster", "init")["cluster_id"]
+
+        assert cluster.run_json("status")["cluster_id"] == cluster_id
+        cluster.create_volume("v")
+    finally:
+        cluster.stop()
 
 
 def test_reports_of_a_healthy_cluster(cluster):
