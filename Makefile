@@ -2,6 +2,7 @@
 # make demo    Runs a CI job on a local cluster through crashes.
 # make test    Runs the unit tests, the simulator and the system tests.
 # make bench   Compares ramvol with its peers, as root. BENCH_OPTIONS go to bench/compare.py.
+# make package Builds $(BUILD)/ramvol_VERSION_ARCH.deb.
 # make lint    Runs clang-format, clang-tidy, flake8, mypy and shellcheck.
 # Each installs the Debian packages that it lacks. SANITIZE=address,undefined or SANITIZE=thread
 # builds with sanitizers, in a directory of its own.
@@ -18,7 +19,7 @@ get_minimum = $(shell echo $$(( $(1) < $(2) ? $(1) : $(2) )))
 JOBS ?= $(call get_minimum,$(core_count),$(memory_gib) + 1)
 TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
 
-.PHONY: all demo test bench bench-programs lint clean
+.PHONY: all demo test package bench bench-programs lint clean
 .NOTPARALLEL:
 
 all:
@@ -32,10 +33,14 @@ demo: all
 	@$(PYTHON) scripts/demo.py $(BUILD)/bin/ramvol
 
 test: all
-	@scripts/install-packages demo test
+	@scripts/install-packages package demo test
 	cmake --build $(BUILD) --parallel $(JOBS)
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
 	RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" $(PYTHON) -m pytest -n $(TEST_JOBS) tests/system
+
+package: all
+	@scripts/install-packages package
+	cd $(BUILD) && cpack
 
 bench-programs: all
 	@scripts/install-packages demo test bench

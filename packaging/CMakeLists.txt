@@ -1,0 +1,33 @@
+# The Debian package, for `make package`.
+set(CPACK_PACKAGING_INSTALL_PREFIX /usr)
+
+install(TARGETS ramvol ramvol-anchor ramvold DESTINATION bin)
+install(TARGETS ramvol_shared DESTINATION lib)
+install(TARGETS ramvol_nbd_plugin DESTINATION lib/ramvol)
+install(DIRECTORY ../include/ramvol DESTINATION include)
+install(DIRECTORY ../docs DESTINATION share/doc/ramvol)
+install(FILES anchor.toml DESTINATION share/doc/ramvol/examples)
+
+include(CMakePackageConfigHelpers)
+configure_file(ramvol.pc.in ramvol.pc @ONLY)
+write_basic_package_version_file(ramvol-config-version.cmake COMPATIBILITY SameMajorVersion)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/ramvol.pc DESTINATION lib/pkgconfig)
+install(FILES ramvol-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/ramvol-config-version.cmake
+        DESTINATION lib/cmake/ramvol)
+
+install(FILES ramvol.service DESTINATION lib/systemd/system)
+install(FILES needrestart.conf DESTINATION /etc/needrestart/conf.d RENAME ramvol.conf)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The ramvol developers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "replicated RAM volumes for build jobs")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+    "The node programs, the command line, the client library and the NBD plugin.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, fuse3, libexpected-dev, nbdkit")
+file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)
