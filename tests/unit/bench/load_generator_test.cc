@@ -72,7 +72,9 @@ class LoadGeneratorTest : public testing::Test {
     const std::size_t block_size = workload.sizes.get_block_size();
     for (std::size_t index = 0; index < volumes.size(); ++index) {
       const std::uint64_t block_count = kVolumeBytes / block_size;
-      volumes[index] = {index, {}, block_count,
+      volumes[index] = {index,
+                        {},
+                        block_count,
                         std::make_unique<VolumeChecker>(index, block_size, block_count, true)};
       fakes[index] = std::make_shared<FakeVolume>(queue);
     }
