@@ -89,6 +89,7 @@ def start_cluster(
                 pytest.skip("network namespaces need root")
             cluster_class = NamespaceCluster if uses_namespaces else Cluster
             cluster = cluster_class(cluster_directory_factory())
+            exit_stack.callback(cluster.assert_no_crash)
             exit_stack.callback(cluster.stop)
             cluster.start(node_count, segment_size, *options)
             return cluster

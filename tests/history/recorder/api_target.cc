@@ -18,7 +18,7 @@ class ApiTarget : public Target {
       : attachment_(std::move(attachment)), content_(slot_size) {}
 
   [[nodiscard]] TargetLimits get_limits() const override {
-    return {.max_slot_count = kMaxSlotsPerOperation, .max_depth = 8};
+    return {.max_slot_count = kMaxSlotsPerOperation, .max_depth = 16};
   }
 
   [[nodiscard]] std::uint64_t get_writer_term() const override {

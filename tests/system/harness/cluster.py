@@ -5,6 +5,7 @@ import copy
 import itertools
 import json
 import os
+import re
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -49,6 +50,13 @@ class Cluster:
         kill_processes(self._background_processes)
         for process in self._background_processes:
             process.wait()
+
+    def assert_no_crash(self) -> None:
+        """Assert that no daemon aborted or faulted. Its restart would hide that from a test."""
+        for log_path in self.directory.glob("*.log"):
+            text = log_path.read_text(errors="replace")
+            if crash := re.search(r"ended on signal (4|6|7|8|11) ", text):
+                raise AssertionError(f"{log_path.name}: {text[: crash.end()][-2000:]}")
 
     def use_config(self, config_path: Path) -> "Cluster":
         """Return a view of this cluster whose commands use another client configuration."""

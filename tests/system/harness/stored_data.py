@@ -1,5 +1,6 @@
-"""Block volumes that are filled once with reproducible data, and compared after the faults."""
+"""Block volumes that are filled once with random data, and compared after the faults."""
 
+import os
 import random
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -14,9 +15,12 @@ class StoredData:
         self.volume_names: list[str] = []
         self._cluster = cluster
         self._volume_bytes = volume_bytes
+        self._random_bytes = os.urandom(volume_bytes + MIB)
 
     def generate_content(self, name: str) -> bytes:
-        return random.Random(name).randbytes(self._volume_bytes)
+        """Return random bytes from an offset that depends on `name`."""
+        offset = random.Random(name).randrange(MIB)
+        return self._random_bytes[offset:offset + self._volume_bytes]
 
     def add_volume(self, name: str, *options: object) -> None:
         self._cluster.create_volume(name, *options, kind="block", size=self._volume_bytes)
@@ -43,12 +47,16 @@ class StoredData:
 
 def assert_replicas_agree(cluster: Cluster, volume_names: Iterable[str]) -> None:
     """Assert that the members that answer for each group are the root's, and have equal data."""
-    for name in volume_names:
+
+    def verify_volume(name: str) -> None:
         replicas = cluster.run_json("volume", "verify", name)["replicas"]
         assert sorted(replica["node"] for replica in replicas) == sorted(
             cluster.get_replica_nodes(name)
         )
         assert len(replicas) == 3 and len({replica["digest"] for replica in replicas}) == 1
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(verify_volume, volume_names))
 
 
 def assert_within_capacity(cluster: Cluster) -> None:
