@@ -7,7 +7,7 @@ system call needs one exchange with the volume that starts after the call does. 
 requests, not system calls, and with no caching a `stat` at depth 5 is six requests and six round trips.
 The statements about the kernel below are from `fs/fuse` of Linux 6.12.
 
-## The writer keeps names
+## The writer can keep names, as an opt-in
 
 All changes pass through the writer's own kernel, so its caches are right for as long as the attachment
 is current. It is enough that the *last* request of each call confirms that.
@@ -24,7 +24,8 @@ What remains is `open(O_PATH)` and errors that follow from a file's type, such a
 no data, attributes or listing, but they do reveal a name. Entries therefore expire 0.5 s before the
 attachment's deadline, so a paused mount's kernel stops answering before a successor can write. That
 fails only if the clock misses a pause, or a pause falls between computing a timeout and sending it.
-`--no-entry-cache` is for users who cannot accept this.
+This was the default at first. It is now `--entry-cache`, because it is not as safe as the promise, and
+because of the permission rule below. By default the kernel keeps nothing.
 
 `default_permissions` would send a `GETATTR` for each component, so the mount checks permissions itself.
 It cannot see a walk through cached names, so it checks the file's ancestors in the last request. The

@@ -10,8 +10,8 @@ namespace ramvol {
 
 void add_mount_options(CLI::App& command, MountRequest& request) {
   add_wait_option(command, request.busy_timeout);
-  command.add_flag("--no-entry-cache{false}", request.options.caches_entries,
-                   "Confirm every path component with the volume; much slower");
+  command.add_flag("--entry-cache", request.options.caches_entries,
+                   "Let the kernel keep the names of a writable mount until its deadline");
 }
 
 Result<std::filesystem::path> resolve_mount_directory(const std::filesystem::path& directory) {
@@ -97,15 +97,35 @@ void MountedVolumes::start_attach(const MountRequest& request,
   }
 }
 
+// The ttl of an existing volume can end between its lookup and the attachment. It is then created
+// again.
+std::optional<MountedVolumes::Attachment> MountedVolumes::attach_volume(
+    const MountRequest& request, const std::function<bool()>& is_cancelled) {
+  constexpr int kMaxAttemptCount = 3;
+  constexpr Duration kRetryDelay = 250ms;
+  EventLoop& loop = stack_->get_loop();
+  for (int attempt_count = 1;; ++attempt_count) {
+    const auto attachment = std::make_shared<std::optional<Attachment>>();
+    start_attach(request, [attachment](Attachment result) { *attachment = std::move(result); });
+    serve_until([&] { return attachment->has_value() || is_cancelled(); });
+    const std::optional<Attachment>& result = *attachment;
+    if (!result || *result || result->error().code != ErrorCode::kNotFound || !request.creation ||
+        attempt_count == kMaxAttemptCount) {
+      return std::move(*attachment);
+    }
+    for (const Time end_time = loop.get_time() + kRetryDelay; loop.get_time() < end_time;) {
+      loop.run_once(end_time - loop.get_time());
+    }
+  }
+}
+
 Result<void> MountedVolumes::mount_volume(const MountRequest& request,
                                           const std::function<bool()>& is_cancelled) {
-  const auto attachment = std::make_shared<std::optional<Attachment>>();
-  start_attach(request, [attachment](Attachment result) { *attachment = std::move(result); });
-  serve_until([&] { return attachment->has_value() || is_cancelled(); });
-  if (!attachment->has_value()) {
+  std::optional<Attachment> attachment = attach_volume(request, is_cancelled);
+  if (!attachment) {
     return {};
   }
-  Attachment volume = std::move(**attachment);
+  Attachment& volume = *attachment;
   if (!volume) {
     stack_->add_connection_warning(volume.error());
     return tl::unexpected(volume.error());

@@ -57,6 +57,8 @@ class MountedVolumes {
   using Attachment = Result<std::shared_ptr<VolumeIo>>;
 
   Result<void> receive_signals(SignalHandler signal_handler);
+  std::optional<Attachment> attach_volume(const MountRequest& request,
+                                          const std::function<bool()>& is_cancelled);
   void start_attach(const MountRequest& request,
                     const Callback<std::shared_ptr<VolumeIo>>& callback);
 

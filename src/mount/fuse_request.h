@@ -14,8 +14,11 @@ namespace ramvol {
 
 struct MountOptions {
   std::string directory;
-  // On a writable mount, lets the kernel resolve known names until the attachment's deadline.
-  bool caches_entries = true;
+  // On a writable mount, lets the kernel resolve known names until the attachment's deadline, which
+  // saves one round trip per path component. Off by default because O_PATH, realpath and ENOTDIR
+  // then rely on the local clock, and the rule for search permission changes. For jobs with deep
+  // trees on hosts whose clock counts pauses; see journal/kernel-caches.md.
+  bool caches_entries = false;
 };
 
 struct MountState {

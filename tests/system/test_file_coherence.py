@@ -17,8 +17,9 @@ from harness.waiting import FAILOVER_SECONDS, assert_duration_below, wait_until
 
 
 @pytest.fixture
-def writer(cluster):
-    with mount_volume(cluster, cluster.create_volume("files")) as mount:
+def writer(request, cluster):
+    options = getattr(request, "param", ())
+    with mount_volume(cluster, cluster.create_volume("files"), *options) as mount:
         yield mount
 
 
@@ -120,6 +121,7 @@ def test_mapping_is_current_at_open_and_follows_changes(writer, reader):
                 assert second_mapping[:] == b"third"
 
 
+@pytest.mark.parametrize("writer", [(), ("--entry-cache",)], indirect=True)
 def test_lapsed_mount_answers_nothing_and_stays_failed(cluster, writer):
     (writer.path / "directory").mkdir()
     path = writer.path / "directory/file"

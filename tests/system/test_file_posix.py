@@ -19,8 +19,9 @@ from harness.programs import run_command
 
 
 @pytest.fixture
-def directory(cluster):
-    with mount_volume(cluster, cluster.create_volume("files")) as mount:
+def directory(request, cluster):
+    options = getattr(request, "param", ())
+    with mount_volume(cluster, cluster.create_volume("files"), *options) as mount:
         yield mount.path
         assert mount.stop() == 0
 
@@ -157,6 +158,7 @@ def test_fifo_and_socket(directory):
 
 
 @requires_root
+@pytest.mark.parametrize("directory", [(), ("--entry-cache",)], indirect=True)
 def test_search_permission_applies_to_cached_names(directory):
     (directory / "private/inner").mkdir(parents=True)
     (directory / "private/inner/file").write_text("secret")

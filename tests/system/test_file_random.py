@@ -187,8 +187,8 @@ class OperationRunner:
     [
         (1, False, 0o700, ()),
         # The entry cache has its own rule for search permission (docs/files.md).
-        pytest.param(2, True, 0o111, (), marks=requires_root),
-        pytest.param(3, True, 0, ("--no-entry-cache",), marks=requires_root),
+        pytest.param(2, True, 0o111, ("--entry-cache",), marks=requires_root),
+        pytest.param(3, True, 0, (), marks=requires_root),
     ],
 )
 def test_mount_behaves_like_tmpfs(
