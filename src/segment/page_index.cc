@@ -54,7 +54,10 @@ PageIndex::PageIndex(ReplicaPages& pages, const CheckedCell<IndexRoot>& root)
     : pages_(pages), root_(pages, root) {}
 
 const PageIndex::Node& PageIndex::load_node(PageId page_id) const {
-  const Node& node = pages_.get_page_as<Node>(page_id);
+  return verify_node(pages_.get_page_as<Node>(page_id));
+}
+
+const PageIndex::Node& PageIndex::verify_node(const Node& node) const {
   pages_.verify_metadata(
       node.count.value == ~node.count.complement && node.count.value <= kNodeCapacity,
       "index node");
@@ -95,8 +98,7 @@ const IndexEntry* PageIndex::locate_key(PageKey key) {
     get_leaf_step().node = node;
   }
   auto& [leaf, position] = get_leaf_step();
-  pages_.verify_metadata(leaf->count.value == ~leaf->count.complement, "index node");
-  position = search_node(*leaf, key);
+  position = search_node(verify_node(*leaf), key);
   if (position > 0 && verify_entry(leaf->entries[position - 1]).get_key() == key) {
     return &leaf->entries[position - 1];
   }
@@ -121,7 +123,7 @@ void PageIndex::put_page(PageKey key, PageId page_id, LogIndex write_index,
 }
 
 void PageIndex::insert_entry(std::size_t depth, std::size_t position, const IndexEntry& entry) {
-  const Node& node = *path_[depth].node;
+  const Node& node = verify_node(*path_[depth].node);
   if (node.count.value < kNodeCapacity) {
     splice_entries(node, position, 0, {&entry, 1});
     return;
@@ -212,11 +214,12 @@ bool PageIndex::merge_children(const Node& parent, std::size_t left_position) {
 void PageIndex::rebalance_path() {
   leaf_end_key_ = kFirstPageKey;
   for (std::size_t depth = root_->height - 1; depth > 0; --depth) {
-    const auto [parent, position] = path_[depth - 1];
+    const Node& parent = verify_node(*path_[depth - 1].node);
+    const std::size_t position = path_[depth - 1].position;
     const bool has_merged_right =
-        position < parent->count.value && merge_children(*parent, position - 1);
-    const bool has_merged_left = position > 1 && merge_children(*parent, position - 2);
-    if (!has_merged_right && !has_merged_left && parent->count.value > 1) {
+        position < parent.count.value && merge_children(parent, position - 1);
+    const bool has_merged_left = position > 1 && merge_children(parent, position - 2);
+    if (!has_merged_right && !has_merged_left && parent.count.value > 1) {
       break;
     }
   }

@@ -73,6 +73,7 @@ class PageIndex {
   };
 
   [[nodiscard]] const Node& load_node(PageId page_id) const;
+  [[nodiscard]] const Node& verify_node(const Node& node) const;
   [[nodiscard]] const IndexEntry& verify_entry(const IndexEntry& entry) const;
   [[nodiscard]] std::size_t search_node(const Node& node, PageKey key) const;
 
@@ -93,6 +94,7 @@ class PageIndex {
   CheckedValue<IndexRoot> root_;
 
   // The last search path, reused for keys in [leaf_first_key_, leaf_end_key_). Empty when stale.
+  // A node may become corrupt while it is on the path, so each use verifies it again.
   std::array<Step, kMaxHeight> path_{};
   PageKey leaf_first_key_;
   PageKey leaf_end_key_;

@@ -112,5 +112,22 @@ TEST(PageIndex, NeverAnswersWronglyAfterABitFlip) {
   EXPECT_EQ(detected_count, 200);
 }
 
+// The search path is cached, so a split or a merge uses inner nodes that were verified long before.
+TEST(PageIndex, DetectsACorruptCountInACachedInnerNode) {
+  for (const bool is_split : {true, false}) {
+    TestSegment test;
+    for (std::uint64_t page_number = 0; page_number < 3 * 127; ++page_number) {
+      put_page(test, {1, page_number * 2}, page_number);
+    }
+    ASSERT_NE(test.store->index.find_entry({1, 0}), nullptr);
+    const PageId root_page_id = test.store->header.index_root.value.page_id;
+    test.get_memory()[get_value(root_page_id) * kPageSize] ^=
+        std::byte{1};  // From 3 children to 2.
+
+    EXPECT_THROW(is_split ? put_page(test, {1, 1}, 1) : erase_range(test, {1, 0}, {1, 2 * 127}),
+                 SimulatedCrash);
+  }
+}
+
 }  // namespace
 }  // namespace ramvol
