@@ -53,7 +53,7 @@ bool Proposer::is_in_sequence(const EntryHeader& header) const {
   const VolumeState& state = store_.get_volume_state();
   const auto [term, sequence] =
       std::max(last_proposed_write_, std::pair(state.writer.term, state.writer.last_sequence));
-  return header.writer_term != term || header.argument <= sequence + 1 ||
+  return header.writer_term != term || header.argument - 1 <= sequence ||
          !raft_.get_leader()->is_serving() ||
          !is_attachment_live(state, term, header.attachment_id, raft_.get_state().get_group_time());
 }
@@ -82,7 +82,7 @@ void Proposer::propose_retirement() {
 
 bool Proposer::queue_write(const Proposal& proposal) {
   const bool is_local = proposal.requester.connection_id == kNoConnection;
-  if (!is_local && !context_.can_hold_request(get_heap_bytes(proposal))) {
+  if (!is_local && !context_.can_hold_request(waiting_bytes_, get_heap_bytes(proposal))) {
     mark_rare_branch("volume.write_overload");
     return false;
   }
@@ -94,12 +94,12 @@ bool Proposer::queue_write(const Proposal& proposal) {
   stored_proposal.body = {storage.get(), body_bytes};
   stored_proposal.payload = {storage.get() + body_bytes, proposal.payload.size()};
   waiting_writes_.push_back({stored_proposal, std::move(storage)});
-  context_.waiting_bytes += get_heap_bytes(proposal);
+  context_.add_waiting_bytes(waiting_bytes_, get_heap_bytes(proposal));
   return true;
 }
 
 void Proposer::pop_waiting_write() {
-  context_.waiting_bytes -= get_heap_bytes(waiting_writes_.front().proposal);
+  context_.remove_waiting_bytes(waiting_bytes_, get_heap_bytes(waiting_writes_.front().proposal));
   waiting_writes_.pop_front();
 }
 

@@ -71,6 +71,7 @@ class Proposer {
   // The highest (writer_term, sequence) that this leadership has appended or queued.
   std::pair<WriterTerm, std::uint64_t> last_proposed_write_;
   std::deque<WaitingWrite> waiting_writes_;
+  std::size_t waiting_bytes_ = 0;
   std::deque<AppendedRequest> appended_requests_;
 };
 

@@ -22,18 +22,20 @@ void ReadQueue::add_read(const Requester& requester, const ClientRequest& reques
   if (!can_serve()) {
     responder_.send_response(requester, Verdict::kNotLeader);
   } else if (requester.connection_id != kNoConnection &&
-             (reads_.size() >= kMaxPendingReads || !context_.can_hold_request(heap_bytes))) {
+             (reads_.size() >= kMaxPendingReads ||
+              !context_.can_hold_request(waiting_bytes_, heap_bytes))) {
     responder_.send_response(requester, Verdict::kRetry);
   } else {
     reads_.push_back({requester, request, BodyBuffer(extents.begin(), extents.end()),
                       raft_.get_state().read_rounds.request_round(),
                       context_.raft.get_running_time() + kReadTimeout});
-    context_.waiting_bytes += heap_bytes;
+    context_.add_waiting_bytes(waiting_bytes_, heap_bytes);
   }
 }
 
 void ReadQueue::pop_read() {
-  context_.waiting_bytes -= sizeof(PendingRead) + reads_.front().extents.size();
+  context_.remove_waiting_bytes(waiting_bytes_,
+                                sizeof(PendingRead) + reads_.front().extents.size());
   reads_.pop_front();
 }
 

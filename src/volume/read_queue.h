@@ -49,6 +49,7 @@ class ReadQueue {
   const Responder& responder_;
   PageGuard& page_guard_;
   std::deque<PendingRead> reads_;  // By round.
+  std::size_t waiting_bytes_ = 0;
 };
 
 }  // namespace ramvol

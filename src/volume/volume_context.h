@@ -43,8 +43,20 @@ struct VolumeContext {
   // other.
   [[nodiscard]] bool is_log_pool_full() const { return log_weight >= log_pool_pages * 3 / 4; }
 
-  [[nodiscard]] bool can_hold_request(std::size_t bytes) const {
-    return waiting_bytes + bytes <= raft.tuning.max_waiting_bytes;
+  // A queue of requests, which now holds `queue_bytes`, may not grow past what remains free. So it
+  // gets at most half of the limit, and the clients of one volume cannot keep out those of another.
+  [[nodiscard]] bool can_hold_request(std::size_t queue_bytes, std::size_t request_bytes) const {
+    return waiting_bytes + queue_bytes + request_bytes <= raft.tuning.max_waiting_bytes;
+  }
+
+  void add_waiting_bytes(std::size_t& queue_bytes, std::size_t request_bytes) {
+    queue_bytes += request_bytes;
+    waiting_bytes += request_bytes;
+  }
+
+  void remove_waiting_bytes(std::size_t& queue_bytes, std::size_t request_bytes) {
+    queue_bytes -= request_bytes;
+    waiting_bytes -= request_bytes;
   }
 };
 

@@ -1,0 +1,36 @@
+#include "sim/cluster/raw_connection.h"
+
+#include "sim/runtime/frame_description.h"
+
+namespace ramvol::sim {
+
+RawConnection::RawConnection(SimulatedClient& client, const SimulatedNode& node)
+    : client_(client), connection_id_(client.get_runtime().connect(node.get_address(), *this)) {
+  const Hello hello{.receiver = node.get_incarnation()};
+  send_frame(FrameType::kHello, std::string(to_string_view(get_record_bytes(hello))));
+}
+
+RawConnection::~RawConnection() { client_.get_runtime().close(connection_id_); }
+
+void RawConnection::send_frame(FrameType type, std::string body, std::string payload) {
+  client_.post_task([&runtime = client_.get_runtime(), connection_id = connection_id_, type,
+                     body = std::move(body), payload = std::move(payload)] {
+    const Bytes payload_bytes = to_bytes(payload);
+    runtime.send(connection_id, type, {to_bytes(body)}, {&payload_bytes, 1});
+    runtime.flush();
+  });
+}
+
+void RawConnection::send_request(const ClientRequest& request, Bytes trailer, std::string payload) {
+  std::string body(to_string_view(get_record_bytes(request)));
+  body += to_string_view(trailer);
+  send_frame(FrameType::kClientRequest, std::move(body), std::move(payload));
+}
+
+void RawConnection::handle_frame(ConnectionId /*connection_id*/, const Frame& frame) {
+  if (const auto response = parse_client_response(frame); response && response_observer) {
+    response_observer(*response, frame.payload);
+  }
+}
+
+}  // namespace ramvol::sim

@@ -1,0 +1,85 @@
+// A token holder that does not follow the protocol cannot disturb other attachments or volumes.
+#include "sim/cluster/raw_connection.h"
+#include "sim/scenarios/group_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+class TokenHolder : public testing::Test, protected GroupScenario {
+ protected:
+  TokenHolder() : GroupScenario({.tuning = {.max_waiting_bytes = 4 * kMiB}}) {}
+
+  SimulatedClient& add_token_holder(bool is_read_only) {
+    return cluster.add_client({.principal = {volume_id, is_read_only}});
+  }
+
+  [[nodiscard]] ClientRequest create_request(RequestType type) const {
+    return {.volume_id = volume_id, .replica_id = ReplicaId{1}, .type = type};
+  }
+
+  void send_reads(RawConnection& connection, std::size_t read_count, std::uint16_t extent_count) {
+    const std::vector<Extent> extents(extent_count, {.length = kPageSize});
+    ClientRequest request = create_request(RequestType::kRead);
+    request.extent_count = extent_count;
+    for (std::size_t index = 0; index < read_count; ++index) {
+      connection.send_request(request, std::as_bytes(std::span(extents)));
+    }
+    cluster.advance_time(50ms);
+  }
+
+  // Returns the error of a read of another volume that has the same leader, or of its timeout.
+  testing::AssertionResult read_other_volume() {
+    const auto read = other_writer.start_read(0, 1);
+    cluster.advance_time(100ms);
+    return read.is_ready() ? is_success(read.wait_for_result())
+                           : testing::AssertionFailure() << "the read took more than 100 ms";
+  }
+
+  const Attachment other_writer = cluster.attach_writer(cluster.create_volume().value()).value();
+};
+
+TEST_F(TokenHolder, CannotBlockTheWriterWithTheHighestSequenceNumber) {
+  RawConnection connection(add_token_holder(/*is_read_only=*/false), node_a);
+  ClientRequest request = create_request(RequestType::kWrite);
+  request.writer_term = WriterTerm{1};
+  request.argument = UINT64_MAX;
+
+  connection.send_request(request);
+  cluster.advance_time(10ms);
+
+  EXPECT_OK(writer.write_bytes(0, "next"));
+}
+
+TEST_F(TokenHolder, CannotFillTheNodeWithReadsWhoseResponsesItDoesNotReceive) {
+  SimulatedClient& client = add_token_holder(/*is_read_only=*/true);
+  RawConnection connection(client, node_a);
+  cluster.advance_time(10ms);
+  network.block_link(node_a, client);
+
+  send_reads(connection, /*read_count=*/1000, /*extent_count=*/kMaxBatchExtents);
+  send_reads(connection, /*read_count=*/1000, /*extent_count=*/kMaxBatchExtents);
+  send_reads(connection, /*read_count=*/1000, /*extent_count=*/1);
+
+  EXPECT_TRUE(read_other_volume());
+}
+
+TEST_F(TokenHolder, CannotFillTheNodeWithWritesThatWaitForAQuorum) {
+  RawConnection connection(add_token_holder(/*is_read_only=*/false), node_a);
+  filter_frames(FrameAction::kDrop, [&](const Host&, const Host&, const Frame& frame) {
+    return parse_entry_header(frame) && parse_raft_message(frame)->volume_id == volume_id;
+  });
+  ClientRequest request = create_request(RequestType::kWrite);
+  request.writer_term = WriterTerm{2};
+  request.argument = 1;
+
+  for (int write_count = 0; write_count < 50'000; ++write_count) {
+    connection.send_request(request);
+  }
+  cluster.advance_time(200ms);
+
+  EXPECT_TRUE(read_other_volume());
+  clear_frame_filter();
+}
+
+}  // namespace
+}  // namespace ramvol::sim
