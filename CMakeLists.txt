@@ -41,6 +41,7 @@ function(ramvol_add_library name)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(ramvol_${name} STATIC ${sources})
   target_link_libraries(ramvol_${name} PUBLIC ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY ramvol_libraries ramvol_${name})
 endfunction()
 
 enable_testing()
