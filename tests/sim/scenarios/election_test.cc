@@ -1,4 +1,5 @@
 // A majority that can communicate elects a leader within 10 s, and nothing else causes an election.
+#include "sim/runtime/rare_branches.h"
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
@@ -36,6 +37,55 @@ TEST_F(Elections, SucceedInAnIdleGroupWhereOnlyOneFollowerCanWin) {
 
   EXPECT_TRUE(write_within_failover("ON"));
   EXPECT_EQ(&cluster.get_leader(volume_id), &node_b);
+}
+
+// B finishes a copy pass whose pages are newer than its base, and crashes at one store of the
+// replay that would make it whole. Then A is lost. Returns whether the replay had that many stores.
+bool lose_leader_during_replay(std::uint64_t store_count) {
+  SCOPED_TRACE(fmt::format("store_count={}", store_count));
+  GroupScenario scenario({.tuning = {.max_retained_pages = 8, .copy_chunk_pages = 1}});
+  SimulatedCluster& cluster = scenario.cluster;
+  scenario.node_b.stop_daemon();
+  EXPECT_OK(scenario.writer.write_bytes(0, std::string(16 * kPageSize, 'x')));
+  cluster.advance_time(500ms);
+  std::size_t request_count = 0;
+  scenario.filter_frames(FrameAction::kHold, [&](const Host&, const Host&, const Frame& frame) {
+    return frame.type == FrameType::kCopyRequest && ++request_count == 2;
+  });
+  scenario.node_b.start_daemon();
+  EXPECT_TRUE(cluster.wait_until([&] { return request_count == 2; }));
+  EXPECT_OK(scenario.writer.write_bytes(0, "raises the floor"));
+  cluster.advance_time(500ms);
+  scenario.network.partition_hosts(scenario.node_a, scenario.node_c);
+  const auto write = scenario.writer.start_write(0, "only for B");  // Gives B the longest log.
+  cluster.advance_time(1ms);
+
+  bool has_crashed = false;
+  const RareBranchListener listener([&](std::string_view name) {
+    if (name == "volume.finish_copy_pass" && !has_crashed) {
+      scenario.node_b.pause_host();  // It then reads both entries in one step.
+    }
+  });
+  scenario.network.release_held_frames();
+  EXPECT_TRUE(cluster.wait_until([&] { return scenario.node_b.is_paused(); }));
+  cluster.advance_time(1ms);
+  scenario.node_b.crash_daemon_at_store(store_count, [&] { has_crashed = true; });
+  scenario.node_b.resume_host();
+  if (!cluster.wait_until([&] { return has_crashed; }, 50ms)) {
+    scenario.node_b.crash_daemon_at_store(0);
+    return false;
+  }
+  scenario.node_a.kill_anchor(AnchorLoss::kPowerLoss);
+  EXPECT_OK(write.wait_for_result());
+  return true;
+}
+
+TEST(ElectionAfterCopy, SucceedsWhenTheLongestLogIsOnAReplicaThatIsNotYetWhole) {
+  std::uint64_t store_count = 1;
+  while (lose_leader_during_replay(store_count)) {
+    ++store_count;
+  }
+  EXPECT_GT(store_count, 30);
 }
 
 TEST_F(Elections, ReplaceALeaderWhoseDaemonNeverStarts) {
