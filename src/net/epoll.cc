@@ -10,11 +10,6 @@
 #include "net/boot_clock.h"
 
 namespace ramvol::net {
-namespace {
-
-constexpr int kMaxSpinBackoffCount = 63;
-
-}  // namespace
 
 int Epoll::control_descriptor(int operation, int descriptor, EventKey key, std::uint32_t events) {
   epoll_event event{.events = events, .data = {.u64 = std::bit_cast<std::uint64_t>(key)}};
@@ -37,25 +32,23 @@ void Epoll::remove_descriptor(int descriptor) {
 }
 
 std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
-  if (max_spin_ == Duration::zero() || timeout <= max_spin_) {
+  if (timeout == Duration::zero()) {
     return sleep_for_events(timeout);
   }
   const Time start_time = read_boot_clock();
+  const Duration spin_duration = std::min(spin_policy_.get_spin_duration(start_time), timeout);
   std::span<const epoll_event> events;
-  if (was_last_wait_short_ && --remaining_backoff_count_ < 0) {
-    events = spin_for_events(start_time + max_spin_);
-    // An event that was seen late means that another thread had the core.
-    const bool is_success = !events.empty() && read_boot_clock() - start_time < 2 * max_spin_;
-    spin_backoff_count_ = is_success ? spin_backoff_count_ / 2
-                                     : std::min(2 * spin_backoff_count_ + 1, kMaxSpinBackoffCount);
-    remaining_backoff_count_ = is_success ? 0 : spin_backoff_count_;
-    timeout -= timeout == Duration::max() ? Duration::zero() : max_spin_;
+  Time end_time = start_time;
+  if (spin_duration > Duration::zero()) {
+    events = spin_for_events(start_time + spin_duration);
+    end_time = read_boot_clock();
+    spin_policy_.record_spin(end_time, end_time - start_time);
   }
   if (events.empty()) {
-    events = sleep_for_events(timeout);
+    events = sleep_for_events(timeout == Duration::max() ? timeout : timeout - spin_duration);
+    end_time = read_boot_clock();
   }
-  // A wait that slept also contains wake-ups, which spinning on all sides would remove.
-  was_last_wait_short_ = read_boot_clock() - start_time < 4 * max_spin_;
+  spin_policy_.record_wait(end_time - start_time);
   return events;
 }
 

@@ -9,6 +9,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/time.h"
+#include "net/spin_policy.h"
 #include "ramvol/error.h"
 
 namespace ramvol::net {
@@ -24,7 +25,7 @@ class Epoll {
  public:
   // See TransportOptions::max_spin.
   Epoll(FileDescriptor descriptor, Duration max_spin)
-      : descriptor_(std::move(descriptor)), max_spin_(max_spin) {}
+      : descriptor_(std::move(descriptor)), spin_policy_(max_spin) {}
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
@@ -45,10 +46,7 @@ class Epoll {
   std::span<const epoll_event> spin_for_events(Time deadline);
 
   FileDescriptor descriptor_;
-  Duration max_spin_;
-  bool was_last_wait_short_ = false;
-  int spin_backoff_count_ = 0;       // Doubles with each spin that finds no event.
-  int remaining_backoff_count_ = 0;  // Waits that sleep at once before the next spin.
+  SpinPolicy spin_policy_;
   std::array<epoll_event, 256> events_{};
 };
 

@@ -26,9 +26,9 @@ struct TransportOptions {
   bool prefers_unix_socket = false;
   TlsPolicy tls_policy = TlsPolicy::kBetweenHosts;
 
-  // While events arrive this close together, the loop polls for the next one instead of sleeping.
-  // It backs off when that finds none. Zero disables it (journal/transport.md).
-  Duration max_spin = 50us;
+  // The loop polls for an event that it expects within this time, instead of sleeping. It must span
+  // the wake-ups of all other processes on a write's path. Zero disables it (journal/polling.md).
+  Duration max_spin = 200us;
 
   std::size_t max_queued_bytes = 64 * kMiB;  // A connection whose output exceeds it is closed.
   std::size_t max_accepted_connections = 16384;

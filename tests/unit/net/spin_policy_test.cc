@@ -1,0 +1,35 @@
+#include "net/spin_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace ramvol::net {
+namespace {
+
+constexpr Duration kMaxSpin = 200us;
+constexpr Time kNow(1s);
+
+TEST(SpinPolicy, LearnsToPollOnlyForTheShortWaitsOfAPattern) {
+  SpinPolicy policy(kMaxSpin);
+  for (int round = 0; round < 20; ++round) {
+    for (const Duration wait : {Duration(3ms), Duration(60us), Duration(5us)}) {
+      if (round >= 10) {
+        EXPECT_EQ(policy.get_spin_duration(kNow), wait < kMaxSpin ? kMaxSpin : Duration::zero());
+      }
+      policy.record_wait(wait);
+    }
+  }
+}
+
+TEST(SpinPolicy, SleepsForAWhileAfterLosingItsCore) {
+  SpinPolicy policy(kMaxSpin);
+  for (int round = 0; round < 10; ++round) {
+    policy.record_wait(10us);
+  }
+  ASSERT_EQ(policy.get_spin_duration(kNow), kMaxSpin);
+  policy.record_spin(kNow, 3ms);
+  EXPECT_EQ(policy.get_spin_duration(kNow + 100ms), Duration::zero());
+  EXPECT_EQ(policy.get_spin_duration(kNow + 1s), kMaxSpin);
+}
+
+}  // namespace
+}  // namespace ramvol::net
