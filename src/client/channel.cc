@@ -50,6 +50,12 @@ Channel::Channel(Dispatcher& dispatcher, VolumeRoute route, ReplicaId pinned_id)
       target_id_(is_pinned_ ? pinned_id : route_.leader_hint),
       is_target_lost_(route_.configuration.find_member(target_id_) == nullptr) {}
 
+Channel::~Channel() {
+  dispatcher_.open_call_count -=
+      std::ranges::count_if(calls_, [](const Call& call) { return call.callback != nullptr; });
+  dispatcher_.remove_channel(id_);
+}
+
 GroupTime Channel::estimate_group_time(Time now) const {
   return GroupTime(now.time_since_epoch() + group_time_offset_.value());
 }
@@ -57,22 +63,31 @@ GroupTime Channel::estimate_group_time(Time now) const {
 void Channel::select_nearest_replica() {
   Runtime& runtime = dispatcher_.get_runtime();
   std::pair<bool, std::uint64_t> best_rank;
+  int local_count = 0;
   for (const Member& member : route_.configuration.get_members()) {
     const std::pair rank(runtime.is_local_address(member.address), runtime.generate_random());
     if (member.is_voter() && rank >= best_rank) {
       best_rank = rank;
-      target_id_ = member.replica_id;
-      is_target_lost_ = false;
+      nearest_id_ = member.replica_id;
     }
+    local_count += rank.first ? 1 : 0;
   }
+  is_nearest_only_local_ = local_count == 1;
 }
 
 void Channel::submit_call(Call call) {
   const Duration now = dispatcher_.get_running_time();
   if (is_idle()) {
     progress_time_ = rewind_time_ = now;
+    if (nearest_id_ != kNoReplica) {
+      const bool prefers_leader = !is_nearest_only_local_ && dispatcher_.open_call_count == 0 &&
+                                  route_.configuration.find_member(route_.leader_hint) != nullptr;
+      target_id_ = prefers_leader ? route_.leader_hint : nearest_id_;
+      is_target_lost_ = false;
+    }
     is_probe_due_ = is_target_lost_;
   }
+  ++dispatcher_.open_call_count;
   call.deadline = now + dispatcher_.get_options().operation_timeout;
   calls_.push_back(std::move(call));
   dispatcher_.activate_channel(id_);
@@ -84,8 +99,9 @@ Call* Channel::find_call(std::uint64_t call_id) {
 }
 
 void Channel::send_call(ConnectionId connection_id, const Member& member, CallTag tag,
-                        const Call& call) {
+                        const Call& call, std::uint8_t flags) {
   ClientRequest request = call.request;
+  request.flags |= flags;
   request.tag = tag;
   request.volume_id = route_.volume_id;
   request.replica_id = member.replica_id;
@@ -98,6 +114,26 @@ void Channel::send_call(ConnectionId connection_id, const Member& member, CallTa
   }
   dispatcher_.get_runtime().send(connection_id, FrameType::kClientRequest,
                                  {get_record_bytes(request), call.trailer}, payload);
+}
+
+// With more calls open, the leader's shared rounds cost fewer messages than a witness for each.
+std::uint8_t Channel::ask_witness(CallTag tag, const Call& call) {
+  const bool is_useful = dispatcher_.open_call_count == 1 && target_id_ == route_.leader_hint &&
+                         ReadWitness::is_suitable(call);
+  const Member* member =
+      is_useful ? witness_.select_witness(route_.configuration, target_id_) : nullptr;
+  if (member == nullptr) {
+    return 0;
+  }
+  const ConnectionId connection_id = dispatcher_.get_links().acquire_connection(*member);
+  if (connection_id == kNoConnection) {
+    witness_.abandon_read();
+    return 0;
+  }
+  witness_.start_read(tag, member->replica_id);
+  send_call(connection_id, *member, tag, {.request = {.type = RequestType::kProbe}},
+            ClientRequest::kIsWitnessed);
+  return ClientRequest::kIsWitnessed;
 }
 
 void Channel::send_probes() {
@@ -132,7 +168,8 @@ bool Channel::send_calls(Time now) {
         dispatcher_.get_runtime().get_queued_bytes(connection_id) >= kMaxQueuedBytes) {
       return false;
     }
-    send_call(connection_id, *target, {id_, next_unsent_id_, attempt_}, *call);
+    const CallTag tag{id_, next_unsent_id_, attempt_};
+    send_call(connection_id, *target, tag, *call, ask_witness(tag, *call));
     call->first_send_time = call->first_send_time.value_or(now);
   }
   return true;
@@ -142,6 +179,7 @@ void Channel::finish_call(std::uint64_t call_id, const Result<Reply>& reply) {
   Call& stored_call = calls_[call_id - first_call_id_];
   const auto callback = std::exchange(stored_call.callback, nullptr);
   Call call = std::move(stored_call);
+  --dispatcher_.open_call_count;
   while (!calls_.empty() && !calls_.front().callback) {
     calls_.pop_front();
     ++first_call_id_;
@@ -187,6 +225,15 @@ void Channel::handle_response(Reply reply) {
   if (call == nullptr) {
     return;
   }
+  if (ReadWitness::is_half(response)) {
+    const ReadWitness::State state = witness_.handle_half(reply);
+    if (state == ReadWitness::State::kFailed) {
+      lose_target();
+    }
+    if (state != ReadWitness::State::kConfirmed) {
+      return;
+    }
+  }
   const bool is_misdirected = !is_pinned_ && (response.verdict == Verdict::kNotLeader ||
                                               response.verdict == Verdict::kNoReplica);
   if (!is_misdirected && response.verdict != Verdict::kRetry && is_reply_intact(*call, reply)) {
@@ -213,7 +260,9 @@ void Channel::handle_probe_response(const ClientResponse& response) {
     return;
   }
   leader_term_ = response.raft_term;
+  route_.leader_hint = response.replica_id;
   if (is_target_lost_ || target_id_ != response.replica_id) {
+    nearest_id_ = kNoReplica;
     target_id_ = response.replica_id;
     is_target_lost_ = false;
     is_retry_pending_ = false;
@@ -226,6 +275,9 @@ void Channel::handle_probe_response(const ClientResponse& response) {
 void Channel::update_route(const Configuration& configuration) {
   if (configuration.version > route_.configuration.version && !is_pinned_) {
     route_.configuration = configuration;
+    if (configuration.find_member(nearest_id_) == nullptr) {
+      nearest_id_ = kNoReplica;
+    }
     if (configuration.find_member(target_id_) == nullptr) {
       lose_target();
     }
@@ -233,6 +285,7 @@ void Channel::update_route(const Configuration& configuration) {
 }
 
 void Channel::lose_target() {
+  nearest_id_ = kNoReplica;
   is_target_lost_ = !is_pinned_;
   is_probe_due_ = true;
   rewind_calls();
@@ -298,6 +351,11 @@ void Channel::tick() {
     probe_time_ = now + kProbeInterval;
     is_probe_due_ = true;
     dispatcher_.activate_channel(id_);
+  }
+  if (witness_.check_timeout()) {
+    mark_rare_branch("client.witness_timeout");
+    witness_.abandon_read();
+    rewind_calls();
   }
   if (stall_time >= kResendTime && now - rewind_time_ >= kResendTime) {
     rewind_calls();

@@ -10,38 +10,18 @@
 #include <memory>
 #include <optional>
 
+#include "client/call.h"
 #include "client/dispatcher.h"
-#include "wire/batch.h"
+#include "client/read_witness.h"
 
 namespace ramvol {
-
-// The spans are valid only during the callback.
-struct Reply {
-  ClientResponse response;
-  Bytes trailer;
-  Bytes payload;
-};
-
-struct Call {
-  ClientRequest request;  // The channel sets the tag and the routing fields.
-  BodyBuffer trailer;
-  WriteBatch batch;  // Holds the payload.
-
-  // Gets the call back, with a verdict that is not a request to retry or with an error that says
-  // why none came. A call that fails with first_send_time unset was never sent.
-  std::function<void(Call& call, const Result<Reply>& reply)> callback;
-
-  Time submit_time{};  // For the callback's own use.
-  std::optional<Time> first_send_time;
-  Duration deadline{};  // In running time. Set by the channel.
-};
 
 // Create it with std::make_shared.
 class Channel : public std::enable_shared_from_this<Channel> {
  public:
   // With a `pinned_id`, the channel talks to that replica only, whatever its role.
   Channel(Dispatcher& dispatcher, VolumeRoute route, ReplicaId pinned_id = kNoReplica);
-  ~Channel() { dispatcher_.remove_channel(id_); }
+  ~Channel();
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
 
@@ -51,7 +31,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Returns a lower bound of the group's time, if the clocks run at the same rate.
   [[nodiscard]] GroupTime estimate_group_time(Time now) const;
 
-  // Sends to a voter on this machine, or else to a random one, until that one fails.
+  // For a channel that only reads. Prefers a voter on this machine, or else a random one, until it
+  // fails. While the client has no other call open, latency matters more than spreading the load,
+  // so the leader is used unless the preferred voter is the only local one.
   void select_nearest_replica();
 
   void submit_call(Call call);
@@ -83,7 +65,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void drop_calls();
 
  private:
-  void send_call(ConnectionId connection_id, const Member& member, CallTag tag, const Call& call);
+  void send_call(ConnectionId connection_id, const Member& member, CallTag tag, const Call& call,
+                 std::uint8_t flags = 0);
+  // Returns the flag that the read gets.
+  std::uint8_t ask_witness(CallTag tag, const Call& call);
   void send_probes();
   void finish_call(std::uint64_t call_id, const Result<Reply>& reply);
   [[nodiscard]] Call* find_call(std::uint64_t call_id);
@@ -107,6 +92,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::uint64_t attempt_ = 0;  // Increases with each rewind, to tell old requests to retry apart.
 
   ReplicaId target_id_;
+  ReplicaId nearest_id_{};  // See select_nearest_replica().
+  bool is_nearest_only_local_ = false;
+  ReadWitness witness_;
   RaftTerm leader_term_{};       // The highest in which a replica has answered as the leader.
   bool is_target_lost_ = false;  // Nothing is sent to it until a probe names a leader.
   bool is_probe_due_ = false;

@@ -45,6 +45,8 @@ class Dispatcher final : private Poller, private LinkListener {
   // gets link events and ticks.
   void activate_channel(std::uint64_t channel_id);
 
+  std::size_t open_call_count = 0;  // Maintained by the channels.
+
  private:
   Time poll() override;
   void handle_link_frame(Incarnation node, const Frame& frame) override;

@@ -17,10 +17,29 @@ bool ReadQueue::can_serve() const {
   return store_.is_whole() && raft_.get_live_leader_id() != kNoReplica;
 }
 
+bool ReadQueue::is_connection_full(const Requester& requester) const {
+  return context_.raft.runtime.get_queued_bytes(requester.connection_id) >=
+         context_.raft.tuning.max_client_queue_bytes;
+}
+
+// The client counts the quorum, so it must do so in the latest configuration. See ReadWitness.
+bool ReadQueue::can_serve_witnessed(const Requester& requester,
+                                    const ClientRequest& request) const {
+  const Leader* leader = raft_.get_leader();
+  const RaftState& state = raft_.get_state();
+  return (request.flags & ClientRequest::kIsWitnessed) != 0 && leader != nullptr &&
+         leader->is_serving() && store_.get_applied_index() == state.get_commit_index() &&
+         state.is_configuration_applied() &&
+         state.get_configuration().version == request.configuration_version &&
+         !is_connection_full(requester);
+}
+
 void ReadQueue::add_read(const Requester& requester, const ClientRequest& request, Bytes extents) {
   const std::size_t heap_bytes = sizeof(PendingRead) + extents.size();
   if (!can_serve()) {
     responder_.send_response(requester, Verdict::kNotLeader);
+  } else if (can_serve_witnessed(requester, request)) {
+    serve_read(requester, request, extents, ClientResponse::kIsWitnessed);
   } else if (requester.connection_id != kNoConnection &&
              (reads_.size() >= kMaxPendingReads ||
               !context_.can_hold_request(waiting_bytes_, heap_bytes))) {
@@ -48,13 +67,11 @@ bool ReadQueue::serve_reads() {
   std::vector<PendingRead> blocked_reads;
   while (!reads_.empty() && reads_.front().round <= ready_round) {
     PendingRead& read = reads_.front();
-    if (!read.extents.empty() &&
-        context_.raft.runtime.get_queued_bytes(read.requester.connection_id) >=
-            context_.raft.tuning.max_client_queue_bytes) {
+    if (!read.extents.empty() && is_connection_full(read.requester)) {
       blocked_reads.push_back(std::move(read));
       reads_.pop_front();
     } else {
-      serve_read(read);
+      serve_read(read.requester, read.request, read.extents, 0);
       pop_read();
     }
   }
@@ -63,35 +80,35 @@ bool ReadQueue::serve_reads() {
   return !blocked_reads.empty();
 }
 
-void ReadQueue::serve_read(const PendingRead& read) {
-  const ClientRequest& request = read.request;
+void ReadQueue::serve_read(const Requester& requester, const ClientRequest& request, Bytes extents,
+                           std::uint8_t flags) {
   const VolumeState& state = store_.get_volume_state();
   if (state.is_retired != 0) {
-    responder_.send_response(read.requester, Verdict::kRetired);
+    responder_.send_response(requester, Verdict::kRetired);
     return;
   }
   if (request.writer_term != WriterTerm{} &&
       !is_attachment_live(state, request.writer_term, request.attachment_id, state.applied_stamp)) {
-    responder_.send_response(read.requester, Verdict::kExpired);
+    responder_.send_response(requester, Verdict::kExpired);
     return;
   }
   ++context_.counters.read_count;
   if ((request.flags & ClientRequest::kIsConditional) != 0 &&
       state.last_write_index <= request.argument) {
-    responder_.send_response(read.requester, Verdict::kOk, {}, {}, ClientResponse::kIsUnchanged);
+    responder_.send_response(requester, Verdict::kOk, {}, {}, flags | ClientResponse::kIsUnchanged);
     return;
   }
   BodyBuffer checksums;
   std::vector<Bytes>& parts = context_.raft.payload_parts;
   parts.clear();
   for (std::size_t index = 0; index < request.extent_count; ++index) {
-    if (!gather_pieces(load_record<Extent>(read.extents, index), checksums, parts)) {
+    if (!gather_pieces(load_record<Extent>(extents, index), checksums, parts)) {
       page_guard_.request_repairs();
-      responder_.send_response(read.requester, Verdict::kRetry);
+      responder_.send_response(requester, Verdict::kRetry);
       return;
     }
   }
-  responder_.send_response(read.requester, Verdict::kOk, checksums, parts);
+  responder_.send_response(requester, Verdict::kOk, checksums, parts, flags);
 }
 
 // Returns false if a page is corrupt.

@@ -39,7 +39,11 @@ class ReadQueue {
   };
 
   [[nodiscard]] bool can_serve() const;
-  void serve_read(const PendingRead& read);
+  [[nodiscard]] bool is_connection_full(const Requester& requester) const;
+  [[nodiscard]] bool can_serve_witnessed(const Requester& requester,
+                                         const ClientRequest& request) const;
+  void serve_read(const Requester& requester, const ClientRequest& request, Bytes extents,
+                  std::uint8_t flags);
   bool gather_pieces(const Extent& extent, BodyBuffer& checksums, std::vector<Bytes>& parts);
   void pop_read();
 

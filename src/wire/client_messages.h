@@ -30,11 +30,16 @@ struct CallTag {
   std::uint64_t channel_id = 0;
   std::uint64_t call_id = 0;
   std::uint64_t attempt = 0;
+
+  bool operator==(const CallTag&) const = default;
 };
 
 struct ClientRequest {
   static constexpr std::uint8_t kDependsOnPrevious = 1;
   static constexpr std::uint8_t kIsConditional = 2;
+  // On a read: the client also probes another voter, so a leader may answer without a confirmation.
+  // On that probe, and on such an answer, the response has the flag of the same name.
+  static constexpr std::uint8_t kIsWitnessed = 4;
 
   CallTag tag;
   VolumeId volume_id{};
@@ -73,6 +78,7 @@ struct ClientResponse {
   static constexpr std::uint8_t kHasConfiguration = 2;
   static constexpr std::uint8_t kIsUnchanged = 4;
   static constexpr std::uint8_t kIsSealed = 8;
+  static constexpr std::uint8_t kIsWitnessed = 16;
 
   CallTag tag;
   RaftTerm raft_term{};
