@@ -7,6 +7,7 @@
 namespace ramvol {
 namespace {
 
+constexpr std::uint64_t kPrefetchDistance = 4;
 constexpr int kOwnerShift = 2;
 constexpr PageDescriptor kReferenceMask = 3;
 
@@ -26,6 +27,10 @@ std::uint64_t PageAllocator::get_allocated_count() const {
 
 PageId PageAllocator::allocate_page(SlotIndex owner) {
   const auto ring = segment_.get_free_ring();
+  if (const std::uint64_t position = state_.free_head + kPrefetchDistance;
+      position < state_.free_tail) {
+    prefetch_descriptor(ring[position % ring.size()]);
+  }
   const std::uint64_t page =
       state_.free_head < reusable_tail_
           ? get_value(ring[segment_.modify(state_.free_head)++ % ring.size()])

@@ -31,6 +31,13 @@ class PageAllocator {
   // Returns 0 if `page_id` is out of range, free, or not owned by `owner`.
   [[nodiscard]] int get_reference_count(PageId page_id, SlotIndex owner) const;
 
+  // Any `page_id` is harmless.
+  void prefetch_descriptor(PageId page_id) const {
+    const auto descriptors = segment_.get_descriptors();
+    __builtin_prefetch(
+        &descriptors[std::min<std::size_t>(get_value(page_id), descriptors.size() - 1)], 1);
+  }
+
   // Fails unless every page that was ever used is either referenced or once in the free ring.
   [[nodiscard]] Result<void> check_free_pages() const;
 
@@ -61,6 +68,7 @@ class ReplicaPages {
   }
 
   PageId allocate_page() { return allocator_.allocate_page(slot_index_); }
+  void prefetch_descriptor(PageId page_id) const { allocator_.prefetch_descriptor(page_id); }
 
   void add_reference(PageId page_id) {
     verify_ownership(page_id);

@@ -10,6 +10,8 @@ constexpr std::size_t kNodeCapacity = kPageSize / sizeof(IndexEntry) - 1;
 // Siblings that fit into this many entries are merged. get_reservation_bytes() relies on it.
 constexpr std::size_t kMergeThreshold = kNodeCapacity * 3 / 4;
 
+constexpr std::size_t kPrefetchDistance = 8;
+
 std::uint32_t compute_entry_checksum(const IndexEntry& entry) {
   return compute_crc32c(get_record_bytes(entry).first(offsetof(IndexEntry, entry_checksum)));
 }
@@ -110,10 +112,32 @@ const IndexEntry* PageIndex::locate_key(PageKey key) {
 
 const IndexEntry* PageIndex::find_entry(PageKey key) { return locate_key(key); }
 
+const IndexEntry* PageIndex::prefetch_entry(PageKey key) const {
+  const Node* node = &pages_.get_page_as<Node>(root_->page_id);
+  std::size_t guess = key.page_number;
+  for (std::size_t depth = 0; depth + 1 < root_->height; ++depth) {
+    const std::size_t position = node->count.value <= kNodeCapacity ? search_node(*node, key) : 0;
+    if (position == 0 ||
+        get_value(node->entries[position - 1].page_id) >= pages_.get_segment().get_end_page()) {
+      return nullptr;
+    }
+    guess = key.page_number - node->entries[position - 1].page_number;
+    node = &pages_.get_page_as<Node>(node->entries[position - 1].page_id);
+  }
+  const IndexEntry* entry = &node->entries[std::min(guess, kNodeCapacity - 1)];
+  __builtin_prefetch(node);
+  __builtin_prefetch(entry, 1);
+  return entry;
+}
+
 void PageIndex::put_page(PageKey key, PageId page_id, LogIndex write_index,
                          std::uint32_t page_checksum) {
   const IndexEntry entry = create_entry(key, page_id, write_index, page_checksum);
   if (const IndexEntry* displaced_entry = locate_key(key); displaced_entry != nullptr) {
+    const auto [leaf, position] = get_leaf_step();
+    if (position + kPrefetchDistance < leaf->count.value) {  // A longer write displaces it soon.
+      pages_.prefetch_descriptor(leaf->entries[position + kPrefetchDistance].page_id);
+    }
     pages_.remove_reference(displaced_entry->page_id);
     pages_.get_segment().modify(*displaced_entry) = entry;
     return;

@@ -46,6 +46,10 @@ class PageIndex {
   // Returns null if the page is absent. The result is valid until the next change.
   const IndexEntry* find_entry(PageKey key);
 
+  // Starts loading the entry that `key` has if its stream is densely written, and returns it. The
+  // result is unverified, and may be any entry or null: use it only to prefetch.
+  [[nodiscard]] const IndexEntry* prefetch_entry(PageKey key) const;
+
   // Takes over one reference to `page_id`, and drops that to the displaced page. Allocates at most
   // kMaxHeight pages.
   void put_page(PageKey key, PageId page_id, LogIndex write_index, std::uint32_t page_checksum);

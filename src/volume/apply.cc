@@ -101,6 +101,28 @@ bool can_apply_entry(const ReplicaStore& store, const LogEntry& entry) {
              entry.header.operation_count * 2U + entry.page_ids.size() / 16 + PageIndex::kMaxHeight;
 }
 
+LogIndex prefetch_entries(const ReplicaStore& store, LogIndex last_index) {
+  std::array<const IndexEntry*, 16> index_entries{};
+  const LogIndex first_index = store.get_applied_index() + 1;
+  const std::size_t count =
+      std::min<std::size_t>(index_entries.size(), last_index - first_index + 1);
+  for (std::size_t offset = 0; offset < count && count > 1; ++offset) {
+    if (const LogEntry& entry = store.log.get_entry(first_index + offset);
+        !entry.page_ids.empty()) {
+      const Extent extent = entry.get_batch().get_operation(0).extent;
+      index_entries[offset] =
+          store.index.prefetch_entry({extent.stream_id, extent.offset / kPageSize});
+      store.pages.prefetch_descriptor(entry.page_ids.front());
+    }
+  }
+  for (const IndexEntry* index_entry : index_entries) {
+    if (index_entry != nullptr) {
+      store.pages.prefetch_descriptor(index_entry->page_id);
+    }
+  }
+  return first_index + count - 1;
+}
+
 Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
   const LogIndex index = store.get_applied_index() + 1;
   const LogEntry& entry = store.log.get_entry(index);

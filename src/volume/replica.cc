@@ -172,9 +172,13 @@ bool Replica::process() {
 }
 
 bool Replica::apply_committed_entries() {
-  while (!store_.is_copying() &&
-         store_.get_applied_index() < raft_.get_state().get_commit_index()) {
+  const LogIndex commit_index = raft_.get_state().get_commit_index();
+  LogIndex prefetched_index = 0;
+  while (!store_.is_copying() && store_.get_applied_index() < commit_index) {
     const LogIndex index = store_.get_applied_index() + 1;
+    if (index > prefetched_index) {
+      prefetched_index = prefetch_entries(store_, commit_index);
+    }
     const LogEntry& entry = store_.log.get_entry(index);
     if (!can_apply_entry(store_, entry)) {
       mark_rare_branch("volume.apply_waits");
