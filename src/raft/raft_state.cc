@@ -73,7 +73,9 @@ void RaftState::advance_group_time(GroupTime group_time) {
 
 void RaftState::append_entry(const EntryHeader& header, Bytes body, Bytes payload,
                              Time local_time) {
-  store.log.append_entry(header, body, payload, local_time);
+  const bool is_leader = store.hard_state->leader_id == get_own_id();
+  store.log.append_entry(header, body, payload, local_time,
+                         is_leader ? PageReuse::kSoon : PageReuse::kLate);
   if (header.kind == EntryKind::kConfiguration) {
     configuration_ = load_record<Configuration>(body);
     configuration_index_ = store.log.get_last_index();

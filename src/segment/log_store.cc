@@ -117,15 +117,16 @@ bool LogStore::has_space(std::size_t piece_count) const {
   return pages_.get_available_count() >= (piece_count == 0 ? 8 : piece_count + kIndexMarginPages);
 }
 
-void LogStore::append_entry(const EntryHeader& header, Bytes body, Bytes payload, Time local_time) {
+void LogStore::append_entry(const EntryHeader& header, Bytes body, Bytes payload, Time local_time,
+                            PageReuse reuse) {
   Segment& segment = pages_.get_segment();
   LogEntry entry{.header = header, .local_time = local_time, .position = bounds_->tail};
   append_bytes(entry.body, body);
   entry.page_ids.reserve(entry.get_batch().get_piece_count());
   entry.get_batch().visit_written_pieces([&](std::size_t, const Piece& piece) {
     const PageId page_id = entry.page_ids.emplace_back(pages_.allocate_page());
-    std::memcpy(&segment.get_unpublished(pages_.get_page(page_id))[piece.offset], payload.data(),
-                piece.length);
+    copy_to_page(segment.get_unpublished(pages_.get_page(page_id)).subspan(piece.offset),
+                 payload.first(piece.length), reuse);
     payload = payload.subspan(piece.length);
   });
 

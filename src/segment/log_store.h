@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "segment/checked_value.h"
+#include "segment/page_copy.h"
 #include "wire/batch.h"
 #include "wire/entry.h"
 
@@ -78,7 +79,8 @@ class LogStore {
   [[nodiscard]] bool has_space(std::size_t piece_count) const;
 
   // The entry must be valid, and has_space() must hold.
-  void append_entry(const EntryHeader& header, Bytes body, Bytes payload, Time local_time);
+  void append_entry(const EntryHeader& header, Bytes body, Bytes payload, Time local_time,
+                    PageReuse reuse = PageReuse::kSoon);
   void remove_after(LogIndex index);
   void remove_through(LogIndex index);
 

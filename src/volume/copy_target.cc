@@ -97,8 +97,8 @@ void CopyTarget::store_pages(const CopyChunk& chunk, Bytes payload) {
   Segment& segment = store_.pages.get_segment();
   for (const PageVersion& version : chunk.versions) {
     const PageId page_id = store_.pages.allocate_page();
-    std::memcpy(segment.get_unpublished(store_.pages.get_page(page_id)).data(), payload.data(),
-                kPageSize);
+    copy_to_page(segment.get_unpublished(store_.pages.get_page(page_id)), payload.first(kPageSize),
+                 PageReuse::kLate);
     payload = payload.subspan(kPageSize);
     store_.index.put_page(version.key, page_id, version.write_index, version.checksum);
     segment.commit();
