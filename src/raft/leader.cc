@@ -410,18 +410,23 @@ bool Leader::send_entries(Progress& progress) {
     return true;
   }
   const Time now = context.runtime.get_time();
+  std::optional<RaftMessage> message;  // Built once, because that reads the clock.
   for (; progress.next_index <= log.get_last_index(); ++progress.next_index) {
     const LogEntry& entry = log.get_entry(progress.next_index);
     if (!entry.page_ids.empty() &&
         context.runtime.get_queued_bytes(connection_id) >= context.tuning.max_peer_queue_bytes) {
       return false;
     }
-    RaftMessage message = create_append(progress);
-    message.flags |= RaftMessage::kHasEntry;
-    message.entry_age = now - entry.local_time;
+    if (!message) {
+      message = create_append(progress);
+      message->flags |= RaftMessage::kHasEntry;
+    }
+    message->index = progress.next_index - 1;
+    message->index_term = log.get_term(message->index);
+    message->entry_age = now - entry.local_time;
     log.get_payload(entry, context.payload_parts);
     context.runtime.send(connection_id, FrameType::kRaftMessage,
-                         {get_record_bytes(message), get_record_bytes(entry.header), entry.body},
+                         {get_record_bytes(*message), get_record_bytes(entry.header), entry.body},
                          context.payload_parts);
   }
   return true;
