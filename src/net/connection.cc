@@ -11,7 +11,7 @@ namespace ramvol::net {
 namespace {
 
 // After this much input, the other connections and the pollers get their turn.
-constexpr std::size_t kReceiveBudgetBytes = 1 * kMiB;
+constexpr std::size_t kReceiveBudgetBytes = 256 * kKiB;
 // The peer decrypts one slice while this side encrypts the next, and both stay in the cache.
 constexpr std::size_t kEncodeSliceBytes = 128 * kKiB;
 
