@@ -49,9 +49,8 @@ ClusterState::ClusterState(RecordStore& store, std::uint64_t epoch, std::size_t 
   record_.set_next_sequence(get_epoch_base(epoch) + 2);
 }
 
-Result<void> ClusterState::load_records() {
-  std::vector<std::pair<RecordLocation, control::VolumeRecord>> volume_records;
-  auto result = store_.load_records([&](RecordLocation location, std::string_view bytes) {
+bool ClusterState::load_next_records() {
+  return store_.load_next_records([this](RecordLocation location, std::string_view bytes) {
     control::RootRecord record;
     RAMVOL_CHECK(record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
     if (record.has_cluster()) {
@@ -60,13 +59,9 @@ Result<void> ClusterState::load_records() {
     } else if (record.has_node()) {
       load_node(location, record.node());
     } else if (record.has_volume()) {
-      volume_records.emplace_back(location, std::move(*record.mutable_volume()));
+      load_volume(location, record.volume());
     }
   });
-  for (std::size_t index = 0; result && index < volume_records.size(); ++index) {
-    load_volume(volume_records[index].first, volume_records[index].second);
-  }
-  return result;
 }
 
 void ClusterState::load_node(RecordLocation location, const control::NodeRecord& record) {
@@ -96,9 +91,11 @@ void ClusterState::load_volume(RecordLocation location, const control::VolumeRec
             .configuration_intent_id = record.configuration_intent_id(),
             .next_replica_id = record.next_replica_id(),
             .location = location};
+  volume.replicas.reserve(record.replicas_size());
   for (const control::ReplicaRecord& stored : record.replicas()) {
+    // The record of the node may be on a later page.
     PlacedReplica& replica = volume.replicas.emplace_back(
-        PlacedReplica{.node = &nodes_.at(decode_record<Incarnation>(stored.incarnation())),
+        PlacedReplica{.node = &nodes_[decode_record<Incarnation>(stored.incarnation())],
                       .replica_id = ReplicaId{stored.replica_id()},
                       .command_sequence = stored.command_sequence(),
                       .dropped_intent_id = stored.dropped_intent_id()});

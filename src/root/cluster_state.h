@@ -28,7 +28,8 @@ class ClusterState {
  public:
   ClusterState(RecordStore& store, std::uint64_t epoch, std::size_t cell_size);
 
-  Result<void> load_records();
+  // See RecordStore::load_next_records(). Call nothing else until it has returned true.
+  bool load_next_records();
 
   [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
 

@@ -1,5 +1,7 @@
 #include "root/controller.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "base/error.h"
@@ -23,27 +25,31 @@ Controller::Parts::Parts(ControllerContext& context, const control::ClusterView&
 }
 
 Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning& tuning,
-                       LeadershipId leadership_id, std::uint64_t epoch)
+                       LeadershipId leadership_id, control::ClusterView view,
+                       ViewObserver view_observer)
     : leadership_id_(leadership_id),
+      initial_view_(std::move(view)),
+      view_observer_(std::move(view_observer)),
       timers_(runtime),
-      store_(host, get_root_volume_id(epoch), leadership_id,
+      store_(host, get_root_volume_id(initial_view_.epoch()), leadership_id,
              [&runtime] { runtime.request_poll(); }),
-      state_(store_, epoch, tuning.cell_size),
+      state_(store_, initial_view_.epoch(), tuning.cell_size),
       context_{runtime, tuning, timers_, store_, state_} {}
 
-Result<std::unique_ptr<Controller>> Controller::load(Runtime& runtime, ReplicaHost& host,
-                                                     const ControlTuning& tuning,
-                                                     LeadershipId leadership_id,
-                                                     const control::ClusterView& view) {
-  std::unique_ptr<Controller> controller(
-      new Controller(runtime, host, tuning, leadership_id, view.epoch()));
-  RAMVOL_RETURN_IF_ERROR(controller->state_.load_records());
-  apply_root_configuration(controller->state_, decode_configuration(view.configuration()));
-  controller->parts_.emplace(controller->context_, view);
-  return controller;
+void Controller::load_next_records() {
+  if (state_.load_next_records()) {
+    apply_root_configuration(state_, decode_configuration(initial_view_.configuration()));
+    parts_.emplace(context_, initial_view_).membership.view_observer = view_observer_;
+    spdlog::info("this node leads the root group in raft_term={}", initial_view_.raft_term());
+  }
 }
 
 Time Controller::poll() {
+  if (!is_loaded()) {
+    load_next_records();
+    context_.runtime.request_poll();
+    return kNever;
+  }
   parts_->membership.advance_clock();
   parts_->reconciler.reconcile_dirty_volumes();
   parts_->refresher.run_ready_functions();
@@ -60,7 +66,9 @@ void Controller::resign() {
   for (const RequestOrigin& origin : context_.open_requests) {
     send_response(context_.runtime, origin, response);
   }
-  parts_->membership.end_sessions();
+  if (is_loaded()) {
+    parts_->membership.end_sessions();
+  }
 }
 
 void Controller::respond_as_leader(const RequestOrigin& origin, control::Response response) {

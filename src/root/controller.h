@@ -2,7 +2,7 @@
 // loads the same records from the root volume. Not thread-safe.
 #pragma once
 
-#include <memory>
+#include <optional>
 
 #include "root/refresher.h"
 #include "root/summarizer.h"
@@ -11,12 +11,16 @@ namespace ramvol {
 
 class Controller {
  public:
-  // `view` has the committed members of the root group, and this leader's address and term. Fails
-  // if a page of the root volume is corrupt.
-  static Result<std::unique_ptr<Controller>> load(Runtime& runtime, ReplicaHost& host,
-                                                  const ControlTuning& tuning,
-                                                  LeadershipId leadership_id,
-                                                  const control::ClusterView& view);
+  // `view` has the committed members of the root group, and this leader's address and term.
+  // `view_observer` gets each view that a probed node returns.
+  Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning& tuning,
+             LeadershipId leadership_id, control::ClusterView view, ViewObserver view_observer);
+
+  // Fails if a page of the root volume is corrupt. Otherwise poll() loads the records, in steps.
+  Result<void> read_pages() { return store_.read_pages(); }
+
+  // Until then, it takes no requests and has no membership.
+  [[nodiscard]] bool is_loaded() const { return parts_.has_value(); }
 
   // The caller has checked that `principal` may send this kind of request.
   void handle_request(const RequestOrigin& origin, const Principal& principal,
@@ -51,8 +55,7 @@ class Controller {
     Summarizer summarizer;
   };
 
-  Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning& tuning,
-             LeadershipId leadership_id, std::uint64_t epoch);
+  void load_next_records();
 
   Result<Volume*> find_active_volume(const std::string& name);
   Result<Volume*> find_active_volume(VolumeId volume_id);
@@ -64,6 +67,8 @@ class Controller {
                              std::function<void(control::Response&)> fill_response);
 
   LeadershipId leadership_id_;
+  control::ClusterView initial_view_;
+  ViewObserver view_observer_;
   TimerQueue timers_;
   RecordStore store_;
   ClusterState state_;

@@ -11,6 +11,8 @@
 
 namespace ramvol {
 
+using ViewObserver = std::function<void(const control::ClusterView&)>;
+
 class Membership {
  public:
   // `view` has the cluster id, the epoch, and this leader's address and term. Gives every node that
@@ -43,7 +45,7 @@ class Membership {
   Result<void> remove_node(const std::string& name);
 
   // Called with each view that a probed node returns.
-  std::function<void(const control::ClusterView&)> view_observer;
+  ViewObserver view_observer;
   std::function<void(const Node&)> registration_observer;
 
  private:

@@ -33,13 +33,19 @@ NodeAgent::NodeAgent(Runtime& runtime, ReplicaHost& host, NodeAgentOptions optio
 NodeAgent::~NodeAgent() { runtime_.remove_poller(*this); }
 
 Time NodeAgent::poll() {
-  if (Controller* controller = update_controller()) {
-    return controller->poll();
+  update_controller();
+  if (controller_) {
+    return controller_->poll();
   }
   return next_load_time_ == Time{} ? kNever : next_load_time_;
 }
 
-Controller* NodeAgent::update_controller() {
+Controller* NodeAgent::find_controller() {
+  update_controller();
+  return controller_ && controller_->is_loaded() ? controller_.get() : nullptr;
+}
+
+void NodeAgent::update_controller() {
   const std::uint64_t epoch = local_state_.get_epoch();
   const std::optional<LeadershipId> leadership_id = host_.get_leadership(get_root_volume_id(epoch));
   if (controller_ && (controller_->get_leadership_id() != leadership_id ||
@@ -52,23 +58,17 @@ Controller* NodeAgent::update_controller() {
     next_load_time_ = {};
   }
   if (controller_ || !leadership_id || runtime_.get_time() < next_load_time_) {
-    return controller_.get();
+    return;
   }
-  auto controller =
-      Controller::load(runtime_, host_, options_.tuning, *leadership_id, local_state_.get_view());
-  if (!controller) {
-    spdlog::warn("cannot load the root records yet: {}", format_error(controller.error()));
+  // The observer is how a root group that was replaced in its absence learns of its successor.
+  controller_ = std::make_unique<Controller>(
+      runtime_, host_, options_.tuning, *leadership_id, local_state_.get_view(),
+      [this](const control::ClusterView& view) { session_.learn_view(view, false); });
+  if (const Result<void> result = controller_->read_pages(); !result) {
+    spdlog::warn("cannot load the root records yet: {}", format_error(result.error()));
+    controller_.reset();
     next_load_time_ = runtime_.get_time() + kLoadRetryDelay;
-    return nullptr;
   }
-  spdlog::info("this node leads the root group in raft_term={}",
-               local_state_.get_view().raft_term());
-  controller_ = std::move(*controller);
-  // This is how a root group that was replaced in its absence learns of its successor.
-  controller_->get_membership().view_observer = [this](const control::ClusterView& view) {
-    session_.learn_view(view, false);
-  };
-  return controller_.get();
 }
 
 void NodeAgent::handle_accept(ConnectionId connection_id, const Principal& principal) {
@@ -77,7 +77,7 @@ void NodeAgent::handle_accept(ConnectionId connection_id, const Principal& princ
 
 void NodeAgent::handle_close(ConnectionId connection_id, CloseReason /*reason*/) {
   principals_.erase(connection_id);
-  if (controller_) {
+  if (controller_ && controller_->is_loaded()) {
     controller_->get_membership().handle_close(connection_id);
   }
 }
@@ -97,7 +97,7 @@ void NodeAgent::handle_frame(ConnectionId connection_id, const Frame& frame) {
   if (envelope->has_request()) {
     handle_request({connection_id, envelope->request_id()}, principal, envelope->request());
   } else if (envelope->has_report() && principal.has_cluster_secret()) {
-    if (Controller* controller = update_controller()) {
+    if (Controller* controller = find_controller()) {
       controller->get_membership().handle_report(connection_id, envelope->report());
     } else {
       control::NodeCommand command;
@@ -121,7 +121,7 @@ void NodeAgent::handle_request(const RequestOrigin& origin, const Principal& pri
     } else {
       response = encode_error(plan.error());
     }
-  } else if (Controller* controller = update_controller()) {
+  } else if (Controller* controller = find_controller()) {
     controller->handle_request(origin, principal, request);
     return;
   } else {
@@ -143,7 +143,7 @@ void NodeAgent::answer_probe(const RequestOrigin& origin, const Principal& princ
     probe.set_is_removed(!local_state_.get_rejection().empty());
   }
   *probe.mutable_view() = local_state_.get_view();
-  Controller* controller = update_controller();
+  Controller* controller = find_controller();
   if (controller != nullptr && !request.is_invitation()) {
     probe.set_is_leader(true);
     controller->respond_as_leader(origin, std::move(response));

@@ -26,8 +26,10 @@ class NodeAgent final : public ConnectionHandler, private Poller {
 
  private:
   Time poll() override;
-  // Starts or stops the controller. Returns it, or null if this node does not lead.
-  Controller* update_controller();
+  // Starts or stops the controller, as the leadership of the root group changes.
+  void update_controller();
+  // Returns null unless this node leads the root group and has loaded its records.
+  Controller* find_controller();
   void handle_request(const RequestOrigin& origin, const Principal& principal,
                       const control::Request& request);
   void answer_probe(const RequestOrigin& origin, const Principal& principal,

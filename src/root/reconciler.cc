@@ -77,12 +77,12 @@ void Reconciler::update_state(Volume& volume) {
     volume.leaderless_time.reset();
   } else if (!volume.leaderless_time) {
     volume.leaderless_time = now;
+    grace_deadlines_.emplace_back(now + kElectionGracePeriod, volume.volume_id);
+    schedule_revisit();
   }
   const bool is_in_grace_period =
       volume.leaderless_time && now - *volume.leaderless_time < kElectionGracePeriod;
-  if (is_in_grace_period) {
-    revisit_later(volume);
-  }
+
   if (const bool is_stalled = volume.leaderless_time && !is_in_grace_period;
       is_stalled != volume.is_stalled) {
     state_.update_volume(volume, [&] { volume.is_stalled = is_stalled; });
@@ -121,7 +121,8 @@ void Reconciler::drive_intent(Volume& volume) {
     volume.learner_stall_time.reset();
     return;
   }
-  revisit_later(volume);
+  revisited_ids_.insert(volume.volume_id);
+  schedule_revisit();
   const Time now = context_.runtime.get_time();
   bool has_silent_learner = false;
   bool is_creating_learner = false;
@@ -145,17 +146,27 @@ void Reconciler::drive_intent(Volume& volume) {
   }
 }
 
-void Reconciler::revisit_later(const Volume& volume) {
-  if (revisited_ids_.empty()) {
-    context_.timers.schedule(kRevisitInterval, [this] {
-      for (const VolumeId volume_id : std::exchange(revisited_ids_, {})) {
-        if (Volume* revisited = state_.find_volume(volume_id)) {
-          state_.mark_dirty(*revisited);
-        }
-      }
-    });
+void Reconciler::schedule_revisit() {
+  if (!context_.timers.is_pending(revisit_timer_)) {
+    revisit_timer_ = context_.timers.schedule(kRevisitInterval, [this] { revisit_volumes(); });
   }
-  revisited_ids_.insert(volume.volume_id);
+}
+
+void Reconciler::revisit_volumes() {
+  const auto mark_dirty = [this](VolumeId volume_id) {
+    if (Volume* volume = state_.find_volume(volume_id)) {
+      state_.mark_dirty(*volume);
+    }
+  };
+  std::ranges::for_each(std::exchange(revisited_ids_, {}), mark_dirty);
+  const Time now = context_.runtime.get_time();
+  for (; !grace_deadlines_.empty() && grace_deadlines_.front().first <= now;
+       grace_deadlines_.pop_front()) {
+    mark_dirty(grace_deadlines_.front().second);
+  }
+  if (!grace_deadlines_.empty()) {
+    schedule_revisit();
+  }
 }
 
 }  // namespace ramvol

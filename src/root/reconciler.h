@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <set>
 
 #include "root/controller_context.h"
@@ -30,14 +31,17 @@ class Reconciler {
   void update_state(Volume& volume);
   void set_counted_state(Volume& volume, std::optional<control::VolumeState> state);
   void drive_intent(Volume& volume);
-  void revisit_later(const Volume& volume);
+  void schedule_revisit();
+  void revisit_volumes();
 
   ControllerContext& context_;
   ClusterState& state_;
   VolumeCreator& creator_;
   Rebuilder& rebuilder_;
   std::array<std::set<VolumeId>, control::VolumeState_ARRAYSIZE> volume_ids_by_state_;
-  std::set<VolumeId> revisited_ids_;  // Volumes that wait for a timeout or repeat a command.
+  std::set<VolumeId> revisited_ids_;  // Volumes whose command may have to be repeated.
+  std::deque<std::pair<Time, VolumeId>> grace_deadlines_;  // Of volumes without a leader.
+  TimerId revisit_timer_;
 };
 
 }  // namespace ramvol

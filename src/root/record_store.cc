@@ -10,6 +10,8 @@ namespace {
 
 using RecordLength = std::uint16_t;
 
+constexpr std::size_t kPagesPerLoadStep = 16;
+
 std::size_t get_stored_size(const std::string& record) {
   return sizeof(RecordLength) + record.size();
 }
@@ -23,19 +25,28 @@ RecordStore::RecordStore(ReplicaHost& host, VolumeId volume_id, LeadershipId lea
       leadership_id_(leadership_id),
       request_poll_(std::move(request_poll)) {}
 
-Result<void> RecordStore::load_records(
+Result<void> RecordStore::read_pages() {
+  return host_.scan_pages(volume_id_,
+                          [this](std::uint64_t /*stream_id*/, std::uint64_t offset, Bytes page) {
+                            unvisited_pages_.emplace_back(offset / kPageSize, to_string_view(page));
+                          });
+}
+
+bool RecordStore::load_next_records(
     const std::function<void(RecordLocation, std::string_view)>& visitor) {
-  return host_.scan_pages(volume_id_, [&](std::uint64_t /*stream_id*/, std::uint64_t offset,
-                                          Bytes page) {
-    const auto page_index = static_cast<std::uint32_t>(offset / kPageSize);
+  for (std::size_t count = 0; count < kPagesPerLoadStep && !unvisited_pages_.empty(); ++count) {
+    const auto& [page_index, content] = unvisited_pages_.front();
     add_pages(page_index + 1 - pages_.size());
+    Bytes page = to_bytes(content);
     while (const RecordLength length = consume_record<RecordLength>(page).value_or(0)) {
       RAMVOL_CHECK(length <= page.size(), "record length={} exceeds page {}", length, page_index);
       const std::string_view record = to_string_view(page.first(length));
       visitor(insert_record(page_index, std::string(record)), record);
       page = page.subspan(length);
     }
-  });
+    unvisited_pages_.pop_front();
+  }
+  return unvisited_pages_.empty();
 }
 
 void RecordStore::put_record(RecordLocation& location, std::string record) {

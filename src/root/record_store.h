@@ -34,8 +34,12 @@ class RecordStore {
   RecordStore(ReplicaHost& host, VolumeId volume_id, LeadershipId leadership_id,
               std::function<void()> request_poll);
 
-  // Call once, before anything else. Fails if a page is corrupt.
-  Result<void> load_records(const std::function<void(RecordLocation, std::string_view)>& visitor);
+  // Copies the stored pages. Call it once, before anything else. Fails if a page is corrupt.
+  Result<void> read_pages();
+
+  // Visits the records of a few pages, so that the event loop stays responsive. Returns whether all
+  // pages have been visited. No record may be changed before that.
+  bool load_next_records(const std::function<void(RecordLocation, std::string_view)>& visitor);
 
   // Inserts or atomically replaces the record at `location`, and updates `location`. `record` has 1
   // to kMaxRecordBytes bytes.
@@ -78,6 +82,7 @@ class RecordStore {
   LeadershipId leadership_id_;
   std::function<void()> request_poll_;
   std::vector<Page> pages_;
+  std::deque<std::pair<std::uint32_t, std::string>> unvisited_pages_;  // With their indexes.
   absl::btree_set<std::pair<std::size_t, std::uint32_t>> pages_by_free_bytes_;
   absl::btree_set<std::uint32_t> dirty_pages_;
   std::uint64_t record_count_ = 0;

@@ -133,7 +133,8 @@ TEST_F(ClusterStateTest, ASuccessorLoadsTheSameRecordsAndNeverReusesASequence) {
   host.commit_next_batch();
   RecordStore next_store(host, VolumeId{}, 2, [] {});
   ClusterState next_state(next_store, 1, 33);
-  ASSERT_TRUE(next_state.load_records());
+  ASSERT_TRUE(next_store.read_pages());
+  ASSERT_TRUE(next_state.load_next_records());
   const Volume& loaded = *next_state.find_volume_by_name("volume");
   EXPECT_EQ(loaded.get_configuration(), volume->get_configuration());
   EXPECT_EQ(loaded.get_target(), volume->get_target());

@@ -17,8 +17,10 @@ using testing::IsEmpty;
 std::multiset<std::string> load_records(FakeReplicaHost& host) {
   std::multiset<std::string> records;
   RecordStore store(host, VolumeId{}, 1, [] {});
-  EXPECT_TRUE(store.load_records(
-      [&](RecordLocation /*location*/, std::string_view record) { records.emplace(record); }));
+  EXPECT_TRUE(store.read_pages());
+  while (!store.load_next_records(
+      [&](RecordLocation /*location*/, std::string_view record) { records.emplace(record); })) {
+  }
   return records;
 }
 
