@@ -1,15 +1,11 @@
 #include "fs/file_tree.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "base/check.h"
 
 namespace ramvol {
 namespace {
-
-// Keeps ids and cookies from overflowing, also as signed values.
-constexpr std::uint64_t kMaxCounterValue = std::numeric_limits<std::int64_t>::max();
 
 bool is_valid_time(const Timestamp& time) {
   return time.nanoseconds >= 0 && time.nanoseconds < 1'000'000'000;
@@ -132,7 +128,7 @@ bool FileTree::apply_record(RecordType type, Bytes body, std::uint64_t version) 
     case RecordType::kNextInodeId:
       return decode_and_apply<InodeId>(body, [&](InodeId inode_id, auto) {
         next_inode_id_ = std::max(next_inode_id_, inode_id);
-        return inode_id < kMaxCounterValue;
+        return inode_id <= kMaxCounterValue;
       });
   }
   return false;

@@ -19,6 +19,8 @@
 namespace ramvol {
 
 inline constexpr std::uint64_t kFirstEntryCookie = 3;  // "." has cookie 1 and ".." has cookie 2.
+// Inode ids and cookies are below it, so they do not overflow as signed values.
+inline constexpr std::uint64_t kMaxCounterValue = INT64_MAX;
 
 struct Directory {
   struct Entry {

@@ -20,6 +20,11 @@ FileResult<void> check_removable_type(const Inode& inode, bool expects_directory
   return {};
 }
 
+// Only a journal that another program wrote can exhaust the inode ids or a directory's cookies.
+FileResult<void> check_counter(std::uint64_t value) {
+  return value < kMaxCounterValue ? FileResult<void>() : tl::unexpected(ENOSPC);
+}
+
 std::optional<InodeId> get_id_if_last_name(const Inode& inode) {
   return inode.parent_ids.size() == 1 ? std::optional(inode.get_id()) : std::nullopt;
 }
@@ -55,6 +60,7 @@ FileResult<ResolvedEntry> Planner::resolve_new_entry(const EntryName& entry) con
     return tl::unexpected(EEXIST);
   }
   RAMVOL_RETURN_IF_ERROR(check_insertion(*resolved->parent));
+  RAMVOL_RETURN_IF_ERROR(check_counter(resolved->cookie));
   return resolved;
 }
 
@@ -62,6 +68,7 @@ FileResult<Transaction> Planner::plan_create(const EntryName& entry,
                                              const NewInode& new_inode) const {
   const FileResult<ResolvedEntry> resolved = resolve_new_entry(entry);
   RAMVOL_RETURN_IF_ERROR(resolved);
+  RAMVOL_RETURN_IF_ERROR(check_counter(tree_.get_next_inode_id()));
   InodeAttributes attributes{.inode_id = tree_.get_next_inode_id(),
                              .size = new_inode.link_target.size(),
                              .access_time = now_,
@@ -163,6 +170,7 @@ FileResult<Transaction> Planner::plan_rename(const EntryName& source, const Entr
     return transaction;
   }
   RAMVOL_RETURN_IF_ERROR(check_rename(*from, *to, mode));
+  RAMVOL_RETURN_IF_ERROR(check_counter(to->cookie));
 
   transaction.remove_entry(source);
   if (to->inode != nullptr) {

@@ -47,6 +47,27 @@ TEST(Format, RefusesTooSmallVolume) {
             ErrorCode::kInvalidArgument);
 }
 
+TEST(Format, RefusesNewNamesWhenTheJournalHasUsedTheLastIdOrCookie) {
+  constexpr InodeId kLastId = kMaxCounterValue - 1;
+  FrameEncoder encoder;
+  encoder.add_record(RecordType::kCreateInode,
+                     InodeAttributes{.inode_id = kLastId, .mode = S_IFDIR});
+  encoder.add_record(RecordType::kAddEntry,
+                     EntryRecord{kRootInodeId, kLastId, kMaxCounterValue - 1}, "last");
+  MemoryVolume volume(1 * kMiB);
+  volume.overwrite_bytes(get_journal_stream_id(0), 0, encoder.finish_frames());
+  TestMount writer(volume, /*is_writer=*/true, {.checkpoint_interval_bytes = 0});
+
+  EXPECT_EQ(get_error(writer.create("new", S_IFREG, kLastId)), ENOSPC);
+  EXPECT_EQ(get_error(writer.call(&FileSystem::rename_entry, EntryName{kRootInodeId, "last"},
+                                  EntryName{kRootInodeId, "new"}, RenameMode::kReplace)),
+            ENOSPC);
+  for (std::uint32_t uid = 0; uid < 10; ++uid) {  // Enough for a checkpoint.
+    ASSERT_TRUE(writer.call(&FileSystem::change_attributes, kLastId, AttributeChange{.uid = uid}));
+  }
+  EXPECT_TRUE(TestMount(volume, /*is_writer=*/false).look_up("last"));
+}
+
 // A reader applies whatever a writer has stored, so no record may crash it or create a cycle.
 TEST(Format, KeepsTreeValidForRandomRecords) {
   std::mt19937_64 random(1);
