@@ -125,7 +125,8 @@ TEST_F(WarmRestart, DoesNotVoteTwiceInOneTerm) {
     }
     if (message->type == RaftMessageType::kVoteRequest && node_a.get_crash_count() > 0) {
       late_request_count += &source == &node_c && &destination == &node_a ? 1 : 0;
-      return FrameAction::kDeliver;
+      // A repeated request from B would restore a forgotten vote.
+      return &source == &node_c ? FrameAction::kDeliver : FrameAction::kDrop;
     }
     return message->type == RaftMessageType::kVoteRequest && &source == &node_b
                ? FrameAction::kHold
