@@ -1,14 +1,29 @@
-# Every build compiles the fuzz target. Running it needs Clang's libFuzzer:
-#   CC=clang-19 CXX=clang++-19 make SANITIZE=address,undefined,fuzzer-no-link BUILD=build-fuzz
-#   cmake --build build-fuzz --target channel_fuzzer
-#   build-fuzz/tests/channel_fuzzer -max_total_time=300
-add_library(channel_fuzz_target OBJECT channel_fuzzer.cc)
-target_link_libraries(channel_fuzz_target ramvol_api)
+# Every build compiles the fuzz targets. Linking them needs Clang's libFuzzer: see `make fuzz`.
+find_package(GTest REQUIRED)
 
-if(SANITIZE MATCHES "fuzzer-no-link")
-  add_executable(channel_fuzzer)
-  target_link_libraries(channel_fuzzer channel_fuzz_target)
-  target_link_options(channel_fuzzer PRIVATE -fsanitize=fuzzer)
-  set_target_properties(channel_fuzzer PROPERTIES
-                        RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
-endif()
+add_custom_target(fuzzers)
+include_directories(${PROJECT_SOURCE_DIR}/tests)
+
+add_library(fuzz_entry OBJECT fuzz_entry.cc)
+target_link_libraries(fuzz_entry ramvol_base)
+
+# Builds <name>_fuzzer.cc with the libraries that follow the name.
+function(ramvol_add_fuzzer name)
+  if(SANITIZE MATCHES "fuzzer-no-link")
+    add_executable(${name}_fuzzer ${name}_fuzzer.cc)
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+    set_target_properties(${name}_fuzzer PROPERTIES
+                          RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+  else()
+    add_library(${name}_fuzzer OBJECT ${name}_fuzzer.cc)
+  endif()
+  target_link_libraries(${name}_fuzzer fuzz_entry ${ARGN})
+  add_dependencies(fuzzers ${name}_fuzzer)
+endfunction()
+
+ramvol_add_fuzzer(channel ramvol_api)
+ramvol_add_fuzzer(data_plane ramvol_sim)
+ramvol_add_fuzzer(journal ramvol_fs GTest::gtest)
+ramvol_add_fuzzer(segment ramvol_daemon)
+ramvol_add_fuzzer(wire ramvol_wire)
+target_sources(journal_fuzzer PRIVATE ../unit/fs/memory_volume.cc)

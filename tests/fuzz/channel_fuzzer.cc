@@ -5,6 +5,7 @@
 
 #include "api/token.h"
 #include "base/check.h"
+#include "fuzz/fuzz_input.h"
 #include "net/channel.h"
 #include "net/frame_codec.h"
 
@@ -125,7 +126,7 @@ void fuzz_frame_sizes(Bytes input, std::size_t piece_bytes) {
                stream.size());
 }
 
-void fuzz_input(Bytes input) {
+void fuzz_selected_target(Bytes input) {
   const auto selectors = consume_record<std::array<std::uint8_t, 2>>(input);
   if (!selectors) {
     return;
@@ -167,8 +168,4 @@ void fuzz_input(Bytes input) {
 }  // namespace
 }  // namespace ramvol::net
 
-// NOLINTNEXTLINE(readability-identifier-naming): libFuzzer defines the name.
-extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  ramvol::net::fuzz_input(std::as_bytes(std::span(data, size)));
-  return 0;
-}
+void ramvol::fuzz_input(Bytes input) { net::fuzz_selected_target(input); }
