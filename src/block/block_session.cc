@@ -82,7 +82,7 @@ void BlockSession::wait_for_signal() {
   if (!device_) {
     exit_by_signal(signal_number);
   }
-  handler_(signal_number, device_->get_attachment().release());
+  handler_(signal_number, device_->get_attachment());
 }
 
 }  // namespace ramvol

@@ -18,8 +18,8 @@ namespace ramvol {
 
 class BlockSession {
  public:
-  // Runs on the session's thread after the release, and must end the process.
-  using TerminationHandler = std::function<void(int signal_number, Result<void> release_result)>;
+  // Runs on the session's thread and must release the attachment and end the process.
+  using TerminationHandler = std::function<void(int signal_number, Attachment& attachment)>;
 
   // Blocks the termination signals, so it must be called before the process starts a thread. A
   // signal that arrives before the volume is attached ends the process by its default action.

@@ -31,9 +31,11 @@ struct ReadOptions {
 Result<std::unique_ptr<BlockSession>> open_session(const CommandContext& context,
                                                    const std::string& volume_name,
                                                    const AttachOptions& options) {
-  return BlockSession::open(
-      context.config_path, volume_name, options,
-      [](int signal_number, const Result<void>&) { exit_by_signal(signal_number); });
+  return BlockSession::open(context.config_path, volume_name, options,
+                            [](int signal_number, Attachment& attachment) {
+                              static_cast<void>(attachment.release());
+                              exit_by_signal(signal_number);
+                            });
 }
 
 Result<void> run_write(CommandContext& context, const WriteOptions& options) {

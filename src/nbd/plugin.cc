@@ -25,6 +25,7 @@ struct Export {
 
   std::mutex socket_mutex;  // Orders the creation of socket_file with a termination signal.
   std::optional<SocketFile> socket_file;
+  std::atomic<bool> is_stopping = false;
   std::atomic<ErrorCode> last_printed_error{};
 };
 
@@ -43,6 +44,11 @@ const BlockDevice& get_device() { return nbd_export.session->get_device(); }
   std::_Exit(result ? 0 : report_error(result.error()));
 }
 
+[[noreturn]] void release_and_exit(Attachment& attachment) {
+  nbd_export.is_stopping = true;
+  exit_with_result(attachment.release());
+}
+
 // Returns the status of a request. NBD carries only an errno, so the message goes to stderr.
 template <typename T>
 int complete_request(const Result<T>& result) {
@@ -50,6 +56,10 @@ int complete_request(const Result<T>& result) {
     return 0;
   }
   const Error& error = result.error();
+  if (nbd_export.is_stopping && error.code == ErrorCode::kExpired) {
+    nbdkit_set_error(ESHUTDOWN);
+    return -1;
+  }
   if (nbd_export.last_printed_error.exchange(error.code) != error.code) {
     report_error(error);
   }
@@ -91,7 +101,7 @@ Result<void> open_export() {
   RAMVOL_RETURN_IF_ERROR(SocketFile::prepare_path(nbd_export.socket_path));
   auto session =
       BlockSession::open(nbd_export.config_path, nbd_export.volume_name, nbd_export.attach_options,
-                         [](int, const Result<void>& result) { exit_with_result(result); });
+                         [](int, Attachment& attachment) { release_and_exit(attachment); });
   RAMVOL_RETURN_IF_ERROR(session);
   const std::scoped_lock lock(nbd_export.socket_mutex);
   auto socket_file = SocketFile::publish_socket(kNbdListenerDescriptor, nbd_export.socket_path);
@@ -108,7 +118,7 @@ int start_export() {
   return 0;
 }
 
-void stop_export() { exit_with_result(get_device().get_attachment().release()); }
+void stop_export() { release_and_exit(get_device().get_attachment()); }
 
 void* open_connection(int /*is_read_only*/) { return NBDKIT_HANDLE_NOT_NEEDED; }
 

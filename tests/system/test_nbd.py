@@ -1,8 +1,10 @@
 """`ramvol nbd` with libnbd, fio and qemu-img as clients."""
 
 import errno
+import itertools
 import os
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -155,6 +157,29 @@ def test_sigterm_releases_while_a_client_is_connected(cluster):
 
     cluster.write_volume("v", b"second", offset=5)
     assert cluster.read_volume("v", 11) == b"firstsecond"
+
+
+def test_sigterm_under_load_keeps_every_completed_write(cluster):
+    cluster.create_volume("v", kind="block")
+
+    def write_until_stopped(connection, offset):
+        for counter in itertools.count(1):
+            try:
+                connection.pwrite(counter.to_bytes(8), offset)
+            except nbd.Error as error:
+                assert error.errnum != errno.EPERM
+                return counter - 1
+
+    with ThreadPoolExecutor(4) as executor, export_volume(cluster, "v") as export:
+        connections = [export.connect_nbd() for _ in range(4)]
+        completed_counts = executor.map(write_until_stopped, connections, range(0, 32, 8))
+        wait_until(lambda: any(cluster.read_volume("v", 32)), "the writes had started")
+        assert export.stop() == 0
+        assert export.log_path.read_text() == ""
+
+    for index, completed_count in enumerate(completed_counts):
+        stored_count = int.from_bytes(cluster.read_volume("v", 8, offset=8 * index))
+        assert stored_count in (completed_count, completed_count + 1)
 
 
 def test_successor_of_a_killed_export_reuses_its_socket_path(cluster):
