@@ -35,8 +35,9 @@ void add_mount_command(CommandLine& command_line) {
       "mount", "Mount a files volume, until it is unmounted or SIGTERM arrives", run_mount);
   command.add_option("NAME", request.volume_name, "The volume")->required();
   command.add_option("DIR", request.options.directory, "An existing directory")->required();
-  command.add_flag("--read-only", request.is_read_only, "Mount as one of any number of readers");
   add_mount_options(command, request);
+  command.add_flag("--read-only", request.is_read_only, "Mount as one of any number of readers")
+      ->excludes("--write-back");
 }
 
 }  // namespace ramvol

@@ -12,6 +12,8 @@ void add_mount_options(CLI::App& command, MountRequest& request) {
   add_wait_option(command, request.busy_timeout);
   command.add_flag("--entry-cache", request.options.caches_entries,
                    "Let the kernel keep the names of a writable mount until its deadline");
+  command.add_flag("--write-back", request.options.is_write_back,
+                   "Acknowledge changes through a descriptor only at close or fsync");
 }
 
 Result<std::filesystem::path> resolve_mount_directory(const std::filesystem::path& directory) {

@@ -41,7 +41,9 @@ Result<MountRequest> parse_volume_argument(std::string_view argument, const RunO
   }
   request.volume_name = argument.substr(0, separator);
   RAMVOL_RETURN_IF_ERROR(validate_volume_name(request.volume_name));
-  if (!request.is_read_only) {
+  if (request.is_read_only) {
+    request.options.is_write_back = false;
+  } else {
     request.creation = options.creation;
   }
   std::error_code error;  // resolve_mount_directory() reports what is wrong with the directory.

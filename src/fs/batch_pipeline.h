@@ -41,7 +41,6 @@ class BatchPipeline {
   [[nodiscard]] std::uint64_t get_last_sequence() const {
     return sent_sequence_ + unsent_batches_.size();
   }
-  [[nodiscard]] std::size_t get_unsent_batch_count() const { return unsent_batches_.size(); }
 
  private:
   struct Batch {

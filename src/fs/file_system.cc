@@ -66,7 +66,7 @@ void FileSystem::load_metadata(Callback<void> callback) {
   });
 }
 
-Time FileSystem::poll() { return writer_ ? writer_->delete_expired_orphans() : kNever; }
+Time FileSystem::poll() { return writer_ ? writer_->poll() : kNever; }
 
 const FileTree& FileSystem::get_tree() const {
   return writer_ ? writer_->get_tree() : reader_.get_tree();
@@ -85,6 +85,8 @@ template <typename T>
 void FileSystem::reply_when_confirmed(FileResult<T> result, FileCallback<T> callback) {
   if (const Result<void> state = check_failure(); !state) {
     callback(to_file_error(state.error()));
+  } else if (options_.is_write_back) {
+    callback(std::move(result));
   } else {
     writer_->confirm_tree(bind_result(std::move(result), std::move(callback)));
   }
@@ -115,10 +117,12 @@ void FileSystem::run_change(const Caller& caller, Plan plan, ChangeCallback call
     RAMVOL_RETURN_IF_ERROR(writer_->commit_transaction(*transaction));
     return get_tree().get_inode(transaction->inode_id).get_status();
   }();
-  if (status && !transaction->encoder.finish_frames().empty()) {
-    writer_->await_changes(bind_result(status, std::move(callback)));
-  } else {
+  if (!status || transaction->encoder.finish_frames().empty()) {
     reply_when_confirmed(status, std::move(callback));
+  } else if (options_.is_write_back && caller.defers_acknowledgement) {
+    writer_->defer_changes(bind_result(status, std::move(callback)));
+  } else {
+    writer_->await_changes(bind_result(status, std::move(callback)));
   }
 }
 
@@ -127,6 +131,14 @@ void FileSystem::await_changes(Callback<void> callback) {
     writer_->await_changes(std::move(callback));
   } else {
     callback({});
+  }
+}
+
+void FileSystem::await_inode(InodeId inode_id, Callback<void> callback) {
+  if (const Inode* inode = get_tree().find_inode(inode_id); writer_ && inode != nullptr) {
+    writer_->await_inode(*inode, std::move(callback));
+  } else {
+    await_changes(std::move(callback));
   }
 }
 

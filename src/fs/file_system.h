@@ -2,7 +2,7 @@
 //
 // Every operation is linearizable with those of all other attachments, and takes one round trip to
 // the volume. A change is one atomic batch, and completes once it is acknowledged. Any number of
-// operations may be in flight.
+// operations may be in flight. FileSystemOptions::is_write_back relaxes this.
 //
 // Each callback runs exactly once, possibly inside the call that registered it, unless the
 // FileSystem is destroyed first. A callback must not destroy the FileSystem. Not thread-safe.
@@ -69,6 +69,8 @@ class FileSystem {
 
   // Completes once all changes so far are acknowledged.
   void await_changes(Callback<void> callback);
+  // Completes once all changes up to the last one of this inode are acknowledged.
+  void await_inode(InodeId inode_id, Callback<void> callback);
 
   // Returns the error that has ended a writer for good.
   [[nodiscard]] Result<void> check_failure();

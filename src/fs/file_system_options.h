@@ -14,6 +14,9 @@ struct FileSystemOptions {
 
   // The remaining options concern only a writer.
 
+  // Answers queries from memory while the attachment's local deadline holds, and lets callers defer
+  // the acknowledgement of changes. Assumes a clock that counts the pauses of this process.
+  bool is_write_back = false;
   // The data of an orphan is kept while it is open, and its inode while it is referenced.
   std::function<InodeUse(InodeId)> get_inode_use = [](InodeId) { return InodeUse::kUnused; };
   // The owner of the root directory of a volume that was never written.

@@ -67,6 +67,8 @@ struct Caller {
   // The kernel may have resolved the path from its entry cache without a permission check, so the
   // caller needs search permission on every ancestor of the inode.
   bool needs_path_check = false;
+  // The change completes before it is acknowledged. Only for a write-back file system.
+  bool defers_acknowledgement = false;
 };
 
 // A name in a directory.
@@ -77,8 +79,7 @@ struct EntryName {
 
 struct DirectoryEntry {
   std::string name;
-  InodeId inode_id = 0;
-  std::uint32_t mode = 0;
+  FileStatus status;
   // A listing that resumes after this cookie skips and repeats no entry that existed throughout.
   std::uint64_t cookie = 0;
 };

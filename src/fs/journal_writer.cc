@@ -12,6 +12,8 @@ namespace {
 
 // Orphans that expire within this interval are deleted in one batch.
 constexpr Duration kOrphanDeletionInterval = 250ms;
+constexpr Duration kMaxDeferral = 20ms;
+constexpr std::uint64_t kMaxDeferredBatches = 6;
 
 }  // namespace
 
@@ -179,6 +181,26 @@ void JournalWriter::await_changes(Callback<void> callback) {
   pipeline_.await_batch(pipeline_.get_last_sequence(), std::move(callback));
 }
 
+void JournalWriter::await_inode(const Inode& inode, Callback<void> callback) {
+  pipeline_.await_batch(inode.version, std::move(callback));
+}
+
+void JournalWriter::defer_changes(Callback<void> callback) {
+  if (send_time_ == kNever) {
+    send_time_ = channel_.get_time() + kMaxDeferral;
+  }
+  const std::uint64_t sequence = pipeline_.get_last_sequence();
+  pipeline_.await_batch(sequence - std::min(sequence, kMaxDeferredBatches), std::move(callback));
+}
+
+Time JournalWriter::poll() {
+  if (send_time_ != kNever && channel_.get_time() >= send_time_) {
+    send_time_ = kNever;
+    pipeline_.send_all_batches();
+  }
+  return std::min(send_time_, delete_expired_orphans());
+}
+
 void JournalWriter::confirm_tree(Callback<void> callback) {
   channel_.read_extents({},
                         [this, sequence = pipeline_.get_last_sequence(),
@@ -201,8 +223,8 @@ void JournalWriter::read_data(const Inode& inode, Extent range, Callback<Bytes> 
     pipeline_.end_read(read_id);
     callback(result.map([](const ReadResult& read) { return read.data; }));
   };
-  pipeline_.await_batch(inode.version, [this, range, finish_read = std::move(finish_read)](
-                                           const Result<void>& result) mutable {
+  await_inode(inode, [this, range,
+                      finish_read = std::move(finish_read)](const Result<void>& result) mutable {
     if (result) {
       channel_.read_extents({.extents = {range}}, std::move(finish_read));
     } else {

@@ -26,14 +26,19 @@ class JournalWriter {
 
   // Calls `callback` once all transactions so far are acknowledged.
   void await_changes(Callback<void> callback);
-  // Also confirms that the attachment was current after this call began, so that no successor has
-  // changed the volume.
+  // Like await_changes(), for the transactions up to the last one that changed `inode`.
+  void await_inode(const Inode& inode, Callback<void> callback);
+  // Calls `callback` once the unacknowledged transactions are few, which is normally at once.
+  // poll() sends the rest after a short delay.
+  void defer_changes(Callback<void> callback);
+  // Like await_changes(), and also confirms that the attachment was current after this call began,
+  // so that no successor has changed the volume.
   void confirm_tree(Callback<void> callback);
   // Reads a non-empty range within `inode`, as it is in the tree now.
   void read_data(const Inode& inode, Extent range, Callback<Bytes> callback);
 
-  // Deletes the orphans whose grace period has ended. Returns the time of the next one.
-  Time delete_expired_orphans();
+  // Sends deferred changes and deletes expired orphans. Returns when to call again.
+  Time poll();
 
   [[nodiscard]] const FileTree& get_tree() const { return state_.tree; }
 
@@ -49,6 +54,7 @@ class JournalWriter {
   void write_checkpoint();
   void add_orphan(InodeId inode_id);
   void delete_orphan(InodeId inode_id);
+  Time delete_expired_orphans();
 
   VolumeChannel& channel_;
   const FileSystemOptions& options_;
@@ -57,6 +63,7 @@ class JournalWriter {
   std::deque<Orphan> orphans_;  // Ordered by expiry_time.
   absl::flat_hash_map<InodeId, std::size_t> active_read_counts_;
   std::optional<Error> failure_;
+  Time send_time_ = kNever;  // Of the deferred changes.
 };
 
 }  // namespace ramvol

@@ -92,18 +92,18 @@ FileResult<std::vector<DirectoryEntry>> list_entries(const FileTree& tree, Inode
   }
   std::vector<DirectoryEntry> entries;
   if (cookie < 1) {
-    entries.push_back({".", inode_id, S_IFDIR, 1});
+    entries.push_back({".", inode->get_status(), 1});
   }
   if (cookie < 2) {
-    entries.push_back(
-        {"..", inode->parent_ids.empty() ? inode_id : inode->parent_ids[0], S_IFDIR, 2});
+    const Inode& parent = inode->parent_ids.empty() ? *inode : tree.get_inode(inode->parent_ids[0]);
+    entries.push_back({"..", parent.get_status(), 2});
   }
   const auto& names = inode->directory->names_by_cookie;
   for (auto iterator = names.upper_bound(cookie);
        iterator != names.end() && entries.size() < max_count; ++iterator) {
     const auto& [entry_cookie, name] = *iterator;
     const InodeId child_id = inode->directory->find_entry(name)->inode_id;
-    entries.push_back({name, child_id, tree.get_inode(child_id).attributes.mode, entry_cookie});
+    entries.push_back({name, tree.get_inode(child_id).get_status(), entry_cookie});
   }
   entries.resize(std::min(entries.size(), max_count));
   return entries;

@@ -3,7 +3,6 @@
 
 #include <cerrno>
 #include <cstdio>
-#include <span>
 
 #include "mount/fuse_request.h"
 
@@ -13,7 +12,15 @@ namespace {
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
   request.get_file_system().look_up_entry(request.get_caller(), {parent_id, name},
-                                          request.make_callback(&FuseRequest::reply_entry));
+                                          [request](const FileResult<FileStatus>& status) {
+                                            if (status) {
+                                              request.reply_entry(*status);
+                                            } else if (status.error() == ENOENT) {
+                                              request.reply_missing_entry();
+                                            } else {
+                                              request.reply_error(status.error());
+                                            }
+                                          });
 }
 
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {
@@ -44,7 +51,7 @@ void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mo
                    fuse_file_info* file_info) {
   const FuseRequest request(handle);
   request.get_file_system().create_inode(
-      request.get_caller(), {parent_id, name}, {mode},
+      request.get_caller(/*defers_acknowledgement=*/true), {parent_id, name}, {mode},
       request.make_callback([flags = file_info->flags](FuseRequest request, const auto& status) {
         request.reply_created_file(status, flags);
       }));
@@ -87,33 +94,15 @@ void handle_readlink(fuse_req_t handle, fuse_ino_t inode_id) {
       }));
 }
 
-void reply_entries(FuseRequest request, std::span<const DirectoryEntry> entries,
-                   std::size_t capacity) {
-  const auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
-  std::size_t length = 0;
-  for (const DirectoryEntry& entry : entries) {
-    struct stat attributes{};
-    attributes.st_ino = entry.inode_id;
-    attributes.st_mode = entry.mode;
-    const std::size_t entry_length =
-        fuse_add_direntry(request.get_handle(), buffer.get() + length, capacity - length,
-                          entry.name.c_str(), &attributes, static_cast<off_t>(entry.cookie));
-    if (entry_length > capacity - length) {
-      break;
-    }
-    length += entry_length;
-  }
-  fuse_reply_buf(request.get_handle(), buffer.get(), length);
-}
-
+template <bool kHasAttributes>
 void handle_readdir(fuse_req_t handle, fuse_ino_t inode_id, std::size_t capacity, off_t cookie,
                     fuse_file_info* /*file_info*/) {
-  constexpr std::size_t kMinEntryBytes = 32;
+  constexpr std::size_t kMinEntryBytes = kHasAttributes ? 160 : 32;
   const FuseRequest request(handle);
   request.get_file_system().list_directory(
       inode_id, cookie, capacity / kMinEntryBytes,
       request.make_callback([capacity](FuseRequest request, const auto& entries) {
-        reply_entries(request, entries, capacity);
+        request.reply_listing(entries, capacity, kHasAttributes);
       }));
 }
 
@@ -148,7 +137,8 @@ void add_entry_handlers(fuse_lowlevel_ops& operations) {
   operations.rmdir = handle_remove<true>;
   operations.rename = handle_rename;
   operations.readlink = handle_readlink;
-  operations.readdir = handle_readdir;
+  operations.readdir = handle_readdir<false>;
+  operations.readdirplus = handle_readdir<true>;
   operations.statfs = handle_statfs;
 }
 

@@ -11,10 +11,19 @@
 namespace ramvol {
 namespace {
 
-void handle_init(void* /*session*/, fuse_conn_info* connection) {
-  connection->want = connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC |
-                                            FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_PARALLEL_DIROPS);
+constexpr unsigned int kMaxBackgroundRequests = 256;
+
+void handle_init(void* user_data, fuse_conn_info* connection) {
+  const MountState& mount = FuseSession::get_context<MountState>(user_data);
+  unsigned int capabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC |
+                              FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_PARALLEL_DIROPS;
+  if (mount.cache == KernelCache::kAllForever) {
+    capabilities |= FUSE_CAP_READDIRPLUS | FUSE_CAP_CACHE_SYMLINKS;
+  }
+  connection->want = connection->capable & capabilities;
   connection->max_write = kMaxTransferBytes;
+  // FUSE_RELEASE is a background request. Below this limit it stays in order with later requests.
+  connection->max_background = kMaxBackgroundRequests;
 }
 
 // The kernel does not say whether stat or chmod came with a path or with a descriptor. A descriptor
@@ -62,10 +71,16 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
   AttributeChange change = decode_attribute_change(*values, fields);
   const bool is_truncate_by_path = change.size && file_info == nullptr;
   change.access_mask = is_truncate_by_path ? W_OK : F_OK;
-  request.get_file_system().change_attributes(
-      is_truncate_by_path ? request.get_caller()
-                          : get_caller_of_path_or_descriptor(request, inode_id),
-      inode_id, change, request.make_callback(&FuseRequest::reply_status));
+  Caller caller = is_truncate_by_path ? request.get_caller()
+                                      : get_caller_of_path_or_descriptor(request, inode_id);
+  // fchmod, fchown and futimens come without their descriptor, so the thread identifies them.
+  const auto& thread_ids = request.get_mount().kernel_inodes.writing_thread_ids;
+  const auto writer = thread_ids.find(inode_id);
+  caller.defers_acknowledgement =
+      change.size ? !is_truncate_by_path
+                  : writer != thread_ids.end() && writer->second == request.get_thread_id();
+  request.get_file_system().change_attributes(caller, inode_id, change,
+                                              request.make_callback(&FuseRequest::reply_status));
 }
 
 int get_access_mask(int open_flags) {
@@ -86,7 +101,7 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   request.get_mount().kernel_inodes.add_open_file(inode_id);
   const auto reply = [request, inode_id, flags](const FileResult<FileStatus>& status) {
     if (status) {
-      request.reply_open_file(flags);
+      request.reply_open_file(inode_id, flags);
     } else {
       request.get_mount().kernel_inodes.remove_open_file(inode_id);
       request.reply_error(status.error());
@@ -94,16 +109,21 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   };
   if ((flags & O_TRUNC) != 0) {
     request.get_file_system().change_attributes(
-        request.get_caller(), inode_id, {.size = 0, .access_mask = get_access_mask(flags)}, reply);
+        request.get_caller(/*defers_acknowledgement=*/true), inode_id,
+        {.size = 0, .access_mask = get_access_mask(flags)}, reply);
   } else {
     request.get_file_system().get_status(request.get_caller(), inode_id, get_access_mask(flags),
                                          reply);
   }
 }
 
-void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
+void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  request.get_mount().kernel_inodes.remove_open_file(inode_id);
+  KernelInodes& kernel_inodes = request.get_mount().kernel_inodes;
+  kernel_inodes.remove_open_file(inode_id);
+  if ((file_info->flags & O_ACCMODE) != O_RDONLY) {
+    kernel_inodes.writing_thread_ids.erase(inode_id);
+  }
   request.reply_error(0);
 }
 
@@ -115,7 +135,8 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
       inode_id, offset, length,
       request.make_callback([inode_id, fills_page_cache](FuseRequest request, Bytes data) {
         MountState& mount = request.get_mount();
-        if (fills_page_cache && !mount.file_system->is_writer()) {
+        if (fills_page_cache && !mount.file_system->is_writer() &&
+            !mount.file_system->is_sealed()) {
           mount.kernel_inodes.cached_versions.try_emplace(
               inode_id, mount.file_system->get_known_version(inode_id));
         }
@@ -124,21 +145,36 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
 }
 
 void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std::size_t length,
-                  off_t offset, fuse_file_info* /*file_info*/) {
+                  off_t offset, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   request.get_file_system().write_file(
-      request.get_caller(), inode_id, offset, to_bytes({data, length}),
+      request.get_caller(/*defers_acknowledgement=*/(file_info->flags & O_DSYNC) == 0), inode_id,
+      offset, to_bytes({data, length}),
       request.make_callback([length](FuseRequest request, const FileStatus& /*status*/) {
         fuse_reply_write(request.get_handle(), length);
       }));
 }
 
+Callback<void> make_acknowledgement_callback(FuseRequest request) {
+  return [request](const Result<void>& result) {
+    request.reply_error(result ? 0 : get_file_errno(result.error()));
+  };
+}
+
 void handle_fsync(fuse_req_t handle, fuse_ino_t /*inode_id*/, int /*is_data_only*/,
                   fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
-  request.get_file_system().await_changes([request](const Result<void>& result) {
-    request.reply_error(result ? 0 : get_file_errno(result.error()));
-  });
+  request.get_file_system().await_changes(make_acknowledgement_callback(request));
+}
+
+void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
+  const FuseRequest request(handle);
+  request.get_file_system().await_inode(inode_id, make_acknowledgement_callback(request));
+}
+
+// After ENOSYS the kernel opens without a request, and caches the contents.
+void decline_open(fuse_req_t handle, fuse_ino_t /*inode_id*/, fuse_file_info* /*file_info*/) {
+  FuseRequest(handle).reply_error(ENOSYS);
 }
 
 void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t offset, off_t length,
@@ -151,7 +187,8 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t o
   const AllocateMode mode = (flags & FALLOC_FL_PUNCH_HOLE) != 0  ? AllocateMode::kPunchHole
                             : (flags & FALLOC_FL_KEEP_SIZE) != 0 ? AllocateMode::kKeepSize
                                                                  : AllocateMode::kExtendSize;
-  request.get_file_system().allocate_range(request.get_caller(), inode_id, offset, length, mode,
+  request.get_file_system().allocate_range(request.get_caller(/*defers_acknowledgement=*/true),
+                                           inode_id, offset, length, mode,
                                            request.make_callback(&FuseRequest::reply_success));
 }
 
@@ -175,14 +212,15 @@ void handle_ioctl(fuse_req_t handle, fuse_ino_t /*inode_id*/, unsigned int /*com
 
 }  // namespace
 
-// There is no handler for FUSE_FLUSH: the kernel then stops sending it, and close still writes the
-// dirty pages of mappings.
-void add_file_handlers(fuse_lowlevel_ops& operations) {
+void add_file_handlers(fuse_lowlevel_ops& operations, const MountState& mount) {
   operations.init = handle_init;
   operations.getattr = handle_getattr;
   operations.access = handle_access;
   operations.setattr = handle_setattr;
-  operations.open = operations.opendir = handle_open;
+  operations.open = mount.cache == KernelCache::kAllForever ? decline_open : handle_open;
+  operations.opendir = mount.is_everything_cached() ? decline_open : handle_open;
+  // Without a handler the kernel stops sending FUSE_FLUSH; close still writes mapped stores.
+  operations.flush = mount.options.is_write_back ? handle_flush : nullptr;
   operations.release = operations.releasedir = handle_release;
   operations.read = handle_read;
   operations.write = handle_write;

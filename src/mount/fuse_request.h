@@ -19,10 +19,29 @@ struct MountOptions {
   // then rely on the local clock, and the rule for search permission changes. For jobs with deep
   // trees on hosts whose clock counts pauses; see journal/kernel-caches.md.
   bool caches_entries = false;
+  // Saves the round trip of every query and of every change through an open descriptor. Off by
+  // default because a write then returns before it is saved, and because queries rely on the local
+  // clock. For tools that make many small writes; see journal/write-back.md.
+  bool is_write_back = false;
+};
+
+// What the kernel may answer without a request. It is fixed when the directory is mounted.
+enum class KernelCache : std::uint8_t {
+  kNothing,
+  // Existing names, until the attachment's deadline. Attributes and missing names are not cached,
+  // so a system call still ends with a request, and that request confirms the attachment.
+  kEntries,
+  kAllUntilDeadline,  // Write-back.
+  kAllForever,        // A sealed volume.
 };
 
 struct MountState {
+  [[nodiscard]] bool is_everything_cached() const {
+    return cache == KernelCache::kAllUntilDeadline || cache == KernelCache::kAllForever;
+  }
+
   MountOptions options;
+  KernelCache cache = KernelCache::kNothing;
   std::shared_ptr<VolumeIo> volume;
   KernelInodes kernel_inodes;
   std::unique_ptr<FuseSession> session;
@@ -36,11 +55,12 @@ class FuseRequest {
 
   [[nodiscard]] fuse_req_t get_handle() const { return request_; }
   [[nodiscard]] MountState& get_mount() const {
-    return FuseSession::get_context<MountState>(request_);
+    return FuseSession::get_context<MountState>(fuse_req_userdata(request_));
   }
   [[nodiscard]] FileSystem& get_file_system() const { return *get_mount().file_system; }
   // The result must not be used after the reply.
-  [[nodiscard]] Caller get_caller() const;
+  [[nodiscard]] Caller get_caller(bool defers_acknowledgement = false) const;
+  [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(request_)->pid; }
 
   // Returns a callback that replies with the error of its argument, or else calls
   // reply(request, value).
@@ -59,18 +79,24 @@ class FuseRequest {
   void reply_success(const FileStatus& /*status*/) const { reply_error(0); }
   void reply_status(const FileStatus& status) const;
   void reply_entry(const FileStatus& status) const;
+  void reply_missing_entry() const;
   void reply_created_file(const FileStatus& status, int open_flags) const;
-  void reply_open_file(int open_flags) const;
+  void reply_open_file(InodeId inode_id, int open_flags) const;
+  // Sends as many of `entries` as fit into `capacity` bytes.
+  void reply_listing(std::span<const DirectoryEntry> entries, std::size_t capacity,
+                     bool has_attributes) const;
 
  private:
-  [[nodiscard]] fuse_entry_param add_entry_reference(const FileStatus& status) const;
-  [[nodiscard]] fuse_file_info make_file_info(int open_flags) const;
+  // Returns the timeout of whatever the kernel may cache, in seconds.
+  [[nodiscard]] double get_cache_timeout() const;
+  [[nodiscard]] fuse_entry_param make_entry(const FileStatus& status) const;
+  [[nodiscard]] fuse_file_info open_file(InodeId inode_id, int open_flags) const;
 
   fuse_req_t request_;
 };
 
 // Each sets the handlers that one source file defines.
 void add_entry_handlers(fuse_lowlevel_ops& operations);
-void add_file_handlers(fuse_lowlevel_ops& operations);
+void add_file_handlers(fuse_lowlevel_ops& operations, const MountState& mount);
 
 }  // namespace ramvol

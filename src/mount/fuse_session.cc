@@ -15,12 +15,15 @@ namespace {
 // FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of the field flags2.
 constexpr std::uint32_t kDirectIoAllowMmap = 1U << 4;
 
-fuse_session* create_session(const std::string& volume_name, bool is_read_only,
+fuse_session* create_session(const FuseSession::Options& options,
                              const fuse_lowlevel_ops& operations, void* user_data) {
   char* mount_options = nullptr;
   fuse_opt_add_opt(&mount_options, "subtype=ramvol,noatime");
-  fuse_opt_add_opt_escaped(&mount_options, ("fsname=" + volume_name).c_str());
-  fuse_opt_add_opt(&mount_options, is_read_only ? "ro" : "rw");
+  fuse_opt_add_opt_escaped(&mount_options, ("fsname=" + options.volume_name).c_str());
+  fuse_opt_add_opt(&mount_options, options.is_read_only ? "ro" : "rw");
+  if (options.has_kernel_permission_checks) {
+    fuse_opt_add_opt(&mount_options, "default_permissions");
+  }
   if (geteuid() == 0) {
     fuse_opt_add_opt(&mount_options, "allow_other");
   }
@@ -36,18 +39,17 @@ fuse_session* create_session(const std::string& volume_name, bool is_read_only,
 
 }  // namespace
 
-Result<std::unique_ptr<FuseSession>> FuseSession::mount(const std::string& directory,
-                                                        const std::string& volume_name,
-                                                        bool is_read_only,
+Result<std::unique_ptr<FuseSession>> FuseSession::mount(const Options& options,
                                                         const fuse_lowlevel_ops& operations,
                                                         void* context) {
   std::unique_ptr<FuseSession> self(new FuseSession(context));
-  self->session_ = create_session(volume_name, is_read_only, operations, self.get());
-  if (self->session_ == nullptr || fuse_session_mount(self->session_, directory.c_str()) != 0) {
+  self->session_ = create_session(options, operations, self.get());
+  if (self->session_ == nullptr ||
+      fuse_session_mount(self->session_, options.directory.c_str()) != 0) {
     return make_error(ErrorCode::kSystem,
                       "cannot mount volume {} on directory={}; this needs access to /dev/fuse, and "
                       "either root or fusermount3 and write permission on the directory",
-                      volume_name, directory);
+                      options.volume_name, options.directory);
   }
   const fuse_custom_io io{.writev = write_reply, .read = read_request};
   if (fuse_session_custom_io(self->session_, &io, self->get_descriptor()) != 0 ||
@@ -76,6 +78,10 @@ bool FuseSession::handle_request() {
 void FuseSession::invalidate_pages(fuse_ino_t inode_id) {
   // Fails only if the kernel has already dropped the inode or the mount.
   fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/0, /*len=*/0);
+}
+
+void FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
+  fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/-1, /*len=*/0);
 }
 
 // libfuse 3.14 cannot request two capabilities, so these two hooks add them to its FUSE_INIT reply.

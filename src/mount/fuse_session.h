@@ -12,18 +12,24 @@ namespace ramvol {
 
 class FuseSession {
  public:
+  struct Options {
+    std::string directory;
+    std::string volume_name;
+    bool is_read_only = false;
+    bool has_kernel_permission_checks = false;
+  };
+
   // `operations` receive `context` from get_context().
-  static Result<std::unique_ptr<FuseSession>> mount(const std::string& directory,
-                                                    const std::string& volume_name,
-                                                    bool is_read_only,
+  static Result<std::unique_ptr<FuseSession>> mount(const Options& options,
                                                     const fuse_lowlevel_ops& operations,
                                                     void* context);
   // Unmounts. Processes that still use the mount get ENOTCONN.
   ~FuseSession();
 
+  // `user_data` is that of a request, or the first argument of the operation `init`.
   template <typename Context>
-  static Context& get_context(fuse_req_t request) {
-    return *static_cast<Context*>(static_cast<FuseSession*>(fuse_req_userdata(request))->context_);
+  static Context& get_context(void* user_data) {
+    return *static_cast<Context*>(static_cast<FuseSession*>(user_data)->context_);
   }
 
   // Passes one request to the operations. Returns false if none is queued.
@@ -32,6 +38,9 @@ class FuseSession {
   // Drops the cached pages of `inode_id`. Waits for reads of those pages, so it must not be called
   // by the thread that handles requests.
   void invalidate_pages(fuse_ino_t inode_id);
+
+  // Makes the kernel ask for the attributes of `inode_id` again. Does not wait.
+  void invalidate_attributes(fuse_ino_t inode_id);
 
   // Readable while a request is queued, or after an unmount.
   [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }

@@ -32,4 +32,12 @@ InodeUse KernelInodes::get_use(InodeId inode_id) const {
   return iterator->second.open_count > 0 ? InodeUse::kOpen : InodeUse::kReferenced;
 }
 
+std::vector<InodeId> KernelInodes::list_inode_ids() const {
+  std::vector<InodeId> inode_ids = {kRootInodeId};
+  for (const auto& [inode_id, counts] : counts_) {
+    inode_ids.push_back(inode_id);
+  }
+  return inode_ids;
+}
+
 }  // namespace ramvol

@@ -2,6 +2,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
+
+#include <vector>
 
 #include "fs/file_types.h"
 
@@ -18,6 +21,10 @@ class KernelInodes {
 
   [[nodiscard]] InodeUse get_use(InodeId inode_id) const;
 
+  [[nodiscard]] std::vector<InodeId> list_inode_ids() const;
+
+  // In write-back mode, the thread that last opened each file for writing, while it is open.
+  absl::flat_hash_map<InodeId, pid_t> writing_thread_ids;
   // For each open file with cached pages, the version of the oldest of those pages.
   absl::flat_hash_map<InodeId, std::uint64_t> cached_versions;
 

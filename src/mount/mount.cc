@@ -20,6 +20,16 @@ Timestamp get_wall_time() {
   return {now.tv_sec, now.tv_nsec};
 }
 
+KernelCache select_kernel_cache(const MountOptions& options, const FileSystem& file_system) {
+  if (!file_system.is_writer()) {
+    return file_system.is_sealed() ? KernelCache::kAllForever : KernelCache::kNothing;
+  }
+  if (options.is_write_back) {
+    return KernelCache::kAllUntilDeadline;
+  }
+  return options.caches_entries ? KernelCache::kEntries : KernelCache::kNothing;
+}
+
 }  // namespace
 
 Mount::Mount(EventLoop& loop, std::shared_ptr<VolumeIo> volume, MountOptions options,
@@ -32,6 +42,7 @@ Mount::Mount(EventLoop& loop, std::shared_ptr<VolumeIo> volume, MountOptions opt
       FileSystemOptions{
           .get_time = [this] { return loop_.get_time(); },
           .get_wall_time = get_wall_time,
+          .is_write_back = state_.options.is_write_back,
           .get_inode_use = [this](InodeId id) { return state_.kernel_inodes.get_use(id); },
           .root_uid = geteuid(),
           .root_gid = getegid(),
@@ -54,12 +65,16 @@ Result<void> Mount::start() {
   RAMVOL_RETURN_IF_ERROR(run_until_complete(
       [this](Callback<void> callback) { state_.file_system->load_metadata(std::move(callback)); }));
 
+  state_.cache = select_kernel_cache(state_.options, *state_.file_system);
   fuse_lowlevel_ops operations{};
   add_entry_handlers(operations);
-  add_file_handlers(operations);
+  add_file_handlers(operations, state_);
   Result<std::unique_ptr<FuseSession>> session =
-      FuseSession::mount(state_.options.directory, state_.volume->get_info().volume_name,
-                         !state_.file_system->is_writer(), operations, &state_);
+      FuseSession::mount({.directory = state_.options.directory,
+                          .volume_name = state_.volume->get_info().volume_name,
+                          .is_read_only = !state_.file_system->is_writer(),
+                          .has_kernel_permission_checks = state_.is_everything_cached()},
+                         operations, &state_);
   RAMVOL_RETURN_IF_ERROR(session);
   RAMVOL_RETURN_IF_ERROR(
       loop_.watch_descriptor((*session)->get_descriptor(), [this] { handle_request(); }));
@@ -91,6 +106,12 @@ void Mount::report_errors() {
   const Error& error = failure ? *read_error : failure.error();
   if (!last_error_ || last_error_->code != error.code) {
     last_error_ = error;
+    // The attachment may have ended before its deadline, or a pause may have extended a timeout.
+    if (state_.cache == KernelCache::kAllUntilDeadline) {
+      for (const InodeId inode_id : state_.kernel_inodes.list_inode_ids()) {
+        state_.session->invalidate_attributes(inode_id);
+      }
+    }
     error_handler_(error);
   }
 }

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.files import MIB, assert_errno
+from harness.files import MIB, assert_errno, describe_tree
 from harness.front_ends import is_mounted, mount_volume
 from harness.processes import kill_processes, pause_processes
 from harness.programs import assert_error, run_command
@@ -200,3 +200,20 @@ def test_mount_refuses_bad_arguments(cluster, tmp_path):
         cluster.run("mount", "disk", tmp_path, check=False), "invalid_argument"
     )
     cluster.write_volume("disk", b"the attachment was released")
+
+
+def test_sealed_volume_is_served_by_kernel(cluster, writer, reader):
+    (writer.path / "directory").mkdir()
+    (writer.path / "directory/file").write_bytes(os.urandom(MIB + 1))
+    (writer.path / "link").symlink_to("directory/file")
+    expected = describe_tree(writer.path)
+    assert writer.stop() == 0
+    cluster.run("volume", "seal", "files")
+    assert describe_tree(reader.path) == expected
+
+    with mount_volume(cluster, "files", "--read-only") as sealed:
+        assert describe_tree(sealed.path) == expected
+        command = ("find", "-L", sealed.path, "-type", "f", "-exec", "cksum", "{}", "+")
+        checksums = run_command(*command).stdout
+        with pause_processes(sealed.get_processes()):
+            assert run_command(*command, timeout=30).stdout == checksums

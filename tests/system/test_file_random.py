@@ -36,12 +36,12 @@ class OperationRunner:
         self.directory_mode_mask = directory_mode_mask
         directory.chmod(0o777)
         self.root = os.open(directory, os.O_RDONLY)
-        self.descriptors = {}
+        self.descriptors = {"root": self.root}
         self.operations = sorted(name for name in dir(self) if name.startswith("call_"))
 
     def close(self):
-        for descriptor in (self.root, *self.descriptors.values()):
-            os.close(descriptor)
+        while self.descriptors:
+            os.close(self.descriptors.popitem()[1])
 
     def run_operation(self):
         """Return the name of a random operation and its result or errno name."""
@@ -189,6 +189,8 @@ class OperationRunner:
         # The entry cache has its own rule for search permission (docs/files.md).
         pytest.param(2, True, 0o111, ("--entry-cache",), marks=requires_root),
         pytest.param(3, True, 0, (), marks=requires_root),
+        (4, False, 0o700, ("--write-back",)),
+        pytest.param(5, True, 0, ("--write-back",), marks=requires_root),
     ],
 )
 def test_mount_behaves_like_tmpfs(
@@ -216,10 +218,13 @@ def test_mount_behaves_like_tmpfs(
             ), f"step={step}"
             outcome_counts[expected[:2]] += 1
             if step % (step_count // 20) == 0:
+                if "--write-back" in options:
+                    os.fsync(runners[1].root)
                 assert describe_tree(reader.path) == describe_tree(tmpfs), f"step={step}"
         assert all(outcome_counts[name, "ok"] > 5 for name in runners[0].operations)
         assert describe_tree(writer.path) == describe_tree(tmpfs)
 
+        runners[1].close()
         assert writer.stop() == 0
         with mount_volume(cluster, "files") as successor:
             assert describe_tree(successor.path) == describe_tree(tmpfs)

@@ -78,9 +78,9 @@ class TestMount {
     TreeContents contents;
     for (const DirectoryEntry& entry : list(directory_id)) {
       contents[prefix + entry.name] =
-          S_ISDIR(entry.mode) ? "<directory>" : read(entry.inode_id).value();
-      if (S_ISDIR(entry.mode)) {
-        contents.merge(read_tree(entry.inode_id, prefix + entry.name + "/"));
+          S_ISDIR(entry.status.mode) ? "<directory>" : read(entry.status.inode_id).value();
+      if (S_ISDIR(entry.status.mode)) {
+        contents.merge(read_tree(entry.status.inode_id, prefix + entry.name + "/"));
       }
     }
     return contents;

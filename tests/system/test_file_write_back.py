@@ -1,0 +1,205 @@
+"""`--write-back`: what is saved when, the order of changes, and failures."""
+
+import errno
+import itertools
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.files import MIB, assert_errno
+from harness.front_ends import mount_volume
+from harness.processes import kill_processes, pause_processes
+from harness.waiting import (
+    FAILOVER_SECONDS,
+    assert_duration_below,
+    repeat_in_background,
+    wait_until,
+)
+
+
+@pytest.fixture
+def writer(cluster):
+    with mount_volume(cluster, cluster.create_volume("files"), "--write-back") as mount:
+        yield mount
+
+
+@pytest.fixture
+def reader(cluster, writer):
+    with mount_volume(cluster, "files", "--read-only") as mount:
+        yield mount
+
+
+def test_only_changes_through_descriptor_are_deferred(cluster, writer):
+    """With the replicas paused, a call returns only if it is deferred."""
+    (writer.path / "closed").touch()
+    for name in ("first", "second", "third"):
+        (writer.path / name).mkdir()
+    descriptors = [
+        os.open(writer.path / name, os.O_WRONLY | os.O_CREAT | flags)
+        for name, flags in (("close", 0), ("fsync", 0), ("sync", os.O_SYNC))
+    ]
+    with ThreadPoolExecutor(8) as executor:
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            descriptors.append(os.open(writer.path / "new", os.O_WRONLY | os.O_CREAT))
+            for descriptor in (*descriptors[:2], descriptors[3]):
+                os.write(descriptor, b"data")
+                os.ftruncate(descriptor, 3)
+                os.fchmod(descriptor, 0o600)
+            assert (writer.path / "new").stat().st_size == 3
+            futures = [
+                executor.submit(os.close, descriptors.pop(0)),
+                executor.submit(os.fsync, descriptors[0]),
+                executor.submit(os.write, descriptors[1], b"data"),
+                executor.submit(os.chmod, writer.path / "closed", 0o600),
+                executor.submit(os.chmod, writer.path / "new", 0o640),
+                executor.submit(os.mkdir, writer.path / "first/directory"),
+                executor.submit(os.symlink, "target", writer.path / "second/link"),
+            ]
+            time.sleep(0.5)
+            assert [future.done() for future in futures] == [False] * len(futures)
+        for future in futures:
+            future.result()
+    for descriptor in descriptors:
+        os.close(descriptor)
+
+
+def test_later_call_saves_earlier_changes(writer, reader):
+    with open(writer.path / "log", "wb", buffering=0) as log:
+        for index in range(300):
+            log.write(b"x")
+            if index % 2 == 0:
+                (writer.path / f"marker-{index}").mkdir()
+            else:
+                (writer.path / f"marker-{index}").write_text("closed")
+            assert (reader.path / "log").stat().st_size == index + 1
+        log.write(b"last")
+        wait_until(lambda: (reader.path / "log").read_bytes().endswith(b"last"), "it was sent")
+
+
+def test_page_cache_follows_own_writes(writer):
+    path = writer.path / "file"
+    path.write_bytes(b"first")
+    status = path.stat()
+    with open(path, "rb") as file:
+        assert os.pread(file.fileno(), 10, 0) == b"first"
+        with open(path, "r+b") as output:
+            output.write(b"other")
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+        assert os.pread(file.fileno(), 10, 0) == b"other"
+    assert path.read_bytes() == b"other"
+
+
+def test_write_reports_full_volume_at_once(writer, reader):
+    contents = bytearray()
+    with open(writer.path / "filler", "wb", buffering=0) as file, assert_errno(errno.ENOSPC):
+        while True:
+            data = os.urandom(MIB)
+            contents += data[: file.write(data)]
+    assert (reader.path / "filler").read_bytes() == contents
+    assert writer.stop() == 0
+
+
+def test_killed_mount_leaves_prefix_of_changes(cluster, writer):
+    """Two logs get records alternately while daemons restart, and then the mount is killed."""
+    saved_count = 0
+
+    def make_record(index):
+        return b"%053d" % index
+
+    def append_records(descriptors):
+        nonlocal saved_count
+        with assert_errno(errno.ENOTCONN, errno.ECONNABORTED):
+            for index in itertools.count():
+                os.write(descriptors[index % 2], make_record(index))
+                if index % 1000 == 999:
+                    os.fsync(descriptors[1])
+                    saved_count = index + 1
+
+    replicas = itertools.cycle(cluster.get_replica_nodes("files"))
+    descriptors = [os.open(writer.path / name, os.O_WRONLY | os.O_CREAT) for name in "ab"]
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(append_records, descriptors)
+        try:
+            with repeat_in_background(lambda: cluster.kill_daemons(next(replicas)), 0.5):
+                wait_until(lambda: saved_count > 60_000 or future.done(), "records were saved", 120)
+        finally:
+            kill_processes(writer.get_processes())
+        future.result()
+    for descriptor in descriptors:
+        with assert_errno(errno.ENOTCONN):
+            os.close(descriptor)
+
+    with mount_volume(cluster, "files", "--read-only") as reader:
+        logs = [(reader.path / name).read_bytes() for name in "ab"]
+    record_count = sum(map(len, logs)) // len(make_record(0))
+    assert record_count >= saved_count
+    assert logs == [b"".join(map(make_record, range(first, record_count, 2))) for first in (0, 1)]
+
+
+def test_caches_end_with_attachment(cluster, writer):
+    path = writer.path / "file"
+    path.write_text("old")
+    with open(path, "rb") as file, ThreadPoolExecutor(8) as executor:
+        calls = [
+            path.stat,
+            path.read_text,
+            lambda: os.pread(file.fileno(), 3, 0),
+            lambda: os.listdir(writer.path),
+            (writer.path / "missing").stat,
+        ]
+        for future in [executor.submit(call) for call in calls]:
+            future.exception()
+        with pause_processes(writer.get_processes()):
+            with mount_volume(cluster, "files", "--wait", "15s") as successor:
+                (successor.path / "file").write_text("new")
+                (successor.path / "missing").touch()
+            futures = [executor.submit(call) for call in calls]
+        for call in [future.result for future in futures] + calls:
+            with assert_errno(errno.ESTALE):
+                call()
+    assert writer.stop() == 5
+
+
+def test_failed_flush_fails_close_and_mount(cluster, writer):
+    descriptor = os.open(writer.path / "file", os.O_WRONLY | os.O_CREAT)
+    os.fsync(descriptor)
+    cluster.kill_anchors(*cluster.get_replica_nodes("files")[:2])
+    os.write(descriptor, b"never saved")
+    with assert_duration_below(FAILOVER_SECONDS, "close"), assert_errno(errno.EIO):
+        os.close(descriptor)
+    with assert_errno(errno.EIO):
+        (writer.path / "file").stat()
+    assert writer.stop() in (6, 8)
+
+
+def test_failed_flush_fails_run_although_command_ignores_it(cluster, tmp_path):
+    script = f"echo started; until test -e {tmp_path}/go; do sleep 0.05; done; echo > {tmp_path}/m/f; true"
+    process, log_path = cluster.spawn(
+        "run",
+        "--write-back",
+        "--size",
+        "8MiB",
+        "--volume",
+        f"job:{tmp_path}/m",
+        "--",
+        "sh",
+        "-c",
+        script,
+    )
+    wait_until(lambda: "started" in log_path.read_text(), "the command started")
+    cluster.kill_anchors(*cluster.get_replica_nodes("job")[:2])
+    (tmp_path / "go").touch()
+    assert process.wait(30) in (6, 8)
+
+
+def test_termination_saves_open_files(cluster, writer, reader):
+    descriptor = os.open(writer.path / "file", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"deferred")
+    writer.process.send_signal(signal.SIGTERM)
+    assert writer.process.wait(30) == 0
+    assert (reader.path / "file").read_bytes() == b"deferred"
+    with assert_errno(errno.ENOTCONN):
+        os.close(descriptor)
