@@ -17,6 +17,7 @@ struct FileSystemOptions {
   // Answers queries from memory while the attachment's local deadline holds, and lets callers defer
   // the acknowledgement of changes. Assumes a clock that counts the pauses of this process.
   bool is_write_back = false;
+  std::size_t write_back_cache_bytes = 64 * kMiB;  // For the contents of recently written files.
   // The data of an orphan is kept while it is open, and its inode while it is referenced.
   std::function<InodeUse(InodeId)> get_inode_use = [](InodeId) { return InodeUse::kUnused; };
   // The owner of the root directory of a volume that was never written.

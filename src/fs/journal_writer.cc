@@ -22,7 +22,8 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
     : channel_(channel),
       options_(options),
       state_(std::move(state)),
-      pipeline_(channel, state_.log_index) {
+      pipeline_(channel, state_.log_index),
+      contents_cache_(options.is_write_back ? options.write_back_cache_bytes : 0) {
   if (state_.superblock.version == 0) {
     state_.superblock = make_superblock(/*epoch=*/0, /*checkpoint_bytes=*/0);
     InodeAttributes root = get_tree().get_inode(kRootInodeId).attributes;
@@ -118,6 +119,7 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
   RAMVOL_CHECK(
       state_.tree.apply_records(frames.subspan(sizeof(FrameHeader)), pipeline_.get_last_sequence()),
       "inode_id={}", transaction.inode_id);
+  contents_cache_.apply_transaction(transaction, get_tree());
   if (transaction.orphaned_id) {
     add_orphan(*transaction.orphaned_id);
   }
@@ -214,6 +216,10 @@ void JournalWriter::confirm_tree(Callback<void> callback) {
 }
 
 void JournalWriter::read_data(const Inode& inode, Extent range, Callback<Bytes> callback) {
+  if (const std::optional<Bytes> data = contents_cache_.find_data(range)) {
+    callback(check_failure().map([&] { return *data; }));
+    return;
+  }
   ++active_read_counts_[range.stream_id];
   auto finish_read = [this, range, read_id = pipeline_.begin_read(),
                       callback = std::move(callback)](const Result<ReadResult>& result) {

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "fs/batch_pipeline.h"
+#include "fs/contents_cache.h"
 #include "fs/file_system_options.h"
 #include "fs/journal_reader.h"
 #include "fs/space_budget.h"
@@ -60,6 +61,7 @@ class JournalWriter {
   const FileSystemOptions& options_;
   JournalState state_;
   BatchPipeline pipeline_;
+  ContentsCache contents_cache_;
   std::deque<Orphan> orphans_;  // Ordered by expiry_time.
   absl::flat_hash_map<InodeId, std::size_t> active_read_counts_;
   std::optional<Error> failure_;

@@ -11,6 +11,8 @@ namespace {
 
 // Covers the rounding of kernel timeouts and the delay until the kernel receives the reply.
 constexpr Duration kDeadlineMargin = 500ms;
+// stdio and Python size their buffers by this.
+constexpr std::size_t kPreferredTransferBytes = 64 * kKiB;
 constexpr Duration kSealedCacheTimeout = 24h * 365;
 
 timespec to_timespec(const Timestamp& time) { return {time.seconds, time.nanoseconds}; }
@@ -25,7 +27,7 @@ struct stat to_stat(const FileStatus& status) {
   result.st_gid = status.gid;
   result.st_rdev = status.device_number;
   result.st_size = static_cast<off_t>(status.size);
-  result.st_blksize = kPageSize;
+  result.st_blksize = kPreferredTransferBytes;
   result.st_blocks = static_cast<blkcnt_t>(status.page_count * (kPageSize / kStatBlockBytes));
   result.st_atim = to_timespec(status.access_time);
   result.st_mtim = to_timespec(status.modification_time);

@@ -197,6 +197,65 @@ TEST_F(FileSystemTest, ResumesListingAcrossChangesAndCheckpoints) {
   EXPECT_EQ(std::set(names.begin(), names.end()).size(), 52);
 }
 
+TEST(WriteBack, MergesDeferredChangesAndBoundsThem) {
+  MemoryVolume volume(64 * kMiB);
+  TestMount writer(volume, true, {.is_write_back = true});
+  volume.run_until_idle();
+  const std::uint64_t log_index = volume.get_log_index();
+  writer.caller.defers_acknowledgement = true;
+  const InodeId inode_id = writer.create("file").value().inode_id;
+  for (std::uint64_t offset = 0; offset < 5000; ++offset) {
+    ASSERT_TRUE(writer.write(inode_id, offset, "x"));
+  }
+  EXPECT_EQ(writer.read(inode_id).value(), std::string(5000, 'x'));
+  EXPECT_FALSE(volume.run_step());
+  writer.advance_time(1s);
+  volume.run_until_idle();
+  EXPECT_EQ(volume.get_log_index(), log_index + 1);
+
+  int completed_count = 0;
+  const std::string data(kMiB, 'y');
+  for (std::uint64_t index = 0; index < 32; ++index) {
+    writer.file_system.write_file(writer.caller, inode_id, index * kMiB, to_bytes(data),
+                                  [&](const auto& status) { completed_count += status ? 1 : 0; });
+  }
+  EXPECT_LE(completed_count, 12);
+  volume.run_until_idle();
+  EXPECT_EQ(completed_count, 32);
+}
+
+TEST(WriteBack, ReadsSameDataAsReaderWhileCacheEvicts) {
+  MemoryVolume volume(64 * kMiB);
+  TestMount writer(volume, true, {.is_write_back = true, .write_back_cache_bytes = 100'000});
+  TestMount reader(volume, false);
+  writer.caller.defers_acknowledgement = true;
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_TRUE(writer.create(std::to_string(index)));
+  }
+  std::mt19937_64 random(1);
+  int cached_read_count = 0;
+  for (int step = 0; step < 20'000; ++step) {
+    const InodeId inode_id = kFirstInodeId + random() % 8;
+    const std::uint64_t offset = random() % 4 == 0 ? 0 : random() % 18'000;
+    const std::uint64_t length = 1 + random() % 9000;
+    const std::uint64_t choice = random() % 4;
+    ASSERT_TRUE(choice == 0 ? writer.call(&FileSystem::change_attributes, inode_id,
+                                          AttributeChange{.size = offset})
+                : choice == 1
+                    ? writer.call(&FileSystem::allocate_range, inode_id, offset, length,
+                                  static_cast<AllocateMode>(random() % 3))
+                    : writer.write(inode_id, offset, std::string(length, static_cast<char>(step))));
+    volume.read_count = 0;
+    const std::string contents = writer.read(inode_id).value();
+    cached_read_count += volume.read_count == 0 && !contents.empty() ? 1 : 0;
+    ASSERT_TRUE(writer.wait_for<Result<void>>(
+        [&](auto done) { writer.file_system.await_inode(inode_id, done); }));
+    ASSERT_EQ(contents, reader.read(inode_id).value()) << "step=" << step;
+  }
+  EXPECT_GT(cached_read_count, 2000);
+  EXPECT_LT(cached_read_count, 17'000);
+}
+
 TEST(Checkpoint, IsInvisibleUntilItsLastBatch) {
   constexpr std::size_t kFileCount = 16'000;  // A checkpoint of 5 MB.
   MemoryVolume volume(64 * kMiB);
