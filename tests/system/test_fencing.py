@@ -16,6 +16,7 @@ WRITERS = [
     ("api", "--skip-deadline-check"),
     ("nbd",),
     ("mount",),
+    ("mount", "--write-back"),
 ]
 
 

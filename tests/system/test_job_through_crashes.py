@@ -53,8 +53,9 @@ def compile_sources(source_directory, output_directory, *launcher):
         )
 
 
+@pytest.mark.parametrize("options", [[], ["--write-back"]], ids=["default", "write_back"])
 def test_tar_git_and_ccache_succeed_and_reader_sees_identical_tree(
-    cluster, source_directory, tmp_path
+    cluster, source_directory, tmp_path, options
 ):
     run_command("tar", "-C", source_directory, "-cf", tmp_path / "source.tar", ".")
     compile_sources(source_directory, tmp_path / "objects")
@@ -84,7 +85,7 @@ def test_tar_git_and_ccache_succeed_and_reader_sees_identical_tree(
         (build_objects, "", tmp_path / "objects"),
     ]
     with (
-        mount_volume(cluster, volume) as writer,
+        mount_volume(cluster, volume, *options) as writer,
         mount_volume(cluster, volume, "--read-only") as reader,
         repeat_in_background(kill_daemons, interval=1),
     ):

@@ -96,9 +96,11 @@ class Workload:
         interface = "mount" if volume.kind == "files" else random.choice(["api", "api", "nbd"])
         rate = max(10, self._client_rate * volume.relative_rate)
         recorder_options: list[object] = ["--slot-size", volume.slot_size, "--rate", rate]
-        front_end_options: list[str] = []
+        front_end_options = []
         if is_writer and interface == "api" and random.random() < 0.5:
             recorder_options.append("--skip-deadline-check")
+        if is_writer and interface == "mount" and random.random() < 0.5:
+            front_end_options.append("--write-back")
         host_name = random.choice(list(self._hosts))
         return ClientSpecification(
             volume_name, interface, is_writer, recorder_options, front_end_options, host_name
