@@ -46,9 +46,13 @@ Result<MountRequest> parse_volume_argument(std::string_view argument, const RunO
   } else {
     request.creation = options.creation;
   }
-  std::error_code error;  // resolve_mount_directory() reports what is wrong with the directory.
+  std::error_code error;  // A dead mount gives an error here, and is removed in the next step.
   fs::create_directories(directory, error);
   const Result<fs::path> path = resolve_mount_directory(directory);
+  if (!path && error && error != std::errc::not_connected) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot create directory={}: {}", directory,
+                      error.message());
+  }
   RAMVOL_RETURN_IF_ERROR(path);
   request.options.directory = *path;
   return request;
@@ -97,6 +101,7 @@ std::optional<fs::path> find_covered_working_directory(const std::vector<MountRe
     _exit(126);
   }
   std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
   for (std::string& argument : command) {
     arguments.push_back(argument.data());
   }

@@ -140,7 +140,8 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
           mount.kernel_inodes.cached_versions.try_emplace(
               inode_id, mount.file_system->get_known_version(inode_id));
         }
-        fuse_reply_buf(request.get_handle(), to_string_view(data).data(), data.size());
+        fuse_reply_buf(request.get_handle(), reinterpret_cast<const char*>(data.data()),
+                       data.size());
       }));
 }
 
