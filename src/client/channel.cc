@@ -238,6 +238,10 @@ void Channel::handle_response(Reply reply) {
                                               response.verdict == Verdict::kNoReplica);
   if (!is_misdirected && response.verdict != Verdict::kRetry && is_reply_intact(*call, reply)) {
     progress_time_ = dispatcher_.get_running_time();
+    if (call == &calls_.front() && call->request.type == RequestType::kWrite &&
+        (response.verdict == Verdict::kOk || response.verdict == Verdict::kNoSpace)) {
+      write_verdict_time_ = progress_time_;
+    }
     retry_delay_ = {};
     finish_call(response.tag.call_id, reply);
   } else if (response.tag.attempt == attempt_) {
@@ -344,8 +348,15 @@ void Channel::tick() {
   const Duration now = dispatcher_.get_running_time();
   const Duration stall_time = now - progress_time_;
   if (calls_.front().deadline <= now) {
-    fail_calls(describe_outage(), [&](const Call& call) { return call.deadline <= now; });
-    return;
+    // A write does not time out while the writes before it are getting their verdicts.
+    const bool is_advancing =
+        now - write_verdict_time_ < dispatcher_.get_options().operation_timeout;
+    fail_calls(describe_outage(), [&](const Call& call) {
+      return call.deadline <= now && !(is_advancing && call.request.type == RequestType::kWrite);
+    });
+    if (is_idle()) {
+      return;
+    }
   }
   if (is_target_lost_ || (stall_time >= kStallTime && now >= probe_time_)) {
     probe_time_ = now + kProbeInterval;
