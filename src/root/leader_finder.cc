@@ -128,7 +128,10 @@ void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& 
   candidate.failure = result ? std::nullopt : std::optional(result.error());
   if (result && result->has_probe()) {
     const control::ProbeResponse& probe = result->probe();
-    candidate.incarnation = decode_record<Incarnation>(probe.incarnation());
+    const auto incarnation = decode_record<Incarnation>(probe.incarnation());
+    if (std::exchange(candidate.incarnation, incarnation) != incarnation) {
+      candidate.incarnation_time = runtime_.get_time();
+    }
     add_view(probe.view());
     if (options_.handle_view) {
       options_.handle_view(probe.view());
@@ -221,7 +224,11 @@ Error LeaderFinder::describe_failure() const {
                                                                                       : "answers"));
     }
   }
-  if (!configuration.has_quorum([&](const Member& member) { return !is_replaced(member); })) {
+  // The view may be outdated, and a node with a newer one may answer later than the new anchors.
+  if (!configuration.has_quorum([&](const Member& member) {
+        return !is_replaced(member) ||
+               runtime_.get_time() - find_result(member.address)->incarnation_time < kLossTimeout;
+      })) {
     return {ErrorCode::kLost,
             fmt::format("the root group has lost the majority of its voters for good ({}); run "
                         "`ramvol cluster recover-root`",

@@ -37,7 +37,7 @@ class LeaderFinder {
   [[nodiscard]] const std::vector<Address>& get_addresses() const { return addresses_; }
 
   // Returns whether the current search has found that waiting for a leader is pointless: the
-  // credential is rejected, or nothing listens at any known address.
+  // credential is rejected, nothing listens at any known address, or the root group is lost.
   [[nodiscard]] bool has_failed() const;
 
   // Says why the current search has not found a leader.
@@ -50,6 +50,7 @@ class LeaderFinder {
     std::uint64_t result_round = 0;  // The round in which the next two fields were set.
     std::optional<RpcFailure> failure;
     Incarnation incarnation;
+    Time incarnation_time{};  // When that incarnation first answered.
   };
 
   struct Tally {
