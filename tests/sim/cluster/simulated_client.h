@@ -86,7 +86,7 @@ class SimulatedClient : public Host {
 
   // For example: client.call_root(&RootClient::delete_volume, "name").wait_for_result().
   template <typename... Parameters, typename... Arguments>
-  auto call_root(void (RootClient::*method)(Parameters...), Arguments... arguments) {
+  auto call_root(void (RootClient::*method)(Parameters...), const Arguments&... arguments) {
     using LastParameter = std::tuple_element_t<sizeof...(Arguments), std::tuple<Parameters...>>;
     return start_operation(std::function<void(LastParameter)>([=, this](LastParameter callback) {
       (root_client_.get()->*method)(arguments..., std::move(callback));

@@ -16,7 +16,11 @@ void Actor::start_actor() {
 }
 
 void Actor::schedule_step(std::function<void()> step) {
-  const Duration max_delay = volume_.max_think_time;
+  // An actor that has shown progress only adds cost to the rest of that check.
+  const bool is_idle =
+      workload_.is_cooperative() && last_success_time_ > workload_.get_cooperation_time();
+  const Duration max_delay =
+      is_idle ? std::max<Duration>(volume_.max_think_time, 1s) : volume_.max_think_time;
   run_after_delay(std::move(step), random_.draw_duration(max_delay / 300, max_delay));
 }
 
@@ -42,7 +46,7 @@ void Actor::run_after_delay(std::function<void()> step, Duration delay) {
 void Actor::end_attachment() {
   const std::shared_ptr<RecordingVolumeIo> volume_io = volume_io_;
   drop_attachment();
-  if (!workload_.is_cooperative() && random_.draw_boolean(0.15)) {
+  if (!workload_.is_cooperative() && random_.draw_boolean(volume_.abandon_probability)) {
     return schedule_step([this] { attach_volume(); });
   }
   volume_io->release_async([this](const Result<void>& result) {

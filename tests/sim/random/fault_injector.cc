@@ -24,10 +24,14 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload,
   std::vector<Fault> kinds = {&Self::crash_daemon, &Self::crash_all_daemons, &Self::crash_at_store,
                               &Self::crash_at_store};
   if (options.fault_profile != FaultProfile::kWarmRestart) {
+    further_fault_probability_ = random_.draw_choice({0.0, 0.3, 1.0});
     kinds.insert(kinds.end(),
                  {&Self::stop_daemon, &Self::pause_daemon, &Self::kill_anchor, &Self::isolate_node,
                   &Self::block_links, &Self::split_network, &Self::reset_connections,
                   &Self::corrupt_frames, &Self::silence_client, &Self::restart_client});
+  }
+  if (options.time_scale < 1) {  // The lapse of its attachments would outlast the faults.
+    std::erase(kinds, &Self::restart_client);
   }
   if (options.fault_profile == FaultProfile::kMajorityLoss) {
     faults_.push_back(&Self::kill_anchor);
@@ -47,11 +51,15 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload,
       });
 }
 
-void FaultInjector::start_faults() { schedule_fault(); }
+void FaultInjector::start_faults() {
+  is_active_ = true;
+  schedule_fault();
+}
 
 void FaultInjector::stop_faults() {
   cluster_.get_scheduler().trace_event("faults", "stop");
   ++stop_count_;
+  is_active_ = false;
   trigger_.reset();
   for (const auto& [undo_id, undo] : std::exchange(undo_actions_, {})) {
     undo();
@@ -61,9 +69,11 @@ void FaultInjector::stop_faults() {
   }
 }
 
-void FaultInjector::disable_node(SimulatedNode& node) {
+void FaultInjector::disable_node() {
+  SimulatedNode& node = options_.has_faulty_memory ? cluster_.get_node(0) : draw_node();
   constexpr Duration kUnlimited = 1000h;
-  const std::size_t variant = random_.draw_index(5);
+  // A leader with corrupt pages must not keep one follower while it cannot reach the other.
+  const std::size_t variant = random_.draw_index(options_.has_faulty_memory ? 4 : 5);
   if (variant == 0) {
     node.pause_host(random_.draw_choice({ClockMode::kRunning, ClockMode::kFrozen}));
     return schedule_undo(kUnlimited, [&node] { node.resume_host(); });
@@ -118,6 +128,30 @@ void FaultInjector::observe_frame(const Host& source, const Host& destination, c
                   [this, fault, &node] { (this->*fault)(node); });
 }
 
+// The probability falls with each repetition of a branch, so that all branches get a similar share.
+void FaultInjector::observe_branch(std::string_view name) {
+  if (!is_active_ || name.starts_with("sim.") ||
+      !random_.draw_boolean(further_fault_probability_ /
+                            static_cast<double>(1 + ++branch_counts_[name]))) {
+    return;
+  }
+  auto& nodes = cluster_.get_nodes();
+  const auto node =
+      std::ranges::find(nodes, cluster_.get_scheduler().get_running_host(), &Host::get_name);
+  if (node != nodes.end() && random_.draw_boolean(0.6)) {
+    crash_at_store(*node);
+  } else {
+    schedule_further_fault();
+  }
+}
+
+void FaultInjector::schedule_further_fault() {
+  schedule_action(random_.draw_duration(1us, 4 * options_.cluster.network.max_latency), [this] {
+    ++rare_event_count_;
+    (this->*random_.draw_element(faults_))(draw_node());
+  });
+}
+
 SimulatedNode& FaultInjector::draw_node() {
   SimulatedNode* leader =
       cluster_.find_leader(random_.draw_element(workload_.get_volumes()).volume_id);
@@ -128,7 +162,7 @@ SimulatedNode& FaultInjector::draw_node() {
 
 Duration FaultInjector::draw_fault_duration() {
   return random_.draw_boolean(0.1) ? random_.draw_duration(9s, 14s)
-                                   : random_.draw_duration(50ms, 5s);
+                                   : options_.scale_duration(random_.draw_duration(50ms, 5s));
 }
 
 void FaultInjector::schedule_action(Duration delay, std::function<void()> action) {
@@ -157,6 +191,10 @@ void FaultInjector::crash_all_daemons(SimulatedNode& /*node*/) {
 void FaultInjector::crash_at_store(SimulatedNode& node) {
   node.crash_daemon_at_store(random_.draw_log_uniform(1, options_.is_heavy ? 50'000 : 1000),
                              [this, &node] {
+                               ++rare_event_count_;
+                               if (random_.draw_boolean(further_fault_probability_ / 2)) {
+                                 schedule_further_fault();
+                               }
                                if (random_.draw_boolean(0.4)) {
                                  node.crash_daemon_at_store(random_.draw_log_uniform(1, 30));
                                }

@@ -1,6 +1,7 @@
 // Random faults. Each seed enables its own subset of the kinds, with its own weights, so that some
 // seeds concentrate on a few. Half of the faults wait for a frame of a chosen type and then hit its
-// sender or receiver, which puts them in the middle of an exchange.
+// sender or receiver, which puts them in the middle of an exchange. Further faults follow a rare
+// branch or a crash at a store, while the group is in an unusual state.
 #pragma once
 
 #include <functional>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "sim/random/workload.h"
+#include "sim/runtime/rare_branches.h"
 
 namespace ramvol::sim {
 
@@ -21,8 +23,11 @@ class FaultInjector {
   // Injects no further fault, ends the present ones, and replaces every dead anchor.
   void stop_faults();
 
-  // Makes `node` useless in a random way, until stop_faults().
-  void disable_node(SimulatedNode& node);
+  // Makes one node useless in a random way, until stop_faults().
+  void disable_node();
+
+  // Counts the rare branches that were followed by a fault, and the crashes at a store.
+  [[nodiscard]] std::uint64_t get_rare_event_count() const { return rare_event_count_; }
 
  private:
   using Fault = void (FaultInjector::*)(SimulatedNode& node);
@@ -35,6 +40,8 @@ class FaultInjector {
 
   void schedule_fault();
   void observe_frame(const Host& source, const Host& destination, const Frame& frame);
+  void observe_branch(std::string_view name);
+  void schedule_further_fault();
   SimulatedNode& draw_node();
   Duration draw_fault_duration();
   // Runs `action` after `delay`, unless stop_faults() is called first.
@@ -68,6 +75,11 @@ class FaultInjector {
   Random random_;
   std::vector<Fault> faults_;  // A fault appears as often as its weight.
   std::optional<Trigger> trigger_;
+  bool is_active_ = false;
+  double further_fault_probability_ = 0;
+  std::map<std::string_view, std::uint64_t> branch_counts_;
+  std::uint64_t rare_event_count_ = 0;
+  RareBranchListener branch_listener_{[this](const char* name) { observe_branch(name); }};
   std::uint64_t stop_count_ = 0;
   std::uint64_t last_undo_id_ = 0;
   std::map<std::uint64_t, std::function<void()>> undo_actions_;

@@ -77,7 +77,7 @@ class RandomRun {
     workload_.set_cooperative(false);
     faults_.start_faults();
     for (const auto end = cluster_.get_time() + options_.fault_period; cluster_.get_time() < end;) {
-      cluster_.advance_time(random_.draw_duration(100ms, 1s));
+      cluster_.advance_time(options_.scale_duration(random_.draw_duration(100ms, 1s)));
       if (random_.draw_boolean(action_probability)) {
         operator_->start_action();
       }
@@ -87,6 +87,13 @@ class RandomRun {
       if (random_.draw_boolean(0.02)) {
         start_volume_action(random_.draw_element(workload_.get_volumes()));
       }
+    }
+    // The check of progress should often start from an unusual state.
+    if (const std::uint64_t event_count = faults_.get_rare_event_count();
+        random_.draw_boolean(0.7)) {
+      std::ignore =
+          cluster_.wait_until([&] { return faults_.get_rare_event_count() > event_count; },
+                              options_.scale_duration(5s));
     }
     faults_.stop_faults();
     operator_->restore_root();
@@ -110,8 +117,7 @@ class RandomRun {
     const bool has_disabled_node =
         !is_warm_restart() && cluster_.count_lost_root_members() == 0 && random_.draw_boolean(0.5);
     if (has_disabled_node) {
-      faults_.disable_node(options_.has_faulty_memory ? cluster_.get_node(0)
-                                                      : random_.draw_element(cluster_.get_nodes()));
+      faults_.disable_node();
     }
     workload_.set_cooperative(true);
     const SimulatedTime start_time = cluster_.get_time();

@@ -46,6 +46,25 @@ NetworkOptions draw_network_options(Random& random) {
   return options;
 }
 
+void compress_time(RunOptions& options, Random& random) {
+  options.time_scale = random.draw_choice({0.02, 0.05, 0.1});
+  options.round_count = random.draw_integer(3, 8);
+  options.fault_period = options.scale_duration(random.draw_duration(4s, 16s));
+  options.mean_fault_interval = options.scale_duration(options.mean_fault_interval);
+  options.volume_count = 1;
+  Tuning& tuning = options.cluster.tuning;
+  tuning.election_timeout = random.draw_duration(80ms, 200ms);
+  tuning.heartbeat_interval = tuning.election_timeout / 4;
+  tuning.tick_interval = tuning.election_timeout / 8;
+  tuning.max_follower_lag_pages = random.draw_log_uniform(2, 32);
+  tuning.max_retained_pages = tuning.max_follower_lag_pages;
+  tuning.copy_chunk_pages = random.draw_log_uniform(1, 8);
+  NetworkOptions& network = options.cluster.network;
+  network.min_latency = random.draw_duration(50us, 500us);
+  network.max_latency = network.min_latency * random.draw_log_uniform(1, 8);
+  network.bytes_per_second = std::max(network.bytes_per_second, 100e6);
+}
+
 }  // namespace
 
 RunOptions draw_run_options(std::uint64_t seed) {
@@ -84,6 +103,10 @@ RunOptions draw_run_options(std::uint64_t seed) {
     cluster.tuning = {.scrub_pages_per_second = 200};
     cluster.network.bytes_per_second = std::max(cluster.network.bytes_per_second, 200e6);
   }
+  if (!options.is_heavy && options.fault_profile != FaultProfile::kWarmRestart &&
+      random.draw_boolean(0.4)) {
+    compress_time(options, random);
+  }
   return options;
 }
 
@@ -96,7 +119,7 @@ std::string format_run_options(const RunOptions& options) {
       "max_follower_lag_pages={} max_retained_pages={} max_peer_queue_bytes={} "
       "max_client_queue_bytes={} max_waiting_bytes={} copy_chunk_pages={} max_latency={}s "
       "has_retransmission_backoff={} dead_timeout={}s cell_size={} is_heavy={} "
-      "has_faulty_memory={}",
+      "has_faulty_memory={} time_scale={}",
       static_cast<int>(options.fault_profile), cluster.has_root, cluster.node_count,
       cluster.failure_domain_count, options.volume_count, cluster.max_clock_rate_error,
       to_seconds(tuning.election_timeout), tuning.max_uncommitted_pages,
@@ -104,7 +127,7 @@ std::string format_run_options(const RunOptions& options) {
       tuning.max_client_queue_bytes, tuning.max_waiting_bytes, tuning.copy_chunk_pages,
       to_seconds(cluster.network.max_latency), cluster.network.has_retransmission_backoff,
       to_seconds(cluster.control_tuning.dead_timeout), cluster.control_tuning.cell_size,
-      options.is_heavy, options.has_faulty_memory);
+      options.is_heavy, options.has_faulty_memory, options.time_scale);
 }
 
 }  // namespace ramvol::sim

@@ -24,6 +24,9 @@ struct RunOptions {
   std::size_t round_count = 1;  // A round is a period of faults, then a check of progress.
   Duration fault_period{};
   Duration mean_fault_interval{};
+  // Scales think times and the usual duration of faults. A small value makes them overlap with
+  // writes, copy passes and elections far more often.
+  double time_scale = 1;
   std::size_t client_count = 1;
   std::size_t volume_count = 1;
   // Full volumes take the whole capacity of the segments, and large batches fill their log pools.
@@ -31,6 +34,10 @@ struct RunOptions {
   // Bits flip in the segment of node 0. No other node loses its anchor, as that would be a second
   // loss in the same group.
   bool has_faulty_memory = false;
+
+  [[nodiscard]] Duration scale_duration(Duration duration) const {
+    return std::chrono::duration_cast<Duration>(duration * time_scale);
+  }
 };
 
 RunOptions draw_run_options(std::uint64_t seed);

@@ -15,8 +15,8 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
-#include "base/coverage.h"
 #include "sim/random/random_run.h"
+#include "sim/runtime/rare_branches.h"
 
 namespace ramvol::sim {
 namespace {
@@ -42,8 +42,6 @@ struct SharedState {
   std::array<Branch, kMaxBranchCount> branches;
 };
 
-absl::flat_hash_set<const char*> reached_branches;  // By the worker's present seed.
-
 void count_branch(SharedState& state, const char* name) {
   for (SharedState::Branch& branch : state.branches) {
     const char* existing_name = nullptr;
@@ -68,7 +66,8 @@ void report_failure(SharedState& state, std::uint64_t seed, std::string_view mes
   // Freed memory stays in the process, so that the next seed does not fault it in again.
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(kGiB));
   mallopt(M_MMAP_THRESHOLD, static_cast<int>(32 * kMiB));
-  rare_branch_observer = [](const char* name) { reached_branches.insert(name); };
+  absl::flat_hash_set<const char*> reached_branches;  // By the present seed.
+  const RareBranchListener listener([&](const char* name) { reached_branches.insert(name); });
   for (std::size_t index = 0; state.failure_count < options.max_failure_count &&
                               (index = state.next_seed_index++) < seeds.size();) {
     const std::uint64_t seed = state.current_seeds[job_index] = seeds[index];

@@ -6,14 +6,11 @@
 namespace ramvol::sim {
 
 Workload::Workload(SimulatedCluster& cluster, const RunOptions& options, Random random)
-    : cluster_(cluster),
-      fault_profile_(options.fault_profile),
-      is_heavy_(options.is_heavy),
-      random_(random) {
+    : cluster_(cluster), options_(options), random_(random) {
   while (clients_.size() < options.client_count) {
     // Leadership follows a colocated writer, which would change the term.
     const bool is_colocated =
-        fault_profile_ != FaultProfile::kWarmRestart && random_.draw_boolean(0.4);
+        options_.fault_profile != FaultProfile::kWarmRestart && random_.draw_boolean(0.4);
     clients_.push_back(&cluster.add_client(
         {.data_client = {.skips_deadline_check = random_.draw_boolean(0.5)},
          .uses_initial_routes = random_.draw_boolean(0.3),
@@ -25,11 +22,13 @@ Workload::~Workload() = default;
 
 VolumeWorkload& Workload::add_volume(VolumeId volume_id) {
   const VolumeParameters& parameters = cluster_.get_volumes().at(volume_id).route.parameters;
-  VolumeWorkload& volume = volumes_.emplace_back(
-      VolumeWorkload{.volume_id = volume_id,
-                     .generator = RequestGenerator(random_.create_child(), parameters, is_heavy_),
-                     .max_think_time = is_heavy_ ? 20s : random_.draw_duration(1s, 6s),
-                     .may_be_deleted = parameters.ttl != Duration::zero()});
+  VolumeWorkload& volume = volumes_.emplace_back(VolumeWorkload{
+      .volume_id = volume_id,
+      .generator = RequestGenerator(random_.create_child(), parameters, options_.is_heavy),
+      .max_think_time =
+          options_.is_heavy ? 20s : options_.scale_duration(random_.draw_duration(1s, 6s)),
+      .abandon_probability = options_.time_scale < 1 ? 0 : random_.draw_choice({0.0, 0.15}),
+      .may_be_deleted = parameters.ttl != Duration::zero()});
   const auto add_actors = [&](auto create_actor, std::size_t count) {
     for (; count > 0; --count) {
       actors_.push_back(create_actor(
@@ -39,7 +38,7 @@ VolumeWorkload& Workload::add_volume(VolumeId volume_id) {
     }
   };
   const bool uses_file_system =
-      parameters.kind == VolumeKind::kFiles && !is_heavy_ && random_.draw_boolean(0.3);
+      parameters.kind == VolumeKind::kFiles && !options_.is_heavy && random_.draw_boolean(0.3);
   add_actors(uses_file_system ? create_file_writer : create_block_writer,
              random_.draw_integer(1, 3));
   add_actors(uses_file_system ? create_file_reader : create_block_reader,
@@ -75,7 +74,7 @@ void Workload::check_error(const VolumeWorkload& volume, const Error& error) con
     case ErrorCode::kExpired:
     case ErrorCode::kNoQuorum:
     case ErrorCode::kUnknownOutcome:
-      is_legitimate = fault_profile_ != FaultProfile::kWarmRestart || volume.may_be_deleted;
+      is_legitimate = options_.fault_profile != FaultProfile::kWarmRestart || volume.may_be_deleted;
       break;
     case ErrorCode::kLost:
       // Without a root, a client has only its own route to judge by.

@@ -22,6 +22,8 @@ struct VolumeWorkload {
   VolumeId volume_id{};
   RequestGenerator generator;
   Duration max_think_time{};
+  // Of ending an attachment without a release, which keeps the volume without a writer for long.
+  double abandon_probability = 0;
   std::vector<Actor*> actors;
 
   // Only if the actors use the file system.
@@ -48,8 +50,11 @@ class Workload {
   void restart_client(SimulatedClient& client);
 
   // While set, no writer abandons an attachment, and actors retry promptly.
-  void set_cooperative(bool is_cooperative) { is_cooperative_ = is_cooperative; }
-  [[nodiscard]] bool is_cooperative() const { return is_cooperative_; }
+  void set_cooperative(bool is_cooperative) {
+    cooperation_time_ = is_cooperative ? cluster_.get_time() : SimulatedTime::max();
+  }
+  [[nodiscard]] bool is_cooperative() const { return cooperation_time_ != SimulatedTime::max(); }
+  [[nodiscard]] SimulatedTime get_cooperation_time() const { return cooperation_time_; }
 
   // Makes each actor end after its present operations.
   void stop_actors() { is_stopping_ = true; }
@@ -64,13 +69,12 @@ class Workload {
 
  private:
   SimulatedCluster& cluster_;
-  FaultProfile fault_profile_;
-  bool is_heavy_;
+  const RunOptions& options_;
   Random random_;
   std::vector<SimulatedClient*> clients_;
   std::deque<VolumeWorkload> volumes_;
   std::vector<std::unique_ptr<Actor>> actors_;
-  bool is_cooperative_ = false;
+  SimulatedTime cooperation_time_ = SimulatedTime::max();
   bool is_stopping_ = false;
 };
 

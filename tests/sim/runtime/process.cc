@@ -224,7 +224,7 @@ void Process::run_step() {
 }
 
 bool Process::run_guarded(const std::function<void()>& action) {
-  scheduler_.set_log_source(host_.get_name());
+  scheduler_.set_running_host(host_.get_name());
   try {
     action();
     return true;

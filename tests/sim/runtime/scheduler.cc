@@ -17,7 +17,7 @@ class Scheduler::LogSink : public spdlog::sinks::base_sink<spdlog::details::null
 
  private:
   void sink_it_(const spdlog::details::log_msg& message) override {
-    scheduler_.trace_event(scheduler_.log_source_, "log: {}", message.payload);
+    scheduler_.trace_event(scheduler_.running_host_, "log: {}", message.payload);
   }
   void flush_() override {}
 

@@ -52,8 +52,9 @@ class Scheduler {
 
   [[nodiscard]] bool is_tracing(TraceLevel level) const { return trace_level_ >= level; }
 
-  // Names the source of the following production log lines.
-  void set_log_source(std::string_view name) { log_source_ = name; }
+  // The name of the host whose process is running, or ran last.
+  void set_running_host(std::string_view name) { running_host_ = name; }
+  [[nodiscard]] std::string_view get_running_host() const { return running_host_; }
 
   template <typename... Arguments>
   void trace_event(std::string_view source, fmt::format_string<Arguments...> format,
@@ -85,7 +86,7 @@ class Scheduler {
   void print_trace_line(std::string_view source, std::string_view text) const;
 
   TraceLevel trace_level_;
-  std::string_view log_source_;
+  std::string_view running_host_;
   SimulatedTime now_{};
   std::uint64_t next_sequence_ = 0;
   std::uint64_t fingerprint_ = 0;
