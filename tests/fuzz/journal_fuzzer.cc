@@ -89,8 +89,8 @@ std::string describe_tree(TestMount& mount) {
 void change_tree(TestMount& writer) {
   std::ignore = writer.get_free_pages();
   for (const DirectoryEntry& entry : writer.list(kRootInodeId)) {
-    std::ignore = writer.write(entry.inode_id, 1, "data");
-    std::ignore = writer.create("child", S_IFREG, entry.inode_id);
+    std::ignore = writer.write(entry.status.inode_id, 1, "data");
+    std::ignore = writer.create("child", S_IFREG, entry.status.inode_id);
     std::ignore = writer.call(&FileSystem::rename_entry, EntryName{kRootInodeId, entry.name},
                               EntryName{kRootInodeId, "renamed"}, RenameMode::kReplace);
   }

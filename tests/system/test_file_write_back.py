@@ -176,19 +176,9 @@ def test_failed_flush_fails_close_and_mount(cluster, writer):
 
 
 def test_failed_flush_fails_run_although_command_ignores_it(cluster, tmp_path):
-    script = f"echo started; until test -e {tmp_path}/go; do sleep 0.05; done; echo > {tmp_path}/m/f; true"
-    process, log_path = cluster.spawn(
-        "run",
-        "--write-back",
-        "--size",
-        "8MiB",
-        "--volume",
-        f"job:{tmp_path}/m",
-        "--",
-        "sh",
-        "-c",
-        script,
-    )
+    script = "echo started; until test -e $0/go; do sleep 0.05; done; echo > $0/m/f; true"
+    options = ("--write-back", "--size", "8MiB", "--volume", f"job:{tmp_path}/m")
+    process, log_path = cluster.spawn("run", *options, "--", "sh", "-c", script, tmp_path)
     wait_until(lambda: "started" in log_path.read_text(), "the command started")
     cluster.kill_anchors(*cluster.get_replica_nodes("job")[:2])
     (tmp_path / "go").touch()
