@@ -89,7 +89,8 @@ void ReadQueue::serve_read(const Requester& requester, const ClientRequest& requ
   }
   if (request.writer_term != WriterTerm{} &&
       !is_attachment_live(state, request.writer_term, request.attachment_id, state.applied_stamp)) {
-    responder_.send_response(requester, Verdict::kExpired);
+    // This needs the confirmation too: a deposed leader may not know the grant.
+    responder_.send_response(requester, Verdict::kExpired, {}, {}, flags);
     return;
   }
   ++context_.counters.read_count;

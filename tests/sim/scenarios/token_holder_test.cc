@@ -38,6 +38,25 @@ class TokenHolder : public testing::Test, protected GroupScenario {
   const Attachment other_writer = cluster.attach_writer(cluster.create_volume().value()).value();
 };
 
+TEST_F(TokenHolder, CannotWriteWithAReadOnlyToken) {
+  ASSERT_OK(writer.release_attachment());
+
+  const auto attachment =
+      add_token_holder(/*is_read_only=*/true).start_attach(volume_id, /*is_writer=*/true);
+
+  EXPECT_ERROR(attachment.wait_for_result(), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(TokenHolder, CannotAttachAnotherVolume) {
+  const VolumeId other_volume_id = cluster.create_volume().value();
+  SimulatedClient& client = add_token_holder(/*is_read_only=*/false);
+
+  for (const bool is_writer : {false, true}) {
+    EXPECT_ERROR(client.start_attach(other_volume_id, is_writer).wait_for_result(),
+                 ErrorCode::kPermissionDenied);
+  }
+}
+
 TEST_F(TokenHolder, CannotBlockTheWriterWithTheHighestSequenceNumber) {
   RawConnection connection(add_token_holder(/*is_read_only=*/false), node_a);
   ClientRequest request = create_request(RequestType::kWrite);
