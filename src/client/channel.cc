@@ -17,6 +17,8 @@ constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 25ms;
 constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;  // On one connection, over all channels.
 constexpr std::uint64_t kProbeCallId = 0;
+// In the attempt of the probe to a witness, whose tag is otherwise that of the read.
+constexpr std::uint64_t kWitnessAttemptBit = std::uint64_t{1} << 63;
 
 bool is_any_call(const Call& /*call*/) { return true; }
 
@@ -131,6 +133,7 @@ std::uint8_t Channel::ask_witness(CallTag tag, const Call& call) {
     return 0;
   }
   witness_.start_read(tag, member->replica_id);
+  tag.attempt |= kWitnessAttemptBit;
   send_call(connection_id, *member, tag, {.request = {.type = RequestType::kProbe}},
             ClientRequest::kIsWitnessed);
   return ClientRequest::kIsWitnessed;
@@ -225,7 +228,12 @@ void Channel::handle_response(Reply reply) {
   if (call == nullptr) {
     return;
   }
+  // Without the flag, a witness has no such replica or runs a daemon that predates witnesses.
+  if ((response.tag.attempt & kWitnessAttemptBit) != 0 && !ReadWitness::is_half(response)) {
+    return;
+  }
   if (ReadWitness::is_half(response)) {
+    reply.response.tag.attempt &= ~kWitnessAttemptBit;
     const ReadWitness::State state = witness_.handle_half(reply);
     if (state == ReadWitness::State::kFailed) {
       lose_target();
