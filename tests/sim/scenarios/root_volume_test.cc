@@ -58,8 +58,8 @@ TEST_F(RootTest, ATokenLocatesOnlyItsOwnVolume) {
   const VolumeId own_id = create_volume("own")->volume_id;
   const VolumeId other_id = create_volume("other")->volume_id;
   SimulatedClient& job = cluster.add_client({.principal = {.token_volume_id = own_id}});
-  const auto call = [&](auto method, auto... arguments) {
-    return job.call_root(method, std::move(arguments)...).wait_for_result();
+  const auto call = [&](auto method, const auto&... arguments) {
+    return job.call_root(method, arguments...).wait_for_result();
   };
   EXPECT_OK(call(&RootClient::locate_volume, own_id));
   EXPECT_OK(call(&RootClient::find_volume, "own"));
