@@ -48,6 +48,7 @@ Result<std::unique_ptr<Segment>> Segment::open(MutableBytes memory, Incarnation 
   }
   RAMVOL_RETURN_IF_ERROR(validate_header(header, incarnation, memory.size()));
   segment->roll_back();
+  RAMVOL_CHECK(validate_header(header, incarnation, memory.size()), "the undo log is corrupt");
   ++segment->modify(header.generation);
   segment->commit();
   return segment;

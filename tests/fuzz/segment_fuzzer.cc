@@ -1,7 +1,6 @@
 // Recovers a valid segment in which the input has changed some bytes, and then reads, writes and
 // deletes its replicas. An error, a dropped replica or a failed check is a correct outcome. A
 // memory error, an endless loop or a wrong page is not.
-#include <cstdio>
 #include <map>
 #include <vector>
 
@@ -130,54 +129,60 @@ Image build_image(bool is_interrupted) {
   return image;
 }
 
-// Most of a segment is zero and unused, so each mutation is near a word that is not.
-void load_mutated_image(const Image& image, FuzzReader& reader) {
+bool is_in_undo_log(std::size_t offset) {
+  return offset - offsetof(FixedRegions, undo_log) < kUndoLogBytes ||
+         offset - offsetof(SegmentHeader, undo_bytes) < sizeof(SegmentHeader::undo_bytes);
+}
+
+// Most of a segment is zero and unused, so each mutation is near a word that is not. Returns
+// whether wrong contents are a violation: the undo log has no checksum (docs/guarantees.md).
+bool load_mutated_image(const Image& image, FuzzReader& reader) {
   std::memcpy(get_memory().data(), image.bytes.data(), image.bytes.size());
+  bool is_protected = true;
   for (int count = 0; count < kMaxMutationCount && !reader.is_empty(); ++count) {
     const std::size_t word_index = reader.read_record<std::uint16_t>();
-    const std::size_t offset = image.nonzero_offsets[word_index % image.nonzero_offsets.size()];
-    get_memory()[offset + reader.read_byte() % 32] ^= std::byte{reader.read_byte()};
+    const std::size_t offset =
+        image.nonzero_offsets[word_index % image.nonzero_offsets.size()] + reader.read_byte() % 32;
+    get_memory()[offset] ^= std::byte{reader.read_byte()};
+    is_protected &= !is_in_undo_log(offset);
   }
+  return is_protected;
 }
 
-// Returns whether the replica served all its pages.
-bool compare_contents(DataPlane& data_plane, VolumeId volume_id, const Contents& expected) {
+struct ServedCounts {
+  std::size_t correct_count = 0;
+  std::size_t wrong_count = 0;
+};
+
+void compare_contents(DataPlane& data_plane, VolumeId volume_id, const Contents& expected,
+                      ServedCounts& counts) {
   Contents contents;
-  if (!data_plane.get_leadership(volume_id) ||
-      !data_plane.scan_pages(volume_id, [&](auto stream_id, auto offset, Bytes page) {
+  if (data_plane.get_leadership(volume_id) &&
+      data_plane.scan_pages(volume_id, [&](auto stream_id, auto offset, Bytes page) {
         contents[{stream_id, offset / kPageSize}] = to_string_view(page);
       })) {
-    return false;
+    ++(contents == expected ? counts.correct_count : counts.wrong_count);
   }
-  if (contents != expected) {
-    fmt::print(stderr, "volume_id={} serves wrong contents\n", volume_id);
-    std::abort();
-  }
-  return true;
 }
 
-// Returns the number of replicas that served all their pages before and after a write.
-std::size_t run_daemon(const Image& image, IsolatedRuntime& runtime) {
+void run_daemon(const Image& image, IsolatedRuntime& runtime, ServedCounts& counts) {
   const auto data_plane = open_data_plane(runtime);
   if (!data_plane) {
-    return 0;
+    return;
   }
   runtime.run_polls(2);
-  std::size_t served_count = 0;
   for (auto [volume_id, contents] : image.contents) {
-    if (compare_contents(**data_plane, volume_id, contents)) {
-      // A replica that could not store this write keeps its contents, because they are the same.
-      propose_pages(**data_plane, volume_id, 4, volume_id == kVolumeIds[0] ? 20 : 30, contents);
-      runtime.run_polls(1);
-      served_count += compare_contents(**data_plane, volume_id, contents) ? 1 : 0;
-    }
+    compare_contents(**data_plane, volume_id, contents, counts);
+    // The write repeats the present contents, so they hold whether or not it is applied.
+    propose_pages(**data_plane, volume_id, 4, volume_id == kVolumeIds[0] ? 20 : 30, contents);
+    runtime.run_polls(1);
+    compare_contents(**data_plane, volume_id, contents, counts);
   }
   std::ignore = (*data_plane)->load_node_record();
   for (const VolumeId volume_id : kVolumeIds) {
     (*data_plane)->delete_replica(volume_id, ReplicaId{1});
   }
   runtime.run_polls(4);
-  return served_count;
 }
 
 }  // namespace
@@ -193,18 +198,20 @@ void fuzz_input(Bytes input) {
   FuzzReader reader(input);
   const Image& image = kImages[reader.read_byte() % 2];
   const bool is_mutated = !reader.is_empty();
-  load_mutated_image(image, reader);
+  const bool is_protected = load_mutated_image(image, reader);
   IsolatedRuntime runtime = image.runtime;
-  std::size_t served_count = 0;
+  ServedCounts counts;
   for (int start_count = 0; start_count < kMaxStartCount; ++start_count) {
     try {
-      served_count = run_daemon(image, runtime);
+      run_daemon(image, runtime, counts);
       break;
     } catch (const DaemonExit&) {
       continue;  // As the anchor does.
     }
   }
-  RAMVOL_CHECK(is_mutated || served_count == kVolumeIds.size());
+  // These two throw out of the fuzzer, which reports that as a crash.
+  RAMVOL_CHECK(!is_protected || counts.wrong_count == 0);
+  RAMVOL_CHECK(is_mutated || counts.correct_count == 2 * kVolumeIds.size());
 }
 
 }  // namespace ramvol

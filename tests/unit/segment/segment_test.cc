@@ -43,6 +43,14 @@ TEST(Segment, RefusesAnotherIncarnation) {
   EXPECT_FALSE(Segment::open(test.get_memory(), {9, 9}, {}));
 }
 
+TEST(SegmentDeathTest, StopsIfTheUndoLogRestoresAnImpossibleHeader) {
+  TestSegment test;
+  test.segment->modify(test.segment->get_header().slot_count);
+  test.get_memory()[offsetof(FixedRegions, undo_log) + 4] = std::byte{1};
+
+  EXPECT_DEATH(test.recover_segment(), "the undo log is corrupt");
+}
+
 TEST(LogStore, RecoversAfterRemovalsAtBothEnds) {
   TestSegment test;
   for (int number = 2; number <= 300; ++number) {
