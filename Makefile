@@ -4,6 +4,8 @@
 # make bench   Compares ramvol with its peers, as root. BENCH_OPTIONS go to bench/compare.py.
 # make package Builds $(BUILD)/ramvol_VERSION_ARCH.deb.
 # make lint    Runs clang-format, clang-tidy, flake8, mypy and shellcheck.
+# make fuzz    Runs each fuzzer for FUZZ_SECONDS, with Clang, ASan and UBSan.
+# make planted-bugs  Checks that the tests catch each bug in tests/planted_bugs, or those in BUGS.
 # Each installs the Debian packages that it lacks. SANITIZE=address,undefined or SANITIZE=thread
 # builds with sanitizers, in a directory of its own.
 
@@ -11,6 +13,7 @@ SANITIZE ?=
 comma := ,
 BUILD ?= build$(if $(SANITIZE),-$(subst $(comma),-,$(SANITIZE)))
 PYTHON := /usr/bin/python3
+FUZZ_SECONDS ?= 30
 
 # A compiler takes up to 1 GiB. A system test mostly waits for timeouts, and takes up to 2 GiB.
 core_count := $(shell nproc)
@@ -19,7 +22,7 @@ get_minimum = $(shell echo $$(( $(1) < $(2) ? $(1) : $(2) )))
 JOBS ?= $(call get_minimum,$(core_count),$(memory_gib) + 1)
 TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
 
-.PHONY: all demo test package bench bench-programs lint clean
+.PHONY: all demo test package bench bench-programs lint fuzz planted-bugs clean
 .NOTPARALLEL:
 
 all:
@@ -53,6 +56,17 @@ bench: bench-programs
 lint: all
 	@scripts/install-packages demo test lint
 	scripts/lint $(BUILD) $(JOBS)
+
+fuzz:
+	@scripts/install-packages build fuzz
+	@test -f build-fuzz/build.ninja || CC=clang-19 CXX=clang++-19 \
+	  cmake -G Ninja -B build-fuzz -DSANITIZE=address,undefined,fuzzer-no-link
+	cmake --build build-fuzz --parallel $(JOBS) --target fuzzers
+	tests/fuzz/run_fuzzers.sh build-fuzz $(FUZZ_SECONDS) $(JOBS)
+
+planted-bugs:
+	@scripts/install-packages build demo test
+	@$(PYTHON) tests/planted_bugs/run.py --jobs $(JOBS) $(BUGS)
 
 clean:
 	rm -rf $(BUILD)

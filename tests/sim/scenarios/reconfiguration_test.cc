@@ -58,6 +58,25 @@ TEST_F(Reconfiguration, WaitsForTheNoOpOfANewLeader) {
   EXPECT_EQ(cluster.get_configuration(volume_id).find_member(first_learner.replica_id), nullptr);
 }
 
+// The leader and the new voter are a majority of the new voters, and B and C of the old ones.
+TEST_F(Reconfiguration, CommitsNothingWithoutAMajorityOfTheOldVoters) {
+  SimulatedNode& node_d = cluster.get_node(3);
+  bool is_change_sent = false;
+  filter_frames(
+      FrameAction::kDrop, [&](const Host& source, const Host& destination, const Frame& frame) {
+        is_change_sent |= parse_configuration_entry(frame).value_or(Configuration{}).version == 3;
+        return is_change_sent && &source == &node_a &&
+               (&destination == &node_b || &destination == &node_c);
+      });
+  request_replacement(node_a, 1, ReplicaId{3}, *cluster.create_joining_replica(volume_id, node_d));
+  ASSERT_TRUE(cluster.wait_until([&] { return is_change_sent; }));
+
+  const auto write = writer.start_write(0, "only on A and D");
+  cluster.advance_time(500ms);
+
+  EXPECT_FALSE(write.is_ready());
+}
+
 // Moves `replica_id` to node 3, and fails one node as configuration `version` is first sent.
 void fail_node_during_move(ReplicaId replica_id, std::uint64_t version, std::size_t node_index,
                            bool is_anchor_lost) {
