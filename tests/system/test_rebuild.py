@@ -127,8 +127,9 @@ def test_rebuild_with_survivors_85_percent_full(start_cluster, is_full_size):
             cluster.wait_until_settled()
             healthy_time = read_clock()
 
-    for node in cluster.list_nodes():  # A daemon whose segment overflowed would have restarted.
-        assert node["generation"] == initial_nodes[node["name"]]["generation"]
+    for name in set(initial_nodes) - {victim}:  # An overflow would have restarted the daemon.
+        assert cluster.get_daemon(name).pid == initial_nodes[name]["daemon_pid"]
+        assert cluster.get_node(name)["generation"] == initial_nodes[name]["generation"]
     assert_within_capacity(cluster)
     stored_data.assert_intact()
     assert_replicas_agree(cluster, hot_volumes)

@@ -40,7 +40,11 @@ def test_upgrade_during_churn_and_rebuild_changes_no_term(start_cluster, is_full
     with run_checked_load(cluster, volumes):
         # The elections that this causes precede the upgrade. The rebuild runs during it.
         cluster.kill_anchors(victim)
-        wait_until(lambda: cluster.get_node(victim)["state"] != "up", f"{victim} was suspected")
+        wait_until(
+            lambda: [node["name"] for node in cluster.list_nodes() if node["state"] != "up"]
+            == [victim],
+            f"only {victim} was suspected",
+        )
         for name in all_volumes:
             wait_until(lambda: cluster.get_leader(name) != victim, f"{name} had failed over")
         initial_terms = get_raft_terms(cluster, all_volumes)
