@@ -63,6 +63,9 @@ Result<void> run_nbd(CommandContext& context, const NbdOptions& options) {
   std::vector<char*> argument_pointers(arguments.size() + 1, nullptr);
   std::ranges::transform(arguments, argument_pointers.begin(),
                          [](std::string& argument) { return argument.data(); });
+#ifdef RAMVOL_SANITIZER_RUNTIME
+  setenv("LD_PRELOAD", RAMVOL_SANITIZER_RUNTIME, /*replace=*/1);
+#endif
   execvp(argument_pointers[0], argument_pointers.data());
   return make_system_error("cannot run nbdkit, which the package nbdkit provides");
 }

@@ -19,6 +19,8 @@ from harness.waiting import wait_until
 
 JsonObject = dict[str, Any]
 
+CRASH_PATTERN = r"ended on signal (4|6|7|8|11) |SUMMARY: \w+Sanitizer: .*|: runtime error: .*"
+
 
 class Cluster:
     """The nodes of `ramvol cluster up`. The fault methods also work without the root group."""
@@ -52,10 +54,10 @@ class Cluster:
             process.wait()
 
     def assert_no_crash(self) -> None:
-        """Assert that no daemon aborted or faulted. Its restart would hide that from a test."""
+        """Assert that no process crashed or has a sanitizer report. A restart would hide that."""
         for log_path in self.directory.glob("*.log"):
             text = log_path.read_text(errors="replace")
-            if crash := re.search(r"ended on signal (4|6|7|8|11) ", text):
+            if crash := re.search(CRASH_PATTERN, text):
                 raise AssertionError(f"{log_path.name}: {text[: crash.end()][-2000:]}")
 
     def use_config(self, config_path: Path) -> "Cluster":

@@ -1,0 +1,84 @@
+# Planted bugs
+
+## Problem
+
+Tens of thousands of random seeds passed. That shows little unless the same tests fail on code that
+is wrong. So we broke one rule at a time, and looked at what noticed.
+
+## Form
+
+| Option | Verdict |
+|---|---|
+| Switches in the production code | One build, but every rule would carry its own violation, on the hot path too. |
+| A mutation tool | Not tried. Most mutants break liveness at once, and the rules that matter need edits that no operator makes. |
+| Patches with three lines of context | Any nearby edit makes them stale. |
+| **Patches with only the context that makes them unique** | Chosen. Most are one line. `make test` notices a stale one in 0.2 s. |
+
+Each patch names one check and the output that it must produce, and the check must pass without the
+patch. The expected output matters: the first version of `skip_joint_configuration` was "caught" by
+a test that merely waited for a third configuration entry.
+
+## Results
+
+For each bug we first ran the scenarios that need no root group, and seeds 0 to 599 (40 to 100 s on
+one loaded core). The last column is the first failing seed; it changes with every change of the
+simulator. Every named scenario or unit test fails within 0.05 s, a system test within 0.6 s, and the
+random seeds within 1.1 s on four cores. A whole run takes about 4 minutes, nearly all of it compiling.
+
+| Bug | Named check | First failing seed |
+|---|---|---|
+| `acknowledge_before_majority` | `Fencing.NeverCompletesAWriteThatOnlyTheDeposedLeaderStored` | 0 |
+| `send_before_publishing` | `WarmRestart.CommitsUncommittedEntriesInTheSameTermWithoutANewWrite` | 0 |
+| `forget_vote_on_restart` | `WarmRestart.DoesNotVoteTwiceInOneTerm` (repaired) | none |
+| `anchor_keeps_identity` | `test_anchor.py` | not simulated |
+| `answer_for_previous_incarnation` | `MajorityLoss.IsReportedWhenTheRootIsLostToo` | none |
+| `skip_expiry_check` | `Fencing.RefusesAWriteAfterTheLapseAlthoughNoSuccessorExists` | 13 |
+| `reset_expiry_on_election` | `Fencing.RefusesAWriteAfterTheLapseAlthoughNoSuccessorExists` | 13 |
+| `read_without_confirmation` | `Reads.FailOnALeaderWhoseClockWasFrozen` | 305 |
+| `accept_previous_generation` | `Reads.AreNotConfirmedByRepliesToThePreviousDaemon` | none |
+| `deduplicate_by_high_water_mark` | `WarmRestart.RepeatsARefusalThatALaterSuccessFollowed` | 3 |
+| `omit_absent_ranges` | `PageState.LosesTheDiscardedPagesInACopyPass` (new) | 2 |
+| `reuse_page_of_queued_send` | `PageState.KeepsAFreedPageUntilItsSendIsFlushed` (new) | 38 |
+| `cache_negative_lookup_in_reader` | Random seeds | 0 |
+| `cache_negative_lookup_in_kernel` | `test_file_coherence.py` | not simulated |
+| `commit_entry_of_earlier_term` | `CommitRules.DoNotCommitAnEntryOfAnEarlierTermThatAMajorityHolds` (new) | none |
+| `read_before_no_op` | `CommitRules.ServeNoReadBeforeTheNoOpOfTheSuccessorCommits` (new) | 212 |
+| `skip_joint_configuration` | `Reconfiguration.CommitsNothingWithoutAMajorityOfTheOldVoters` (new) | none |
+| `vote_for_shorter_log` | `Elections.SucceedWhenOneSurvivorHasTheHigherTermAndTheOtherTheLongerLog` | 13 |
+| `ignore_copy_floor` | `PageState.IsNotWholeUntilTheLogIsReplayedOverTheCopy` (new) | none |
+| `copy_without_source_term` | `CopyTarget.AdoptsTheTermOfItsSource` (new) | none |
+| `trust_group_time_alone` | `CommitRules.AdmitNoSuccessorEarlyAfterAJumpInGroupTime` (new) | none |
+| `expose_partly_applied_batch` | `InterruptedApply.IsCompletedByRecovery` (new) | none |
+| `confirm_follower_read_alone` | `FiveVoters.ServeNoReadThroughAFollowerOfADeposedLeader` (new) | none |
+| `serve_corrupt_page` | `PageState.IsRepairedBeforeAPartOfACorruptPageIsServed` (new) | 55 |
+| `repair_with_another_version` | `PageState.IsNotRepairedWithAnotherVersionOfThePage` (new) | none |
+| `keep_bytes_of_reused_page` | Random seeds | 0 |
+| `report_timeout_as_refusal` | `CommitRules.ReportAWriteWithoutAResponseAsUnknown` (new) | 44 |
+| `commit_unmatched_entries` | Random seeds | 0 |
+| `apply_write_after_gap` | `AttachmentTest.RepeatsEachVerdictAlsoAfterATakeover` | 100 |
+| `leak_truncated_pages` | `Fencing.KeepsALiveWriterAttachedThroughALongPauseOfTheLeader` | 20 |
+| `write_with_read_only_token` | `TokenHolder.CannotWriteWithAReadOnlyToken` (new) | none |
+| `read_with_token_of_other_volume` | `TokenHolder.CannotAttachAnotherVolume` (new) | none |
+| `replay_create_command` | `CommitRules.CreateNoReplicaFromARepeatedCommand` (new) | none |
+| `renew_from_arrival` | `AttachmentTest.CountsARenewalFromTheEarlierOfItsEstimateAndStamp` | none |
+| `read_under_lapsed_attachment` | `CommitRules.RefuseTheReadOfAWriterThatHasASuccessor` (new) | none |
+| `answer_from_previous_leadership` | Random seeds | 56 |
+| `ignore_term_of_witness` | `CommitRules.ServeNoReadThatAWitnessWithALaterTermContradicts` (new) | none |
+| `witness_in_old_configuration` | `CommitRules.ServeNoReadThatARemovedVoterWitnesses` (new) | 551 |
+
+## What we learned
+
+- **600 random seeds missed 17 of the 36 simulated bugs, and 14 of those had no scenario that failed
+  for the right reason.** (We did not run the system tests on them; two concern tokens, which those
+  cover.) Random faults find the bugs that one fault exposes. These need three or four faults in a
+  fixed order, or leave a wrong state that heals before anyone reads it. Their new scenarios stop the
+  group in that state and inspect it.
+- The scenario for a forgotten vote could not fail. After the restart, the first candidate repeated
+  its request before the second one, and so restored the vote.
+- No test had ever resumed an apply. Two different bugs in that code left the fingerprint of 600 seeds
+  unchanged. Even a write of 1 MiB is one transaction; it takes many insertions at the front of a leaf.
+- Restarting an interrupted batch from its first operation changes no result that we could construct,
+  because replay is idempotent. We dropped that patch.
+- Our first `reuse_page_of_queued_send` reordered the steps of `Replica::process()` and survived: the
+  sends of those steps never refer to a page that is freed and allocated before the flush. Only a
+  response from a frame handler (a witnessed read, a repair, a salvage) needs the delayed reuse.
