@@ -80,6 +80,12 @@ bool Leader::can_append(std::size_t piece_count) const {
   if (piece_count == 0) {
     return pages < max_pages + kMaxBatchBytes / kPageSize * 4;
   }
+  // After an election, a follower must store the whole uncommitted log before any of it commits.
+  // Leaders on nearly full nodes therefore keep it short, and leave room for each other's entries.
+  if (pages >= state_.store.pages.get_available_count() / 8 ||
+      !log.has_space(piece_count + kMaxBatchBytes / kPageSize)) {
+    return false;
+  }
   return pages < max_pages && std::ranges::none_of(
                                   progresses_,
                                   [&](const Progress& progress) {

@@ -196,6 +196,11 @@ bool Replica::apply_committed_entries() {
 
 void Replica::release_log() {
   LogStore& log = store_.log;
+  // A copying replica never applies its old log, and needs the memory. It keeps the last position.
+  if (store_.is_copying()) {
+    log.remove_through(log.get_last_index());
+    return;
+  }
   const LogIndex applied_index = store_.get_applied_index();
   if (log.get_base_index() >= applied_index) {
     return;

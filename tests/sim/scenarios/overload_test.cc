@@ -1,5 +1,6 @@
 // Writers that offer more than their group can take. They are slowed down, and nothing fails.
 #include "sim/check/payload_pool.h"
+#include "sim/runtime/rare_branches.h"
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
@@ -33,6 +34,108 @@ TEST(Overload, AWriteDoesNotTimeOutWhileEarlierWritesSucceed) {
                           .network = {.min_latency = 25ms, .max_latency = 25ms}});
 
   EXPECT_GT(run_pipelined_writes(scenario, 256), DataClientOptions{}.operation_timeout);
+}
+
+TEST(Overload, AReplicaFreesItsOldLogBeforeItCopies) {
+  GroupScenario scenario({.tuning = {.max_retained_pages = 8}},
+                         {.size_bytes = 2 * kMiB, .kind = VolumeKind::kBlock});
+  SimulatedCluster& cluster = scenario.cluster;
+  const auto get_used_bytes = [&] {
+    return scenario.node_a.get_data_plane()->get_segment_usage().used_bytes;
+  };
+  scenario.partition_from_peers(scenario.node_a);
+  const auto write = scenario.writer.start_write(0, std::string(2 * kMiB, 'x'));
+  ASSERT_OK(write.wait_for_result());  // Through the next leader. A keeps its uncommitted entry.
+  cluster.advance_time(1s);
+  ASSERT_GT(get_used_bytes(), 2 * kMiB);
+  scenario.filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
+    return frame.type == FrameType::kCopyRequest;
+  });
+
+  scenario.network.heal_partitions();
+
+  // Such logs could otherwise fill the segment, so that no copy could store a page.
+  EXPECT_TRUE(cluster.wait_until([&] { return get_used_bytes() < 64 * kKiB; }));
+  scenario.clear_frame_filter();
+  EXPECT_TRUE(cluster.poll_until([&] { return cluster.is_converged(scenario.volume_id); }, 10s));
+}
+
+TEST(Overload, TwoLeadersOnFullNodesLeaveRoomForEachOthersEntries) {
+  constexpr std::uint64_t kVolumeBytes = 4400 * kKiB;  // Three fill the smallest segment.
+  SimulatedCluster cluster({});
+  Random random(1);
+  const auto start_write = [&](const Attachment& writer, std::uint64_t offset, std::size_t length) {
+    return writer.start_write(offset, to_string_view(draw_payload(random, length)));
+  };
+  std::vector<Attachment> writers;
+  for (const std::size_t leader_index : {0, 1, 2}) {
+    const std::vector node_indexes{leader_index, (leader_index + 1) % 3, (leader_index + 2) % 3};
+    const auto volume_id = cluster.create_volume(
+        {.size_bytes = kVolumeBytes, .kind = VolumeKind::kBlock, .node_indexes = node_indexes});
+    writers.push_back(cluster.attach_writer(*volume_id).value());
+    for (std::uint64_t offset = 0; offset < kVolumeBytes; offset += kVolumeBytes / 4) {
+      ASSERT_OK(start_write(writers.back(), offset, kVolumeBytes / 4).wait_for_result());
+    }
+  }
+  cluster.advance_time(1s);
+  cluster.get_node(2).kill_anchor();
+  cluster.advance_time(1s);
+
+  // After the elections, neither log commits until the other node has stored all of it.
+  cluster.get_network().partition_hosts(cluster.get_node(0), cluster.get_node(1));
+  std::vector<PendingResult<WriteResult>> writes;
+  while (writes.size() < 16) {
+    writes.push_back(start_write(writers[writes.size() % 2], 0, 1 * kMiB));
+  }
+  cluster.advance_time(2s);
+  cluster.get_network().heal_partitions();
+
+  for (const auto& write : writes) {
+    EXPECT_OK(write.wait_for_result());
+  }
+  EXPECT_OK(cluster.check_consistency());
+}
+
+TEST(Overload, AFollowerWithoutFreePagesCatchesUpLater) {
+  constexpr std::size_t kGroupCount = 6;
+  SimulatedCluster cluster({.node_count = kGroupCount + 2});
+  SimulatedNode& shared_follower = cluster.get_node(kGroupCount);
+  SimulatedNode& absent_follower = cluster.get_node(kGroupCount + 1);
+  std::vector<Attachment> writers;
+  for (std::size_t leader_index = 0; leader_index < kGroupCount; ++leader_index) {
+    const auto volume_id =
+        cluster.create_volume({.size_bytes = 2 * kMiB,
+                               .kind = VolumeKind::kBlock,
+                               .node_indexes = {leader_index, kGroupCount, kGroupCount + 1}});
+    writers.push_back(cluster.attach_writer(*volume_id).value());
+  }
+  Random random(1);
+  const std::string_view data = to_string_view(draw_payload(random, 2 * kMiB));
+  for (const Attachment& writer : writers) {
+    ASSERT_OK(writer.write_bytes(0, data));
+  }
+  cluster.advance_time(1s);
+  bool is_follower_full = false;
+  const RareBranchListener listener(
+      [&](std::string_view name) { is_follower_full |= name == "raft.follower_full"; });
+
+  // Nothing commits, so the follower stores the entries of all groups until it is full.
+  absent_follower.stop_daemon();
+  cluster.get_network().set_frame_filter([&](const Host& source, const Host&, const Frame&) {
+    return &source == &shared_follower ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  std::vector<PendingResult<WriteResult>> writes;
+  while (writes.size() < 2 * kGroupCount) {
+    writes.push_back(writers[writes.size() % kGroupCount].start_write(0, data));
+  }
+  cluster.advance_time(500ms);
+  cluster.get_network().set_frame_filter({});
+
+  EXPECT_TRUE(is_follower_full);
+  for (const auto& write : writes) {
+    EXPECT_OK(write.wait_for_result());
+  }
+  EXPECT_OK(cluster.check_consistency());
 }
 
 }  // namespace
