@@ -25,6 +25,9 @@ void ReplicaChecker::check_statuses(SimulatedNode& node) {
       check_status(node, *status);
     }
   }
+  if (node.has_flipped_bit()) {
+    mark_missing_replicas(node);
+  }
 }
 
 void ReplicaChecker::check_contents(SimulatedNode& node) {
@@ -66,18 +69,21 @@ const Configuration& ReplicaChecker::get_configuration(VolumeId volume_id) const
              : group->second.configurations.rbegin()->second;
 }
 
-bool ReplicaChecker::is_corrupt(const SimulatedNode& node, VolumeId volume_id,
-                                ReplicaId replica_id) const {
+bool ReplicaChecker::is_corrupt(VolumeId volume_id, ReplicaId replica_id) const {
   const auto& replicas = groups_.at(volume_id).replicas;
   const auto replica = replicas.find(replica_id);
-  if (replica == replicas.end()) {
-    return false;
+  return replica != replicas.end() && replica->second.status.is_corrupt;
+}
+
+// Recovery deletes a replica whose identity is corrupt, without ever reporting it.
+void ReplicaChecker::mark_missing_replicas(const SimulatedNode& node) {
+  for (auto& [volume_id, group] : groups_) {
+    const ReplicaId present_id = node.get_status(volume_id).value_or(ReplicaStatus{}).replica_id;
+    for (auto& [replica_id, replica] : group.replicas) {
+      replica.status.is_corrupt |=
+          replica.incarnation == node.get_incarnation() && replica_id != present_id;
+    }
   }
-  // Recovery deletes a replica whose identity is corrupt.
-  const bool is_missing =
-      node.has_flipped_bit() && node.get_data_plane() != nullptr &&
-      node.get_status(volume_id).value_or(ReplicaStatus{}).replica_id != replica_id;
-  return is_missing || replica->second.status.is_corrupt;
 }
 
 void ReplicaChecker::check_status(const SimulatedNode& node, const ReplicaStatus& status) {

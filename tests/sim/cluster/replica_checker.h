@@ -24,8 +24,7 @@ class ReplicaChecker {
   [[nodiscard]] std::vector<VolumeId> list_groups() const;
   // Returns the latest committed configuration that any replica has shown, or an empty one.
   [[nodiscard]] const Configuration& get_configuration(VolumeId volume_id) const;
-  [[nodiscard]] bool is_corrupt(const SimulatedNode& node, VolumeId volume_id,
-                                ReplicaId replica_id) const;
+  [[nodiscard]] bool is_corrupt(VolumeId volume_id, ReplicaId replica_id) const;
 
  private:
   struct ReplicaRecord {
@@ -40,6 +39,7 @@ class ReplicaChecker {
     std::map<LogIndex, std::uint64_t> digests;
   };
 
+  void mark_missing_replicas(const SimulatedNode& node);
   void check_status(const SimulatedNode& node, const ReplicaStatus& status);
 
   VolumeDirectory& volumes_;

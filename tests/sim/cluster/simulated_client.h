@@ -64,6 +64,8 @@ class SimulatedClient : public Host {
                   ClientOptions options);
   ~SimulatedClient() override;
 
+  [[nodiscard]] const ClientOptions& get_options() const { return options_; }
+
   // SIGKILL, followed by a new process without attachments. Pending operations never complete.
   void restart_client();
   [[nodiscard]] std::uint64_t get_restart_count() const { return restart_count_; }

@@ -172,8 +172,7 @@ RaftTerm SimulatedCluster::get_raft_term(VolumeId volume_id) {
 }
 
 bool SimulatedCluster::is_member_lost(VolumeId volume_id, const Member& member) {
-  const SimulatedNode* node = find_node(member);
-  return node == nullptr || replica_checker_.is_corrupt(*node, volume_id, member.replica_id);
+  return find_node(member) == nullptr || replica_checker_.is_corrupt(volume_id, member.replica_id);
 }
 
 std::size_t SimulatedCluster::count_lost_members(VolumeId volume_id) {

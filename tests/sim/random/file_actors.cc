@@ -12,6 +12,7 @@ namespace ramvol::sim {
 namespace {
 
 const Caller kRootCaller;
+const Caller kDeferringCaller{.defers_acknowledgement = true};  // Only matters with write-back.
 
 EntryName get_entry_name(std::size_t file_index) {
   return {kRootInodeId, fmt::format("file-{}", file_index)};
@@ -54,7 +55,10 @@ class FileActor : public Actor, private Poller {
   void read_file(std::size_t file_index, const std::function<void(File)>& callback) {
     const auto check_file = [=, this,
                              min_version = volume_.files[file_index].get_min_version()](File file) {
-      if (!volume_.files[file_index].observe_content(min_version, file.content)) {
+      // Write-back reads assume a clock that counts the pauses of the process.
+      const bool may_be_stale =
+          is_write_back_ && client_.get_freeze_end_time() > SimulatedTime::min();
+      if (!volume_.files[file_index].observe_content(min_version, file.content) && !may_be_stale) {
         client_.get_scheduler().report_violation(
             "{} read file-{} of volume_id={} with exists={} size={}, which is stale or was never "
             "written",
@@ -84,10 +88,13 @@ class FileActor : public Actor, private Poller {
   void start_work() final {
     mark_rare_branch("sim.mount");
     Runtime& runtime = client_.get_runtime();
+    is_write_back_ =
+        is_writer() && workload_.has_local_deadline(client_) && random_.draw_boolean(0.6);
     file_system_ = std::make_unique<FileSystem>(
         volume_io_,
         FileSystemOptions{.get_time = [&runtime] { return runtime.get_time(); },
                           .get_wall_time = [] { return Timestamp{}; },
+                          .is_write_back = is_write_back_,
                           .orphan_grace_period = random_.draw_duration(1ms, 30s),
                           .checkpoint_interval_bytes = random_.draw_log_uniform(1, 64 * kKiB)});
     runtime.add_poller(*this);
@@ -102,6 +109,8 @@ class FileActor : public Actor, private Poller {
   }
 
   Time poll() final { return file_system_->poll(); }
+
+  bool is_write_back_ = false;
 };
 
 class FileReader : public FileActor {
@@ -183,7 +192,7 @@ class FileWriter : public FileActor {
     FileModel* model = change ? &volume_.files[change->file_index] : nullptr;
     const FileModel::Version version = change ? model->add_version(change->file.content) : 0;
     return [=, this](const FileResult<FileStatus>& status) {
-      if (!status && status.error() == ENOSPC) {
+      if (!status && status.error() == ENOSPC && file_system_->check_failure()) {
         mark_rare_branch("sim.file_system_full");
         if (change) {
           model->refuse_version(version);
@@ -194,7 +203,9 @@ class FileWriter : public FileActor {
         model->acknowledge_version(version);
         files_[change->file_index] = change->file;
       }
-      record_success();
+      if (change || !status) {
+        record_success();
+      }
       client_.post_task([=, this] { next&& status ? next(*status) : start_operation(); });
     };
   }
@@ -214,9 +225,10 @@ class FileWriter : public FileActor {
                                  RenameMode::kReplace, create_callback(Change{file_index, file}));
     };
     const auto write = [=, this](const FileStatus& status) {
-      file_system_->write_file(kRootCaller, status.inode_id, 0, data, create_callback({}, rename));
+      file_system_->write_file(kDeferringCaller, status.inode_id, 0, data,
+                               create_callback({}, rename));
     };
-    file_system_->create_inode(kRootCaller, temporary, {.mode = S_IFREG | 0644},
+    file_system_->create_inode(kDeferringCaller, temporary, {.mode = S_IFREG | 0644},
                                create_callback({}, write));
   }
 

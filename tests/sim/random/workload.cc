@@ -59,6 +59,11 @@ bool Workload::has_running_actor() const {
   return std::ranges::any_of(actors_, &Actor::is_running);
 }
 
+bool Workload::has_local_deadline(const SimulatedClient& client) const {
+  return !client.get_options().data_client.skips_deadline_check &&
+         options_.cluster.max_clock_rate_error <= kMaxAccurateClockRateError;
+}
+
 bool Workload::may_be_missing(const VolumeWorkload& volume) const {
   return volume.may_be_deleted ||
          (cluster_.has_lost_root() && cluster_.count_lost_members(volume.volume_id) > 1);

@@ -61,6 +61,9 @@ class Workload {
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }
   [[nodiscard]] bool has_running_actor() const;
 
+  // Returns whether the client stops at its own deadline, and the clocks make that deadline safe.
+  [[nodiscard]] bool has_local_deadline(const SimulatedClient& client) const;
+
   // A recovered root does not know a volume of which no replica is left.
   [[nodiscard]] bool may_be_missing(const VolumeWorkload& volume) const;
 

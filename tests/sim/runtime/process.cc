@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kMinWakeupDelay = 2us;
 constexpr Duration kMaxWakeupDelay = 60us;
 
+// Of leaving the rest of a socket's frames for the next step.
+constexpr double kShortReadProbability = 0.02;
+
 // A connection with more queued bytes is broken, as in EventLoop.
 constexpr std::size_t kMaxQueuedBytes = 64 * kMiB;
 
@@ -263,6 +266,9 @@ void Process::read_socket(const std::shared_ptr<Socket>& socket) {
                                  describe_frame(packet.get_frame()));
         }
         socket->handler->handle_frame(socket->connection_id, packet.get_frame());
+        if (random_.draw_boolean(kShortReadProbability) && !socket->received_packets.empty()) {
+          return notify_readable(socket);
+        }
         break;
       case Packet::Kind::kClosed:
         if (scheduler_.is_tracing(TraceLevel::kFrames)) {

@@ -55,9 +55,13 @@ TEST_F(RootTest, RebuildsAtOnceWhenANewAnchorTakesTheAddress) {
 
 TEST(RootRebuild, NodesAndClientsFindTheRootAfterAllItsFirstVotersAreGone) {
   RootScenario scenario({.node_count = 11});
-  scenario.start_load(4);
+  scenario.cluster.advance_time(1s);
   SimulatedNode& absent_node = scenario.cluster.get_node(10);
   absent_node.stop_daemon();
+  // No volume is then placed on the absent node, and the client's first creation starts with a
+  // probe, which tells it the nodes that joined after `cluster init`.
+  scenario.cluster.advance_time(5s);
+  scenario.start_load(4);
   for (SimulatedNode* node : scenario.get_voters(scenario.get_root_id())) {
     node->kill_anchor();
     scenario.cluster.advance_time(25s);
@@ -65,7 +69,8 @@ TEST(RootRebuild, NodesAndClientsFindTheRootAfterAllItsFirstVotersAreGone) {
   absent_node.start_daemon();
   ASSERT_TRUE(scenario.wait_until_settled());
   EXPECT_EQ(scenario.get_status().root().replicas_size(), 5);
-  EXPECT_EQ(scenario.get_status().up_node_count(), 6);
+  EXPECT_TRUE(
+      scenario.cluster.poll_until([&] { return scenario.get_status().up_node_count() == 6; }, 5s));
   EXPECT_OK(scenario.create_volume("later"));
   for (const LoadedVolume& volume : scenario.volumes) {
     EXPECT_FALSE(volume.write_error);
