@@ -41,11 +41,23 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
                                                {0, count_pages(channel_.get_info().size_bytes)})}});
   }
   pipeline_.send_all_batches();
+  adopt_orphans();
+}
 
-  const auto& orphan_ids = get_tree().get_orphan_ids();
-  for (const InodeId inode_id : absl::btree_set<InodeId>(orphan_ids.begin(), orphan_ids.end())) {
-    add_orphan(inode_id);
+// The grace period continues from the unlink, or a series of short jobs would never end it. A wrong
+// wall clock can only shorten it, or restart it.
+void JournalWriter::adopt_orphans() {
+  const std::int64_t now_seconds = options_.get_wall_time().seconds;
+  const std::int64_t grace_seconds = options_.orphan_grace_period / 1s;
+  const Time latest_expiry_time =
+      channel_.get_time() + options_.orphan_grace_period - kOrphanDeletionInterval;
+  for (const InodeId inode_id : get_tree().get_orphan_ids()) {
+    const std::int64_t unlink_seconds =
+        std::clamp(get_tree().get_inode(inode_id).attributes.change_time.seconds,
+                   now_seconds - grace_seconds, now_seconds);
+    orphans_.push_back({latest_expiry_time - (now_seconds - unlink_seconds) * 1s, inode_id});
   }
+  std::ranges::sort(orphans_);
 }
 
 Result<void> JournalWriter::check_failure() {
@@ -146,7 +158,7 @@ void JournalWriter::write_checkpoint() {
 }
 
 void JournalWriter::add_orphan(InodeId inode_id) {
-  orphans_.push_back({inode_id, channel_.get_time() + options_.orphan_grace_period});
+  orphans_.push_back({channel_.get_time() + options_.orphan_grace_period, inode_id});
 }
 
 void JournalWriter::delete_orphan(InodeId inode_id) {

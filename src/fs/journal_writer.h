@@ -45,14 +45,17 @@ class JournalWriter {
 
  private:
   struct Orphan {
-    InodeId inode_id;
     Time expiry_time;
+    InodeId inode_id;
+
+    auto operator<=>(const Orphan&) const = default;
   };
 
   [[nodiscard]] SpaceBudget get_budget_after(const Transaction& transaction) const;
   bool make_room(const Transaction& transaction);
   void apply_transaction(Transaction& transaction);
   void write_checkpoint();
+  void adopt_orphans();
   void add_orphan(InodeId inode_id);
   void delete_orphan(InodeId inode_id);
   Time delete_expired_orphans();

@@ -105,10 +105,12 @@ TEST_F(FileSystemTest, SuccessorDeletesOrphansOfCrashedWriter) {
   const InodeId inode_id = create_file("file", std::string(kMiB, 'x'));
   inode_uses[inode_id] = InodeUse::kOpen;
   ASSERT_TRUE(writer.unlink("file"));
-  TestMount successor(volume, true);
-  successor.advance_time(31s);
-  volume.run_until_idle();
-  EXPECT_EQ(volume.get_page_count(), 2);
+  for (const Duration age : {20s, 40s}) {
+    TestMount successor(volume, true, {}, Time(age));
+    successor.advance_time(0s);
+    volume.run_until_idle();
+    EXPECT_EQ(volume.get_page_count(), age == 20s ? 2 + kMiB / kPageSize : 2);
+  }
 }
 
 TEST_F(FileSystemTest, KeepsOpenOrphanEvenIfVolumeIsFull) {

@@ -17,8 +17,11 @@ using TreeContents = std::map<std::string, std::string>;
 
 class TestMount {
  public:
-  TestMount(MemoryVolume& volume, bool is_writer, FileSystemOptions options = {})
-      : file_system(volume.attach(is_writer), add_clocks(std::move(options))), volume_(volume) {
+  TestMount(MemoryVolume& volume, bool is_writer, FileSystemOptions options = {},
+            Time start_time = {})
+      : now(start_time),
+        file_system(volume.attach(is_writer), add_clocks(std::move(options))),
+        volume_(volume) {
     load_result = wait_for<Result<void>>([&](auto done) { file_system.load_metadata(done); });
   }
 
