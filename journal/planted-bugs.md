@@ -23,7 +23,8 @@ a test that merely waited for a third configuration entry.
 For each bug we first ran the scenarios that need no root group, and seeds 0 to 599 (40 to 100 s on
 one loaded core). The last column is the first failing seed; it changes with every change of the
 simulator. Every named scenario or unit test fails within 0.05 s, a system test within 0.6 s, and the
-random seeds within 1.1 s on four cores. A whole run takes about 4 minutes, nearly all of it compiling.
+random seeds within 1.1 s on four cores. With a warm compiler cache a whole run took 5 minutes on five
+cores, nearly all of it compiling.
 
 | Bug | Named check | First failing seed |
 |---|---|---|

@@ -3,10 +3,11 @@
 The data plane was read line by line against the promises, by a model that had not written it, after
 30,000 random seeds had passed. Each bug below has a test that failed before its fix, or a failing
 fuzzer input. None was in the rules of Raft. They were in what the simulator does not vary: clients
-that ignore the protocol, mixed versions, and damage at one particular moment.
+that ignore the protocol, mixed versions, volumes as large as a segment, and damage at one particular moment.
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
+| A replica that had fallen behind filled its node's segment, and never caught up. | Review | A pass goes in key order, so it stored a file that had grown before it dropped a later one that was deleted. | `CopyTarget.StaysWithinItsReservationWhenTheDataHasMovedToLowerKeys` |
 | One flipped bit made a subtree of the index read as zeros. | Review | A split or merge used the entry count of a cached inner node without verifying it again, and stored the result with a valid check. | `PageIndex.DetectsACorruptCountInACachedInnerNode` |
 | During an upgrade, an empty read succeeded without any confirmation. | Review | The probe to a witness had the read's tag, and an older daemon answers it without the flag that told the two apart. | `CommitRules.TakeNoAnswerOfAWitnessForTheResponseToTheRead` |
 | A live attachment ended as `expired`. | Review | A deposed leader that lacked the grant refused a witnessed read, and the client did not wait for the witness. | `CommitRules.KeepAnAttachmentThatADeposedLeaderDoesNotKnow` |
@@ -14,6 +15,10 @@ that ignore the protocol, mixed versions, and damage at one particular moment.
 | A read-only token could stop the reads of other volumes on a node. | Review | One queue could take the node's whole limit for waiting requests. | `TokenHolder.CannotFillTheNode...` |
 | A writable mount aborted at its first `create`. | `journal_fuzzer`, 10 s | A journal could use the last inode id or cookie. | `Format.RefusesNewNamesWhenTheJournalHasUsedTheLastIdOrCookie` |
 | Recovery read past the segment. | `segment_fuzzer` | The header was validated before the rollback, which a damaged undo log can change it with. | `SegmentDeathTest.StopsIfTheUndoLogRestoresAnImpossibleHeader` |
+
+For the copy, dropping all of the target's pages would have needed a new state in the segment, and
+would send unchanged pages again. Dropping absent pages is safe at any time, so the target does that
+first whenever it exceeds its quota. That needs no change of any format.
 
 For the queues, a fixed share per replica would still let a few volumes fill the node. Instead a queue
 may not exceed what remains free, so n full queues leave 1/(n + 1) of the limit.
@@ -28,8 +33,6 @@ may not exceed what remains free, so n full queues leave 1/(n + 1) of the limit.
   both words is not detected.
 - The reads that wait for a slow client are moved once in every poll, and up to 16,384 of them may be
   served in one. That costs other volumes latency; we have not measured how much.
-- A copy target stores new pages before it has reached the absent ranges with higher keys, so it can
-  exceed its reservation for the length of a pass. On a full segment the pass then waits for free pages.
 
 ## Two definitions of one name
 

@@ -27,9 +27,9 @@ void CopyTarget::request_chunk() {
                             .source_id = source.replica_id,
                             .is_urgent = own_member != nullptr && own_member->is_voter() ? 1U : 0U,
                             .request_id = request_id_,
-                            .base_index = store_.get_applied_index(),
+                            .base_index = sweep_key_ ? UINT64_MAX : store_.get_applied_index(),
                             .floor_index = store_.copy_state->floor_index,
-                            .first_key = store_.copy_state->next_key};
+                            .first_key = get_first_key()};
   raft_context.runtime.send(context_.copy_links.acquire_connection(source), FrameType::kCopyRequest,
                             {get_record_bytes(request)}, {});
 }
@@ -67,6 +67,7 @@ void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
   erase_absent_pages(chunk);
   if (!chunk.versions.empty() && !store_.log.has_space(chunk.versions.size())) {
     mark_rare_branch("volume.copy_target_full");
+    start_sweep_if_over_quota();
     return;
   }
   store_pages(chunk, payload);
@@ -74,17 +75,32 @@ void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
   if (Follower* follower = raft_.get_follower(); follower != nullptr) {
     follower->add_copied_pages(std::max<std::uint32_t>(chunk.response.page_count, 1));
   }
-  if (chunk.response.end_key == kEndPageKey) {
+  const PageKey end_key = chunk.response.end_key;
+  if (sweep_key_) {
+    sweep_key_ = end_key == kEndPageKey ? std::nullopt : std::optional(end_key);
+  } else if (end_key == kEndPageKey) {
     finish_pass();
   } else {
-    store_.copy_state.update([&](CopyState& copy) { copy.next_key = chunk.response.end_key; });
+    store_.copy_state.update([&](CopyState& copy) { copy.next_key = end_key; });
     store_.commit();
+    start_sweep_if_over_quota();
+  }
+}
+
+// The root group has no quota.
+void CopyTarget::start_sweep_if_over_quota() {
+  const ReplicaIdentity& identity = *store_.identity;
+  if (!is_root_volume(identity.volume_id) &&
+      store_.index.get_page_count() >
+          divide_rounding_up(identity.parameters.size_bytes, kPageSize)) {
+    mark_rare_branch("volume.copy_sweep");
+    sweep_key_ = kFirstPageKey;
   }
 }
 
 void CopyTarget::erase_absent_pages(const CopyChunk& chunk) {
   const auto commit = [&] { store_.commit(); };
-  PageKey key = store_.copy_state->next_key;
+  PageKey key = get_first_key();
   for (const PageRun& run : chunk.runs) {
     erase_pages(store_, key, run.first_key, commit);
     key = run.first_key.advance(run.page_count);

@@ -5,6 +5,10 @@
 // floor to each source's applied index before it stores that source's pages. Its end installs the
 // state that its first chunk captured. Replaying the log from there to the floor then makes the
 // replica whole. The position is in the segment, so a pass survives restarts and changes of source.
+//
+// The pages that the source has discarded may have higher keys than its new ones. So a target that
+// exceeds its quota interrupts the pass for a sweep, whose chunks carry no pages and only name the
+// absent ranges.
 #pragma once
 
 #include <optional>
@@ -27,6 +31,10 @@ class CopyTarget {
   void handle_link_event(Incarnation node);
 
  private:
+  [[nodiscard]] PageKey get_first_key() const {
+    return sweep_key_.value_or(store_.copy_state->next_key);
+  }
+  void start_sweep_if_over_quota();
   void erase_absent_pages(const CopyChunk& chunk);
   void store_pages(const CopyChunk& chunk, Bytes payload);
   void finish_pass();
@@ -34,7 +42,8 @@ class CopyTarget {
   VolumeContext& context_;
   RaftNode& raft_;
   ReplicaStore& store_;
-  std::uint64_t request_id_ = 0;  // The outstanding request, or 0.
+  std::uint64_t request_id_ = 0;      // The outstanding request, or 0.
+  std::optional<PageKey> sweep_key_;  // Where the running sweep continues.
   Incarnation source_node_;
   Duration retry_time_{};  // In running time.
 };

@@ -82,6 +82,31 @@ TEST_F(PageState, IsNotWholeUntilTheLogIsReplayedOverTheCopy) {
   EXPECT_TRUE(wait_for_convergence());
 }
 
+// The segment cannot hold the pages of both streams, and the pass reaches the new stream first.
+TEST(CopyTarget, StaysWithinItsReservationWhenTheDataHasMovedToLowerKeys) {
+  constexpr std::uint64_t kVolumeBytes = 28 * kMiB;
+  PageScenario scenario({.segment_bytes = 48 * kMiB}, {.size_bytes = kVolumeBytes});
+  const std::string data(kMiB, 'x');
+  const auto replace_contents = [&](std::uint64_t stream_id) {
+    for (std::uint64_t offset = 0; offset < kVolumeBytes; offset += data.size()) {
+      WriteBatch batch;
+      batch.add_discard(stream_id + 1, offset, data.size());
+      batch.add_write(stream_id, offset, to_bytes(data));
+      ASSERT_OK(scenario.writer.start_write(std::move(batch)).wait_for_result());
+    }
+  };
+  replace_contents(/*stream_id=*/2);
+  ASSERT_TRUE(scenario.wait_for_convergence());
+  scenario.node_c.stop_daemon();
+  replace_contents(/*stream_id=*/1);
+  scenario.cluster.advance_time(20s);
+
+  scenario.node_c.start_daemon();
+
+  EXPECT_TRUE(scenario.wait_for_convergence());
+  EXPECT_LT(scenario.node_c.get_data_plane()->get_unused_offset(), kVolumeBytes + 8 * kMiB);
+}
+
 // Otherwise it would report a floor to a deposed leader, which commits its own entries up to there.
 TEST(CopyTarget, AdoptsTheTermOfItsSource) {
   PageScenario scenario({.node_count = 5}, {.node_indexes = {0, 1, 2, 3, 4}});
