@@ -47,6 +47,7 @@ void apply_batch(ReplicaStore& store, PageGuard& page_guard, LogIndex index,
     const BatchOperation operation = batch.get_operation(cursor - 1);
     const Extent& extent = operation.extent;
     const auto commit_progress = [&] {
+      mark_rare_branch("volume.commit_partial_batch");
       store.apply_state.update([&](ApplyState& state) { state.operation_cursor = cursor; });
       store.commit();
     };

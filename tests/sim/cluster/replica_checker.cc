@@ -1,5 +1,9 @@
 #include "sim/cluster/replica_checker.h"
 
+#include <set>
+
+#include "sim/runtime/frame_description.h"
+
 namespace ramvol::sim {
 namespace {
 
@@ -16,6 +20,21 @@ std::string format_status(const ReplicaStatus& status) {
   return text;
 }
 
+// Returns whether every quorum of `next` intersects every quorum of `previous`.
+bool is_safe_transition(const Configuration& previous, const Configuration& next) {
+  const auto list_voters = [](const Configuration& configuration, std::uint16_t flag) {
+    std::set<ReplicaId> voter_ids;
+    for (const Member& member : configuration.get_members()) {
+      if ((member.flags & flag) != 0) {
+        voter_ids.insert(member.replica_id);
+      }
+    }
+    return voter_ids;
+  };
+  return list_voters(previous, Member::kVoter) ==
+         list_voters(next, next.is_joint() ? Member::kOutgoingVoter : Member::kVoter);
+}
+
 }  // namespace
 
 void ReplicaChecker::check_statuses(SimulatedNode& node) {
@@ -23,6 +42,15 @@ void ReplicaChecker::check_statuses(SimulatedNode& node) {
   for (const VolumeId volume_id : data_plane.list_volumes()) {
     if (const auto status = data_plane.get_status(volume_id)) {
       check_status(node, *status);
+      ReplicaRecord& replica = groups_[volume_id].replicas[status->replica_id];
+      const LogIndex applied_index =
+          status->is_whole ? data_plane.get_usage(volume_id)->applied_index : 0;
+      if (applied_index != replica.compared_index ||
+          node.get_crash_count() != replica.compared_crash_count) {
+        replica.compared_index = applied_index;
+        replica.compared_crash_count = node.get_crash_count();
+        check_digest(node, volume_id);
+      }
     }
   }
   if (node.has_flipped_bit()) {
@@ -30,22 +58,47 @@ void ReplicaChecker::check_statuses(SimulatedNode& node) {
   }
 }
 
+void ReplicaChecker::check_frame(const Host& source, const Frame& frame) {
+  const auto message = parse_raft_message(frame);
+  if (!message || (message->type != RaftMessageType::kVoteRequest &&
+                   message->type != RaftMessageType::kVoteResponse)) {
+    return;
+  }
+  const ReplicaId candidate_id =
+      message->type == RaftMessageType::kVoteRequest ? message->sender_id : message->receiver_id;
+  auto& votes = groups_[message->volume_id].votes;
+  const ReplicaId first_id =
+      votes.try_emplace({message->term, message->sender_id}, candidate_id).first->second;
+  if (first_id != candidate_id) {
+    source.get_scheduler().report_violation(
+        "{} votes for replica_id={} and for replica_id={} in term={} of volume_id={}",
+        source.get_name(), first_id, candidate_id, message->term, message->volume_id);
+  }
+}
+
+void ReplicaChecker::check_digest(const SimulatedNode& node, VolumeId volume_id) {
+  // A page that was merged with a corrupt one has a wrong checksum until it is repaired.
+  if (node.has_flipped_bit()) {
+    return;
+  }
+  const auto inspection = node.get_data_plane()->inspect_replica(volume_id);
+  if (!inspection || !inspection->is_whole) {
+    return;
+  }
+  const auto [index, digest] =
+      *groups_[volume_id].digests.emplace(inspection->applied_index, inspection->digest).first;
+  if (digest != inspection->digest) {
+    node.get_scheduler().report_violation(
+        "{} has digest={:x} for volume_id={} at applied_index={}, another replica digest={:x}",
+        node.get_name(), inspection->digest, volume_id, index, digest);
+  }
+}
+
 void ReplicaChecker::check_contents(SimulatedNode& node) {
   const Scheduler& scheduler = node.get_scheduler();
   node.call_data_plane([&](DataPlane& data_plane) {
     for (const VolumeId volume_id : data_plane.list_volumes()) {
-      const auto inspection = data_plane.inspect_replica(volume_id);
-      // A page that was merged with a corrupt one has a wrong checksum until it is repaired.
-      if (!inspection || !inspection->is_whole || node.has_flipped_bit()) {
-        continue;
-      }
-      const auto [entry, is_new] =
-          groups_[volume_id].digests.emplace(inspection->applied_index, inspection->digest);
-      if (entry->second != inspection->digest) {
-        scheduler.report_violation(
-            "{} has digest={:x} for volume_id={} at applied_index={}, another replica digest={:x}",
-            node.get_name(), inspection->digest, volume_id, entry->first, entry->second);
-      }
+      check_digest(node, volume_id);
     }
     if (const Result<void> result = data_plane.check_page_accounting(); !result) {
       scheduler.report_violation("{}: {}", node.get_name(), result.error().message);
@@ -118,6 +171,11 @@ void ReplicaChecker::check_status(const SimulatedNode& node, const ReplicaStatus
   require(group.configurations.emplace(configuration.version, configuration).first->second ==
               configuration,
           "a committed configuration version has one value");
+  if (const auto previous = group.configurations.find(configuration.version - 1);
+      previous != group.configurations.end() && previous->first > 0) {
+    require(is_safe_transition(previous->second, configuration),
+            "voters change only through a joint configuration");
+  }
   replica.status = status;
   if (const auto volume = volumes_.find(status.volume_id);
       volume != volumes_.end() &&

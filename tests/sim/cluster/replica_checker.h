@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "sim/cluster/simulated_node.h"
@@ -13,11 +14,15 @@ class ReplicaChecker {
  public:
   explicit ReplicaChecker(VolumeDirectory& volumes) : volumes_(volumes) {}
 
-  // Cheap enough for every step: a term has one leader, a configuration version has one value, a
-  // replica id has one incarnation, and the term of a replica never decreases.
+  // For every step: a term has one leader, a configuration version has one value, voters change
+  // only through a joint configuration, a replica id has one incarnation, the term of a replica
+  // never decreases, and whole replicas with the same applied index have the same digest.
   void check_statuses(SimulatedNode& node);
 
-  // Whole replicas with the same applied index have the same digest, and no page is leaked.
+  // For every frame: a replica gives one vote in a term.
+  void check_frame(const Host& source, const Frame& frame);
+
+  // Compares the digests again, and checks that no page is leaked.
   void check_contents(SimulatedNode& node);
 
   // Returns the groups of which any replica was seen.
@@ -30,15 +35,19 @@ class ReplicaChecker {
   struct ReplicaRecord {
     Incarnation incarnation;
     ReplicaStatus status;
+    LogIndex compared_index = 0;  // Of the latest digest.
+    std::uint64_t compared_crash_count = 0;
   };
 
   struct GroupRecord {
     std::map<ReplicaId, ReplicaRecord> replicas;
     std::map<RaftTerm, ReplicaId> leaders;
     std::map<std::uint64_t, Configuration> configurations;
+    std::map<std::pair<RaftTerm, ReplicaId>, ReplicaId> votes;
     std::map<LogIndex, std::uint64_t> digests;
   };
 
+  void check_digest(const SimulatedNode& node, VolumeId volume_id);
   void mark_missing_replicas(const SimulatedNode& node);
   void check_status(const SimulatedNode& node, const ReplicaStatus& status);
 

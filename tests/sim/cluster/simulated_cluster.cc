@@ -20,6 +20,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
       random_(options.seed),
       scheduler_(options.trace_level),
       network_(scheduler_, random_.create_child(), options.network) {
+  network_.set_frame_observer(std::bind_front(&ReplicaChecker::check_frame, &replica_checker_));
   while (nodes_.size() < options_.node_count) {
     add_node();
   }

@@ -36,11 +36,12 @@ class BlockWriter : public Actor {
     has_failed_ = false;
     const std::size_t depth =
         exceeds_window || is_heavy ? unsent_count_ : random_.draw_integer(1, unsent_count_);
+    const std::size_t read_index = random_.draw_choice<std::size_t>({0, depth - 1, depth, depth});
     for (std::size_t index = 0; index < depth; ++index) {
+      if (index == read_index) {
+        submit_read();
+      }
       submit_write();
-    }
-    if (random_.draw_boolean(0.3)) {
-      submit_read();
     }
   }
 

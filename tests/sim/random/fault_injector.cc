@@ -25,10 +25,14 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload,
                               &Self::crash_at_store};
   if (options.fault_profile != FaultProfile::kWarmRestart) {
     further_fault_probability_ = random_.draw_choice({0.0, 0.3, 1.0});
-    kinds.insert(kinds.end(),
-                 {&Self::stop_daemon, &Self::pause_daemon, &Self::kill_anchor, &Self::isolate_node,
-                  &Self::block_links, &Self::split_network, &Self::reset_connections,
-                  &Self::corrupt_frames, &Self::silence_client, &Self::restart_client});
+    kinds.insert(kinds.end(), {&Self::stop_daemon, &Self::pause_daemon, &Self::kill_anchor,
+                               &Self::isolate_node, &Self::block_links, &Self::split_network,
+                               &Self::reset_connections, &Self::corrupt_frames,
+                               &Self::silence_client, &Self::restart_client, &Self::depose_leader});
+  }
+  if (options.fault_profile != FaultProfile::kWarmRestart &&
+      options.cluster.max_clock_rate_error > kMaxAccurateClockRateError) {
+    kinds.push_back(&Self::advance_clock);
   }
   if (options.time_scale < 1) {  // The lapse of its attachments would outlast the faults.
     std::erase(kinds, &Self::restart_client);
@@ -211,6 +215,43 @@ void FaultInjector::pause_daemon(SimulatedNode& node) {
   schedule_undo(draw_fault_duration(), [&node] { node.resume_host(); });
 }
 
+// A leader resumes without having noticed its successor, and some clients still reach only it.
+void FaultInjector::depose_leader(SimulatedNode& /*node*/) {
+  SimulatedNode* leader =
+      cluster_.find_leader(random_.draw_element(workload_.get_volumes()).volume_id);
+  if (leader == nullptr) {
+    return;
+  }
+  const Duration timeout = options_.cluster.tuning.election_timeout;
+  const Duration pause_duration = 250ms + timeout * random_.draw_integer(2, 3);
+  const Duration duration = pause_duration + timeout;
+  std::vector<Host*> near_hosts = {leader};
+  for (Host* host : list_hosts()) {
+    const bool is_client = dynamic_cast<SimulatedClient*>(host) != nullptr;
+    if (host != leader && random_.draw_boolean(is_client ? 0.4 : 0.1)) {
+      near_hosts.push_back(host);
+    }
+  }
+  separate_hosts(near_hosts, duration);
+  // The paused clients begin reads after the successor's writes, with their connections intact.
+  for (Host* host : near_hosts) {
+    if (std::ranges::count(silent_clients_, host) == 0) {
+      host->pause_host(ClockMode::kFrozen);
+      schedule_undo(pause_duration, [this, host] {
+        if (std::ranges::count(silent_clients_, host) == 0) {
+          host->resume_host();
+        }
+      });
+    }
+  }
+}
+
+void FaultInjector::advance_clock(SimulatedNode& node) {
+  const Duration step = random_.draw_duration(10ms, 20s);
+  cluster_.get_scheduler().trace_event(node.get_name(), "clock jumps by {} s", to_seconds(step));
+  node.get_clock().reset_time(node.get_clock().read_time() + step);
+}
+
 void FaultInjector::kill_anchor(SimulatedNode& node) {
   if (!node.has_anchor() || !can_lose_node(node)) {
     return;
@@ -243,20 +284,19 @@ void FaultInjector::block_links(SimulatedNode& node) {
 }
 
 void FaultInjector::split_network(SimulatedNode& node) {
-  const Duration duration = draw_fault_duration();
   std::vector<Host*> hosts = list_hosts();
-  std::vector<Host*> near_hosts;
-  std::erase_if(hosts, [&](Host* host) {
-    const bool is_near = host == &node || random_.draw_boolean(0.3);
-    if (is_near) {
-      near_hosts.push_back(host);
-    }
-    return is_near;
-  });
-  for (const Host* near_host : near_hosts) {
-    for (const Host* far_host : hosts) {
-      block_link(*near_host, *far_host, duration);
-      block_link(*far_host, *near_host, duration);
+  std::erase_if(hosts,
+                [&](const Host* host) { return host != &node && random_.draw_boolean(0.7); });
+  separate_hosts(hosts, draw_fault_duration());
+}
+
+void FaultInjector::separate_hosts(const std::vector<Host*>& near_hosts, Duration duration) {
+  for (const Host* far_host : list_hosts()) {
+    if (std::ranges::count(near_hosts, far_host) == 0) {
+      for (const Host* near_host : near_hosts) {
+        block_link(*near_host, *far_host, duration);
+        block_link(*far_host, *near_host, duration);
+      }
     }
   }
 }

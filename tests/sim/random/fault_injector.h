@@ -54,6 +54,8 @@ class FaultInjector {
   void crash_at_store(SimulatedNode& node);
   void stop_daemon(SimulatedNode& node);
   void pause_daemon(SimulatedNode& node);
+  void depose_leader(SimulatedNode& node);
+  void advance_clock(SimulatedNode& node);
   void kill_anchor(SimulatedNode& node);
   void flip_stored_bit(SimulatedNode& node);
   void isolate_node(SimulatedNode& node);
@@ -64,6 +66,8 @@ class FaultInjector {
   void silence_client(SimulatedNode& node);
   void restart_client(SimulatedNode& node);
 
+  // Blocks both directions between `near_hosts` and all other hosts.
+  void separate_hosts(const std::vector<Host*>& near_hosts, Duration duration);
   void block_link(const Host& source, const Host& destination, Duration duration);
   [[nodiscard]] std::vector<Host*> list_hosts() const;
   [[nodiscard]] bool can_lose_node(const SimulatedNode& node) const;
@@ -83,7 +87,7 @@ class FaultInjector {
   std::uint64_t stop_count_ = 0;
   std::uint64_t last_undo_id_ = 0;
   std::map<std::uint64_t, std::function<void()>> undo_actions_;
-  std::vector<const SimulatedClient*> silent_clients_;
+  std::vector<const Host*> silent_clients_;
 };
 
 }  // namespace ramvol::sim

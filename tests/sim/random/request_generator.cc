@@ -4,6 +4,7 @@ namespace ramvol::sim {
 namespace {
 
 constexpr std::size_t kTypicalMaxExtentBytes = 6 * kPageSize;
+constexpr std::size_t kDescendingPageCount = 120;
 
 }  // namespace
 
@@ -31,6 +32,10 @@ RequestGenerator::RequestGenerator(Random random, const VolumeParameters& parame
     regions_.push_back({stream_id, offset, length});
     total_bytes += length;
   }
+  if (random_.draw_boolean(0.1)) {
+    regions_.push_back({3, 0, kDescendingPageCount * kPageSize});
+    total_bytes += regions_.back().length;
+  }
   if (const std::uint64_t quota_bytes = total_bytes * random_.draw_integer(3, 9) / 10;
       quota_bytes < parameters.size_bytes && random_.draw_boolean(0.4)) {
     headroom_bytes_ = parameters.size_bytes - quota_bytes;
@@ -45,6 +50,10 @@ WriteBatch RequestGenerator::draw_batch() {
     Extent extent = random_.draw_element(regions_);
     extent.length /= random_.draw_integer(1, 2);
     batch.add_borrowed_write(extent.stream_id, extent.offset, draw_payload(random_, extent.length));
+    return batch;
+  }
+  if (regions_.back().length >= kDescendingPageCount * kPageSize && random_.draw_boolean(0.03)) {
+    add_descending_writes(batch);
     return batch;
   }
   // An unaligned discard counts as up to three extents, with up to two pages of zeros.
@@ -77,6 +86,16 @@ ReadRequest RequestGenerator::draw_read() {
     request.extents.push_back(draw_extent(kTypicalMaxExtentBytes));
   }
   return request;
+}
+
+// Each insertion moves the rest of its leaf, so the batch needs several segment transactions.
+void RequestGenerator::add_descending_writes(WriteBatch& batch) {
+  const Extent& region = regions_.back();
+  batch.add_discard(region.stream_id, region.offset, kDescendingPageCount * kPageSize);
+  for (std::size_t page_index = kDescendingPageCount; page_index-- > 0;) {
+    batch.add_borrowed_write(region.stream_id, region.offset + page_index * kPageSize,
+                             draw_payload(random_, 8));
+  }
 }
 
 Extent RequestGenerator::draw_extent(std::uint64_t max_length) {

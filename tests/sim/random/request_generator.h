@@ -22,6 +22,7 @@ class RequestGenerator {
   [[nodiscard]] const std::vector<Extent>& get_regions() const { return regions_; }
 
  private:
+  void add_descending_writes(WriteBatch& batch);
   Extent draw_extent(std::uint64_t max_length);
 
   Random random_;

@@ -208,6 +208,9 @@ void Network::send_frame(const std::shared_ptr<Socket>& socket, Packet packet) {
   ++frame_count_;
   const Frame frame = packet.get_frame();
   scheduler_.update_fingerprint(compute_crc32c(frame.body) + frame.payload.size());
+  if (frame_observer_) {
+    frame_observer_(*socket->host, frame);
+  }
   const FrameAction action = frame_filter_
                                  ? frame_filter_(*socket->host, *socket->peer->host, frame)
                                  : FrameAction::kDeliver;

@@ -41,6 +41,8 @@ enum class FrameAction : std::uint8_t { kDeliver, kDrop, kHold };
 using FrameFilter =
     std::function<FrameAction(const Host& source, const Host& destination, const Frame& frame)>;
 
+using FrameObserver = std::function<void(const Host& source, const Frame& frame)>;
+
 struct Packet {
   enum class Kind : std::uint8_t { kFrame, kAccepted, kClosed };
 
@@ -101,6 +103,8 @@ class Network {
 
   // The filter sees each frame as it leaves its process. An empty filter delivers every frame.
   void set_frame_filter(FrameFilter filter) { frame_filter_ = std::move(filter); }
+  // Like a filter that delivers everything. It belongs to the cluster's checks.
+  void set_frame_observer(FrameObserver observer) { frame_observer_ = std::move(observer); }
   // Sends the held frames. They arrive even if their sender has closed the connection or crashed
   // since, unless the receiver has closed it.
   void release_held_frames();
@@ -137,6 +141,7 @@ class Network {
   NetworkOptions options_;
   FrameFaults frame_faults_;
   FrameFilter frame_filter_;
+  FrameObserver frame_observer_;
   std::map<Address, Host*> hosts_;
   std::set<std::pair<const Host*, const Host*>> blocked_links_;  // Never iterated.
   std::set<const Host*> isolated_hosts_;                         // Never iterated.
