@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kStallTime = 200ms;  // Without a verdict for this long, the channel probes.
 constexpr Duration kProbeInterval = 50ms;
 constexpr Duration kLocateInterval = 500ms;
-constexpr Duration kResendTime = 3s;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 25ms;
 constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;  // On one connection, over all channels.
@@ -80,7 +79,7 @@ void Channel::select_nearest_replica() {
 void Channel::submit_call(Call call) {
   const Duration now = dispatcher_.get_running_time();
   if (is_idle()) {
-    progress_time_ = rewind_time_ = now;
+    progress_time_ = now;
     if (nearest_id_ != kNoReplica) {
       const bool prefers_leader = !is_nearest_only_local_ && dispatcher_.open_call_count == 0 &&
                                   route_.configuration.find_member(route_.leader_hint) != nullptr;
@@ -307,7 +306,6 @@ void Channel::lose_target() {
 void Channel::rewind_calls() {
   ++attempt_;
   next_unsent_id_ = first_call_id_;
-  rewind_time_ = dispatcher_.get_running_time();
   dispatcher_.activate_channel(id_);
 }
 
@@ -374,9 +372,6 @@ void Channel::tick() {
   if (witness_.check_timeout()) {
     mark_rare_branch("client.witness_timeout");
     witness_.abandon_read();
-    rewind_calls();
-  }
-  if (stall_time >= kResendTime && now - rewind_time_ >= kResendTime) {
     rewind_calls();
   }
   if (stall_time >= kStallTime && now >= locate_time_ && !is_pinned_) {

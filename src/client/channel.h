@@ -107,7 +107,6 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // In running time.
   Duration progress_time_{};
   Duration write_verdict_time_{};  // Of the latest write that was the oldest open call.
-  Duration rewind_time_{};
   Duration probe_time_{};
   Duration locate_time_{};
 };

@@ -8,8 +8,6 @@
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kMaxPipelineBytes = 8 * kMiB;
-
 // Only a write that was sent has an unknown outcome. The requests after it are never sent.
 Error convert_to_refusal(const Error& end_error) {
   if (end_error.code != ErrorCode::kUnknownOutcome) {
@@ -196,13 +194,15 @@ void Session::write_async(WriteBatch batch, Callback<WriteResult> callback) {
 void Session::fill_pipeline() {
   next_unsent_write_id_ = std::max(next_unsent_write_id_, first_write_id_);
   const std::uint64_t end_id = first_write_id_ + std::min(writes_.size(), kVerdictWindow);
-  for (; next_unsent_write_id_ < end_id && pipeline_bytes_ < kMaxPipelineBytes && !end_error_;
+  for (; next_unsent_write_id_ < end_id && window_.has_room() && !end_error_;
        ++next_unsent_write_id_) {
-    std::optional<Call>& call = writes_[next_unsent_write_id_ - first_write_id_].call;
+    PendingWrite& pending_write = writes_[next_unsent_write_id_ - first_write_id_];
+    std::optional<Call>& call = pending_write.call;
     if (!call) {
       continue;
     }
-    pipeline_bytes_ += call->batch.get_payload_bytes();
+    pending_write.queued_bytes = window_.add_write(call->batch.get_payload_bytes());
+    pending_write.start_time = dispatcher_.get_running_time();
     call->callback = [self = shared_from_this(), write_id = next_unsent_write_id_](
                          const Call& write, const Result<Reply>& reply) {
       self->handle_write_reply(write_id, write, reply);
@@ -214,7 +214,8 @@ void Session::fill_pipeline() {
 
 void Session::handle_write_reply(std::uint64_t write_id, const Call& call,
                                  const Result<Reply>& reply) {
-  pipeline_bytes_ -= call.batch.get_payload_bytes();
+  const PendingWrite& write = writes_[write_id - first_write_id_];
+  window_.remove_write(call.batch.get_payload_bytes(), write.queued_bytes, dispatcher_.get_running_time() - write.start_time);
   Result<WriteResult> result = check_verdict(channel_->get_route(), reply).map([](const Reply& ok) {
     return WriteResult{ok.response.log_index, ok.response.used_bytes};
   });

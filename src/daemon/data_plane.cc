@@ -27,8 +27,10 @@ class SegmentDataPlane final : public DataPlane, private Poller {
         allocator_(*segment_),
         peers_(runtime, peer_listener_,
                {.role = Hello::Role::kPeer, .sender = options_.incarnation}),
+        priority_peers_(runtime, priority_listener_,
+                        {.role = Hello::Role::kPriorityPeer, .sender = options_.incarnation}),
         copy_links_(runtime, copy_listener_, {}),
-        context_{.raft = {runtime, peers_, options_.tuning, segment_->get_header().generation,
+        context_{.raft = {runtime, peers_, priority_peers_, options_.tuning, segment_->get_header().generation,
                           RunningClock(2 * options_.tuning.tick_interval)},
                  .copy_links = copy_links_,
                  .allocator = allocator_,
@@ -200,23 +202,24 @@ class SegmentDataPlane final : public DataPlane, private Poller {
 
  private:
   struct Listener final : LinkListener {
-    Listener(SegmentDataPlane& owner, bool is_for_copies)
-        : data_plane(owner), is_copy_listener(is_for_copies) {}
+    enum class Kind : std::uint8_t { kPeer, kPriorityPeer, kCopy };
+
+    Listener(SegmentDataPlane& owner, Kind link_kind) : data_plane(owner), kind(link_kind) {}
 
     void handle_link_frame(Incarnation node, const Frame& frame) override {
       data_plane.router_.handle_link_frame(node, frame);
     }
 
     void handle_link_event(Incarnation node, LinkEvent event) override {
-      if (!is_copy_listener) {
+      if (kind == Kind::kPeer) {
         data_plane.replicas_.handle_peer_event(node, event);
-      } else if (event == LinkEvent::kOpened) {
+      } else if (kind == Kind::kCopy && event == LinkEvent::kOpened) {
         data_plane.replicas_.handle_copy_link_event(node);
       }
     }
 
     SegmentDataPlane& data_plane;
-    bool is_copy_listener;
+    Kind kind;
   };
 
   struct LocalCall {
@@ -231,6 +234,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     context_.raft.running_clock.advance(now);
     Time next_time = std::min(peers_.poll(now), copy_links_.poll(now));
     next_time = std::min(next_time, replicas_.process_replicas(now));
+    next_time = std::min(next_time, priority_peers_.poll(now));
     runtime_.flush();
     next_time = std::min(next_time, copy_scheduler_.serve_request(now));
     if (replicas_.reclaim_pages()) {
@@ -276,9 +280,11 @@ class SegmentDataPlane final : public DataPlane, private Poller {
   DataPlaneOptions options_;
   std::unique_ptr<Segment> segment_;
   PageAllocator allocator_;
-  Listener peer_listener_{*this, false};
-  Listener copy_listener_{*this, true};
+  Listener peer_listener_{*this, Listener::Kind::kPeer};
+  Listener priority_listener_{*this, Listener::Kind::kPriorityPeer};
+  Listener copy_listener_{*this, Listener::Kind::kCopy};
   LinkTable peers_;
+  LinkTable priority_peers_;
   LinkTable copy_links_;
   VolumeContext context_;
   ReplicaSet replicas_;

@@ -34,12 +34,15 @@ void FrameRouter::handle_accept(ConnectionId connection_id, const Principal& pri
 void FrameRouter::handle_close(ConnectionId connection_id, CloseReason reason) {
   connections_.erase(connection_id);
   context_.raft.peers.handle_close(connection_id, reason);
+  context_.raft.priority_peers.handle_close(connection_id, reason);
 }
 
 void FrameRouter::handle_frame(ConnectionId connection_id, const Frame& frame) {
   const auto found_connection = connections_.find(connection_id);
   if (found_connection == connections_.end()) {
+    // Each table ignores the connections of the other.
     context_.raft.peers.handle_frame(connection_id, frame);
+    context_.raft.priority_peers.handle_frame(connection_id, frame);
     return;
   }
   AcceptedConnection& connection = found_connection->second;
@@ -65,10 +68,11 @@ void FrameRouter::handle_hello(ConnectionId connection_id, AcceptedConnection& c
       .role = Hello::Role::kPeer, .sender = incarnation_, .receiver = hello->sender};
   context_.raft.runtime.send(connection_id, FrameType::kHello, {get_record_bytes(response)}, {});
   connection.has_sent_hello = hello->receiver == incarnation_;
-  if (connection.has_sent_hello && hello->role == Hello::Role::kPeer &&
+  if (connection.has_sent_hello && hello->role != Hello::Role::kClient &&
       connection.principal.has_cluster_secret()) {
     connections_.erase(connection_id);
-    context_.raft.peers.adopt_connection(connection_id, hello->sender);
+    LinkTable& links = hello->role == Hello::Role::kPeer ? context_.raft.peers : context_.raft.priority_peers;
+    links.adopt_connection(connection_id, hello->sender);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "link/link_table.h"
 
+#include <algorithm>
 #include <vector>
 
 namespace ramvol {
@@ -39,6 +40,17 @@ ConnectionId LinkTable::acquire_connection(const Member& member) {
     runtime_.request_poll();
   }
   return link.is_open ? link.connection_id : kNoConnection;
+}
+
+ConnectionId LinkTable::find_connection(Incarnation node) const {
+  const auto link = links_.find(node);
+  return link != links_.end() && link->second.is_open ? link->second.connection_id : kNoConnection;
+}
+
+bool LinkTable::is_transferring(Incarnation node) const {
+  const auto link = links_.find(node);
+  return link != links_.end() && link->second.is_awaiting_frame &&
+         link->second.transfer_scan_count > 0;
 }
 
 bool LinkTable::is_gone(Incarnation node) const {
@@ -158,6 +170,19 @@ void LinkTable::handle_close(ConnectionId connection_id, CloseReason reason) {
   }
 }
 
+// Returns whether the link has awaited a frame for too long, without moving any part of one.
+bool LinkTable::check_silence(Link& link) {
+  link.transfer_scan_count = std::max(link.transfer_scan_count - 1, 0);
+  if (!link.is_awaiting_frame) {
+    return false;
+  }
+  if (runtime_.check_transfer_progress(link.connection_id)) {
+    link.transfer_scan_count = kMaxSilentScans;
+    link.silent_scan_count = 0;
+  }
+  return ++link.silent_scan_count > kMaxSilentScans;
+}
+
 void LinkTable::scan_links() {
   bool has_active_link = false;
   std::vector<Incarnation> idle_nodes;
@@ -166,8 +191,7 @@ void LinkTable::scan_links() {
     if (++link.idle_scan_count > kMaxIdleScans) {
       idle_nodes.push_back(node);
     }
-    if (is_connected && (link.idle_scan_count > kMaxIdleScans ||
-                         (link.is_awaiting_frame && ++link.silent_scan_count > kMaxSilentScans))) {
+    if (is_connected && (link.idle_scan_count > kMaxIdleScans || check_silence(link))) {
       close_link(link);
     }
     has_active_link |= is_connected ? link.is_awaiting_frame : should_connect(link);

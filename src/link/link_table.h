@@ -40,6 +40,12 @@ class LinkTable final : public ConnectionHandler {
   // without an address is only reached over an existing connection.
   ConnectionId acquire_connection(const Member& member);
 
+  // Returns the link's connection if it is open. Neither connects nor expects an answer.
+  [[nodiscard]] ConnectionId find_connection(Incarnation node) const;
+
+  // Returns whether the link awaits a frame, and was seen to move bytes within the last 2 s.
+  [[nodiscard]] bool is_transferring(Incarnation node) const;
+
   // Returns whether another incarnation has answered at the node's address.
   [[nodiscard]] bool is_gone(Incarnation node) const;
 
@@ -68,6 +74,7 @@ class LinkTable final : public ConnectionHandler {
     // Timeouts count scans, not time, so that a stall of this process closes nothing.
     int silent_scan_count = 0;
     int idle_scan_count = 0;
+    int transfer_scan_count = 0;  // Left until is_transferring() ends.
     Duration backoff{};
     Time connect_time{};  // The earliest next attempt.
   };
@@ -78,6 +85,7 @@ class LinkTable final : public ConnectionHandler {
   void close_link(Link& link);
   void report_refusal(Link& link);
   void handle_hello(Link& link, const Frame& frame);
+  bool check_silence(Link& link);
   void scan_links();
 
   Runtime& runtime_;

@@ -222,6 +222,14 @@ std::size_t Connection::send_parts(std::span<iovec> parts) {
   return byte_count;
 }
 
+// A paused process's kernel acknowledges small frames for minutes, but a backlog fills its window.
+bool Connection::check_transfer_progress() {
+  const TcpCounters previous = std::exchange(checked_counters_, read_tcp_counters(socket_.get()));
+  return checked_counters_.received_bytes > previous.received_bytes ||
+         (previous.has_backlog &&
+          checked_counters_.acknowledged_bytes > previous.acknowledged_bytes);
+}
+
 void Connection::set_blocked(bool is_blocked) {
   if (is_blocked != is_blocked_ && !close_reason_) {
     is_blocked_ = is_blocked;

@@ -9,6 +9,7 @@
 #include "net/channel.h"
 #include "net/epoll.h"
 #include "net/frame_codec.h"
+#include "net/tcp_counters.h"
 
 namespace ramvol::net {
 
@@ -62,6 +63,8 @@ class Connection {
   // Sets has_observed_queue_shrunk the next time that the socket takes bytes.
   void observe_queue() { is_queue_observed_ = true; }
 
+  bool check_transfer_progress();  // See Runtime.
+
   // Each closes the socket and adds the connection to closed_ids. None calls the handler.
   void close_socket(CloseReason reason);
   void fail_with_error(const Error& error);
@@ -93,6 +96,7 @@ class Connection {
   FrameDecoder decoder_;
   std::vector<iovec> staged_parts_;
   std::size_t staged_bytes_ = 0;
+  TcpCounters checked_counters_;
   std::optional<CloseReason> close_reason_;
   bool is_flush_scheduled_ = false;
   bool is_blocked_ = false;  // The socket is full, and EPOLLOUT is requested.

@@ -171,6 +171,10 @@ std::size_t EventLoop::get_queued_bytes(ConnectionId connection_id) {
   return transport_->get_queued_bytes(connection_id);
 }
 
+bool EventLoop::check_transfer_progress(ConnectionId connection_id) {
+  return transport_->check_transfer_progress(connection_id);
+}
+
 void EventLoop::close(ConnectionId connection_id) { transport_->close(connection_id); }
 
 bool EventLoop::is_local_address(const Address& address) {

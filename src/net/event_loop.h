@@ -70,6 +70,7 @@ class EventLoop final : public Runtime {
             std::span<const Bytes> payload) override;
   void flush() override;
   std::size_t get_queued_bytes(ConnectionId connection_id) override;
+  bool check_transfer_progress(ConnectionId connection_id) override;
   void close(ConnectionId connection_id) override;
   bool is_local_address(const Address& address) override;
 

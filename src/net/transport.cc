@@ -110,6 +110,11 @@ std::size_t Transport::get_queued_bytes(ConnectionId connection_id) {
   return connection->get_queued_bytes();
 }
 
+bool Transport::check_transfer_progress(ConnectionId connection_id) {
+  Connection* connection = find_open_connection(connection_id);
+  return connection != nullptr && connection->check_transfer_progress();
+}
+
 void Transport::close(ConnectionId connection_id) {
   if (const auto position = connections_.find(connection_id); position != connections_.end()) {
     position->second->set_handler(nullptr);

@@ -11,6 +11,9 @@ namespace {
 // The log is not kept for a member that was silent for longer. It catches up by copy passes.
 constexpr Duration kMaxRetentionTime = 15s;
 
+constexpr std::uint64_t kFairSharePages = 64;
+constexpr std::size_t kFairQueueFactor = 8;  // Stays below the transport's limit for one connection.
+
 }  // namespace
 
 Leader::Leader(RaftState& state)
@@ -32,7 +35,8 @@ void Leader::update_progresses() {
     } else {
       progresses_.push_back({.member = member,
                              .next_index = state_.store.log.get_last_index() + 1,
-                             .response_time = state_.context.get_running_time()});
+                             .response_time = state_.context.get_running_time(),
+                             .append_response_time = state_.context.get_running_time()});
     }
   }
 }
@@ -199,7 +203,7 @@ void Leader::handle_append_response(const RaftMessage& message) {
     return;
   }
   progress->has_responded = true;
-  progress->response_time = state_.context.get_running_time();
+  progress->response_time = progress->append_response_time = state_.context.get_running_time();
   progress->is_whole = message.has_flag(RaftMessage::kIsWhole);
   progress->acknowledged_round = std::max(progress->acknowledged_round, message.read_round);
   // A source has applied the member's copy floor, so it is committed. Without this, a leader whose
@@ -213,6 +217,13 @@ void Leader::handle_append_response(const RaftMessage& message) {
     handle_rejection(*progress, message);
   } else {
     handle_match(*progress, message.index);
+  }
+}
+
+void Leader::handle_keepalive_response(const RaftMessage& message) {
+  if (Progress* progress = find_progress(message.sender_id); progress != nullptr) {
+    progress->has_responded = true;
+    progress->response_time = state_.context.get_running_time();
   }
 }
 
@@ -307,6 +318,7 @@ void Leader::tick(bool is_heartbeat_due) {
   for (Progress& progress : progresses_) {
     progress.is_heartbeat_due |= is_heartbeat_due;
     progress.is_paused = false;
+    send_keepalive(progress);
   }
   if (now >= transfer_deadline_) {
     successor_id_ = kNoReplica;
@@ -384,20 +396,36 @@ bool Leader::send_messages() {
   return has_sent_all;
 }
 
-RaftMessage Leader::create_append(Progress& progress) const {
-  const LogStore& log = state_.store.log;
-  RaftMessage message = state_.create_message(RaftMessageType::kAppend, progress.member);
-  message.index = progress.next_index - 1;
-  message.index_term = log.get_term(message.index);
-  message.commit_index = state_.get_commit_index();
-  message.second_index = log.get_base_index();
-  message.read_round = progress.sent_round = state_.read_rounds.get_started_round();
+RaftMessage Leader::create_leader_message(RaftMessageType type, const Member& receiver) const {
+  RaftMessage message = state_.create_message(type, receiver);
+  message.second_index = state_.store.log.get_base_index();
   // Followers keep waiting only for a leader that can still commit.
   if (state_.get_time_since_contact() < state_.context.tuning.election_timeout) {
     message.flags = RaftMessage::kHasQuorum;
   }
+  return message;
+}
+
+RaftMessage Leader::create_append(Progress& progress) const {
+  const LogStore& log = state_.store.log;
+  RaftMessage message = create_leader_message(RaftMessageType::kAppend, progress.member);
+  message.index = progress.next_index - 1;
+  message.index_term = log.get_term(message.index);
+  message.commit_index = state_.get_commit_index();
+  message.read_round = progress.sent_round = state_.read_rounds.get_started_round();
   progress.is_heartbeat_due = false;
   return message;
+}
+
+// Past the link's limit, a group may still send while little of its own is unacknowledged.
+// Otherwise the groups that run first would take all room, and starve the others.
+bool Leader::can_queue_payload(const Progress& progress, ConnectionId connection_id) const {
+  const std::size_t limit_bytes = state_.context.tuning.max_peer_queue_bytes;
+  const std::size_t queued_bytes = state_.context.runtime.get_queued_bytes(connection_id);
+  return queued_bytes < limit_bytes ||
+         (queued_bytes < limit_bytes * kFairQueueFactor &&
+          state_.store.log.get_weight(progress.match_index, progress.next_index - 1) <
+              kFairSharePages);
 }
 
 bool Leader::send_entries(Progress& progress) {
@@ -419,8 +447,7 @@ bool Leader::send_entries(Progress& progress) {
   std::optional<RaftMessage> message;  // Built once, because that reads the clock.
   for (; progress.next_index <= log.get_last_index(); ++progress.next_index) {
     const LogEntry& entry = log.get_entry(progress.next_index);
-    if (!entry.page_ids.empty() &&
-        context.runtime.get_queued_bytes(connection_id) >= context.tuning.max_peer_queue_bytes) {
+    if (!entry.page_ids.empty() && !can_queue_payload(progress, connection_id)) {
       return false;
     }
     if (!message) {
@@ -451,6 +478,27 @@ void Leader::send_heartbeat(Progress& progress) {
     trailer = get_record_bytes(select_copy_source(progress));
   }
   state_.send_message(progress.member, message, trailer);
+}
+
+// A link that is open is moving bytes, or it would be closed. Its heartbeats may still wait behind
+// entries for longer than an election timeout.
+void Leader::send_keepalive(Progress& progress) {
+  RaftContext& context = state_.context;
+  const Duration now = context.get_running_time();
+  const Duration interval = context.tuning.heartbeat_interval;
+  const ConnectionId entry_connection_id = context.peers.find_connection(progress.member.incarnation);
+  if (entry_connection_id == kNoConnection || now < progress.keepalive_time ||
+      (now - progress.append_response_time < interval * 3 / 2 &&
+       context.runtime.get_queued_bytes(entry_connection_id) == 0)) {
+    return;
+  }
+  const ConnectionId connection_id = context.priority_peers.acquire_connection(progress.member);
+  if (connection_id != kNoConnection) {
+    mark_rare_branch("raft.send_keepalive");
+    progress.keepalive_time = now + interval / 2;
+    const RaftMessage message = create_leader_message(RaftMessageType::kKeepalive, progress.member);
+    context.runtime.send(connection_id, FrameType::kRaftMessage, {get_record_bytes(message)}, {});
+  }
 }
 
 // A follower is preferred, because the leader also serves the writer.

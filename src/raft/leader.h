@@ -41,6 +41,7 @@ class Leader {
   void transfer_leadership(ReplicaId successor);
 
   void handle_append_response(const RaftMessage& message);
+  void handle_keepalive_response(const RaftMessage& message);
   void handle_read_request(const RaftMessage& message);
   void handle_link_event(Incarnation node, LinkEvent event);
 
@@ -78,10 +79,13 @@ class Leader {
   void advance_transfer();
   void confirm_reads();
 
+  [[nodiscard]] RaftMessage create_leader_message(RaftMessageType type, const Member& receiver) const;
   [[nodiscard]] RaftMessage create_append(Progress& progress) const;
   [[nodiscard]] const Member& select_copy_source(const Progress& target) const;
+  [[nodiscard]] bool can_queue_payload(const Progress& progress, ConnectionId connection_id) const;
   bool send_entries(Progress& progress);
   void send_heartbeat(Progress& progress);
+  void send_keepalive(Progress& progress);
 
   RaftState& state_;
   std::uint64_t leadership_id_;

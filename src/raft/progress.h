@@ -31,6 +31,8 @@ struct Progress {
   bool has_responded = false;  // To this leader, on the current connection.
   bool is_whole = false;
   Duration response_time{};              // In running time. Starts at the leadership's start.
+  Duration append_response_time{};       // The same, without keepalives.
+  Duration keepalive_time{};             // The earliest for the next keepalive.
   std::optional<Duration> advance_time;  // When it last stored entries or copied pages.
 
   std::uint64_t sent_round = 0;

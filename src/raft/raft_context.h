@@ -13,6 +13,8 @@ namespace ramvol {
 struct RaftContext {
   Runtime& runtime;
   LinkTable& peers;
+  // Carries no entries. It is opened only to a peer whose link in `peers` is congested.
+  LinkTable& priority_peers;
   const Tuning& tuning;
   std::uint64_t generation;
   RunningClock running_clock;

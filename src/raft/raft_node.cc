@@ -140,7 +140,7 @@ void RaftNode::request_vote(const Member& voter) {
   request.index = state_.store.log.get_last_index();
   request.index_term = state_.store.log.get_term(request.index);
   request.flags = request_flags_;
-  state_.send_message(voter, request);
+  state_.send_urgent_message(voter, request);
 }
 
 void RaftNode::count_vote(ReplicaId voter_id) {
@@ -172,7 +172,7 @@ void RaftNode::handle_pre_vote_request(const Member& sender, const RaftMessage& 
   } else {
     response.flags = RaftMessage::kIsRejected;
   }
-  state_.send_message(sender, response);
+  state_.send_urgent_message(sender, response);
 }
 
 void RaftNode::handle_vote_request(const Member& sender, const RaftMessage& message) {
@@ -184,7 +184,7 @@ void RaftNode::handle_vote_request(const Member& sender, const RaftMessage& mess
     state_.store_election_state(message.term, sender.replica_id, hard_state.leader_id);
     candidacy_ = Candidacy::kNone;
     reset_election_timer();
-    state_.send_message(sender, state_.create_message(RaftMessageType::kVoteResponse, sender));
+    state_.send_urgent_message(sender, state_.create_message(RaftMessageType::kVoteResponse, sender));
   }
 }
 
@@ -238,6 +238,11 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
     follower_->handle_append(message, trailer, payload);
   } else if (type == RaftMessageType::kAppendResponse && leader_) {
     leader_->handle_append_response(message);
+  } else if (type == RaftMessageType::kKeepalive) {
+    follow_leader(sender, message);
+    state_.send_urgent_message(sender, state_.create_message(RaftMessageType::kKeepaliveResponse, sender));
+  } else if (type == RaftMessageType::kKeepaliveResponse && leader_) {
+    leader_->handle_keepalive_response(message);
   } else if (type == RaftMessageType::kReadIndexRequest && leader_) {
     leader_->handle_read_request(message);
   } else if (type == RaftMessageType::kReadIndexResponse && follower_) {

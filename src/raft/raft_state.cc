@@ -110,4 +110,10 @@ bool RaftState::send_message(const Member& receiver, const RaftMessage& message,
   return true;
 }
 
+void RaftState::send_urgent_message(const Member& receiver, const RaftMessage& message) const {
+  send_message(receiver, message);
+  context.runtime.send(context.priority_peers.find_connection(receiver.incarnation),
+                       FrameType::kRaftMessage, {get_record_bytes(message)}, {});
+}
+
 }  // namespace ramvol

@@ -47,6 +47,9 @@ class RaftState {
   // Returns false, and drops the message, while the link to `receiver` is not open.
   bool send_message(const Member& receiver, const RaftMessage& message, Bytes trailer = {}) const;
 
+  // Also sends a copy over the priority link, if that is open.
+  void send_urgent_message(const Member& receiver, const RaftMessage& message) const;
+
   RaftContext& context;
   ReplicaStore& store;
   ReadRounds read_rounds;

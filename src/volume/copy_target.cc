@@ -16,7 +16,11 @@ void CopyTarget::request_chunk() {
   }
   const Member& source = *follower->get_copy_source();
   RaftContext& raft_context = context_.raft;
-  if (raft_context.get_running_time() < retry_time_ && source.incarnation == source_node_) {
+  // On a slow link the chunk may be on its way, and a new request would discard it.
+  const bool is_chunk_arriving = request_id_ != 0 && retry_time_ != Duration::zero() &&
+                                 context_.copy_links.is_transferring(source_node_);
+  if ((raft_context.get_running_time() < retry_time_ || is_chunk_arriving) &&
+      source.incarnation == source_node_) {
     return;
   }
   source_node_ = source.incarnation;

@@ -14,7 +14,7 @@ namespace ramvol {
 // Names both ends of a data connection. If `receiver` is not its own incarnation, the accepting
 // daemon answers with a Hello and ignores everything else on the connection.
 struct Hello {
-  enum class Role : std::uint32_t { kClient = 0, kPeer = 1 };
+  enum class Role : std::uint32_t { kClient = 0, kPeer = 1, kPriorityPeer = 2 };
 
   std::uint32_t wire_version = kWireVersion;  // The highest that the sender supports.
   Role role = Role::kClient;
@@ -38,6 +38,10 @@ enum class RaftMessageType : std::uint16_t {
   kReadIndexRequest = 7,
   kReadIndexResponse = 8,  // commit_index: the read index.
   kTimeoutNow = 9,
+  // Stand in for heartbeats that wait behind entries. They go over the priority link, and confirm
+  // nothing. second_index: as in kAppend.
+  kKeepalive = 10,
+  kKeepaliveResponse = 11,
 };
 
 struct RaftMessage {

@@ -141,6 +141,12 @@ void Network::transmit_packets(const std::shared_ptr<Socket>& socket) {
   }
 }
 
+bool Network::is_transferring(const Socket& socket) const {
+  const Socket& peer = *socket.peer;
+  return std::max(socket.link_idle_time, peer.link_idle_time) > scheduler_.get_time() &&
+         is_reachable(*socket.host, *peer.host) && is_reachable(*peer.host, *socket.host);
+}
+
 Packet Network::read_packet(Socket& socket) {
   Packet packet = std::move(socket.received_packets.front());
   socket.received_packets.pop_front();

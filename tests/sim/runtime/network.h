@@ -121,6 +121,8 @@ class Network {
   void accept_socket(const std::shared_ptr<Socket>& socket);
   // Moves queued packets into the socket buffer while it has room.
   void transmit_packets(const std::shared_ptr<Socket>& socket);
+  // Returns whether either end is in the middle of sending a packet that can arrive.
+  [[nodiscard]] bool is_transferring(const Socket& socket) const;
   // Removes the first received packet.
   Packet read_packet(Socket& socket);
   void close_socket(const std::shared_ptr<Socket>& socket);

@@ -152,6 +152,11 @@ std::size_t Process::get_queued_bytes(ConnectionId connection_id) {
   return socket.queued_bytes;
 }
 
+bool Process::check_transfer_progress(ConnectionId connection_id) {
+  const auto entry = sockets_.find(connection_id);
+  return entry != sockets_.end() && network_.is_transferring(*entry->second);
+}
+
 void Process::close(ConnectionId connection_id) {
   if (const auto entry = sockets_.extract(connection_id)) {
     network_.close_socket(entry.mapped());

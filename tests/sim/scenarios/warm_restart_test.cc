@@ -166,6 +166,8 @@ TEST_F(WarmRestart, NeverRefusesTheRetryOfACommittedWrite) {
 }
 
 TEST_F(WarmRestart, RepeatsARefusalThatALaterSuccessFollowed) {
+  // Widens the write window, so that both of the next writes are in flight.
+  EXPECT_ERROR(writer.write_bytes(0, std::string(2 * kMiB, 'x')), ErrorCode::kNoSpace);
   filter_frames(FrameAction::kDrop, [&](const Host&, const Host& destination, const Frame&) {
     return &destination == &writer.get_client();
   });

@@ -1,0 +1,17 @@
+// What the kernel knows about the progress of a TCP connection.
+#pragma once
+
+#include <cstdint>
+
+namespace ramvol::net {
+
+struct TcpCounters {
+  std::uint64_t received_bytes = 0;
+  std::uint64_t acknowledged_bytes = 0;
+  bool has_backlog = false;  // The socket holds bytes that it could not send yet.
+};
+
+// Returns zeros for a Unix socket.
+TcpCounters read_tcp_counters(int descriptor);
+
+}  // namespace ramvol::net

@@ -1,0 +1,62 @@
+// Large writes on slow links cause no election, no expiry and no error, and starve no other volume.
+#include "sim/scenarios/group_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+// One write of 1 MiB takes 2.5 s on each connection: longer than the election timeout, and than the
+// time after which a silent link is replaced.
+constexpr double kSlowBytesPerSecond = 0.4 * kMiB;
+constexpr std::size_t kSegmentBytes = 256 * kMiB;
+
+std::vector<PendingResult<WriteResult>> start_large_writes(const Attachment& writer, int count) {
+  std::vector<PendingResult<WriteResult>> writes;
+  writes.reserve(count);
+  for (int index = 0; index < count; ++index) {
+    writes.push_back(writer.start_write(0, std::string(1 * kMiB, static_cast<char>('a' + index))));
+  }
+  return writes;
+}
+
+TEST(SlowLinks, CarryPipelinedLargeWritesWithoutAnElectionOrExpiry) {
+  GroupScenario scenario(
+      {.segment_bytes = kSegmentBytes, .network = {.bytes_per_second = kSlowBytesPerSecond}},
+      {.size_bytes = 4 * kMiB});
+  for (const auto& write : start_large_writes(scenario.writer, 8)) {
+    ASSERT_OK(write.wait_for_result(10s));
+  }
+  EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1});
+  EXPECT_EQ(scenario.read_text(4), "hhhh");
+}
+
+TEST(SlowLinks, CarryACopyWhoseChunksTakeLongerThanTheirRetryTime) {
+  GroupScenario scenario({.segment_bytes = kSegmentBytes,
+                          .tuning = {.max_retained_pages = 8, .copy_chunk_pages = 256},
+                          .network = {.bytes_per_second = kSlowBytesPerSecond}},
+                         {.size_bytes = 4 * kMiB});
+  scenario.node_c.stop_daemon();
+  ASSERT_OK(scenario.writer.write_bytes(0, std::string(1 * kMiB, 'x')));
+  scenario.node_c.start_daemon();
+  EXPECT_TRUE(scenario.cluster.poll_until(
+      [&] { return scenario.cluster.is_converged(scenario.volume_id); }, 10s));
+}
+
+TEST(SlowLinks, AreSharedByTheVolumesThatUseThem) {
+  GroupScenario scenario({.segment_bytes = kSegmentBytes,
+                          .tuning = {.max_peer_queue_bytes = 1 * kMiB},
+                          .network = {.bytes_per_second = 16 * kMiB}},
+                         {.size_bytes = 4 * kMiB});
+  std::vector<Attachment> writers;
+  for (int count = 0; count < 4; ++count) {
+    const VolumeId volume_id = scenario.cluster.create_volume({.size_bytes = 4 * kMiB}).value();
+    writers.push_back(scenario.cluster.attach_writer(volume_id).value());
+    start_large_writes(writers.back(), 24);
+  }
+  scenario.cluster.advance_time(1500ms);
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_OK(scenario.writer.start_write(0, "small").wait_for_result(500ms));
+  }
+}
+
+}  // namespace
+}  // namespace ramvol::sim
