@@ -102,8 +102,9 @@ class Runtime {
   // checks this first; the loop polls again when the queue has shrunk.
   virtual std::size_t get_queued_bytes(ConnectionId connection_id) = 0;
 
-  // Returns whether, since the previous call, bytes have arrived or the peer's kernel has taken part
-  // of a backlog. That tells a slow connection from a dead one before a large frame is complete.
+  // Returns whether, since the previous call, bytes have arrived or the peer's kernel has taken
+  // part of a backlog. That tells a slow connection from a dead one before a large frame is
+  // complete.
   virtual bool check_transfer_progress(ConnectionId connection_id) = 0;
 
   // Drops queued frames. Does nothing on a closed connection.

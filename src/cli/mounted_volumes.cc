@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/error.h"
+#include "net/socket.h"
 #include "root/root_client.h"
 
 namespace ramvol {
@@ -92,7 +93,8 @@ void MountedVolumes::start_attach(const MountRequest& request,
         {.name = request.volume_name,
          .parameters = {.size_bytes = options.size_bytes, .ttl = options.ttl, .kind = options.kind},
          .near_node = options.near_node.empty() ? config.local_node : options.near_node,
-         .accepts_existing = true},
+         .accepts_existing = true,
+         .near_addresses = net::list_interface_addresses()},
         attach);
   } else {
     stack_->find_route(request.volume_name, attach);

@@ -61,19 +61,27 @@ GroupTime Channel::estimate_group_time(Time now) const {
   return GroupTime(now.time_since_epoch() + group_time_offset_.value());
 }
 
+ReplicaId Channel::find_only_local_voter() const {
+  const auto is_local_voter = [&](const Member& member) {
+    return member.is_voter() && dispatcher_.get_runtime().is_local_address(member.address);
+  };
+  const auto members = route_.configuration.get_members();
+  return std::ranges::count_if(members, is_local_voter) == 1
+             ? std::ranges::find_if(members, is_local_voter)->replica_id
+             : kNoReplica;
+}
+
 void Channel::select_nearest_replica() {
   Runtime& runtime = dispatcher_.get_runtime();
   std::pair<bool, std::uint64_t> best_rank;
-  int local_count = 0;
   for (const Member& member : route_.configuration.get_members()) {
     const std::pair rank(runtime.is_local_address(member.address), runtime.generate_random());
     if (member.is_voter() && rank >= best_rank) {
       best_rank = rank;
       nearest_id_ = member.replica_id;
     }
-    local_count += rank.first ? 1 : 0;
   }
-  is_nearest_only_local_ = local_count == 1;
+  is_nearest_only_local_ = find_only_local_voter() != kNoReplica;
 }
 
 void Channel::submit_call(Call call) {

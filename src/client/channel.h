@@ -31,6 +31,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Returns a lower bound of the group's time, if the clocks run at the same rate.
   [[nodiscard]] GroupTime estimate_group_time(Time now) const;
 
+  // Returns the voter on this machine, or kNoReplica if there is none or more than one.
+  [[nodiscard]] ReplicaId find_only_local_voter() const;
+
   // For a channel that only reads. Prefers a voter on this machine, or else a random one, until it
   // fails. While the client has no other call open, latency matters more than spreading the load,
   // so the leader is used unless the preferred voter is the only local one.

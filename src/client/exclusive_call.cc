@@ -21,6 +21,7 @@ void submit_exclusive_call(Dispatcher& dispatcher, const std::shared_ptr<Channel
   Call call{request};
   if (request.type == RequestType::kGrant) {
     call.request.attachment_id = generate_random_id<AttachmentId>(dispatcher.get_runtime());
+    call.request.argument = get_value(channel->find_only_local_voter());
     const std::string_view holder_name = dispatcher.get_options().holder_name;
     append_bytes(call.trailer, to_bytes(holder_name.substr(0, kMaxHolderNameBytes)));
   }

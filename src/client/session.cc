@@ -215,7 +215,8 @@ void Session::fill_pipeline() {
 void Session::handle_write_reply(std::uint64_t write_id, const Call& call,
                                  const Result<Reply>& reply) {
   const PendingWrite& write = writes_[write_id - first_write_id_];
-  window_.remove_write(call.batch.get_payload_bytes(), write.queued_bytes, dispatcher_.get_running_time() - write.start_time);
+  window_.remove_write(call.batch.get_payload_bytes(), write.queued_bytes,
+                       dispatcher_.get_running_time() - write.start_time);
   Result<WriteResult> result = check_verdict(channel_->get_route(), reply).map([](const Reply& ok) {
     return WriteResult{ok.response.log_index, ok.response.used_bytes};
   });

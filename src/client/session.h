@@ -40,7 +40,7 @@ class Session final : public VolumeIo, public std::enable_shared_from_this<Sessi
     Callback<WriteResult> callback;
     std::optional<Result<WriteResult>> result;
     std::size_t queued_bytes = 0;  // See WriteWindow.
-    Duration start_time{};  // In running time.
+    Duration start_time{};         // In running time.
   };
 
   [[nodiscard]] bool is_writer() const { return grant_.writer_term != WriterTerm{}; }

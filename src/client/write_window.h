@@ -20,9 +20,9 @@ class WriteWindow {
   // `queued_bytes` is what add_write() returned. All of them were acknowledged within `latency`.
   void remove_write(std::size_t payload_bytes, std::size_t queued_bytes, Duration latency) {
     in_flight_bytes_ -= payload_bytes;
-    const std::size_t limit_bytes =
-        latency < kTargetLatency / 2 ? std::max(limit_bytes_, 2 * queued_bytes)
-                                     : queued_bytes * kTargetLatency.count() / latency.count();
+    const std::size_t limit_bytes = latency < kTargetLatency / 2
+                                        ? std::max(limit_bytes_, 2 * queued_bytes)
+                                        : queued_bytes * kTargetLatency.count() / latency.count();
     limit_bytes_ = std::clamp(limit_bytes, kMinBytes, kMaxBytes);
   }
 

@@ -71,7 +71,8 @@ void FrameRouter::handle_hello(ConnectionId connection_id, AcceptedConnection& c
   if (connection.has_sent_hello && hello->role != Hello::Role::kClient &&
       connection.principal.has_cluster_secret()) {
     connections_.erase(connection_id);
-    LinkTable& links = hello->role == Hello::Role::kPeer ? context_.raft.peers : context_.raft.priority_peers;
+    LinkTable& links =
+        hello->role == Hello::Role::kPeer ? context_.raft.peers : context_.raft.priority_peers;
     links.adopt_connection(connection_id, hello->sender);
   }
 }

@@ -62,30 +62,32 @@ void configure_socket(int descriptor, int family, bool is_peer_local) {
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 3);
 }
 
+std::vector<Address> list_interface_addresses() {
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) {
+    return {};  // An address that is wrongly taken as remote only costs speed.
+  }
+  std::vector<Address> addresses;
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+    const sockaddr* address = entry->ifa_addr;
+    if (address != nullptr && (address->sa_family == AF_INET || address->sa_family == AF_INET6)) {
+      addresses.push_back(to_address(*address));
+    }
+  }
+  freeifaddrs(interfaces);
+  std::erase_if(addresses, is_loopback);
+  return addresses;
+}
+
 bool LocalAddresses::contains_address(const Address& address) {
   if (is_loopback(address)) {
     return true;
   }
   if (const Time now = read_boot_clock(); now >= expiry_time_) {
-    reload_addresses();
+    addresses_ = list_interface_addresses();
     expiry_time_ = now + 10s;
   }
   return std::ranges::find(addresses_, address.ip, &Address::ip) != addresses_.end();
-}
-
-void LocalAddresses::reload_addresses() {
-  ifaddrs* interfaces = nullptr;
-  if (getifaddrs(&interfaces) != 0) {
-    return;  // An address that is wrongly taken as remote only costs encryption.
-  }
-  addresses_.clear();
-  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
-    const sockaddr* address = entry->ifa_addr;
-    if (address != nullptr && (address->sa_family == AF_INET || address->sa_family == AF_INET6)) {
-      addresses_.push_back(to_address(*address));
-    }
-  }
-  freeifaddrs(interfaces);
 }
 
 }  // namespace ramvol::net

@@ -15,14 +15,15 @@ tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address, b
 // Sets the options of a connection. `family` is AF_UNIX, AF_INET or AF_INET6.
 void configure_socket(int descriptor, int family, bool is_peer_local);
 
+// Returns the addresses of this machine's interfaces, except loopback ones.
+std::vector<Address> list_interface_addresses();
+
 class LocalAddresses {
  public:
   // True for all loopback addresses, and for those that an interface had in the last 10 s.
   bool contains_address(const Address& address);
 
  private:
-  void reload_addresses();
-
   std::vector<Address> addresses_;
   Time expiry_time_{};
 };

@@ -11,14 +11,19 @@ namespace {
 // The log is not kept for a member that was silent for longer. It catches up by copy passes.
 constexpr Duration kMaxRetentionTime = 15s;
 
+// After one daemon's restart, that of another is likely: a rolling upgrade may be under way.
+constexpr Duration kSettleTime = 3s;
+
 constexpr std::uint64_t kFairSharePages = 64;
-constexpr std::size_t kFairQueueFactor = 8;  // Stays below the transport's limit for one connection.
+constexpr std::size_t kFairQueueFactor =
+    8;  // Stays below the transport's limit for one connection.
 
 }  // namespace
 
 Leader::Leader(RaftState& state)
     : state_(state),
-      leadership_id_(state.context.get_generation_base() + ++state.context.leadership_count) {
+      leadership_id_(state.context.get_generation_base() + ++state.context.leadership_count),
+      settle_time_(state.context.generation > 1 ? kSettleTime : Duration::zero()) {
   update_progresses();
 }
 
@@ -187,6 +192,12 @@ void Leader::transfer_leadership(ReplicaId successor) {
   }
 }
 
+void Leader::follow_writer(ReplicaId successor) {
+  if (state_.context.get_running_time() >= settle_time_) {
+    transfer_leadership(successor);
+  }
+}
+
 void Leader::advance_transfer() {
   const Progress* successor = find_progress(successor_id_);
   if (successor != nullptr && !has_sent_timeout_now_ &&
@@ -307,6 +318,9 @@ void Leader::handle_link_event(Incarnation node, LinkEvent event) {
       progress.mode =
           progress.mode == Progress::Mode::kCopy ? progress.mode : Progress::Mode::kProbe;
       progress.has_responded = false;
+      if (event == LinkEvent::kClosed) {
+        settle_time_ = state_.context.get_running_time() + kSettleTime;
+      }
       progress.is_heartbeat_due = event == LinkEvent::kOpened;
     }
   }
@@ -486,7 +500,8 @@ void Leader::send_keepalive(Progress& progress) {
   RaftContext& context = state_.context;
   const Duration now = context.get_running_time();
   const Duration interval = context.tuning.heartbeat_interval;
-  const ConnectionId entry_connection_id = context.peers.find_connection(progress.member.incarnation);
+  const ConnectionId entry_connection_id =
+      context.peers.find_connection(progress.member.incarnation);
   if (entry_connection_id == kNoConnection || now < progress.keepalive_time ||
       (now - progress.append_response_time < interval * 3 / 2 &&
        context.runtime.get_queued_bytes(entry_connection_id) == 0)) {

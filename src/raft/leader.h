@@ -40,6 +40,10 @@ class Leader {
   // log.
   void transfer_leadership(ReplicaId successor);
 
+  // Transfers the leadership to the voter on the writer's machine, which saves each write a round
+  // trip. Does nothing unless that voter is current, or soon after a member has restarted.
+  void follow_writer(ReplicaId successor);
+
   void handle_append_response(const RaftMessage& message);
   void handle_keepalive_response(const RaftMessage& message);
   void handle_read_request(const RaftMessage& message);
@@ -79,7 +83,8 @@ class Leader {
   void advance_transfer();
   void confirm_reads();
 
-  [[nodiscard]] RaftMessage create_leader_message(RaftMessageType type, const Member& receiver) const;
+  [[nodiscard]] RaftMessage create_leader_message(RaftMessageType type,
+                                                  const Member& receiver) const;
   [[nodiscard]] RaftMessage create_append(Progress& progress) const;
   [[nodiscard]] const Member& select_copy_source(const Progress& target) const;
   [[nodiscard]] bool can_queue_payload(const Progress& progress, ConnectionId connection_id) const;
@@ -95,6 +100,7 @@ class Leader {
   bool must_step_down_ = false;
   LogIndex corrupt_index_ = 0;  // A committed entry that cannot be sent, and must leave the log.
 
+  Duration settle_time_{};  // In running time. Follows the last restart that this leader noticed.
   ReplicaId successor_id_{};
   Duration transfer_deadline_{};
   bool has_sent_timeout_now_ = false;

@@ -20,6 +20,10 @@ RaftNode::RaftNode(RaftContext& context, ReplicaStore& store) : state_(context, 
     leader_.emplace(state_);
     return;
   }
+  // A candidate that restarts may have deposed the leader, as in a transfer, so it does not wait.
+  if (leader_id == kNoReplica && store.hard_state->voted_for == state_.get_own_id()) {
+    fast_campaign_count_ = kMaxFastCampaigns;
+  }
   reset_election_timer();
   if (const Member* leader = state_.get_configuration().find_member(leader_id)) {
     follower_.emplace(state_, *leader);
@@ -184,7 +188,8 @@ void RaftNode::handle_vote_request(const Member& sender, const RaftMessage& mess
     state_.store_election_state(message.term, sender.replica_id, hard_state.leader_id);
     candidacy_ = Candidacy::kNone;
     reset_election_timer();
-    state_.send_urgent_message(sender, state_.create_message(RaftMessageType::kVoteResponse, sender));
+    state_.send_urgent_message(sender,
+                               state_.create_message(RaftMessageType::kVoteResponse, sender));
   }
 }
 
@@ -240,7 +245,8 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
     leader_->handle_append_response(message);
   } else if (type == RaftMessageType::kKeepalive) {
     follow_leader(sender, message);
-    state_.send_urgent_message(sender, state_.create_message(RaftMessageType::kKeepaliveResponse, sender));
+    state_.send_urgent_message(sender,
+                               state_.create_message(RaftMessageType::kKeepaliveResponse, sender));
   } else if (type == RaftMessageType::kKeepaliveResponse && leader_) {
     leader_->handle_keepalive_response(message);
   } else if (type == RaftMessageType::kReadIndexRequest && leader_) {

@@ -46,6 +46,10 @@ Result<void> validate_create_request(const control::CreateVolumeRequest& request
   if (!request.near_node().empty()) {
     RAMVOL_RETURN_IF_ERROR(validate_name("near node", request.near_node(), kMaxNodeNameLength));
   }
+  if (request.near_addresses_size() > kMaxNearAddressCount) {
+    return make_error(ErrorCode::kInvalidArgument, "near_address_count={} exceeds {}",
+                      request.near_addresses_size(), kMaxNearAddressCount);
+  }
   return validate_volume_parameters(decode_record<VolumeParameters>(request.parameters()));
 }
 

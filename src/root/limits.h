@@ -13,6 +13,7 @@ namespace ramvol {
 inline constexpr std::size_t kReplicaCount = 3;
 inline constexpr std::size_t kMaxVolumeNameLength = 128;
 inline constexpr std::size_t kMaxDaemonPathLength = 1024;
+inline constexpr int kMaxNearAddressCount = 64;
 inline constexpr std::size_t kMaxNodeCount = 2000;
 inline constexpr std::size_t kMaxVolumeCount = 200'000;
 inline constexpr std::uint64_t kMinBlockVolumeBytes = kPageSize;

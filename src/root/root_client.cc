@@ -1,5 +1,7 @@
 #include "root/root_client.h"
 
+#include <ranges>
+
 #include <list>
 #include <utility>
 
@@ -127,6 +129,9 @@ void RootClient::create_volume(const CreateVolumeOptions& options, Callback<Volu
   create.mutable_label()->set_possibly_incomplete(options.possibly_incomplete);
   create.set_parameters(encode_record(options.parameters));
   create.set_near_node(options.near_node);
+  for (const Address& address : options.near_addresses | std::views::take(kMaxNearAddressCount)) {
+    create.add_near_addresses(encode_record(address));
+  }
   create.set_accepts_existing(options.accepts_existing);
   const Result<void> validation = validate_create_request(create);
   implementation_->call_leader(validation, std::move(request), convert_route, std::move(callback));

@@ -34,6 +34,8 @@ struct CreateVolumeOptions {
   // Returns the volume of that name, whatever its parameters, instead of kAlreadyExists.
   bool accepts_existing = false;
   bool possibly_incomplete = false;  // A permanent mark, for the target of a salvage.
+  // Without a near_node, a node with one of these IP addresses takes its role, if there is one.
+  std::vector<Address> near_addresses;
 };
 
 class RootClient : public VolumeLocator {

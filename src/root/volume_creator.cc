@@ -33,6 +33,24 @@ const Node* find_full_root_voter(ClusterState& state) {
   return nullptr;
 }
 
+// Of several nodes on the client's machine, returns the least reserved.
+Node* find_near_node(ClusterState& state, const control::CreateVolumeRequest& request) {
+  if (!request.near_node().empty()) {
+    return state.find_node_by_name(request.near_node());
+  }
+  Node* near_node = nullptr;
+  for (const std::string& encoded_address : request.near_addresses()) {
+    const auto address = decode_record<Address>(encoded_address);
+    for (Node* node : state.get_topology().nodes) {
+      if (node->address.ip == address.ip && node->is_available() &&
+          (near_node == nullptr || node->reserved_bytes < near_node->reserved_bytes)) {
+        near_node = node;
+      }
+    }
+  }
+  return near_node;
+}
+
 }  // namespace
 
 void VolumeCreator::create_volume(const RequestOrigin& origin,
@@ -111,7 +129,7 @@ Placement VolumeCreator::choose_initial_nodes(const control::CreateVolumeRequest
   PlacementRequest placement =
       context_.make_placement_request(decode_record<VolumeParameters>(request.parameters()));
   placement.node_count = kReplicaCount;
-  placement.near_node = state_.find_node_by_name(request.near_node());
+  placement.near_node = find_near_node(state_, request);
   if (placement.near_node != nullptr && placement.near_node->liveness == Liveness::kReconnecting) {
     return {.should_wait = true};
   }
@@ -165,8 +183,9 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
 
   // The first replica leads term 1.
   std::vector<Node*> ordered_nodes = nodes;
+  const Node* near_node = find_near_node(state_, request);
   std::ranges::sort(ordered_nodes, {}, [&](const Node* node) {
-    return std::pair(node->get_name() != request.near_node(), node->leader_count);
+    return std::pair(node != near_node, node->leader_count);
   });
   for (Node* node : ordered_nodes) {
     volume.replicas.push_back({.node = node,

@@ -162,11 +162,13 @@ bool Proposer::append_proposal(Proposal proposal) {
     header.operation_count = 0;
     proposal.body = proposal.payload = {};
   }
+  const auto writer_replica_id =
+      header.kind == EntryKind::kGrant ? static_cast<ReplicaId>(header.argument) : kNoReplica;
   if (header.kind == EntryKind::kGrant || header.kind == EntryKind::kSeal) {
     header.argument = get_aged_renewal_index();
   }
   appended_requests_.push_back({leader.append_entry(header, proposal.body, proposal.payload),
-                                proposal.requester, proposal.payload.size()});
+                                proposal.requester, proposal.payload.size(), writer_replica_id});
   return true;
 }
 
@@ -181,6 +183,10 @@ void Proposer::handle_applied_entry(LogIndex index, const LogEntry& entry, Verdi
   if (entry.header.kind == EntryKind::kWrite && verdict == Verdict::kOk) {
     ++context_.counters.write_count;
     context_.counters.write_bytes += request.payload_bytes;
+  }
+  // A repeated grant leaves renewal_index unchanged, so an attachment causes at most one transfer.
+  if (request.writer_replica_id != kNoReplica && store_.get_volume_state().renewal_index == index) {
+    raft_.get_leader()->follow_writer(request.writer_replica_id);
   }
   responder_.send_response(
       request.requester, verdict,

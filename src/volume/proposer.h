@@ -51,6 +51,7 @@ class Proposer {
     LogIndex index;
     Requester requester;
     std::size_t payload_bytes;
+    ReplicaId writer_replica_id;  // Of a grant: the voter on the machine of the writer, if any.
   };
 
   enum class QuotaVerdict : std::uint8_t { kFits, kExceeds, kUndecided };

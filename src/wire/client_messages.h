@@ -15,7 +15,9 @@ enum class RequestType : std::uint8_t {
   // response has one CRC32C for each piece, and the data as its payload.
   kRead = 1,
   kWrite = 2,  // Followed by the batch. Argument: the sequence number, from 1.
-  kGrant = 3,  // Followed by the holder's name. A kBusy response has the current holder's name.
+  // Followed by the holder's name. Argument: the id of the replica that should lead, or 0. A kBusy
+  // response has the current holder's name.
+  kGrant = 3,
   kRenew = 4,  // Argument: the client's estimate of the group time.
   kRelease = 5,
   kRenewReader = 6,

@@ -16,7 +16,9 @@ constexpr std::array kRaftMessageNames = {"",
                                           "append_response",
                                           "read_index",
                                           "read_index_response",
-                                          "timeout_now", "keepalive", "keepalive_response"};
+                                          "timeout_now",
+                                          "keepalive",
+                                          "keepalive_response"};
 
 template <Record T>
 std::optional<T> parse_record(const Frame& frame, FrameType expected_type) {

@@ -30,6 +30,23 @@ TEST_F(RootTest, CreatesFindsAndDeletesAVolume) {
   EXPECT_TRUE(wait_until_settled(1s));
 }
 
+TEST_F(RootTest, PutsTheLeaderOnTheMachineOfTheCreator) {
+  CreateVolumeOptions options{.parameters = {1 * kMiB}};
+  Address address = cluster.get_node(5).get_address();
+  address.port = 0;
+  options.near_addresses = {Address{}, address};
+  const auto create_and_get_leader = [&](const std::string& name) {
+    options.name = name;
+    EXPECT_OK(call_root(&RootClient::create_volume, options));
+    cluster.advance_time(2ms);
+    return get_volume(name).leader();
+  };
+  EXPECT_EQ(create_and_get_leader("first"), "node-5");
+  EXPECT_EQ(create_and_get_leader("second"), "node-5");
+  options.near_node = "node-2";
+  EXPECT_EQ(create_and_get_leader("named"), "node-2");
+}
+
 TEST_F(RootTest, RefusesInvalidRequests) {
   EXPECT_ERROR(create_volume("../escape"), ErrorCode::kInvalidArgument);
   EXPECT_ERROR(create_volume(std::string(129, 'a')), ErrorCode::kInvalidArgument);
