@@ -49,12 +49,15 @@ VOLUMES = [
 class Workload:
     """`hosts` maps a host name to the view of the cluster that runs commands on that host."""
 
-    def __init__(self, hosts: Mapping[str, Cluster], history: History, client_rate: float) -> None:
+    def __init__(
+        self, hosts: Mapping[str, Cluster], history: History, client_rate: float, prefix: str = ""
+    ) -> None:
         self.counts: collections.Counter[str] = collections.Counter()
         self._hosts = hosts
         self._history = history
         self._client_rate = client_rate
-        self._volumes = {f"v{secrets.token_hex(4)}": volume for volume in VOLUMES}
+        prefix = prefix or f"v{secrets.token_hex(4)}"
+        self._volumes = {f"{prefix}-{index}": volume for index, volume in enumerate(VOLUMES)}
         self._stop_event = threading.Event()
 
     def get_volume_names(self) -> list[str]:
@@ -65,13 +68,13 @@ class Workload:
             cluster.create_volume(name, kind=volume.kind, size="32MiB")
 
     @contextlib.contextmanager
-    def run_clients(self) -> Iterator[None]:
-        """Keep two writers and two readers of each volume running during the block."""
-        with ThreadPoolExecutor(4 * len(self._volumes) + 1) as executor:
+    def run_clients(self, pair_count: int = 2) -> Iterator[None]:
+        """Keep `pair_count` writers and readers of each volume running during the block."""
+        with ThreadPoolExecutor(2 * pair_count * len(self._volumes) + 1) as executor:
             futures = [
                 executor.submit(self._repeat_client, name, is_writer)
                 for name in self._volumes
-                for is_writer in (True, True, False, False)
+                for is_writer in [True, False] * pair_count
             ]
             futures.append(executor.submit(self._record_stalls))
             try:
