@@ -14,7 +14,7 @@ from suite.cluster import Cluster
 from suite.environment import COMMAND_TIMEOUT_SECONDS, BenchmarkError, Settings, stop_process
 from suite.samples import Sample, Systems, bind_new_stack
 
-NODE_COUNT = 5
+CLUSTER_SIZE = 5
 OPERATIONS_PER_SECOND = 5000
 FAULT_DELAY_SECONDS = 0.5
 SMALL_VOLUME_MIB = 128
@@ -65,7 +65,7 @@ def start_load(
 
 def sample_fault(settings: Settings, fault: Fault, stack: contextlib.ExitStack) -> Sample:
     is_restart = (fault.pid_field, fault.signal_number) == ("daemon_pid", signal.SIGKILL)
-    cluster = Cluster(settings, stack, NODE_COUNT)
+    cluster = Cluster(settings, stack, CLUSTER_SIZE)
     volume_name = cluster.create_volume(
         "block", settings.resident_mib if is_restart else SMALL_VOLUME_MIB)
     pids = {node["name"]: node[fault.pid_field] for node in cluster.read_report("node", "list")}

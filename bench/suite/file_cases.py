@@ -12,7 +12,7 @@ from suite.file_job import FileJob
 from suite.glusterfs import mount_glusterfs
 from suite.samples import Sample, Systems, bind_new_stack
 
-NODE_COUNT = 5
+CLUSTER_SIZE = 5
 MIB_PER_THOUSAND_FILES = 100
 TOOL_STEPS = ("tar", "git", "npm", "ccache")
 STARTS_PER_SECOND = 50  # Of --seconds.
@@ -24,7 +24,7 @@ class FileCase:
     def __init__(self, settings: Settings, stack: contextlib.ExitStack) -> None:
         self._settings = settings
         self._job = FileJob(settings, create_directory(stack))
-        self._cluster = Cluster(settings, stack, NODE_COUNT)
+        self._cluster = Cluster(settings, stack, CLUSTER_SIZE)
         self._has_reads = "S3" in settings.rows
         self._default_steps = TOOL_STEPS if "S1" in settings.rows else ("tar",)
         self._write_back_steps = (*TOOL_STEPS, "build")
@@ -116,6 +116,6 @@ def sample_job_starts(settings: Settings, cluster: Cluster, mount_point: Path) -
 
 
 def prepare_start_case(settings: Settings, stack: contextlib.ExitStack) -> Systems:
-    cluster = Cluster(settings, stack, NODE_COUNT)
+    cluster = Cluster(settings, stack, CLUSTER_SIZE)
     return {"ramvol": functools.partial(sample_job_starts, settings, cluster,
                                         create_directory(stack))}

@@ -29,7 +29,7 @@
 #define MAX_READ_COUNT 2
 #endif
 
-#define NODE_COUNT 3
+#define GROUP_SIZE 3
 #define NO_NODE 3
 
 /* A log is an integer with 4 bits per entry: the term, and the generation of the daemon that
@@ -69,7 +69,7 @@ typedef Message {
   short value /* A log, a log position or an index. */
 };
 
-Node nodes[NODE_COUNT];
+Node nodes[GROUP_SIZE];
 Message current, delayed;
 byte restart_count, loss_count, read_count;
 byte reading_node = NO_NODE;
@@ -97,8 +97,8 @@ inline send_request(id, request_type, request_value) {
   current.type = request_type; current.source = id; current.term = nodes[id].term;
   current.generation = nodes[id].generation; current.value = request_value;
   if
-  :: current.target = (id + 1) % NODE_COUNT
-  :: current.target = (id + 2) % NODE_COUNT
+  :: current.target = (id + 1) % GROUP_SIZE
+  :: current.target = (id + 2) % GROUP_SIZE
   fi
 }
 

@@ -16,11 +16,11 @@ from harness.programs import RAMVOL_ANCHOR, run_command
 from harness.waiting import wait_until
 
 PORT = 7400
-BRIDGE_ADDRESS = "10.77.0.254"
+BRIDGE_ADDRESS = "10.20.0.254"
 
 
 def get_ip_address(node_name: str) -> str:
-    return f"10.77.0.{int(node_name.removeprefix('node-')) + 1}"
+    return f"10.20.0.{int(node_name.removeprefix('node-')) + 1}"
 
 
 def get_entry_prefix(holder: psutil.Process) -> list[str]:
