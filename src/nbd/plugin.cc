@@ -2,6 +2,7 @@
 #define NBDKIT_API_VERSION 2
 #define THREAD_MODEL NBDKIT_THREAD_MODEL_PARALLEL
 #include <nbdkit-plugin.h>
+#include <sys/prctl.h>
 
 #include <atomic>
 #include <cerrno>
@@ -77,6 +78,10 @@ int complete_request(const Result<T>& result) {
   }
   return -1;
 }
+
+// Debian 12's nbdkit sets a parent-death signal even without --exit-with-parent. An export that a
+// script has started in the background would end with that script.
+void clear_parent_death_signal() { prctl(PR_SET_PDEATHSIG, 0); }
 
 int set_parameter(const char* key, const char* value) {
   if (key == kNbdConfigKey) {
@@ -158,6 +163,7 @@ nbdkit_plugin plugin{
     .name = "ramvol",
     .version = RAMVOL_VERSION,
     .description = "Exports a ramvol block volume. Start it with 'ramvol nbd'.",
+    .load = clear_parent_death_signal,
     .config = set_parameter,
     .open = open_connection,
     .get_size = get_size,

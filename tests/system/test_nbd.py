@@ -7,11 +7,12 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
+import psutil
 import pytest
 
 from harness.front_ends import FrontEnd, export_volume, run_front_end
 from harness.processes import kill_processes, pause_processes
-from harness.programs import assert_error, run_command
+from harness.programs import RAMVOL, assert_error, run_command
 from harness.waiting import repeat_in_background, wait_until
 
 MIB = 1 << 20
@@ -228,3 +229,17 @@ def test_reads_fail_with_eio_once_the_volume_is_deleted(cluster):
 
         wait_until(is_failed, "the replicas were deleted")
         assert_nbd_error(errno.EIO, connection.pread, 1, 0)
+
+
+def test_outlives_the_script_that_started_it(cluster):
+    cluster.create_volume("v", kind="block")
+    socket_path = cluster.make_path("nbd.sock")
+    script = (
+        '"$0" nbd v --socket "$1" >/dev/null 2>&1 & until [ -S "$1" ]; do sleep 0.1; done; echo $!'
+    )
+    result = run_command("sh", "-c", script, RAMVOL, socket_path, env=cluster.environment)
+    process = psutil.Process(int(result.stdout))
+    try:
+        assert_error(cluster.run("write", "v", "--wait", "1s", input=b"x", check=False), "busy")
+    finally:
+        kill_processes([process])
