@@ -8,6 +8,9 @@ namespace {
 
 Json convert_empty_to_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
+// A script that passed an unknown pid of 0 to kill(2) would signal its own process group.
+Json convert_zero_to_null(std::uint64_t value) { return value == 0 ? Json() : Json(value); }
+
 Json convert_to_json(const control::RebuildStatus& rebuild) {
   return {{"active_count", rebuild.active_count()},
           {"waiting_count", rebuild.waiting_count()},
@@ -29,9 +32,9 @@ Json convert_to_json(const control::NodeSummary& node) {
   return {{"name", node.name()},
           {"state", get_state_name(node.state())},
           {"incarnation", node.incarnation()},
-          {"generation", node.generation()},
-          {"anchor_pid", node.anchor_pid()},
-          {"daemon_pid", node.daemon_pid()},
+          {"generation", convert_zero_to_null(node.generation())},
+          {"anchor_pid", convert_zero_to_null(node.anchor_pid())},
+          {"daemon_pid", convert_zero_to_null(node.daemon_pid())},
           {"capacity_bytes", node.capacity_bytes()},
           {"reserved_bytes", node.reserved_bytes()},
           {"used_bytes", node.used_bytes()},

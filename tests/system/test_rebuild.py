@@ -149,3 +149,10 @@ def test_rebuild_with_survivors_85_percent_full(start_cluster, is_full_size):
         if len(latencies) >= 2:
             figures[phase] = summarize_latencies(latencies)
     print(json.dumps(figures, indent=2))
+
+
+def test_new_root_leader_lists_no_pid_for_dead_predecessor(cluster):
+    root_leader = cluster.run_json("status")["root"]["leader"]
+    cluster.kill_anchors(root_leader)
+    node = cluster.get_node(root_leader)
+    assert [node["generation"], node["anchor_pid"], node["daemon_pid"]] == [None] * 3
