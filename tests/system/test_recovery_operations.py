@@ -44,13 +44,18 @@ def test_rebuild_completes_while_daemons_are_killed(start_cluster, is_full_size)
     assert_replicas_agree(cluster, [volume])
 
 
-def corrupt_page(anchor, page):
-    """Flip one bit of `page` in the segment of a node that this test started."""
+def map_segment(anchor):
+    """Map the segment of a node that this test started."""
     descriptors = Path(f"/proc/{anchor.pid}/fd").iterdir()
     segment_path = next(path for path in descriptors if "ramvol-segment" in os.readlink(path))
-    with segment_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as segment:
+    with segment_path.open("r+b") as file:
+        return mmap.mmap(file.fileno(), 0)
+
+
+def corrupt_page(anchor, page):
+    with map_segment(anchor) as segment:
         offset = segment.find(page)
-        assert offset >= 0
+        assert offset >= 0 and segment.find(page, offset + 1) < 0
         segment[offset + 100] ^= 1
 
 
@@ -70,7 +75,11 @@ def test_corrupt_pages_are_never_served_and_are_repaired(start_cluster):
     for anchor, page in zip(cluster.anchors.values(), pages[3:]):
         corrupt_page(anchor, page)
     replicas = cluster.run_json("volume", "verify", "v")["replicas"]
-    assert [replica["repaired_page_count"] for replica in replicas] == [1, 1, 1]
+    assert [replica["corrupt_page_count"] for replica in replicas] == [0, 0, 0]
+    # The scrub may have been first, so repaired_page_count does not show every repair.
+    for anchor, page in zip(cluster.anchors.values(), pages[3:]):
+        with map_segment(anchor) as segment:
+            assert segment.find(page) >= 0
     stored_data.assert_intact()
 
 
