@@ -142,6 +142,7 @@ void SharedLoop::lead_until_complete(const Waiter* waiter, std::unique_lock<std:
       lock.lock();
     }
   }
+  loop_.suspend_polling();
   leader_waiter_ = nullptr;
   has_leader_ = false;
 }

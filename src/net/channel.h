@@ -23,6 +23,11 @@ class Channel {
   // True if frames now pass unchanged, so that the socket can use the caller's memory directly.
   [[nodiscard]] bool is_transparent() const { return principal_ && !tls_session_; }
 
+  // Only while get_principal() is empty. See Handshake::uses_shared_memory().
+  [[nodiscard]] bool uses_shared_memory() const {
+    return plaintext_handshake_ && plaintext_handshake_->uses_shared_memory();
+  }
+
   // Consumes the handshake bytes at the front of `input`. Only while get_principal() is empty.
   Result<void> advance_handshake(Bytes& input);
 

@@ -7,6 +7,8 @@
 #include <climits>
 #include <system_error>
 
+#include "net/socket.h"
+
 namespace ramvol::net {
 namespace {
 
@@ -39,7 +41,33 @@ void Connection::start_io(FileDescriptor socket) {
   schedule_flush();
 }
 
+void Connection::handle_ring_events(std::uint32_t events) {
+  bool is_peer_gone = false;
+  if (events != Epoll::kRingInput) {
+    std::array<std::byte, 64> signals{};
+    const ssize_t signal_count = recv(socket_.get(), signals.data(), signals.size(), 0);
+    is_peer_gone = signal_count == 0 || (signal_count < 0 && errno != EAGAIN);
+  }
+  context_.epoll.poll_rings(rings_, get_event_key());
+  receive_input();
+  if (is_peer_gone) {
+    // As on a socket, what it has sent is still delivered, but never more than one ring of it.
+    for (std::size_t total_bytes = 0; total_bytes < SharedRings::kRingBytes && rings_->has_input();
+         total_bytes += kReceiveBudgetBytes) {
+      receive_input();
+    }
+    close_socket(CloseReason::kBroken);
+  } else if (is_blocked_) {
+    is_blocked_ = false;
+    send_queued_output();
+  }
+}
+
 void Connection::handle_events(std::uint32_t events) {
+  if (rings_) {
+    handle_ring_events(events);
+    return;
+  }
   if ((events & ~EPOLLOUT) != 0) {
     receive_input();
   }
@@ -74,7 +102,17 @@ void Connection::receive_input() {
 }
 
 std::size_t Connection::receive_bytes(MutableBytes space) {
-  const ssize_t byte_count = recv(socket_.get(), space.data(), space.size(), 0);
+  if (rings_) {
+    return take_ring_result(rings_->read_bytes(space));
+  }
+  // Only an initiator takes a descriptor: closing one from an untrusted client could block.
+  FileDescriptor memory;
+  const ssize_t byte_count = handler_ != nullptr && channel_.uses_shared_memory()
+                                 ? receive_with_descriptor(socket_.get(), space, memory)
+                                 : recv(socket_.get(), space.data(), space.size(), 0);
+  if (memory.is_valid()) {
+    start_rings(memory, SharedRings::Side::kInitiator);
+  }
   if (byte_count > 0) {
     return static_cast<std::size_t>(byte_count);
   }
@@ -84,6 +122,36 @@ std::size_t Connection::receive_bytes(MutableBytes space) {
     fail_with_errno(errno);
   }
   return 0;
+}
+
+std::size_t Connection::take_ring_result(const Result<std::size_t>& byte_count) {
+  if (!byte_count) {
+    fail_with_error(byte_count.error());
+  }
+  return byte_count.value_or(0);
+}
+
+void Connection::start_rings(const FileDescriptor& memory, SharedRings::Side side) {
+  if (auto rings = SharedRings::map_memory(memory, side, socket_.get())) {
+    rings_ = std::move(*rings);
+  } else {
+    fail_with_error(rings.error());
+  }
+}
+
+// The socket is still empty, so it takes the acceptor's first message whole.
+void Connection::offer_rings() {
+  const Result<FileDescriptor> memory = SharedRings::create_memory();
+  if (!memory) {
+    fail_with_error(memory.error());
+    return;
+  }
+  start_rings(*memory, SharedRings::Side::kAcceptor);
+  const Bytes message = channel_.get_output().get_front();
+  if (rings_ && !send_with_descriptor(socket_.get(), message, *memory)) {
+    fail_with_errno(errno);
+  }
+  channel_.get_output().consume_front(message.size());
 }
 
 void Connection::consume_input(Bytes input) {
@@ -109,8 +177,15 @@ void Connection::consume_input(Bytes input) {
 void Connection::advance_handshake(Bytes& input) {
   if (const Result<void> result = channel_.advance_handshake(input); !result) {
     const Bytes refusal = channel_.get_output().get_front();
-    ::send(socket_.get(), refusal.data(), refusal.size(), MSG_NOSIGNAL);
+    const iovec part = to_iovec(refusal);
+    if (rings_) {
+      rings_->write_parts({&part, 1});
+    } else {
+      ::send(socket_.get(), refusal.data(), refusal.size(), MSG_NOSIGNAL);
+    }
     fail_with_error(result.error());
+  } else if (handler_ == nullptr && !rings_ && channel_.uses_shared_memory()) {
+    offer_rings();
   } else if (get_principal() && handler_ == nullptr) {
     context_.admit_connection(*this);
   }
@@ -202,17 +277,21 @@ void Connection::send_queued_output() {
 }
 
 std::size_t Connection::send_parts(std::span<iovec> parts) {
-  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-  if (result < 0 && errno != EAGAIN) {
-    fail_with_errno(errno);
-    return 0;
+  std::size_t byte_count = 0;
+  if (rings_) {
+    byte_count = take_ring_result(rings_->write_parts(parts));
+  } else {
+    const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+    const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+    if (result < 0 && errno != EAGAIN) {
+      fail_with_errno(errno);
+    }
+    byte_count = static_cast<std::size_t>(std::max<ssize_t>(result, 0));
   }
   std::size_t requested_bytes = 0;
   for (const iovec& part : parts) {
     requested_bytes += part.iov_len;
   }
-  const auto byte_count = static_cast<std::size_t>(std::max<ssize_t>(result, 0));
   if (byte_count < requested_bytes) {
     set_blocked(true);
   }
@@ -231,8 +310,7 @@ bool Connection::check_transfer_progress() {
 }
 
 void Connection::set_blocked(bool is_blocked) {
-  if (is_blocked != is_blocked_ && !close_reason_) {
-    is_blocked_ = is_blocked;
+  if (std::exchange(is_blocked_, is_blocked) != is_blocked && !close_reason_ && !rings_) {
     context_.epoll.modify_descriptor(socket_.get(), get_event_key(),
                                      is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   }
@@ -243,6 +321,9 @@ void Connection::close_socket(CloseReason reason) {
     return;
   }
   close_reason_ = reason;
+  if (rings_) {
+    rings_->close_rings();
+  }
   if (socket_.is_valid()) {
     context_.epoll.remove_descriptor(socket_.get());
     socket_.reset();

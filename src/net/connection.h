@@ -75,8 +75,12 @@ class Connection {
     return {EventSource::kConnection, get_value(id_)};
   }
 
+  void handle_ring_events(std::uint32_t events);
   void receive_input();
   std::size_t receive_bytes(MutableBytes space);
+  std::size_t take_ring_result(const Result<std::size_t>& byte_count);
+  void offer_rings();
+  void start_rings(const FileDescriptor& memory, SharedRings::Side side);
   void consume_input(Bytes input);
   void advance_handshake(Bytes& input);
   void dispatch_frames();
@@ -91,6 +95,7 @@ class Connection {
   ConnectionId id_;
   std::string peer_name_;
   FileDescriptor socket_;
+  std::shared_ptr<SharedRings> rings_;  // If set, the socket carries only signals.
   ConnectionHandler* handler_ = nullptr;
   Channel channel_;
   FrameDecoder decoder_;
@@ -99,7 +104,7 @@ class Connection {
   TcpCounters checked_counters_;
   std::optional<CloseReason> close_reason_;
   bool is_flush_scheduled_ = false;
-  bool is_blocked_ = false;  // The socket is full, and EPOLLOUT is requested.
+  bool is_blocked_ = false;  // The output is full, and EPOLLOUT or a signal is requested.
   bool is_queue_observed_ = false;
 };
 

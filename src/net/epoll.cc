@@ -10,6 +10,12 @@
 #include "net/boot_clock.h"
 
 namespace ramvol::net {
+namespace {
+
+// A loop that never sleeps stops polling idle rings after this many waits.
+constexpr std::uint32_t kRingExpiryWaitCount = 1024;
+
+}  // namespace
 
 int Epoll::control_descriptor(int operation, int descriptor, EventKey key, std::uint32_t events) {
   epoll_event event{.events = events, .data = {.u64 = std::bit_cast<std::uint64_t>(key)}};
@@ -32,8 +38,11 @@ void Epoll::remove_descriptor(int descriptor) {
 }
 
 std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
+  if (++wait_count_ % kRingExpiryWaitCount == 0) {
+    ring_poller_.enable_signals();
+  }
   if (timeout == Duration::zero()) {
-    return sleep_for_events(timeout);
+    return collect_events(timeout);
   }
   const Time start_time = read_boot_clock();
   const Duration spin_duration = std::min(spin_policy_.get_spin_duration(start_time), timeout);
@@ -45,7 +54,8 @@ std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
     spin_policy_.record_spin(end_time, end_time - start_time);
   }
   if (events.empty()) {
-    events = sleep_for_events(timeout == Duration::max() ? timeout : timeout - spin_duration);
+    timeout -= timeout == Duration::max() ? Duration::zero() : spin_duration;
+    events = collect_events(ring_poller_.enable_signals() ? timeout : Duration::zero());
     end_time = read_boot_clock();
   }
   spin_policy_.record_wait(end_time - start_time);
@@ -53,15 +63,16 @@ std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
 }
 
 std::span<const epoll_event> Epoll::spin_for_events(Time deadline) {
-  std::span<const epoll_event> events = sleep_for_events(Duration::zero());
+  ring_poller_.disable_signals();
+  std::span<const epoll_event> events = collect_events(Duration::zero());
   while (events.empty() && read_boot_clock() < deadline) {
     sched_yield();  // The sender of the next event may be waiting for this core.
-    events = sleep_for_events(Duration::zero());
+    events = collect_events(Duration::zero());
   }
   return events;
 }
 
-std::span<const epoll_event> Epoll::sleep_for_events(Duration timeout) {
+std::span<const epoll_event> Epoll::collect_events(Duration timeout) {
   const timespec timeout_spec = to_timespec(timeout);
   const int event_count =
       epoll_pwait2(descriptor_.get(), events_.data(), static_cast<int>(events_.size()),
@@ -70,9 +81,18 @@ std::span<const epoll_event> Epoll::sleep_for_events(Duration timeout) {
     // SIGCONT also interrupts the wait. A process that was paused must see its sockets before its
     // pollers see the elapsed time.
     RAMVOL_CHECK(errno == EINTR, "epoll_pwait2 failed with errno={}; it needs Linux 5.11", errno);
-    return sleep_for_events(Duration::zero());
+    return collect_events(Duration::zero());
   }
-  return std::span(events_).first(static_cast<std::size_t>(event_count));
+  auto total_count = static_cast<std::size_t>(event_count);
+  ring_poller_.visit_ready_rings([&](std::uint64_t key) {
+    events_.resize(std::max(events_.size(), total_count + 1));
+    events_[total_count++] = {.events = kRingInput, .data = {.u64 = key}};
+  });
+  return std::span(events_).first(total_count);
+}
+
+void Epoll::poll_rings(const std::shared_ptr<SharedRings>& rings, EventKey key) {
+  ring_poller_.add_rings(rings, std::bit_cast<std::uint64_t>(key));
 }
 
 EventKey Epoll::get_key(const epoll_event& event) {

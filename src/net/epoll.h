@@ -4,11 +4,12 @@
 
 #include <sys/epoll.h>
 
-#include <array>
 #include <span>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/time.h"
+#include "net/ring_poller.h"
 #include "net/spin_policy.h"
 #include "ramvol/error.h"
 
@@ -23,6 +24,8 @@ struct EventKey {
 
 class Epoll {
  public:
+  // Reported in place of epoll's flags when a connection's shared rings have input.
+  static constexpr std::uint32_t kRingInput = EPOLLPRI;
   // See TransportOptions::max_spin.
   Epoll(FileDescriptor descriptor, Duration max_spin)
       : descriptor_(std::move(descriptor)), spin_policy_(max_spin) {}
@@ -38,16 +41,24 @@ class Epoll {
   // concurrently with the other methods.
   std::span<const epoll_event> wait_for_events(Duration timeout);
 
+  // Reports the input of `rings` under `key` until they are idle. Only for the thread that waits.
+  void poll_rings(const std::shared_ptr<SharedRings>& rings, EventKey key);
+  // Makes later input of any rings show on the descriptor. Returns false if some is already
+  // waiting.
+  bool enable_ring_signals() { return ring_poller_.enable_signals(); }
+
   static EventKey get_key(const epoll_event& event);
 
  private:
   int control_descriptor(int operation, int descriptor, EventKey key, std::uint32_t events);
-  std::span<const epoll_event> sleep_for_events(Duration timeout);
+  std::span<const epoll_event> collect_events(Duration timeout);
   std::span<const epoll_event> spin_for_events(Time deadline);
 
   FileDescriptor descriptor_;
   SpinPolicy spin_policy_;
-  std::array<epoll_event, 256> events_{};
+  RingPoller ring_poller_;
+  std::uint32_t wait_count_ = 0;
+  std::vector<epoll_event> events_ = std::vector<epoll_event>(256);
 };
 
 }  // namespace ramvol::net

@@ -131,6 +131,12 @@ Time EventLoop::get_deadline() const {
 
 int EventLoop::get_descriptor() const { return epoll_->get_descriptor(); }
 
+void EventLoop::suspend_polling() {
+  if (!epoll_->enable_ring_signals()) {
+    wake();
+  }
+}
+
 Time EventLoop::get_time() { return read_boot_clock(); }
 
 std::uint64_t EventLoop::generate_random() {

@@ -48,7 +48,7 @@ class EventLoop final : public Runtime {
   void stop();
   void wake();
 
-  // The next four methods serve threads that share a loop under one mutex.
+  // The next five methods serve threads that share a loop under one mutex.
 
   // Like run_once(), and unlocks `lock` while it waits. Only one thread may be inside.
   void run_once(Duration max_wait, std::unique_lock<std::mutex>& lock);
@@ -56,8 +56,10 @@ class EventLoop final : public Runtime {
   void run_pollers();
   // Returns the time by which run_once() must run even if no event arrives.
   [[nodiscard]] Time get_deadline() const;
-  // Returns a descriptor that is readable while run_once() has events to handle.
+  // Returns a descriptor that is readable while run_once() has events to handle, provided that
+  // suspend_polling() was called after the last run_once().
   [[nodiscard]] int get_descriptor() const;
+  void suspend_polling();
 
   Time get_time() override;
   std::uint64_t generate_random() override;

@@ -81,6 +81,10 @@ class InitiatorHandshake final : public Handshake {
     return credential_.principal;
   }
 
+  [[nodiscard]] bool uses_shared_memory() const override {
+    return hello_.transport_kind == TransportKind::kSharedMemory;
+  }
+
  private:
   Hello hello_;
   Credential credential_;
@@ -109,6 +113,8 @@ class AcceptorHandshake final : public Handshake {
     return claimed_principal_;
   }
 
+  [[nodiscard]] bool uses_shared_memory() const override { return uses_shared_memory_; }
+
  private:
   Result<void> answer_hello(const Hello& hello) {
     RAMVOL_RETURN_IF_ERROR(check_magic(hello.magic));
@@ -125,6 +131,7 @@ class AcceptorHandshake final : public Handshake {
     output_.append_bytes(get_record_bytes(challenge));
     expected_proof_ = proofs.initiator;
     claimed_principal_ = credential.principal;
+    uses_shared_memory_ = hello.transport_kind == TransportKind::kSharedMemory;
     return {};
   }
 
@@ -134,6 +141,7 @@ class AcceptorHandshake final : public Handshake {
   RecordAssembler<Key> proof_;
   std::optional<Principal> claimed_principal_;
   Key expected_proof_{};
+  bool uses_shared_memory_ = false;
 };
 
 }  // namespace

@@ -21,6 +21,9 @@ class Handshake {
   // output queue, also after an error. Returns the initiator's principal once the peer is
   // authenticated, and nothing while more input is needed. An initiator starts with empty input.
   virtual Result<std::optional<Principal>> advance_handshake(Bytes& input) = 0;
+
+  // Returns whether the Hello is known, and asks for TransportKind::kSharedMemory.
+  [[nodiscard]] virtual bool uses_shared_memory() const { return false; }
 };
 
 // `output` must outlive the result.

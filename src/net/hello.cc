@@ -26,7 +26,8 @@ HelloVerdict check_hello(const Hello& hello, TransportKind transport_kind,
       hello.access < Access::kCluster || hello.access > Access::kReadOnlyToken) {
     return HelloVerdict::kUnsupported;
   }
-  if (hello.transport_kind != transport_kind) {
+  const bool is_shared_memory = hello.transport_kind == TransportKind::kSharedMemory;
+  if ((is_shared_memory ? TransportKind::kUnix : hello.transport_kind) != transport_kind) {
     return HelloVerdict::kWrongTransport;
   }
   if (policy.requires_tls && transport_kind != TransportKind::kTls) {

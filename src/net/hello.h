@@ -10,7 +10,9 @@
 
 namespace ramvol::net {
 
-enum class TransportKind : std::uint8_t { kUnix = 1, kTcp = 2, kTls = 3 };
+// With kSharedMemory, the acceptor's first message on the Unix socket carries the descriptor of
+// SharedRings, and everything after it passes through them.
+enum class TransportKind : std::uint8_t { kUnix = 1, kTcp = 2, kTls = 3, kSharedMemory = 4 };
 enum class Access : std::uint8_t { kCluster = 1, kReadWriteToken = 2, kReadOnlyToken = 3 };
 
 inline constexpr std::array<char, 4> kHandshakeMagic = {'r', 'm', 'v', 'l'};

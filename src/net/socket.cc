@@ -13,6 +13,18 @@
 namespace ramvol::net {
 namespace {
 
+// A message with one part and room for one descriptor.
+struct DescriptorMessage {
+  DescriptorMessage(void* data, std::size_t size) : part{data, size} {}
+
+  iovec part;
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_iov = &part,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+};
+
 void set_socket_option(int descriptor, int level, int name, int value) {
   setsockopt(descriptor, level, name, &value, sizeof(value));
 }
@@ -77,6 +89,33 @@ std::vector<Address> list_interface_addresses() {
   freeifaddrs(interfaces);
   std::erase_if(addresses, is_loopback);
   return addresses;
+}
+
+bool send_with_descriptor(int socket, Bytes message, const FileDescriptor& descriptor) {
+  DescriptorMessage header(const_cast<std::byte*>(message.data()), message.size());
+  cmsghdr* control = CMSG_FIRSTHDR(&header.message);
+  control->cmsg_len = CMSG_LEN(sizeof(int));
+  control->cmsg_level = SOL_SOCKET;
+  control->cmsg_type = SCM_RIGHTS;
+  const int value = descriptor.get();
+  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
+  return sendmsg(socket, &header.message, MSG_NOSIGNAL) == std::ssize(message);
+}
+
+ssize_t receive_with_descriptor(int socket, MutableBytes space, FileDescriptor& descriptor) {
+  DescriptorMessage header(space.data(), space.size());
+  header.message.msg_controllen = CMSG_LEN(sizeof(int));  // The kernel drops any second one.
+  const ssize_t byte_count = recvmsg(socket, &header.message, MSG_CMSG_CLOEXEC);
+  const cmsghdr* control = byte_count > 0 ? CMSG_FIRSTHDR(&header.message) : nullptr;
+  if (control != nullptr && control->cmsg_type == SCM_RIGHTS) {
+    int value = -1;
+    std::memcpy(&value, CMSG_DATA(control), sizeof(value));
+    descriptor = FileDescriptor(value);
+  } else if (byte_count > 0 && (header.message.msg_flags & MSG_CTRUNC) != 0) {
+    errno = EMFILE;
+    return -1;
+  }
+  return byte_count;
 }
 
 bool LocalAddresses::contains_address(const Address& address) {

@@ -4,6 +4,7 @@
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/listener.h"
 #include "base/time.h"
 
@@ -17,6 +18,13 @@ void configure_socket(int descriptor, int family, bool is_peer_local);
 
 // Returns the addresses of this machine's interfaces, except loopback ones.
 std::vector<Address> list_interface_addresses();
+
+// Over a Unix socket. Returns whether all of `message` was sent, and otherwise sets errno.
+bool send_with_descriptor(int socket, Bytes message, const FileDescriptor& descriptor);
+
+// Like recv(), and sets `descriptor` if one came with the bytes. Fails with EMFILE if it was
+// dropped.
+ssize_t receive_with_descriptor(int socket, MutableBytes space, FileDescriptor& descriptor);
 
 class LocalAddresses {
  public:

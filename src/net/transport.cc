@@ -46,7 +46,8 @@ bool Transport::requires_tls(bool is_peer_local) const {
 
 ConnectionId Transport::connect(const Address& address, ConnectionHandler& handler) {
   tl::expected<FileDescriptor, int> socket = tl::unexpected(0);
-  TransportKind kind = TransportKind::kUnix;
+  TransportKind kind =
+      options_.uses_shared_memory ? TransportKind::kSharedMemory : TransportKind::kUnix;
   const bool is_peer_local = is_local_address(address);
   if (options_.prefers_unix_socket && is_peer_local) {
     socket = connect_socket(to_unix_socket_address(address), is_peer_local);

@@ -15,7 +15,9 @@ class ConnectionTest : public ::testing::TestWithParam<TransportKind> {
  protected:
   static TransportOptions make_options(const Credential& credential) {
     return {.credential = credential,
-            .prefers_unix_socket = GetParam() == TransportKind::kUnix,
+            .prefers_unix_socket =
+                GetParam() == TransportKind::kUnix || GetParam() == TransportKind::kSharedMemory,
+            .uses_shared_memory = GetParam() == TransportKind::kSharedMemory,
             .tls_policy =
                 GetParam() == TransportKind::kTls ? TlsPolicy::kAlways : TlsPolicy::kBetweenHosts};
   }
@@ -166,12 +168,12 @@ TEST_P(ConnectionTest, BusyConnectionDoesNotStarveAnother) {
 }
 
 std::string get_transport_name(const ::testing::TestParamInfo<TransportKind>& test) {
-  return std::array{"Unix", "Tcp", "Tls"}.at(test.index);
+  return std::array{"Unix", "Tcp", "Tls", "SharedMemory"}.at(test.index);
 }
 
 INSTANTIATE_TEST_SUITE_P(Transports, ConnectionTest,
                          ::testing::Values(TransportKind::kUnix, TransportKind::kTcp,
-                                           TransportKind::kTls),
+                                           TransportKind::kTls, TransportKind::kSharedMemory),
                          get_transport_name);
 
 }  // namespace
