@@ -43,7 +43,9 @@ class UpperBound:
     """The least upper bound on an offset that drifts by at most MAX_DRIFT."""
 
     def __init__(self, bounds_by_time: Iterable[tuple[int, int]]) -> None:
-        self.times, self._bounds = map(list, zip(*sorted(bounds_by_time)))
+        pairs = sorted(bounds_by_time)
+        self.times = [local_time for local_time, _ in pairs]
+        self._bounds = [bound for _, bound in pairs]
         for index in range(1, len(self.times)):
             self._tighten_bound(index, index - 1)
         for index in reversed(range(len(self.times) - 1)):
