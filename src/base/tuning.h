@@ -22,6 +22,10 @@ struct Tuning {
   std::size_t max_peer_queue_bytes = 4 * kMiB;     // Entries wait in the log while it is exceeded.
   std::size_t max_client_queue_bytes = 16 * kMiB;  // Reads wait while it is exceeded.
   std::size_t max_waiting_bytes = 256 * kMiB;      // Requests that wait in memory, on one node.
+  // The shares of one connection: its writes that wait for a log, and its reads of one volume that
+  // wait for max_client_queue_bytes. It is told to retry any further ones.
+  std::size_t max_connection_write_bytes = 64 * kMiB;
+  std::size_t max_connection_blocked_reads = 1024;
 
   std::uint32_t copy_chunk_pages = 128;
   // The share of the event loop's time that paced copies may take while clients are active.

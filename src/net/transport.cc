@@ -21,7 +21,11 @@ Transport::Transport(TransportOptions options, Epoll& epoll)
                .admit_connection = [this](Connection& connection) { admit_connection(connection); },
                .report_warning = [this](const std::string& message) { report_warning(message); }},
       encoder_(context_.pool),
-      admission_(options_) {}
+      admission_(options_),
+      output_budget_(options_.max_token_queued_bytes, [this](ConnectionId connection_id) {
+        const Connection* connection = find_open_connection(connection_id);
+        return connection != nullptr ? connection->get_queued_bytes() : 0;
+      }) {}
 
 Connection* Transport::find_open_connection(ConnectionId connection_id) {
   const auto position = connections_.find(connection_id);
@@ -89,9 +93,28 @@ void Transport::send(ConnectionId connection_id, FrameType type, std::initialize
   }
 }
 
+// Precedes the flush, which would copy what the socket does not take.
+void Transport::limit_token_output(const Connection& connection) {
+  const std::optional<Principal>& principal = connection.get_principal();
+  if (connection.get_queued_bytes() < OutputBudget::kMinRecordedBytes || listeners_.empty() ||
+      !principal || !principal->token_volume_id) {
+    return;
+  }
+  output_budget_.record_queue(connection.get_id(), *principal->token_volume_id,
+                              connection.get_queued_bytes());
+  while (const std::optional<ConnectionId> excess_id = output_budget_.find_excess_connection()) {
+    find_open_connection(*excess_id)
+        ->fail_with_error(
+            {ErrorCode::kBusy,
+             fmt::format("the peer does not read: max_token_queued_bytes={} is reached",
+                         options_.max_token_queued_bytes)});
+  }
+}
+
 void Transport::flush() {
   for (const ConnectionId connection_id : context_.unflushed_ids) {
     if (const auto position = connections_.find(connection_id); position != connections_.end()) {
+      limit_token_output(*position->second);
       position->second->flush_output();
     }
   }

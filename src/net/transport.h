@@ -8,6 +8,7 @@
 
 #include "net/admission.h"
 #include "net/connection.h"
+#include "net/output_budget.h"
 #include "net/socket.h"
 #include "net/transport_options.h"
 
@@ -59,6 +60,7 @@ class Transport {
                                  const Address& node_address);
   bool evict_oldest_handshake();
   void admit_connection(Connection& connection);
+  void limit_token_output(const Connection& connection);
 
   void run_maintenance(Time now);
   void destroy_closed_connections();
@@ -75,6 +77,7 @@ class Transport {
   ConnectionHandler* accept_handler_ = nullptr;
   bool is_accept_paused_ = false;
   Admission admission_;
+  OutputBudget output_budget_;
 
   Time maintenance_time_ = kNever;
   Time next_trim_time_{};

@@ -32,7 +32,8 @@ struct TransportOptions {
   // the wake-ups of all other processes on a write's path. Zero disables it (journal/polling.md).
   Duration max_spin = 200us;
 
-  std::size_t max_queued_bytes = 64 * kMiB;  // A connection whose output exceeds it is closed.
+  std::size_t max_queued_bytes = 64 * kMiB;       // A connection whose output exceeds it is closed.
+  std::size_t max_token_queued_bytes = 1 * kGiB;  // The output for all token holders together.
   std::size_t max_accepted_connections = 16384;
   std::size_t max_connections_per_volume = 1024;  // Of holders of tokens for one volume.
   // For accepted connections. Time during which this process was stalled does not count.

@@ -80,9 +80,18 @@ void Proposer::propose_retirement() {
   }
 }
 
+bool Proposer::can_queue_write(const Proposal& proposal) const {
+  const ConnectionId connection_id = proposal.requester.connection_id;
+  const auto share = context_.waiting_write_bytes.find(connection_id);
+  const std::size_t share_bytes = share != context_.waiting_write_bytes.end() ? share->second : 0;
+  const std::size_t heap_bytes = get_heap_bytes(proposal);
+  return connection_id == kNoConnection ||
+         (share_bytes + heap_bytes <= context_.raft.tuning.max_connection_write_bytes &&
+          context_.can_hold_request(waiting_bytes_, heap_bytes));
+}
+
 bool Proposer::queue_write(const Proposal& proposal) {
-  const bool is_local = proposal.requester.connection_id == kNoConnection;
-  if (!is_local && !context_.can_hold_request(waiting_bytes_, get_heap_bytes(proposal))) {
+  if (!can_queue_write(proposal)) {
     mark_rare_branch("volume.write_overload");
     return false;
   }
@@ -95,11 +104,18 @@ bool Proposer::queue_write(const Proposal& proposal) {
   stored_proposal.payload = {storage.get() + body_bytes, proposal.payload.size()};
   waiting_writes_.push_back({stored_proposal, std::move(storage)});
   context_.add_waiting_bytes(waiting_bytes_, get_heap_bytes(proposal));
+  context_.waiting_write_bytes[proposal.requester.connection_id] += get_heap_bytes(proposal);
   return true;
 }
 
 void Proposer::pop_waiting_write() {
-  context_.remove_waiting_bytes(waiting_bytes_, get_heap_bytes(waiting_writes_.front().proposal));
+  const Proposal& proposal = waiting_writes_.front().proposal;
+  context_.remove_waiting_bytes(waiting_bytes_, get_heap_bytes(proposal));
+  const auto share = context_.waiting_write_bytes.find(proposal.requester.connection_id);
+  share->second -= get_heap_bytes(proposal);
+  if (share->second == 0) {
+    context_.waiting_write_bytes.erase(share);
+  }
   waiting_writes_.pop_front();
 }
 

@@ -1,8 +1,8 @@
 // Turns requests into log entries on a leader, and answers each when its entry is applied.
 //
-// A write that the log cannot take yet waits on the heap, in arrival order, within the node's
-// limit. Beyond that limit its sender is told to retry, and so is the sender of a write whose
-// predecessor was turned away.
+// A write that the log cannot take yet waits on the heap, in arrival order, within the limits of
+// the node and of its connection. Beyond them its sender is told to retry, and so is the sender of
+// a write whose predecessor was turned away.
 #pragma once
 
 #include <deque>
@@ -59,6 +59,7 @@ class Proposer {
   [[nodiscard]] QuotaVerdict check_quota(const Proposal& proposal) const;
   [[nodiscard]] LogIndex get_aged_renewal_index() const;
   [[nodiscard]] bool is_in_sequence(const EntryHeader& header) const;
+  [[nodiscard]] bool can_queue_write(const Proposal& proposal) const;
   void propose_write(const Proposal& proposal);
   bool append_proposal(Proposal proposal);
   bool queue_write(const Proposal& proposal);

@@ -65,14 +65,19 @@ bool ReadQueue::serve_reads() {
     return false;
   }
   std::vector<PendingRead> blocked_reads;
+  absl::flat_hash_map<ConnectionId, std::size_t> blocked_counts;
   while (!reads_.empty() && reads_.front().round <= ready_round) {
     PendingRead& read = reads_.front();
-    if (!read.extents.empty() && is_connection_full(read.requester)) {
-      blocked_reads.push_back(std::move(read));
-      reads_.pop_front();
-    } else {
+    if (read.extents.empty() || !is_connection_full(read.requester)) {
       serve_read(read.requester, read.request, read.extents, 0);
       pop_read();
+    } else if (++blocked_counts[read.requester.connection_id] >
+               context_.raft.tuning.max_connection_blocked_reads) {
+      responder_.send_response(read.requester, Verdict::kRetry);
+      pop_read();
+    } else {
+      blocked_reads.push_back(std::move(read));
+      reads_.pop_front();
     }
   }
   reads_.insert(reads_.begin(), std::make_move_iterator(blocked_reads.begin()),

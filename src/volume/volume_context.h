@@ -1,6 +1,8 @@
 // What all replicas of one daemon share, above Raft.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <utility>
 #include <vector>
@@ -28,6 +30,7 @@ struct VolumeContext {
   std::uint64_t log_pool_pages = 0;
   std::uint64_t log_weight = 0;
   std::size_t waiting_bytes = 0;  // Of the requests that wait on the heap.
+  absl::flat_hash_map<ConnectionId, std::size_t> waiting_write_bytes;  // Has no zero values.
   std::uint64_t copy_request_count = 0;
   std::uint64_t applied_write_count = 0;
 

@@ -166,10 +166,7 @@ def test_lost_volume_is_reported_and_salvaged(cluster):
 
 def test_token_grants_one_volume_and_one_mode(cluster):
     def create_token_options(*options):
-        token = cluster.run("token", "create", "v", *options).stdout.decode().strip()
-        config_path = cluster.make_path("token.toml")
-        config_path.write_text(f'token = "{token}"\n')
-        return ("--config", config_path)
+        return ("--config", cluster.use_token("v", *options).config_path)
 
     cluster.create_volume("v", kind="block")
     cluster.create_volume("other", kind="block")

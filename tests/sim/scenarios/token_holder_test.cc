@@ -7,7 +7,8 @@ namespace {
 
 class TokenHolder : public testing::Test, protected GroupScenario {
  protected:
-  TokenHolder() : GroupScenario({.tuning = {.max_waiting_bytes = 4 * kMiB}}) {}
+  explicit TokenHolder(const Tuning& tuning = {.max_waiting_bytes = 4 * kMiB})
+      : GroupScenario({.tuning = tuning}) {}
 
   SimulatedClient& add_token_holder(bool is_read_only) {
     return cluster.add_client({.principal = {volume_id, is_read_only}});
@@ -98,6 +99,54 @@ TEST_F(TokenHolder, CannotFillTheNodeWithWritesThatWaitForAQuorum) {
 
   EXPECT_TRUE(read_other_volume());
   clear_frame_filter();
+}
+
+class ConnectionShare : public TokenHolder {
+ protected:
+  ConnectionShare()
+      : TokenHolder({.max_uncommitted_pages = 1, .max_connection_write_bytes = kMiB}) {}
+};
+
+TEST_F(ConnectionShare, BlockedReadsDoNotKeepOutOtherReadersOfTheVolume) {
+  SimulatedClient& client = add_token_holder(/*is_read_only=*/true);
+  RawConnection connection(client, node_a);
+  RawConnection other_connection(add_token_holder(/*is_read_only=*/true), node_a);
+  std::vector<Verdict> verdicts;
+  other_connection.response_observer = [&](const ClientResponse& response, Bytes /*payload*/) {
+    verdicts.push_back(response.verdict);
+  };
+  cluster.advance_time(10ms);
+  network.block_link(node_a, client);
+
+  send_reads(connection, /*read_count=*/32, /*extent_count=*/kMaxBatchExtents);
+  send_reads(connection, /*read_count=*/20'000, /*extent_count=*/1);
+  send_reads(other_connection, /*read_count=*/1, /*extent_count=*/1);
+
+  EXPECT_EQ(verdicts, std::vector{Verdict::kOk});
+}
+
+TEST_F(ConnectionShare, WaitingWritesAreLimitedForEachConnection) {
+  filter_frames(FrameAction::kDrop, [&](const Host&, const Host&, const Frame& frame) {
+    return parse_entry_header(frame) && parse_raft_message(frame)->volume_id == volume_id;
+  });
+  ClientRequest request = create_request(RequestType::kWrite);
+  request.writer_term = WriterTerm{2};
+  request.argument = 1;
+  const auto count_refusals = [&](int write_count) {
+    RawConnection connection(add_token_holder(/*is_read_only=*/false), node_a);
+    int refusal_count = 0;
+    connection.response_observer = [&](const ClientResponse& response, Bytes /*payload*/) {
+      refusal_count += response.verdict == Verdict::kRetry ? 1 : 0;
+    };
+    for (int index = 0; index < write_count; ++index) {
+      connection.send_request(request);
+    }
+    cluster.advance_time(100ms);
+    return refusal_count;
+  };
+
+  EXPECT_GT(count_refusals(20'000), 10'000);
+  EXPECT_EQ(count_refusals(1000), 0);
 }
 
 }  // namespace

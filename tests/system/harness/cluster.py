@@ -67,6 +67,16 @@ class Cluster:
         view.environment = {**self.environment, "RAMVOL_CONFIG": str(config_path)}
         return view
 
+    def create_token(self, volume_name: str, *options: object) -> str:
+        return self.run("token", "create", volume_name, *options).stdout.decode().strip()
+
+    def use_token(self, volume_name: str, *options: object) -> "Cluster":
+        """Return a view of this cluster whose commands hold only a new token."""
+        config_path = self.make_path("token.toml")
+        config_path.touch(mode=0o600)
+        config_path.write_text(f'token = "{self.create_token(volume_name, *options)}"\n')
+        return self.use_config(config_path)
+
     def make_path(self, suffix: str) -> Path:
         """Return an unused path in the cluster directory, short enough for a Unix socket."""
         return self.directory / f"{next(self._file_numbers)}-{suffix}"

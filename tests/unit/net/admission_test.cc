@@ -116,6 +116,36 @@ TEST_F(AdmissionTest, LimitsConnectionsOfOneVolumesTokens) {
   EXPECT_TRUE(other_job.closed.empty());
 }
 
+TEST_F(AdmissionTest, LimitsTheOutputOfAllTokensAndClosesTheLargestVolumesConnections) {
+  Endpoint server({.credential = credential_, .max_token_queued_bytes = 64 * kMiB});
+  const Address address = server.start_listening();
+  Endpoint job({.credential = derive_credential(credential_.key, {VolumeId{1}})});
+  Endpoint other_job({.credential = derive_credential(credential_.key, {VolumeId{2}})});
+  other_job.connect(address);
+  ASSERT_TRUE(run_until({&other_job, &server}, [&] { return server.accepted.size() == 1; }));
+  const ConnectionId other_id = server.accepted.begin()->first;
+  for (int index = 0; index < 16; ++index) {
+    job.connect(address);
+  }
+  ASSERT_TRUE(run_until({&job, &server}, [&] { return server.accepted.size() == 17; }));
+
+  const std::string payload(kMaxFramePayloadBytes, 'x');
+  std::size_t queued_bytes = 0;
+  for (const auto& [connection_id, principal] : server.accepted) {
+    for (int index = 0; index < (connection_id == other_id ? 12 : 8); ++index) {
+      server.send_frame(connection_id, "", payload);
+    }
+  }
+  for (const auto& [connection_id, principal] : server.accepted) {
+    queued_bytes += server.loop->get_queued_bytes(connection_id);
+  }
+
+  EXPECT_LE(queued_bytes, 64 * kMiB);
+  EXPECT_TRUE(run_until({&other_job, &server}, [&] { return other_job.frames.size() == 12; }));
+  EXPECT_FALSE(server.closed.empty());
+  EXPECT_FALSE(server.closed.contains(other_id));
+}
+
 TEST_F(AdmissionTest, SleepsWhileOutOfDescriptorsAndThenAccepts) {
   Endpoint server({.credential = credential_});
   client_.send_frame(client_.connect(server.start_listening()), "request");

@@ -1,0 +1,82 @@
+"""A token holder that speaks the wire protocol itself, so that it can violate the limits."""
+
+import base64
+import hmac
+import os
+import socket
+import struct
+
+from harness.cluster import JsonObject
+
+HELLO_FRAME, REQUEST_FRAME = 1, 20
+READ_REQUEST = 1
+OK_VERDICT, INVALID_VERDICT, DENIED_VERDICT = 0, 10, 11
+FRAME_HEADER = struct.Struct("<IH2xII")
+VERDICT_OFFSET = 76  # In a ClientResponse.
+
+
+def compute_crc32c(data: bytes) -> int:
+    checksum = 0xFFFFFFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = (checksum >> 1) ^ (0x82F63B78 if checksum & 1 else 0)
+    return checksum ^ 0xFFFFFFFF
+
+
+def encode_frame(frame_type: int, body: bytes) -> bytes:
+    content = FRAME_HEADER.pack(0, frame_type, len(body), 0)[4:] + body
+    return struct.pack("<I", compute_crc32c(content)) + content
+
+
+def encode_read(volume_id: int, replica_id: int, lengths: list[int]) -> bytes:
+    """Return a request with one extent at offset 0 for each of `lengths`."""
+    request = struct.pack("<24xQ48xIBxH", volume_id, replica_id, READ_REQUEST, len(lengths))
+    extents = b"".join(struct.pack("<16xQ", length) for length in lengths)
+    return encode_frame(REQUEST_FRAME, request + extents)
+
+
+def connect_to_node(node: JsonObject) -> socket.socket:
+    connection = socket.socket(socket.AF_UNIX)
+    connection.settimeout(30)
+    connection.connect(f"\0ramvol/{node['address']}")
+    return connection
+
+
+def receive_bytes(connection: socket.socket, byte_count: int) -> bytes:
+    data = b""
+    while len(data) < byte_count:
+        part = connection.recv(byte_count - len(data))
+        if not part:
+            raise ConnectionResetError("the node closed the connection")
+        data += part
+    return data
+
+
+def receive_body(connection: socket.socket) -> bytes:
+    header = FRAME_HEADER.unpack(receive_bytes(connection, FRAME_HEADER.size))
+    body_bytes, payload_bytes = header[2:]
+    return receive_bytes(connection, body_bytes + payload_bytes)[:body_bytes]
+
+
+def request_verdict(connection: socket.socket, frame: bytes) -> int:
+    connection.sendall(frame)
+    return receive_body(connection)[VERDICT_OFFSET]
+
+
+def open_session(node: JsonObject, read_only_token: str) -> socket.socket:
+    """Return an authenticated connection that accepts requests."""
+    token = base64.urlsafe_b64decode(read_only_token.removeprefix("ramvol1_") + "==")
+    key, volume_id = token[4:36], token[36:44]
+    host, port = node["address"].split(":")
+    address = socket.inet_pton(socket.AF_INET6, f"::ffff:{host}") + struct.pack("<H", int(port))
+    # Version 1, over a Unix socket, with a read-only token.
+    hello = b"rmvl" + struct.pack("<HBB", 1, 1, 3) + volume_id + address + os.urandom(30)
+    connection = connect_to_node(node)
+    connection.sendall(hello)
+    nonce = receive_bytes(connection, 72)[8:40]
+    connection.sendall(hmac.digest(key, b"initiator\0" + hello + nonce, "sha256"))
+    incarnation = divmod(int(node["incarnation"], 16), 1 << 64)
+    connection.sendall(encode_frame(HELLO_FRAME, struct.pack("<I20xQQ", 1, *incarnation)))
+    receive_body(connection)
+    return connection
