@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -58,6 +59,11 @@ Result<std::shared_ptr<DaemonBinary>> open_daemon_binary(const std::filesystem::
     const std::string cause = std::strerror(errno);
     return make_error(ErrorCode::kInvalidArgument, "cannot open daemon=\"{}\": {}",
                       absl::Utf8SafeCHexEscape(path.string()), cause);
+  }
+  if (struct stat status{}; fstat(file.get(), &status) == 0 && (status.st_mode & S_IWOTH) != 0) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "daemon=\"{}\" is writable by every user; run `chmod o-w` on it",
+                      absl::Utf8SafeCHexEscape(path.string()));
   }
   return std::make_shared<DaemonBinary>(path, std::move(file));
 }

@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "anchor/host_checks.h"
 #include "anchor/logging.h"
 #include "anchor/supervisor.h"
 #include "base/error.h"
@@ -43,6 +44,9 @@ Result<void> run_anchor(const AnchorOptions& options) {
   spdlog::info("started name={} failure_domain={} address={} incarnation={} segment_size={}",
                options.name, options.failure_domain, resources->address, resources->incarnation,
                format_size(options.segment_bytes));
+  for (const std::string& warning : check_host(read_host_settings(), options.segment_bytes)) {
+    spdlog::warn("{}", warning);
+  }
 
   Supervisor supervisor(*resources,
                         {.node = {.name = options.name,

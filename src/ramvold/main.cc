@@ -68,10 +68,7 @@ Result<void> run_daemon(AnchorClient& anchor) {
 
   const auto mapping = SegmentMapping::create(std::move(start->segment));
   RAMVOL_RETURN_IF_ERROR(mapping);
-  if (const Result<void> result = (*mapping)->lock_on_fault(); !result && node.generation == 1) {
-    spdlog::info("the segment may be swapped out, because RLIMIT_MEMLOCK is below its size ({})",
-                 result.error().message);
-  }
+  std::ignore = (*mapping)->lock_on_fault();  // The anchor warns if RLIMIT_MEMLOCK is too low.
   const auto loop = create_event_loop(*start);
   RAMVOL_RETURN_IF_ERROR(loop);
   const auto daemon = Daemon::open(

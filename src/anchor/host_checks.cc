@@ -1,0 +1,94 @@
+#include "anchor/host_checks.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/sysinfo.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/units.h"
+
+namespace ramvol {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Returns the lowest number in the files `file_name` of `cgroup` and of its ancestors.
+std::uint64_t read_cgroup_limit(const fs::path& hierarchy, fs::path cgroup, const char* file_name) {
+  std::uint64_t limit = UINT64_MAX;
+  for (;; cgroup = cgroup.parent_path()) {
+    if (std::uint64_t value = 0;
+        std::ifstream(hierarchy / cgroup.relative_path() / file_name) >> value) {
+      limit = std::min(limit, value);
+    }
+    if (!cgroup.has_relative_path()) {
+      return limit;
+    }
+  }
+}
+
+void apply_cgroup_limits(const fs::path& root, HostSettings& settings) {
+  const fs::path hierarchy = root / "sys/fs/cgroup";
+  std::uint64_t& memory_bytes = settings.memory_limit_bytes;
+  std::ifstream memberships(root / "proc/self/cgroup");
+  for (std::string line; std::getline(memberships, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+    const std::string& cgroup = fields.back();
+    if (line.starts_with("0::")) {
+      memory_bytes = std::min(memory_bytes, read_cgroup_limit(hierarchy, cgroup, "memory.max"));
+      settings.swap_limit_bytes = std::min(settings.swap_limit_bytes,
+                                           read_cgroup_limit(hierarchy, cgroup, "memory.swap.max"));
+    } else if (absl::StrContains(line, ":memory:")) {  // Version 1.
+      memory_bytes = std::min(
+          memory_bytes, read_cgroup_limit(hierarchy / "memory", cgroup, "memory.limit_in_bytes"));
+    }
+  }
+}
+
+}  // namespace
+
+HostSettings read_host_settings(const fs::path& root) {
+  struct sysinfo system{};
+  sysinfo(&system);
+  rlimit lock_limit{};
+  getrlimit(RLIMIT_MEMLOCK, &lock_limit);
+  std::string huge_page_modes;
+  std::getline(std::ifstream(root / "sys/kernel/mm/transparent_hugepage/shmem_enabled"),
+               huge_page_modes);
+  HostSettings settings{.memory_limit_bytes = system.totalram * system.mem_unit,
+                        .swap_limit_bytes = system.totalswap * system.mem_unit,
+                        .lock_limit_bytes = lock_limit.rlim_max,
+                        .has_huge_pages = !huge_page_modes.empty() &&
+                                          !absl::StrContains(huge_page_modes, "[deny]") &&
+                                          prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == 0};
+  apply_cgroup_limits(root, settings);
+  return settings;
+}
+
+std::vector<std::string> check_host(const HostSettings& settings, std::uint64_t segment_bytes) {
+  std::vector<std::string> warnings;
+  if (settings.memory_limit_bytes < segment_bytes) {
+    warnings.push_back(fmt::format(
+        "memory_limit={} is below segment_size={}, so the kernel may kill this node as it fills; "
+        "lower segment_size or raise the limit",
+        format_size(settings.memory_limit_bytes), format_size(segment_bytes)));
+  }
+  if (settings.swap_limit_bytes > 0 && settings.lock_limit_bytes < segment_bytes) {
+    warnings.push_back(fmt::format(
+        "swap is enabled and RLIMIT_MEMLOCK={} is below segment_size={}, so volume data may be "
+        "written to disk and become slow; disable swap or raise the limit",
+        format_size(settings.lock_limit_bytes), format_size(segment_bytes)));
+  }
+  if (!settings.has_huge_pages) {
+    warnings.emplace_back(
+        "transparent huge pages are unavailable, so restarts and first accesses are slower; check "
+        "/sys/kernel/mm/transparent_hugepage/shmem_enabled");
+  }
+  return warnings;
+}
+
+}  // namespace ramvol

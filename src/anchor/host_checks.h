@@ -1,0 +1,24 @@
+// The anchor's start-up warnings about settings of the host that endanger or slow the segment.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace ramvol {
+
+struct HostSettings {
+  std::uint64_t memory_limit_bytes = 0;  // The RAM, or the lowest limit of the process's cgroups.
+  std::uint64_t swap_limit_bytes = 0;    // Likewise for the swap space.
+  std::uint64_t lock_limit_bytes = 0;    // The hard RLIMIT_MEMLOCK.
+  bool has_huge_pages = false;
+};
+
+// `root` is the directory that contains proc and sys. A missing cgroup file is no limit.
+HostSettings read_host_settings(const std::filesystem::path& root = "/");
+
+// Returns one line for each problem, with its consequence and its remedy.
+std::vector<std::string> check_host(const HostSettings& settings, std::uint64_t segment_bytes);
+
+}  // namespace ramvol
