@@ -37,6 +37,7 @@ demo: all
 
 test: all
 	@scripts/install-packages package demo test
+	@test -x $(BUILD)/tools/usr/bin/promtool || scripts/unpack-package prometheus $(BUILD)/tools
 	cmake --build $(BUILD) --parallel $(JOBS)
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
 	RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" $(PYTHON) -m pytest -n $(TEST_JOBS) tests/system

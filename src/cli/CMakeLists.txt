@@ -7,6 +7,7 @@ ramvol_add_library(cli
   ramvol_api
   ramvol_bench
   ramvol_block
+  ramvol_monitor
   ramvol_mount
   ramvol_root
   CLI11::CLI11

@@ -40,9 +40,15 @@ Result<void> ClusterClient::wait_until(const std::function<Result<bool>()>& is_c
     } else if (result.error().code != ErrorCode::kNoQuorum || now - answer_time > kOutageTimeout) {
       return tl::unexpected(result.error());
     }
-    for (Duration left = kPollInterval; left > 0s; left = now + kPollInterval - loop.get_time()) {
-      loop.run_once(left);
-    }
+    run_for(kPollInterval);
+  }
+}
+
+void ClusterClient::run_for(Duration duration) {
+  EventLoop& loop = stack_->get_loop();
+  const Time end_time = loop.get_time() + duration;
+  for (Duration left = duration; left > 0s; left = end_time - loop.get_time()) {
+    loop.run_once(left);
   }
 }
 

@@ -36,6 +36,9 @@ class ClusterClient {
   // is tolerated for 30 s, because the operation that is being watched continues after it.
   Result<void> wait_until(const std::function<Result<bool>()>& is_complete);
 
+  // Sleeps, and meanwhile serves the connections.
+  void run_for(Duration duration);
+
  private:
   explicit ClusterClient(std::unique_ptr<ClientStack> stack) : stack_(std::move(stack)) {}
 

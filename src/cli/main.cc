@@ -15,6 +15,7 @@ int main(int argument_count, char** arguments) {
   ramvol::add_mount_command(command_line);
   ramvol::add_run_command(command_line);
   ramvol::add_nbd_command(command_line);
+  ramvol::add_monitor_command(command_line);
   ramvol::add_bench_command(command_line);
   return command_line.run_command(argument_count, arguments);
 }

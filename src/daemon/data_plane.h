@@ -9,7 +9,6 @@
 #include "base/runtime.h"
 #include "base/tuning.h"
 #include "segment/segment_hooks.h"
-#include "volume/counters.h"
 #include "volume/replica_host.h"
 
 namespace ramvol {
@@ -37,8 +36,6 @@ class DataPlane : public ReplicaHost, public ConnectionHandler {
   // untouched, if its layout version or incarnation is not the expected one.
   static Result<std::unique_ptr<DataPlane>> open(Runtime& runtime, MutableBytes memory,
                                                  DataPlaneOptions options);
-
-  [[nodiscard]] virtual const DataPlaneCounters& get_counters() const = 0;
 
   // Data pages are first used in address order. Returns the offset of the first one never used, so
   // that the memory after it can be populated ahead of need.

@@ -104,6 +104,10 @@ void Controller::handle_request(const RequestOrigin& origin, const Principal& pr
       return respond_after_refresh(origin, state_.list_nodes(), [&](auto& out) {
         *out.mutable_node_list() = parts.summarizer.list_nodes();
       });
+    case control::Request::kListNodeCounters:
+      return respond_after_refresh(origin, {}, [&](auto& out) {
+        *out.mutable_node_list() = parts.summarizer.list_nodes(/*has_counters=*/true);
+      });
     case control::Request::kGetStatus:
       return respond_after_refresh(origin, {}, [&](auto& out) {
         *out.mutable_status() = parts.summarizer.summarize_cluster(parts.membership.get_view());

@@ -76,6 +76,9 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   }
   node->command_watermark = report.command_watermark();
   node->used_bytes = report.used_bytes();
+  if (report.has_counters()) {
+    node->counters = report.counters();
+  }
   node->refresh_id = std::max(node->refresh_id, report.refresh_id());
   if (report.has_failed_creation()) {
     node->placement_backoff_time = context_.runtime.get_time() + kPlacementBackoff;

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "root/record_store.h"
@@ -41,6 +42,7 @@ struct Node {
   control::Registration registration;
   std::uint64_t command_watermark = 0;
   std::uint64_t used_bytes = 0;
+  std::optional<control::NodeCounters> counters;
   std::uint64_t refresh_id = 0;
   std::uint64_t view_version = 0;  // Of the last view that it was sent.
 

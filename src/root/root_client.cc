@@ -14,6 +14,11 @@
 namespace ramvol {
 namespace {
 
+std::vector<control::NodeSummary> convert_nodes(control::Response&& response) {
+  const auto& nodes = response.node_list().nodes();
+  return {nodes.begin(), nodes.end()};
+}
+
 VolumeRoute convert_route(control::Response&& response) {
   const control::Route& route = response.route();
   return {.volume_id = VolumeId{route.volume_id()},
@@ -177,11 +182,13 @@ void RootClient::list_volumes(Callback<std::vector<control::VolumeSummary>> call
 void RootClient::list_nodes(Callback<std::vector<control::NodeSummary>> callback) {
   control::Request request;
   request.mutable_list_nodes();
-  const auto convert = [](control::Response&& response) {
-    const auto& nodes = response.node_list().nodes();
-    return std::vector<control::NodeSummary>(nodes.begin(), nodes.end());
-  };
-  implementation_->call_leader({}, std::move(request), convert, std::move(callback));
+  implementation_->call_leader({}, std::move(request), convert_nodes, std::move(callback));
+}
+
+void RootClient::list_node_counters(Callback<std::vector<control::NodeSummary>> callback) {
+  control::Request request;
+  request.mutable_list_node_counters();
+  implementation_->call_leader({}, std::move(request), convert_nodes, std::move(callback));
 }
 
 void RootClient::get_status(Callback<control::ClusterStatus> callback) {

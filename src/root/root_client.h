@@ -72,6 +72,9 @@ class RootClient : public VolumeLocator {
   // Asks the nodes, so the answer is current. Ordered by name, with node-2 before node-10.
   void list_nodes(Callback<std::vector<control::NodeSummary>> callback);
 
+  // The same nodes from their latest heartbeats, with counters and without daemon_path.
+  void list_node_counters(Callback<std::vector<control::NodeSummary>> callback);
+
   void get_status(Callback<control::ClusterStatus> callback);
 
   // Starts, or with is_draining=false stops, moving every replica off the node. Returns at once;

@@ -13,6 +13,20 @@ constexpr int kMaxReplicasPerReport = 500;
 constexpr Duration kWatchInterval = 5ms;
 constexpr Duration kWarningInterval = 6s;
 
+control::NodeCounters encode_counters(const DataPlaneCounters& counters) {
+  control::NodeCounters message;
+  message.set_write_count(counters.write_count);
+  message.set_write_bytes(counters.write_bytes);
+  message.set_read_count(counters.read_count);
+  message.set_read_bytes(counters.read_bytes);
+  message.set_expired_count(counters.expired_count);
+  message.set_election_count(counters.election_count);
+  message.set_copied_bytes(counters.copied_bytes);
+  message.set_corrupt_page_count(counters.corrupt_page_count);
+  message.set_repaired_page_count(counters.repaired_page_count);
+  return message;
+}
+
 }  // namespace
 
 RootSession::RootSession(Runtime& runtime, ReplicaHost& host, LocalState& local_state,
@@ -264,6 +278,7 @@ void RootSession::run_scan() {
     heartbeat_time_ = now;
     unanswered_scan_count_ = std::max(unanswered_scan_count_, 1U);
     report.set_is_heartbeat(true);
+    *report.mutable_counters() = encode_counters(host_.get_counters());
   }
   auto replicas = reporter_.collect_changes(now, report.is_heartbeat());
   send_reports(std::move(replicas), std::move(report));

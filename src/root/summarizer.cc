@@ -22,7 +22,7 @@ control::NodeState get_node_state(const Node& node) {
   return node.is_dead_or_gone() ? control::NODE_DEAD : control::NODE_SUSPECT;
 }
 
-control::NodeSummary summarize_node(const Node& node, const Volume& root) {
+control::NodeSummary summarize_node(const Node& node, const Volume& root, bool has_counters) {
   control::NodeSummary summary;
   summary.set_name(node.get_name());
   summary.set_state(get_node_state(node));
@@ -46,7 +46,11 @@ control::NodeSummary summarize_node(const Node& node, const Volume& root) {
   summary.set_replica_count(static_cast<std::uint32_t>(node.volume_ids.size()));
   summary.set_leader_count(node.leader_count);
   summary.set_version(node.registration.version());
-  summary.set_daemon_path(node.registration.daemon_path().substr(0, kMaxListedPathLength));
+  if (!has_counters) {
+    summary.set_daemon_path(node.registration.daemon_path().substr(0, kMaxListedPathLength));
+  } else if (node.counters) {
+    *summary.mutable_counters() = *node.counters;
+  }
   return summary;
 }
 
@@ -104,11 +108,11 @@ control::VolumePage Summarizer::list_volumes_after(const std::string& name) cons
   return page;
 }
 
-control::NodeList Summarizer::list_nodes() const {
+control::NodeList Summarizer::list_nodes(bool has_counters) const {
   control::NodeList list;
   for (const auto& [incarnation, node] : state_.get_nodes()) {
     if (!node.is_gone()) {
-      *list.add_nodes() = summarize_node(node, state_.get_root_volume());
+      *list.add_nodes() = summarize_node(node, state_.get_root_volume(), has_counters);
     }
   }
   std::sort(list.mutable_nodes()->pointer_begin(), list.mutable_nodes()->pointer_end(),

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "ramvol/volume_io.h"
+#include "volume/counters.h"
 #include "wire/configuration.h"
 
 namespace ramvol {
@@ -83,6 +84,7 @@ class ReplicaHost {
   virtual ~ReplicaHost() = default;
 
   [[nodiscard]] virtual SegmentUsage get_segment_usage() const = 0;
+  [[nodiscard]] virtual const DataPlaneCounters& get_counters() const = 0;
 
   // An opaque record in the segment, replaced crash-atomically. Empty on a new segment.
   [[nodiscard]] virtual std::string load_node_record() const = 0;

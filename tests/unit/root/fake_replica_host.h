@@ -44,6 +44,7 @@ class FakeReplicaHost : public ReplicaHost {
 
   // The record store uses none of these.
   SegmentUsage get_segment_usage() const override { return {}; }
+  const DataPlaneCounters& get_counters() const override { return counters; }
   std::string load_node_record() const override { return {}; }
   void store_node_record(std::string_view) override {}
   std::uint64_t get_command_watermark() const override { return 0; }
@@ -57,6 +58,7 @@ class FakeReplicaHost : public ReplicaHost {
   void transfer_leadership(VolumeId, ReplicaId) override {}
   std::optional<LeadershipId> get_leadership(VolumeId) const override { return 1; }
 
+  DataPlaneCounters counters;
   std::map<std::uint64_t, std::string> pages;  // By offset.
   std::deque<std::pair<WriteBatch, Callback<void>>> proposals;
   std::deque<Callback<void>> confirmations;

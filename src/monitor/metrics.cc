@@ -1,0 +1,152 @@
+#include "monitor/metrics.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <functional>
+
+#include "root/state_names.h"
+
+namespace ramvol {
+namespace {
+
+using control::NodeCounters;
+using control::NodeSummary;
+
+std::string format_label(std::string_view name, const std::string& value) {
+  return fmt::format("{}=\"{}\"", name,
+                     absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
+}
+
+class MetricWriter {
+ public:
+  // A name that ends with _total is that of a counter, and any other that of a gauge.
+  void start_metric(std::string_view name, std::string_view help) {
+    name_ = fmt::format("ramvol_{}", name);
+    text += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help,
+                        name.ends_with("_total") ? "counter" : "gauge");
+  }
+
+  void add_sample(const std::string& labels, std::uint64_t value) {
+    text += fmt::format("{}{{{}}} {}\n", name_, labels, value);
+  }
+
+  void add_gauge(std::string_view name, std::string_view help, std::uint64_t value) {
+    start_metric(name, help);
+    text += fmt::format("{} {}\n", name_, value);
+  }
+
+  void add_state_sample(const std::string& state, std::uint64_t value) {
+    add_sample(format_label("state", state), value);
+  }
+
+  std::string text;
+
+ private:
+  std::string name_;
+};
+
+void add_state_counts(MetricWriter& writer, const control::ClusterStatus& status) {
+  writer.start_metric("nodes", "Nodes by state.");
+  writer.add_state_sample("up", status.up_node_count());
+  writer.add_state_sample("suspect", status.suspect_node_count());
+  writer.add_state_sample("dead", status.dead_node_count());
+  writer.add_state_sample("draining", status.draining_node_count());
+  writer.start_metric("volumes", "Volumes by state.");
+  writer.add_state_sample("healthy", status.healthy_volume_count());
+  writer.add_state_sample("degraded", status.degraded_volume_count());
+  writer.add_state_sample("unavailable", status.unavailable_volume_count());
+  writer.add_state_sample("lost", status.lost_volume_count());
+  writer.start_metric("rebuild_volumes", "Volumes that need a replica change, by state.");
+  writer.add_state_sample("copying", status.rebuild().active_count());
+  writer.add_state_sample("waiting",
+                          status.rebuild().waiting_count() - status.rebuild().blocked_count());
+  writer.add_state_sample("blocked", status.rebuild().blocked_count());
+  writer.start_metric("upgrade_state", "1 for the state of the latest upgrade.");
+  for (int value = control::UpgradeState_MIN; value <= control::UpgradeState_MAX; ++value) {
+    const auto state = static_cast<control::UpgradeState>(value);
+    writer.add_state_sample(get_state_name(state), state == status.upgrade().state() ? 1 : 0);
+  }
+}
+
+void add_cluster_gauges(MetricWriter& writer, const control::ClusterStatus& status) {
+  writer.add_gauge("root_healthy", "1 if every root voter is up to date.",
+                   status.root().state() == control::VOLUME_HEALTHY ? 1 : 0);
+  writer.add_gauge("capacity_bytes", "Capacity of the nodes that are not dead.",
+                   status.capacity_bytes());
+  writer.add_gauge("reserved_bytes", "Reservations on the nodes that are not dead.",
+                   status.reserved_bytes());
+  writer.add_gauge("used_bytes", "Stored pages on the nodes that are not dead.",
+                   status.used_bytes());
+  writer.add_gauge("rebuild_copied_bytes", "Progress of the current rebuild.",
+                   status.rebuild().copied_bytes());
+  writer.add_gauge("rebuild_size_bytes", "Size of the current rebuild.",
+                   status.rebuild().total_bytes());
+  writer.add_gauge("upgraded_nodes", "Progress of the latest upgrade.",
+                   status.upgrade().upgraded_count());
+}
+
+void add_node_gauges(MetricWriter& writer, const std::vector<NodeSummary>& nodes) {
+  writer.start_metric("node_info", "Always 1.");
+  for (const NodeSummary& node : nodes) {
+    writer.add_sample(fmt::format("{},{},{}", format_label("node", node.name()),
+                                  format_label("failure_domain", node.failure_domain()),
+                                  format_label("version", node.version())),
+                      1);
+  }
+  const auto add_metric = [&](std::string_view name, std::string_view help, auto get_value) {
+    writer.start_metric(name, help);
+    for (const NodeSummary& node : nodes) {
+      writer.add_sample(format_label("node", node.name()), std::invoke(get_value, node));
+    }
+  };
+  add_metric("node_up", "1 if the node is up or draining.", [](const NodeSummary& node) {
+    return node.state() == control::NODE_UP || node.state() == control::NODE_DRAINING;
+  });
+  add_metric("node_capacity_bytes", "What replicas may reserve.", &NodeSummary::capacity_bytes);
+  add_metric("node_reserved_bytes", "What replicas have reserved.", &NodeSummary::reserved_bytes);
+  add_metric("node_used_bytes", "Stored pages.", &NodeSummary::used_bytes);
+  add_metric("node_replicas", "Replicas on the node.", &NodeSummary::replica_count);
+  add_metric("node_leaders", "Groups that the node leads.", &NodeSummary::leader_count);
+  add_metric("node_daemon_starts_total", "Daemons of this anchor.", &NodeSummary::generation);
+}
+
+// A node without counters is left out, because a zero would look like a counter reset.
+void add_node_counters(MetricWriter& writer, const std::vector<NodeSummary>& nodes) {
+  const auto add_metric = [&](std::string_view name, std::string_view help, auto get_value) {
+    writer.start_metric(name, help);
+    for (const NodeSummary& node : nodes) {
+      if (node.has_counters()) {
+        writer.add_sample(format_label("node", node.name()), (node.counters().*get_value)());
+      }
+    }
+  };
+  add_metric("node_writes_total", "Acknowledged write batches.", &NodeCounters::write_count);
+  add_metric("node_written_bytes_total", "Their payload.", &NodeCounters::write_bytes);
+  add_metric("node_reads_total", "Served reads.", &NodeCounters::read_count);
+  add_metric("node_read_bytes_total", "Their payload.", &NodeCounters::read_bytes);
+  add_metric("node_expired_requests_total", "Requests refused as expired.",
+             &NodeCounters::expired_count);
+  add_metric("node_elections_total", "Raft terms started.", &NodeCounters::election_count);
+  add_metric("node_copied_bytes_total", "Received for rebuilds.", &NodeCounters::copied_bytes);
+  add_metric("node_corrupt_pages_total", "Pages that failed their checksum.",
+             &NodeCounters::corrupt_page_count);
+  add_metric("node_repaired_pages_total", "Pages repaired from a peer.",
+             &NodeCounters::repaired_page_count);
+}
+
+}  // namespace
+
+std::string format_metrics(const Result<ClusterSample>& sample) {
+  MetricWriter writer;
+  writer.add_gauge("root_up", "1 if the root leader answered the latest poll.", sample ? 1 : 0);
+  if (sample) {
+    add_state_counts(writer, sample->status);
+    add_cluster_gauges(writer, sample->status);
+    add_node_gauges(writer, sample->nodes);
+    add_node_counters(writer, sample->nodes);
+  }
+  return std::move(writer.text);
+}
+
+}  // namespace ramvol

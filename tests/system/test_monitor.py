@@ -1,0 +1,185 @@
+"""`ramvol monitor`: its metrics, the alert rules, readiness, and the page in headless Chromium."""
+
+import html
+import http.client
+import json
+import os
+import re
+import shutil
+import socket
+
+import pytest
+
+from harness.programs import BUILD_DIRECTORY, RAMVOLD, REPOSITORY_DIRECTORY, run_command
+from harness.waiting import wait_until
+
+ALERT_RULES = REPOSITORY_DIRECTORY / "packaging" / "alerts.yml"
+PROMTOOL = shutil.which("promtool", path=f"{BUILD_DIRECTORY}/tools/usr/bin:{os.defpath}")
+CHROMIUM = shutil.which("chromium")
+needs_promtool = pytest.mark.skipif(not PROMTOOL, reason="`make test` unpacks promtool")
+needs_chromium = pytest.mark.skipif(not CHROMIUM, reason="`make test` installs chromium")
+
+
+class Monitor:
+    def __init__(self, cluster):
+        options = ("--listen", "127.0.0.1:0", "--interval", "100ms")
+        self.process, log_path = cluster.spawn("monitor", *options)
+        match = wait_until(lambda: re.search(r":(\d+)/", log_path.read_text()), "it served")
+        self.port = int(match[1])
+
+    def send_request(self, path, method="GET"):
+        connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=30)
+        connection.request(method, path)
+        with connection.getresponse() as response:
+            return response.status, response.read().decode()
+
+    def get_metrics(self):
+        lines = self.send_request("/metrics")[1].splitlines()
+        return {line.split()[0]: int(line.split()[1]) for line in lines if line[0] != "#"}
+
+    def wait_for_metric(self, series, expected_value):
+        def has_value():
+            return self.get_metrics().get(series) == expected_value
+
+        wait_until(has_value, f"{series} was {expected_value}")
+
+    def render_page(self, profile_directory):
+        return run_command(
+            *(CHROMIUM, "--headless", "--disable-gpu", "--no-first-run", "--disable-sync"),
+            *("--disable-background-networking", "--disable-component-update", "--disable-quic"),
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+            *(["--no-sandbox"] if os.geteuid() == 0 else []),
+            *(f"--user-data-dir={profile_directory}", "--virtual-time-budget=1000", "--dump-dom"),
+            f"http://127.0.0.1:{self.port}/",
+        ).stdout.decode()
+
+
+@needs_promtool
+def test_metrics_follow_the_cluster_and_name_no_volume(cluster):
+    monitor = Monitor(cluster)
+    cluster.create_volume("private-name", kind="block")
+    cluster.write_volume("private-name", bytes(12345))
+    leader = cluster.get_leader("private-name")
+    monitor.wait_for_metric(f'ramvol_node_written_bytes_total{{node="{leader}"}}', 12345)
+    monitor.wait_for_metric('ramvol_volumes{state="healthy"}', 1)
+    cluster.kill_daemons(leader)
+    monitor.wait_for_metric(f'ramvol_node_daemon_starts_total{{node="{leader}"}}', 2)
+
+    failed_nodes = cluster.get_replica_nodes("private-name")[:2]
+    cluster.kill_anchors(*failed_nodes)
+    monitor.wait_for_metric('ramvol_volumes{state="unavailable"}', 1)
+    monitor.wait_for_metric(f'ramvol_node_up{{node="{failed_nodes[0]}"}}', 0)
+    for name in failed_nodes:
+        cluster.start_node(name)
+    monitor.wait_for_metric('ramvol_volumes{state="lost"}', 1)
+
+    text = monitor.send_request("/metrics")[1]
+    run_command(PROMTOOL, "check", "metrics", input=text.encode())
+    assert "private-name" not in text
+    exported_names = set(re.findall(r"# TYPE (\w+)", text))
+    manual = (REPOSITORY_DIRECTORY / "docs" / "monitoring.md").read_text()
+    assert set(re.findall(r"ramvol_\w+", manual)) == exported_names
+    assert set(re.findall(r"ramvol_\w+", ALERT_RULES.read_text())) <= exported_names
+
+
+@needs_promtool
+def test_each_alert_fires_alone_and_has_a_runbook(tmp_path):
+    healthy_series = {
+        "ramvol_root_up": "1x20",
+        "ramvol_root_healthy": "1x20",
+        "ramvol_capacity_bytes": "1000x20",
+        "ramvol_reserved_bytes": "850x20",
+        'ramvol_node_up{node="a"}': "1x20",
+        'ramvol_node_reserved_bytes{node="a"}': "10x20",
+        'ramvol_node_daemon_starts_total{node="a"}': "1x10 2x9",
+        'ramvol_volumes{state="degraded"}': "0x10 5x9",
+    }
+    faults = [
+        (None, {}),
+        ("RamvolVolumeLost", {'ramvol_volumes{state="lost"}': "1x20"}),
+        ("RamvolVolumeUnavailable", {'ramvol_volumes{state="unavailable"}': "1x20"}),
+        ("RamvolVolumeDegraded", {'ramvol_volumes{state="degraded"}': "1x20"}),
+        ("RamvolVolumeDegraded", {"ramvol_root_healthy": "0x20"}),
+        ("RamvolRebuildReserveLow", {"ramvol_reserved_bytes": "890x20"}),
+        ("RamvolRebuildReserveLow", {'ramvol_node_reserved_bytes{node="a"}': "100x20"}),
+        ("RamvolRebuildReserveLow", {'ramvol_rebuild_volumes{state="blocked"}': "1x20"}),
+        ("RamvolDaemonCrashLoop", {'ramvol_node_daemon_starts_total{node="a"}': "1+1x20"}),
+        ("RamvolNodeDown", {'ramvol_node_up{node="a"}': "0x20"}),
+        ("RamvolRootUnavailable", {"ramvol_root_up": "0x20"}),
+        ("RamvolRootUnavailable", {"ramvol_root_up": "_x20"}),
+    ]
+    query = {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "20m"}
+    tests = []
+    for alert, changes in faults:
+        series = [{"series": key, "values": row} for key, row in (healthy_series | changes).items()]
+        samples = [{"labels": f'{{alertname="{alert}"}}', "value": 1}] if alert else []
+        queries = [{**query, "exp_samples": samples}]
+        tests.append({"interval": "1m", "input_series": series, "promql_expr_test": queries})
+    test_path = tmp_path / "alerts_test.yml"
+    test_path.write_text(json.dumps({"rule_files": [str(ALERT_RULES)], "tests": tests}))
+
+    run_command(PROMTOOL, "test", "rules", test_path)
+
+    rules = ALERT_RULES.read_text()
+    alerts = re.findall(r"alert: (\w+)", rules)
+    runbooks = (REPOSITORY_DIRECTORY / "docs" / "runbooks.md").read_text()
+    assert set(alerts) == {alert for alert, _ in faults if alert}
+    assert re.findall(r"^## (\w+)", runbooks, re.MULTILINE) == alerts
+    assert re.findall(r"runbooks.md#(\w+)", rules) == [alert.lower() for alert in alerts]
+
+
+def test_readiness_follows_the_root_group_and_each_node(start_cluster):
+    cluster = start_cluster(3, "256MiB")
+    monitor = Monitor(cluster)
+    assert monitor.send_request("/readyz?node=node-1") == (200, "ok\n")
+    assert monitor.send_request("/readyz?node=absent")[0] == 503
+
+    cluster.kill_anchors("node-1")
+    wait_until(lambda: monitor.send_request("/readyz?node=node-1")[0] == 503, "node-1 was down")
+    assert monitor.send_request("/readyz")[0] == 200
+    with cluster.pause_daemons("node-2"):
+        wait_until(lambda: monitor.get_metrics() == {"ramvol_root_up": 0}, "the root was down")
+        status, reason = monitor.send_request("/readyz")
+        assert status == 503 and reason.startswith("no_quorum")
+        assert monitor.send_request("/healthz") == (200, "ok\n")
+    wait_until(lambda: monitor.send_request("/readyz")[0] == 200, "the root was back")
+
+
+def test_server_is_read_only_and_refuses_an_endless_request(start_cluster):
+    cluster = start_cluster(3, "256MiB")
+    assert b"127.0.0.1:7401" in cluster.run("monitor", "--help").stdout
+    monitor = Monitor(cluster)
+    listeners = [entry for entry in monitor.process.connections() if entry.status == "LISTEN"]
+    assert [entry.laddr.ip for entry in listeners] == ["127.0.0.1"]
+    assert monitor.send_request("/metrics", "POST")[0] == 405
+    assert monitor.send_request("/../secret")[0] == 404
+
+    for prefix in [b"GET /", b"GET / HTTP/1.1\r\nName: "]:
+        with socket.create_connection(("127.0.0.1", monitor.port), timeout=30) as connection:
+            with pytest.raises(ConnectionError):
+                connection.sendall(prefix + b"x" * (64 << 20))
+    assert monitor.send_request("/healthz")[0] == 200
+
+
+@needs_chromium
+def test_page_shows_fill_health_and_progress_and_keeps_markup_as_text(cluster, tmp_path):
+    markup = "<img src=x onerror=document.title=1>"
+    daemon_path = cluster.directory / markup
+    shutil.copy(RAMVOLD, daemon_path)
+    cluster.create_volume("large", size="512MiB")
+    failed_node = cluster.get_replica_nodes("large")[0]
+    monitor = Monitor(cluster)
+    cluster.run("cluster", "upgrade", "--daemon", daemon_path, "--rate", 0.001, "--no-wait")
+    monitor.wait_for_metric("ramvol_upgraded_nodes", 1)
+    cluster.kill_anchors(failed_node)
+    monitor.wait_for_metric(f'ramvol_node_up{{node="{failed_node}"}}', 0)
+    monitor.wait_for_metric('ramvol_volumes{state="degraded"}', 1)
+
+    page = monitor.render_page(tmp_path)
+
+    assert "Needs attention" in page and "<title>ramvol</title>" in page
+    assert len(re.findall(r'class="node up" title="node-\d: up', page)) == 4
+    assert re.search(rf'class="node (suspect|dead)" title="{failed_node}: ', page)
+    assert re.search(r"--reserved: 5\d%", page)
+    assert re.search(r'<dt>Upgrade</dt><dd><progress max="\d" value="\d">', page)
+    assert html.escape(markup) in page and "<img" not in page
