@@ -6,7 +6,13 @@ install(TARGETS ramvol_shared DESTINATION lib)
 install(TARGETS ramvol_nbd_plugin DESTINATION lib/ramvol)
 install(DIRECTORY ../include/ramvol DESTINATION include)
 install(DIRECTORY ../docs DESTINATION share/doc/ramvol)
+install(FILES ../CHANGELOG.md ../README.md DESTINATION share/doc/ramvol)
+install(FILES ../LICENSE DESTINATION share/doc/ramvol RENAME copyright)
 install(FILES anchor.toml DESTINATION share/doc/ramvol/examples)
+install(FILES alerts.yml DESTINATION share/ramvol)
+foreach(program ramvol ramvol-anchor)
+  install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME ${program})
+endforeach()
 
 include(CMakePackageConfigHelpers)
 configure_file(ramvol.pc.in ramvol.pc @ONLY)
@@ -15,7 +21,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/ramvol.pc DESTINATION lib/pkgconfig)
 install(FILES ramvol-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/ramvol-config-version.cmake
         DESTINATION lib/cmake/ramvol)
 
-install(FILES ramvol.service DESTINATION lib/systemd/system)
+install(FILES ramvol.service ramvol-monitor.service DESTINATION lib/systemd/system)
 install(FILES needrestart.conf DESTINATION /etc/needrestart/conf.d RENAME ramvol.conf)
 
 set(CPACK_GENERATOR DEB)

@@ -1,20 +1,32 @@
 """The Debian package, unpacked into a temporary directory."""
 
 import os
+import shutil
+import sys
+
+import pytest
 
 from harness.front_ends import FrontEnd, run_front_end
-from harness.programs import BUILD_DIRECTORY, run_command
+from harness.manual import check_recipes
+from harness.programs import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_command
 
 C_SOURCE = """
 #include <ramvol/ramvol.h>
 int main(void) {
   ramvol_client* client;
-  return ramvol_open_client(NULL, &client) || ramvol_delete_volume(client, "for-c");
+  ramvol_attachment* writer;
+  return ramvol_open_client(0, &client) ||
+         ramvol_attach_volume(client, "c_consumer", RAMVOL_ATTACH_WRITE, 0, &writer) ||
+         ramvol_write_bytes(writer, 0, "data", 4);
 }
 """
 CPP_SOURCE = """
 #include <ramvol/client.h>
-int main() { return ramvol::Client::open().value()->delete_volume("for-cpp") ? 0 : 1; }
+int main() {
+  const auto client = ramvol::Client::open().value();
+  const auto writer = client->attach("cpp_consumer", {.mode = ramvol::AttachMode::kWrite}).value();
+  return writer->write(0, std::as_bytes(std::span("data", 4))) ? 0 : 1;
+}
 """
 CMAKE_SOURCE = """
 cmake_minimum_required(VERSION 3.25)
@@ -25,14 +37,33 @@ target_link_libraries(cpp_consumer ramvol::ramvol)
 """
 
 
-def test_unpacked_package_exports_a_volume_and_links_consumers(cluster, tmp_path):
-    run_command("cpack", "-B", tmp_path, cwd=BUILD_DIRECTORY)
-    (package_path,) = tmp_path.glob("ramvol_*_*.deb")
-    run_command("dpkg-deb", "--extract", package_path, tmp_path / "root")
-    prefix = tmp_path / "root" / "usr"
-    assert sorted(os.listdir(prefix / "bin")) == ["ramvol", "ramvol-anchor", "ramvold"]
+def unpack_package(package_directory, output_directory):
+    (package_path,) = package_directory.glob("ramvol_*_*.deb")
     assert b"libfuse3" in run_command("dpkg-deb", "--field", package_path, "Depends").stdout
+    run_command("dpkg-deb", "--extract", package_path, output_directory)
+    prefix = output_directory / "usr"
+    assert sorted(os.listdir(prefix / "bin")) == ["ramvol", "ramvol-anchor", "ramvold"]
+    return prefix
 
+
+def check_main_job(prefix, directory):
+    """Run the recipes on a cluster of the package's own programs."""
+    ramvol, cluster_directory = prefix / "bin" / "ramvol", directory / "cluster"
+    run_command(ramvol, "cluster", "up", "--dir", cluster_directory, "--nodes", 3)
+    try:
+        environment = {
+            **os.environ,
+            "PATH": f"{prefix}/bin:{os.defpath}",
+            "RAMVOL_CONFIG": str(cluster_directory / "client.toml"),
+        }
+        check_recipes(directory / "checkout", environment)
+        nodes = run_command(ramvol, "node", "list", "--json", env=environment).stdout.decode()
+        assert f"{prefix}/bin/ramvold" in nodes
+    finally:
+        run_command(ramvol, "cluster", "down", "--dir", cluster_directory)
+
+
+def check_nbd_export(prefix, cluster):
     cluster.create_volume("v", kind="block")
     socket_path = cluster.make_path("nbd.sock")
     command = cluster.spawn("nbd", "v", "--socket", socket_path, program=prefix / "bin" / "ramvol")
@@ -40,15 +71,58 @@ def test_unpacked_package_exports_a_volume_and_links_consumers(cluster, tmp_path
         assert any(str(prefix / "lib") in argument for argument in export.process.cmdline())
         export.connect_nbd().pwrite(b"data", 0)
 
-    (tmp_path / "main.c").write_text(C_SOURCE)
-    (tmp_path / "main.cc").write_text(CPP_SOURCE)
-    (tmp_path / "CMakeLists.txt").write_text(CMAKE_SOURCE)
+
+def check_consumers(prefix, cluster, directory):
+    (directory / "main.c").write_text(C_SOURCE)
+    (directory / "main.cc").write_text(CPP_SOURCE)
+    (directory / "CMakeLists.txt").write_text(CMAKE_SOURCE)
     flags = run_command("pkg-config", "--cflags", "--libs", prefix / "lib/pkgconfig/ramvol.pc")
-    run_command("gcc", "main.c", "-o", "c_consumer", *flags.stdout.decode().split(), cwd=tmp_path)
-    run_command("cmake", "-GNinja", f"-DCMAKE_PREFIX_PATH={prefix}", ".", cwd=tmp_path)
-    run_command("ninja", cwd=tmp_path)
+    run_command("gcc", "main.c", "-o", "c_consumer", *flags.stdout.decode().split(), cwd=directory)
+    run_command("cmake", "-GNinja", f"-DCMAKE_PREFIX_PATH={prefix}", ".", cwd=directory)
+    run_command("ninja", cwd=directory)
     environment = {**cluster.environment, "LD_LIBRARY_PATH": str(prefix / "lib")}
-    for volume_name, program in [("for-c", "c_consumer"), ("for-cpp", "cpp_consumer")]:
-        cluster.create_volume(volume_name)
-        run_command(tmp_path / program, env=environment)
-    assert [volume["name"] for volume in cluster.run_json("volume", "list")] == ["v"]
+    for name in ("c_consumer", "cpp_consumer"):
+        cluster.create_volume(name, kind="block")
+        run_command(directory / name, env=environment)
+        assert cluster.read_volume(name, 4) == b"data"
+
+
+def check_completion(prefix):
+    script = (
+        'source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _ramvol_complete_word; '
+        'echo "${COMPREPLY[*]}"'
+    )
+    for line, expected_words in [
+        ("ramvol mo", "mount monitor"),
+        ("ramvol --json volume s", "seal salvage"),
+        ("ramvol volume create status --si", "--size"),
+        ("ramvol run -- ls --v", ""),
+        ("ramvol-anchor --seg", "--segment-size"),
+    ]:
+        program, *words = line.split()
+        script_path = prefix / "share/bash-completion/completions" / program
+        result = run_command("bash", "-c", script, script_path, prefix / "bin" / program, *words)
+        assert result.stdout.decode().strip() == expected_words
+
+
+def test_unpacked_package(cluster, tmp_path):
+    run_command("cpack", "-B", tmp_path, cwd=BUILD_DIRECTORY)
+    prefix = unpack_package(tmp_path, tmp_path / "root")
+    check_main_job(prefix, tmp_path)
+    check_nbd_export(prefix, cluster)
+    check_consumers(prefix, cluster, tmp_path)
+    check_completion(prefix)
+
+
+@pytest.mark.timeout(1800)
+def test_package_from_a_clone_runs_the_demo_without_its_checkout(is_full_size, tmp_path):
+    if not is_full_size:
+        pytest.skip("a second build takes minutes; pass --full-size")
+    clone = tmp_path / "clone"
+    run_command("git", "clone", REPOSITORY_DIRECTORY.as_uri(), clone)
+    run_command("make", "package", cwd=clone, timeout=1500)
+    prefix = unpack_package(clone / "build", tmp_path / "root")
+    shutil.rmtree(clone)
+
+    check_main_job(prefix, tmp_path)
+    run_command(sys.executable, REPOSITORY_DIRECTORY / "scripts/demo.py", prefix / "bin/ramvol")

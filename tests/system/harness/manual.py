@@ -1,0 +1,32 @@
+"""Runs the shell commands of the README and of the pages in docs."""
+
+import re
+from pathlib import Path
+
+from harness.programs import REPOSITORY_DIRECTORY, run_command
+
+
+def read_commands(page_name: str) -> str:
+    """Return the ```sh blocks of a page as one script."""
+    text = (REPOSITORY_DIRECTORY / page_name).read_text()
+    return "".join(re.findall(r"^```sh\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
+
+
+def run_script(script: str, directory: Path, environment: dict[str, str]) -> str:
+    """Return the output of `script`, every command of which must succeed."""
+    command = ("bash", "-euxo", "pipefail", "-c", script)
+    return run_command(*command, cwd=directory, env=environment, timeout=280).stdout.decode()
+
+
+def check_recipes(directory: Path, environment: dict[str, str]) -> None:
+    (directory / "testdata").mkdir(parents=True)
+    (directory / "testdata" / "input").write_text("fixture")
+    (directory / "app.c").write_text("int main(void) { return 0; }\n")
+    (directory / "Makefile").write_text("app: app.o\n")
+    script = read_commands("docs/recipes.md")
+    run_script(script, directory, environment)
+
+    # The next job of the branch finds the object file in the cache.
+    ccache_script = script[: script.index("ramvol run --volume artifacts")]
+    output = run_script(ccache_script, directory, environment)
+    assert re.search(r"Hits: +1 / +2", output), output
