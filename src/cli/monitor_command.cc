@@ -26,8 +26,8 @@ Result<ClusterSample> poll_cluster(ClusterClient& client) {
   return ClusterSample{std::move(*status), std::move(*nodes)};
 }
 
-Snapshot create_snapshot(const Result<ClusterSample>& sample) {
-  Snapshot snapshot{.metrics = format_metrics(sample)};
+MonitorSnapshot create_snapshot(const Result<ClusterSample>& sample) {
+  MonitorSnapshot snapshot{.metrics = format_metrics(sample)};
   Json document;
   if (sample) {
     document = {{"problems", describe_problems(sample->status, sample->nodes)},

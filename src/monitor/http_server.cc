@@ -56,7 +56,7 @@ class LimitedStream final : public httplib::Stream {
       std::chrono::steady_clock::now() + kRequestTimeout;
 };
 
-void answer_readiness(const Snapshot& snapshot, const httplib::Request& request,
+void answer_readiness(const MonitorSnapshot& snapshot, const httplib::Request& request,
                       httplib::Response& response) {
   std::string error = snapshot.error;
   if (error.empty() && request.has_param("node") &&
@@ -69,8 +69,8 @@ void answer_readiness(const Snapshot& snapshot, const httplib::Request& request,
 
 class SnapshotServer final : public HttpServer, private httplib::Server {
  public:
-  SnapshotServer(FileDescriptor listener, const Address& address, Snapshot snapshot)
-      : address_(address), snapshot_(std::make_shared<Snapshot>(std::move(snapshot))) {
+  SnapshotServer(FileDescriptor listener, const Address& address, MonitorSnapshot snapshot)
+      : address_(address), snapshot_(std::make_shared<MonitorSnapshot>(std::move(snapshot))) {
     set_default_headers({{"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"},
                          {"X-Content-Type-Options", "nosniff"},
                          {"Cache-Control", "no-store"}});
@@ -78,8 +78,8 @@ class SnapshotServer final : public HttpServer, private httplib::Server {
     add_constant("/status.css", kPageStyle, "text/css; charset=utf-8");
     add_constant("/status.js", kPageScript, "text/javascript; charset=utf-8");
     add_constant("/healthz", "ok\n", kPlainText);
-    add_snapshot_field("/status.json", &Snapshot::status_json, "application/json");
-    add_snapshot_field("/metrics", &Snapshot::metrics, "text/plain; version=0.0.4");
+    add_snapshot_field("/status.json", &MonitorSnapshot::status_json, "application/json");
+    add_snapshot_field("/metrics", &MonitorSnapshot::metrics, "text/plain; version=0.0.4");
     Get("/readyz", [this](const httplib::Request& request, httplib::Response& response) {
       answer_readiness(*snapshot_.load(), request, response);
     });
@@ -95,8 +95,8 @@ class SnapshotServer final : public HttpServer, private httplib::Server {
 
   [[nodiscard]] Address get_address() const override { return address_; }
 
-  void publish_snapshot(Snapshot snapshot) override {
-    snapshot_ = std::make_shared<Snapshot>(std::move(snapshot));
+  void publish_snapshot(MonitorSnapshot snapshot) override {
+    snapshot_ = std::make_shared<MonitorSnapshot>(std::move(snapshot));
   }
 
  private:
@@ -116,7 +116,7 @@ class SnapshotServer final : public HttpServer, private httplib::Server {
     });
   }
 
-  void add_snapshot_field(const char* path, std::string Snapshot::* field,
+  void add_snapshot_field(const char* path, std::string MonitorSnapshot::* field,
                           const char* content_type) {
     Get(path, [=, this](const httplib::Request& /*request*/, httplib::Response& response) {
       response.set_content((*snapshot_.load()).*field, content_type);
@@ -143,13 +143,14 @@ class SnapshotServer final : public HttpServer, private httplib::Server {
   }
 
   Address address_;
-  std::atomic<std::shared_ptr<const Snapshot>> snapshot_;
+  std::atomic<std::shared_ptr<const MonitorSnapshot>> snapshot_;
   std::jthread thread_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<HttpServer>> HttpServer::start(const Address& address, Snapshot snapshot) {
+Result<std::unique_ptr<HttpServer>> HttpServer::start(const Address& address,
+                                                      MonitorSnapshot snapshot) {
   Result<FileDescriptor> listener = bind_tcp_listener(address);
   RAMVOL_RETURN_IF_ERROR(listener);
   fcntl(listener->get(), F_SETFL, 0);  // cpp-httplib needs a blocking socket.

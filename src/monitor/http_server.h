@@ -1,5 +1,5 @@
-// The HTTP endpoints of `ramvol monitor`. Its threads read only the latest published Snapshot, so
-// no request reaches the cluster.
+// The HTTP endpoints of `ramvol monitor`. Its threads read only the latest published
+// MonitorSnapshot, so no request reaches the cluster.
 #pragma once
 
 #include <memory>
@@ -10,7 +10,7 @@
 
 namespace ramvol {
 
-struct Snapshot {
+struct MonitorSnapshot {
   std::string metrics;
   std::string status_json;
   std::string error;  // Why the root group did not answer. Empty if it did.
@@ -20,12 +20,13 @@ struct Snapshot {
 class HttpServer {
  public:
   // Returns once the server accepts connections. Port 0 selects a free port.
-  static Result<std::unique_ptr<HttpServer>> start(const Address& address, Snapshot snapshot);
+  static Result<std::unique_ptr<HttpServer>> start(const Address& address,
+                                                   MonitorSnapshot snapshot);
   virtual ~HttpServer() = default;
 
   [[nodiscard]] virtual Address get_address() const = 0;
   // Thread-safe.
-  virtual void publish_snapshot(Snapshot snapshot) = 0;
+  virtual void publish_snapshot(MonitorSnapshot snapshot) = 0;
 };
 
 }  // namespace ramvol
