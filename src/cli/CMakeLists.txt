@@ -7,7 +7,6 @@ ramvol_add_library(cli
   ramvol_api
   ramvol_bench
   ramvol_block
-  ramvol_monitor
   ramvol_mount
   ramvol_root
   CLI11::CLI11
@@ -15,7 +14,7 @@ ramvol_add_library(cli
 
 add_executable(ramvol main.cc)
 target_link_libraries(ramvol ramvol_cli)
-add_dependencies(ramvol ramvol_nbd_plugin)
+add_dependencies(ramvol ramvol-monitor ramvol_nbd_plugin)
 
 # nbdkit is not instrumented, so it must load the sanitizer's runtime before the plugin.
 if(SANITIZE MATCHES "(address|thread)" AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)

@@ -1,85 +1,38 @@
-// `ramvol monitor`: polls the root group, and serves metrics, readiness and the status page.
-#include <cstdio>
+#include "cli/monitor_command.h"
 
+#include <unistd.h>
+
+#include "anchor/options.h"
 #include "base/error.h"
-#include "cli/cluster_client.h"
-#include "cli/command_line.h"
 #include "cli/commands.h"
-#include "cli/status_report.h"
-#include "cli/summary_json.h"
-#include "monitor/http_server.h"
-#include "monitor/metrics.h"
 
 namespace ramvol {
 namespace {
 
-struct MonitorOptions {
-  std::string listen_address = "127.0.0.1:7401";
-  Duration poll_interval = 2s;
-};
-
-Result<ClusterSample> poll_cluster(ClusterClient& client) {
-  auto status = client.get_status();
-  RAMVOL_RETURN_IF_ERROR(status);
-  auto nodes = client.call_root<std::vector<control::NodeSummary>>(&RootClient::list_node_counters);
-  RAMVOL_RETURN_IF_ERROR(nodes);
-  return ClusterSample{std::move(*status), std::move(*nodes)};
-}
-
-MonitorSnapshot create_snapshot(const Result<ClusterSample>& sample) {
-  MonitorSnapshot snapshot{.metrics = format_metrics(sample)};
-  Json document;
-  if (sample) {
-    document = {{"problems", describe_problems(sample->status, sample->nodes)},
-                {"summary", summarize_cluster(sample->status)},
-                {"status", convert_to_json(sample->status)},
-                {"nodes", convert_to_json_array(sample->nodes)}};
-    for (const control::NodeSummary& node : sample->nodes) {
-      if (node.state() == control::NODE_UP) {
-        snapshot.up_node_names.insert(node.name());
-      }
-    }
-  } else {
-    document["error"] = snapshot.error = format_error(sample.error());
-  }
-  snapshot.status_json = document.dump(-1, ' ', false, Json::error_handler_t::replace);
-  return snapshot;
-}
-
-Result<void> run_monitor(CommandContext& context, const MonitorOptions& options) {
-  if (options.poll_interval < 100ms || options.poll_interval > 1h) {
-    return make_error(ErrorCode::kInvalidArgument, "--interval must be between 100ms and 1h");
-  }
-  const Result<Address> address = resolve_address(options.listen_address);
-  RAMVOL_RETURN_IF_ERROR(address);
-  auto client = ClusterClient::open(context);
-  RAMVOL_RETURN_IF_ERROR(client);
-  // The root group may be down at the start, but a wrong credential will not correct itself.
-  const Result<ClusterSample> first_sample = poll_cluster(*client);
-  if (!first_sample && first_sample.error().code == ErrorCode::kPermissionDenied) {
-    return tl::unexpected(first_sample.error());
-  }
-  const auto server = HttpServer::start(*address, create_snapshot(first_sample));
-  RAMVOL_RETURN_IF_ERROR(server);
-  const std::string url = fmt::format("http://{}/", (*server)->get_address());
-  print_result(context, {{"url", url}}, "Serving " + url);
-  std::fflush(stdout);
-  while (true) {
-    client->run_for(options.poll_interval);
-    (*server)->publish_snapshot(create_snapshot(poll_cluster(*client)));
-  }
+Result<void> execute_monitor(CommandContext& context, const MonitorOptions& options) {
+  const std::string path = get_sibling_program_path("../lib/ramvol/ramvol-monitor");
+  const std::string interval = fmt::format("{}ns", options.poll_interval.count());
+  execl(path.c_str(), "ramvol-monitor", "monitor", "--config", context.config_path.c_str(),
+        "--listen", options.listen_address.c_str(), "--interval", interval.c_str(),
+        context.is_json ? "--json" : nullptr, nullptr);
+  return make_system_error("cannot run " + path);
 }
 
 }  // namespace
 
-void add_monitor_command(CommandLine& command_line) {
+void add_monitor_command(CommandLine& command_line,
+                         Result<void> (*handler)(CommandContext&, const MonitorOptions&)) {
   auto [command, options] = command_line.add_command(
-      "monitor", "Serve Prometheus metrics and a status page, in the foreground", run_monitor);
+      "monitor", "Serve Prometheus metrics and a status page, in the foreground", handler);
   command.add_option("--listen", options.listen_address, "The HTTP address; port 0 selects a port")
       ->type_name("HOST:PORT")
       ->capture_default_str();
   add_duration_option(command, "--interval", options.poll_interval, "The time between two polls");
   command.footer("Serves /, /metrics, /healthz and /readyz[?node=NAME], without authentication.");
+}
+
+void add_monitor_command(CommandLine& command_line) {
+  add_monitor_command(command_line, execute_monitor);
 }
 
 }  // namespace ramvol

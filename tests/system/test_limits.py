@@ -101,7 +101,8 @@ def test_many_clients_that_never_read_take_bounded_memory(leader):
     requests = leader.encode_read(2 * MIB) * 8  # For 3.1 GiB of responses in all.
     with contextlib.ExitStack() as exit_stack:
         for _ in range(200):
-            exit_stack.enter_context(leader.open_session()).sendall(requests)
-        leader.cluster.read_volume("v", 1)  # Queued after all of them.
+            connection = exit_stack.enter_context(leader.open_session())
+            connection.sendall(requests)
+            connection.recv(1)  # The responses are queued, or the connection is closed.
 
     assert 512 * MIB < leader.get_peak_memory_bytes() - initial_bytes < 1536 * MIB

@@ -8,7 +8,7 @@ import pytest
 
 from harness.front_ends import FrontEnd, run_front_end
 from harness.manual import check_recipes
-from harness.programs import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_command
+from harness.programs import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, assert_error, run_command
 
 C_SOURCE = """
 #include <ramvol/ramvol.h>
@@ -59,6 +59,8 @@ def check_main_job(prefix, directory):
         check_recipes(directory / "checkout", environment)
         nodes = run_command(ramvol, "node", "list", "--json", env=environment).stdout.decode()
         assert f"{prefix}/bin/ramvold" in nodes
+        result = run_command(ramvol, "monitor", "--interval", 0, env=environment, check=False)
+        assert "--interval must be" in assert_error(result, "invalid_argument")
     finally:
         run_command(ramvol, "cluster", "down", "--dir", cluster_directory)
 

@@ -1,0 +1,74 @@
+// The program behind `ramvol monitor`. It polls the root group, and serves the answers over HTTP.
+#include <cstdio>
+
+#include "base/error.h"
+#include "cli/cluster_client.h"
+#include "cli/monitor_command.h"
+#include "cli/status_report.h"
+#include "cli/summary_json.h"
+#include "monitor/http_server.h"
+#include "monitor/metrics.h"
+
+namespace ramvol {
+namespace {
+
+Result<ClusterSample> poll_cluster(ClusterClient& client) {
+  auto status = client.get_status();
+  RAMVOL_RETURN_IF_ERROR(status);
+  auto nodes = client.call_root<std::vector<control::NodeSummary>>(&RootClient::list_node_counters);
+  RAMVOL_RETURN_IF_ERROR(nodes);
+  return ClusterSample{std::move(*status), std::move(*nodes)};
+}
+
+MonitorSnapshot create_snapshot(const Result<ClusterSample>& sample) {
+  MonitorSnapshot snapshot{.metrics = format_metrics(sample)};
+  Json document;
+  if (sample) {
+    document = {{"problems", describe_problems(sample->status, sample->nodes)},
+                {"summary", summarize_cluster(sample->status)},
+                {"status", convert_to_json(sample->status)},
+                {"nodes", convert_to_json_array(sample->nodes)}};
+    for (const control::NodeSummary& node : sample->nodes) {
+      if (node.state() == control::NODE_UP) {
+        snapshot.up_node_names.insert(node.name());
+      }
+    }
+  } else {
+    document["error"] = snapshot.error = format_error(sample.error());
+  }
+  snapshot.status_json = document.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return snapshot;
+}
+
+Result<void> run_monitor(CommandContext& context, const MonitorOptions& options) {
+  if (options.poll_interval < 100ms || options.poll_interval > 1h) {
+    return make_error(ErrorCode::kInvalidArgument, "--interval must be between 100ms and 1h");
+  }
+  const Result<Address> address = resolve_address(options.listen_address);
+  RAMVOL_RETURN_IF_ERROR(address);
+  auto client = ClusterClient::open(context);
+  RAMVOL_RETURN_IF_ERROR(client);
+  // The root group may be down at the start, but a wrong credential will not correct itself.
+  const Result<ClusterSample> first_sample = poll_cluster(*client);
+  if (!first_sample && first_sample.error().code == ErrorCode::kPermissionDenied) {
+    return tl::unexpected(first_sample.error());
+  }
+  const auto server = HttpServer::start(*address, create_snapshot(first_sample));
+  RAMVOL_RETURN_IF_ERROR(server);
+  const std::string url = fmt::format("http://{}/", (*server)->get_address());
+  print_result(context, {{"url", url}}, "Serving " + url);
+  std::fflush(stdout);
+  while (true) {
+    client->run_for(options.poll_interval);
+    (*server)->publish_snapshot(create_snapshot(poll_cluster(*client)));
+  }
+}
+
+}  // namespace
+}  // namespace ramvol
+
+int main(int argument_count, char** arguments) {
+  ramvol::CommandLine command_line;
+  ramvol::add_monitor_command(command_line, ramvol::run_monitor);
+  return command_line.run_command(argument_count, arguments);
+}
