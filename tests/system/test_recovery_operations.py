@@ -61,9 +61,9 @@ def corrupt_page(anchor, page):
 
 def test_corrupt_pages_are_never_served_and_are_repaired(start_cluster):
     cluster = start_cluster(3, "128MiB")
-    stored_data = StoredData(cluster, MIB)
+    stored_data = StoredData(cluster, 64 * MIB)
     stored_data.add_volume("v")
-    content = stored_data.generate_content("v")
+    content = stored_data.generate_content("v")[-6 * PAGE_SIZE:]
     pages = [content[offset:][:PAGE_SIZE] for offset in range(0, 6 * PAGE_SIZE, PAGE_SIZE)]
     assert_replicas_agree(cluster, ["v"])
 
@@ -72,6 +72,8 @@ def test_corrupt_pages_are_never_served_and_are_repaired(start_cluster):
         corrupt_page(anchor, page)
     stored_data.assert_intact()
 
+    # A new daemon's scrub needs 8 s to reach these pages, so the verification finds them first.
+    cluster.kill_daemons(*cluster.anchors)
     for anchor, page in zip(cluster.anchors.values(), pages[3:]):
         corrupt_page(anchor, page)
     replicas = cluster.run_json("volume", "verify", "v")["replicas"]
