@@ -338,11 +338,12 @@ void Channel::schedule_retry() {
 
 void Channel::handle_link_event(Incarnation node, LinkEvent event) {
   const auto members = route_.configuration.get_members();
-  const auto member = std::ranges::find(members, node, &Member::incarnation);
-  if (member == members.end() || is_idle()) {
+  if (is_idle() || std::ranges::find(members, node, &Member::incarnation) == members.end()) {
     return;
   }
-  const bool is_target = member->replica_id == target_id_;
+  // A node has two members while a corrupt replica is being replaced on it.
+  const Member* target = route_.configuration.find_member(target_id_);
+  const bool is_target = target != nullptr && target->incarnation == node;
   if (event == LinkEvent::kOpened) {
     is_probe_due_ |= is_target_lost_;
     dispatcher_.activate_channel(id_);
@@ -350,7 +351,7 @@ void Channel::handle_link_event(Incarnation node, LinkEvent event) {
     fail_calls({ErrorCode::kPermissionDenied,
                 fmt::format("the node at {} rejects the credential for volume \"{}\"; check the "
                             "secret or token in the configuration",
-                            member->address, route_.name)},
+                            target->address, route_.name)},
                is_any_call);
   } else if (is_target) {
     lose_target();

@@ -269,9 +269,10 @@ void RaftNode::handle_link_event(Incarnation node, LinkEvent event) {
   }
   const auto members = state_.get_configuration().get_members();
   if (event == LinkEvent::kOpened && candidacy_ != Candidacy::kNone) {
-    if (const auto voter = std::ranges::find(members, node, &Member::incarnation);
-        voter != members.end()) {
-      request_vote(*voter);
+    for (const Member& member : members) {
+      if (member.incarnation == node) {
+        request_vote(member);
+      }
     }
   }
   if (!follower_ || follower_->get_leader().incarnation != node) {

@@ -165,6 +165,23 @@ TEST_F(WarmRestart, NeverRefusesTheRetryOfACommittedWrite) {
   EXPECT_EQ(read_text(5), "later");
 }
 
+TEST_F(WarmRestart, ResendsToALeaderThatSharesItsNodeWithAFormerMember) {
+  // A route from the time when a corrupt replica was being replaced on its own node.
+  Configuration& configuration = cluster.get_volumes().at(volume_id).route.configuration;
+  configuration.add_member(configuration.members[0]);
+  configuration.members[0].replica_id = ReplicaId{9};
+  ASSERT_OK(writer.release_attachment());
+  const Attachment successor = cluster.attach_writer(volume_id).value();
+  node_a.pause_host();
+  const auto write = successor.start_write(0, "data");
+  cluster.advance_time(10ms);
+
+  node_a.crash_daemon();
+  node_a.resume_host();
+
+  EXPECT_OK(write.wait_for_result());
+}
+
 TEST_F(WarmRestart, RepeatsARefusalThatALaterSuccessFollowed) {
   // Widens the write window, so that both of the next writes are in flight.
   EXPECT_ERROR(writer.write_bytes(0, std::string(2 * kMiB, 'x')), ErrorCode::kNoSpace);
