@@ -23,7 +23,7 @@ void visit_pages(const Extent& extent, const Visitor& visitor) {
 void VolumeModel::apply_operations(std::span<const WriteOperation> operations) {
   for (const WriteOperation& operation : operations) {
     if (operation.data) {
-      write_bytes(operation.extent, operation.data->data());
+      write_bytes(operation.extent, *operation.data);
     } else {
       discard_bytes(operation.extent);
     }
@@ -48,7 +48,7 @@ bool VolumeModel::operator==(const VolumeModel& other) const {
   });
 }
 
-void VolumeModel::write_bytes(const Extent& extent, const char* data) {
+void VolumeModel::write_bytes(const Extent& extent, std::string_view data) {
   visit_pages(extent, [&](std::uint64_t page_index, std::size_t offset, std::size_t length) {
     std::shared_ptr<Page>& page = pages_[{extent.stream_id, page_index}];
     if (!page) {
@@ -56,11 +56,10 @@ void VolumeModel::write_bytes(const Extent& extent, const char* data) {
     } else if (page.use_count() > 1) {
       page = std::make_shared<Page>(*page);
     }
-    if (data == nullptr) {
+    if (data.empty()) {
       std::fill_n(page->data() + offset, length, 0);
     } else {
-      std::copy_n(data, length, page->data() + offset);
-      data += length;
+      data.remove_prefix(data.copy(page->data() + offset, length));
     }
   });
 }
@@ -70,8 +69,8 @@ void VolumeModel::discard_bytes(const Extent& extent) {
   const std::uint64_t aligned_start =
       std::min(end, divide_rounding_up(extent.offset, kPageSize) * kPageSize);
   const std::uint64_t aligned_end = std::max(aligned_start, end / kPageSize * kPageSize);
-  write_bytes({extent.stream_id, extent.offset, aligned_start - extent.offset}, nullptr);
-  write_bytes({extent.stream_id, aligned_end, end - aligned_end}, nullptr);
+  write_bytes({extent.stream_id, extent.offset, aligned_start - extent.offset}, {});
+  write_bytes({extent.stream_id, aligned_end, end - aligned_end}, {});
   pages_.erase(pages_.lower_bound({extent.stream_id, aligned_start / kPageSize}),
                pages_.lower_bound({extent.stream_id, aligned_end / kPageSize}));
 }

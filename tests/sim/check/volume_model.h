@@ -27,8 +27,8 @@ class VolumeModel {
   using Page = std::array<char, kPageSize>;
   using PageKey = std::pair<std::uint64_t, std::uint64_t>;  // Stream id, page index.
 
-  // A null `data` writes zeros.
-  void write_bytes(const Extent& extent, const char* data);
+  // An empty `data` writes zeros.
+  void write_bytes(const Extent& extent, std::string_view data);
   void discard_bytes(const Extent& extent);
 
   std::map<PageKey, std::shared_ptr<Page>> pages_;

@@ -108,6 +108,7 @@ void ReplicaChecker::check_contents(SimulatedNode& node) {
 
 std::vector<VolumeId> ReplicaChecker::list_groups() const {
   std::vector<VolumeId> volume_ids;
+  volume_ids.reserve(groups_.size());
   for (const auto& [volume_id, group] : groups_) {
     volume_ids.push_back(volume_id);
   }

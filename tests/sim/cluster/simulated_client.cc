@@ -17,14 +17,14 @@ Result<std::string> Attachment::read_bytes(std::uint64_t offset, std::uint64_t l
 Result<void> Attachment::release_attachment() const {
   return client_
       ->start_operation<void>(
-          [volume_io = volume_io_](auto callback) { volume_io->release_async(callback); })
+          [volume_io = volume_io_](const auto& callback) { volume_io->release_async(callback); })
       .wait_for_result();
 }
 
 PendingResult<WriteResult> Attachment::start_write(WriteBatch batch) const {
   return client_->start_operation<WriteResult>(
       [volume_io = volume_io_, batch = std::make_shared<WriteBatch>(std::move(batch))](
-          auto callback) { volume_io->write_async(std::move(*batch), callback); });
+          auto callback) { volume_io->write_async(std::move(*batch), std::move(callback)); });
 }
 
 PendingResult<WriteResult> Attachment::start_write(std::uint64_t offset,
@@ -36,8 +36,8 @@ PendingResult<WriteResult> Attachment::start_write(std::uint64_t offset,
 
 PendingResult<std::string> Attachment::start_read(std::uint64_t offset,
                                                   std::uint64_t length) const {
-  return client_->start_operation<std::string>([=, volume_io = volume_io_](auto callback) {
-    volume_io->read_async({.extents = {{0, offset, length}}}, [callback](auto result) {
+  return client_->start_operation<std::string>([=, volume_io = volume_io_](const auto& callback) {
+    volume_io->read_async({.extents = {{0, offset, length}}}, [callback](const auto& result) {
       callback(result.map([](const auto& read) { return std::string(to_string_view(read.data)); }));
     });
   });
@@ -95,9 +95,9 @@ PendingResult<Attachment> SimulatedClient::start_attach(VolumeId volume_id, bool
 }
 
 PendingResult<void> SimulatedClient::start_seal(VolumeId volume_id, Duration busy_timeout) {
-  return start_operation<void>([=, this](auto callback) {
+  return start_operation<void>([=, this](const auto& callback) {
     VolumeEntry& volume = volumes_.at(volume_id);
-    data_client_->seal_volume(volume.route, busy_timeout, [&volume, callback](auto result) {
+    data_client_->seal_volume(volume.route, busy_timeout, [&volume, callback](const auto& result) {
       if (result && volume.history.seal_completion == kPending) {
         volume.history.seal_completion = volume.history.allocate_event_index();
       }

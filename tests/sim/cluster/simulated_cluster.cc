@@ -272,9 +272,9 @@ Result<VolumeId> SimulatedCluster::create_volume_through_root(const VolumeOption
 
 std::vector<Address> SimulatedCluster::get_seed_addresses() const {
   constexpr std::size_t kMaxSeedCount = 5;
-  std::vector<Address> addresses;
-  for (std::size_t index = 0; index < std::min(options_.node_count, kMaxSeedCount); ++index) {
-    addresses.push_back(nodes_[index].get_address());
+  std::vector<Address> addresses(std::min(options_.node_count, kMaxSeedCount));
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    addresses[index] = nodes_[index].get_address();
   }
   return addresses;
 }

@@ -176,7 +176,10 @@ void SimulatedNode::request_upgrade(std::uint64_t upgrade_id, const std::string&
 
 void SimulatedNode::count_store() {
   RAMVOL_CHECK(std::uncaught_exceptions() == 0, "a destructor stores to the segment after SIGKILL");
-  if (stores_until_crash_ != 0 && --stores_until_crash_ == 0) {
+  if (stores_until_crash_ == 0) {
+    return;
+  }
+  if (--stores_until_crash_ == 0) {
     mark_rare_branch(get_data_plane() == nullptr ? "sim.crash_in_recovery" : "sim.crash_at_store");
     get_scheduler().trace_event(get_name(), "crash at a store");
     throw ProcessKilled{};

@@ -98,6 +98,7 @@ void Workload::check_error(const VolumeWorkload& volume, const Error& error) con
     cluster_.get_scheduler().report_violation("unexpected error on volume_id={}: {}",
                                               volume.volume_id, format_error(error));
   }
+  // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): the names are string literals.
   mark_rare_branch(get_error_name(error.code).data());
 }
 
