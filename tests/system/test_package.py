@@ -86,17 +86,11 @@ def check_consumers(prefix, cluster, directory):
     (directory / "main.cc").write_text(CPP_SOURCE)
     (directory / "CMakeLists.txt").write_text(CMAKE_SOURCE)
     flags = run_command("pkg-config", "--cflags", "--libs", prefix / "lib/pkgconfig/ramvol.pc")
-<<<<<<< HEAD
-    run_command("gcc", "main.c", "-o", "c_consumer", *flags.stdout.decode().split(), cwd=directory)
-    run_command("cmake", "-GNinja", f"-DCMAKE_PREFIX_PATH={prefix}", ".", cwd=directory)
-    run_command("ninja", cwd=directory)
-=======
     c_flags = [*flags.stdout.decode().split(), *get_sanitizer_flags()]
-    run_command("gcc", "main.c", "-o", "c_consumer", *c_flags, cwd=tmp_path)
+    run_command("gcc", "main.c", "-o", "c_consumer", *c_flags, cwd=directory)
     cpp_flags = "-DCMAKE_CXX_FLAGS=" + " ".join(get_sanitizer_flags())
-    run_command("cmake", "-GNinja", f"-DCMAKE_PREFIX_PATH={prefix}", cpp_flags, ".", cwd=tmp_path)
-    run_command("ninja", cwd=tmp_path)
->>>>>>> 7c10be6 (Keep the scrub out of the test of verification, and document planted bugs and fuzzing)
+    run_command("cmake", "-GNinja", f"-DCMAKE_PREFIX_PATH={prefix}", cpp_flags, ".", cwd=directory)
+    run_command("ninja", cwd=directory)
     environment = {**cluster.environment, "LD_LIBRARY_PATH": str(prefix / "lib")}
     for name in ("c_consumer", "cpp_consumer"):
         cluster.create_volume(name, kind="block")
