@@ -171,7 +171,13 @@ void ReplicaSet::tick_replicas(Time now) {
     heartbeat_time_ = now + tuning.heartbeat_interval;
     scrub_pages(tuning.heartbeat_interval);
   }
-  activate_all([&](Replica& replica) { replica.tick(is_heartbeat_due); });
+  for (SlotIndex slot_index = 0; const Slot& slot : slots_) {
+    if (slot.replica && (is_heartbeat_due || slot.is_scheduled || !slot.is_quiet)) {
+      slot.replica->tick(is_heartbeat_due);
+      schedule_slot(slot_index);
+    }
+    ++slot_index;
+  }
   tick_time_ = now + (now < fast_tick_end_time_ ? std::min(kFastTickInterval, tuning.tick_interval)
                                                 : tuning.tick_interval);
 }
@@ -203,6 +209,7 @@ Time ReplicaSet::process_replicas(Time now) {
     if (slot.replica && slot.replica->process()) {
       schedule_slot(slot_index);
     }
+    slot.is_quiet = slot.replica && slot.replica->is_quiet();
   }
   running_slots_.clear();
   return tick_time_;

@@ -47,6 +47,7 @@ class ReplicaSet {
     std::optional<ReplicaIdentity> identity;  // Empty if the slot is free or deleted.
     std::unique_ptr<Replica> replica;         // Null if the replica is corrupt.
     bool is_scheduled = false;
+    bool is_quiet = false;  // Cached here, so that skipping a replica touches none of its memory.
   };
 
   void open_slot(SlotIndex slot_index);

@@ -345,6 +345,14 @@ void Leader::tick(bool is_heartbeat_due) {
   });
 }
 
+bool Leader::is_quiet() const {
+  return successor_id_ == kNoReplica && !must_step_down_ &&
+         std::ranges::all_of(progresses_, [&](const Progress& progress) {
+           return progress.has_responded &&
+                  progress.match_index == state_.store.log.get_last_index();
+         });
+}
+
 void Leader::advance_commit_index() {
   const LogStore& log = state_.store.log;
   if (state_.get_commit_index() == log.get_last_index()) {

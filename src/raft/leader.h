@@ -51,6 +51,9 @@ class Leader {
 
   void tick(bool is_heartbeat_due);
 
+  // Returns whether nothing is due before the next heartbeat.
+  [[nodiscard]] bool is_quiet() const;
+
   // True once a majority was silent for an election timeout, or an uncommitted payload is corrupt.
   [[nodiscard]] bool must_step_down() const { return must_step_down_; }
 

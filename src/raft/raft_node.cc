@@ -312,6 +312,13 @@ void RaftNode::tick(bool is_heartbeat_due) {
   }
 }
 
+bool RaftNode::is_quiet() const {
+  const RaftContext& context = state_.context;
+  return leader_ ? leader_->is_quiet()
+                 : election_deadline_ - context.get_running_time() >
+                       2 * context.tuning.heartbeat_interval;
+}
+
 bool RaftNode::send_messages() {
   if (follower_) {
     follower_->send_messages();

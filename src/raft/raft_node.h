@@ -41,6 +41,9 @@ class RaftNode {
 
   void tick(bool is_heartbeat_due);
 
+  // Returns whether no timer can expire before the next heartbeat.
+  [[nodiscard]] bool is_quiet() const;
+
   // Returns false if a full link held entries back, so that it should be called again.
   bool send_messages();
 
