@@ -34,7 +34,17 @@ void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes pa
     matched_index_ = std::max(matched_index_, message.index + 1);
   }
   commit_matched_entries(message.commit_index);
-  is_response_due_ = true;
+  is_response_due_ |= !message.has_flag(RaftMessage::kIsIdle);
+  idle_response_count_ = message.has_flag(RaftMessage::kIsIdle) ? 2 : 0;
+}
+
+// One idle heartbeat earns two responses, so that drift between the two timers leaves no gap.
+void Follower::handle_heartbeat_tick() {
+  is_read_retry_due_ = true;
+  if (idle_response_count_ > 0) {
+    --idle_response_count_;
+    is_response_due_ = true;
+  }
 }
 
 void Follower::handle_mismatch(const RaftMessage& message) {

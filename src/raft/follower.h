@@ -26,6 +26,8 @@ class Follower {
   void schedule_response() { is_response_due_ = true; }
   void schedule_read_retry() { is_read_retry_due_ = true; }
 
+  void handle_heartbeat_tick();
+
   // Sends one response for all the appends since the last call, and starts a requested read round.
   void send_messages();
 
@@ -43,6 +45,7 @@ class Follower {
   LogIndex matched_index_ = 0;  // The log equals this leader's up to here.
   std::uint64_t leader_round_ = 0;
   std::uint32_t copied_page_count_ = 0;
+  int idle_response_count_ = 0;
   bool is_response_due_ = true;
   bool is_read_retry_due_ = true;
   bool has_rejected_ = false;  // Since the last send_messages().

@@ -498,6 +498,10 @@ void Leader::send_heartbeat(Progress& progress) {
       (progress.match_index < base_index || progress.mode == Progress::Mode::kCopy)) {
     message.flags |= RaftMessage::kHasCopySource;
     trailer = get_record_bytes(select_copy_source(progress));
+  } else if (progress.is_current(state_) && progress.mode == Progress::Mode::kStream &&
+             progress.match_index == state_.store.log.get_last_index() &&
+             !state_.read_rounds.has_unconfirmed_round()) {
+    message.flags |= RaftMessage::kIsIdle;
   }
   state_.send_message(progress.member, message, trailer);
 }

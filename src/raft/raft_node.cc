@@ -304,7 +304,7 @@ void RaftNode::tick(bool is_heartbeat_due) {
     return;
   }
   if (follower_ && is_heartbeat_due) {
-    follower_->schedule_read_retry();
+    follower_->handle_heartbeat_tick();
   }
   if (state_.context.get_running_time() >= election_deadline_ && can_campaign()) {
     fast_campaign_count_ = std::max(fast_campaign_count_ - 1, 0);
