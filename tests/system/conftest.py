@@ -14,6 +14,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
+from harness.front_ends import FrontEnd, mount_volume  # noqa: E402
 from harness.namespace_cluster import NamespaceCluster  # noqa: E402
 
 LOG_TAIL_LINE_COUNT = 30
@@ -101,3 +102,23 @@ def start_cluster(
 def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     """Five nodes with segments of 1 GiB."""
     return start_cluster()
+
+
+@pytest.fixture
+def mount_options() -> tuple[str, ...]:
+    """The options of the fixture `writer`. Override or parametrize it."""
+    return ()
+
+
+@pytest.fixture
+def writer(cluster: Cluster, mount_options: tuple[str, ...]) -> Iterator[FrontEnd]:
+    """The writable mount of a new volume named "files"."""
+    with mount_volume(cluster, cluster.create_volume("files"), *mount_options) as mount:
+        yield mount
+
+
+@pytest.fixture
+def reader(cluster: Cluster, writer: FrontEnd) -> Iterator[FrontEnd]:
+    """A read-only mount of the same volume."""
+    with mount_volume(cluster, "files", "--read-only") as mount:
+        yield mount

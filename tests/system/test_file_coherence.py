@@ -16,19 +16,6 @@ from harness.programs import assert_error, run_command
 from harness.waiting import FAILOVER_SECONDS, assert_duration_below, wait_until
 
 
-@pytest.fixture
-def writer(request, cluster):
-    options = getattr(request, "param", ())
-    with mount_volume(cluster, cluster.create_volume("files"), *options) as mount:
-        yield mount
-
-
-@pytest.fixture
-def reader(cluster, writer):
-    with mount_volume(cluster, "files", "--read-only") as mount:
-        yield mount
-
-
 def test_reader_sees_each_change_at_once(writer, reader):
     for index in range(200):
         assert not (reader.path / "directory/file").exists()
@@ -121,8 +108,8 @@ def test_mapping_is_current_at_open_and_follows_changes(writer, reader):
                 assert second_mapping[:] == b"third"
 
 
-@pytest.mark.parametrize("writer", [(), ("--entry-cache",)], indirect=True)
-def test_lapsed_mount_answers_nothing_and_stays_failed(cluster, writer):
+@pytest.mark.parametrize("mount_options", [(), ("--entry-cache",), ("--write-back",)])
+def test_lapsed_mount_answers_nothing_and_stays_failed(cluster, writer, tmp_path):
     (writer.path / "directory").mkdir()
     path = writer.path / "directory/file"
     path.write_text("old")
@@ -130,18 +117,21 @@ def test_lapsed_mount_answers_nothing_and_stays_failed(cluster, writer):
         calls = [
             path.stat,
             path.read_text,
-            lambda: os.open(path, os.O_PATH),
+            lambda: os.close(os.open(path, os.O_PATH)),
             lambda: os.listdir(path.parent),
             lambda: os.stat(path.parent / "missing"),
             lambda: os.fstat(file.fileno()),
             lambda: os.pread(file.fileno(), 3, 0),
-            lambda: os.pwrite(file.fileno(), b"bad", 0),
         ]
-        assert os.pread(file.fileno(), 3, 0) == b"old"
+        warm_up = [executor.submit(call).exception() for call in calls]
+        assert [error.errno for error in warm_up if error] == [errno.ENOENT]
+        calls.append(lambda: os.pwrite(file.fileno(), b"bad", 0))
+        # Started before the pause: its exec closes `file`, which a write-back mount must answer.
+        script = "cd $0/directory; printf new > file; touch missing"
+        options = ("--wait", "30s", "--volume", f"files:{tmp_path}")
+        successor_process, _ = cluster.spawn("run", *options, "--", "sh", "-c", script, tmp_path)
         with pause_processes(writer.get_processes()):
-            with mount_volume(cluster, "files", "--wait", "15s") as successor:
-                (successor.path / "directory/file").write_text("new")
-                (successor.path / "directory/missing").touch()
+            assert successor_process.wait(30) == 0
             futures = [executor.submit(call) for call in calls]
         for call in [future.result for future in futures] + calls:
             with assert_errno(errno.ESTALE):

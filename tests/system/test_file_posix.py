@@ -14,16 +14,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.files import MIB, assert_errno, requires_root, supports_shared_mappings, switch_user
-from harness.front_ends import mount_volume
 from harness.programs import run_command
 
 
 @pytest.fixture
-def directory(request, cluster):
-    options = getattr(request, "param", ())
-    with mount_volume(cluster, cluster.create_volume("files"), *options) as mount:
-        yield mount.path
-        assert mount.stop() == 0
+def directory(writer):
+    yield writer.path
+    assert writer.stop() == 0
 
 
 def test_large_file_and_sparse_file(directory):
@@ -109,22 +106,19 @@ def test_mappings(directory):
     assert path.read_bytes() == b"a" * 4095 + b"ssw" + b"a" * 8189 + b"e"
 
 
-def test_mapped_stores_are_saved_by_msync(cluster):
-    cluster.create_volume("files")
-    with mount_volume(cluster, "files") as writer, mount_volume(
-        cluster, "files", "--read-only"
-    ) as reader:
-        with open(writer.path / "mapped", "w+b") as file:
-            file.truncate(2 * MIB)
-            data = os.urandom(2 * MIB)
-            with mmap.mmap(file.fileno(), 0) as mapping:
-                mapping[:] = data
-                mapping.flush()
+@pytest.mark.parametrize("mount_options", [(), ("--write-back",)])
+def test_mapped_stores_are_saved_by_msync_and_close(writer, reader):
+    with open(writer.path / "mapped", "w+b") as file:
+        file.truncate(2 * MIB)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            for save_stores in (mapping.flush, file.close):
+                mapping[:] = data = os.urandom(2 * MIB)
+                save_stores()
                 assert (reader.path / "mapped").read_bytes() == data
-        access = mmap.ACCESS_READ if supports_shared_mappings() else mmap.ACCESS_COPY
-        with open(reader.path / "mapped", "rb") as file:
-            with mmap.mmap(file.fileno(), 0, access=access) as mapping:
-                assert mapping[:] == data
+    access = mmap.ACCESS_READ if supports_shared_mappings() else mmap.ACCESS_COPY
+    with open(reader.path / "mapped", "rb") as file:
+        with mmap.mmap(file.fileno(), 0, access=access) as mapping:
+            assert mapping[:] == data
 
 
 def test_executes_file(directory):
@@ -158,7 +152,7 @@ def test_fifo_and_socket(directory):
 
 
 @requires_root
-@pytest.mark.parametrize("directory", [(), ("--entry-cache",)], indirect=True)
+@pytest.mark.parametrize("mount_options", [(), ("--entry-cache",), ("--write-back",)])
 def test_search_permission_applies_to_cached_names(directory):
     (directory / "private/inner").mkdir(parents=True)
     (directory / "private/inner/file").write_text("secret")

@@ -11,18 +11,16 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.files import describe_tree
-from harness.front_ends import mount_volume
 
 MAX_FILE_BYTES = 200_000
 
+pytestmark = pytest.mark.parametrize("mount_options", [(), ("--write-back",)])
 
-@pytest.fixture(params=[(), ("--write-back",)], ids=["default", "write-back"])
-def mounts(request, cluster):
-    cluster.create_volume("files")
-    with mount_volume(cluster, "files", *request.param) as writer:
-        with mount_volume(cluster, "files", "--read-only") as reader:
-            yield writer.path, reader.path
-        assert writer.stop() == 0
+
+@pytest.fixture
+def mounts(writer, reader):
+    yield writer.path, reader.path
+    assert writer.stop() == 0
 
 
 def change_file(generator, descriptor, expected):

@@ -11,7 +11,7 @@ import pytest
 
 from harness.files import MIB, assert_errno
 from harness.front_ends import mount_volume
-from harness.processes import kill_processes, pause_processes
+from harness.processes import kill_processes
 from harness.waiting import (
     FAILOVER_SECONDS,
     assert_duration_below,
@@ -21,15 +21,8 @@ from harness.waiting import (
 
 
 @pytest.fixture
-def writer(cluster):
-    with mount_volume(cluster, cluster.create_volume("files"), "--write-back") as mount:
-        yield mount
-
-
-@pytest.fixture
-def reader(cluster, writer):
-    with mount_volume(cluster, "files", "--read-only") as mount:
-        yield mount
+def mount_options():
+    return ("--write-back",)
 
 
 def test_only_changes_through_descriptor_are_deferred(cluster, writer):
@@ -137,30 +130,6 @@ def test_killed_mount_leaves_prefix_of_changes(cluster, writer):
     record_count = sum(map(len, logs)) // len(make_record(0))
     assert record_count >= saved_count
     assert logs == [b"".join(map(make_record, range(first, record_count, 2))) for first in (0, 1)]
-
-
-def test_caches_end_with_attachment(cluster, writer):
-    path = writer.path / "file"
-    path.write_text("old")
-    with open(path, "rb") as file, ThreadPoolExecutor(8) as executor:
-        calls = [
-            path.stat,
-            path.read_text,
-            lambda: os.pread(file.fileno(), 3, 0),
-            lambda: os.listdir(writer.path),
-            (writer.path / "missing").stat,
-        ]
-        for future in [executor.submit(call) for call in calls]:
-            future.exception()
-        with pause_processes(writer.get_processes()):
-            with mount_volume(cluster, "files", "--wait", "15s") as successor:
-                (successor.path / "file").write_text("new")
-                (successor.path / "missing").touch()
-            futures = [executor.submit(call) for call in calls]
-        for call in [future.result for future in futures] + calls:
-            with assert_errno(errno.ESTALE):
-                call()
-    assert writer.stop() == 5
 
 
 def test_failed_flush_fails_close_and_mount(cluster, writer):
