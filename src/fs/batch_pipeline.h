@@ -37,7 +37,6 @@ class BatchPipeline {
   void end_read(std::uint64_t read_id);
 
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
-  [[nodiscard]] bool is_idle() const { return sent_sequence_ == acknowledged_sequence_; }
   // Returns the sequence number of the batch that holds the last change.
   [[nodiscard]] std::uint64_t get_last_sequence() const {
     return sent_sequence_ + unsent_batches_.size();

@@ -200,9 +200,6 @@ void JournalWriter::await_inode(const Inode& inode, Callback<void> callback) {
 }
 
 void JournalWriter::defer_changes(Callback<void> callback) {
-  if (pipeline_.is_idle()) {
-    pipeline_.send_all_batches();
-  }
   if (send_time_ == kNever) {
     send_time_ = channel_.get_time() + kMaxDeferral;
   }
