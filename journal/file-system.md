@@ -41,6 +41,16 @@ Frames delimit themselves, and the reader fetches a window that grows when a fra
 is in flight at a time, shared by all waiting requests. With concurrent reads, data from one log index
 could arrive after the tree had moved to a later one.
 
+Up to eight concurrent reads were built all the same (the commit "Let a reader have several reads in
+flight"), on the guess that parallel callers would wait one round trip instead of two. They did not,
+because only a client's sole read gets a witness, and the others share the leader's rounds. On loopback
+the difference was within the noise. It was reverted. Simulated microseconds per call:
+
+| Callers | 1 | 2 | 8 | 32 |
+|---|---|---|---|---|
+| One read in flight | 321 | 572 | 572 | 572 |
+| Eight | 321 | 492 | 548 | 631 |
+
 A checkpoint is encoded in one step, which blocks the mount. Measured against a volume in memory, on a
 loaded machine:
 

@@ -58,6 +58,28 @@ Invalidating mapped pages waits for their pending `READ`s, so it runs on a secon
 a timer, not when a request learns of the change: it would race with that request's reply, the kernel
 would discard the new size, and a mapping of that size would get `SIGBUS`.
 
+## What each change gains
+
+FUSE requests are exact counts from the tracepoint `fuse_request_send`, for a tree of 4,000 files. Times
+are the median and range of five alternating runs with all processes on one core.
+
+| Requests | tar | git clone and status | npm install |
+|---|---|---|---|
+| Default | 40,973 | 30,343 | 57,369 |
+| `--entry-cache` | 27,203 | 12,707 | 13,084 |
+| bindfs | 46,809 | 18,232 | 16,498 |
+
+| Change | Work | Without | With |
+|---|---|---|---|
+| `--entry-cache` | tar | 4.09 s (3.59-4.29) | 3.08 s (2.90-3.21) |
+| Root's `OPEN` is not confirmed: its `LOOKUP` was, and the mode cannot matter | Read the tree on a reader | 2.88 s (2.66-2.94) | 2.47 s (2.18-2.61) |
+| `st_blksize` of 64 KiB, so that stdio uses larger buffers | C++ build | 11,615 requests | 9,660 requests; no measurable time |
+| A sealed volume is opened and cached by the kernel alone | Read the tree again (16 cores, 3 runs) | 1.69 s (1.34-3.27), not sealed | 0.083 s (0.069-0.086); tmpfs 0.091 s |
+
+On one core a FUSE request costs 10 µs and a round trip 65-85 µs, and the `ramvol` binary's own code was 3%
+of a profile of `tar`. So the default mount is bound by round trips that its promise requires, and stays
+slower than an unreplicated pass-through.
+
 ## The 10 s bound
 
 When the `LOOKUP` of a cached name fails, the kernel sends another. Two timeouts of 8 s would exceed the
