@@ -161,6 +161,24 @@ def test_server_is_read_only_and_refuses_an_endless_request(start_cluster):
     assert monitor.send_request("/healthz")[0] == 200
 
 
+def test_log_has_one_line_for_a_state_change_and_none_for_requests(cluster):
+    def read_lines():
+        paths = sorted(cluster.directory.glob("node-*.log"))
+        return [line for path in paths for line in path.read_text().splitlines()]
+
+    cluster.create_volume("v", kind="block")
+    cluster.write_volume("v", b"first")
+    cluster.wait_until_settled()
+    initial_lines = read_lines()
+    for _ in range(10):
+        cluster.write_volume("v", cluster.read_volume("v", 5))
+    assert read_lines() == initial_lines
+
+    cluster.run("node", "drain", "node-4")
+    cluster.run("node", "drain", "node-4")
+    assert len([line for line in read_lines() if line.endswith("node=node-4 is draining")]) == 1
+
+
 @needs_chromium
 def test_page_shows_fill_health_and_progress_and_keeps_markup_as_text(cluster, tmp_path):
     markup = "<img src=x onerror=document.title=1>"
