@@ -274,7 +274,9 @@ Result<void> Membership::drain_node(const std::string& name, bool is_draining) {
   if (node == nullptr) {
     return make_unknown_node_error(name);
   }
-  spdlog::info("node={} is {}", name, is_draining ? "draining" : "no longer draining");
+  if (node->record.is_draining() != is_draining) {
+    spdlog::info("node={} is {}", name, is_draining ? "draining" : "no longer draining");
+  }
   state_.update_node(*node, [&] { node->record.set_is_draining(is_draining); });
   return {};
 }
