@@ -1,0 +1,33 @@
+# Monitoring: one process for the cluster, and no HTTP in the daemon
+
+**Problem.** One engineer watches 800 nodes, so the cluster needs metrics, alerts and a status page. The
+daemon's start is part of every crash's stall, and jobs on its host can reach any port that it opens.
+
+| Option | Result |
+|---|---|
+| An HTTP thread in each daemon | Not built. It adds five shared libraries to each restart, an unauthenticated parser beside the segment, and 800 scrape targets. And only the root leader knows the volumes' states, so the alerts' series would move between targets. |
+| A monitor that asks each node | Not built. 800 TLS connections, and a wake-up of every idle node for each poll. |
+| Counters in the heartbeat, and a monitor that asks the root leader | Chosen. Up to about 70 more bytes in a message that is sent anyway, and nothing in the root's log. |
+| That monitor inside `ramvol` | Built first. Loading cpp-httplib, zlib and Brotli took `ramvol --version` from 8.6 to 10.9 ms, which every job would pay. |
+| That monitor as a program that `ramvol monitor` executes | Chosen. 9.1 ms both with and without it. |
+
+The times are medians of 300 alternating runs, on a shared 32-core VM with a load average of 40 to 50.
+From SIGKILL to `serving`, a daemon took 10.6 ms before and 10.4 ms after (40 alternating runs; the
+worst were 21.1 and 15.3 ms).
+
+With 800 idle nodes on one machine, the monitor takes 0.7% of a core, and `/metrics` has 13,624 series
+in 659 kB.
+
+**The cost.** Without a root leader there are no metrics. That state has its own alert. A daemon that
+crashes before it registers never raises `ramvol_node_daemon_starts_total`, so it shows as a node that is
+down, not as a crash loop.
+
+**cpp-httplib 0.11** limits neither a header's length nor a request's duration, so the monitor wraps its
+stream. A response to `list_nodes` must fit one frame at 2,000 nodes, so the variant with counters leaves
+out `daemon_path`.
+
+**No latency histogram.** The leader sees only append to apply, without the queueing and the retries
+that a job notices, and ten buckets per node would add 70% to the series. Its cost was not measured.
+
+**promtool** comes in Debian's `prometheus` package, whose installation starts a server. So `make test`
+only unpacks it.
