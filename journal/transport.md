@@ -51,8 +51,9 @@ wait, skips up to 63 waits after polls that failed, and calls `sched_yield` betw
 | 10,000 | 49 / 62 / 50 | 60 / 45 / 51 |
 | 30,000 | 25 / 27 / 27 | 32 / 28 / 27 |
 
-The medians differ by at most 13%, and open-loop latency does not improve. 50 µs is the default, because
-a file system call is a closed loop of depth 1.
+The medians differ by at most 13%, and open-loop latency does not improve. 50 µs was the default, because
+a file system call is a closed loop of depth 1. This policy failed on the real write path, and
+[polling.md](polling.md) describes its successor.
 
 ## Congestion control within a host
 
