@@ -450,6 +450,13 @@ bool Leader::can_queue_payload(const Progress& progress, ConnectionId connection
               kFairSharePages);
 }
 
+// Entries without a payload pass a queue that is full of payloads. They have a limit too, because
+// each rejection sends the rest of the log again.
+bool Leader::can_queue_header(ConnectionId connection_id) const {
+  return state_.context.runtime.get_queued_bytes(connection_id) <
+         state_.context.tuning.max_peer_queue_bytes * kFairQueueFactor + 2 * kMaxBatchBytes;
+}
+
 bool Leader::send_entries(Progress& progress) {
   const LogStore& log = state_.store.log;
   RaftContext& context = state_.context;
@@ -469,7 +476,8 @@ bool Leader::send_entries(Progress& progress) {
   std::optional<RaftMessage> message;  // Built once, because that reads the clock.
   for (; progress.next_index <= log.get_last_index(); ++progress.next_index) {
     const LogEntry& entry = log.get_entry(progress.next_index);
-    if (!entry.page_ids.empty() && !can_queue_payload(progress, connection_id)) {
+    if (entry.page_ids.empty() ? !can_queue_header(connection_id)
+                               : !can_queue_payload(progress, connection_id)) {
       return false;
     }
     if (!message) {

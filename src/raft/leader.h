@@ -91,6 +91,7 @@ class Leader {
   [[nodiscard]] RaftMessage create_append(Progress& progress) const;
   [[nodiscard]] const Member& select_copy_source(const Progress& target) const;
   [[nodiscard]] bool can_queue_payload(const Progress& progress, ConnectionId connection_id) const;
+  [[nodiscard]] bool can_queue_header(ConnectionId connection_id) const;
   bool send_entries(Progress& progress);
   void send_heartbeat(Progress& progress);
   void send_keepalive(Progress& progress);
