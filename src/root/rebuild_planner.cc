@@ -143,8 +143,9 @@ tl::expected<RebuildPlan, PlanFailure> plan_shrink(const PlacedReplica& leader, 
 bool can_replace_in_place(const PlacedReplica& leader, const Targets& targets) {
   return targets.failed.size() == 1 && targets.draining.empty() && targets.kept.size() >= 2 &&
          targets.failed.front()->is_destroyed() && targets.failed.front()->node->is_available() &&
-         std::ranges::all_of(targets.kept,
-                             [&](auto* replica) { return is_sound_voter(leader, *replica); });
+         std::ranges::all_of(targets.kept, [&](auto* replica) {
+           return replica->is_reachable() && is_current(leader, *replica);
+         });
 }
 
 // Replaces as many of the leaving targets as there is room for, the failed ones first.

@@ -203,6 +203,29 @@ TEST(RootRebuild, RebuildsThatLostTheirQuorumDoNotBlockOthers) {
   EXPECT_EQ(status.rebuild().active_count() + status.rebuild().waiting_count(), 0);
 }
 
+TEST(RootRebuild, ReplacesACorruptLearnerOnItsOwnNodeWhileAnotherLearnerWaits) {
+  RootScenario scenario({.node_count = 3});
+  SimulatedNode& node = scenario.cluster.add_node();
+  scenario.cluster.add_node();
+  scenario.network.set_frame_filter([&](const Host& source, const Host&, const Frame& frame) {
+    const bool is_dropped = &source == &node && frame.type == FrameType::kCopyRequest;
+    return is_dropped ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  const auto get_members = [&] {
+    return scenario.cluster.get_configuration(scenario.get_root_id()).get_members();
+  };
+  ASSERT_TRUE(scenario.cluster.wait_until([&] { return get_members().size() == 5; }));
+
+  node.stop_daemon();
+  reinterpret_cast<FixedRegions*>(node.get_segment().data())->slots[0].flags |=
+      ReplicaSlot::kIsCorrupt;
+  node.start_daemon();
+  scenario.network.set_frame_filter({});
+
+  EXPECT_TRUE(scenario.cluster.wait_until(
+      [&] { return std::ranges::count_if(get_members(), &Member::is_voter) == 5; }));
+}
+
 TEST(RootRebuild, ReportsProgressAndTheTimeLeft) {
   RootScenario scenario(
       {.node_count = 6, .segment_bytes = 128 * kMiB, .network = {.bytes_per_second = 4e6}});
