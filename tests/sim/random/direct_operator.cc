@@ -19,7 +19,8 @@ class DirectOperator : public Operator {
 
   void start_action() override {
     auto& [volume_id, intent] = random_.draw_element(intents_);
-    if (random_.draw_boolean(0.5)) {
+    // Like the root, it replaces a lost member before it moves any other.
+    if (random_.draw_boolean(0.5) && cluster_.count_lost_members(volume_id) == 0) {
       return replace_member(volume_id, intent, random_.draw_element(intent.target));
     }
     const ReplicaId successor =
