@@ -3,7 +3,7 @@
 **Problem.** Saturated writes reach about 2.5 times Valkey at 4 KiB and 1.3 times at 1 MiB, against a
 target of 3.
 
-**Profile of a leader.** At 4 KiB: 47% kernel, 11% CRC32C, 8% storing the page, and 17% cache misses on
+**Profile of a leader**, on a loaded machine. At 4 KiB: 47% kernel, 11% CRC32C, 8% storing the page, and 17% cache misses on
 the index and the page descriptors. At 1 MiB: 72% kernel, mostly copies and page allocation for the two
 TCP sends. A 1 MiB write is copied nine times over all four processes, and the probe, which does no
 consensus, reaches only 3 to 4 times Valkey.
@@ -21,8 +21,8 @@ range.
 | Follower lag limited to 8 MiB, not 32 | 230 / 244 / 249 | 754 / 645 / 782 | 2,656 / 3,437 / 3,036 | 877 / 1,114 / 786 |
 | Fixed 4 MiB TCP buffers | 265 / 284 / 272 | 834 / 803 / 673 | 3,367 / 3,155 / 2,763 | 856 / 803 / 918 |
 
-- Prefetching stays. So does the shorter input budget: with 1 MiB, a whole pipeline moved through the
-  processes as one batch, and the leader was idle 60% of the time.
+- Prefetching stays. So does the shorter input budget: with 1 MiB, a whole pipeline of 256 small writes
+  fits into one batch, so the processes probably take turns instead of overlapping.
 - Bypassing the caches stores a cold page in 84 ns instead of 204 in a microbenchmark. End to end it shows
   only as 13-15 µs of CPU per write against 15-16. It stays for that. A leader does not use it: reading
   the page back for the send took 719 ns against 360.
