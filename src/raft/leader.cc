@@ -522,8 +522,12 @@ void Leader::send_keepalive(Progress& progress) {
   const Duration interval = context.tuning.heartbeat_interval;
   const ConnectionId entry_connection_id =
       context.peers.find_connection(progress.member.incarnation);
+  const bool has_payload_in_flight =
+      progress.mode == Progress::Mode::kStream &&
+      state_.store.log.get_weight(progress.match_index, progress.next_index - 1) >= kFairSharePages;
   if (entry_connection_id == kNoConnection || now < progress.keepalive_time ||
-      (now - progress.append_response_time < interval * 3 / 2 &&
+      (now - progress.append_response_time <
+           (has_payload_in_flight ? interval / 2 : interval * 3 / 2) &&
        context.runtime.get_queued_bytes(entry_connection_id) == 0)) {
     return;
   }

@@ -52,10 +52,13 @@ struct Progress {
            context.get_running_time() - response_time < context.tuning.election_timeout;
   }
 
+  // On a slow link, one entry takes longer than a heartbeat interval. Keepalives cover that time.
   [[nodiscard]] bool is_advancing(const RaftContext& context) const {
+    const Duration now = context.get_running_time();
+    const Tuning& tuning = context.tuning;
     return has_responded && advance_time &&
-           context.get_running_time() - *advance_time <
-               context.tuning.heartbeat_interval + context.tuning.tick_interval;
+           now - response_time < tuning.heartbeat_interval + tuning.tick_interval &&
+           now - *advance_time < 2 * tuning.election_timeout;
   }
 
   [[nodiscard]] bool is_current(const RaftState& state) const {
@@ -67,12 +70,21 @@ struct Progress {
     return log.get_weight(match_index, log.get_last_index());
   }
 
+  // If the other follower is lost, writes wait for this lag. So it is bounded in time too.
+  [[nodiscard]] bool is_far_behind(const RaftState& state) const {
+    const LogStore& log = state.store.log;
+    const Tuning& tuning = state.context.tuning;
+    const std::uint64_t lag_pages = get_lag_pages(log);
+    return lag_pages > tuning.max_follower_lag_pages ||
+           (lag_pages > tuning.max_follower_lag_pages / 32 && match_index >= log.get_base_index() &&
+            state.context.runtime.get_time() - log.get_entry(match_index + 1).local_time >
+                tuning.election_timeout);
+  }
+
   // A member throttles if it keeps falling behind, or if its copy passes do not shrink.
   [[nodiscard]] bool is_throttling(const RaftState& state) const {
     return is_advancing(state.context) &&
-           (mode == Mode::kCopy
-                ? pass_count > 2
-                : get_lag_pages(state.store.log) > state.context.tuning.max_follower_lag_pages);
+           (mode == Mode::kCopy ? pass_count > 2 : is_far_behind(state));
   }
 };
 

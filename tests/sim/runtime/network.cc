@@ -61,6 +61,10 @@ void Network::heal_partitions() {
   isolated_hosts_.clear();
 }
 
+void Network::set_link_rate(const Host& source, const Host& destination, double bytes_per_second) {
+  link_rates_[{&source, &destination}] = bytes_per_second;
+}
+
 void Network::reset_connections(Host& host, double probability) {
   if (host.process_ == nullptr) {
     return;
@@ -257,8 +261,11 @@ void Network::send_close(const std::shared_ptr<Socket>& socket, CloseReason reas
 }
 
 void Network::send_packet(const std::shared_ptr<Socket>& socket, Packet packet) {
+  const auto link_rate = link_rates_.find({socket->host, socket->peer->host});
+  const double bytes_per_second =
+      link_rate == link_rates_.end() ? options_.bytes_per_second : link_rate->second;
   const std::chrono::duration<double> transfer_time(static_cast<double>(packet.content.size()) /
-                                                    options_.bytes_per_second);
+                                                    bytes_per_second);
   socket->link_idle_time = std::max(socket->link_idle_time, scheduler_.get_time()) +
                            std::chrono::duration_cast<Duration>(transfer_time);
   packet.arrival_time = socket->link_idle_time + draw_latency();

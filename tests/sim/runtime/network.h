@@ -96,6 +96,9 @@ class Network {
   void reconnect_host(const Host& host);
   void heal_partitions();
 
+  // Overrides NetworkOptions::bytes_per_second for one direction.
+  void set_link_rate(const Host& source, const Host& destination, double bytes_per_second);
+
   // Resets each connection of the host's process with the given probability.
   void reset_connections(Host& host, double probability = 1);
 
@@ -145,8 +148,9 @@ class Network {
   FrameFilter frame_filter_;
   FrameObserver frame_observer_;
   std::map<Address, Host*> hosts_;
-  std::set<std::pair<const Host*, const Host*>> blocked_links_;  // Never iterated.
-  std::set<const Host*> isolated_hosts_;                         // Never iterated.
+  std::set<std::pair<const Host*, const Host*>> blocked_links_;       // Never iterated.
+  std::set<const Host*> isolated_hosts_;                              // Never iterated.
+  std::map<std::pair<const Host*, const Host*>, double> link_rates_;  // Never iterated.
   std::vector<std::pair<std::shared_ptr<Socket>, Packet>> held_frames_;
   std::uint64_t frame_count_ = 0;
 };

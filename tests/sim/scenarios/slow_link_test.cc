@@ -41,6 +41,19 @@ TEST(SlowLinks, CarryACopyWhoseChunksTakeLongerThanTheirRetryTime) {
       [&] { return scenario.cluster.is_converged(scenario.volume_id); }, 10s));
 }
 
+TEST(SlowLinks, KeepTheSlowerFollowerCloseEnoughToReplaceTheFasterOne) {
+  GroupScenario scenario(
+      {.segment_bytes = 4 * kSegmentBytes, .network = {.bytes_per_second = 8 * kMiB}},
+      {.size_bytes = 4 * kMiB});
+  scenario.network.set_link_rate(scenario.node_a, scenario.node_c, 1.5 * kMiB);
+  const std::string data(1 * kMiB, 'x');
+  for (int count = 0; count < 24; ++count) {
+    ASSERT_OK(scenario.writer.write_bytes(0, data));
+  }
+  scenario.node_b.kill_anchor(AnchorLoss::kPowerLoss);
+  EXPECT_OK(scenario.writer.start_write(0, data).wait_for_result(4s));
+}
+
 TEST(SlowLinks, AreSharedByTheVolumesThatUseThem) {
   GroupScenario scenario({.segment_bytes = kSegmentBytes,
                           .tuning = {.max_peer_queue_bytes = 1 * kMiB},
