@@ -91,7 +91,8 @@ void Session::end_attachment(const Error& error) {
 
 void Session::start_renewal() {
   if (is_writer() || channel_->get_route().parameters.ttl > Duration::zero()) {
-    start_timer(grant_.send_time + kRenewalInterval);
+    renewal_time_ = grant_.send_time + kRenewalInterval;
+    start_timer(renewal_time_);
   }
 }
 
@@ -104,16 +105,23 @@ void Session::start_timer(Time time) {
   });
 }
 
+// A renewal does not wait for the previous one, which may commit seconds later behind large writes.
 void Session::handle_timer() {
-  if (!check_attachment() || is_renewing_) {
+  if (!check_attachment()) {
     return;
   }
-  is_renewing_ = true;
   const Time now = dispatcher_.get_runtime().get_time();
+  if (now >= renewal_time_) {
+    renewal_time_ = now + kRenewalInterval;
+    submit_renewal(now);
+  }
+  start_timer(deadline_ > now ? std::min(renewal_time_, deadline_) : renewal_time_);
+}
+
+void Session::submit_renewal(Time now) {
   Call call{create_request(is_writer() ? RequestType::kRenew : RequestType::kRenewReader)};
   if (is_writer()) {
     call.request.argument = channel_->estimate_group_time(now).time_since_epoch().count();
-    start_timer(deadline_);
   }
   call.callback = [weak_self = weak_from_this()](const Call& renewal, const Result<Reply>& reply) {
     if (const auto self = weak_self.lock()) {
@@ -126,17 +134,13 @@ void Session::handle_timer() {
 
 // The group counts the renewal from the estimate that it carries, so the client does too.
 void Session::handle_renewal_reply(const Call& call, const Result<Reply>& reply) {
-  is_renewing_ = false;
   const auto checked_reply = check_verdict(channel_->get_route(), reply);
-  if (end_error_) {
+  if (end_error_ || !is_writer()) {
     return;
   }
-  if (!is_writer() || checked_reply) {
-    deadline_ = is_writer() ? call.submit_time + kAttachmentDuration : kNever;
-    start_timer(call.submit_time + kRenewalInterval);
-  } else if (checked_reply.error().code == ErrorCode::kNoQuorum) {
-    handle_timer();
-  } else {
+  if (checked_reply) {
+    deadline_ = std::max(deadline_, call.submit_time + kAttachmentDuration);
+  } else if (checked_reply.error().code != ErrorCode::kNoQuorum) {
     end_attachment(checked_reply.error());
   }
 }

@@ -58,6 +58,7 @@ class Session final : public VolumeIo, public std::enable_shared_from_this<Sessi
 
   void start_timer(Time time);
   void handle_timer();
+  void submit_renewal(Time now);
   void handle_renewal_reply(const Call& call, const Result<Reply>& reply);
   void end_attachment(const Error& error);
 
@@ -67,7 +68,7 @@ class Session final : public VolumeIo, public std::enable_shared_from_this<Sessi
 
   Time deadline_;
   Dispatcher::TimerId timer_id_;
-  bool is_renewing_ = false;
+  Time renewal_time_{};             // Of the next renewal.
   std::optional<Error> end_error_;  // Why the attachment has ended.
   bool is_released_ = false;        // Set when the release is requested.
   bool has_started_release_ = false;

@@ -1,5 +1,6 @@
 // Large writes on slow links cause no election, no expiry and no error, and starve no other volume.
 #include "sim/scenarios/group_scenario.h"
+#include "wire/client_messages.h"
 
 namespace ramvol::sim {
 namespace {
@@ -27,6 +28,24 @@ TEST(SlowLinks, CarryPipelinedLargeWritesWithoutAnElectionOrExpiry) {
   }
   EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1});
   EXPECT_EQ(scenario.read_text(4), "hhhh");
+}
+
+TEST(SlowLinks, KeepAnAttachmentWhoseRenewalsTakeUpToSixSeconds) {
+  GroupScenario scenario;
+  ASSERT_OK(scenario.writer.release_attachment());
+  const Attachment writer = scenario.cluster.attach_writer(scenario.volume_id).value();
+  scenario.filter_frames(
+      FrameAction::kHold, [&](const Host&, const Host& destination, const Frame& frame) {
+        Bytes body = frame.body;
+        return &destination == &writer.get_client() && frame.type == FrameType::kClientResponse &&
+               consume_record<ClientResponse>(body)->tag.call_id != 0;
+      });
+  for (int count = 0; count < 5; ++count) {
+    scenario.cluster.advance_time(6s);
+    scenario.network.release_held_frames();
+  }
+  scenario.clear_frame_filter();
+  EXPECT_OK(writer.write_bytes(0, "still attached"));
 }
 
 TEST(SlowLinks, CarryACopyWhoseChunksTakeLongerThanTheirRetryTime) {
