@@ -44,7 +44,7 @@ def parse_count(text: str) -> int:
     return int(text)
 
 
-def parse_arguments() -> argparse.Namespace:
+def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--rows", type=lambda text: parse_names(text, ROW_NAMES), default=frozenset(ROW_NAMES),
@@ -63,7 +63,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--build", type=Path, default=Path(__file__).resolve().parents[1] / "build",
         help="the build directory (default: build)")
     add("--json", type=Path, help="also write every sample to this file")
-    return parser.parse_args()
+    return parser.parse_args(command_line)
 
 
 def create_settings(arguments: argparse.Namespace) -> Settings:
@@ -105,7 +105,7 @@ def run_benchmarks(arguments: argparse.Namespace) -> int:
 
 if __name__ == "__main__":
     try:
-        sys.exit(run_benchmarks(parse_arguments()))
+        sys.exit(run_benchmarks(parse_arguments(sys.argv[1:])))
     except (BenchmarkError, OSError) as failure:
         sys.exit(f"error: {failure}")
     except KeyboardInterrupt:

@@ -45,13 +45,21 @@ FAULTS = {
 }
 
 
+@dataclass(frozen=True)
+class FaultRun:
+    report: Any  # The JSON of `ramvol bench`.
+    fault_seconds: float  # From the start of the measured period to the first signal.
+    election_count: int
+
+
 def start_load(
-    cluster: Cluster, stack: contextlib.ExitStack, volume_name: str, seconds: float
+    cluster: Cluster, stack: contextlib.ExitStack, volume_name: str, seconds: float,
+    *options: object
 ) -> subprocess.Popen[str]:
     """Start `ramvol bench`, and return at the start of its measured period."""
     command = cluster.build_command(
         "bench", "--json", "--volume", volume_name, "--overwrite", "--rate", OPERATIONS_PER_SECOND,
-        "--read-ratio", 0.5, "--readers", 1, "--warm-up", "200ms", "--duration", seconds)
+        "--read-ratio", 0.5, "--readers", 1, "--warm-up", "200ms", "--duration", seconds, *options)
     process = stack.enter_context(
         subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True))
     stack.callback(stop_process, process)
@@ -63,15 +71,19 @@ def start_load(
     raise BenchmarkError(f"`ramvol bench` ended before its measured period: {line}")
 
 
-def sample_fault(settings: Settings, fault: Fault, stack: contextlib.ExitStack) -> Sample:
+def run_fault(
+    settings: Settings, fault: Fault, stack: contextlib.ExitStack, *options: object
+) -> FaultRun:
+    """Inject `fault` into a new cluster under load. `options` go to `ramvol bench`."""
     is_restart = (fault.pid_field, fault.signal_number) == ("daemon_pid", signal.SIGKILL)
     cluster = Cluster(settings, stack, CLUSTER_SIZE)
     volume_name = cluster.create_volume(
         "block", settings.resident_mib if is_restart else SMALL_VOLUME_MIB)
     pids = {node["name"]: node[fault.pid_field] for node in cluster.read_report("node", "list")}
-    load = start_load(cluster, stack, volume_name, fault.load_seconds)
+    load = start_load(cluster, stack, volume_name, fault.load_seconds, *options)
     info_before = cluster.read_report("volume", "info", volume_name)
     time.sleep(FAULT_DELAY_SECONDS)
+    fault_time = time.time()
     for node_name in fault.select_nodes(info_before):
         os.kill(pids[node_name], fault.signal_number)
         if fault.signal_number == signal.SIGSTOP:
@@ -81,10 +93,16 @@ def sample_fault(settings: Settings, fault: Fault, stack: contextlib.ExitStack) 
         raise BenchmarkError(f"`ramvol bench` exited with code {load.returncode}: {messages}")
     report = json.loads(output)
     info_after = cluster.read_report("volume", "info", volume_name)
+    return FaultRun(report, fault_time - report["start_unix_seconds"],
+                    info_after["raft_term"] - info_before["raft_term"])
+
+
+def sample_fault(settings: Settings, fault: Fault, stack: contextlib.ExitStack) -> Sample:
+    run = run_fault(settings, fault, stack)
     return {
-        "stall_ms": report["longest_stall_ms"],
-        "error_count": report["error_count"],
-        "election_count": info_after["raft_term"] - info_before["raft_term"],
+        "stall_ms": run.report["longest_stall_ms"],
+        "error_count": run.report["error_count"],
+        "election_count": run.election_count,
     }
 
 
