@@ -68,6 +68,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void drop_calls();
 
  private:
+  // Without a verdict for this long, the channel probes.
+  static constexpr Duration kStallTime = 200ms;
+  static constexpr std::uint64_t kProbeCallId = 0;
+
   void send_call(ConnectionId connection_id, const Member& member, CallTag tag, const Call& call,
                  std::uint8_t flags = 0);
   // Returns the flag that the read gets.

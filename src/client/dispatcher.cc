@@ -95,7 +95,11 @@ void Dispatcher::handle_link_event(Incarnation node, LinkEvent event) {
 void Dispatcher::tick_channels(Time now) {
   for (const std::uint64_t channel_id : std::exchange(busy_channel_ids_, {})) {
     Channel* channel = find_channel(channel_id);
-    if (channel != nullptr && (channel->listing.is_busy = !channel->is_idle())) {
+    if (channel == nullptr) {
+      continue;
+    }
+    channel->listing.is_busy = !channel->is_idle();
+    if (channel->listing.is_busy) {
       busy_channel_ids_.push_back(channel_id);
       channel->tick();
     }

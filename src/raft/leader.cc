@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/coverage.h"
-#include "raft/membership.h"
 
 namespace ramvol {
 namespace {
@@ -13,10 +12,6 @@ constexpr Duration kMaxRetentionTime = 15s;
 
 // After one daemon's restart, that of another is likely: a rolling upgrade may be under way.
 constexpr Duration kSettleTime = 3s;
-
-constexpr std::uint64_t kFairSharePages = 64;
-constexpr std::size_t kFairQueueFactor =
-    8;  // Stays below the transport's limit for one connection.
 
 }  // namespace
 
@@ -118,94 +113,6 @@ LogIndex Leader::append_entry(EntryHeader header, Bytes body, Bytes payload) {
     progress.credit_pages = progress.is_throttling(state_) ? progress.credit_pages - weight : 0;
   }
   return index;
-}
-
-void Leader::reconfigure(std::uint64_t intent_id, std::span<const Member> target) {
-  const Configuration& current = state_.get_configuration();
-  if (!is_serving() || !state_.is_configuration_applied() || current.is_joint() ||
-      intent_id <= current.intent_id || !can_append(0)) {
-    return;
-  }
-  if (const auto plan = plan_configuration(current, intent_id, target)) {
-    append_entry({.kind = EntryKind::kConfiguration}, get_record_bytes(*plan), {});
-  }
-}
-
-// No change starts before this leader's no-op and the previous change are committed.
-void Leader::advance_membership() {
-  const Configuration& current = state_.get_configuration();
-  if (!is_serving() || !state_.is_configuration_applied() || !can_append(0)) {
-    return;
-  }
-  const Member* own_member = current.find_member(state_.get_own_id());
-  if (own_member == nullptr) {
-    transfer_leadership(kNoReplica);
-    return;
-  }
-  if (is_target_reached(current)) {
-    return;
-  }
-  if (!current.is_joint()) {
-    const auto is_ready = [&](const Progress& progress) {
-      return progress.is_current(state_) && progress.get_lag_pages(state_.store.log) <=
-                                                state_.context.tuning.max_follower_lag_pages +
-                                                    state_.context.tuning.max_uncommitted_pages;
-    };
-    const bool are_learners_ready = std::ranges::all_of(progresses_, [&](const Progress& progress) {
-      return progress.member.is_voter() || is_ready(progress);
-    });
-    // The joint configuration must be able to commit with the members that answer now.
-    const bool can_commit = advance_configuration(current).has_quorum([&](const Member& member) {
-      const Progress* progress = find_progress(member.replica_id);
-      return progress == nullptr || is_ready(*progress);
-    });
-    if (!are_learners_ready || !can_commit) {
-      return;
-    }
-  }
-  mark_rare_branch("raft.advance_configuration");
-  append_entry({.kind = EntryKind::kConfiguration},
-               get_record_bytes(advance_configuration(current)), {});
-}
-
-void Leader::transfer_leadership(ReplicaId successor) {
-  const Progress* best = nullptr;
-  for (const Progress& progress : progresses_) {
-    const bool is_candidate = successor == kNoReplica
-                                  ? (progress.member.flags & Member::kTarget) != 0
-                                  : progress.member.replica_id == successor;
-    if (is_candidate && (progress.member.flags & Member::kVoter) != 0 &&
-        progress.is_current(state_) &&
-        (best == nullptr || progress.match_index > best->match_index)) {
-      best = &progress;
-    }
-  }
-  // After a failed attempt, writes get an election timeout without another one.
-  const Duration now = state_.context.get_running_time();
-  const Tuning& tuning = state_.context.tuning;
-  if (best != nullptr && successor_id_ == kNoReplica &&
-      (transfer_deadline_ == Duration::zero() ||
-       now >= transfer_deadline_ + tuning.election_timeout)) {
-    successor_id_ = best->member.replica_id;
-    transfer_deadline_ = now + tuning.heartbeat_interval;
-    has_sent_timeout_now_ = false;
-  }
-}
-
-void Leader::follow_writer(ReplicaId successor) {
-  if (state_.context.get_running_time() >= settle_time_) {
-    transfer_leadership(successor);
-  }
-}
-
-void Leader::advance_transfer() {
-  const Progress* successor = find_progress(successor_id_);
-  if (successor != nullptr && !has_sent_timeout_now_ &&
-      successor->match_index == state_.store.log.get_last_index()) {
-    mark_rare_branch("raft.transfer_leadership");
-    has_sent_timeout_now_ = state_.send_message(
-        successor->member, state_.create_message(RaftMessageType::kTimeoutNow, successor->member));
-  }
 }
 
 void Leader::handle_append_response(const RaftMessage& message) {
@@ -416,138 +323,6 @@ bool Leader::send_messages() {
   }
   advance_transfer();
   return has_sent_all;
-}
-
-RaftMessage Leader::create_leader_message(RaftMessageType type, const Member& receiver) const {
-  RaftMessage message = state_.create_message(type, receiver);
-  message.second_index = state_.store.log.get_base_index();
-  // Followers keep waiting only for a leader that can still commit.
-  if (state_.get_time_since_contact() < state_.context.tuning.election_timeout) {
-    message.flags = RaftMessage::kHasQuorum;
-  }
-  return message;
-}
-
-RaftMessage Leader::create_append(Progress& progress) const {
-  const LogStore& log = state_.store.log;
-  RaftMessage message = create_leader_message(RaftMessageType::kAppend, progress.member);
-  message.index = progress.next_index - 1;
-  message.index_term = log.get_term(message.index);
-  message.commit_index = state_.get_commit_index();
-  message.read_round = progress.sent_round = state_.read_rounds.get_started_round();
-  progress.is_heartbeat_due = false;
-  return message;
-}
-
-// Past the link's limit, a group may still send while little of its own is unacknowledged.
-// Otherwise the groups that run first would take all room, and starve the others.
-bool Leader::can_queue_payload(const Progress& progress, ConnectionId connection_id) const {
-  const std::size_t limit_bytes = state_.context.tuning.max_peer_queue_bytes;
-  const std::size_t queued_bytes = state_.context.runtime.get_queued_bytes(connection_id);
-  return queued_bytes < limit_bytes ||
-         (queued_bytes < limit_bytes * kFairQueueFactor &&
-          state_.store.log.get_weight(progress.match_index, progress.next_index - 1) <
-              kFairSharePages);
-}
-
-// Entries without a payload pass a queue that is full of payloads. They have a limit too, because
-// each rejection sends the rest of the log again.
-bool Leader::can_queue_header(ConnectionId connection_id) const {
-  return state_.context.runtime.get_queued_bytes(connection_id) <
-         state_.context.tuning.max_peer_queue_bytes * kFairQueueFactor + 2 * kMaxBatchBytes;
-}
-
-bool Leader::send_entries(Progress& progress) {
-  const LogStore& log = state_.store.log;
-  RaftContext& context = state_.context;
-  if (progress.mode == Progress::Mode::kStream && progress.next_index <= log.get_base_index()) {
-    progress.mode = Progress::Mode::kProbe;
-    progress.is_heartbeat_due = true;
-  }
-  if (progress.mode != Progress::Mode::kStream || progress.is_paused ||
-      progress.next_index > log.get_last_index()) {
-    return true;
-  }
-  const ConnectionId connection_id = context.peers.acquire_connection(progress.member);
-  if (connection_id == kNoConnection) {
-    return true;
-  }
-  const Time now = context.runtime.get_time();
-  std::optional<RaftMessage> message;  // Built once, because that reads the clock.
-  for (; progress.next_index <= log.get_last_index(); ++progress.next_index) {
-    const LogEntry& entry = log.get_entry(progress.next_index);
-    if (entry.page_ids.empty() ? !can_queue_header(connection_id)
-                               : !can_queue_payload(progress, connection_id)) {
-      return false;
-    }
-    if (!message) {
-      message = create_append(progress);
-      message->flags |= RaftMessage::kHasEntry;
-    }
-    message->index = progress.next_index - 1;
-    message->index_term = log.get_term(message->index);
-    message->entry_age = now - entry.local_time;
-    log.get_payload(entry, context.payload_parts);
-    context.runtime.send(connection_id, FrameType::kRaftMessage,
-                         {get_record_bytes(*message), get_record_bytes(entry.header), entry.body},
-                         context.payload_parts);
-  }
-  return true;
-}
-
-void Leader::send_heartbeat(Progress& progress) {
-  const LogIndex base_index = state_.store.log.get_base_index();
-  if (progress.mode == Progress::Mode::kCopy || progress.next_index <= base_index) {
-    progress.next_index = base_index + 1;
-  }
-  RaftMessage message = create_append(progress);
-  Bytes trailer;
-  if (message.index == base_index &&
-      (progress.match_index < base_index || progress.mode == Progress::Mode::kCopy)) {
-    message.flags |= RaftMessage::kHasCopySource;
-    trailer = get_record_bytes(select_copy_source(progress));
-  } else if (progress.is_current(state_) && progress.mode == Progress::Mode::kStream &&
-             progress.match_index == state_.store.log.get_last_index() &&
-             !state_.read_rounds.has_unconfirmed_round()) {
-    message.flags |= RaftMessage::kIsIdle;
-  }
-  state_.send_message(progress.member, message, trailer);
-}
-
-// A link that is open is moving bytes, or it would be closed. Its heartbeats may still wait behind
-// entries for longer than an election timeout.
-void Leader::send_keepalive(Progress& progress) {
-  RaftContext& context = state_.context;
-  const Duration now = context.get_running_time();
-  const Duration interval = context.tuning.heartbeat_interval;
-  const ConnectionId entry_connection_id =
-      context.peers.find_connection(progress.member.incarnation);
-  const bool has_payload_in_flight =
-      progress.mode == Progress::Mode::kStream &&
-      state_.store.log.get_weight(progress.match_index, progress.next_index - 1) >= kFairSharePages;
-  if (entry_connection_id == kNoConnection || now < progress.keepalive_time ||
-      (now - progress.append_response_time <
-           (has_payload_in_flight ? interval / 2 : interval * 3 / 2) &&
-       context.runtime.get_queued_bytes(entry_connection_id) == 0)) {
-    return;
-  }
-  const ConnectionId connection_id = context.priority_peers.acquire_connection(progress.member);
-  if (connection_id != kNoConnection) {
-    mark_rare_branch("raft.send_keepalive");
-    progress.keepalive_time = now + interval / 2;
-    const RaftMessage message = create_leader_message(RaftMessageType::kKeepalive, progress.member);
-    context.runtime.send(connection_id, FrameType::kRaftMessage, {get_record_bytes(message)}, {});
-  }
-}
-
-// A follower is preferred, because the leader also serves the writer.
-const Member& Leader::select_copy_source(const Progress& target) const {
-  for (const Progress& progress : progresses_) {
-    if (&progress != &target && progress.is_current(state_) && !progress.is_throttling(state_)) {
-      return progress.member;
-    }
-  }
-  return own_member_;
 }
 
 LogIndex Leader::get_releasable_index(bool is_memory_short) const {

@@ -59,6 +59,7 @@ const PageIndex::Node& PageIndex::load_node(PageId page_id) const {
   return verify_node(pages_.get_page_as<Node>(page_id));
 }
 
+// NOLINTBEGIN(bugprone-return-const-ref-from-parameter): the arguments are in the segment.
 const PageIndex::Node& PageIndex::verify_node(const Node& node) const {
   pages_.verify_metadata(
       node.count.value == ~node.count.complement && node.count.value <= kNodeCapacity,
@@ -70,6 +71,7 @@ const IndexEntry& PageIndex::verify_entry(const IndexEntry& entry) const {
   pages_.verify_metadata(entry.entry_checksum == compute_entry_checksum(entry), "index entry");
   return entry;
 }
+// NOLINTEND(bugprone-return-const-ref-from-parameter)
 
 std::size_t PageIndex::search_node(const Node& node, PageKey key) const {
   const auto entries = node.get_entries();

@@ -77,7 +77,7 @@ class RootOperator : public Operator {
   // Returns a callback that ends the action, and checks that an error is one that can occur.
   template <typename T>
   Callback<T> create_callback(std::string action, std::set<ErrorCode> expected_codes = {},
-                              std::function<void(const T*)> handler = {}) {
+                              const std::function<void(const T*)>& handler = {}) {
     if (!is_warm_restart_) {
       expected_codes.insert({ErrorCode::kNoQuorum, ErrorCode::kUnknownOutcome});
     }

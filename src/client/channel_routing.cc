@@ -1,0 +1,165 @@
+// How a Channel finds the replica to talk to, and what it reports when there is none.
+#include <algorithm>
+#include <vector>
+
+#include "base/error.h"
+#include "client/channel.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kLocateInterval = 500ms;
+
+bool is_any_call(const Call& /*call*/) { return true; }
+
+}  // namespace
+
+ReplicaId Channel::find_only_local_voter() const {
+  const auto is_local_voter = [&](const Member& member) {
+    return member.is_voter() && dispatcher_.get_runtime().is_local_address(member.address);
+  };
+  const auto members = route_.configuration.get_members();
+  return std::ranges::count_if(members, is_local_voter) == 1
+             ? std::ranges::find_if(members, is_local_voter)->replica_id
+             : kNoReplica;
+}
+
+void Channel::select_nearest_replica() {
+  Runtime& runtime = dispatcher_.get_runtime();
+  std::pair<bool, std::uint64_t> best_rank;
+  for (const Member& member : route_.configuration.get_members()) {
+    const std::pair rank(runtime.is_local_address(member.address), runtime.generate_random());
+    if (member.is_voter() && rank >= best_rank) {
+      best_rank = rank;
+      nearest_id_ = member.replica_id;
+    }
+  }
+  is_nearest_only_local_ = find_only_local_voter() != kNoReplica;
+}
+
+void Channel::send_probes() {
+  for (const Member& member : route_.configuration.get_members()) {
+    send_call(dispatcher_.get_links().acquire_connection(member), member, {id_, kProbeCallId},
+              {.request = {.type = RequestType::kProbe}});
+  }
+}
+
+// The stale leader of an older term may still claim to lead, and must not take the target back.
+void Channel::handle_probe_response(const ClientResponse& response) {
+  if (response.verdict == Verdict::kDenied) {
+    fail_calls({ErrorCode::kPermissionDenied,
+                fmt::format("the token does not give access to volume \"{}\"", route_.name)},
+               is_any_call);
+    return;
+  }
+  if (!response.has_flag(ClientResponse::kIsLeader) || response.raft_term < leader_term_) {
+    return;
+  }
+  leader_term_ = response.raft_term;
+  route_.leader_hint = response.replica_id;
+  if (is_target_lost_ || target_id_ != response.replica_id) {
+    nearest_id_ = kNoReplica;
+    target_id_ = response.replica_id;
+    is_target_lost_ = false;
+    is_retry_pending_ = false;
+    rewind_calls();
+  } else {
+    probe_time_ = dispatcher_.get_running_time() + kStallTime;  // It is alive, only slow.
+  }
+}
+
+void Channel::update_route(const Configuration& configuration) {
+  if (configuration.version > route_.configuration.version && !is_pinned_) {
+    route_.configuration = configuration;
+    if (configuration.find_member(nearest_id_) == nullptr) {
+      nearest_id_ = kNoReplica;
+    }
+    if (configuration.find_member(target_id_) == nullptr) {
+      lose_target();
+    }
+  }
+}
+
+void Channel::lose_target() {
+  nearest_id_ = kNoReplica;
+  is_target_lost_ = !is_pinned_;
+  is_probe_due_ = true;
+  rewind_calls();
+  schedule_retry();
+}
+
+void Channel::handle_link_event(Incarnation node, LinkEvent event) {
+  const auto members = route_.configuration.get_members();
+  if (is_idle() || std::ranges::find(members, node, &Member::incarnation) == members.end()) {
+    return;
+  }
+  // A node has two members while a corrupt replica is being replaced on it.
+  const Member* target = route_.configuration.find_member(target_id_);
+  const bool is_target = target != nullptr && target->incarnation == node;
+  if (event == LinkEvent::kOpened) {
+    is_probe_due_ |= is_target_lost_;
+    dispatcher_.activate_channel(id_);
+  } else if (is_target && event == LinkEvent::kDenied) {
+    fail_calls({ErrorCode::kPermissionDenied,
+                fmt::format("the node at {} rejects the credential for volume \"{}\"; check the "
+                            "secret or token in the configuration",
+                            target->address, route_.name)},
+               is_any_call);
+  } else if (is_target) {
+    lose_target();
+  }
+}
+
+void Channel::locate_volume() {
+  if (std::exchange(is_locating_, true)) {
+    return;
+  }
+  dispatcher_.get_locator().locate_volume(
+      route_.volume_id, [weak_self = weak_from_this()](const Result<VolumeRoute>& route) {
+        const auto self = weak_self.lock();
+        if (!self) {
+          return;
+        }
+        self->is_locating_ = false;
+        self->locate_time_ = self->dispatcher_.get_running_time() + kLocateInterval;
+        self->is_root_lost_ = !route && route.error().code == ErrorCode::kLost;
+        if (route) {
+          self->update_route(route->configuration);
+          self->route_.is_lost = route->is_lost;
+          if (route->is_lost) {
+            self->fail_calls(self->describe_outage(), is_any_call);
+          }
+        } else if (route.error().code == ErrorCode::kNotFound) {
+          self->fail_calls(
+              {ErrorCode::kNotFound, fmt::format("volume \"{}\" was deleted", self->route_.name)},
+              is_any_call);
+        }
+      });
+}
+
+bool Channel::has_outage() const {
+  return !is_idle() && dispatcher_.get_running_time() - progress_time_ >= kLocateInterval * 2;
+}
+
+Error Channel::describe_outage() const {
+  const LinkTable& links = dispatcher_.get_links();
+  std::vector<Address> addresses;
+  for (const Member& member : route_.configuration.get_members()) {
+    addresses.push_back(member.address);
+  }
+  const bool can_recover = route_.configuration.has_quorum(
+      [&](const Member& member) { return !links.is_gone(member.incarnation); });
+  // The group may have moved since this route was current. Only the root knows, unless it is lost.
+  if (route_.is_lost || (!can_recover && is_root_lost_)) {
+    return {ErrorCode::kLost,
+            fmt::format("volume \"{}\" has lost a majority of its anchors ({}) for good; "
+                        "`ramvol volume salvage` copies what is left",
+                        route_.name, fmt::join(addresses, ", "))};
+  }
+  return {ErrorCode::kNoQuorum,
+          fmt::format("volume \"{}\" is unavailable: no quorum of its replicas ({}) has answered; "
+                      "see `ramvol status`",
+                      route_.name, fmt::join(addresses, ", "))};
+}
+
+}  // namespace ramvol
