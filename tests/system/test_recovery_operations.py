@@ -78,7 +78,7 @@ def test_corrupt_pages_are_never_served_and_are_repaired(start_cluster):
         corrupt_page(anchor, page)
     replicas = cluster.run_json("volume", "verify", "v")["replicas"]
     assert [replica["corrupt_page_count"] for replica in replicas] == [0, 0, 0]
-    # The scrub may have been first, so repaired_page_count does not show every repair.
+    assert [replica["repaired_page_count"] for replica in replicas] == [1, 1, 1]
     for anchor, page in zip(cluster.anchors.values(), pages[3:]):
         with map_segment(anchor) as segment:
             assert segment.find(page) >= 0
