@@ -215,6 +215,20 @@ TEST_F(CheckerTest, RejectsWriteAfterLongPauseWithoutSuccessor) {
   EXPECT_THAT(get_violated_rules(), Contains("write_after_lapse"));
 }
 
+TEST_F(CheckerTest, RejectsReadOfLapsedWriter) {
+  add_attach("second", 5, 6);
+  add_record("first", OperationKind::kRead, 7, 8, {{0, 3}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("read_after_lapse"));
+}
+
+TEST_F(CheckerTest, ExpectsNoTakeoverWithoutSuccessor) {
+  add_event(EventKind::kPause, 5, 17, "first");
+  add_read(40, 41, {{0, 3}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("late_takeover"));
+  add_event(EventKind::kNoSuccessor, 0, 0);
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+}
+
 TEST_F(CheckerTest, RejectsSlowOperationUnlessClientWasStopped) {
   add_read(5, 16, {{0, 3}});
   add_event(EventKind::kOutage, 5, 15);

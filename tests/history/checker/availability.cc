@@ -20,7 +20,7 @@ std::vector<Event> select_client_events(const ClientHistory& client,
                                         std::span<const Event> events) {
   std::vector<Event> selected_events;
   for (const Event& event : events) {
-    if (event.kind != EventKind::kFault &&
+    if (event.kind != EventKind::kFault && event.kind != EventKind::kNoSuccessor &&
         event.end_time + kFailoverTime >= client.records[0].invoke_time &&
         event.affects_client(client)) {
       selected_events.push_back(event);
@@ -151,6 +151,11 @@ void check_outcomes(const ClientHistory& client, std::span<const Event> events,
 }
 
 void check_takeovers(const VolumeHistory& history, std::span<const Event> events, Report& report) {
+  if (history.empty() || std::ranges::any_of(events, [&](const Event& event) {
+        return event.kind == EventKind::kNoSuccessor && event.affects_client(history[0]);
+      })) {
+    return;
+  }
   Timestamp history_end = 0;
   for (const ClientHistory& client : history) {
     history_end = std::max(history_end, client.records.back().invoke_time);

@@ -20,7 +20,7 @@ void check_volume(const VolumeHistory& history, std::span<const Event> events,
 // Reads are atomic and linearizable, and no applied write is lost.
 void check_linearizability(const VolumeHistory& history, const WriteOrder& order, Report& report);
 
-// Writer terms are unique, and no write that was sent after its attachment had ended is applied.
+// Writer terms are unique, and nothing that was sent after its attachment had ended succeeds.
 void check_fencing(const VolumeHistory& history, const WriteOrder& order,
                    std::span<const Event> events, Report& report);
 

@@ -76,6 +76,20 @@ void check_terms(const std::vector<const ClientHistory*>& writers, Report& repor
   }
 }
 
+// Also counts the late writes, which show that the history has exercised the fencing.
+void check_late_reads(const ClientHistory& writer, const AttachmentEnd& end, Report& report) {
+  auto record = std::ranges::upper_bound(writer.records, end.time, {}, &Record::invoke_time);
+  for (; record != writer.records.end(); ++record) {
+    if (record->kind == OperationKind::kWrite) {
+      ++report.counts["writes_sent_after_lapse"];
+    } else if (record->kind == OperationKind::kRead && record->has_succeeded()) {
+      report.add_violation(
+          "read_after_lapse",
+          fmt::format("{} was sent after {}", format_record(writer, *record), end.evidence));
+    }
+  }
+}
+
 }  // namespace
 
 void check_fencing(const VolumeHistory& history, const WriteOrder& order,
@@ -90,11 +104,8 @@ void check_fencing(const VolumeHistory& history, const WriteOrder& order,
 
   absl::flat_hash_map<const ClientHistory*, AttachmentEnd> ends;
   for (const ClientHistory* writer : writers) {
-    const AttachmentEnd& end = ends[writer] = find_attachment_end(*writer, writers, events);
-    report.counts["writes_sent_after_lapse"] +=
-        std::ranges::count_if(writer->records, [&](const Record& record) {
-          return record.kind == OperationKind::kWrite && record.invoke_time > end.time;
-        });
+    ends[writer] = find_attachment_end(*writer, writers, events);
+    check_late_reads(*writer, ends[writer], report);
   }
   for (const Step& step : order.get_steps()) {
     const AttachmentEnd& end = ends.at(step.client);

@@ -21,12 +21,13 @@ struct ClientHistory {
 using VolumeHistory = std::vector<ClientHistory>;  // No client is empty.
 
 enum class EventKind : std::uint8_t {
-  kFault,     // A fault that leaves a majority reachable. It permits no error.
-  kOutage,    // The client may be unable to reach a majority. It permits errors.
-  kNoQuorum,  // An outage in which certainly no majority can communicate.
-  kPause,     // The client was certainly stopped from start_time to end_time.
-  kStall,     // The client was possibly stopped.
-  kKill,      // The client was killed at start_time.
+  kFault,        // A fault that leaves a majority reachable. It permits no error.
+  kOutage,       // The client may be unable to reach a majority. It permits errors.
+  kNoQuorum,     // An outage in which certainly no majority can communicate.
+  kPause,        // The client was certainly stopped from start_time to end_time.
+  kStall,        // The client was possibly stopped.
+  kKill,         // The client was killed at start_time.
+  kNoSuccessor,  // The volume has one writer at a time, and no other waits. Times are ignored.
 };
 
 struct Event {

@@ -131,4 +131,4 @@ class FaultInjector:
         else:
             fault = self._cluster.drop_packets(self._cluster.get_links())
         with self._history.record_event("outage"), fault, self._history.record_event("no_quorum"):
-            time.sleep(random.choice([3, 6, LONG_FAULT_SECONDS]))
+            time.sleep(random.choice([3, 6, 8.5, LONG_FAULT_SECONDS]))

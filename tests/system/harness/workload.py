@@ -32,6 +32,8 @@ class VolumeSpecification:
     kind: str
     slot_size: int
     relative_rate: float
+    # Without a waiting successor, only the expiry of its attachment can refuse a late write.
+    writer_count: int = 2
 
 
 # Slots within a page, of one page, across pages and of many pages. A mount's slots stay within a
@@ -43,6 +45,9 @@ VOLUMES = [
     VolumeSpecification("block", 262144, 0.02),
     VolumeSpecification("files", 512, 0.25),
     VolumeSpecification("block", 6656, 1),
+    VolumeSpecification("block", 4096, 0.1, writer_count=1),
+    VolumeSpecification("block", 512, 0.1, writer_count=1),
+    VolumeSpecification("files", 4096, 0.1, writer_count=1),
 ]
 
 
@@ -66,15 +71,17 @@ class Workload:
     def create_volumes(self, cluster: Cluster) -> None:
         for name, volume in self._volumes.items():
             cluster.create_volume(name, kind=volume.kind, size="32MiB")
+            if volume.writer_count == 1:
+                self._history.add_event("no_successor", 0, 0, f"*.{name}.*")
 
     @contextlib.contextmanager
     def run_clients(self, pair_count: int = 2) -> Iterator[None]:
-        """Keep `pair_count` writers and readers of each volume running during the block."""
+        """Keep up to `pair_count` writers and readers of each volume running during the block."""
         with ThreadPoolExecutor(2 * pair_count * len(self._volumes) + 1) as executor:
             futures = [
                 executor.submit(self._repeat_client, name, is_writer)
-                for name in self._volumes
-                for is_writer in [True, False] * pair_count
+                for name, volume in self._volumes.items()
+                for is_writer in [True, False] * min(pair_count, volume.writer_count)
             ]
             futures.append(executor.submit(self._record_stalls))
             try:
