@@ -1,0 +1,46 @@
+"""The history workload for several machines, with two simulated machines on this one."""
+
+import json
+import re
+import socket
+import sys
+from pathlib import Path
+
+from harness.programs import run_command
+from harness.waiting import wait_until
+
+MODULE_OPTIONS = ("-m", "harness.shared_workload")
+WORKING_DIRECTORY = Path(__file__).parent
+
+
+def shift_reference_times(path, nanoseconds):
+    samples = [map(int, line.split()) for line in path.read_text().splitlines()]
+    path.write_text("".join(f"{send} {time + nanoseconds} {end}\n" for send, time, end in samples))
+
+
+def test_merged_history_orders_the_clients_of_two_machines(cluster):
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        reference = f"127.0.0.1:{probe.getsockname()[1]}"
+
+    def start(command, output_directory):
+        options = ("--config", cluster.config_path, "--reference", reference, "--seconds", 4)
+        arguments = (*MODULE_OPTIONS, command, *options, "--output", output_directory)
+        return cluster.spawn(*arguments, program=Path(sys.executable), cwd=WORKING_DIRECTORY)
+
+    def check(directories):
+        arguments = (*MODULE_OPTIONS, "check", "--output", cluster.make_path("all"), *directories)
+        return run_command(sys.executable, *arguments, check=False, cwd=WORKING_DIRECTORY)
+
+    _, reference_log = start("reference", cluster.make_path("reference"))
+    wait_until(lambda: "serving" in reference_log.read_text(), "the volumes were created")
+    directories = [cluster.make_path("machine"), cluster.make_path("machine")]
+    for process, log_path in [start("record", directory) for directory in directories]:
+        assert process.wait(60) == 0, log_path.read_text()
+
+    result = check(directories)
+    assert result.returncode == 0, result.stderr
+    assert json.loads(result.stdout)["counts"]["mount.write.ok"] > 0
+
+    shift_reference_times(directories[0] / "clock.txt", 1_000_000_000)
+    assert re.search(b"stale_read|read_before_write", check(directories).stderr)
