@@ -51,14 +51,16 @@ Member RaftNode::find_sender(Incarnation node, ReplicaId replica_id) const {
   return member != nullptr ? *member : Member{.incarnation = node, .replica_id = replica_id};
 }
 
-// A voter whose removal is not yet committed may hold the only log that can win.
+// A voter whose removal is not yet committed may hold the only log that can win. So may a learner
+// that a candidate with a shorter log counts as a voter. Neither counts its own vote.
 bool RaftNode::can_campaign() const {
   const auto is_voter = [&](const Configuration& configuration) {
     const Member* member = configuration.find_member(state_.get_own_id());
     return member != nullptr && member->is_voter();
   };
   return state_.store.is_whole() &&
-         (is_voter(state_.get_configuration()) || is_voter(*state_.store.configuration));
+         (has_refused_shorter_log_ || is_voter(state_.get_configuration()) ||
+          is_voter(*state_.store.configuration));
 }
 
 bool RaftNode::is_log_current(const RaftMessage& request) const {
@@ -103,6 +105,7 @@ void RaftNode::follow_leader(const Member& leader, const RaftMessage& message) {
     follower_.emplace(state_, leader);
   }
   leader_base_index_ = message.second_index;
+  has_refused_shorter_log_ = false;
   if (is_new_leader || message.has_flag(RaftMessage::kHasQuorum)) {
     const RaftContext& context = state_.context;
     const Duration live_deadline = context.get_running_time() + context.tuning.election_timeout;
@@ -175,6 +178,7 @@ void RaftNode::handle_pre_vote_request(const Member& sender, const RaftMessage& 
     response.term = message.term;
   } else {
     response.flags = RaftMessage::kIsRejected;
+    has_refused_shorter_log_ |= !is_log_current(message) && get_live_leader_id() == kNoReplica;
   }
   state_.send_urgent_message(sender, response);
 }

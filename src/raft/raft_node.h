@@ -70,8 +70,9 @@ class RaftNode {
   std::optional<Leader> leader_;
   std::optional<Follower> follower_;
   Candidacy candidacy_ = Candidacy::kNone;
-  std::uint16_t request_flags_ = 0;   // Of the current candidacy's requests, repeated ones too.
-  std::vector<ReplicaId> voter_ids_;  // Those that granted the current candidacy.
+  std::uint16_t request_flags_ = 0;       // Of the current candidacy's requests, repeated ones too.
+  bool has_refused_shorter_log_ = false;  // In a pre-vote, since it last followed a leader.
+  std::vector<ReplicaId> voter_ids_;      // Those that granted the current candidacy.
 
   // In running time.
   Duration election_deadline_{};

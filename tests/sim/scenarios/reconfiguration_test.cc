@@ -77,6 +77,31 @@ TEST_F(Reconfiguration, CommitsNothingWithoutAMajorityOfTheOldVoters) {
   EXPECT_FALSE(write.is_ready());
 }
 
+TEST_F(Reconfiguration, ElectsALeaderWhenOnlyALearnerHasTheLatestLog) {
+  SimulatedNode& learner_node = cluster.get_node(3);
+  const Member learner = *cluster.create_joining_replica(volume_id, learner_node);
+  // Only A stores the joint configuration. C then wins, and its no-op reaches only the learner.
+  filter_frames(
+      FrameAction::kDrop, [&](const Host& source, const Host& destination, const Frame& frame) {
+        const bool is_a_cut_off = node_a.get_status(volume_id)->joint_version != 0 &&
+                                  (&source == &node_a || &destination == &node_a);
+        return parse_raft_message(frame) &&
+               (is_a_cut_off ||
+                (&source == &node_b && is_raft_message(frame, RaftMessageType::kPreVoteRequest)) ||
+                (&source == &node_c && &destination == &node_b && parse_entry_header(frame)));
+      });
+  request_replacement(node_a, 1, ReplicaId{2}, learner);
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return learner_node.get_status(volume_id)->leader_id == ReplicaId{3}; }));
+  cluster.advance_time(10ms);
+
+  // A needs the learner's vote and B needs A's, and each has a shorter log than the one it needs.
+  node_c.kill_anchor(AnchorLoss::kPowerLoss);
+  clear_frame_filter();
+
+  EXPECT_TRUE(write_within_failover("data"));
+}
+
 // Moves `replica_id` to node 3, and fails one node as configuration `version` is first sent.
 void fail_node_during_move(ReplicaId replica_id, std::uint64_t version, std::size_t node_index,
                            bool is_anchor_lost) {
