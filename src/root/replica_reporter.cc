@@ -31,6 +31,7 @@ control::ReplicaReport encode_status(const ReplicaStatus& status) {
   report.set_is_attached(status.is_attached);
   report.set_writer_term(get_value(status.writer_term));
   report.set_configuration(encode_configuration(status.configuration));
+  report.set_joint_version(status.joint_version);
   for (const MemberStatus& member : status.members) {
     if (member.is_responsive) {
       report.add_responsive_ids(get_value(member.replica_id));

@@ -99,6 +99,7 @@ void apply_observation(ClusterState& state, Volume& volume, PlacedReplica& repli
       .is_whole = report.is_whole(),
       .is_corrupt = report.is_corrupt(),
       .used_bytes = report.used_bytes(),
+      .joint_version = report.joint_version(),
       .responsive_ids = {report.responsive_ids().begin(), report.responsive_ids().end()},
       .current_ids = {report.current_ids().begin(), report.current_ids().end()}};
   if (report.is_corrupt()) {

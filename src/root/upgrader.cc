@@ -163,7 +163,7 @@ std::optional<std::string> Upgrader::find_obstacle(const Node& node) const {
         volume.replicas,
         [&](const PlacedReplica& replica) { return replica.node == &node && replica.is_voter(); });
     if (volume.phase != control::PHASE_ACTIVE || !has_voter_here ||
-        !volume.has_quorum(is_possible)) {
+        !volume.has_quorum(is_possible) || volume.counted_state == control::VOLUME_LOST) {
       continue;
     }
     const PlacedReplica* leader = volume.find_leader();

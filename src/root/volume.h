@@ -22,6 +22,7 @@ struct Observation {
   bool is_whole = false;
   bool is_corrupt = false;
   std::uint64_t used_bytes = 0;
+  std::uint64_t joint_version = 0;
   absl::InlinedVector<std::uint32_t, 4> responsive_ids;  // These two only on a leader.
   absl::InlinedVector<std::uint32_t, 4> current_ids;
 };

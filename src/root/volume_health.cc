@@ -25,11 +25,31 @@ bool has_unreachable_leader(const Volume& volume) {
          });
 }
 
+// The survivors hold the next, joint configuration, which can never commit because the majority of
+// its new half is gone. None of them votes for a shorter log, so the group never has a leader
+// again.
+bool is_lost_in_transition(const Volume& volume) {
+  const auto can_vote_without_joint = [&](const PlacedReplica& replica) {
+    return !replica.is_destroyed() &&
+           !(replica.is_reachable() &&
+             replica.observation->joint_version == volume.configuration_version + 1);
+  };
+  int target_margin = 0;
+  for (const PlacedReplica& replica : volume.replicas) {
+    if ((replica.member_flags.value_or(0) & Member::kTarget) != 0) {
+      target_margin += replica.is_destroyed() ? -1 : 1;
+    }
+  }
+  return target_margin <= 0 && !volume.has_quorum(can_vote_without_joint);
+}
+
 bool is_lost(const Volume& volume, Time now) {
   // Version 0 is a volume of which a recovered root has seen only a learner.
-  if (volume.configuration_version == 0 ||
-      volume.has_quorum(std::not_fn(&PlacedReplica::is_destroyed))) {
+  if (volume.configuration_version == 0) {
     return false;
+  }
+  if (volume.has_quorum(std::not_fn(&PlacedReplica::is_destroyed))) {
+    return is_grace_period_over(volume, now) && is_lost_in_transition(volume);
   }
   const auto is_survivor = [&](const PlacedReplica& replica) {
     return !volume.is_removed(replica) && !replica.is_destroyed();

@@ -240,6 +240,9 @@ ReplicaStatus Replica::get_status() const {
       .writer_term = state.writer.term,
       .is_attached = state.renewal_index != 0 && raft_state.get_group_time() < state.expiry_time,
       .configuration = *store_.configuration};
+  if (const Configuration& latest = raft_state.get_configuration(); latest.is_joint()) {
+    status.joint_version = latest.version;
+  }
   if (leader != nullptr) {
     status.members.push_back({status.replica_id, true, true});
     for (const Progress& progress : leader->get_progresses()) {

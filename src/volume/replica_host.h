@@ -50,8 +50,10 @@ struct ReplicaStatus {
   bool is_sealed = false;
   bool is_retired = false;  // The group has committed the end of its ttl. Delete the volume.
   WriterTerm writer_term{};
-  bool is_attached = false;           // A write attachment is live.
-  Configuration configuration;        // Committed, so it proves the removal of absent replicas.
+  bool is_attached = false;     // A write attachment is live.
+  Configuration configuration;  // Committed, so it proves the removal of absent replicas.
+  // The version of the latest configuration in the log if that is joint, committed or not. Else 0.
+  std::uint64_t joint_version = 0;
   std::vector<MemberStatus> members;  // Only on a leader.
 
   bool operator==(const ReplicaStatus&) const = default;

@@ -90,6 +90,30 @@ TEST(MajorityLoss, IsReportedWhenTheRootIsLostToo) {
   EXPECT_EQ(scenario.read_text(4), "lost");
 }
 
+TEST(MajorityLoss, IsReportedWhenItHitsTheNewHalfOfAnUncommittedJointConfiguration) {
+  GroupScenario scenario({.node_count = 8, .has_root = true});
+  SimulatedCluster& cluster = scenario.cluster;
+  const VolumeId volume_id = scenario.volume_id;
+  const SimulatedNode& leader = cluster.get_leader(volume_id);
+  const std::vector<SimulatedNode*> followers = cluster.get_followers(volume_id);
+  // Once the leader has appended the joint configuration, it commits nothing more.
+  scenario.filter_frames(
+      FrameAction::kDrop, [&](const Host& source, const Host&, const Frame& frame) {
+        return &source == &leader && leader.get_status(volume_id)->joint_version != 0 &&
+               parse_raft_message(frame).value_or(RaftMessage{}).volume_id == volume_id;
+      });
+  ASSERT_OK(cluster.get_operator_client()
+                .call_root(&RootClient::drain_node, followers[0]->get_name(), true)
+                .wait_for_result());
+  ASSERT_TRUE(cluster.wait_until([&] { return leader.get_status(volume_id)->joint_version != 0; }));
+
+  followers[1]->replace_anchor();
+  cluster.find_node(cluster.get_configuration(volume_id).get_members().back())->replace_anchor();
+  scenario.clear_frame_filter();
+
+  EXPECT_EQ(scenario.read_text(4), "lost");
+}
+
 TEST(MajorityLoss, IsNotInferredFromAnOutdatedRoute) {
   GroupScenario scenario({.node_count = 7, .has_root = true});
   SimulatedCluster& cluster = scenario.cluster;
