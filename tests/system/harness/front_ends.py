@@ -10,7 +10,9 @@ import nbd
 import psutil
 
 from harness.cluster import Cluster
-from harness.processes import is_alive, kill_processes, send_signal, wait_for_exit
+from harness.processes import (
+    is_alive, kill_processes, list_process_tree, send_signal, wait_for_exit
+)
 from harness.programs import run_command
 from harness.waiting import wait_until
 
@@ -29,7 +31,7 @@ class FrontEnd:
         """Return the command and its descendants, for pause_processes or kill_processes."""
         if not is_alive(self.process):
             return []
-        return [self.process, *self.process.children(recursive=True)]
+        return list_process_tree(self.process)
 
     def get_nbd_uri(self) -> str:
         return f"nbd+unix:///?socket={self.path}"

@@ -1,8 +1,11 @@
 """Process control. psutil.Process objects are used because they detect a reused pid."""
 
 import contextlib
+import glob
+import itertools
 import signal
 from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
 
 import psutil
 
@@ -14,6 +17,22 @@ def is_alive(process: psutil.Process) -> bool:
         return bool(process.is_running() and process.status() != psutil.STATUS_ZOMBIE)
     except psutil.NoSuchProcess:
         return False
+
+
+def list_children(process: psutil.Process) -> list[psutil.Process]:
+    """Unlike psutil, this does not scan every process, which takes seconds from many threads."""
+    children = []
+    for path in glob.glob(f"/proc/{process.pid}/task/*/children"):
+        with contextlib.suppress(OSError):
+            for pid in Path(path).read_text().split():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    children.append(psutil.Process(int(pid)))
+    return children
+
+
+def list_process_tree(process: psutil.Process) -> list[psutil.Process]:
+    subtrees = map(list_process_tree, list_children(process))
+    return [process, *itertools.chain.from_iterable(subtrees)]
 
 
 def send_signal(processes: Iterable[psutil.Process], signal_number: signal.Signals) -> None:
