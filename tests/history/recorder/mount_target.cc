@@ -49,7 +49,11 @@ class MountTarget : public Target {
   [[nodiscard]] TargetLimits get_limits() const override { return {}; }
 
   void submit_write(Record& record) override {
-    run_operation(record, [&] { write_slot(record.slots[0], record.tags[0]); });
+    run_operation(record, [&] {
+      if (!write_slot(record.slots[0], record.tags[0])) {
+        record.kind = OperationKind::kRead;  // It changed nothing, and observed kZeroTag.
+      }
+    });
   }
 
   void submit_read(Record& record) override {
@@ -72,8 +76,9 @@ class MountTarget : public Target {
     return fmt::format("{}/slot-{}", directory_, slot);
   }
 
-  // Every variant ends with a call that a write-back mount acknowledges too.
-  void write_slot(std::size_t slot, Timestamp tag) {
+  // Every variant ends with a call that a write-back mount acknowledges too. Returns false for the
+  // unlink of an absent file.
+  bool write_slot(std::size_t slot, Timestamp tag) {
     const std::string path = get_path(slot);
     switch (get_slot_kind(slot)) {
       case SlotKind::kOverwrittenFile:
@@ -85,10 +90,9 @@ class MountTarget : public Target {
         break;
       case SlotKind::kReplacedFile:
         if (tag == kZeroTag) {
-          check_existence(unlink(path.c_str()));
-        } else {
-          publish_file(slot, tag);
+          return check_existence(unlink(path.c_str()));
         }
+        publish_file(slot, tag);
         break;
       case SlotKind::kModificationTime:
         if (!set_modification_time(path, tag)) {
@@ -99,6 +103,7 @@ class MountTarget : public Target {
         rename_entry(slot, tag);
         break;
     }
+    return true;
   }
 
   Timestamp read_slot(std::size_t slot) {
