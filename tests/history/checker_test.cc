@@ -237,6 +237,24 @@ TEST_F(CheckerTest, RejectsSlowOperationUnlessClientWasStopped) {
   EXPECT_THAT(get_violated_rules(), IsEmpty());
 }
 
+TEST_F(CheckerTest, CountsPipelinedWriteFromAcknowledgementOfItsPredecessor) {
+  add_write("first", 5, 13, {{0, 5}});
+  add_write("first", 6, 21, {{0, 6}});
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+  add_write("first", 7, 32, {{0, 7}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+}
+
+TEST_F(CheckerTest, CountsReadAndFailedWriteFromSubmission) {
+  add_event(EventKind::kOutage, 5, 21);
+  add_write("first", 5, 13, {{0, 5}});
+  add_record("first", OperationKind::kRead, 6, 21, {{0, 5}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+  clients_["first"].pop_back();
+  add_write("first", 6, 21, {{0, 6}}, ErrorCode::kUnknownOutcome);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+}
+
 TEST_F(CheckerTest, RejectsOperationThatNeverCompletes) {
   add_read(5, kPending, {{0, 0}});
   EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));

@@ -29,9 +29,9 @@ std::vector<Event> select_client_events(const ClientHistory& client,
   return selected_events;
 }
 
-void check_duration(const ClientHistory& client, const Record& record,
+void check_duration(const ClientHistory& client, const Record& record, Timestamp start_time,
                     std::span<const Event> events, Report& report) {
-  Timestamp duration = record.completion_time - record.invoke_time;
+  Timestamp duration = record.completion_time - start_time;
   if (duration < kSecond / 10) {
     return;  // Far from the limit; this keeps the scan of the events off the common path.
   }
@@ -130,12 +130,18 @@ Timestamp get_takeover_deadline(Timestamp stop_time, std::span<const Event> even
 void check_outcomes(const ClientHistory& client, std::span<const Event> events,
                     const CheckOptions& options, Report& report) {
   const std::vector<Event> client_events = select_client_events(client, events);
+  Timestamp last_acknowledgement_time = 0;
   for (const Record& record : client.records) {
     if (record.kind == OperationKind::kAttach) {
       continue;  // It waits for the previous writer.
     }
-    if (record.completion_time != 0) {
-      check_duration(client, record, client_events, report);
+    if (record.kind == OperationKind::kWrite && record.has_succeeded()) {
+      // A pipelined write waits for its predecessors, for as long as they keep succeeding.
+      check_duration(client, record, std::max(record.invoke_time, last_acknowledgement_time),
+                     client_events, report);
+      last_acknowledgement_time = record.completion_time;
+    } else if (record.completion_time != 0) {
+      check_duration(client, record, record.invoke_time, client_events, report);
     } else if (std::ranges::count(client_events, EventKind::kKill, &Event::kind) == 0) {
       report.add_violation("operation_timeout", format_record(client, record));
     }
