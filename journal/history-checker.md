@@ -1,0 +1,51 @@
+# A checker without a search
+
+**Problem.** Histories of 50 million operations must be checked for linearizability. A general checker
+searches over orders, and each write with an unknown outcome multiplies the search.
+
+**Decision.** Use what the promises fix. A volume has one writer at a time and its batches apply in
+order, so the order of writes is known and only reads need a position. The first state that real time
+permits is always the best choice. Five million operations take 3.5 s. No general checker was tried;
+an exhaustive search on 50,000 small random histories is the reference in the unit test.
+
+## Can it fail?
+
+Planted bugs, run against five nodes at the low rate. Each figure is one run.
+
+| Planted bug | 75 s | 420 s |
+|---|---|---|
+| Acknowledge before the majority | 3,007 stale reads, and four other rules | |
+| Read without confirmation | 193 successes without a quorum | |
+| The kernel caches a negative lookup | 25 violations | |
+| Report a timeout as a refusal | Missed | 5 visible refused writes |
+| Reset the expiry on election | Missed | 72 writes after a lapse |
+| Read under a lapsed attachment | Missed: there was no such rule | 8, with `read_after_lapse` |
+| Skip the expiry check | Missed | Missed, then 8 with single-writer volumes |
+| Confirm a member's read without a quorum | Missed | Missed |
+
+The first workload always had a second writer waiting. Its grant fenced the late write, so the expiry
+itself was never tested. The last bug needs five voters, since a leader and one follower are a majority
+of three; a simulator scenario catches it. The short run is a smoke test: most rare paths need minutes.
+
+## Long runs
+
+One 32-core machine that also ran other work, with a load average of 20 to 80.
+
+| Commit | Duration | Operations | Faults | Result |
+|---|---|---|---|---|
+| `61a2786` | 1 h | 56,419,828 | 2,948 | No violation. 10,177 writes were sent after a lapse. The longest operation took 2.9 s, or 8.1 s without a quorum |
+| `947e946` | 30 min | 1,359,252 | 1,736 | Two violations, both below |
+| `1cbeca5` | 8 min | 6,405,382 | 474 | No violation |
+
+## False alarms
+
+- `success_without_quorum` for a release through NBD or a mount: the recorder logged a release that
+  another process performs. It now logs only its own.
+- `success_without_quorum` for an `unlink` of a file that had never existed. That changes nothing, and a
+  write-back mount may answer it from its cache. It is now recorded as a read that saw no file.
+- `late_takeover` after 11.3 s, and after 15 s in a short run. The harness listed a front end's child
+  processes between the grant and the first write, by a scan of `/proc` that took seconds when many
+  threads competed. In the first case the grant's own time was not recorded, but four such scans took
+  15.6 s in the same interval. The harness now reads the kernel's list of children.
+- `operation_timeout` on a slow link, for 13 pipelined batches that all succeeded within 12.1 s. The
+  promise now says that a pipelined write counts from its predecessor's verdict, and so does the rule.
