@@ -42,7 +42,9 @@ One 32-core machine that also ran other work, with a load average of 20 to 80.
 - `success_without_quorum` for a release through NBD or a mount: the recorder logged a release that
   another process performs. It now logs only its own.
 - `success_without_quorum` for an `unlink` of a file that had never existed. That changes nothing, and a
-  write-back mount may answer it from its cache. It is now recorded as a read that saw no file.
+  write-back mount may answer it from its cache. The history did not record the mount's mode, but in a
+  direct trial only a write-back mount answered. Such an unlink is now recorded as a read, and the
+  exemption of writers' reads from this rule now applies only to write-back mounts.
 - `late_takeover` after 11.3 s, and after 15 s in a short run. The harness listed a front end's child
   processes between the grant and the first write, by a scan of `/proc` that took seconds when many
   threads competed. In the first case the grant's own time was not recorded, but four such scans took

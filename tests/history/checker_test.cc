@@ -279,6 +279,14 @@ TEST_F(CheckerTest, RejectsSuccessWithoutQuorum) {
   EXPECT_THAT(get_violated_rules(), ElementsAre("success_without_quorum"));
 }
 
+TEST_F(CheckerTest, AcceptsReadWithoutQuorumOnlyFromWriteBackMount) {
+  add_event(EventKind::kNoQuorum, 5, 10);
+  add_record("first", OperationKind::kRead, 6, 7, {{0, 3}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("success_without_quorum"));
+  clients_["first.write-back"] = clients_.extract("first").mapped();
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+}
+
 TEST_F(CheckerTest, RejectsLateTakeoverUnlessNodeFailedMeanwhile) {
   add_event(EventKind::kKill, 5, 5, "first");
   add_attach("second", 5, 15);

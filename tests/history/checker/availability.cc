@@ -80,7 +80,8 @@ void check_quorum_loss(const ClientHistory& client, const Event& event, Report& 
   for (; record != client.records.end() && record->invoke_time < event.end_time; ++record) {
     ++report.counts["operations_sent_without_quorum"];
     // A write-back mount may answer the reads of its own writer from its cache.
-    const bool may_be_cached = client.is_writer() && record->kind == OperationKind::kRead;
+    const bool may_be_cached =
+        client.name.ends_with(".write-back") && record->kind == OperationKind::kRead;
     if (record->has_succeeded() && record->completion_time < event.end_time && !may_be_cached) {
       report.add_violation("success_without_quorum", format_record(client, *record));
     }

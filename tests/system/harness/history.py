@@ -36,7 +36,7 @@ class ClientSpecification:
 
 @dataclasses.dataclass
 class RecordedClient:
-    name: str  # INTERFACE.HOST.VOLUME.NUMBER
+    name: str  # INTERFACE.HOST.VOLUME.NUMBER[.write-back]
     recorder: FrontEnd
     holder_processes: list[psutil.Process]  # They hold the attachment.
 
@@ -68,6 +68,7 @@ class History:
         """Yield once the client has had a successful operation, or raise StartError."""
         number = next(self._client_numbers)
         name = f"{client.interface}.{client.host_name}.{client.volume_name}.{number}"
+        name += ".write-back" if "--write-back" in client.front_end_options else ""
         path = self.directory / client.volume_name / f"{name}.history"
         path.parent.mkdir(exist_ok=True)
         options = [*client.recorder_options, "--attach-time", read_clock()]
