@@ -12,20 +12,20 @@ pages. There are 1,316 volumes of 16 MiB. The killed node has 116 replicas with 
 volumes are overwritten in batches of 256 KiB to 1 MiB, at up to 100 operations/s for each writer and
 each reader, and every read is checked. This is a scaled-down fleet: a real node holds 225 GB.
 
-The machine also ran other work in both runs, so the times are upper bounds and vary widely.
+The machine also ran other work in the first two runs. It was otherwise idle in the third.
 
-| | `efc6a58` | `1cbeca5` |
-|---|---|---|
-| Load average | About 60 | 17-36 |
-| Kill to `dead` | 20.0 s | 19.0 s |
-| `dead` to every volume `healthy`, polled | 0.27 s | 1.20 s |
-| Copy rate of the cell | 7.3 GB/s | 1.6 GB/s |
-| The same, divided by 33 sources | 0.22 GB/s | 0.05 GB/s |
-| Write p50 / p99 before the kill | 32 / 89 ms | 80 / 266 ms |
-| Write p50 / p99 from the kill to `dead` | 2.0 / 12 ms | 3.5 / 24 ms |
-| Write p50 / p99 during the rebuild | 2.7 / 163 ms | 8.8 / 312 ms |
-| Writes during the rebuild | 329 | 1,316 |
-| Errors, wrong reads, overflows, daemon restarts | 0 | 0 |
+| | `efc6a58` | `1cbeca5` | `6946282` |
+|---|---|---|---|
+| Load average | About 60 | 17-36 | About 3 |
+| Kill to `dead` | 20.0 s | 19.0 s | 19.4 s |
+| `dead` to every volume `healthy`, polled | 0.27 s | 1.20 s | 0.43 s |
+| Copy rate of the cell | 7.3 GB/s | 1.6 GB/s | 4.5 GB/s |
+| The same, divided by 33 sources | 0.22 GB/s | 0.05 GB/s | 0.14 GB/s |
+| Write p50 / p99 before the kill | 32 / 89 ms | 80 / 266 ms | 55 / 438 ms |
+| Write p50 / p99 from the kill to `dead` | 2.0 / 12 ms | 3.5 / 24 ms | 1.4 / 29 ms |
+| Write p50 / p99 during the rebuild | 2.7 / 163 ms | 8.8 / 312 ms | 2.4 / 229 ms |
+| Writes during the rebuild | 329 | 1,316 | 537 |
+| Errors, wrong reads, overflows, daemon restarts | 0 | 0 | 0 |
 
 **Reading the figures.** The p99 during the rebuild is 1.8 and 1.2 times the p99 before the kill, but
 that comparison flatters it. Writes got 16 to 23 times faster when the node died, so the first interval
@@ -33,3 +33,9 @@ was saturated. The likely cause is the test: all sixteen hot volumes have a repl
 Against the interval between the kill and the rebuild, the p99 is **13 to 14 times** higher. So these
 runs do not show that the goal is met. Each source copies only about 60 MB, on cores that all 34 nodes
 and the clients share, so they do not show the sustained rate of a source either.
+
+The idle run (84.2-86.5% full, 1.93 GB on the killed node) confirms the miss: **8 times** against that
+interval. An untested explanation is first-touch page faults in the targets' event loops. Each target
+takes 58 MB of memory that it has never used, this VM supplies 0.26 GB/s per thread, and the quotient is
+the observed 0.23 s. The next step is to populate a joining replica's memory before its copy starts, and
+to pace the target as well as the source.
