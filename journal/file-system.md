@@ -18,7 +18,8 @@ None of the first three was built. The writer knows which pages each file has, w
 `SEEK_HOLE` need anyway, so it computes the exact usage after all pending changes and decides `ENOSPC`
 itself. `fallocate` becomes a real reservation that stores nothing. Every other error ends the
 attachment, so the tree can be dropped rather than repaired. This depends on the volume refusing only
-when the net result of a batch exceeds the quota. `WriteBatch::headroom_bytes` is not used.
+when the net result of a batch exceeds the quota. A per-batch headroom in the volume's quota check, built
+for the other options, was therefore removed.
 
 The tree is thus ahead of the volume. A query is evaluated at once and held until the batches before it
 are acknowledged and an empty read has confirmed the attachment. The two waits overlap.

@@ -53,10 +53,6 @@ class WriteBatch {
   [[nodiscard]] const std::vector<Operation>& get_operations() const { return operations_; }
   [[nodiscard]] std::size_t get_payload_bytes() const { return payload_bytes_; }
 
-  // A batch that increases the used bytes is refused as kNoSpace if it would leave less than this
-  // much of the quota free.
-  std::uint64_t headroom_bytes = 0;
-
   // If the previous batch is still in flight when this one is submitted, and is then refused as
   // kNoSpace, this batch is refused too.
   bool depends_on_previous = false;

@@ -172,7 +172,6 @@ Result<Call> Session::prepare_write(WriteBatch batch) {
   RAMVOL_RETURN_IF_ERROR(body);
   Call call{create_request(RequestType::kWrite), std::move(*body)};
   call.request.argument = ++last_sequence_;
-  call.request.headroom_bytes = batch.headroom_bytes;
   call.request.extent_count = static_cast<std::uint16_t>(batch.get_operations().size());
   if (batch.depends_on_previous && !writes_.empty()) {
     call.request.flags = ClientRequest::kDependsOnPrevious;

@@ -135,9 +135,7 @@ Proposer::QuotaVerdict Proposer::check_quota(const Proposal& proposal) const {
       (proposal.header.flags & EntryHeader::kIsUnfenced) != 0) {
     return QuotaVerdict::kFits;
   }
-  const std::uint64_t limit_pages =
-      (parameters.size_bytes - std::min(parameters.size_bytes, proposal.headroom_bytes)) /
-      kPageSize;
+  const std::uint64_t limit_pages = parameters.size_bytes / kPageSize;
   const std::uint64_t used_pages = store_.index.get_page_count();
   const std::uint64_t pending_pages =
       store_.log.get_weight(store_.get_applied_index(), store_.log.get_last_index());

@@ -16,7 +16,6 @@ namespace ramvol {
 struct Proposal {
   Requester requester;
   EntryHeader header;
-  std::uint64_t headroom_bytes = 0;
   Bytes body;
   Bytes payload;
 };

@@ -77,7 +77,7 @@ void Replica::handle_write(const Requester& requester, const ClientRequest& requ
                            .kind = EntryKind::kWrite,
                            .flags = is_dependent ? EntryHeader::kDependsOnPrevious : std::uint8_t{},
                            .operation_count = request.extent_count};
-  proposer_.propose_entry({requester, header, request.headroom_bytes, body, payload});
+  proposer_.propose_entry({requester, header, body, payload});
 }
 
 void Replica::propose_unfenced_write(const Requester& requester, const WriteBatch& batch,
@@ -90,7 +90,7 @@ void Replica::propose_unfenced_write(const Requester& requester, const WriteBatc
       .kind = EntryKind::kWrite,
       .flags = EntryHeader::kIsUnfenced,
       .operation_count = static_cast<std::uint16_t>(batch.get_operations().size())};
-  proposer_.propose_entry({requester, header, 0, body, payload});
+  proposer_.propose_entry({requester, header, body, payload});
 }
 
 void Replica::handle_read(const Requester& requester, const ClientRequest& request, Bytes extents) {
@@ -129,7 +129,7 @@ void Replica::handle_attachment_request(const Requester& requester, const Client
     responder_.send_response(requester, Verdict::kOk);
     return;
   }
-  proposer_.propose_entry({requester, header, 0, body});
+  proposer_.propose_entry({requester, header, body});
 }
 
 void Replica::handle_salvage(const Requester& requester, Bytes trailer) {

@@ -49,7 +49,6 @@ struct ClientRequest {
   WriterTerm writer_term{};                 // 0 for a read attachment.
   AttachmentId attachment_id;
   std::uint64_t argument = 0;
-  std::uint64_t headroom_bytes = 0;
   ReplicaId replica_id{};
   RequestType type = RequestType::kProbe;
   std::uint8_t flags = 0;

@@ -87,7 +87,6 @@ class TokenHolderRun {
         .volume_id = VolumeId{reader_.read_number({get_value(volume_id_)})},
         .writer_term = WriterTerm{reader_.read_number({1})},
         .attachment_id = {.low = reader_.read_number({1})},
-        .headroom_bytes = reader_.read_number({0, kVolumeBytes}),
         .replica_id = ReplicaId{static_cast<std::uint32_t>(node_index + 1)},
         .type = static_cast<RequestType>(reader_.read_byte() % 12),
         .flags = reader_.read_byte(),

@@ -58,10 +58,9 @@ std::string format_attachment(const AttachmentRecord& attachment) {
 }
 
 std::string format_write(const WriteRecord& write) {
-  std::string text =
-      fmt::format("write[{} writer_term={} {} headroom_bytes={} is_dependent={}",
-                  write.attachment->client_name, write.attachment->writer_term,
-                  format_interval(write.interval), write.headroom_bytes, write.is_dependent);
+  std::string text = fmt::format("write[{} writer_term={} {} is_dependent={}",
+                                 write.attachment->client_name, write.attachment->writer_term,
+                                 format_interval(write.interval), write.is_dependent);
   for (const WriteOperation& operation : write.operations) {
     text += fmt::format(" {}{}", operation.data ? "" : "discard ", format_extent(operation.extent));
   }

@@ -46,7 +46,6 @@ struct WriteRecord {
   const AttachmentRecord* attachment = nullptr;
   Interval interval;
   std::vector<WriteOperation> operations;
-  std::uint64_t headroom_bytes = 0;
   bool is_dependent = false;  // depends_on_previous, with the previous batch still in flight.
   std::optional<Result<WriteResult>> result;
 

@@ -160,9 +160,9 @@ class Search {
     applied.model.apply_operations(write.operations);
     applied.is_previous_refused = false;
     const std::uint64_t used_bytes = applied.model.get_used_bytes();
-    const bool has_space = !(write.is_dependent && candidate.is_previous_refused) &&
-                           (used_bytes <= candidate.model.get_used_bytes() ||
-                            used_bytes + write.headroom_bytes <= history_.size_bytes);
+    const bool has_space =
+        !(write.is_dependent && candidate.is_previous_refused) &&
+        (used_bytes <= candidate.model.get_used_bytes() || used_bytes <= history_.size_bytes);
     if (outcome == WriteOutcome::kNoSpace && has_space) {
       return record_failure(candidate, "the next write was refused although it fits");
     }

@@ -103,7 +103,6 @@ void RecordingVolumeIo::write_async(WriteBatch batch, Callback<WriteResult> call
   WriteRecord& write = recorder.history.writes.emplace_back(
       WriteRecord{.attachment = &recorder.attachment,
                   .interval = {recorder.history.allocate_event_index()},
-                  .headroom_bytes = batch.headroom_bytes,
                   .is_dependent = batch.depends_on_previous && !recorder.pending_writes.empty()});
   for (const auto& [extent, data] : batch.get_operations()) {
     write.operations.push_back({extent, std::nullopt});

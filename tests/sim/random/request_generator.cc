@@ -1,10 +1,13 @@
 #include "sim/random/request_generator.h"
 
+#include <utility>
+
 namespace ramvol::sim {
 namespace {
 
 constexpr std::size_t kTypicalMaxExtentBytes = 6 * kPageSize;
 constexpr std::size_t kDescendingPageCount = 120;
+constexpr std::uint64_t kPaddingStreamId = 4;
 
 }  // namespace
 
@@ -38,14 +41,23 @@ RequestGenerator::RequestGenerator(Random random, const VolumeParameters& parame
   }
   if (const std::uint64_t quota_bytes = total_bytes * random_.draw_integer(3, 9) / 10;
       quota_bytes < parameters.size_bytes && random_.draw_boolean(0.4)) {
-    headroom_bytes_ = parameters.size_bytes - quota_bytes;
+    const std::uint64_t padding_pages = (parameters.size_bytes - quota_bytes) / kPageSize;
+    has_padding_region_ = padding_pages > 0 && padding_pages * kPageSize <= kMaxBatchBytes;
+    if (has_padding_region_) {
+      regions_.insert(regions_.begin(), {kPaddingStreamId, 0, padding_pages * kPageSize});
+    }
   }
 }
 
 WriteBatch RequestGenerator::draw_batch() {
   WriteBatch batch;
-  batch.headroom_bytes = random_.draw_boolean(0.9) ? headroom_bytes_ : 0;
   batch.depends_on_previous = random_.draw_boolean(0.3);
+  // The padding is written again at times, because its first write may have failed.
+  if (has_padding_region_ &&
+      (std::exchange(is_first_batch_, false) || random_.draw_boolean(0.01))) {
+    batch.add_borrowed_write(kPaddingStreamId, 0, draw_payload(random_, regions_.front().length));
+    return batch;
+  }
   if (is_heavy_ && random_.draw_boolean(0.7)) {
     Extent extent = random_.draw_element(regions_);
     extent.length /= random_.draw_integer(1, 2);
@@ -99,7 +111,8 @@ void RequestGenerator::add_descending_writes(WriteBatch& batch) {
 }
 
 Extent RequestGenerator::draw_extent(std::uint64_t max_length) {
-  const Extent& region = random_.draw_element(regions_);
+  const Extent& region =
+      regions_[random_.draw_integer(has_padding_region_ ? 1 : 0, regions_.size() - 1)];
   const std::uint64_t unit = random_.draw_boolean(alignment_probability_) ? kPageSize : 1;
   const std::uint64_t offset = random_.draw_index(region.length / unit) * unit;
   max_length = std::min(max_length, region.length - offset) / unit;

@@ -28,7 +28,9 @@ class RequestGenerator {
   Random random_;
   bool is_heavy_;
   std::vector<Extent> regions_;
-  std::uint64_t headroom_bytes_ = 0;  // Makes the quota smaller than the regions.
+  // The first region only takes up quota, so that the others exceed what remains.
+  bool has_padding_region_ = false;
+  bool is_first_batch_ = true;
   double discard_probability_;
   double alignment_probability_;
 };

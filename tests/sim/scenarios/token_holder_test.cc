@@ -145,7 +145,7 @@ TEST_F(ConnectionShare, WaitingWritesAreLimitedForEachConnection) {
     return refusal_count;
   };
 
-  EXPECT_GT(count_refusals(20'000), 10'000);
+  EXPECT_GT(count_refusals(21'000), 10'000);
   EXPECT_EQ(count_refusals(1000), 0);
 }
 

@@ -31,7 +31,7 @@ def encode_frame(frame_type: int, body: bytes) -> bytes:
 
 def encode_read(volume_id: int, replica_id: int, lengths: list[int]) -> bytes:
     """Return a request with one extent at offset 0 for each of `lengths`."""
-    request = struct.pack("<24xQ48xIBxH", volume_id, replica_id, READ_REQUEST, len(lengths))
+    request = struct.pack("<24xQ40xIBxH", volume_id, replica_id, READ_REQUEST, len(lengths))
     extents = b"".join(struct.pack("<16xQ", length) for length in lengths)
     return encode_frame(REQUEST_FRAME, request + extents)
 
