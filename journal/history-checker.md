@@ -51,8 +51,10 @@ One 32-core machine that also ran other work, with a load average of 20 to 80.
   15.6 s in the same interval. The harness now reads the kernel's list of children.
 - `operation_timeout` on a slow link, for 13 pipelined batches that all succeeded within 12.1 s. The
   promise now says that a pipelined write counts from its predecessor's verdict, and so does the rule.
+
+## Bugs found
+
 - `late_takeover` after 10.1 s, for a writer that was paused 36 ms after a 3 s partition had healed. Its
-  connections recovered about 0.3 s later, under packet loss. The guarantees state that the successor
-  waits from a renewal's arrival, which fits these times; the arrival itself is not logged. The rule
-  now allows for TCP's backoff. **So the 10 s from a writer's death can be exceeded just after a
-  partition**, by as long as that partition delayed a renewal.
+  connections recovered about 0.3 s later, under packet loss, and the successor waited from the arrival
+  of a [delayed renewal](delayed-renewals.md). We first relaxed the rule, which was wrong. The product
+  is fixed, and the rule is as strict as before.

@@ -66,6 +66,8 @@ cores, nearly all of it compiling.
 | `answer_from_previous_leadership` | Random seeds | 56 |
 | `ignore_term_of_witness` | `CommitRules.ServeNoReadThatAWitnessWithALaterTermContradicts` (new) | none |
 | `witness_in_old_configuration` | `CommitRules.ServeNoReadThatARemovedVoterWitnesses` (new) | 551 |
+| `trust_renewal_estimate` | `CommitRules.DoNotMistakeAJumpInGroupTimeForADelayedRenewal` | not tried |
+| `wait_from_renewal_arrival` | `Fencing.AdmitsASuccessorInTimeAlthough*` | not tried |
 
 ## What we learned
 

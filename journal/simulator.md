@@ -50,6 +50,7 @@ group or ended an attachment without need.
 | 12 | A leader overflowed its connection to a peer | Each rejection sent the rest of the log again, and entries without a payload had no queue limit. It needs frames to be lost or reordered. | 1 of 100,000 seeds | Only its seed |
 | 13 | A volume that could never resume stayed `unavailable`, and blocked upgrades | A voter and the learner were lost during a move. The survivors held a joint configuration that could never commit, which the root could not see. Replicas now report it, and the volume is `lost`. | 1 of 87,000 seeds | `MajorityLoss.IsReportedWhenItHitsTheNewHalfOfAnUncommittedJointConfiguration` |
 | 14 | One lost member stopped a group for good, during a move | Only the former leader had the joint configuration, so it needed the learner's vote. Only the learner had the lost leader's no-op, so it refused, and as a learner it did not campaign. Now a replica that refuses a shorter log may campaign. | 1 of 87,000 seeds | `Reconfiguration.ElectsALeaderWhenOnlyALearnerHasTheLatestLog` |
+| 15 | A successor waited 11.7 s | Its wait counted from the arrival of a renewal that a partition had [delayed](delayed-renewals.md). | Seed 16232, and a real history | `Fencing.AdmitsASuccessorInTimeAlthough*` |
 
 ## What remains
 
@@ -61,9 +62,6 @@ group or ended an attachment without need.
 - Once a move has appended its joint configuration, the learner counts as a voter. Losing it and one
   other target voter in that short time loses the volume, although two old voters may hold all its data
   (bug 13). `volume salvage` is the way out.
-- A successor waits 9.5 s from the *arrival* of the last renewal. In one seed a partition delayed the
-  dead holder's renewal by 3 s, and the successor was still waiting 11 s after the death. Counting from
-  the client's estimate instead would let a jump in group time admit a successor early, so we kept it.
 - A client that has lost the root too judges by its own route, and can then report `lost` for a volume
   that has moved out of its reach.
 - A leader with corrupt pages that reaches only a follower which needs a copy makes no progress until it

@@ -200,6 +200,13 @@ void Channel::handle_response(Reply reply) {
   if (call == nullptr) {
     return;
   }
+  // The reply is later than the submission. A larger offset comes from a fast local clock, and
+  // would let a delayed renewal count from its arrival.
+  if (call->request.type == RequestType::kRenew && response.verdict == Verdict::kOk) {
+    group_time_offset_ =
+        std::min(group_time_offset_, std::optional(response.group_time.time_since_epoch() -
+                                                   call->submit_time.time_since_epoch()));
+  }
   // Without the flag, a witness has no such replica or runs a daemon that predates witnesses.
   if ((response.tag.attempt & kWitnessAttemptBit) != 0 && !ReadWitness::is_half(response)) {
     return;

@@ -122,6 +122,7 @@ void Session::submit_renewal(Time now) {
   Call call{create_request(is_writer() ? RequestType::kRenew : RequestType::kRenewReader)};
   if (is_writer()) {
     call.request.argument = channel_->estimate_group_time(now).time_since_epoch().count();
+    append_bytes(call.trailer, get_record_bytes(now - grant_.send_time));
   }
   call.callback = [weak_self = weak_from_this()](const Call& renewal, const Result<Reply>& reply) {
     if (const auto self = weak_self.lock()) {

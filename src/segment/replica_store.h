@@ -32,7 +32,7 @@ struct HardState {
 
 struct ApplyState {
   VolumeState volume;
-  Time renewal_time{};  // The local_time of the entry at volume.renewal_index.
+  Time renewal_time{};  // Of the entry at volume.renewal_index; see bound_renewal_time().
   // While the next entry is partly applied: one more than the number of completed operations.
   std::uint64_t operation_cursor = 0;
 };

@@ -139,6 +139,7 @@ Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
   }
   store.apply_state.update([&](ApplyState& state) {
     VolumeState& volume = state.volume;
+    const Duration previous_age = volume.attachment_age;
     RAMVOL_CHECK(header.stamp >= volume.applied_stamp, "stamp decreases at index={}", index);
     if (header.kind != EntryKind::kWrite) {
       decision.verdict =
@@ -146,8 +147,13 @@ Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
     } else if (decision.is_new) {
       record_write(volume, index, header, decision.verdict);
     }
-    if (volume.renewal_index == index) {
+    if (volume.renewal_index == index && header.kind == EntryKind::kGrant) {
       state.renewal_time = entry.local_time;
+    } else if (volume.renewal_index == index) {
+      const GroupTime estimate = volume.expiry_time - kAttachmentDuration;
+      state.renewal_time = bound_renewal_time(
+          state.renewal_time, volume.attachment_age - previous_age,
+          Time(estimate.time_since_epoch() - store.hard_state->time_offset), entry.local_time);
     }
     volume.applied_index = index;
     volume.applied_term = header.term;

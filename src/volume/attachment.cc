@@ -46,20 +46,23 @@ Verdict apply_grant(VolumeState& state, LogIndex index, const EntryHeader& heade
   state.writer = {.term = get_next(state.writer.term), .attachment_id = header.attachment_id};
   state.expiry_time = header.stamp + kAttachmentDuration;
   state.renewal_index = index;
+  state.attachment_age = {};
   state.holder_name = {};
   std::ranges::copy(to_string_view(holder), state.holder_name.begin());
   return Verdict::kOk;
 }
 
 // Counting from the client's estimate keeps a delayed renewal from extending the attachment.
-Verdict apply_renewal(VolumeState& state, LogIndex index, const EntryHeader& header) {
+Verdict apply_renewal(VolumeState& state, LogIndex index, const EntryHeader& header,
+                      Duration attachment_age) {
   if (!is_live(state, header)) {
     return Verdict::kExpired;
   }
   const GroupTime send_time(Duration(static_cast<std::int64_t>(header.argument)));
   const GroupTime expiry_time = std::min(send_time, header.stamp) + kAttachmentDuration;
-  if (expiry_time > state.expiry_time) {
-    state.expiry_time = expiry_time;
+  if (attachment_age > state.attachment_age) {
+    state.expiry_time = std::max(state.expiry_time, expiry_time);
+    state.attachment_age = attachment_age;
     state.renewal_index = index;
   }
   return Verdict::kOk;
@@ -81,6 +84,13 @@ bool is_attachment_live(const VolumeState& state, WriterTerm writer_term,
 bool is_ttl_over(const VolumeState& state, Duration ttl, GroupTime time) {
   return ttl > Duration::zero() &&
          time - std::max(state.expiry_time, state.reader_expiry_time) >= ttl;
+}
+
+Time bound_renewal_time(Time previous_time, Duration client_interval, Time estimated_time,
+                        Time arrival_time) {
+  const Duration interval = std::min(client_interval, arrival_time - previous_time);
+  const Time client_time = previous_time + interval + interval / kClockRateTolerance;
+  return std::min(arrival_time, std::max(client_time, estimated_time));
 }
 
 WriteDecision decide_write(const VolumeState& state, const EntryHeader& header) {
@@ -135,7 +145,7 @@ Verdict apply_attachment_entry(VolumeState& state, LogIndex index, const EntryHe
     case EntryKind::kGrant:
       return apply_grant(state, index, header, body);
     case EntryKind::kRenewal:
-      return apply_renewal(state, index, header);
+      return apply_renewal(state, index, header, load_record<Duration>(body));
     case EntryKind::kRelease:
       if (is_same_attachment(state.writer, header.writer_term, header.attachment_id)) {
         end_attachment(state, header.stamp);

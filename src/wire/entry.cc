@@ -15,6 +15,9 @@ bool is_valid_entry(const EntryHeader& header, Bytes body, std::size_t payload_b
   if (header.kind == EntryKind::kConfiguration) {
     return consume_configuration(body) && body.empty();
   }
+  if (header.kind == EntryKind::kRenewal) {
+    return body.size() == sizeof(Duration);
+  }
   return body.size() <= (header.kind == EntryKind::kGrant ? kMaxHolderNameBytes : 0);
 }
 

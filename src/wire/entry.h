@@ -15,7 +15,9 @@ enum class EntryKind : std::uint8_t {
   kNoOp = 0,
   kConfiguration = 1,  // Body: a Configuration.
   kGrant = 2,          // Body: the holder's name. Argument: the aged renewal index.
-  kRenewal = 3,        // Argument: the client's estimate of the group time at which it sent this.
+  // Argument: the client's estimate of the group time at which it sent this. Body: the Duration
+  // since it sent the grant, on its own clock.
+  kRenewal = 3,
   kRelease = 4,
   kWrite = 5,          // Body: a batch (see batch.h). Argument: the sequence number.
   kSeal = 6,           // Argument: the aged renewal index.

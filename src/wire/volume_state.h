@@ -16,6 +16,10 @@ namespace ramvol {
 inline constexpr Duration kAttachmentDuration = 9500ms;
 inline constexpr Duration kRenewalInterval = 2500ms;
 
+// Two clocks are expected to differ in rate by at most one part in this many. NTP's limit for each
+// is 500 ppm. No promise depends on it.
+inline constexpr int kClockRateTolerance = 1000;
+
 // The number of most recent batches whose verdicts are kept, and so the client's pipeline limit.
 inline constexpr std::uint64_t kVerdictWindow = 256;
 
@@ -37,6 +41,7 @@ struct VolumeState {
   WriterRecord previous_writer;
   GroupTime expiry_time{};         // Exclusive: a write with this stamp is refused.
   LogIndex renewal_index = 0;      // The last accepted grant or renewal; 0 once released.
+  Duration attachment_age{};       // At that renewal, on the client's clock.
   GroupTime reader_expiry_time{};  // Only maintained for a volume with a ttl.
 
   std::array<char, kMaxHolderNameBytes + 1> holder_name{};  // Zero-terminated.

@@ -297,17 +297,6 @@ TEST_F(CheckerTest, RejectsLateTakeoverUnlessNodeFailedMeanwhile) {
   EXPECT_THAT(get_violated_rules(), IsEmpty());
 }
 
-TEST_F(CheckerTest, DelaysTakeoverOnlyByRetransmissionAfterOutage) {
-  add_event(EventKind::kKill, 10, 10, "first");
-  add_attach("second", 10, 20);
-  add_write("second", 20, 21, {{0, 20}});
-  add_read(40, 41, {{0, 20}});
-  add_event(EventKind::kOutage, 8, 9);
-  EXPECT_THAT(get_violated_rules(), ElementsAre("late_takeover"));
-  add_event(EventKind::kOutage, 7, 9);
-  EXPECT_THAT(get_violated_rules(), IsEmpty());
-}
-
 TEST(SlotContent, DetectsEveryChangedByteAndWrongSlot) {
   std::vector<std::byte> content(512);
   EXPECT_EQ(decode_slot(3, content), kZeroTag);

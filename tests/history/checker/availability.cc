@@ -119,14 +119,6 @@ Timestamp get_takeover_deadline(Timestamp stop_time, std::span<const Event> even
       }
     }
   }
-  for (const Event& event : events) {
-    if (is_outage(event) && event.end_time < stop_time) {
-      // The successor waits from the arrival of the last renewal. TCP doubles its retransmission
-      // timeout, so one that was sent in an outage can arrive as long again after the outage.
-      const Timestamp backoff = std::min(event.end_time - event.start_time, kFailoverTime);
-      deadline = std::max(deadline, event.end_time + backoff + kFailoverTime);
-    }
-  }
   const bool has_outage = std::ranges::any_of(events, [&](const Event& event) {
     return (is_outage(event) || event.kind == EventKind::kStall) &&
            event.overlaps_interval(stop_time, deadline);

@@ -111,7 +111,6 @@ class RandomRun {
 
   // With all faults ended, or all but those of one node, every reader must succeed within the
   // failover bound. A writer gets as long again, because an attachment may have to lapse first.
-  // That wait counts from the arrival of the last renewal, which a retransmission can delay.
   void check_progress() {
     // A client with an outdated route needs the root.
     const bool has_disabled_node =
@@ -129,8 +128,7 @@ class RandomRun {
         stalled_volume = find_stalled_volume(is_writer, start_time, has_disabled_node ? 0 : 1);
         return stalled_volume == nullptr;
       };
-      const bool may_wait_twice = is_writer && options_.cluster.network.has_retransmission_backoff;
-      if (!cluster_.poll_until(has_progress, may_wait_twice ? 2 * bound : bound)) {
+      if (!cluster_.poll_until(has_progress, bound)) {
         get_scheduler().report_violation(
             "volume_id={} has no successful {} although a majority has been connected since "
             "time={:.6f}s",

@@ -92,6 +92,21 @@ TEST_F(CommitRules, AdmitNoSuccessorEarlyAfterAJumpInGroupTime) {
   EXPECT_GT(cluster.get_time() - grant_time, kAttachmentDuration - 100ms);
 }
 
+TEST_F(CommitRules, DoNotMistakeAJumpInGroupTimeForADelayedRenewal) {
+  cluster.advance_time(kRenewalInterval - 1s);
+  filter_frames(FrameAction::kHold, [&](const Host&, const Host& destination, const Frame&) {
+    return &destination == &writer.get_client();
+  });
+  node_b.get_clock().reset_time(node_b.get_clock().read_time() + 5s);
+  cluster.advance_time(1s);  // The renewal carries an estimate from before the jump.
+  const SimulatedTime renewal_time = cluster.get_time();
+  writer.get_client().pause_host();
+
+  ASSERT_OK(cluster.attach_writer(volume_id, /*busy_timeout=*/20s));
+
+  EXPECT_GT(cluster.get_time() - renewal_time, kAttachmentDuration - 100ms);
+}
+
 TEST_F(CommitRules, KeepAnAttachmentThatADeposedLeaderDoesNotKnow) {
   ASSERT_OK(writer.release_attachment());
   partition_from_peers(node_a);

@@ -34,6 +34,50 @@ TEST_F(Fencing, DoesNotExtendAnAttachmentAcrossLeaderChanges) {
   EXPECT_OK(successor.write_bytes(0, "current"));
 }
 
+TEST_F(Fencing, AdmitsASuccessorInTimeAlthoughTheLastRenewalWasDelayed) {
+  HostClock& client_clock = writer.get_client().get_clock();
+  client_clock.reset_time(client_clock.read_time() +
+                          2 * kRenewalInterval);  // As after hours of drift.
+  cluster.advance_time(10ms);
+  ASSERT_OK(writer.write_bytes(0, "previous"));
+  cluster.advance_time(2 * kRenewalInterval);
+  filter_frames(FrameAction::kHold, [&](const Host& source, const Host&, const Frame&) {
+    return &source == &writer.get_client();
+  });
+  cluster.advance_time(kRenewalInterval + 10ms);
+  const SimulatedTime pause_time = cluster.get_time();
+  writer.get_client().pause_host(ClockMode::kFrozen);
+  cluster.advance_time(3s);
+  clear_frame_filter();
+  network.release_held_frames();
+
+  const Attachment successor = cluster.attach_writer(volume_id, 20s).value();
+
+  EXPECT_OK(successor.write_bytes(0, "current"));
+  EXPECT_GT(cluster.get_time() - pause_time, 9s);  // The delayed renewal did count.
+  EXPECT_LT(cluster.get_time() - pause_time, 10s);
+}
+
+TEST_F(Fencing, AdmitsASuccessorInTimeAlthoughTheNextLeaderGotTheRenewalLate) {
+  filter_frames(FrameAction::kHold, [&](const Host& source, const Host& target, const Frame&) {
+    return &source == &node_a && &target == &node_b;
+  });
+  cluster.advance_time(kRenewalInterval + 100ms);
+  const SimulatedTime pause_time = cluster.get_time();
+  writer.get_client().pause_host(ClockMode::kFrozen);
+  cluster.advance_time(3s);
+  clear_frame_filter();
+  network.release_held_frames();
+  cluster.advance_time(500ms);
+  transfer_leadership(ReplicaId{2});
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_leader(volume_id) == &node_b; }, 1s));
+
+  const Attachment successor = cluster.attach_writer(volume_id, 20s).value();
+
+  EXPECT_OK(successor.write_bytes(0, "current"));
+  EXPECT_LT(cluster.get_time() - pause_time, 10s);
+}
+
 TEST_F(Fencing, RefusesAWriteAfterTheLapseAlthoughNoSuccessorExists) {
   writer.get_client().pause_host(ClockMode::kFrozen);
   for (int change_count = 0; change_count < 4; ++change_count) {

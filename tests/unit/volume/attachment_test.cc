@@ -12,10 +12,10 @@ class AttachmentTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_EQ(apply_grant(kFirstId, 0s), Verdict::kOk); }
 
-  Verdict apply_entry(EntryHeader header, Duration stamp, Duration ttl = {}) {
+  Verdict apply_entry(EntryHeader header, Duration stamp, Duration ttl = {}, Bytes body = {}) {
     header.stamp = GroupTime(stamp);
     if (header.kind != EntryKind::kWrite) {
-      return apply_attachment_entry(state_, ++index_, header, {}, ttl);
+      return apply_attachment_entry(state_, ++index_, header, body, ttl);
     }
     const WriteDecision decision = decide_write(state_, header);
     if (decision.is_new) {
@@ -39,7 +39,8 @@ class AttachmentTest : public testing::Test {
 
   Verdict apply_renewal(Duration send_time, Duration stamp) {
     const auto argument = static_cast<std::uint64_t>(send_time.count());
-    return apply_entry({{}, {}, WriterTerm{1}, kFirstId, argument, EntryKind::kRenewal}, stamp);
+    return apply_entry({{}, {}, WriterTerm{1}, kFirstId, argument, EntryKind::kRenewal}, stamp,
+                       /*ttl=*/{}, get_record_bytes(send_time));
   }
 
   VolumeState state_;
@@ -58,6 +59,18 @@ TEST_F(AttachmentTest, CountsARenewalFromTheEarlierOfItsEstimateAndStamp) {
   EXPECT_EQ(state_.expiry_time, GroupTime(2s + kAttachmentDuration));
   EXPECT_EQ(apply_renewal(100s, 9s), Verdict::kOk);
   EXPECT_EQ(state_.expiry_time, GroupTime(9s + kAttachmentDuration));
+}
+
+TEST(RenewalTime, PrecedesTheArrivalOnlyIfBothClocksShowADelay) {
+  const Time previous_time(10s);
+  const Time arrival_time(17s);
+  EXPECT_EQ(bound_renewal_time(previous_time, 2s, Time(12s), arrival_time), Time(12002ms));
+  // Group time has jumped.
+  EXPECT_EQ(bound_renewal_time(previous_time, 7s, Time(12s), arrival_time), arrival_time);
+  // The client's clock had stopped.
+  EXPECT_EQ(bound_renewal_time(previous_time, 2s, arrival_time, arrival_time), arrival_time);
+  EXPECT_EQ(bound_renewal_time(previous_time, Duration::max(), Time(12s), arrival_time),
+            arrival_time);
 }
 
 TEST_F(AttachmentTest, AdmitsASuccessorOnlyWhenBothClocksAgree) {
