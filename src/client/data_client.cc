@@ -71,6 +71,22 @@ void DataClient::seal_volume(VolumeRoute route, Duration busy_timeout, Callback<
       });
 }
 
+void DataClient::inspect_group(VolumeRoute route, Callback<GroupState> callback) {
+  route.configuration.version = 0;  // Makes the response carry the replica's configuration.
+  const auto channel = std::make_shared<Channel>(*dispatcher_, std::move(route));
+  auto handle_reply = [channel, callback = std::move(callback)](const Call&, const auto& reply) {
+    callback(check_verdict(channel->get_route(), reply).map([&](const Reply& ok) {
+      const ClientResponse& response = ok.response;
+      return GroupState{
+          channel->get_route().configuration,
+          response.has_flag(ClientResponse::kIsLeader) ? response.replica_id : kNoReplica,
+          response.raft_term, response.writer_term};
+    }));
+  };
+  channel->submit_call(
+      {.request = {.type = RequestType::kRead}, .callback = std::move(handle_reply)});
+}
+
 void DataClient::verify_volume(VolumeRoute route, Callback<VerifyResult> callback) {
   start_verification(*dispatcher_, std::move(route), std::move(callback));
 }

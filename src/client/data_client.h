@@ -42,6 +42,14 @@ struct VerifyResult {
   std::vector<ReplicaDigest> replicas;
 };
 
+// What one replica of a group knows after a majority has confirmed its term.
+struct GroupState {
+  Configuration configuration;
+  ReplicaId leader_id{};  // kNoReplica if a follower answered.
+  RaftTerm raft_term{};
+  WriterTerm writer_term{};
+};
+
 // No callback runs inside the call that registered it. Destroying the client drops the pending
 // callbacks. Destroy every VolumeIo before its client.
 class DataClient {
@@ -55,6 +63,9 @@ class DataClient {
 
   // Makes the volume immutable. Fails with kBusy if a writer is still attached after busy_timeout.
   void seal_volume(VolumeRoute route, Duration busy_timeout, Callback<void> callback);
+
+  // Asks route.leader_hint first. The result does not depend on the root group's record.
+  void inspect_group(VolumeRoute route, Callback<GroupState> callback);
 
   // Has every replica compute a digest at one log index, and check and repair all its pages.
   void verify_volume(VolumeRoute route, Callback<VerifyResult> callback);
