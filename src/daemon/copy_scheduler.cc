@@ -8,7 +8,9 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kForegroundIdleTime = 100ms;
-constexpr Duration kMaxPause = 20ms;
+constexpr Duration kMaxChunkInterval = 20ms;
+constexpr Duration kMemoryRetryInterval = 1ms;
+constexpr std::uint64_t kPreparedPages = 8 * kMiB / kPageSize;  // For all chunks in flight.
 
 }  // namespace
 
@@ -23,6 +25,59 @@ void CopyScheduler::add_request(ConnectionId connection_id, const CopyRequest& r
   requests_.insert(position, {connection_id, request});
 }
 
+void CopyScheduler::handle_chunk(Bytes body, Bytes payload) {
+  const Time start_time = context_.raft.runtime.get_time();
+  const auto chunk = decode_copy_chunk(body, payload);
+  if (Replica* replica = chunk ? replicas_.activate_replica(chunk->response.volume_id) : nullptr) {
+    replica->get_copy_target().handle_chunk(*chunk, payload);
+  }
+  receive_cost_ = context_.raft.runtime.get_time() - start_time;
+}
+
+Time CopyScheduler::poll(Time now) {
+  const Time request_time = request_chunk(now);
+  return std::min(request_time, serve_request(now));
+}
+
+Time CopyScheduler::request_chunk(Time now) {
+  std::deque<VolumeId>& targets = context_.waiting_copy_targets;
+  if (targets.empty()) {
+    return kNever;
+  }
+  if (now < request_time_) {
+    return request_time_;
+  }
+  if (!prepare_memory()) {
+    return now + kMemoryRetryInterval;
+  }
+  if (Replica* replica = replicas_.find_replica(targets.front()); replica != nullptr) {
+    replica->get_copy_target().send_request();
+    context_.raft.runtime.flush();
+  }
+  targets.pop_front();
+  request_time_ = now + get_chunk_interval(now, receive_cost_);
+  return targets.empty() ? kNever : request_time_;
+}
+
+// A first touch of memory can stop the event loop for milliseconds. Freed pages are used first.
+bool CopyScheduler::prepare_memory() const {
+  const Segment& segment = context_.allocator.get_segment();
+  const AllocatorState& allocator = segment.get_header().allocator;
+  const std::uint64_t freed_count = allocator.free_tail - allocator.free_head;
+  return !prepare_memory_ || freed_count >= kPreparedPages ||
+         prepare_memory_((allocator.first_unused_page + kPreparedPages - freed_count) * kPageSize);
+}
+
+Duration CopyScheduler::get_chunk_interval(Time now, Duration cost) {
+  const std::uint64_t count = context_.applied_write_count + context_.counters.read_count;
+  foreground_time_ = std::exchange(foreground_count_, count) != count ? now : foreground_time_;
+  if (now - foreground_time_ >= kForegroundIdleTime) {
+    return {};
+  }
+  const auto interval = cost / context_.raft.tuning.copy_time_share;
+  return std::min(std::chrono::duration_cast<Duration>(interval), kMaxChunkInterval);
+}
+
 Time CopyScheduler::serve_request(Time now) {
   if (requests_.empty()) {
     return kNever;
@@ -35,21 +90,14 @@ Time CopyScheduler::serve_request(Time now) {
   if (request == requests_.end()) {
     return kNever;
   }
-  if (request->request.is_urgent == 0 && now < paced_time_) {
-    return paced_time_;
+  if (request->request.is_urgent == 0 && now < serve_time_) {
+    return serve_time_;
   }
   const Time start_time = runtime.get_time();
   send_chunk(*request);
   requests_.erase(request);
   runtime.flush();
-  const Time end_time = runtime.get_time();
-
-  const std::uint64_t count = context_.applied_write_count + context_.counters.read_count;
-  foreground_time_ = std::exchange(foreground_count_, count) != count ? now : foreground_time_;
-  if (now - foreground_time_ < kForegroundIdleTime) {
-    const auto pause = (end_time - start_time) * (1 / context_.raft.tuning.copy_time_share - 1);
-    paced_time_ = end_time + std::min(std::chrono::duration_cast<Duration>(pause), kMaxPause);
-  }
+  serve_time_ = start_time + get_chunk_interval(now, runtime.get_time() - start_time);
   return requests_.empty() ? kNever : now;
 }
 

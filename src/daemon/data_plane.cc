@@ -63,6 +63,10 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     return segment_->get_header().allocator.first_unused_page * kPageSize;
   }
 
+  void set_memory_preparer(MemoryPreparer preparer) override {
+    copy_scheduler_.set_memory_preparer(std::move(preparer));
+  }
+
   std::optional<ReplicaInspection> inspect_replica(VolumeId volume_id) override {
     Replica* replica = replicas_.find_replica(volume_id);
     if (replica == nullptr) {
@@ -237,7 +241,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     next_time = std::min(next_time, replicas_.process_replicas(now));
     next_time = std::min(next_time, priority_peers_.poll(now));
     runtime_.flush();
-    next_time = std::min(next_time, copy_scheduler_.serve_request(now));
+    next_time = std::min(next_time, copy_scheduler_.poll(now));
     if (replicas_.reclaim_pages()) {
       runtime_.request_poll();
     }

@@ -122,11 +122,7 @@ void FrameRouter::handle_link_frame(Incarnation node, const Frame& frame) {
       replica->get_raft().handle_message(node, *message, body, frame.payload);
     }
   } else if (frame.type == FrameType::kCopyResponse) {
-    const auto chunk = decode_copy_chunk(body, frame.payload);
-    if (Replica* replica =
-            chunk ? replicas_.activate_replica(chunk->response.volume_id) : nullptr) {
-      replica->get_copy_target().handle_chunk(*chunk, frame.payload);
-    }
+    copy_scheduler_.handle_chunk(body, frame.payload);
   } else if (frame.type == FrameType::kRepairResponse) {
     const auto response = consume_record<RepairMessage>(body);
     if (Replica* replica = response ? replicas_.find_replica(response->volume_id) : nullptr) {

@@ -20,7 +20,9 @@ class ProgressPoller final : public Poller {
       : runtime_(runtime),
         data_plane_(data_plane),
         anchor_(anchor),
-        populator_(mapping, data_plane.get_unused_offset()) {}
+        populator_(mapping, data_plane.get_unused_offset()) {
+    data_plane.set_memory_preparer(std::bind_front(&PagePopulator::populate_below, &populator_));
+  }
 
   Time poll() override {
     const Time now = runtime_.get_time();

@@ -50,6 +50,17 @@ void PagePopulator::set_unused_offset(std::size_t unused_offset, Time now) {
   condition_.notify_one();
 }
 
+bool PagePopulator::populate_below(std::size_t end_offset) {
+  const ChunkIndex end_chunk =
+      std::min(divide_rounding_up(end_offset, kHugePageBytes), mapping_.get_chunk_count());
+  const std::lock_guard lock(mutex_);
+  if (end_chunk > end_chunk_) {
+    end_chunk_ = end_chunk;
+    condition_.notify_one();
+  }
+  return end_chunk <= (running_chunks_.empty() ? next_chunk_ : *running_chunks_.begin());
+}
+
 void PagePopulator::run_thread() {
   pthread_setname_np(pthread_self(), "populator");
   std::unique_lock lock(mutex_);
@@ -70,11 +81,13 @@ void PagePopulator::run_thread() {
     if (next_chunk_ + 1 < end_chunk_) {
       wake_or_add_thread();
     }
+    running_chunks_.insert(chunk);
     lock.unlock();
     if (!collapser_.collapse_now(chunk)) {
       mapping_.populate_chunk(chunk);
     }
     lock.lock();
+    running_chunks_.erase(chunk);
   }
 }
 

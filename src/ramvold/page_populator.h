@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <mutex>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -34,6 +35,9 @@ class PagePopulator {
   // Called by the event loop in every iteration. Costs one comparison within a chunk.
   void set_unused_offset(std::size_t unused_offset, Time now);
 
+  // Extends the lookahead to `end_offset`. Returns whether the memory below it is populated.
+  bool populate_below(std::size_t end_offset);
+
  private:
   void run_thread();
   // Requires mutex_.
@@ -48,6 +52,7 @@ class PagePopulator {
   ChunkIndex current_chunk_;  // Holds the unused offset.
   ChunkIndex next_chunk_;     // No thread has taken this chunk or a later one.
   ChunkIndex end_chunk_;      // The chunks below it should be populated.
+  std::set<ChunkIndex> running_chunks_;
   bool is_stopping_ = false;
   std::size_t idle_thread_count_ = 0;
   std::vector<std::thread> threads_;

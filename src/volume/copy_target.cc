@@ -9,33 +9,54 @@
 
 namespace ramvol {
 
-void CopyTarget::request_chunk() {
+const Member* CopyTarget::find_source_to_ask() const {
   const Follower* follower = raft_.get_follower();
   if (!store_.is_copying() || follower == nullptr || !follower->get_copy_source()) {
-    return;
+    return nullptr;
   }
   const Member& source = *follower->get_copy_source();
-  RaftContext& raft_context = context_.raft;
   // On a slow link the chunk may be on its way, and a new request would discard it.
   const bool is_chunk_arriving = request_id_ != 0 && retry_time_ != Duration::zero() &&
                                  context_.copy_links.is_transferring(source_node_);
-  if ((raft_context.get_running_time() < retry_time_ || is_chunk_arriving) &&
-      source.incarnation == source_node_) {
+  const bool is_early = context_.raft.get_running_time() < retry_time_ || is_chunk_arriving;
+  return is_early && source.incarnation == source_node_ ? nullptr : &source;
+}
+
+bool CopyTarget::is_urgent() const {
+  const Member* own_member = store_.configuration->find_member(store_.identity->replica_id);
+  return own_member != nullptr && own_member->is_voter();
+}
+
+void CopyTarget::request_chunk() {
+  if (find_source_to_ask() == nullptr) {
     return;
   }
-  source_node_ = source.incarnation;
+  if (is_urgent()) {
+    send_request();
+  } else if (!std::exchange(is_waiting_, true)) {
+    context_.waiting_copy_targets.push_back(store_.identity->volume_id);
+  }
+}
+
+void CopyTarget::send_request() {
+  is_waiting_ = false;
+  const Member* source = find_source_to_ask();
+  if (source == nullptr) {
+    return;
+  }
+  RaftContext& raft_context = context_.raft;
+  source_node_ = source->incarnation;
   retry_time_ = raft_context.get_running_time() + 2 * raft_context.tuning.election_timeout;
   request_id_ = raft_context.get_generation_base() + ++context_.copy_request_count;
-  const Member* own_member = store_.configuration->find_member(store_.identity->replica_id);
   const CopyRequest request{.volume_id = store_.identity->volume_id,
-                            .source_id = source.replica_id,
-                            .is_urgent = own_member != nullptr && own_member->is_voter() ? 1U : 0U,
+                            .source_id = source->replica_id,
+                            .is_urgent = is_urgent() ? 1U : 0U,
                             .request_id = request_id_,
                             .base_index = sweep_key_ ? UINT64_MAX : store_.get_applied_index(),
                             .floor_index = store_.copy_state->floor_index,
                             .first_key = get_first_key()};
-  raft_context.runtime.send(context_.copy_links.acquire_connection(source), FrameType::kCopyRequest,
-                            {get_record_bytes(request)}, {});
+  raft_context.runtime.send(context_.copy_links.acquire_connection(*source),
+                            FrameType::kCopyRequest, {get_record_bytes(request)}, {});
 }
 
 void CopyTarget::handle_link_event(Incarnation node) {

@@ -24,8 +24,10 @@ class CopyTarget {
   CopyTarget(VolumeContext& context, RaftNode& raft)
       : context_(context), raft_(raft), store_(raft.get_state().store) {}
 
-  // Requests the next chunk if a pass is running and none is outstanding.
+  // Requests the next chunk if a pass is running and none is outstanding. A learner only joins the
+  // context's waiting_copy_targets, whose consumer calls send_request().
   void request_chunk();
+  void send_request();
 
   void handle_chunk(const CopyChunk& chunk, Bytes payload);
   void handle_link_event(Incarnation node);
@@ -34,6 +36,9 @@ class CopyTarget {
   [[nodiscard]] PageKey get_first_key() const {
     return sweep_key_.value_or(store_.copy_state->next_key);
   }
+  // Returns null unless a request is due.
+  [[nodiscard]] const Member* find_source_to_ask() const;
+  [[nodiscard]] bool is_urgent() const;
   void start_sweep_if_over_quota();
   void erase_absent_pages(const CopyChunk& chunk);
   void store_pages(const CopyChunk& chunk, Bytes payload);
@@ -44,6 +49,7 @@ class CopyTarget {
   ReplicaStore& store_;
   std::uint64_t request_id_ = 0;      // The outstanding request, or 0.
   std::optional<PageKey> sweep_key_;  // Where the running sweep continues.
+  bool is_waiting_ = false;           // In waiting_copy_targets.
   Incarnation source_node_;
   Duration retry_time_{};  // In running time.
 };

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <utility>
 #include <vector>
 
@@ -32,6 +33,7 @@ struct VolumeContext {
   std::size_t waiting_bytes = 0;  // Of the requests that wait on the heap.
   absl::flat_hash_map<ConnectionId, std::size_t> waiting_write_bytes;  // Has no zero values.
   std::uint64_t copy_request_count = 0;
+  std::deque<VolumeId> waiting_copy_targets;  // Each waits for its turn to request a chunk.
   std::uint64_t applied_write_count = 0;
 
   DataPlaneCounters counters;

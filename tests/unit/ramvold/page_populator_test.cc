@@ -110,6 +110,14 @@ TEST_F(PagePopulatorTest, PopulatesFurtherAheadOfAFastAllocatorUpToTheLimit) {
   EXPECT_LE(get_resident_bytes(), (64 + 2 + 32) * kMiB);
 }
 
+TEST_F(PagePopulatorTest, ReportsRequestedMemoryOnlyOnceItIsResident) {
+  PagePopulator populator(*mapping_, 0);
+  ASSERT_FALSE(populator.populate_below(31 * kMiB));
+  ASSERT_TRUE(wait_until([&] { return populator.populate_below(31 * kMiB); }));
+  EXPECT_EQ(get_resident_bytes(), 32 * kMiB);
+  EXPECT_TRUE(wait_until([&] { return populator.populate_below(2 * kSegmentBytes); }));
+}
+
 TEST_F(PagePopulatorTest, StopsAtTheEndOfTheSegment) {
   PagePopulator populator(*mapping_, kSegmentBytes - kHugePageBytes);
   ASSERT_TRUE(wait_until([&] { return get_resident_bytes() == kHugePageBytes; }));
