@@ -1,6 +1,7 @@
 """Runs a CI job on a local cluster while its daemons and nodes are killed. Usage: demo.py RAMVOL"""
 
 import contextlib
+import functools
 import hashlib
 import json
 import multiprocessing
@@ -10,17 +11,21 @@ import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
-from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
+sys.path.append(str(REPOSITORY_DIRECTORY / "tests" / "system"))
+
+from harness.waiting import repeat_in_background, wait_until  # noqa: E402
+
 SOURCE_DIRECTORIES = ("include", "src/base", "src/wire")
 VOLUME_NAME = "ci-job"
 FAULT_OBSERVATION_SECONDS = 2.0
+
+wait_for_step = functools.partial(wait_until, timeout=60, interval=0.01)
 
 
 class DemoError(Exception):
@@ -40,36 +45,11 @@ def require_condition(condition: bool, message: str) -> None:
         raise DemoError(message)
 
 
-def wait_until(condition: Callable[[], bool], description: str, timeout: float = 60) -> None:
-    deadline = time.monotonic() + timeout
-    while not condition():
-        require_condition(time.monotonic() < deadline, f"no {description} within {timeout} s")
-        time.sleep(0.01)
-
-
 def run_program(*arguments: object, **options: Any) -> str:
     command = [str(argument) for argument in arguments]
     result = subprocess.run(command, capture_output=True, text=True, **options)
     require_condition(result.returncode == 0, f"`{' '.join(command)}` failed: {result.stderr}")
     return str(result.stdout)
-
-
-@contextlib.contextmanager
-def repeat_in_background(action: Callable[[], None]) -> Iterator[None]:
-    """Call `action` repeatedly for the duration of the block, and raise its exception."""
-    stop_event = threading.Event()
-
-    def repeat_action() -> None:
-        while not stop_event.is_set():
-            action()
-
-    with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(repeat_action)
-        try:
-            yield
-        finally:
-            stop_event.set()
-        future.result()
 
 
 class Cluster:
@@ -103,7 +83,7 @@ class Cluster:
             command = [str(self.program), "mount", VOLUME_NAME, str(path), *options]
             process = subprocess.Popen(command, stderr=log_file, start_new_session=True)
         self.exit_stack.callback(stop_mount, process)
-        wait_until(lambda: path.is_mount() or process.poll() is not None, f"mount at {path}")
+        wait_for_step(lambda: path.is_mount() or process.poll() is not None, f"{path} was mounted")
         require_condition(process.poll() is None, f"cannot mount: {log_path.read_text()}")
         return path, process
 
@@ -166,9 +146,8 @@ def measure_stall(directory: Path, victim_pids: list[int]) -> float:
             start_time = time.monotonic()
             os.pwrite(file.fileno(), os.urandom(4096), 0)
             durations.append(time.monotonic() - start_time)
-            time.sleep(0.001)
 
-        with repeat_in_background(write_probe):
+        with repeat_in_background(write_probe, interval=0.001):
             time.sleep(0.1)
             for pid in victim_pids:
                 os.kill(pid, signal.SIGKILL)
@@ -191,7 +170,7 @@ def inject_fault(
 
 def show_crashes(cluster: Cluster, job: BuildJob) -> None:
     job.verified_count = 0
-    with repeat_in_background(job.build_all):
+    with repeat_in_background(job.build_all, interval=0):
         inject_fault(cluster, job, "No fault:", "daemon_pid", [])
         leader = cluster.get_volume_info()["leader"]
         inject_fault(cluster, job, "The leader's daemon:", "daemon_pid", [leader])
@@ -203,7 +182,7 @@ def show_crashes(cluster: Cluster, job: BuildJob) -> None:
     print_step(f"4. Replace {leader} with an empty node")
     start_time = time.monotonic()
     cluster.run_command("cluster", "start-node", leader, "--dir", cluster.directory / "cluster")
-    wait_until(lambda: bool(cluster.get_volume_info()["state"] == "healthy"), "rebuild")
+    wait_for_step(lambda: cluster.get_volume_info()["state"] == "healthy", "the rebuild ended")
     print_result(
         f"The volume is healthy after {time.monotonic() - start_time:.1f} s, "
         f"on {', '.join(cluster.get_replica_nodes())}."
@@ -262,7 +241,7 @@ def main() -> int:
     try:
         with contextlib.ExitStack() as exit_stack:
             run_demo(Path(sys.argv[1]).resolve(), directory, exit_stack)
-    except (DemoError, OSError, KeyboardInterrupt) as error:
+    except (AssertionError, DemoError, OSError, KeyboardInterrupt) as error:
         reason = str(error) or "interrupted"
         print(f"\nThe demo stopped: {reason}\nIts logs are in {directory}", file=sys.stderr)
         return 1
