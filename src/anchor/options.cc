@@ -155,8 +155,8 @@ Result<AnchorOptions> complete_options(AnchorOptions options) {
   options.segment_bytes -= options.segment_bytes % kHugePageBytes;
   if (options.secret_file.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "--secret-file is required; `(umask 077; openssl rand -hex 32 > FILE)` "
-                      "creates the secret of a new cluster");
+                      "--secret-file is required, or the key secret_file in the --config file; "
+                      "`ramvol cluster configure` creates the secret of a new cluster");
   }
   if (is_wildcard_address(options.advertised_address)) {
     return make_error(ErrorCode::kInvalidArgument,

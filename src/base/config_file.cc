@@ -44,7 +44,10 @@ Result<void> apply_scalar(const std::filesystem::path& path, const ConfigKey& ke
   if (value.find('\0') != std::string::npos) {
     return make_line_error(path, node.source(), fmt::format("key={} holds a zero byte", key.name));
   }
-  if (key.is_path && !value.empty()) {
+  if (key.is_path) {
+    if (value.empty()) {
+      return make_line_error(path, node.source(), fmt::format("key={} is an empty path", key.name));
+    }
     value = path.parent_path() / value;
   }
   if (const Result<void> result = key.set_value(value); !result) {

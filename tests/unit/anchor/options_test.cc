@@ -78,6 +78,7 @@ TEST_F(AnchorOptionsTest, NamesTheLineOfABadKey) {
       {"listen = ['127.0.0.1:1']", ":2: key=listen must be a string"},
       {"seeds = [\n'127.0.0.1:1',\n'127.0.0.1']", ":4: key=seeds"},
       {"daemon = \"a\\u0000b\"", ":2: key=daemon holds a zero byte"},
+      {"daemon = \"\"", ":2: key=daemon is an empty path"},
       {"name = 'b'", "key=name is repeated"},
       {"listen = unquoted", ":2: "},
   };
