@@ -22,6 +22,7 @@ install(FILES ramvol-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/ramvol-config-vers
         DESTINATION lib/cmake/ramvol)
 
 install(FILES ramvol.service ramvol-monitor.service DESTINATION lib/systemd/system)
+install(DIRECTORY DESTINATION /etc/ramvol)
 install(FILES needrestart.conf DESTINATION /etc/needrestart/conf.d RENAME ramvol.conf)
 
 set(CPACK_GENERATOR DEB)
@@ -33,7 +34,7 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, fuse3, libexpected-dev, nbdkit")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, fuse3, libexpected-dev, nbdkit, procps")
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

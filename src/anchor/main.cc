@@ -5,6 +5,7 @@
 
 #include "anchor/host_checks.h"
 #include "anchor/logging.h"
+#include "anchor/service_manager.h"
 #include "anchor/supervisor.h"
 #include "base/error.h"
 #include "base/units.h"
@@ -18,6 +19,9 @@ void report_ready(const NodeResources& resources) {
       fmt::format("ready address={} incarnation={}\n", resources.address, resources.incarnation);
   std::ignore = write(STDOUT_FILENO, line.data(), line.size());
   dup2(STDERR_FILENO, STDOUT_FILENO);
+  if (const Result<void> result = notify_service_manager("READY=1"); !result) {
+    spdlog::warn("{}", result.error().message);
+  }
 }
 
 // Otherwise the segment could become descriptor 2, and be overwritten by the log.

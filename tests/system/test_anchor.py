@@ -267,6 +267,23 @@ def test_anchor_exits_with_the_reason_if_its_first_daemon_fails(node):
     assert b"layout_version=1 is unknown" in result.stderr
 
 
+@pytest.mark.parametrize("prefix", ["", "@"])
+def test_service_manager_is_notified_once_a_daemon_serves(node, monkeypatch, prefix):
+    socket_name = f"{prefix}{node.directory}/notify"
+    monkeypatch.setenv("NOTIFY_SOCKET", socket_name)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as receiver:
+        receiver.bind(socket_name.replace("@", "\0"))
+        node.write_fake_daemon("first", "unknown_layout")
+        run_command(*node.get_command(), check=False)
+        with pytest.raises(BlockingIOError):
+            receiver.recv(100, socket.MSG_DONTWAIT)
+
+        node.write_fake_daemon("first", "serve")
+        node.start_anchor()
+        receiver.settimeout(30)
+        assert receiver.recv(100) == b"READY=1"
+
+
 def test_address_in_use_is_refused(node):
     address = node.start_anchor()["address"]
     result = run_command(*node.get_command(listen=address), check=False)

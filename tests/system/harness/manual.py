@@ -6,10 +6,17 @@ from pathlib import Path
 from harness.programs import REPOSITORY_DIRECTORY, run_command
 
 
+def read_command_blocks(page_name: str, section_title: str | None = None) -> list[str]:
+    """Return the ```sh blocks of a page, or of one of its sections."""
+    text = (REPOSITORY_DIRECTORY / page_name).read_text()
+    if section_title:
+        text = text.split(f"\n## {section_title}\n")[1].split("\n## ")[0]
+    return re.findall(r"^ *```sh\n(.*?)^ *```", text, re.MULTILINE | re.DOTALL)
+
+
 def read_commands(page_name: str) -> str:
     """Return the ```sh blocks of a page as one script."""
-    text = (REPOSITORY_DIRECTORY / page_name).read_text()
-    return "".join(re.findall(r"^```sh\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
+    return "".join(read_command_blocks(page_name))
 
 
 def run_script(script: str, directory: Path, environment: dict[str, str]) -> str:
