@@ -4,6 +4,7 @@ import json
 import re
 import socket
 import sys
+import time
 from pathlib import Path
 
 from harness.programs import run_command
@@ -28,19 +29,25 @@ def test_merged_history_orders_the_clients_of_two_machines(cluster):
         arguments = (*MODULE_OPTIONS, command, *options, "--output", output_directory)
         return cluster.spawn(*arguments, program=Path(sys.executable), cwd=WORKING_DIRECTORY)
 
-    def check(directories):
-        arguments = (*MODULE_OPTIONS, "check", "--output", cluster.make_path("all"), *directories)
+    def check(*options):
+        arguments = (*MODULE_OPTIONS, "check", "--output", cluster.make_path("all"), *options)
         return run_command(sys.executable, *arguments, check=False, cwd=WORKING_DIRECTORY)
 
     _, reference_log = start("reference", cluster.make_path("reference"))
     wait_until(lambda: "serving" in reference_log.read_text(), "the volumes were created")
     directories = [cluster.make_path("machine"), cluster.make_path("machine")]
+    start_seconds = time.time()
     for process, log_path in [start("record", directory) for directory in directories]:
         assert process.wait(60) == 0, log_path.read_text()
 
-    result = check(directories)
+    faults_path = cluster.make_path("faults.txt")
+    faults_path.write_text(f"no_quorum {start_seconds - 60} {start_seconds - 1} *\n")
+    result = check("--faults", faults_path, *directories)
     assert result.returncode == 0, result.stderr
     assert json.loads(result.stdout)["counts"]["mount.write.ok"] > 0
 
+    faults_path.write_text(f"no_quorum {start_seconds} {time.time()} *\n")
+    assert b"success_without_quorum" in check("--faults", faults_path, *directories).stderr
+
     shift_reference_times(directories[0] / "clock.txt", 1_000_000_000)
-    assert re.search(b"stale_read|read_before_write", check(directories).stderr)
+    assert re.search(b"stale_read|read_before_write", check(*directories).stderr)

@@ -5,13 +5,15 @@ See "On separate machines" in docs/history-checker.md.
 
 import argparse
 import json
+import statistics
 import struct
 import threading
+import time
 from pathlib import Path
 
 from harness.clock_offset import Address, ClockOffset, record_samples, serve_clock
 from harness.cluster import Cluster
-from harness.history import WRITE_KIND, History
+from harness.history import WRITE_KIND, History, read_clock
 from harness.workload import Workload
 
 # The invoke_time, completion_time, version, four tags and the rest of a history::Record.
@@ -35,6 +37,7 @@ def run_reference(arguments: argparse.Namespace) -> None:
 
 def record_history(arguments: argparse.Namespace) -> None:
     cluster, workload = open_workload(arguments)
+    (cluster.directory / "start.txt").write_text(f"{read_clock()} {time.time_ns()}\n")
     sampler_arguments = (arguments.reference, cluster.directory / "clock.txt")
     threading.Thread(target=record_samples, args=sampler_arguments, daemon=True).start()
     with workload.run_clients(pair_count=1):
@@ -53,6 +56,19 @@ def merge_events(directory: Path, offset: ClockOffset, merged: History) -> None:
     if not (directory / "counts.json").exists():  # The workload was killed, with its clients.
         last_time = int((directory / "clock.txt").read_text().split()[-2])
         merged.add_event("kill", last_time, last_time + 60_000_000_000, own_clients)
+
+
+def merge_faults(path: Path, offsets: dict[Path, ClockOffset], merged: History) -> None:
+    """The lines of `path` are those of events.txt, with times in Unix seconds."""
+    unix_offsets = []
+    for directory, offset in offsets.items():
+        local_time, unix_time = map(int, (directory / "start.txt").read_text().split())
+        unix_offsets.append(unix_time - offset.get_earliest_time(local_time))
+    unix_offset = statistics.median_low(unix_offsets)  # A minority may start after a clock step.
+    for line in path.read_text().splitlines():
+        kind, *unix_seconds, pattern = line.split()
+        start, end = (round(float(seconds) * 1e9) - unix_offset for seconds in unix_seconds)
+        merged.add_event(kind, start, end, pattern)
 
 
 def merge_volume(name: str, offsets: dict[Path, ClockOffset], merged: History) -> None:
@@ -85,11 +101,13 @@ def check_histories(arguments: argparse.Namespace) -> None:
     merged = History(arguments.output)
     for directory, offset in offsets.items():
         merge_events(directory, offset, merged)
+    if arguments.faults:
+        merge_faults(arguments.faults, offsets, merged)
     paths = [path for directory in offsets for path in directory.glob("history/*/*.history")]
     for name in {path.parent.name for path in paths}:
         merge_volume(name, offsets, merged)
     uncertainties = sorted(value for offset in offsets.values() for value in offset.uncertainties)
-    report = merged.check_promises("--unlisted-faults")
+    report = merged.check_promises(*([] if arguments.faults else ["--unlisted-faults"]))
     report["median_clock_uncertainty_seconds"] = uncertainties[len(uncertainties) // 2] / 1e9
     print(json.dumps(report, indent=2, sort_keys=True))
 
@@ -117,6 +135,7 @@ def main() -> None:
     command = commands.add_parser("check", help="merge the outputs of `record`, and check them")
     command.set_defaults(function=check_histories)
     command.add_argument("--output", type=Path, required=True, help="a directory to create")
+    command.add_argument("--faults", type=Path, help="lines `KIND START END CLIENT_PATTERN`")
     command.add_argument("inputs", type=Path, nargs="+")
     arguments = parser.parse_args()
     arguments.function(arguments)
