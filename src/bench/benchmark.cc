@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "base/units.h"
-#include "bench/worker.h"
 #include "root/root_client.h"
 
 namespace ramvol::bench {
@@ -14,7 +13,6 @@ namespace {
 
 constexpr std::uint64_t kMaxAttachmentCount = 1'000'000;
 constexpr std::uint64_t kMaxBlockCount = std::uint64_t{1} << 28;  // The checkers then take 4 GiB.
-constexpr Duration kVolumeTtl = 15min;  // Reclaims the volumes of a benchmark that was killed.
 
 // Volume i is written by thread i modulo the thread count. Its readers go to the next threads.
 struct ThreadState {
@@ -24,6 +22,7 @@ struct ThreadState {
   std::vector<BenchVolume*> created_volumes;
   std::vector<Target> writers;
   std::vector<Target> readers;
+  std::vector<std::size_t> lost_attachment_indexes;
 };
 
 class Benchmark {
@@ -41,7 +40,9 @@ class Benchmark {
     RAMVOL_RETURN_IF_ERROR(plan_threads(config));
     const Result<void> outcome = prepare_volumes();
     if (outcome) {
-      measure_load();
+      load_start_time_ = read_clock();
+      control_.rate = workload_.rate;
+      options_.supervisor != nullptr ? supervise_load() : measure_load();
       if (!options_.skips_read_back && !is_interrupted_) {
         report_progress_("Reading back");
         run_on_threads(&Benchmark::read_back_volumes).or_else([&](const Error& error) {
@@ -55,7 +56,12 @@ class Benchmark {
     RAMVOL_RETURN_IF_ERROR(outcome);
     RAMVOL_RETURN_IF_ERROR(check_interrupt());
     for (const ThreadState& thread : threads_) {
-      result_.measurements.merge_measurements(thread.worker->get_generator().get_measurements());
+      LoadGenerator& generator = thread.worker->get_generator();
+      result_.measurements.merge_measurements(generator.get_measurements());
+      result_.sample_logs.push_back(generator.take_samples());
+      for (const std::size_t volume_index : thread.lost_attachment_indexes) {
+        result_.measurements.volumes[volume_index].has_lost_attachment = true;
+      }
     }
     return std::move(result_);
   }
@@ -83,15 +89,21 @@ class Benchmark {
     for (std::size_t index = 0; index < volume_count; ++index) {
       BenchVolume& volume = volumes_[index];
       volume.index = index;
-      volume.route.name = creates_volumes_ ? fmt::format("bench-{:08x}-{}", run_id_, index)
-                                           : options_.volume_names[index];
+      volume.route.name = creates_volumes_
+                              ? fmt::format("{}{:08x}-{}", kVolumeNamePrefix, run_id_, index)
+                              : options_.volume_names[index];
       result_.volume_names.push_back(volume.route.name);
       threads_[index % threads_.size()].written_volumes.push_back(&volume);
-      for (std::size_t reader_index = 0; reader_index < reader_count; ++reader_index) {
+      for (std::size_t reader_index = 0; reader_index < get_reader_count(volume); ++reader_index) {
         threads_[(index + 1 + reader_index) % threads_.size()].read_volumes.push_back(&volume);
       }
     }
     return {};
+  }
+
+  [[nodiscard]] std::uint32_t get_reader_count(const BenchVolume& volume) const {
+    return volume.index == 0 && workload_.hot_reader_count != 0 ? workload_.hot_reader_count
+                                                                : workload_.readers_per_volume;
   }
 
   Result<void> prepare_volumes() {
@@ -108,6 +120,9 @@ class Benchmark {
                                  creates_volumes_ ? "new" : "existing",
                                  volumes_.size() == 1 ? "" : "s"));
     RAMVOL_RETURN_IF_ERROR(run_on_threads(&Benchmark::resolve_volumes));
+    if (options_.supervisor != nullptr) {
+      RAMVOL_RETURN_IF_ERROR(options_.supervisor->prepare_load(result_.volume_names));
+    }
     RAMVOL_RETURN_IF_ERROR(run_on_threads(&Benchmark::attach_volumes));
     if (!options_.skips_prefill) {
       report_progress_("Prefilling");
@@ -151,11 +166,12 @@ class Benchmark {
   }
 
   [[nodiscard]] CreateVolumeOptions describe_volume(const BenchVolume& volume) const {
+    const std::vector<std::string>& nodes = options_.near_nodes;
     return {.name = volume.route.name,
             .parameters = {.size_bytes = options_.volume_size,
                            .ttl = kVolumeTtl,
                            .kind = VolumeKind::kBlock},
-            .near_node = options_.near_node};
+            .near_node = nodes.empty() ? "" : nodes[volume.index % nodes.size()]};
   }
 
   Result<void> accept_route(BenchVolume& volume, const VolumeRoute& route) const {
@@ -190,8 +206,16 @@ class Benchmark {
     return error ? tl::unexpected(*error) : Result<void>();
   }
 
+  void supervise_load() {
+    const std::jthread load_thread([this] {
+      std::ignore = run_on_threads(&Benchmark::generate_load);  // It records its own errors.
+      std::ignore = run_on_threads(&Benchmark::confirm_attachments);
+    });
+    options_.supervisor->supervise_load(control_, load_start_time_);
+    control_.is_stopped = true;
+  }
+
   void measure_load() {
-    load_start_time_ = read_clock();
     const std::jthread cpu_sampler([this](const std::stop_token& stop_token) {
       sleep_until(load_start_time_ + workload_.warm_up, stop_token);
       result_.start_time = std::chrono::system_clock::now();
@@ -215,17 +239,29 @@ class Benchmark {
 
   Result<void> generate_load(ThreadState& thread) {
     std::vector<Target> targets;
-    const auto add_targets = [&](const std::vector<Target>& sources, bool is_write, double share) {
-      for (const Target& source : share > 0 ? sources : std::vector<Target>()) {
+    const auto add_target = [&](const Target& source, bool is_write, double share) {
+      if (share > 0) {
         targets.push_back(
             {source.volume, source.attachment, is_write, share * shares_[source.volume->index]});
       }
     };
-    const std::uint32_t reader_count = workload_.readers_per_volume;
-    add_targets(thread.writers, /*is_write=*/true, 1 - workload_.read_ratio);
-    add_targets(reader_count == 0 ? thread.writers : thread.readers, /*is_write=*/false,
-                workload_.read_ratio / std::max(reader_count, 1U));
-    thread.worker->run_load(targets, load_start_time_);
+    for (const Target& writer : thread.writers) {
+      add_target(writer, /*is_write=*/true, 1 - workload_.read_ratio);
+      add_target(writer, /*is_write=*/false,
+                 get_reader_count(*writer.volume) == 0 ? workload_.read_ratio : 0);
+    }
+    for (const Target& reader : thread.readers) {
+      add_target(reader, /*is_write=*/false,
+                 workload_.read_ratio / get_reader_count(*reader.volume));
+    }
+    thread.worker->run_load(targets, load_start_time_, control_);
+    return {};
+  }
+
+  Result<void> confirm_attachments(ThreadState& thread) {
+    if (!is_interrupted_) {
+      thread.lost_attachment_indexes = thread.worker->find_lost_attachments(thread.writers);
+    }
     return {};
   }
 
@@ -289,6 +325,7 @@ class Benchmark {
   std::vector<ThreadState> threads_;
   std::set<pid_t> anchor_pids_;
   Time load_start_time_{};
+  LoadControl control_;
   BenchResult result_;
 };
 

@@ -1,5 +1,9 @@
 #include "bench/latency_histogram.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
 #include <bit>
 #include <cmath>
 
@@ -20,13 +24,38 @@ Duration get_bucket_maximum(std::size_t bucket_index) {
 
 }  // namespace
 
-void LatencyHistogram::record_latency(Duration latency) {
+std::optional<LatencyHistogram> LatencyHistogram::parse_buckets(std::string_view text) {
+  LatencyHistogram histogram;
+  for (const absl::string_view bucket : absl::StrSplit(std::string(text), ' ', absl::SkipEmpty())) {
+    const std::pair<absl::string_view, absl::string_view> fields = absl::StrSplit(bucket, ':');
+    std::int64_t nanoseconds = 0;
+    std::uint64_t count = 0;
+    if (!absl::SimpleAtoi(fields.first, &nanoseconds) || !absl::SimpleAtoi(fields.second, &count)) {
+      return std::nullopt;
+    }
+    histogram.record_latency(Duration(nanoseconds), count);
+  }
+  return histogram;
+}
+
+std::string LatencyHistogram::format_buckets() const {
+  std::vector<std::string> parts;
+  for (std::size_t index = 0; index < buckets_.size(); ++index) {
+    if (buckets_[index] != 0) {
+      parts.push_back(fmt::format("{}:{}", std::min(get_bucket_maximum(index), maximum_).count(),
+                                  buckets_[index]));
+    }
+  }
+  return fmt::format("{}", fmt::join(parts, " "));
+}
+
+void LatencyHistogram::record_latency(Duration latency, std::uint64_t count) {
   const std::size_t index = get_bucket_index(std::max(latency, Duration::zero()).count());
   if (index >= buckets_.size()) {
     buckets_.resize(index + 1);
   }
-  ++buckets_[index];
-  ++count_;
+  buckets_[index] += count;
+  count_ += count;
   maximum_ = std::max(maximum_, latency);
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -19,7 +20,8 @@ LoadGenerator::LoadGenerator(const Workload& workload, std::uint64_t seed,
     : workload_(workload),
       block_size_(workload.sizes.get_block_size()),
       generator_(seed),
-      get_time_(std::move(get_time)) {}
+      get_time_(std::move(get_time)),
+      rate_(workload.rate) {}
 
 void LoadGenerator::start_phase(const std::vector<Target>& targets) {
   RAMVOL_CHECK(is_finished());
@@ -50,6 +52,12 @@ void LoadGenerator::start_load(const std::vector<Target>& targets, Time start_ti
   is_submitting_ = total_share > 0;
   if (is_submitting_ && workload_.rate > 0) {
     next_arrival_time_ = draw_arrival_time(start_time);
+  }
+}
+
+void LoadGenerator::change_rate(double rate) {
+  if (std::exchange(rate_, rate) != rate && is_submitting_) {
+    next_arrival_time_ = draw_arrival_time(get_time_());
   }
 }
 
@@ -110,7 +118,10 @@ Time LoadGenerator::submit_open_loop_operations() {
 
 // Returns at most end_time_, which also keeps a very long gap from overflowing.
 Time LoadGenerator::draw_arrival_time(Time previous_time) {
-  const double rate = workload_.rate * cumulative_shares_.back();
+  const double rate = rate_ * cumulative_shares_.back();
+  if (rate == 0) {
+    return end_time_;
+  }
   const double gap_seconds = std::exponential_distribution<>(rate)(generator_);
   if (gap_seconds >= to_seconds(end_time_ - previous_time)) {
     return end_time_;
@@ -202,6 +213,12 @@ void LoadGenerator::record_timing(const Operation& operation, bool is_success) {
   }
   volume.longest_stall = std::max(volume.longest_stall, stall);
   const Duration latency = now - operation.scheduled_time;
+  if (workload_.keeps_samples) {
+    samples_.push_back({std::chrono::floor<Sample::Ticks>(now - measurement_start_time_), latency,
+                        static_cast<std::uint32_t>(state.target.volume->index),
+                        static_cast<std::uint32_t>(operation.range.count), state.target.is_write,
+                        is_success});
+  }
   if (workload_.series_interval > 0s) {
     const std::size_t index = (now - measurement_start_time_) / workload_.series_interval;
     measurements_.series.resize(std::max(measurements_.series.size(), index + 1));

@@ -40,6 +40,9 @@ class LoadGenerator {
   // Runs the workload. The measured period follows the warm-up, which begins at `start_time`.
   void start_load(const std::vector<Target>& targets, Time start_time);
 
+  // Open loop: continues at `rate`, which may be 0, and drops the operations that are overdue.
+  void change_rate(double rate);
+
   // Submits no further operation of this phase.
   void stop_phase() { is_submitting_ = false; }
 
@@ -49,6 +52,7 @@ class LoadGenerator {
 
   [[nodiscard]] bool is_finished() const { return !is_submitting_ && get_in_flight_count() == 0; }
   [[nodiscard]] const Measurements& get_measurements() const { return measurements_; }
+  SampleLog take_samples() { return std::move(samples_); }
 
  private:
   struct TargetState {
@@ -87,6 +91,8 @@ class LoadGenerator {
   RandomGenerator generator_;
   std::function<Time()> get_time_;
   Measurements measurements_;
+  SampleLog samples_;
+  double rate_;
 
   std::deque<Operation> operations_;  // Stable addresses: callbacks refer to the elements.
   std::vector<Operation*> free_operations_;

@@ -28,6 +28,7 @@ void Measurements::merge_measurements(const Measurements& other) {
     total.read_count += part.read_count;
     total.error_count += part.error_count;
     total.longest_stall = std::max(total.longest_stall, part.longest_stall);
+    total.has_lost_attachment |= part.has_lost_attachment;
   }
   series.resize(std::max(series.size(), other.series.size()));
   for (std::size_t index = 0; index < other.series.size(); ++index) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string_view>
@@ -26,6 +27,7 @@ struct VolumeMeasurements {
   std::uint64_t error_count = 0;
   // The longest time for which the writes, or one reader's reads, were due and none succeeded.
   Duration longest_stall{};
+  bool has_lost_attachment = false;  // Only checked after a supervised load.
 };
 
 // Operations that completed within one interval of the time series.
@@ -33,6 +35,21 @@ struct IntervalMeasurements {
   LatencyHistogram latencies;
   std::uint64_t error_count = 0;
 };
+
+// One completed operation of the load.
+struct Sample {
+  using Ticks = std::chrono::duration<std::uint32_t, std::ratio<1, 10'000>>;
+
+  Ticks completion_time;  // Since the start of the measured period.
+  std::chrono::duration<float, std::nano> latency;
+  std::uint32_t volume_index : 20;
+  std::uint32_t block_count : 10;
+  std::uint32_t is_write : 1;
+  std::uint32_t is_success : 1;
+};
+
+// The samples of one thread, in the order of completion. Growth never copies them.
+using SampleLog = std::deque<Sample>;
 
 struct Measurements {
   void record_error(const Error& error);

@@ -14,22 +14,6 @@ using Json = nlohmann::ordered_json;
 double to_microseconds(Duration duration) { return static_cast<double>(duration.count()) / 1e3; }
 double to_milliseconds(Duration duration) { return static_cast<double>(duration.count()) / 1e6; }
 
-void add_quantiles(Json& object, const LatencyHistogram& latencies) {
-  object["p50_us"] = to_microseconds(latencies.get_quantile(0.5));
-  object["p99_us"] = to_microseconds(latencies.get_quantile(0.99));
-  object["p999_us"] = to_microseconds(latencies.get_quantile(0.999));
-  object["max_us"] = to_microseconds(latencies.get_quantile(1));
-}
-
-Json build_operations(const OperationMeasurements& operations, Duration duration) {
-  Json object{
-      {"count", operations.operation_count},
-      {"per_second", static_cast<double>(operations.operation_count) / to_seconds(duration)},
-      {"bytes_per_second", static_cast<double>(operations.byte_count) / to_seconds(duration)}};
-  add_quantiles(object, operations.latencies);
-  return object;
-}
-
 Json build_cpu_usage(const BenchResult& result) {
   const auto divide_usage = [&](std::uint64_t count) {
     const double total_us = to_microseconds(result.cpu_usage.client + result.cpu_usage.nodes);
@@ -95,11 +79,6 @@ Json build_series(const BenchResult& result) {
   return series;
 }
 
-std::string format_latency(const Json& microseconds) {
-  const double value = microseconds.get<double>();
-  return value < 1000 ? fmt::format("{:.1f} us", value) : fmt::format("{:.2f} ms", value / 1000);
-}
-
 std::string format_operations(std::string_view label, const Json& operations) {
   if (operations["count"] == 0) {
     return {};
@@ -120,6 +99,27 @@ std::string format_counts(const Json& counts) {
 }
 
 }  // namespace
+
+void add_quantiles(Json& object, const LatencyHistogram& latencies) {
+  object["p50_us"] = to_microseconds(latencies.get_quantile(0.5));
+  object["p99_us"] = to_microseconds(latencies.get_quantile(0.99));
+  object["p999_us"] = to_microseconds(latencies.get_quantile(0.999));
+  object["max_us"] = to_microseconds(latencies.get_quantile(1));
+}
+
+Json build_operations(const OperationMeasurements& operations, Duration duration) {
+  Json object{
+      {"count", operations.operation_count},
+      {"per_second", static_cast<double>(operations.operation_count) / to_seconds(duration)},
+      {"bytes_per_second", static_cast<double>(operations.byte_count) / to_seconds(duration)}};
+  add_quantiles(object, operations.latencies);
+  return object;
+}
+
+std::string format_latency(double microseconds) {
+  return microseconds < 1000 ? fmt::format("{:.1f} us", microseconds)
+                             : fmt::format("{:.2f} ms", microseconds / 1000);
+}
 
 Json build_json_report(const BenchResult& result, bool lists_volumes) {
   const Measurements& measurements = result.measurements;

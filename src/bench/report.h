@@ -18,7 +18,17 @@ struct BenchResult {
   CpuUsage cpu_usage;                                // Within the measured period.
   std::size_t local_node_count = 0;
   std::vector<std::string> volume_names;  // By volume index.
+  std::vector<SampleLog> sample_logs;     // By thread. Empty without Workload::keeps_samples.
 };
+
+// Sets p50_us, p99_us, p999_us and max_us.
+void add_quantiles(nlohmann::ordered_json& object, const LatencyHistogram& latencies);
+
+// Returns the count, the rates over `duration`, and the quantiles.
+nlohmann::ordered_json build_operations(const OperationMeasurements& operations, Duration duration);
+
+// Returns "85.0 us" or "1.25 ms".
+std::string format_latency(double microseconds);
 
 nlohmann::ordered_json build_json_report(const BenchResult& result, bool lists_volumes);
 

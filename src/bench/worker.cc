@@ -69,22 +69,38 @@ Result<void> Worker::release_attachments(const std::vector<Target>& targets) {
   });
 }
 
+std::vector<std::size_t> Worker::find_lost_attachments(const std::vector<Target>& writers) {
+  std::vector<std::size_t> volume_indexes;
+  std::ignore = run_requests(writers.size(), [&](std::size_t index, const auto& done) {
+    writers[index].attachment->read_async({}, [&, index](const Result<ReadResult>& result) {
+      if (!result) {
+        volume_indexes.push_back(writers[index].volume->index);
+      }
+      done({});
+    });
+  });
+  return volume_indexes;
+}
+
 void Worker::run_sweep(const std::vector<Target>& targets) {
   generator_.start_sweep(targets);
-  finish_phase();
+  finish_phase(/*control=*/nullptr);
 }
 
-void Worker::run_load(const std::vector<Target>& targets, Time start_time) {
+void Worker::run_load(const std::vector<Target>& targets, Time start_time,
+                      const LoadControl& control) {
   prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us would count as latency in an open loop.
   generator_.start_load(targets, start_time);
-  finish_phase();
+  finish_phase(&control);
 }
 
-void Worker::finish_phase() {
+void Worker::finish_phase(const LoadControl* control) {
   EventLoop& loop = stack_->get_loop();
   while (true) {
-    if (is_interrupted_) {
+    if (is_interrupted_ || (control != nullptr && control->is_stopped)) {
       generator_.stop_phase();
+    } else if (control != nullptr) {
+      generator_.change_rate(control->rate);
     }
     generator_.submit_operations();
     loop.run_pollers();  // Sends at once, and may complete operations.

@@ -12,6 +12,12 @@
 
 namespace ramvol::bench {
 
+// Lets another thread steer an open loop. A change takes effect within 100 ms.
+struct LoadControl {
+  std::atomic<double> rate = 0;
+  std::atomic<bool> is_stopped = false;
+};
+
 class Worker {
  public:
   // Starts request `index`, and calls `done` once with its outcome.
@@ -28,9 +34,11 @@ class Worker {
   Result<std::vector<Target>> attach_volumes(const std::vector<BenchVolume*>& volumes,
                                              bool is_writer);
   Result<void> release_attachments(const std::vector<Target>& targets);
+  // Returns the volume indexes of the `writers` that their groups do not confirm as current.
+  std::vector<std::size_t> find_lost_attachments(const std::vector<Target>& writers);
 
   void run_sweep(const std::vector<Target>& targets);
-  void run_load(const std::vector<Target>& targets, Time start_time);
+  void run_load(const std::vector<Target>& targets, Time start_time, const LoadControl& control);
 
   // Keeps the attachments renewed until `busy_count` is 0. Call wake() after that change.
   void wait_for_workers(const std::atomic<std::size_t>& busy_count);
@@ -43,7 +51,7 @@ class Worker {
   LoadGenerator& get_generator() { return generator_; }
 
  private:
-  void finish_phase();
+  void finish_phase(const LoadControl* control);
 
   std::unique_ptr<ClientStack> stack_;
   LoadGenerator generator_;

@@ -15,7 +15,8 @@ constexpr std::size_t kMinSize = 64;
 constexpr std::size_t kMixMaxPageCount = kMiB / kPageSize;
 constexpr std::int64_t kMaxIntervalCount = 10'000;
 
-// Also refuses NaN.
+}  // namespace
+
 Result<void> check_range(std::string_view option, double value, double minimum, double maximum) {
   if (value >= minimum && value <= maximum) {
     return {};
@@ -23,8 +24,6 @@ Result<void> check_range(std::string_view option, double value, double minimum, 
   return make_error(ErrorCode::kInvalidArgument, "{} is {}; it must be from {} to {}", option,
                     value, minimum, maximum);
 }
-
-}  // namespace
 
 Result<SizeDistribution> SizeDistribution::parse_sizes(std::string_view text) {
   SizeDistribution sizes;
@@ -67,6 +66,7 @@ Result<void> validate_workload(const Workload& workload) {
   RAMVOL_RETURN_IF_ERROR(check_range("--depth", workload.depth, 1, 65536));
   RAMVOL_RETURN_IF_ERROR(check_range("--max-in-flight", workload.max_in_flight, 1, 65536));
   RAMVOL_RETURN_IF_ERROR(check_range("--readers", workload.readers_per_volume, 0, 4096));
+  RAMVOL_RETURN_IF_ERROR(check_range("--hot-readers", workload.hot_reader_count, 0, 4096));
   if (workload.duration <= 0s) {
     return make_error(ErrorCode::kInvalidArgument, "--duration must be positive");
   }

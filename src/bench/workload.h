@@ -40,10 +40,15 @@ struct Workload {
   std::uint32_t depth = 1;               // Closed loop: operations in flight per thread.
   std::uint32_t max_in_flight = 4096;    // Open loop: later operations of the thread wait.
   std::uint32_t readers_per_volume = 0;  // 0: the write attachment also reads.
+  std::uint32_t hot_reader_count = 0;    // If not 0, replaces readers_per_volume for volume 0.
   Duration warm_up = 1s;
   Duration duration = 10s;
   Duration series_interval{};  // 0: no time series.
+  bool keeps_samples = false;
 };
+
+// Returns kInvalidArgument, naming `option`, if `value` is outside the range or NaN.
+Result<void> check_range(std::string_view option, double value, double minimum, double maximum);
 
 // Returns kInvalidArgument, naming the command-line option, for a value outside its range.
 Result<void> validate_workload(const Workload& workload);

@@ -17,5 +17,6 @@ int main(int argument_count, char** arguments) {
   ramvol::add_nbd_command(command_line);
   ramvol::add_monitor_command(command_line);
   ramvol::add_bench_command(command_line);
+  ramvol::add_scenario_commands(command_line);
   return command_line.run_command(argument_count, arguments);
 }

@@ -1,0 +1,1 @@
+ramvol_add_library(scenario ramvol_bench)

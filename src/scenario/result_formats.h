@@ -1,0 +1,16 @@
+// Works on the JSON results of scenarios. Each function throws nlohmann::json::exception if a field
+// is missing or has the wrong type.
+#pragma once
+
+#include "scenario/scenario.h"
+
+namespace ramvol::scenario {
+
+// Adds `part`, the result of another client in the same run, to `total`. The quantiles of a phase
+// stay exact. Those of the series become the highest of any client, which is an upper bound.
+Result<void> merge_result(Json& total, const Json& part);
+
+// Returns a self-contained SVG image of the latency over time.
+std::string draw_latency_plot(const Json& result);
+
+}  // namespace ramvol::scenario
