@@ -71,7 +71,7 @@ int PageAllocator::get_reference_count(PageId page_id, SlotIndex owner) const {
 
 Result<void> PageAllocator::check_free_pages() const {
   const auto ring = segment_.get_free_ring();
-  std::vector<int> ring_counts(segment_.get_end_page());
+  std::vector<int> ring_counts(state_.first_unused_page);
   for (std::uint64_t position = state_.free_head; position < state_.free_tail; ++position) {
     ++ring_counts.at(get_value(ring[position % ring.size()]));
   }

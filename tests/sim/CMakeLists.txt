@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(GTest REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS runtime/*.cc check/*.cc cluster/*.cc random/*.cc)
+file(GLOB sources CONFIGURE_DEPENDS runtime/*.cc check/*.cc cluster/*.cc random/*.cc fleet/*.cc)
 add_library(ramvol_sim STATIC ${sources})
 target_include_directories(ramvol_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(ramvol_sim PUBLIC ramvol_client ramvol_daemon ramvol_fs ramvol_root)
@@ -9,10 +9,13 @@ target_link_libraries(ramvol_sim PUBLIC ramvol_client ramvol_daemon ramvol_fs ra
 add_executable(ramvol-sim main.cc)
 target_link_libraries(ramvol-sim ramvol_sim CLI11::CLI11)
 
+add_executable(ramvol-fleet-sim fleet_main.cc)
+target_link_libraries(ramvol-fleet-sim ramvol_sim CLI11::CLI11)
+
 file(GLOB sources CONFIGURE_DEPENDS scenarios/*.cc)
 add_executable(sim_test ${sources})
 target_link_libraries(sim_test ramvol_sim GTest::gmock GTest::gtest_main)
-set_target_properties(sim_test ramvol-sim PROPERTIES
+set_target_properties(sim_test ramvol-sim ramvol-fleet-sim PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 
 add_test(NAME sim_test COMMAND sim_test)

@@ -16,6 +16,12 @@ constexpr std::size_t kMaxFreeMappingCount = 32;
 
 std::vector<MutableBytes> free_mappings;  // All zero, and of kMinSegmentBytes.
 
+// The tables take less than 8 bytes for each page. Excludes the guard page.
+std::size_t get_mapped_bytes(std::size_t segment_bytes) {
+  const std::size_t table_bytes = segment_bytes / kPageSize * 8;
+  return divide_rounding_up(std::min(segment_bytes, table_bytes + kGiB), kPageSize) * kPageSize;
+}
+
 }  // namespace
 
 SegmentMemory::SegmentMemory(std::size_t segment_bytes) {
@@ -24,15 +30,18 @@ SegmentMemory::SegmentMemory(std::size_t segment_bytes) {
     free_mappings.pop_back();
     return;
   }
-  void* address = mmap(nullptr, segment_bytes, PROT_READ | PROT_WRITE,
+  const std::size_t mapped_bytes = get_mapped_bytes(segment_bytes);
+  void* address = mmap(nullptr, mapped_bytes + kPageSize, PROT_NONE,
                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  RAMVOL_CHECK(address != MAP_FAILED, "cannot map segment_bytes={}", segment_bytes);
+  RAMVOL_CHECK(
+      address != MAP_FAILED && mprotect(address, mapped_bytes, PROT_READ | PROT_WRITE) == 0,
+      "cannot map segment_bytes={}", segment_bytes);
   bytes_ = {static_cast<std::byte*>(address), segment_bytes};
 }
 
 SegmentMemory::~SegmentMemory() {
   if (bytes_.size() != kMinSegmentBytes || free_mappings.size() == kMaxFreeMappingCount) {
-    munmap(bytes_.data(), bytes_.size());
+    munmap(bytes_.data(), get_mapped_bytes(bytes_.size()) + kPageSize);
     return;
   }
   // Zeroes the resident pages and discards the others, which may have been swapped out.

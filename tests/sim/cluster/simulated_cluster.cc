@@ -63,7 +63,12 @@ SimulatedNode& SimulatedCluster::add_node() {
                   .failure_domain = fmt::format("rack-{}", domain_index),
                   .get_seed_addresses = [this] { return get_seed_addresses(); },
                   .restart_delay = options_.restart_delay,
-                  .after_step = [this](auto& node) { replica_checker_.check_statuses(node); }});
+                  .after_step =
+                      [this](auto& node) {
+                        if (options_.checks_every_step) {
+                          replica_checker_.check_statuses(node);
+                        }
+                      }});
   draw_clock_rate(node);
   return node;
 }
@@ -221,7 +226,8 @@ bool SimulatedCluster::is_converged(VolumeId volume_id) {
 
 void SimulatedCluster::check_replicas() {
   for (SimulatedNode& node : nodes_) {
-    if (!node.is_paused()) {
+    if (!node.is_paused() && node.get_data_plane() != nullptr) {
+      replica_checker_.check_statuses(node);
       replica_checker_.check_contents(node);
     }
   }

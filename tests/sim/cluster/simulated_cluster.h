@@ -41,6 +41,8 @@ struct ClusterOptions {
   // Each host's clock rate is drawn from 1 +- this. Above kMaxAccurateClockRateError, the checks
   // that depend on clocks are skipped.
   double max_clock_rate_error = 0;
+  // Otherwise the replicas' statuses are checked, and known, only as of check_replicas().
+  bool checks_every_step = true;
   TraceLevel trace_level = get_default_trace_level();
 };
 
@@ -122,7 +124,7 @@ class SimulatedCluster {
   // Returns whether every member that still has its anchor runs, is whole and has applied the same.
   [[nodiscard]] bool is_converged(VolumeId volume_id);
 
-  // Compares the digests of the running replicas, and checks each node's page accounting.
+  // Checks the statuses and digests of the running replicas, and each node's page accounting.
   void check_replicas();
   // check_replicas(), then every check of history_checker.h on every volume.
   Result<void> check_consistency();

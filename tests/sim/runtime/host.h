@@ -98,6 +98,8 @@ class Host {
   bool is_listening_ = false;
   bool is_powered_ = false;
   std::uint64_t boot_count_ = 0;
+  SimulatedTime egress_idle_time_{};
+  SimulatedTime ingress_idle_time_{};
   std::deque<std::shared_ptr<Socket>> backlog_;
   Process* process_ = nullptr;
 };

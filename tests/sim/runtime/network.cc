@@ -97,6 +97,16 @@ void Network::release_held_frames() {
   }
 }
 
+std::vector<const Host*> Network::list_connected_hosts(const Host& host) {
+  std::vector<const Host*> hosts;
+  if (host.process_ != nullptr) {
+    for (const std::shared_ptr<Socket>& socket : host.process_->list_sockets()) {
+      hosts.push_back(socket->peer->host);
+    }
+  }
+  return hosts;
+}
+
 Address Network::register_host(Host& host) {
   const std::size_t host_number = hosts_.size() + 1;
   const Address address{
@@ -189,6 +199,14 @@ Duration Network::draw_latency() {
   return random_.draw_duration(options_.min_latency, options_.max_latency);
 }
 
+SimulatedTime Network::occupy_link(SimulatedTime& idle_time, const Packet& packet,
+                                   double bytes_per_second) const {
+  const std::chrono::duration<double> transfer_time(
+      static_cast<double>(packet.content.size() + packet.unstored_bytes) / bytes_per_second);
+  return idle_time = std::max(idle_time, scheduler_.get_time()) +
+                     std::chrono::duration_cast<Duration>(transfer_time);
+}
+
 void Network::deliver_connect(const std::shared_ptr<Socket>& socket,
                               Duration retransmission_timeout) {
   if (socket->is_closed) {
@@ -216,6 +234,9 @@ void Network::deliver_connect(const std::shared_ptr<Socket>& socket,
 
 void Network::send_frame(const std::shared_ptr<Socket>& socket, Packet packet) {
   ++frame_count_;
+  if (packet_editor_) {
+    packet_editor_(*socket->host, *socket->peer->host, packet);
+  }
   const Frame frame = packet.get_frame();
   scheduler_.update_fingerprint(compute_crc32c(frame.body) + frame.payload.size());
   if (frame_observer_) {
@@ -264,11 +285,12 @@ void Network::send_packet(const std::shared_ptr<Socket>& socket, Packet packet) 
   const auto link_rate = link_rates_.find({socket->host, socket->peer->host});
   const double bytes_per_second =
       link_rate == link_rates_.end() ? options_.bytes_per_second : link_rate->second;
-  const std::chrono::duration<double> transfer_time(static_cast<double>(packet.content.size()) /
-                                                    bytes_per_second);
-  socket->link_idle_time = std::max(socket->link_idle_time, scheduler_.get_time()) +
-                           std::chrono::duration_cast<Duration>(transfer_time);
-  packet.arrival_time = socket->link_idle_time + draw_latency();
+  SimulatedTime end_time = occupy_link(socket->link_idle_time, packet, bytes_per_second);
+  if (const double host_rate = options_.host_bytes_per_second; host_rate > 0) {
+    end_time = std::max({end_time, occupy_link(socket->host->egress_idle_time_, packet, host_rate),
+                         occupy_link(socket->peer->host->ingress_idle_time_, packet, host_rate)});
+  }
+  packet.arrival_time = end_time + draw_latency();
   socket->unread_bytes += packet.content.size();
   if (socket->sent_packets.empty()) {
     scheduler_.schedule_at(packet.arrival_time,

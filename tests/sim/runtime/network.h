@@ -19,7 +19,9 @@ namespace ramvol::sim {
 struct NetworkOptions {
   Duration min_latency = 50us;  // One way.
   Duration max_latency = 200us;
-  double bytes_per_second = 1e9;               // Of each direction of each connection.
+  double bytes_per_second = 1e9;  // Of each direction of each connection.
+  // Of each direction of each host. Its connections share it, first in, first out. 0: unlimited.
+  double host_bytes_per_second = 0;
   std::size_t socket_buffer_bytes = 1 * kMiB;  // Sent and not yet read by the receiving process.
   // A blocked packet is retransmitted after 200 ms. If this is set the interval doubles each time,
   // as in Linux, so an old connection stays silent long after a partition has healed.
@@ -50,11 +52,15 @@ struct Packet {
   FrameType frame_type{};
   CloseReason close_reason = CloseReason::kBroken;
   std::size_t body_bytes = 0;
-  std::string content;  // The body, then the payload.
+  std::string content;             // The body, then the payload.
+  std::size_t unstored_bytes = 0;  // Take time on the links, in addition to `content`.
   SimulatedTime arrival_time{};
 
   [[nodiscard]] Frame get_frame() const;
 };
+
+using PacketEditor =
+    std::function<void(const Host& source, const Host& destination, Packet& packet)>;
 
 // One end of a connection. Both ends share one allocation and one reference count.
 struct Socket {
@@ -108,11 +114,16 @@ class Network {
   void set_frame_filter(FrameFilter filter) { frame_filter_ = std::move(filter); }
   // Like a filter that delivers everything. It belongs to the cluster's checks.
   void set_frame_observer(FrameObserver observer) { frame_observer_ = std::move(observer); }
+  // The editor may change each frame before the observer and the filter see it.
+  void set_packet_editor(PacketEditor editor) { packet_editor_ = std::move(editor); }
   // Sends the held frames. They arrive even if their sender has closed the connection or crashed
   // since, unless the receiver has closed it.
   void release_held_frames();
 
   [[nodiscard]] std::uint64_t get_frame_count() const { return frame_count_; }
+
+  // Returns the other end of each connection of the host's process.
+  [[nodiscard]] static std::vector<const Host*> list_connected_hosts(const Host& host);
 
   // The rest is for Host and Process.
 
@@ -134,6 +145,9 @@ class Network {
   [[nodiscard]] bool is_reachable(const Host& source, const Host& destination) const;
   [[nodiscard]] Duration get_next_timeout(Duration timeout) const;
   Duration draw_latency();
+  // Occupies a link, and returns when it has carried `packet`.
+  SimulatedTime occupy_link(SimulatedTime& idle_time, const Packet& packet,
+                            double bytes_per_second) const;
 
   void deliver_connect(const std::shared_ptr<Socket>& socket, Duration retransmission_timeout);
   void send_frame(const std::shared_ptr<Socket>& socket, Packet packet);
@@ -147,6 +161,7 @@ class Network {
   FrameFaults frame_faults_;
   FrameFilter frame_filter_;
   FrameObserver frame_observer_;
+  PacketEditor packet_editor_;
   std::map<Address, Host*> hosts_;
   std::set<std::pair<const Host*, const Host*>> blocked_links_;       // Never iterated.
   std::set<const Host*> isolated_hosts_;                              // Never iterated.

@@ -1,10 +1,9 @@
 #include "sim/scenarios/root_scenario.h"
 
-#include <map>
-#include <set>
 #include <stdexcept>
 
 #include "root/state_names.h"
+#include "sim/cluster/root_agreement.h"
 
 namespace ramvol::sim {
 namespace {
@@ -137,63 +136,10 @@ std::vector<SimulatedNode*> RootScenario::get_voters(VolumeId volume_id) {
   return voters;
 }
 
-std::string RootScenario::find_disagreement() {
-  const auto status = call_root(&RootClient::get_status);
-  auto summaries = call_root(&RootClient::list_volumes);
-  const auto nodes = call_root(&RootClient::list_nodes);
-  if (!status || !summaries || !nodes) {
-    return "the root group does not answer";
-  }
-  if (status->rebuild().active_count() + status->rebuild().waiting_count() > 0) {
-    return fmt::format("active_count={} waiting_count={} {}", status->rebuild().active_count(),
-                       status->rebuild().waiting_count(), status->rebuild().blocked_reason());
-  }
-  summaries->push_back(status->root());
-  std::map<std::string, std::set<VolumeId>> volume_ids_by_node;
-  for (const control::VolumeSummary& summary : *summaries) {
-    const VolumeId volume_id{summary.volume_id()};
-    if (summary.state() != control::VOLUME_HEALTHY) {
-      return fmt::format("{} is {}: {}", summary.name(), get_state_name(summary.state()),
-                         summary.reason());
-    }
-    const Configuration& configuration = cluster.get_configuration(volume_id);
-    for (const control::ReplicaSummary& replica : summary.replicas()) {
-      volume_ids_by_node[replica.node()].insert(volume_id);
-      const Member* member = configuration.find_member(ReplicaId{replica.replica_id()});
-      if (member == nullptr || cluster.find_node(*member) == nullptr ||
-          std::cmp_not_equal(configuration.member_count, summary.replicas_size())) {
-        return fmt::format("the members of {} differ from its record", summary.name());
-      }
-    }
-  }
-  for (const SimulatedNode& node : cluster.get_nodes()) {
-    if (!node.has_anchor() || node.is_paused()) {
-      continue;
-    }
-    const auto summary = std::ranges::find(*nodes, node.get_name(), &control::NodeSummary::name);
-    if (node.get_data_plane() == nullptr || summary == nodes->end()) {
-      return node.get_name() + " is not running or not listed";
-    }
-    const std::vector<VolumeId> volume_ids = node.get_data_plane()->list_volumes();
-    const std::set<VolumeId>& expected_ids = volume_ids_by_node[node.get_name()];
-    const std::uint64_t root_bytes =
-        expected_ids.contains(get_root_id()) ? get_reservation_bytes(0) : 0;
-    if (std::set(volume_ids.begin(), volume_ids.end()) != expected_ids ||
-        summary->replica_count() != expected_ids.size() ||
-        summary->reserved_bytes() + root_bytes !=
-            node.get_data_plane()->get_segment_usage().reserved_bytes) {
-      return fmt::format("{} has {} replicas, but {} are members and {} are recorded",
-                         node.get_name(), volume_ids.size(), expected_ids.size(),
-                         summary->replica_count());
-    }
-  }
-  return {};
-}
-
 testing::AssertionResult RootScenario::wait_until_settled(Duration timeout) {
   std::string disagreement;
-  if (cluster.poll_until([&] { return (disagreement = find_disagreement()).empty(); }, timeout,
-                         250ms)) {
+  if (cluster.poll_until([&] { return (disagreement = find_root_disagreement(cluster)).empty(); },
+                         timeout, 250ms)) {
     return testing::AssertionSuccess();
   }
   return testing::AssertionFailure() << disagreement;

@@ -73,7 +73,6 @@ struct RootScenario {
 
  private:
   void write_next_record(LoadedVolume& volume);
-  std::string find_disagreement();
 };
 
 class RootTest : public testing::Test, public RootScenario {};

@@ -1,0 +1,21 @@
+// The size of a simulated fleet. The defaults are the design target.
+#pragma once
+
+#include <cstdint>
+
+#include "root/control_tuning.h"
+
+namespace ramvol::sim {
+
+struct FleetOptions {
+  std::uint64_t seed = 1;
+  std::size_t node_count = 1000;
+  std::size_t rack_count = 25;
+  std::size_t volume_count = 40'000;
+  std::uint64_t volume_bytes = 2'000'000'000;
+  double fill_share = 0.85;            // Of each segment. It determines the segments' size.
+  double link_bytes_per_second = 1e9;  // Of each node, in each direction.
+  ControlTuning control_tuning;
+};
+
+}  // namespace ramvol::sim

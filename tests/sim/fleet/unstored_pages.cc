@@ -1,0 +1,38 @@
+#include "sim/fleet/unstored_pages.h"
+
+#include "wire/copy_chunk.h"
+
+namespace ramvol::sim {
+
+void UnstoredPages::edit_packet(const Host& source, const Host& destination, Packet& packet) {
+  if (packet.frame_type == FrameType::kCopyRequest) {
+    const auto request = load_record<CopyRequest>(packet.get_frame().body);
+    if (request.base_index == 0 && !is_root_volume(request.volume_id)) {
+      first_keys_[{&source, request.request_id}] = request.first_key;
+    }
+  } else if (packet.frame_type == FrameType::kCopyResponse) {
+    edit_response(destination, packet);
+    sent_bytes_[&source] += packet.unstored_bytes;
+  }
+}
+
+void UnstoredPages::edit_response(const Host& target, Packet& packet) {
+  const Frame frame = packet.get_frame();
+  CopyChunk chunk = decode_copy_chunk(frame.body, frame.payload).value();
+  const auto request = first_keys_.extract({&target, chunk.response.request_id});
+  if (!request || chunk.versions.empty()) {
+    return;
+  }
+  const PageKey first_key = request.mapped();
+  const std::uint64_t page_count =
+      std::min(chunk.versions.front().key.page_number - first_key.page_number, chunk_page_count_);
+  packet.unstored_bytes = page_count * (kPageSize + sizeof(PageVersion));
+  if (page_count == chunk_page_count_) {
+    chunk.response.end_key = first_key.advance(page_count);
+    const BodyBuffer body = encode_copy_chunk({chunk.response, chunk.snapshot});
+    packet.content = to_string_view(body);
+    packet.body_bytes = body.size();
+  }
+}
+
+}  // namespace ramvol::sim

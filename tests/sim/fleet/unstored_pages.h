@@ -1,0 +1,37 @@
+// Makes a volume that stores only its last page as slow to copy as a full one.
+//
+// The source answers each request of a first copy pass with that page. The network replaces the
+// answer with the chunk that a full volume would have given, without its pages, and charges the
+// links for them. So the production code makes as many round trips as for a full volume, with its
+// own scheduling, timeouts and changes of source.
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "sim/runtime/network.h"
+#include "wire/peer_messages.h"
+
+namespace ramvol::sim {
+
+class UnstoredPages {
+ public:
+  explicit UnstoredPages(std::uint64_t chunk_page_count) : chunk_page_count_(chunk_page_count) {}
+
+  // A PacketEditor.
+  void edit_packet(const Host& source, const Host& destination, Packet& packet);
+
+  // Returns the unstored bytes that each host has sent.
+  [[nodiscard]] const std::map<const Host*, std::uint64_t>& get_sent_bytes() const {
+    return sent_bytes_;
+  }
+
+ private:
+  void edit_response(const Host& target, Packet& packet);
+
+  std::uint64_t chunk_page_count_;
+  std::map<std::pair<const Host*, std::uint64_t>, PageKey> first_keys_;  // By target and request.
+  std::map<const Host*, std::uint64_t> sent_bytes_;
+};
+
+}  // namespace ramvol::sim
