@@ -58,6 +58,7 @@ int run_main(int argument_count, char** arguments) {
   app.add_option("scenarios", names, "Each runs on a new fleet. Default: all")
       ->check(CLI::IsMember(list_fleet_scenarios()));
   add_fleet_options(app, options);
+  app.add_flag("--progress", options.prints_progress, "Show the simulated time on standard error");
   CLI11_PARSE(app, argument_count, arguments);
 
   bool has_passed = true;

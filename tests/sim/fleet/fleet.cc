@@ -12,6 +12,7 @@ namespace {
 
 constexpr VolumeId kRootId = get_root_volume_id(1);
 constexpr Duration kWarmUpTime = 3s;
+constexpr Duration kLatency = 100us;  // One way.
 constexpr Duration kRestartDelay = 30ms;
 
 ClusterOptions make_cluster_options(const FleetOptions& options) {
@@ -25,8 +26,11 @@ ClusterOptions make_cluster_options(const FleetOptions& options) {
           .has_root = true,
           .control_tuning = options.control_tuning,
           .failure_domain_count = options.rack_count,
-          .network = {.bytes_per_second = options.link_bytes_per_second,
-                      .host_bytes_per_second = options.link_bytes_per_second},
+          .network = {.min_latency = kLatency,
+                      .max_latency = kLatency,
+                      .bytes_per_second = options.link_bytes_per_second,
+                      .host_bytes_per_second = options.link_bytes_per_second,
+                      .coalescing_time = 10us},
           .restart_delay = kRestartDelay,
           .checks_every_step = false};
 }
@@ -43,6 +47,9 @@ Fleet::Fleet(const FleetOptions& options)
     : options(options), cluster(make_cluster_options(options)) {
   cluster.get_network().set_packet_editor(
       std::bind_front(&UnstoredPages::edit_packet, &unstored_pages));
+  if (options.prints_progress) {
+    print_progress();
+  }
   cluster.advance_time(kWarmUpTime);
   start_positions_ = collect_positions();
   start_root_log_index_ = get_root_log_index();
@@ -155,6 +162,11 @@ void Fleet::finish_scenario() {
   }
   report_reservations();
   check_agreement();
+}
+
+void Fleet::print_progress() {
+  fmt::print(stderr, "simulated_seconds={:.0f}\r", to_seconds(cluster.get_time()));
+  cluster.get_scheduler().schedule_after(1s, [this] { print_progress(); });
 }
 
 std::map<VolumeId, Fleet::GroupPosition> Fleet::collect_positions() {

@@ -64,6 +64,7 @@ class Fleet {
     std::uint64_t configuration_version = 0;
   };
 
+  void print_progress();
   [[nodiscard]] std::map<VolumeId, GroupPosition> collect_positions();
   [[nodiscard]] LogIndex get_root_log_index();
   void report_connections();

@@ -16,6 +16,7 @@ struct FleetOptions {
   double fill_share = 0.85;            // Of each segment. It determines the segments' size.
   double link_bytes_per_second = 1e9;  // Of each node, in each direction.
   ControlTuning control_tuning;
+  bool prints_progress = false;  // The simulated time, on standard error.
 };
 
 }  // namespace ramvol::sim

@@ -70,7 +70,7 @@ void Network::reset_connections(Host& host, double probability) {
     return;
   }
   for (const std::shared_ptr<Socket>& socket : host.process_->list_sockets()) {
-    if (random_.draw_boolean(probability)) {
+    if (socket->is_established && random_.draw_boolean(probability)) {
       scheduler_.trace_event(host.get_name(), "reset connection to {}",
                              socket->peer->host->get_name());
       for (const std::shared_ptr<Socket>& end : {socket, get_peer(socket)}) {
@@ -325,7 +325,8 @@ void Network::deliver_packets(const std::shared_ptr<Socket>& socket,
     }
     return;
   }
-  while (!packets.empty() && packets.front().arrival_time <= scheduler_.get_time()) {
+  const SimulatedTime due_time = scheduler_.get_time() + options_.coalescing_time;
+  while (!packets.empty() && packets.front().arrival_time <= due_time) {
     receiver.received_packets.push_back(std::move(packets.front()));
     packets.pop_front();
   }

@@ -22,6 +22,9 @@ struct NetworkOptions {
   double bytes_per_second = 1e9;  // Of each direction of each connection.
   // Of each direction of each host. Its connections share it, first in, first out. 0: unlimited.
   double host_bytes_per_second = 0;
+  // A delivery includes the frames of its connection that are due within this time. That saves
+  // events, as one packet carries many small frames.
+  Duration coalescing_time{};
   std::size_t socket_buffer_bytes = 1 * kMiB;  // Sent and not yet read by the receiving process.
   // A blocked packet is retransmitted after 200 ms. If this is set the interval doubles each time,
   // as in Linux, so an old connection stays silent long after a partition has healed.

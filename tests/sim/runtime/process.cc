@@ -52,9 +52,10 @@ void Process::terminate_process() {
   if (std::exchange(is_terminated_, true)) {
     return;
   }
-  for (const auto& [connection_id, socket] : std::exchange(sockets_, {})) {
+  for (const std::shared_ptr<Socket>& socket : list_sockets()) {
     network_.close_socket(socket);
   }
+  sockets_.clear();
   borrowed_payloads_.clear();
   host_.process_ = nullptr;
 }
@@ -180,11 +181,11 @@ void Process::notify_writable(ConnectionId connection_id) {
 
 std::vector<std::shared_ptr<Socket>> Process::list_sockets() const {
   std::vector<std::shared_ptr<Socket>> sockets;
+  sockets.reserve(sockets_.size());
   for (const auto& [connection_id, socket] : sockets_) {
-    if (socket->is_established) {
-      sockets.push_back(socket);
-    }
+    sockets.push_back(socket);
   }
+  std::ranges::sort(sockets, {}, &Socket::connection_id);
   return sockets;
 }
 

@@ -2,9 +2,10 @@
 // poll and flush. Other processes run only between steps.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 #include <vector>
 
@@ -63,6 +64,7 @@ class Process : public Runtime {
   // For Network.
   void notify_readable(std::shared_ptr<Socket> socket);
   void notify_writable(ConnectionId connection_id);
+  // Ordered by connection id.
   [[nodiscard]] std::vector<std::shared_ptr<Socket>> list_sockets() const;
 
  private:
@@ -96,7 +98,7 @@ class Process : public Runtime {
   std::vector<std::function<void()>> tasks_;
   ConnectionHandler* accept_handler_ = nullptr;
   ConnectionId last_connection_id_{};
-  std::map<ConnectionId, std::shared_ptr<Socket>> sockets_;
+  absl::flat_hash_map<ConnectionId, std::shared_ptr<Socket>> sockets_;
   std::vector<std::shared_ptr<Socket>> readable_sockets_;
   std::vector<ConnectionId> flushable_connection_ids_;
   std::vector<BorrowedPayload> borrowed_payloads_;
