@@ -1,0 +1,68 @@
+// The scenarios of ramvol-fleet-sim on a small fleet. Each checks its own counts.
+#include <gmock/gmock.h>
+
+#include "sim/fleet/fleet_scenarios.h"
+
+namespace ramvol::sim {
+namespace {
+
+using Figures = std::map<std::string, double>;
+
+constexpr FleetOptions kSmallFleet{.node_count = 30,
+                                   .rack_count = 15,
+                                   .volume_count = 100,
+                                   .volume_bytes = 16 * kMiB,
+                                   .fill_share = 0.7};
+
+Figures run_scenario(const std::string& name, const FleetOptions& options = kSmallFleet) {
+  const FleetReport report = run_fleet_scenario(name, options);
+  EXPECT_THAT(report.failures, testing::IsEmpty());
+  return report.figures;
+}
+
+TEST(Fleet, UpgradesEveryDaemonUnderLoad) {
+  EXPECT_GT(run_scenario("upgrade-1min").at("affected_operation_count"), 1000);
+}
+
+TEST(Fleet, ReplacesAPausedRootLeader) {
+  EXPECT_GE(run_scenario("pause-root").at("root_election_count"), 1);
+}
+
+TEST(Fleet, KeepsItsAttachmentsWhileFivePercentOfTheDaemonsPause) {
+  EXPECT_GT(run_scenario("pause-5-percent").at("affected_election_count"), 0);
+}
+
+TEST(Fleet, RefusesTheStaleWritesOfAWriterThatPausedWithItsDaemon) {
+  const Figures figures = run_scenario("pause-both");
+  EXPECT_GE(figures.at("takeover_count"), 3);
+  EXPECT_EQ(figures.at("stale_write_refused_count"), figures.at("takeover_count"));
+}
+
+TEST(Fleet, RebuildsARackAtEightyFivePercentAndSendsEachByteOnce) {
+  FleetOptions options = kSmallFleet;
+  options.rack_count = 20;
+  options.node_count = 40;
+  options.volume_count = 400;
+  options.fill_share = 0.85;
+  const Figures figures = run_scenario("lose-rack", options);
+  EXPECT_EQ(figures.at("affected_rebuild_count"), figures.at("affected_volume_count"));
+  const double volume_gb = static_cast<double>(options.volume_bytes) / 1e9;
+  EXPECT_NEAR(figures.at("rebuild_gb") / figures.at("affected_rebuild_count"), volume_gb,
+              volume_gb / 50);
+}
+
+TEST(Fleet, HasTheSameLoadPerNodeAtThreeTimesTheSize) {
+  FleetOptions options = kSmallFleet;
+  options.control_tuning.cell_size = 10;
+  const Figures small = run_scenario("steady", options);
+  options.node_count *= 3;
+  options.volume_count *= 3;
+  const Figures large = run_scenario("steady", options);
+  for (const char* name : {"sent_frames_per_node_second", "root_received_frames_per_node_second",
+                           "root_log_entries_per_node_second"}) {
+    EXPECT_LE(large.at(name), small.at(name) * 1.25) << name;
+  }
+}
+
+}  // namespace
+}  // namespace ramvol::sim
