@@ -26,8 +26,19 @@ down, not as a crash loop.
 stream. A response to `list_nodes` must fit one frame at 2,000 nodes, so the variant with counters leaves
 out `daemon_path`.
 
-**No latency histogram.** The leader sees only append to apply, without the queueing and the retries
-that a job notices, and ten buckets per node would add 70% to the series. Its cost was not measured.
+**The latency histogram** was left out at first, because the leader sees neither the client's queue nor
+its retries. But without it nothing shows a slow follower or link before jobs fail.
+
+| Option | Result |
+|---|---|
+| Two clock reads for each write | Not built. The log entry already has the time of its append. |
+| Timing one write of a volume at a time | Not built. It undercounts bursts, and its count would differ from `writes_total`. |
+| One clock read at the response, and one more only for a write that waits for the log | Chosen. 34 to 36 ns for the read and the bucket, in a loop of its own with random latencies. |
+| One histogram for the cluster | Not built. The sum would fall at each daemon restart, which Prometheus takes for a reset of all of it. |
+
+A node goes from 17 to 29 series; the figures for 800 nodes above predate that. Trailing empty buckets
+are not sent, so the heartbeat of a node that never led a write is unchanged. The histogram adds at most
+about 90 bytes to a node's summary of at most about 390 (calculated), and 2,000 nodes may take 524 each.
 
 **promtool** comes in Debian's `prometheus` package, whose installation starts a server. So `make test`
 only unpacks it.

@@ -4,8 +4,10 @@
 #include <fmt/format.h>
 
 #include <functional>
+#include <span>
 
 #include "root/state_names.h"
+#include "volume/counters.h"
 
 namespace ramvol {
 namespace {
@@ -22,13 +24,31 @@ class MetricWriter {
  public:
   // A name that ends with _total is that of a counter, and any other that of a gauge.
   void start_metric(std::string_view name, std::string_view help) {
-    name_ = fmt::format("ramvol_{}", name);
-    text += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help,
-                        name.ends_with("_total") ? "counter" : "gauge");
+    start_metric(name, help, name.ends_with("_total") ? "counter" : "gauge");
   }
 
-  void add_sample(const std::string& labels, std::uint64_t value) {
-    text += fmt::format("{}{{{}}} {}\n", name_, labels, value);
+  void start_metric(std::string_view name, std::string_view help, std::string_view type) {
+    name_ = fmt::format("ramvol_{}", name);
+    text += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help, type);
+  }
+
+  void add_sample(const std::string& labels, std::uint64_t value, std::string_view suffix = {}) {
+    text += fmt::format("{}{}{{{}}} {}\n", name_, suffix, labels, value);
+  }
+
+  // `counts` are those of LatencyBuckets, and may lack trailing zeros.
+  void add_histogram(const std::string& labels, std::span<const std::uint64_t> counts,
+                     double sum_seconds) {
+    std::uint64_t total_count = 0;
+    for (std::size_t index = 0; index <= kLatencyBucketBounds.size(); ++index) {
+      total_count += index < counts.size() ? counts[index] : 0;
+      const std::string bound = index < kLatencyBucketBounds.size()
+                                    ? fmt::to_string(to_seconds(kLatencyBucketBounds[index]))
+                                    : "+Inf";
+      add_sample(labels + "," + format_label("le", bound), total_count, "_bucket");
+    }
+    text += fmt::format("{}_sum{{{}}} {}\n", name_, labels, sum_seconds);
+    add_sample(labels, total_count, "_count");
   }
 
   void add_gauge(std::string_view name, std::string_view help, std::uint64_t value) {
@@ -133,6 +153,16 @@ void add_node_counters(MetricWriter& writer, const std::vector<NodeSummary>& nod
              &NodeCounters::corrupt_page_count);
   add_metric("node_repaired_pages_total", "Pages repaired from a peer.",
              &NodeCounters::repaired_page_count);
+  writer.start_metric("node_write_latency_seconds",
+                      "From a write's arrival at the leader to its acknowledgement.", "histogram");
+  for (const NodeSummary& node : nodes) {
+    if (node.has_counters()) {
+      const auto& counts = node.counters().write_latency_counts();
+      writer.add_histogram(format_label("node", node.name()),
+                           {counts.data(), static_cast<std::size_t>(counts.size())},
+                           node.counters().write_latency_sum_seconds());
+    }
+  }
 }
 
 }  // namespace

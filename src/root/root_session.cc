@@ -24,6 +24,12 @@ control::NodeCounters encode_counters(const DataPlaneCounters& counters) {
   message.set_copied_bytes(counters.copied_bytes);
   message.set_corrupt_page_count(counters.corrupt_page_count);
   message.set_repaired_page_count(counters.repaired_page_count);
+  std::span<const std::uint64_t> counts = counters.write_latency.counts;
+  while (!counts.empty() && counts.back() == 0) {
+    counts = counts.first(counts.size() - 1);
+  }
+  message.mutable_write_latency_counts()->Add(counts.begin(), counts.end());
+  message.set_write_latency_sum_seconds(counters.write_latency.sum.count());
   return message;
 }
 

@@ -102,6 +102,7 @@ bool Proposer::queue_write(const Proposal& proposal) {
   Proposal stored_proposal = proposal;
   stored_proposal.body = {storage.get(), body_bytes};
   stored_proposal.payload = {storage.get() + body_bytes, proposal.payload.size()};
+  stored_proposal.queue_time = context_.raft.runtime.get_time();
   waiting_writes_.push_back({stored_proposal, std::move(storage)});
   context_.add_waiting_bytes(waiting_bytes_, get_heap_bytes(proposal));
   context_.waiting_write_bytes[proposal.requester.connection_id] += get_heap_bytes(proposal);
@@ -182,7 +183,8 @@ bool Proposer::append_proposal(Proposal proposal) {
     header.argument = get_aged_renewal_index();
   }
   appended_requests_.push_back({leader.append_entry(header, proposal.body, proposal.payload),
-                                proposal.requester, proposal.payload.size(), writer_replica_id});
+                                proposal.requester, proposal.payload.size(), proposal.queue_time,
+                                writer_replica_id});
   return true;
 }
 
@@ -197,6 +199,8 @@ void Proposer::handle_applied_entry(LogIndex index, const LogEntry& entry, Verdi
   if (entry.header.kind == EntryKind::kWrite && verdict == Verdict::kOk) {
     ++context_.counters.write_count;
     context_.counters.write_bytes += request.payload_bytes;
+    context_.counters.write_latency.add_sample(context_.raft.runtime.get_time() -
+                                               std::min(request.queue_time, entry.local_time));
   }
   // A repeated grant leaves renewal_index unchanged, so an attachment causes at most one transfer.
   if (request.writer_replica_id != kNoReplica && store_.get_volume_state().renewal_index == index) {

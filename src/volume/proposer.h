@@ -18,6 +18,7 @@ struct Proposal {
   EntryHeader header;
   Bytes body;
   Bytes payload;
+  Time queue_time = kNever;  // Set by the proposer when a write has to wait for the log.
 };
 
 class Proposer {
@@ -50,6 +51,7 @@ class Proposer {
     LogIndex index;
     Requester requester;
     std::size_t payload_bytes;
+    Time queue_time;
     ReplicaId writer_replica_id;  // Of a grant: the voter on the machine of the writer, if any.
   };
 

@@ -7,9 +7,12 @@ import os
 import re
 import shutil
 import socket
+import time
 
 import pytest
 
+from harness.front_ends import export_volume
+from harness.processes import pause_processes
 from harness.programs import BUILD_DIRECTORY, RAMVOLD, REPOSITORY_DIRECTORY, run_command
 from harness.waiting import wait_until
 
@@ -35,7 +38,7 @@ class Monitor:
 
     def get_metrics(self):
         lines = self.send_request("/metrics")[1].splitlines()
-        return {line.split()[0]: int(line.split()[1]) for line in lines if line[0] != "#"}
+        return {line.split()[0]: float(line.split()[1]) for line in lines if line[0] != "#"}
 
     def wait_for_metric(self, series, expected_value):
         def has_value():
@@ -78,8 +81,37 @@ def test_metrics_follow_the_cluster_and_name_no_volume(cluster):
     assert "private-name" not in text
     exported_names = set(re.findall(r"# TYPE (\w+)", text))
     manual = (REPOSITORY_DIRECTORY / "docs" / "monitoring.md").read_text()
-    assert set(re.findall(r"ramvol_\w+", manual)) == exported_names
+    assert set(re.findall(r"(ramvol_\w+?)(?:_bucket)?\b", manual)) == exported_names
     assert set(re.findall(r"ramvol_\w+", ALERT_RULES.read_text())) <= exported_names
+
+
+def test_write_latency_histogram_counts_each_write_and_shows_a_slow_one(start_cluster):
+    cluster = start_cluster(3, "256MiB")
+    monitor = Monitor(cluster)
+    cluster.create_volume("v", kind="block")
+    with export_volume(cluster, "v") as export:
+        connection = export.connect_nbd()
+        for _ in range(9):
+            connection.pwrite(b"fast", 0)
+        leader = cluster.get_leader("v")
+        followers = set(cluster.get_replica_nodes("v")) - {leader}
+        with pause_processes([cluster.get_daemon(name) for name in followers]):
+            connection.aio_pwrite(b"slow", 0)
+            time.sleep(0.6)
+        while connection.aio_in_flight():
+            connection.poll(-1)
+    name, label = "ramvol_node_write_latency_seconds", f'node="{leader}"'
+    # The node may also lead the root group, whose writes count too.
+    wait_until(
+        lambda: monitor.get_metrics().get(f"{name}_sum{{{label}}}", 0) > 0.3, "the sum was reported"
+    )
+
+    metrics = monitor.get_metrics()
+    counts = [value for key, value in metrics.items() if key.startswith(f"{name}_bucket{{{label}")]
+    write_count = metrics[f"ramvol_node_writes_total{{{label}}}"]
+    assert counts == sorted(counts) and counts[-1] == write_count >= 10
+    assert metrics[f"{name}_count{{{label}}}"] == write_count
+    assert 0 < metrics[f'{name}_bucket{{{label},le="0.1"}}'] < write_count
 
 
 @needs_promtool
