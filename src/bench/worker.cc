@@ -8,7 +8,6 @@
 namespace ramvol::bench {
 namespace {
 
-constexpr std::size_t kMaxConcurrentRequests = 64;
 constexpr Duration kInterruptCheckInterval = 100ms;
 
 }  // namespace
@@ -21,7 +20,8 @@ Worker::Worker(std::unique_ptr<ClientStack> stack, const Workload& workload,
       generator_(workload, stack_->get_loop().generate_random(), read_clock),
       is_interrupted_(is_interrupted) {}
 
-Result<void> Worker::run_requests(std::size_t request_count, const RequestStarter& start_request) {
+Result<void> Worker::run_requests(std::size_t request_count, const RequestStarter& start_request,
+                                  std::size_t max_in_flight) {
   Result<void> outcome;
   std::size_t started_count = 0;
   std::size_t in_flight_count = 0;
@@ -33,7 +33,7 @@ Result<void> Worker::run_requests(std::size_t request_count, const RequestStarte
     }
   };
   while (true) {
-    while (outcome && started_count < request_count && in_flight_count < kMaxConcurrentRequests) {
+    while (outcome && started_count < request_count && in_flight_count < max_in_flight) {
       ++in_flight_count;
       start_request(started_count++, done);
       stack_->get_loop().request_poll();

@@ -27,8 +27,9 @@ class Worker {
   Worker(std::unique_ptr<ClientStack> stack, const Workload& workload,
          const std::atomic<bool>& is_interrupted);
 
-  // Keeps several requests in flight. After an error it starts no further request.
-  Result<void> run_requests(std::size_t request_count, const RequestStarter& start_request);
+  // After an error it starts no further request.
+  Result<void> run_requests(std::size_t request_count, const RequestStarter& start_request,
+                            std::size_t max_in_flight = 64);
 
   // Returns a target with a new attachment for each of `volumes`, which must have routes.
   Result<std::vector<Target>> attach_volumes(const std::vector<BenchVolume*>& volumes,

@@ -7,6 +7,8 @@
 namespace ramvol::scenario {
 namespace {
 
+constexpr std::size_t kMaxConcurrentChecks = 512;
+
 // Passes an error that describes the disagreement, if there is one, to the callback.
 using VolumeCheck =
     std::function<void(const control::VolumeSummary&, const VolumeRoute&, const Callback<void>&)>;
@@ -16,7 +18,7 @@ AuditResult check_volumes(bench::Worker& worker, std::vector<const control::Volu
   std::erase_if(volumes,
                 [](const auto* volume) { return volume->state() >= control::VOLUME_UNAVAILABLE; });
   AuditResult audit{.checked_count = volumes.size()};
-  std::ignore = worker.run_requests(volumes.size(), [&](std::size_t index, const auto& done) {
+  const auto start_check = [&](std::size_t index, const auto& done) {
     const control::VolumeSummary& volume = *volumes[index];
     const auto record_result = [&](const Result<void>& result) {
       if (!result && result.error().code != ErrorCode::kNotFound) {
@@ -29,7 +31,8 @@ AuditResult check_volumes(bench::Worker& worker, std::vector<const control::Volu
           route ? check_volume(volume, *route, record_result)
                 : record_result(tl::unexpected(route.error()));
         });
-  });
+  };
+  std::ignore = worker.run_requests(volumes.size(), start_check, kMaxConcurrentChecks);
   return audit;
 }
 
@@ -44,6 +47,8 @@ std::vector<Member> get_sorted_members(const Configuration& configuration) {
   std::ranges::sort(members, {}, &Member::replica_id);
   return members;
 }
+
+}  // namespace
 
 Result<void> compare_record(const GroupState& record, const GroupState& group) {
   if (describe_group(record) != describe_group(group)) {
@@ -69,8 +74,6 @@ Result<void> compare_digests(const VerifyResult& result) {
   }
   return {};
 }
-
-}  // namespace
 
 Result<ClusterSnapshot> take_snapshot(bench::Worker& worker) {
   auto status = call_root<control::ClusterStatus>(worker, &RootClient::get_status);

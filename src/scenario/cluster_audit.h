@@ -36,6 +36,10 @@ const control::NodeSummary* find_incarnation(const Nodes& nodes, const control::
 
 bool is_up(const control::NodeSummary& node);
 
+// Each returns an error that describes the difference, if there is one.
+Result<void> compare_record(const GroupState& record, const GroupState& group);
+Result<void> compare_digests(const VerifyResult& result);
+
 // Compares the root's members, leader, Raft term and writer term of each volume with its group's.
 // Skips a volume that was deleted after the snapshot, or that the root reports to have no majority.
 AuditResult compare_records(bench::Worker& worker,

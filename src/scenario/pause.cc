@@ -12,6 +12,7 @@ namespace {
 
 // A node that is absent for a shorter time is only reconnecting, as after a root failover.
 constexpr Duration kMinAbsence = 1s;
+constexpr Duration kDrainTime = 500ms;  // For the operations that were submitted at the old rate.
 
 class PauseScenario {
  public:
@@ -26,6 +27,7 @@ class PauseScenario {
   Result<void> run_phases(Runner& runner) {
     if (options_.renewal_period > 0s) {
       runner.set_write_rate(0);
+      RAMVOL_RETURN_IF_ERROR(runner.wait_for(kDrainTime));
       RAMVOL_RETURN_IF_ERROR(runner.run_phase("renewing", options_.renewal_period));
       runner.set_write_rate(options_.write_rate);
     }

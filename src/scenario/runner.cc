@@ -209,14 +209,13 @@ Result<void> Runner::audit_cluster() {
     RAMVOL_RETURN_IF_ERROR(run_loop_until(bench::read_clock() + kAuditRetryDelay));
   }
   record_overflows(record_.final_state.nodes);
-  std::vector<const control::VolumeSummary*> affected_volumes;
-  for (std::size_t index = 0; index < record_.volume_names.size(); ++index) {
-    const auto volume = record_.final_state.volumes.find(record_.volume_names[index]);
-    if (volume != record_.final_state.volumes.end() && record_.get_impact(index) != Impact::kNone) {
-      affected_volumes.push_back(&volume->second);
+  std::vector<const control::VolumeSummary*> own_volumes;
+  for (const auto& [name, volume] : record_.final_state.volumes) {
+    if (own_names.contains(name) && !options_.benchmark.skips_read_back) {
+      own_volumes.push_back(&volume);
     }
   }
-  record_.replica_audit = compare_replicas(worker_, affected_volumes);
+  record_.replica_audit = compare_replicas(worker_, own_volumes);
   return {};
 }
 

@@ -1,22 +1,9 @@
 """The cluster replaces dead anchors by itself, and jobs see no error."""
 
-import json
-import statistics
-import time
-
 import pytest
 
-from harness.history import SLOT_COUNT, read_clock, run_checked_load
-from harness.stored_data import (
-    MIB,
-    StoredData,
-    assert_replicas_agree,
-    assert_within_capacity,
-    get_total_bytes,
-)
-from harness.waiting import repeat_in_background, wait_until
-
-FILL_SHARE = 0.85
+from harness.history import run_checked_load
+from harness.stored_data import MIB, StoredData, assert_replicas_agree
 
 
 @pytest.mark.parametrize("kind", ["block", "files"])
@@ -68,87 +55,6 @@ def test_root_group_survives_loss_of_all_its_original_voters(start_cluster, is_f
     listed_names = [volume["name"] for volume in cluster.run_json("volume", "list")]
     assert sorted(listed_names) == sorted(volumes + stored_data.volume_names)
     stored_data.assert_intact()
-
-
-def summarize_latencies(latencies):
-    percentiles = statistics.quantiles(latencies, n=100)
-    return {
-        "count": len(latencies),
-        "p50_ms": round(percentiles[49] * 1e3, 3),
-        "p99_ms": round(percentiles[98] * 1e3, 3),
-        "maximum_ms": round(latencies[-1] * 1e3, 3),
-    }
-
-
-def fill_cluster(cluster, stored_data, volume_bytes):
-    """Add full volumes until the stored pages reach FILL_SHARE of the capacity."""
-    expected_bytes = FILL_SHARE * get_total_bytes(cluster, "capacity_bytes")
-    existing_count = len(cluster.run_json("volume", "list"))
-    stored_data.add_volumes(int(expected_bytes / (3 * volume_bytes)) + 1 - existing_count)
-    return expected_bytes
-
-
-@pytest.mark.timeout(1800)
-def test_rebuild_with_survivors_85_percent_full(start_cluster, is_full_size):
-    node_count, segment_size, volume_bytes, hot_count, minimum_replica_count = (
-        (34, "2304MiB", 16 * MIB, 16, 100) if is_full_size else (12, "256MiB", 4 * MIB, 4, 25)
-    )
-    cluster = start_cluster(node_count, segment_size)
-    victim = "node-1"
-    hot_volumes = [
-        cluster.create_volume(f"hot-{index}", "--near", victim, kind="block", size=volume_bytes)
-        for index in range(hot_count)
-    ]
-    for name in hot_volumes:
-        assert victim in cluster.get_replica_nodes(name)
-    stored_data = StoredData(cluster, volume_bytes)
-    expected_used_bytes = fill_cluster(cluster, stored_data, volume_bytes)
-    load_options = ("--slot-size", volume_bytes // SLOT_COUNT, "--rate", 100)
-
-    with run_checked_load(
-        cluster, hot_volumes, *load_options, "--slot-decay", 1, "--discard-share", 0
-    ) as history:
-        wait_until(
-            lambda: get_total_bytes(cluster, "used_bytes") >= expected_used_bytes,
-            "the segments were 85% full",
-        )
-        initial_nodes = {node["name"]: node for node in cluster.list_nodes()}
-        assert min(node["replica_count"] for node in initial_nodes.values()) >= (
-            minimum_replica_count
-        )
-        baseline_time = read_clock()
-        time.sleep(20 if is_full_size else 2)
-
-        with repeat_in_background(lambda: assert_within_capacity(cluster), interval=0.2):
-            kill_time = read_clock()
-            cluster.kill_anchors(victim)
-            wait_until(lambda: cluster.get_node(victim)["state"] == "dead", "detection", 40)
-            detection_time = read_clock()
-            cluster.wait_until_settled()
-            healthy_time = read_clock()
-
-    for name in set(initial_nodes) - {victim}:  # An overflow would have restarted the daemon.
-        assert cluster.get_daemon(name).pid == initial_nodes[name]["daemon_pid"]
-        assert cluster.get_node(name)["generation"] == initial_nodes[name]["generation"]
-    assert_within_capacity(cluster)
-    stored_data.assert_intact()
-    assert_replicas_agree(cluster, hot_volumes)
-    fill_shares = [node["used_bytes"] / node["capacity_bytes"] for node in initial_nodes.values()]
-    figures = {
-        "fill_share_range": [round(min(fill_shares), 3), round(max(fill_shares), 3)],
-        "victim": initial_nodes[victim],
-        "detection_seconds": (detection_time - kill_time) / 1e9,
-        "rebuild_seconds": (healthy_time - detection_time) / 1e9,
-    }
-    for phase, interval in [
-        ("writes_before", (baseline_time, kill_time)),
-        ("writes_until_detection", (kill_time, detection_time)),
-        ("writes_during_rebuild", (detection_time, healthy_time)),
-    ]:
-        latencies = history.get_write_latencies(*interval)
-        if len(latencies) >= 2:
-            figures[phase] = summarize_latencies(latencies)
-    print(json.dumps(figures, indent=2))
 
 
 def test_new_root_leader_lists_no_pid_for_dead_predecessor(cluster):

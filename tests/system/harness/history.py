@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 import itertools
 import json
-import struct
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -16,8 +15,7 @@ from harness.front_ends import FrontEnd, export_volume, mount_volume, run_front_
 from harness.programs import HISTORY_CHECKER, HISTORY_RECORDER, format_result, run_command
 
 SLOT_COUNT = 64  # The recorder uses the first SLOT_COUNT * slot_size bytes of a block volume.
-RECORD_PREFIX_FORMAT = "qq45xB2x"  # invoke_time, completion_time and kind of a history::Record.
-WRITE_KIND = 2
+WRITE_KIND = 2  # The kind of a history::Record.
 
 
 def read_clock() -> int:
@@ -97,17 +95,6 @@ class History:
         (self.directory / "report.json").write_bytes(result.stdout)
         assert result.returncode == 0, f"{self.directory}: {result.stdout.decode()}"
         return dict(json.loads(result.stdout))
-
-    def get_write_latencies(self, start_time: int, end_time: int) -> list[float]:
-        """Return the sorted durations, in seconds, of the writes invoked in the interval."""
-        return sorted(
-            (completion_time - invoke_time) / 1e9
-            for path in self.directory.glob("*/*.history")
-            for invoke_time, completion_time, kind in struct.iter_unpack(
-                RECORD_PREFIX_FORMAT, path.read_bytes()
-            )
-            if kind == WRITE_KIND and start_time <= invoke_time < end_time
-        )
 
 
 @contextlib.contextmanager
