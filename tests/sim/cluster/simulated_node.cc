@@ -123,6 +123,13 @@ void SimulatedNode::replace_anchor() {
   start_daemon();
 }
 
+// The new daemon opens the segment only in its first step.
+void SimulatedNode::restore_anchor(Incarnation incarnation, Bytes content) {
+  replace_anchor();
+  info_.incarnation = incarnation;
+  std::ranges::copy(content, get_segment().begin());
+}
+
 std::optional<ReplicaStatus> SimulatedNode::get_status(VolumeId volume_id) const {
   return get_data_plane() == nullptr ? std::nullopt : get_data_plane()->get_status(volume_id);
 }

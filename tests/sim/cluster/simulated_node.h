@@ -57,6 +57,8 @@ class SimulatedNode : public Host {
   void kill_anchor(AnchorLoss loss = AnchorLoss::kKill);
   // Starts a new incarnation at the same address, after killing the anchor if it lives.
   void replace_anchor();
+  // The same, but the anchor has `incarnation` and its segment starts with `content`.
+  void restore_anchor(Incarnation incarnation, Bytes content);
 
   [[nodiscard]] bool has_anchor() const { return segment_.has_value(); }
   [[nodiscard]] const Incarnation& get_incarnation() const { return info_.incarnation; }

@@ -28,6 +28,8 @@ class MemoryVolume {
   void overwrite_bytes(std::uint64_t stream_id, std::uint64_t offset,
                        std::span<const std::byte> data);
 
+  // Maps each stream id and page number to its page.
+  [[nodiscard]] const auto& get_pages() const { return pages_; }
   [[nodiscard]] std::size_t get_page_count() const { return pages_.size(); }
   [[nodiscard]] std::uint64_t get_log_index() const { return log_index_; }
 
