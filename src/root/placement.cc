@@ -51,7 +51,9 @@ std::vector<Node*> choose_in_scope(std::span<Node* const> scope, const Placement
   const auto get_rank = [&](const Node* node) {
     const std::uint64_t tie_breaker =
         (node->incarnation.low ^ request.random_seed) * 0x9e3779b97f4a7c15;
-    return std::tuple(node != request.near_node, count_nodes_in_domain(members, *node),
+    // The target with the most copies decides how long a rebuild takes.
+    const std::uint32_t copy_count = request.kept_nodes.empty() ? 0 : node->copy_count;
+    return std::tuple(node != request.near_node, count_nodes_in_domain(members, *node), copy_count,
                       get_reserved_share(*node), tie_breaker);
   };
   for (std::size_t count = 0; count < request.node_count; ++count) {

@@ -45,7 +45,8 @@ struct Placement {
 };
 
 // Chooses the least reserved nodes in distinct failure domains: within one cell if possible, and
-// from the whole fleet otherwise. Takes time in proportion to one cell unless that cell is full.
+// from the whole fleet otherwise. For a rebuild, the nodes with the fewest copies in progress come
+// first. Takes time in proportion to one cell unless that cell is full.
 Placement choose_nodes(const Topology& topology, const PlacementRequest& request);
 
 std::uint64_t get_limit_bytes(const Node& node, SpaceLimit space_limit);

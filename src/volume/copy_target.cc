@@ -9,12 +9,21 @@
 
 namespace ramvol {
 
+// Only the configuration that the first chunk brought is certain to have the leader's address.
+const Member& CopyTarget::get_source(const Follower& follower) const {
+  const Member* leader =
+      selector_.is_leader_selected()
+          ? store_.copy_state->pending_configuration.find_member(follower.get_leader().replica_id)
+          : nullptr;
+  return leader != nullptr ? *leader : *follower.get_copy_source();
+}
+
 const Member* CopyTarget::find_source_to_ask() const {
   const Follower* follower = raft_.get_follower();
   if (!store_.is_copying() || follower == nullptr || !follower->get_copy_source()) {
     return nullptr;
   }
-  const Member& source = *follower->get_copy_source();
+  const Member& source = get_source(*follower);
   // On a slow link the chunk may be on its way, and a new request would discard it.
   const bool is_chunk_arriving = request_id_ != 0 && retry_time_ != Duration::zero() &&
                                  context_.copy_links.is_transferring(source_node_);
@@ -45,6 +54,12 @@ void CopyTarget::send_request() {
     return;
   }
   RaftContext& raft_context = context_.raft;
+  const Time now = raft_context.runtime.get_time();
+  if (request_id_ != 0 && retry_time_ != Duration::zero()) {
+    selector_.record_failure(now - request_time_);
+    source = &get_source(*raft_.get_follower());
+  }
+  request_time_ = now;
   source_node_ = source->incarnation;
   retry_time_ = raft_context.get_running_time() + 2 * raft_context.tuning.election_timeout;
   request_id_ = raft_context.get_generation_base() + ++context_.copy_request_count;
@@ -71,12 +86,15 @@ void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
   }
   request_id_ = 0;
   retry_time_ = context_.raft.get_running_time() + context_.raft.tuning.tick_interval;
+  const Duration latency = context_.raft.runtime.get_time() - request_time_;
   const VolumeState& source_state = chunk.snapshot.state;
   if (chunk.response.is_refused != 0 ||
       source_state.applied_index < store_.copy_state->floor_index) {
     mark_rare_branch("volume.copy_refused");
+    selector_.record_failure(latency);
     return;
   }
+  selector_.record_chunk(latency);
   // With the source's term, this replica follows only leaders that hold the entry at the new floor.
   raft_.observe_peer(chunk.response.term, chunk.response.group_time);
   store_.copy_state.update([&](CopyState& copy) {

@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "raft/raft_node.h"
+#include "volume/copy_source_selector.h"
 #include "volume/volume_context.h"
 #include "wire/copy_chunk.h"
 
@@ -36,6 +37,7 @@ class CopyTarget {
   [[nodiscard]] PageKey get_first_key() const {
     return sweep_key_.value_or(store_.copy_state->next_key);
   }
+  [[nodiscard]] const Member& get_source(const Follower& follower) const;
   // Returns null unless a request is due.
   [[nodiscard]] const Member* find_source_to_ask() const;
   [[nodiscard]] bool is_urgent() const;
@@ -50,7 +52,9 @@ class CopyTarget {
   std::uint64_t request_id_ = 0;      // The outstanding request, or 0.
   std::optional<PageKey> sweep_key_;  // Where the running sweep continues.
   bool is_waiting_ = false;           // In waiting_copy_targets.
+  CopySourceSelector selector_;
   Incarnation source_node_;
+  Time request_time_{};
   Duration retry_time_{};  // In running time.
 };
 

@@ -129,16 +129,17 @@ void run_mass_pause(Fleet& fleet) {
   run_pause(fleet, nodes);
 }
 
-void report_copied_bytes(Fleet& fleet) {
+void report_copied_bytes(FleetReport& report, const std::string& role,
+                         const UnstoredPages::BytesByHost& bytes_by_host) {
   std::uint64_t total_bytes = 0;
   std::uint64_t max_bytes = 0;
-  for (const auto& [source, sent_bytes] : fleet.unstored_pages.get_sent_bytes()) {
-    total_bytes += sent_bytes;
-    max_bytes = std::max(max_bytes, sent_bytes);
+  for (const auto& [host, copied_bytes] : bytes_by_host) {
+    total_bytes += copied_bytes;
+    max_bytes = std::max(max_bytes, copied_bytes);
   }
-  fleet.report.set_figure("rebuild_gb", static_cast<double>(total_bytes) / 1e9);
-  fleet.report.set_figure("rebuild_busiest_source_gb", static_cast<double>(max_bytes) / 1e9);
-  fleet.report.set_figure("rebuild_source_count", fleet.unstored_pages.get_sent_bytes().size());
+  report.set_figure("rebuild_gb", static_cast<double>(total_bytes) / 1e9);
+  report.set_figure("rebuild_busiest_" + role + "_gb", static_cast<double>(max_bytes) / 1e9);
+  report.set_figure("rebuild_" + role + "_count", bytes_by_host.size());
 }
 
 void run_loss(Fleet& fleet, const Nodes& nodes, AnchorLoss loss) {
@@ -176,7 +177,8 @@ void run_loss(Fleet& fleet, const Nodes& nodes, AnchorLoss loss) {
                     results.compute_latency_ms(0.99, failover_end, rebuild_start));
   report.set_figure("affected_p99_ms_during_rebuild",
                     results.compute_latency_ms(0.99, rebuild_start));
-  report_copied_bytes(fleet);
+  report_copied_bytes(report, "source", fleet.unstored_pages.sent_bytes);
+  report_copied_bytes(report, "target", fleet.unstored_pages.received_bytes);
   fleet.finish_scenario();
 }
 

@@ -12,7 +12,8 @@ void UnstoredPages::edit_packet(const Host& source, const Host& destination, Pac
     }
   } else if (packet.frame_type == FrameType::kCopyResponse) {
     edit_response(destination, packet);
-    sent_bytes_[&source] += packet.unstored_bytes;
+    sent_bytes[&source] += packet.unstored_bytes;
+    received_bytes[&destination] += packet.unstored_bytes;
   }
 }
 

@@ -21,17 +21,15 @@ class UnstoredPages {
   // A PacketEditor.
   void edit_packet(const Host& source, const Host& destination, Packet& packet);
 
-  // Returns the unstored bytes that each host has sent.
-  [[nodiscard]] const std::map<const Host*, std::uint64_t>& get_sent_bytes() const {
-    return sent_bytes_;
-  }
+  using BytesByHost = std::map<const Host*, std::uint64_t>;
+  BytesByHost sent_bytes;  // Both count only unstored bytes.
+  BytesByHost received_bytes;
 
  private:
   void edit_response(const Host& target, Packet& packet);
 
   std::uint64_t chunk_page_count_;
   std::map<std::pair<const Host*, std::uint64_t>, PageKey> first_keys_;  // By target and request.
-  std::map<const Host*, std::uint64_t> sent_bytes_;
 };
 
 }  // namespace ramvol::sim

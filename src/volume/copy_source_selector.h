@@ -1,0 +1,63 @@
+// Chooses whether a copy target asks the source that the leader has named, or the leader itself.
+//
+// After a node's loss, some survivors are the named source of twice as many copies as the average,
+// and would decide how long the rebuild takes. So a target fetches batches of chunks, each from the
+// source whose latest batch took less time. The other's time decays, so that it is tried again.
+#pragma once
+
+#include "base/coverage.h"
+#include "base/time.h"
+
+namespace ramvol {
+
+class CopySourceSelector {
+ public:
+  static constexpr int kBatchChunkCount = 32;
+
+  // False during the first batch, so a small copy never involves the leader.
+  [[nodiscard]] bool is_leader_selected() const { return is_leader_selected_; }
+
+  // `latency` is the time from the request to the chunk.
+  void record_chunk(Duration latency) {
+    running_time_ += latency;
+    if (++chunk_count_ < kBatchChunkCount) {
+      return;
+    }
+    other_time_ -= other_time_ / kDecayDivisor;
+    if (other_time_ < running_time_) {
+      switch_source();
+    }
+    start_batch();
+  }
+
+  // For a refusal or a timeout. Only the named source is asked repeatedly: a follower refuses until
+  // it has applied as much as the leader had.
+  void record_failure(Duration latency) {
+    running_time_ += latency;
+    if (is_leader_selected_) {
+      switch_source();
+      start_batch();
+    }
+  }
+
+ private:
+  static constexpr int kDecayDivisor = 16;
+
+  void switch_source() {
+    mark_rare_branch("volume.switch_copy_source");
+    is_leader_selected_ = !is_leader_selected_;
+    other_time_ = running_time_;
+  }
+
+  void start_batch() {
+    running_time_ = {};
+    chunk_count_ = 0;
+  }
+
+  bool is_leader_selected_ = false;
+  int chunk_count_ = 0;
+  Duration running_time_{};  // Of the chunks of this batch.
+  Duration other_time_{};    // Of the latest batch of the source that is not selected.
+};
+
+}  // namespace ramvol
