@@ -22,9 +22,14 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
       network_(scheduler_, random_.create_child(), options.network) {
   network_.set_frame_observer(std::bind_front(&ReplicaChecker::check_frame, &replica_checker_));
   while (nodes_.size() < options_.node_count) {
-    add_node();
+    SimulatedNode& node = add_node();
+    if (options_.max_start_delay > 0s) {
+      node.pause_host();
+      scheduler_.schedule_after(Duration(random_.draw_integer(0, options_.max_start_delay.count())),
+                                [&node] { node.resume_host(); });
+    }
   }
-  advance_time(1ms);
+  advance_time(options_.max_start_delay + 1ms);
   if (options_.has_root) {
     init_cluster();
   }

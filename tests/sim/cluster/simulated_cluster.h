@@ -38,6 +38,8 @@ struct ClusterOptions {
   std::size_t failure_domain_count = 0;  // Node i is in domain i modulo this. 0: one for each node.
   NetworkOptions network;
   Duration restart_delay = 5ms;
+  // Daemons that start together keep their timers in phase, which real ones never do.
+  Duration max_start_delay{};
   // Each host's clock rate is drawn from 1 +- this. Above kMaxAccurateClockRateError, the checks
   // that depend on clocks are skipped.
   double max_clock_rate_error = 0;

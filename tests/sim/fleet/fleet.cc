@@ -32,6 +32,7 @@ ClusterOptions make_cluster_options(const FleetOptions& options) {
                       .host_bytes_per_second = options.link_bytes_per_second,
                       .coalescing_time = 10us},
           .restart_delay = kRestartDelay,
+          .max_start_delay = 1s,
           .checks_every_step = false};
 }
 
