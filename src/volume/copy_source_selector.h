@@ -34,10 +34,8 @@ class CopySourceSelector {
   // it has applied as much as the leader had.
   void record_failure(Duration latency) {
     running_time_ += latency;
-    if (is_leader_selected_) {
-      switch_source();
-      start_batch();
-    }
+    switch_source();
+    start_batch();
   }
 
  private:
