@@ -34,8 +34,10 @@ class CopySourceSelector {
   // it has applied as much as the leader had.
   void record_failure(Duration latency) {
     running_time_ += latency;
-    switch_source();
-    start_batch();
+    if (is_leader_selected_) {
+      switch_source();
+      start_batch();
+    }
   }
 
  private:
