@@ -114,6 +114,17 @@ TEST_F(PlacementTest, AFullFleetIsLevelAndCanRebuildANodeWithinItsCell) {
   EXPECT_GE(targets.size(), 30);
 }
 
+TEST_F(PlacementTest, AnEmptyNodeGetsNoMoreCopiesAtOnceThanTheOthers) {
+  add_nodes(12, 12);
+  for (Node& node : nodes) {
+    node.reserved_bytes = &node == &nodes.back() ? 0 : 200 * kGiB;
+  }
+  for (int count = 0; count < 30; ++count) {
+    ++place({.node_count = 1, .kept_nodes = {&nodes[0], &nodes[1]}}).nodes.at(0)->copy_count;
+  }
+  EXPECT_EQ(nodes.back().copy_count, 3);
+}
+
 TEST_F(PlacementTest, NewVolumesStopAtNinetyPercentAndRebuildsAtTheCapacity) {
   add_nodes(3, 3);
   while (!place().nodes.empty()) {

@@ -1,0 +1,44 @@
+#include "volume/copy_source_selector.h"
+
+#include <gtest/gtest.h>
+
+namespace ramvol {
+namespace {
+
+// Returns how many of 100 batches come from the leader.
+int count_leader_batches(CopySourceSelector& selector, Duration named_latency,
+                         Duration leader_latency) {
+  int leader_count = 0;
+  for (int index = 0; index < 100 * CopySourceSelector::kBatchChunkCount; ++index) {
+    leader_count += selector.is_leader_selected() ? 1 : 0;
+    selector.record_chunk(selector.is_leader_selected() ? leader_latency : named_latency);
+  }
+  return leader_count / CopySourceSelector::kBatchChunkCount;
+}
+
+TEST(CopySourceSelector, FollowsTheFasterSourceWhenTheLoadChanges) {
+  CopySourceSelector selector;
+  EXPECT_FALSE(selector.is_leader_selected());
+  EXPECT_LE(count_leader_batches(selector, 1ms, 4ms), 6);
+  EXPECT_GE(count_leader_batches(selector, 4ms, 1ms), 90);
+  EXPECT_LE(count_leader_batches(selector, 1ms, 4ms), 6);
+}
+
+TEST(CopySourceSelector, AvoidsALeaderThatTimedOut) {
+  CopySourceSelector selector;
+  while (!selector.is_leader_selected()) {
+    selector.record_chunk(1ms);
+  }
+  selector.record_failure(20s);
+  EXPECT_FALSE(selector.is_leader_selected());
+  EXPECT_EQ(count_leader_batches(selector, 1ms, 1ms), 0);
+}
+
+TEST(CopySourceSelector, KeepsAskingANamedSourceThatRefuses) {
+  CopySourceSelector selector;
+  selector.record_failure(1ms);
+  EXPECT_FALSE(selector.is_leader_selected());
+}
+
+}  // namespace
+}  // namespace ramvol
