@@ -54,6 +54,8 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     add("--seconds", type=parse_count, help="measured period of each load (default: 2)")
     add("--files", type=parse_count, help="files in the source tree (default: 10000)")
     add("--flat", action="store_true", help="put half of the files in one directory")
+    add("--round-trip-us", type=parse_count, default=0,
+        help="in S1 to S3, put ramvol's nodes this far apart (default: loopback)")
     add("--resident-mib", type=parse_count, help="data on each node in R1 (default: 1024)")
     add("--with", dest="optional_peers", type=lambda text: parse_names(text, OPTIONAL_PEERS),
         default=frozenset(), help="slow peers to add: ceph, glusterfs")
@@ -76,6 +78,7 @@ def create_settings(arguments: argparse.Namespace) -> Settings:
         seconds=arguments.seconds or (1 if is_quick else 2),
         file_count=arguments.files or (1000 if is_quick else 10000),
         is_flat=arguments.flat,
+        round_trip_us=arguments.round_trip_us,
         working_set_mib=128 if is_quick else 1024,
         resident_mib=arguments.resident_mib or (128 if is_quick else 1024),
         has_peers=not arguments.no_peers,

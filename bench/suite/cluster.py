@@ -3,10 +3,9 @@
 import contextlib
 import itertools
 import json
-from pathlib import Path
 from typing import Any
 
-from suite.environment import Settings, create_directory, run_command, start_mount
+from suite.environment import Mount, Settings, create_directory, run_command, start_mount
 
 
 class Cluster:
@@ -14,10 +13,13 @@ class Cluster:
         """Start the cluster. It stops when `stack` closes."""
         self._program = settings.get_program("bin/ramvol")
         self._volume_numbers = itertools.count()
-        directory = create_directory(stack)
-        self._config_path = directory / "client.toml"
+        self._config_path = create_directory(stack) / "client.toml"
+        self._start_nodes(settings, stack, node_count)
+
+    def _start_nodes(self, settings: Settings, stack: contextlib.ExitStack, count: int) -> None:
+        directory = self._config_path.parent
         # Segments are sparse, so only stored pages take memory.
-        run_command(self._program, "cluster", "up", "--dir", directory, "--nodes", node_count,
+        run_command(self._program, "cluster", "up", "--dir", directory, "--nodes", count,
                     "--segment-size", "64GiB")
         stack.callback(run_command, self._program, "cluster", "down", "--dir", directory)
 
@@ -38,5 +40,5 @@ class Cluster:
         self.run_ramvol("volume", "create", name, "--kind", kind, "--size", f"{size_mib}MiB")
         return name
 
-    def mount_volume(self, stack: contextlib.ExitStack, name: str, *options: str) -> Path:
+    def mount_volume(self, stack: contextlib.ExitStack, name: str, *options: str) -> Mount:
         return start_mount(stack, *self.build_command("mount", *options, name))

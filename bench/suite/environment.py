@@ -32,6 +32,7 @@ class Settings:
     seconds: int
     file_count: int
     is_flat: bool
+    round_trip_us: int
     working_set_mib: int
     resident_mib: int
     has_peers: bool
@@ -42,6 +43,16 @@ class Settings:
         if not path.exists():
             raise BenchmarkError(f"{path} does not exist; run `make bench-programs`")
         return path
+
+
+@dataclass(frozen=True)
+class Mount:
+    path: Path
+    pid: int
+
+    def get_peak_memory_mib(self) -> float:
+        status = Path(f"/proc/{self.pid}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) / 1024
 
 
 def report_progress(message: str) -> None:
@@ -136,8 +147,8 @@ def start_server(
     return process
 
 
-def start_mount(stack: contextlib.ExitStack, *arguments: object) -> Path:
+def start_mount(stack: contextlib.ExitStack, *arguments: object) -> Mount:
     """Start a foreground FUSE server, with a new mount point as its last argument."""
     mount_point = Path(tempfile.mkdtemp(dir=WORK_DIRECTORY))
-    start_server(stack, mount_point.is_mount, *arguments, mount_point)
-    return mount_point
+    process = start_server(stack, mount_point.is_mount, *arguments, mount_point)
+    return Mount(mount_point, process.pid)

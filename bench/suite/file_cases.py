@@ -7,7 +7,8 @@ import time
 from pathlib import Path
 
 from suite.cluster import Cluster
-from suite.environment import Settings, create_directory, start_mount
+from suite.distant_cluster import DistantCluster, measure_round_trip_us
+from suite.environment import Settings, create_directory, report_progress, start_mount
 from suite.file_job import FileJob
 from suite.glusterfs import mount_glusterfs
 from suite.samples import Sample, Systems, bind_new_stack
@@ -24,7 +25,10 @@ class FileCase:
     def __init__(self, settings: Settings, stack: contextlib.ExitStack) -> None:
         self._settings = settings
         self._job = FileJob(settings, create_directory(stack))
-        self._cluster = Cluster(settings, stack, CLUSTER_SIZE)
+        cluster_type = DistantCluster if settings.round_trip_us else Cluster
+        self._cluster = cluster_type(settings, stack, CLUSTER_SIZE)
+        if settings.round_trip_us:
+            report_progress(f"measured round trip: {measure_round_trip_us():.0f} us")
         self._has_reads = "S3" in settings.rows
         self._default_steps = TOOL_STEPS if "S1" in settings.rows else ("tar",)
         self._write_back_steps = (*TOOL_STEPS, "build")
@@ -60,17 +64,28 @@ class FileCase:
 
     def _run_on_volume(self, name: str, steps: tuple[str, ...], *options: str) -> Sample:
         with contextlib.ExitStack() as stack:
-            sample = self._run_steps(steps, self._cluster.mount_volume(stack, name, *options),
-                                     self._cluster.mount_volume(stack, name, "--read-only"))
+            writer = self._cluster.mount_volume(stack, name, *options)
+            reader = self._cluster.mount_volume(stack, name, "--read-only")
+            sample = self._run_steps(steps, writer.path, reader.path)
+            sample["writer_mib"] = writer.get_peak_memory_mib()
+        return sample
+
+    def _sample_new_reader(self, name: str) -> Sample:
+        with contextlib.ExitStack() as stack:
+            start_time = time.monotonic()
+            reader = self._cluster.mount_volume(stack, name, "--read-only")
+            sample = {"mount_ms": (time.monotonic() - start_time) * 1e3,
+                      "reader_mib": reader.get_peak_memory_mib()}
         return sample
 
     def _sample_default_mount(self, stack: contextlib.ExitStack) -> Sample:
         name = self._create_volume(stack)
         sample = self._run_on_volume(name, self._default_steps)
         if self._has_reads:
+            sample |= self._sample_new_reader(name)
             self._cluster.run_ramvol("volume", "seal", name)
             reader = self._cluster.mount_volume(stack, name, "--read-only")
-            sample["warm_read_s"] = self._read_warm_tree(reader)
+            sample["warm_read_s"] = self._read_warm_tree(reader.path)
         return sample
 
     def _sample_write_back_mount(self, stack: contextlib.ExitStack) -> Sample:
@@ -88,7 +103,7 @@ class FileCase:
 
     def _sample_bindfs(self, stack: contextlib.ExitStack) -> Sample:
         directory = create_directory(stack)
-        writer, reader = (start_mount(stack, "bindfs", "-f", directory) for _ in range(2))
+        writer, reader = (start_mount(stack, "bindfs", "-f", directory).path for _ in range(2))
         return self._run_steps(self._peer_steps, writer, reader)
 
     def _sample_glusterfs(self, stack: contextlib.ExitStack) -> Sample:

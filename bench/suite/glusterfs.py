@@ -82,4 +82,4 @@ def mount_glusterfs(stack: contextlib.ExitStack) -> tuple[Path, Path]:
         ], client_names))
     log_path = directory / "client.log"
     command = ("glusterfs", "-N", "-f", volume_file, "-l", log_path, "-L", "WARNING")
-    return start_mount(stack, *command), start_mount(stack, *command)
+    return start_mount(stack, *command).path, start_mount(stack, *command).path

@@ -38,6 +38,9 @@ LINES = [
     Line("S3", "read, s", "files", "read_s", "bindfs", "tmpfs"),
     Line("S3", "read, s", "files", "read_s", "glusterfs", "tmpfs", 10),
     Line("S3", "sealed, warm, s", "files", "warm_read_s", "tmpfs", "", 0.5),
+    Line("S3", "new reader's mount, ms", "files", "mount_ms", maximum=200),
+    Line("S3", "new reader's memory, MiB", "files", "reader_mib"),
+    Line("S3", "writer's memory, MiB", "files", "writer_mib"),
     *(Line("S4", f"{size} {quantile}, us", f"{size} depth 1", f"{quantile}_us", "valkey", "probe",
            2, selection_metric="p50_us")
       for size in ("4KiB", "1MiB") for quantile in ("p50", "p99")),

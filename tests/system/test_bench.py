@@ -54,7 +54,7 @@ def test_comparison_runs_a_file_job_and_a_fault(tmp_path):
     )
 
     rows = [line.split("|")[1] for line in result.stdout.decode().splitlines() if "|" in line]
-    assert rows[2:] == ["S3", "S3", "R2"]
+    assert rows[2:] == ["S3"] * 5 + ["R2"]
     results = json.loads((tmp_path / "samples.json").read_text())["results"]
     assert results["files"]["ramvol"][0]["read_s"] > 0
     [fault_sample] = results["kill leader anchor"]["ramvol"]
