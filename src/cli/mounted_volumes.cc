@@ -15,6 +15,11 @@ void add_mount_options(CLI::App& command, MountRequest& request) {
                    "Let the kernel keep the names of a writable mount until its deadline");
   command.add_flag("--write-back", request.options.is_write_back,
                    "Acknowledge changes through a descriptor only at close or fsync");
+  command
+      .add_option("--reply-threads", request.options.max_reply_thread_count,
+                  "Most threads that poll on the idle CPUs of waiting callers; 0 saves CPU time")
+      ->check(CLI::Range(0, 64))
+      ->capture_default_str();
 }
 
 Result<std::filesystem::path> resolve_mount_directory(const std::filesystem::path& directory) {

@@ -23,6 +23,7 @@ struct MountOptions {
   // default because a write then returns before it is saved, and because queries rely on the local
   // clock. For tools that make many small writes; see journal/write-back.md.
   bool is_write_back = false;
+  std::size_t max_reply_thread_count = 8;  // See ReplyRouter.
 };
 
 // What the kernel may answer without a request. It is fixed when the directory is mounted.

@@ -4,8 +4,10 @@
 #include <fuse_lowlevel.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
+#include "mount/reply_router.h"
 #include "ramvol/error.h"
 
 namespace ramvol {
@@ -17,6 +19,7 @@ class FuseSession {
     std::string volume_name;
     bool is_read_only = false;
     bool has_kernel_permission_checks = false;
+    std::size_t max_reply_thread_count = 0;
   };
 
   // `operations` receive `context` from get_context().
@@ -44,6 +47,7 @@ class FuseSession {
 
   // Readable while a request is queued, or after an unmount.
   [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }
+  [[nodiscard]] ReplyRouter& get_reply_router() { return *reply_router_; }
   [[nodiscard]] bool is_unmounted() const { return fuse_session_exited(session_) != 0; }
   // Returns whether a descriptor that bypasses the page cache supports MAP_SHARED (Linux 6.6).
   [[nodiscard]] bool can_map_direct_files() const { return can_map_direct_files_; }
@@ -57,6 +61,7 @@ class FuseSession {
   void* context_;
   fuse_session* session_ = nullptr;
   fuse_buf buffer_{};
+  std::optional<ReplyRouter> reply_router_;
   bool is_init_pending_ = false;
   bool can_map_direct_files_ = false;
 };

@@ -73,7 +73,8 @@ Result<void> Mount::start() {
       FuseSession::mount({.directory = state_.options.directory,
                           .volume_name = state_.volume->get_info().volume_name,
                           .is_read_only = !state_.file_system->is_writer(),
-                          .has_kernel_permission_checks = state_.is_everything_cached()},
+                          .has_kernel_permission_checks = state_.is_everything_cached(),
+                          .max_reply_thread_count = state_.options.max_reply_thread_count},
                          operations, &state_);
   RAMVOL_RETURN_IF_ERROR(session);
   RAMVOL_RETURN_IF_ERROR(
@@ -94,7 +95,8 @@ void Mount::handle_request() {
 
 Time Mount::poll() {
   report_errors();
-  return std::min(state_.file_system->poll(), poll_cached_files());
+  return std::min({state_.file_system->poll(), poll_cached_files(),
+                   state_.session->get_reply_router().poll(loop_.get_time())});
 }
 
 void Mount::report_errors() {
@@ -147,7 +149,7 @@ void Mount::invalidate_changed_files() {
 
 Result<void> Mount::unmount_directory() {
   is_serving_ = false;
-  while (!invalidator_->is_idle()) {
+  while (!state_.session->get_reply_router().stop_workers() || !invalidator_->is_idle()) {
     loop_.run_once(1ms);
   }
   invalidator_.reset();

@@ -3,9 +3,10 @@
 import errno
 import mmap
 import os
+import random
 import signal
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -152,6 +153,60 @@ def test_reader_fails_within_bound_and_resumes_with_majority(cluster, writer, re
     wait_until(lambda: os.access(reader.path / "file", os.R_OK), "the reader resumed")
     assert (reader.path / "file").read_text() == "data"
     assert reader.stop() == 0
+
+
+@pytest.mark.parametrize("mount_name", ["writer", "reader"])
+def test_no_name_is_revealed_without_majority(cluster, writer, reader, mount_name):
+    """The last request of each of these calls is the lookup of a directory."""
+    (writer.path / "parent/child").mkdir(parents=True)
+    root = {"writer": writer, "reader": reader}[mount_name].path
+    child = root / "parent/child"
+    parent_descriptor = os.open(child.parent, os.O_PATH)
+    calls = [
+        (lambda: os.close(os.open(child, os.O_PATH)), None),
+        (lambda: os.close(os.open("child", os.O_PATH, dir_fd=parent_descriptor)), None),
+        (lambda: os.stat(child / "../../.."), None),
+        (lambda: os.readlink(child), errno.EINVAL),
+        (lambda: os.open(child, os.O_WRONLY), errno.EISDIR),
+        (lambda: os.mkdir(child), errno.EEXIST),
+    ]
+
+    def get_errnos(futures):
+        return [getattr(future.exception(), "errno", None) for future in futures]
+
+    expected_errnos = [expected_errno for _, expected_errno in calls]
+    with ThreadPoolExecutor(len(calls)) as executor:
+        assert get_errnos([executor.submit(call) for call, _ in calls]) == expected_errnos
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")[:2]):
+            futures = [executor.submit(call) for call, _ in calls]
+            assert not wait(futures, timeout=0.3).done, "answered without a majority"
+        assert get_errnos(futures) == expected_errnos
+    os.close(parent_descriptor)
+
+
+def test_replies_are_intact_while_callers_move_and_mount_pauses(writer, reader):
+    """Callers on changing CPUs preempt the reply threads, which are then stopped at any point."""
+    contents = os.urandom(MIB)
+    (writer.path / "file").write_bytes(contents)
+    cpus = sorted(os.sched_getaffinity(0))
+
+    def read_ranges(mount, seed):
+        generator = random.Random(seed)
+        with open(mount.path / "file", "rb", buffering=0) as file:
+            for index in range(1500):
+                if index % 100 == 0:
+                    os.sched_setaffinity(0, [generator.choice(cpus)])
+                offset, length = generator.randrange(MIB), 1 << generator.randrange(19)
+                assert os.pread(file.fileno(), length, offset) == contents[offset:offset + length]
+
+    with ThreadPoolExecutor(4) as executor:
+        mounts = [writer, reader] * 2
+        futures = [executor.submit(read_ranges, mount, seed) for seed, mount in enumerate(mounts)]
+        while wait(futures, timeout=0.05).not_done:
+            with pause_processes(writer.get_processes() + reader.get_processes()):
+                pass
+        for future in futures:
+            future.result()
 
 
 def test_unmount_releases_attachment(cluster, writer, tmp_path):

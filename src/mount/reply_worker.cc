@@ -1,0 +1,161 @@
+#include "mount/reply_worker.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <pthread.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <tuple>
+#include <utility>
+
+#include "base/file_descriptor.h"
+#include "net/boot_clock.h"
+
+namespace ramvol {
+namespace {
+
+// Covers the context switch from the caller, which may still be on its way to sleep.
+constexpr Duration kSubmitTimeout = 10us;
+
+// Returns the CPU on which `thread_id` last ran, or -1 if it has exited. Can block during its exec.
+int read_last_cpu(pid_t thread_id) {
+  constexpr int kNameField = 2;  // As numbered in proc_pid_stat(5). The name may contain spaces.
+  constexpr int kCpuField = 39;
+  std::array<char, 1024> buffer{};
+  fmt::format_to(buffer.data(), "/proc/{0}/task/{0}/stat", thread_id);
+  const FileDescriptor file(open(buffer.data(), O_RDONLY | O_CLOEXEC));
+  const std::string_view text(buffer.data(),
+                              std::max<ssize_t>(read(file.get(), buffer.data(), buffer.size()), 0));
+  std::size_t position = text.rfind(')');
+  for (int field = kNameField; field < kCpuField && position != std::string_view::npos; ++field) {
+    position = text.find(' ', position + 1);
+  }
+  int cpu = -1;
+  if (position != std::string_view::npos) {
+    std::from_chars(text.data() + position + 1, text.data() + text.size(), cpu);
+  }
+  return cpu;
+}
+
+// Returns false if `cpu` is -1, or is outside the cpuset of this process.
+bool move_to_cpu(int cpu) {
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  CPU_SET(cpu, &cpus);  // Ignores a value outside the set.
+  return sched_setaffinity(0, sizeof(cpus), &cpus) == 0;
+}
+
+long count_preemptions() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
+}
+
+}  // namespace
+
+ReplyWorker::ReplyWorker(int descriptor)
+    : descriptor_(descriptor), thread_([this] { run_thread(); }) {}
+
+void ReplyWorker::extend_polling(pid_t thread_id, Time deadline) {
+  thread_id_ = thread_id;
+  deadline_ = deadline;
+  if (is_awake_.exchange(1) == 0) {
+    is_awake_.notify_one();
+  }
+}
+
+bool ReplyWorker::submit_reply(std::span<const iovec> parts) {
+  const auto slot = std::ranges::find_if(
+      slots_, [](const Slot& other) { return other.state == SlotState::kFree; });
+  if (slot == slots_.end()) {
+    return false;
+  }
+  slot->is_repeated = false;
+  slot->length = 0;
+  for (const iovec& part : parts) {
+    std::copy_n(static_cast<const char*>(part.iov_base), part.iov_len, &slot->data[slot->length]);
+    slot->length += part.iov_len;
+  }
+  slot->state = SlotState::kSubmitted;
+  const Time deadline = read_boot_clock() + kSubmitTimeout;
+  while (slot->state == SlotState::kSubmitted && read_boot_clock() < deadline) {
+  }
+  SlotState expected_state = SlotState::kSubmitted;
+  return !slot->state.compare_exchange_strong(expected_state, SlotState::kFree);
+}
+
+void ReplyWorker::repeat_replies() {
+  for (Slot& slot : slots_) {
+    if (slot.state == SlotState::kTaken && !std::exchange(slot.is_repeated, true)) {
+      write_slot(slot);
+    }
+  }
+}
+
+// Only a privileged process may raise the priority, which shortens the exit on a busy machine.
+void ReplyWorker::request_stop() {
+  if (!is_stop_requested_) {
+    const sched_param parameters{};
+    pthread_setschedparam(thread_.native_handle(), SCHED_OTHER, &parameters);
+    is_stop_requested_ = true;
+    extend_polling(-1, {});
+  }
+}
+
+// Fails only if the request has been answered or aborted.
+void ReplyWorker::write_slot(const Slot& slot) const {
+  std::ignore = write(descriptor_, slot.data.data(), slot.length);
+}
+
+// After a miss the thread sleeps until the next request, in case the caller is waiting for its CPU.
+// A request that arrives just as it goes to sleep is answered by the owner.
+void ReplyWorker::run_thread() {
+  const sched_param parameters{};
+  const bool is_idle_class = sched_setscheduler(0, SCHED_IDLE, &parameters) == 0;
+  while (is_idle_class && !is_stop_requested_) {
+    const pid_t thread_id = thread_id_;
+    if (read_boot_clock() < deadline_.load() && move_to_cpu(read_last_cpu(thread_id)) &&
+        poll_for_caller(thread_id)) {
+      continue;
+    }
+    is_awake_ = 0;
+    if (!is_stop_requested_) {
+      is_awake_.wait(0);
+    }
+  }
+  has_stopped_ = true;
+}
+
+bool ReplyWorker::poll_for_caller(pid_t thread_id) {
+  polled_thread_id_ = thread_id;
+  bool is_miss = false;
+  long preemption_count = count_preemptions();
+  while (!is_miss && thread_id_ == thread_id && read_boot_clock() < deadline_.load()) {
+    if (write_submitted_reply()) {
+      const long previous_count = std::exchange(preemption_count, count_preemptions());
+      is_miss = preemption_count == previous_count;
+    }
+  }
+  polled_thread_id_ = 0;
+  has_missed_ = is_miss;
+  return !is_miss;
+}
+
+bool ReplyWorker::write_submitted_reply() {
+  for (Slot& slot : slots_) {
+    SlotState state = slot.state;
+    if (state == SlotState::kSubmitted &&
+        slot.state.compare_exchange_strong(state, SlotState::kTaken)) {
+      write_slot(slot);
+      slot.state = SlotState::kFree;
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace ramvol
