@@ -101,21 +101,25 @@ bool is_up(const control::NodeSummary& node) {
 
 AuditResult compare_records(bench::Worker& worker,
                             const std::vector<const control::VolumeSummary*>& volumes) {
-  return check_volumes(worker, volumes, [&](const auto& volume, const auto& route, auto done) {
-    const GroupState record{route.configuration, route.leader_hint, RaftTerm{volume.raft_term()},
-                            WriterTerm{volume.writer_term()}};
-    worker.get_stack().get_data_client().inspect_group(route, [record, done](const auto& group) {
-      done(group.and_then([&](const GroupState& state) { return compare_record(record, state); }));
-    });
-  });
+  return check_volumes(
+      worker, volumes, [&](const auto& volume, const auto& route, const auto& done) {
+        const GroupState record{route.configuration, route.leader_hint,
+                                RaftTerm{volume.raft_term()}, WriterTerm{volume.writer_term()}};
+        worker.get_stack().get_data_client().inspect_group(
+            route, [record, done](const auto& group) {
+              done(group.and_then(
+                  [&](const GroupState& state) { return compare_record(record, state); }));
+            });
+      });
 }
 
 AuditResult compare_replicas(bench::Worker& worker,
                              const std::vector<const control::VolumeSummary*>& volumes) {
-  return check_volumes(worker, volumes, [&](const auto& /*volume*/, const auto& route, auto done) {
-    worker.get_stack().get_data_client().verify_volume(
-        route, [done](const auto& result) { done(result.and_then(compare_digests)); });
-  });
+  return check_volumes(
+      worker, volumes, [&](const auto& /*volume*/, const auto& route, const auto& done) {
+        worker.get_stack().get_data_client().verify_volume(
+            route, [done](const auto& result) { done(result.and_then(compare_digests)); });
+      });
 }
 
 }  // namespace ramvol::scenario

@@ -16,8 +16,14 @@ struct VolumeCounts {
   std::uint64_t election_count = 0;
   std::uint64_t rebuild_count = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeCounts, volume_count, error_count, expiry_count,
-                                   election_count, rebuild_count)
+
+Json convert_to_json(const VolumeCounts& counts) {
+  return {{"volume_count", counts.volume_count},
+          {"error_count", counts.error_count},
+          {"expiry_count", counts.expiry_count},
+          {"election_count", counts.election_count},
+          {"rebuild_count", counts.rebuild_count}};
+}
 
 // Replica ids are never reused.
 std::uint64_t count_new_replicas(const control::VolumeSummary& initial_volume,
@@ -143,9 +149,9 @@ Json summarize_record(const RunRecord& record, std::uint64_t expected_restart_co
       {"fault_nodes", fault_node_names},
       {"counts", summarize_counts(record, fleet, without_majority, expected_restart_count)},
       {"volumes",
-       {{"fleet", nlohmann::json(fleet)},
-        {"affected", nlohmann::json(counts[Impact::kAffected])},
-        {"without_majority", nlohmann::json(without_majority)}}},
+       {{"fleet", convert_to_json(fleet)},
+        {"affected", convert_to_json(counts[Impact::kAffected])},
+        {"without_majority", convert_to_json(without_majority)}}},
       {"checked_bytes", record.load.measurements.checked_byte_count},
       {"first_errors", list_first_errors(record)}};
   summary.update(summarize_latencies(record));
@@ -158,7 +164,7 @@ Json describe_volumes(const RunRecord& record) {
     const std::string& name = record.volume_names[index];
     VolumeCounts counts;
     add_volume(counts, record, index);
-    nlohmann::json& volume = volumes[name] = counts;
+    nlohmann::json& volume = volumes[name] = convert_to_json(counts);
     volume.erase("volume_count");
     volume["longest_stall_ms"] =
         to_seconds(record.load.measurements.volumes.at(index).longest_stall) * 1e3;
