@@ -210,7 +210,8 @@ void add_pause_command(CommandLine& command_line) {
   command
       .add_option("--paused-writers", options.scenario.paused_writer_count,
                   "Writers that pause too, and get a successor")
-      ->capture_default_str();
+      ->capture_default_str()
+      ->excludes("--external");
   add_duration_option(command, "--measure-renewals", options.scenario.renewal_period,
                       "Add two idle phases of this length, without and with attachments");
 }

@@ -14,6 +14,23 @@ namespace {
 constexpr Duration kMinAbsence = 1s;
 constexpr Duration kDrainTime = 500ms;  // For the operations that were submitted at the old rate.
 
+Result<void> observe_pause(Runner& runner) {
+  RAMVOL_RETURN_IF_ERROR(wait_for_outside_fault(runner, "pause"));
+  Nodes absent_nodes;
+  Time listing_time{};
+  return runner.wait_until("every node is up", [&](const auto& /*status*/) -> Result<bool> {
+    if (bench::read_clock() < listing_time + kMinAbsence) {
+      return false;
+    }
+    return runner.find_failed_nodes().map([&](const Nodes& nodes) {
+      std::erase_if(absent_nodes, [&](const auto& node) { return !find_incarnation(nodes, node); });
+      add_fault_nodes(runner, std::exchange(absent_nodes, nodes));
+      listing_time = bench::read_clock();
+      return nodes.empty();
+    });
+  });
+}
+
 class PauseScenario {
  public:
   PauseScenario(const ScenarioEnvironment& environment, const ScenarioOptions& options)
@@ -64,43 +81,13 @@ class PauseScenario {
     const auto writers = PausedWriters::create(environment_, options_.paused_writer_count, *nodes);
     RAMVOL_RETURN_IF_ERROR(writers);
     Result<void> outcome = options_.inject_fault(FaultAction::kPauseDaemon, *nodes);
-    auto takeover = start_takeover(**writers);
+    auto takeover = std::async(std::launch::async, &PausedWriters::run_takeover, writers->get(),
+                               options_.pause_duration);
     outcome = outcome.and_then([&] { return runner.wait_for(options_.pause_duration); });
     const Result<void> resume_outcome = options_.inject_fault(FaultAction::kResumeDaemon, *nodes);
     RAMVOL_RETURN_IF_ERROR(outcome);
     RAMVOL_RETURN_IF_ERROR(resume_outcome);
-    return takeover.get();
-  }
-
-  Result<void> observe_pause(Runner& runner) {
-    const auto writers = PausedWriters::create(environment_, options_.paused_writer_count, {});
-    RAMVOL_RETURN_IF_ERROR(writers);
-    auto takeover = start_takeover(**writers);
-    RAMVOL_RETURN_IF_ERROR(wait_for_outside_fault(runner, "pause"));
-    Nodes absent_nodes;
-    Time listing_time{};
-    RAMVOL_RETURN_IF_ERROR(runner.wait_until("every node is up", [&](const auto&) -> Result<bool> {
-      if (bench::read_clock() < listing_time + kMinAbsence) {
-        return false;
-      }
-      return runner.find_failed_nodes().map([&](const Nodes& nodes) {
-        std::erase_if(absent_nodes,
-                      [&](const auto& node) { return !find_incarnation(nodes, node); });
-        add_fault_nodes(runner, std::exchange(absent_nodes, nodes));
-        listing_time = bench::read_clock();
-        return nodes.empty();
-      });
-    }));
-    return takeover.get();
-  }
-
-  // The destructor of the result waits for the takeover.
-  std::future<Result<void>> start_takeover(PausedWriters& writers) {
-    return std::async(std::launch::async, [this, &writers] {
-      return writers.run_takeover(options_.pause_duration).map([this](TakeoverResult result) {
-        takeover_ = result;
-      });
-    });
+    return takeover.get().map([this](const TakeoverResult& result) { takeover_ = result; });
   }
 
   const ScenarioEnvironment& environment_;

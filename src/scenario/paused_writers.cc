@@ -78,7 +78,7 @@ Result<void> PausedWriters::create_volumes(std::size_t volume_count, const Nodes
         .name = fmt::format("{}writer-{:016x}", bench::kVolumeNamePrefix,
                             stack.get_loop().generate_random()),
         .parameters = {kPageSize, bench::kVolumeTtl, VolumeKind::kBlock},
-        .near_node = fault_nodes.empty() ? "" : fault_nodes[index % fault_nodes.size()].name()};
+        .near_node = fault_nodes[index % fault_nodes.size()].name()};
     stack.get_root_client().create_volume(options, [&](const Result<VolumeRoute>& result) {
       done(result.map([&](const VolumeRoute& route) {
         created_names_.push_back(route.name);

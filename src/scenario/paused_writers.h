@@ -16,8 +16,8 @@ struct TakeoverResult {
 class PausedWriters {
  public:
   // Creates up to `writer_count` volumes, and attaches and writes each. They have their leaders on
-  // `fault_nodes`, if there are any. A volume with its majority on them is left out. The pause
-  // begins when this returns.
+  // `fault_nodes`, which must not be empty. A volume with its majority on them is left out. The
+  // pause begins when this returns.
   static Result<std::unique_ptr<PausedWriters>> create(const ScenarioEnvironment& environment,
                                                        std::size_t writer_count,
                                                        const Nodes& fault_nodes);

@@ -97,8 +97,8 @@ def test_pause_through_hook_is_found_by_observer_and_results_merge(start_cluster
     result_paths = [cluster.make_path("result.json") for _ in range(2)]
     with result_paths[0].open("wb") as result_file:
         observer, log_path = cluster.spawn(
-            "scenario", "pause", *options, "--external", "--baseline", "100ms",
-            "--paused-writers", 0, "--json", stdout=result_file,
+            "scenario", "pause", *options, "--external", "--baseline", "100ms", "--json",
+            stdout=result_file,
         )
     wait_for_phase(log_path, "baseline")
 
