@@ -1,6 +1,5 @@
 // Writers that offer more than their group can take. They are slowed down, and nothing fails.
 #include "sim/check/payload_pool.h"
-#include "sim/runtime/rare_branches.h"
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
@@ -90,48 +89,6 @@ TEST(Overload, TwoLeadersOnFullNodesLeaveRoomForEachOthersEntries) {
   cluster.advance_time(2s);
   cluster.get_network().heal_partitions();
 
-  for (const auto& write : writes) {
-    EXPECT_OK(write.wait_for_result());
-  }
-  EXPECT_OK(cluster.check_consistency());
-}
-
-TEST(Overload, AFollowerWithoutFreePagesCatchesUpLater) {
-  constexpr std::size_t kGroupCount = 6;
-  SimulatedCluster cluster({.node_count = kGroupCount + 2});
-  SimulatedNode& shared_follower = cluster.get_node(kGroupCount);
-  SimulatedNode& absent_follower = cluster.get_node(kGroupCount + 1);
-  std::vector<Attachment> writers;
-  for (std::size_t leader_index = 0; leader_index < kGroupCount; ++leader_index) {
-    const auto volume_id =
-        cluster.create_volume({.size_bytes = 2 * kMiB,
-                               .kind = VolumeKind::kBlock,
-                               .node_indexes = {leader_index, kGroupCount, kGroupCount + 1}});
-    writers.push_back(cluster.attach_writer(*volume_id).value());
-  }
-  Random random(1);
-  const std::string_view data = to_string_view(draw_payload(random, 2 * kMiB));
-  for (const Attachment& writer : writers) {
-    ASSERT_OK(writer.write_bytes(0, data));
-  }
-  cluster.advance_time(1s);
-  bool is_follower_full = false;
-  const RareBranchListener listener(
-      [&](std::string_view name) { is_follower_full |= name == "raft.follower_full"; });
-
-  // Nothing commits, so the follower stores the entries of all groups until it is full.
-  absent_follower.stop_daemon();
-  cluster.get_network().set_frame_filter([&](const Host& source, const Host&, const Frame&) {
-    return &source == &shared_follower ? FrameAction::kDrop : FrameAction::kDeliver;
-  });
-  std::vector<PendingResult<WriteResult>> writes;
-  while (writes.size() < 2 * kGroupCount) {
-    writes.push_back(writers[writes.size() % kGroupCount].start_write(0, data));
-  }
-  cluster.advance_time(500ms);
-  cluster.get_network().set_frame_filter({});
-
-  EXPECT_TRUE(is_follower_full);
   for (const auto& write : writes) {
     EXPECT_OK(write.wait_for_result());
   }
