@@ -23,9 +23,30 @@ LinkTable::~LinkTable() {
   }
 }
 
+LinkTable::Link* LinkTable::find_link(Incarnation node) const {
+  const auto link = node_links_.find(node);
+  return link != node_links_.end() ? link->second : nullptr;
+}
+
+LinkTable::Link& LinkTable::find_or_add_link(Incarnation node) {
+  Link*& link = node_links_[node];
+  if (link == nullptr) {
+    link = &(links_[node] = {.node = node});
+  }
+  return *link;
+}
+
+void LinkTable::erase_unused_link(Link& link) {
+  if (link.idle_scan_count > kMaxIdleScans &&  // The listener may have used it again.
+      std::ranges::none_of(connection_links_, [&](auto entry) { return entry.second == &link; })) {
+    const Incarnation node = link.node;
+    node_links_.erase(node);
+    links_.erase(node);
+  }
+}
+
 ConnectionId LinkTable::acquire_connection(const Member& member) {
-  Link& link = links_[member.incarnation];
-  link.node = member.incarnation;
+  Link& link = find_or_add_link(member.incarnation);
   if (member.address.port != 0) {
     link.address = member.address;
   }
@@ -43,24 +64,23 @@ ConnectionId LinkTable::acquire_connection(const Member& member) {
 }
 
 ConnectionId LinkTable::find_connection(Incarnation node) const {
-  const auto link = links_.find(node);
-  return link != links_.end() && link->second.is_open ? link->second.connection_id : kNoConnection;
+  const Link* link = find_link(node);
+  return link != nullptr && link->is_open ? link->connection_id : kNoConnection;
 }
 
 bool LinkTable::is_transferring(Incarnation node) const {
-  const auto link = links_.find(node);
-  return link != links_.end() && link->second.is_awaiting_frame &&
-         link->second.transfer_scan_count > 0;
+  const Link* link = find_link(node);
+  return link != nullptr && link->is_awaiting_frame && link->transfer_scan_count > 0;
 }
 
 bool LinkTable::is_gone(Incarnation node) const {
-  const auto link = links_.find(node);
-  return link != links_.end() && link->second.is_gone;
+  const Link* link = find_link(node);
+  return link != nullptr && link->is_gone;
 }
 
 bool LinkTable::has_failed(Incarnation node) const {
-  const auto link = links_.find(node);
-  return link != links_.end() && link->second.backoff > Duration::zero();
+  const Link* link = find_link(node);
+  return link != nullptr && link->backoff > Duration::zero();
 }
 
 bool LinkTable::should_connect(const Link& link) {
@@ -73,7 +93,7 @@ void LinkTable::connect_link(Link& link) {
   link.is_inbound = false;
   link.is_awaiting_frame = true;
   link.silent_scan_count = 0;
-  nodes_[link.connection_id] = link.node;
+  connection_links_[link.connection_id] = &link;
   Hello hello = own_hello_;
   hello.receiver = link.node;
   runtime_.send(link.connection_id, FrameType::kHello, {get_record_bytes(hello)}, {});
@@ -90,7 +110,7 @@ void LinkTable::open_link(Link& link) {
 // The first attempt after an open connection is immediate: the anchor accepts it at once.
 void LinkTable::close_link(Link& link) {
   runtime_.close(link.connection_id);
-  nodes_.erase(link.connection_id);
+  connection_links_.erase(link.connection_id);
   link.connection_id = kNoConnection;
   link.connect_time = runtime_.get_time() + link.backoff;
   link.backoff = std::clamp(link.backoff * 2, kMinBackoff, kMaxBackoff);
@@ -108,14 +128,13 @@ void LinkTable::report_refusal(Link& link) {
 
 // When both nodes connect at once, both keep the connection that the lower incarnation opened.
 void LinkTable::adopt_connection(ConnectionId connection_id, Incarnation node) {
-  nodes_[connection_id] = node;
-  Link& link = links_[node];
-  link.node = node;
+  Link& link = find_or_add_link(node);
+  connection_links_[connection_id] = &link;
   if (link.connection_id != kNoConnection && !link.is_inbound && own_hello_.sender < node) {
     return;
   }
   runtime_.close(link.connection_id);
-  nodes_.erase(link.connection_id);
+  connection_links_.erase(link.connection_id);
   link.connection_id = connection_id;
   link.is_inbound = true;
   link.is_gone = false;
@@ -123,12 +142,11 @@ void LinkTable::adopt_connection(ConnectionId connection_id, Incarnation node) {
 }
 
 void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
-  const auto found_node = nodes_.find(connection_id);
-  if (found_node == nodes_.end()) {
+  const auto found_link = connection_links_.find(connection_id);
+  if (found_link == connection_links_.end()) {
     return;
   }
-  const Incarnation node = found_node->second;
-  Link& link = links_[node];
+  Link& link = *found_link->second;
   if (link.connection_id == connection_id) {
     link.is_awaiting_frame = false;
     link.silent_scan_count = 0;
@@ -137,7 +155,7 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
       return;
     }
   }
-  listener_.handle_link_frame(node, frame);
+  listener_.handle_link_frame(link.node, frame);
 }
 
 void LinkTable::handle_hello(Link& link, const Frame& frame) {
@@ -156,12 +174,11 @@ void LinkTable::handle_hello(Link& link, const Frame& frame) {
 }
 
 void LinkTable::handle_close(ConnectionId connection_id, CloseReason reason) {
-  const auto node = nodes_.extract(connection_id);
-  const auto found_link = node ? links_.find(node.mapped()) : links_.end();
-  if (found_link == links_.end() || found_link->second.connection_id != connection_id) {
+  const auto entry = connection_links_.extract(connection_id);
+  if (!entry || entry.mapped()->connection_id != connection_id) {
     return;
   }
-  Link& link = found_link->second;
+  Link& link = *entry.mapped();
   close_link(link);
   if (reason == CloseReason::kRefused) {
     report_refusal(link);
@@ -185,21 +202,19 @@ bool LinkTable::check_silence(Link& link) {
 
 void LinkTable::scan_links() {
   bool has_active_link = false;
-  std::vector<Incarnation> idle_nodes;
+  std::vector<Link*> idle_links;
   for (auto& [node, link] : links_) {
     const bool is_connected = link.connection_id != kNoConnection;
     if (++link.idle_scan_count > kMaxIdleScans) {
-      idle_nodes.push_back(node);
+      idle_links.push_back(&link);
     }
     if (is_connected && (link.idle_scan_count > kMaxIdleScans || check_silence(link))) {
       close_link(link);
     }
     has_active_link |= is_connected ? link.is_awaiting_frame : should_connect(link);
   }
-  for (const Incarnation node : idle_nodes) {
-    if (links_[node].idle_scan_count > kMaxIdleScans) {  // The listener may have used it again.
-      links_.erase(node);
-    }
+  for (Link* link : idle_links) {
+    erase_unused_link(*link);
   }
   scan_time_ = has_active_link ? runtime_.get_time() + kScanInterval : scan_time_;
 }

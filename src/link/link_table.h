@@ -79,6 +79,10 @@ class LinkTable final : public ConnectionHandler {
     Time connect_time{};  // The earliest next attempt.
   };
 
+  [[nodiscard]] Link* find_link(Incarnation node) const;
+  Link& find_or_add_link(Incarnation node);
+  void erase_unused_link(Link& link);
+
   static bool should_connect(const Link& link);
   void connect_link(Link& link);
   void open_link(Link& link);
@@ -91,9 +95,11 @@ class LinkTable final : public ConnectionHandler {
   Runtime& runtime_;
   LinkListener& listener_;
   Hello own_hello_;
-  std::map<Incarnation, Link> links_;
+  std::map<Incarnation, Link> links_;  // Ordered, so that a simulation is deterministic.
+  // An index of `links_`, in which a lookup costs a cache miss for each level of the tree.
+  absl::flat_hash_map<Incarnation, Link*> node_links_;
   // Includes inbound connections that a link receives on but does not send on.
-  absl::flat_hash_map<ConnectionId, Incarnation> nodes_;
+  absl::flat_hash_map<ConnectionId, Link*> connection_links_;
   Time scan_time_ = kNever;
   Time connect_time_ = kNever;
 };
