@@ -14,6 +14,11 @@ struct Tuning {
   Duration heartbeat_interval = 250ms;
   Duration election_timeout = 1s;  // Each wait is random, from this to 1.5 times this.
 
+  // A voter that the quorum does not need gets entries with its heartbeats, while it lacks fewer
+  // pages than this. It gets them at once if the others take longer than hedge_delay.
+  std::uint64_t max_standby_lag_pages = 16;
+  Duration hedge_delay = 4ms;
+
   // Log limits of one replica, in pages of payload (an entry counts as at least one).
   std::uint64_t max_uncommitted_pages = 4096;
   std::uint64_t max_follower_lag_pages = 8192;  // Beyond it, a responsive voter throttles writes.

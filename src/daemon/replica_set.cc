@@ -7,13 +7,21 @@
 namespace ramvol {
 namespace {
 
-// After a peer's anchor refuses a connection, elections run on a finer timer for a moment.
-constexpr Duration kFastTickInterval = 5ms;
-constexpr Duration kFastTickDuration = 500ms;
+template <typename T>
+void prefetch_object(const T& object) {
+  constexpr std::size_t kCacheLineBytes = 64;
+  for (std::size_t offset = 0; offset < sizeof(T); offset += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&object) + offset);
+  }
+}
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(VolumeContext& context) : context_(context), slot_table_(context.allocator) {
+ReplicaSet::ReplicaSet(VolumeContext& context)
+    : context_(context),
+      slot_table_(context.allocator),
+      heartbeat_timer_(context.raft.tuning.heartbeat_interval,
+                       context.allocator.get_segment().get_header().incarnation) {
   for (std::size_t slot_index = 0; slot_index < slot_table_.get_slots().size(); ++slot_index) {
     open_slot(static_cast<SlotIndex>(slot_index));
   }
@@ -22,10 +30,11 @@ ReplicaSet::ReplicaSet(VolumeContext& context) : context_(context), slot_table_(
 void ReplicaSet::open_slot(SlotIndex slot_index) {
   slots_.resize(slot_table_.get_slots().size());
   Slot& slot = slots_[slot_index];
-  slot.identity = slot_table_.load_identity(slot_index);
-  if (!slot.identity) {
+  const std::optional<ReplicaIdentity> identity = slot_table_.load_identity(slot_index);
+  if (!identity) {
     return;
   }
+  slot.identity = std::make_unique<ReplicaIdentity>(*identity);
   slot_indexes_[slot.identity->volume_id] = slot_index;
   reserved_bytes_ += get_reservation_bytes(slot.identity->parameters.size_bytes);
   if (is_root_volume(slot.identity->volume_id)) {
@@ -33,13 +42,26 @@ void ReplicaSet::open_slot(SlotIndex slot_index) {
   }
   if ((slot_table_.get_slots()[slot_index].flags & ReplicaSlot::kIsCorrupt) == 0) {
     slot.replica = std::make_unique<Replica>(context_, slot_index);
+    slot.header = &slot.replica->get_store().header;
     schedule_slot(slot_index);
+  }
+}
+
+// Between two events of one replica, other processes have usually evicted it from the caches.
+// Requested together, its cache misses overlap.
+void ReplicaSet::prefetch_slot(const Slot& slot) {
+  if (slot.replica) {
+    prefetch_object(*slot.replica);
+    prefetch_object(slot.header->hard_state);
+    prefetch_object(slot.header->apply_state);
+    prefetch_object(slot.header->log_bounds);
   }
 }
 
 void ReplicaSet::schedule_slot(SlotIndex slot_index) {
   if (!std::exchange(slots_[slot_index].is_scheduled, true)) {
     scheduled_slots_.push_back(slot_index);
+    prefetch_slot(slots_[slot_index]);
   }
 }
 
@@ -49,11 +71,12 @@ Replica* ReplicaSet::find_replica(VolumeId volume_id) const {
 }
 
 Replica* ReplicaSet::activate_replica(VolumeId volume_id) {
-  Replica* replica = find_replica(volume_id);
-  if (replica != nullptr) {
-    schedule_slot(replica->get_store().pages.get_slot_index());
+  const auto slot_index = slot_indexes_.find(volume_id);
+  if (slot_index == slot_indexes_.end()) {
+    return nullptr;
   }
-  return replica;
+  schedule_slot(slot_index->second);
+  return slots_[slot_index->second].replica.get();
 }
 
 template <typename Visitor>
@@ -68,7 +91,7 @@ void ReplicaSet::activate_all(const Visitor& visitor) {
 
 const ReplicaIdentity* ReplicaSet::find_identity(VolumeId volume_id) const {
   const auto slot_index = slot_indexes_.find(volume_id);
-  return slot_index == slot_indexes_.end() ? nullptr : &*slots_[slot_index->second].identity;
+  return slot_index == slot_indexes_.end() ? nullptr : slots_[slot_index->second].identity.get();
 }
 
 std::vector<VolumeId> ReplicaSet::list_volumes() const {
@@ -145,15 +168,12 @@ void ReplicaSet::delete_replica(VolumeId volume_id) {
   std::erase(root_slot_indexes_, slot_index);
   slot.replica.reset();
   slot.identity.reset();
+  slot.deadline = kNever;
   slot_table_.delete_slot(slot_index);
 }
 
 void ReplicaSet::handle_peer_event(Incarnation node, LinkEvent event) {
   activate_all([&](Replica& replica) { replica.get_raft().handle_link_event(node, event); });
-  if (event == LinkEvent::kRefused) {
-    tick_time_ = context_.raft.runtime.get_time();
-    fast_tick_end_time_ = tick_time_ + kFastTickDuration;
-  }
 }
 
 void ReplicaSet::handle_copy_link_event(Incarnation node) {
@@ -164,22 +184,20 @@ void ReplicaSet::handle_copy_link_event(Incarnation node) {
 }
 
 // All groups send their heartbeats in the same poll, so each peer gets them in one write.
-void ReplicaSet::tick_replicas(Time now) {
+void ReplicaSet::tick_replicas(Time now, bool is_heartbeat_due) {
   const Tuning& tuning = context_.raft.tuning;
-  const bool is_heartbeat_due = now + tuning.tick_interval / 2 >= heartbeat_time_;
   if (is_heartbeat_due) {
-    heartbeat_time_ = now + tuning.heartbeat_interval;
     scrub_pages(tuning.heartbeat_interval);
   }
+  const bool ticks_all = is_heartbeat_due || context_.is_memory_short();
   for (SlotIndex slot_index = 0; const Slot& slot : slots_) {
-    if (slot.replica && (is_heartbeat_due || slot.is_scheduled || !slot.is_quiet)) {
-      slot.replica->tick(is_heartbeat_due);
+    if (slot.replica && (ticks_all || slot.is_scheduled || !slot.is_quiet)) {
       schedule_slot(slot_index);
+      slot.replica->tick(is_heartbeat_due);
     }
     ++slot_index;
   }
-  tick_time_ = now + (now < fast_tick_end_time_ ? std::min(kFastTickInterval, tuning.tick_interval)
-                                                : tuning.tick_interval);
+  tick_time_ = now + tuning.tick_interval;
 }
 
 void ReplicaSet::scrub_pages(Duration elapsed) {
@@ -197,22 +215,49 @@ void ReplicaSet::scrub_pages(Duration elapsed) {
 }
 
 Time ReplicaSet::process_replicas(Time now) {
-  if (now >= tick_time_) {
-    tick_replicas(now);
+  const bool is_heartbeat_due =
+      heartbeat_timer_.check_expiry(now, std::exchange(context_.raft.heartbeat_sender, {}));
+  if (is_heartbeat_due || now >= tick_time_) {
+    tick_replicas(now, is_heartbeat_due);
   }
   previous_available_count_ = context_.allocator.get_available_count();
   previous_log_weight_ = context_.log_weight;
+  for (const SlotIndex slot_index : deadline_slots_) {
+    if (const Slot& slot = slots_[slot_index]; now >= slot.deadline) {
+      schedule_slot(slot_index);
+      slot.replica->tick(/*is_heartbeat_due=*/false);
+    }
+  }
   running_slots_.swap(scheduled_slots_);
   for (const SlotIndex slot_index : running_slots_) {
-    Slot& slot = slots_[slot_index];
-    slot.is_scheduled = false;
-    if (slot.replica && slot.replica->process()) {
-      schedule_slot(slot_index);
-    }
-    slot.is_quiet = slot.replica && slot.replica->is_quiet();
+    process_slot(slot_index);
   }
   running_slots_.clear();
-  return tick_time_;
+  return std::min({tick_time_, heartbeat_timer_.get_deadline(), update_deadlines()});
+}
+
+void ReplicaSet::process_slot(SlotIndex slot_index) {
+  Slot& slot = slots_[slot_index];
+  slot.is_scheduled = false;
+  if (slot.replica && slot.replica->process()) {
+    schedule_slot(slot_index);
+  }
+  slot.is_quiet = slot.replica && slot.replica->is_quiet();
+  slot.deadline = slot.replica ? slot.replica->get_raft().get_deadline() : kNever;
+  if (slot.deadline != kNever && !std::exchange(slot.has_deadline, true)) {
+    deadline_slots_.push_back(slot_index);
+  }
+}
+
+Time ReplicaSet::update_deadlines() {
+  Time earliest_deadline = kNever;
+  std::erase_if(deadline_slots_, [&](SlotIndex slot_index) {
+    Slot& slot = slots_[slot_index];
+    earliest_deadline = std::min(earliest_deadline, slot.deadline);
+    slot.has_deadline = slot.deadline != kNever;
+    return !slot.has_deadline;
+  });
+  return earliest_deadline;
 }
 
 bool ReplicaSet::reclaim_pages() {

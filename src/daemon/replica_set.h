@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "daemon/heartbeat_timer.h"
 #include "segment/slot_table.h"
 #include "volume/replica.h"
 
@@ -44,17 +45,24 @@ class ReplicaSet {
 
  private:
   struct Slot {
-    std::optional<ReplicaIdentity> identity;  // Empty if the slot is free or deleted.
-    std::unique_ptr<Replica> replica;         // Null if the replica is corrupt.
+    std::unique_ptr<ReplicaIdentity> identity;  // Null if the slot is free or deleted.
+    std::unique_ptr<Replica> replica;           // Null if the replica is corrupt.
+    const ReplicaHeader* header = nullptr;
     bool is_scheduled = false;
     bool is_quiet = false;  // Cached here, so that skipping a replica touches none of its memory.
+    bool has_deadline = false;  // It is in deadline_slots_.
+    Time deadline = kNever;     // Of an additional tick.
   };
 
   void open_slot(SlotIndex slot_index);
+  static void prefetch_slot(const Slot& slot);
   void schedule_slot(SlotIndex slot_index);
   template <typename Visitor>
   void activate_all(const Visitor& visitor);
-  void tick_replicas(Time now);
+  void tick_replicas(Time now, bool is_heartbeat_due);
+  void process_slot(SlotIndex slot_index);
+  // Forgets the deadlines that were cancelled, and returns the earliest of the others.
+  Time update_deadlines();
   void scrub_pages(Duration elapsed);
 
   VolumeContext& context_;
@@ -66,12 +74,12 @@ class ReplicaSet {
 
   std::vector<SlotIndex> scheduled_slots_;
   std::vector<SlotIndex> running_slots_;
+  std::vector<SlotIndex> deadline_slots_;
   std::uint64_t previous_available_count_ = 0;
   std::uint64_t previous_log_weight_ = 0;
 
   Time tick_time_{};
-  Time heartbeat_time_{};
-  Time fast_tick_end_time_{};
+  HeartbeatTimer heartbeat_timer_;
   std::size_t scrub_slot_index_ = 0;
 };
 

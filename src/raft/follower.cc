@@ -35,10 +35,10 @@ void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes pa
   }
   commit_matched_entries(message.commit_index);
   is_response_due_ |= !message.has_flag(RaftMessage::kIsIdle);
-  idle_response_count_ = message.has_flag(RaftMessage::kIsIdle) ? 2 : 0;
+  idle_response_count_ = 2;
 }
 
-// One idle heartbeat earns two responses, so that drift between the two timers leaves no gap.
+// One append earns two responses, so that drift between the two timers leaves no gap.
 void Follower::handle_heartbeat_tick() {
   is_read_retry_due_ = true;
   if (idle_response_count_ > 0) {

@@ -23,6 +23,7 @@ Leader::Leader(RaftState& state)
 }
 
 void Leader::update_progresses() {
+  clear_standbys();
   const Configuration& configuration = state_.get_configuration();
   std::erase_if(progresses_, [&](const Progress& progress) {
     return configuration.find_member(progress.member.replica_id) == nullptr;
@@ -45,17 +46,6 @@ Progress* Leader::find_progress(ReplicaId replica_id) {
   const auto progress = std::ranges::find(
       progresses_, replica_id, [](const Progress& other) { return other.member.replica_id; });
   return progress == progresses_.end() ? nullptr : &*progress;
-}
-
-// This replica satisfies every predicate, but counts only while it is a voter.
-template <typename Predicate>
-bool Leader::has_quorum(const Predicate& predicate) const {
-  return state_.get_configuration().has_quorum([&](const Member& member) {
-    return member.replica_id == state_.get_own_id() ||
-           std::ranges::any_of(progresses_, [&](const Progress& progress) {
-             return progress.member.replica_id == member.replica_id && predicate(progress);
-           });
-  });
 }
 
 std::uint64_t Leader::get_quorum_value(std::uint64_t Progress::* field,
@@ -256,7 +246,8 @@ bool Leader::is_quiet() const {
   return successor_id_ == kNoReplica && !must_step_down_ &&
          std::ranges::all_of(progresses_, [&](const Progress& progress) {
            return progress.has_responded &&
-                  progress.match_index == state_.store.log.get_last_index();
+                  (progress.is_deferred ||
+                   progress.match_index == state_.store.log.get_last_index());
          });
 }
 
@@ -268,6 +259,7 @@ void Leader::advance_commit_index() {
   const LogIndex index = get_quorum_value(&Progress::match_index, log.get_last_index());
   if (index > state_.get_commit_index() && log.get_term(index) == state_.get_term()) {
     state_.advance_commit_index(index);
+    record_quorum(&Progress::match_index, index);
   }
 }
 
@@ -279,8 +271,11 @@ void Leader::confirm_reads() {
     return;
   }
   if (rounds.has_unconfirmed_round()) {
-    rounds.confirm_round(
-        get_quorum_value(&Progress::acknowledged_round, rounds.get_started_round()), read_index);
+    const std::uint64_t round =
+        get_quorum_value(&Progress::acknowledged_round, rounds.get_started_round());
+    if (rounds.confirm_round(round, read_index)) {
+      record_quorum(&Progress::acknowledged_round, round);
+    }
   }
   for (Progress& requester : progresses_) {
     if (!requester.pending_read) {
@@ -298,13 +293,14 @@ void Leader::confirm_reads() {
       response.commit_index = read_index;
       state_.send_message(requester.member, response);
       requester.pending_read.reset();
+      requester.read_index = read_index;
     } else if (leader_round == 0) {
       leader_round = rounds.request_round();
     }
   }
 }
 
-bool Leader::send_messages() {
+bool Leader::send_messages(bool is_memory_short) {
   const LogStore& log = state_.store.log;
   if (no_op_index_ == 0 && log.has_space(0)) {
     no_op_index_ = append_entry({.kind = EntryKind::kNoOp}, {}, {});
@@ -312,13 +308,11 @@ bool Leader::send_messages() {
   advance_membership();
   confirm_reads();
   state_.read_rounds.start_requested_round();
+  update_deferrals(is_memory_short);
   bool has_sent_all = true;
-  for (Progress& progress : progresses_) {
-    has_sent_all &= send_entries(progress);
-    const bool is_round_due =
-        progress.member.is_voter() && progress.sent_round < state_.read_rounds.get_started_round();
-    if ((progress.is_heartbeat_due || is_round_due) && !progress.is_paused) {
-      send_heartbeat(progress);
+  for (const bool is_standby : {false, true}) {  // Connections are written in this order.
+    for (Progress& progress : progresses_) {
+      has_sent_all &= progress.is_standby != is_standby || send_to_member(progress);
     }
   }
   advance_transfer();
@@ -331,7 +325,7 @@ LogIndex Leader::get_releasable_index(bool is_memory_short) const {
   for (const Progress& progress : progresses_) {
     const bool is_copying = progress.mode == Progress::Mode::kCopy;
     const Duration silence = context.get_running_time() - progress.response_time;
-    if (is_memory_short ? !is_copying && progress.is_advancing(context)
+    if (is_memory_short ? progress.is_deferred || (!is_copying && progress.is_advancing(context))
                         : silence < kMaxRetentionTime) {
       index = std::min(index, is_copying ? progress.pass_base_index : progress.match_index);
     }

@@ -5,6 +5,7 @@
 // no-op commits. See docs/warm-restart.md.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
@@ -61,7 +62,10 @@ class Leader {
   void advance_commit_index();
 
   // Appends what is due, confirms reads and sends. Returns false if a full link held entries back.
-  bool send_messages();
+  bool send_messages(bool is_memory_short);
+
+  // Returns when send_messages() must run even if no event arrives, or kNever.
+  [[nodiscard]] Time get_hedge_time() const { return hedge_time_; }
 
   // Returns the index through which no member needs the log. If `is_memory_short`, only members
   // that are storing entries right now are considered.
@@ -82,6 +86,14 @@ class Leader {
   void handle_match(Progress& progress, LogIndex match_index);
   void add_credit(Progress& progress, std::uint64_t stored_pages);
 
+  void clear_standbys();
+  // Call it when a quorum has newly reached `value`.
+  void record_quorum(std::uint64_t Progress::* field, std::uint64_t value);
+  [[nodiscard]] bool is_group_steady() const;
+  // Starts the hedge timer if a commit or a read round is awaited, and stops it otherwise.
+  bool is_hedge_due();
+  void update_deferrals(bool is_memory_short);
+
   void advance_membership();
   void advance_transfer();
   void confirm_reads();
@@ -92,6 +104,7 @@ class Leader {
   [[nodiscard]] const Member& select_copy_source(const Progress& target) const;
   [[nodiscard]] bool can_queue_payload(const Progress& progress, ConnectionId connection_id) const;
   [[nodiscard]] bool can_queue_header(ConnectionId connection_id) const;
+  bool send_to_member(Progress& progress);
   bool send_entries(Progress& progress);
   void send_heartbeat(Progress& progress);
   void send_keepalive(Progress& progress);
@@ -104,10 +117,24 @@ class Leader {
   bool must_step_down_ = false;
   LogIndex corrupt_index_ = 0;  // A committed entry that cannot be sent, and must leave the log.
 
+  int quorums_until_selection_ = 0;  // Zero while no member is on standby.
+  Time hedge_time_ = kNever;
+
   Duration settle_time_{};  // In running time. Follows the last restart that this leader noticed.
   ReplicaId successor_id_{};
   Duration transfer_deadline_{};
   bool has_sent_timeout_now_ = false;
 };
+
+// This replica satisfies every predicate, but counts only while it is a voter.
+template <typename Predicate>
+bool Leader::has_quorum(const Predicate& predicate) const {
+  return state_.get_configuration().has_quorum([&](const Member& member) {
+    return member.replica_id == state_.get_own_id() ||
+           std::ranges::any_of(progresses_, [&](const Progress& progress) {
+             return progress.member.replica_id == member.replica_id && predicate(progress);
+           });
+  });
+}
 
 }  // namespace ramvol

@@ -28,6 +28,7 @@ RaftMessage Leader::create_append(Progress& progress) const {
   message.index_term = log.get_term(message.index);
   message.commit_index = state_.get_commit_index();
   message.read_round = progress.sent_round = state_.read_rounds.get_started_round();
+  message.flags |= progress.is_deferred ? RaftMessage::kIsIdle : 0;
   progress.is_heartbeat_due = false;
   return message;
 }
@@ -48,6 +49,19 @@ bool Leader::can_queue_payload(const Progress& progress, ConnectionId connection
 bool Leader::can_queue_header(ConnectionId connection_id) const {
   return state_.context.runtime.get_queued_bytes(connection_id) <
          state_.context.tuning.max_peer_queue_bytes * kFairQueueFactor + 2 * kMaxBatchBytes;
+}
+
+bool Leader::send_to_member(Progress& progress) {
+  if (progress.is_deferred && !progress.is_heartbeat_due) {
+    return true;
+  }
+  const bool has_sent_all = send_entries(progress);
+  const bool is_round_due =
+      progress.member.is_voter() && progress.sent_round < state_.read_rounds.get_started_round();
+  if ((progress.is_heartbeat_due || is_round_due) && !progress.is_paused) {
+    send_heartbeat(progress);
+  }
+  return has_sent_all;
 }
 
 bool Leader::send_entries(Progress& progress) {

@@ -26,7 +26,9 @@ struct Progress {
   LogIndex match_index = 0;
   LogIndex next_index = 0;
   bool is_heartbeat_due = true;
-  bool is_paused = false;  // Until the next tick, because the member could not store an entry.
+  bool is_paused = false;    // Until the next tick, because the member could not store an entry.
+  bool is_standby = false;   // The other members are a quorum, and were faster.
+  bool is_deferred = false;  // It is on standby, and what it lacks waits for a heartbeat.
 
   bool has_responded = false;  // To this leader, on the current connection.
   bool is_whole = false;
@@ -38,6 +40,7 @@ struct Progress {
   std::uint64_t sent_round = 0;
   std::uint64_t acknowledged_round = 0;
   std::optional<PendingRead> pending_read;
+  LogIndex read_index = 0;  // Its reads wait for the entries up to here.
 
   LogIndex pass_base_index = 0;  // Where it will need the log from, once its pass ends.
   int pass_count = 0;            // Since it was last current.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/runtime.h"
@@ -21,6 +22,8 @@ struct RaftContext {
 
   std::uint64_t election_count = 0;
   std::uint64_t leadership_count = 0;
+  // The lowest node whose periodic heartbeat has arrived since the last poll.
+  std::optional<Incarnation> heartbeat_sender;
   std::vector<Bytes> payload_parts;  // Scratch space for one send.
 
   // Failure detection uses this time, which leaves out the daemon's own stalls.

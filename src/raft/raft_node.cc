@@ -245,6 +245,9 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
   if (type == RaftMessageType::kAppend) {
     follow_leader(sender, message);
     follower_->handle_append(message, trailer, payload);
+    if (auto& lowest = state_.context.heartbeat_sender; message.has_flag(RaftMessage::kIsIdle)) {
+      lowest = std::min(lowest.value_or(sender.incarnation), sender.incarnation);
+    }
   } else if (type == RaftMessageType::kAppendResponse && leader_) {
     leader_->handle_append_response(message);
   } else if (type == RaftMessageType::kKeepalive) {
@@ -323,11 +326,23 @@ bool RaftNode::is_quiet() const {
                        2 * context.tuning.heartbeat_interval;
 }
 
-bool RaftNode::send_messages() {
+// The ticks of a cell are in phase. Elections that waited for one would often split their votes.
+Time RaftNode::get_deadline() const {
+  if (leader_) {
+    return leader_->get_hedge_time();
+  }
+  const RaftContext& context = state_.context;
+  const Duration remaining_time = election_deadline_ - context.get_running_time();
+  return remaining_time <= context.tuning.tick_interval && can_campaign()
+             ? context.runtime.get_time() + remaining_time
+             : kNever;
+}
+
+bool RaftNode::send_messages(bool is_memory_short) {
   if (follower_) {
     follower_->send_messages();
   }
-  return !leader_ || leader_->send_messages();
+  return !leader_ || leader_->send_messages(is_memory_short);
 }
 
 }  // namespace ramvol

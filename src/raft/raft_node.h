@@ -44,8 +44,11 @@ class RaftNode {
   // Returns whether no timer can expire before the next heartbeat.
   [[nodiscard]] bool is_quiet() const;
 
+  // Returns when an additional tick is due, or kNever if the periodic ones suffice for now.
+  [[nodiscard]] Time get_deadline() const;
+
   // Returns false if a full link held entries back, so that it should be called again.
-  bool send_messages();
+  bool send_messages(bool is_memory_short);
 
  private:
   enum class Candidacy : std::uint8_t { kNone, kPreVote, kVote };

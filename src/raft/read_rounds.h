@@ -35,11 +35,14 @@ class ReadRounds {
   [[nodiscard]] std::uint64_t get_started_round() const { return started_round_; }
   [[nodiscard]] bool has_unconfirmed_round() const { return confirmed_round_ < started_round_; }
 
-  void confirm_round(std::uint64_t round, LogIndex read_index) {
-    if (round > confirmed_round_ && round <= started_round_) {
+  // Returns whether `round` was not confirmed before.
+  bool confirm_round(std::uint64_t round, LogIndex read_index) {
+    const bool is_new = round > confirmed_round_ && round <= started_round_;
+    if (is_new) {
       confirmed_round_ = round;
       confirmations_.push_back({round, read_index});
     }
+    return is_new;
   }
 
   std::uint64_t get_ready_round(LogIndex applied_index) {

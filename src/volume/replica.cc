@@ -161,7 +161,7 @@ bool Replica::process() {
   bool is_blocked = apply_committed_entries();
   release_log();
   is_blocked |= proposer_.append_waiting_writes();
-  is_blocked |= !raft_.send_messages();
+  is_blocked |= !raft_.send_messages(context_.is_memory_short());
   is_blocked |= read_queue_.serve_reads();
   copy_target_.request_chunk();
   if (page_guard_.advance_verification()) {

@@ -31,11 +31,9 @@ class Replica {
 
   void tick(bool is_heartbeat_due);
 
-  // Returns whether the ticks between heartbeats may be skipped, until the next event.
-  [[nodiscard]] bool is_quiet() const {
-    return raft_.is_quiet() && !store_.is_copying() &&
-           store_.log.get_base_index() == store_.log.get_last_index();
-  }
+  // Returns whether the ticks between heartbeats may be skipped, until the next event or
+  // until memory is short.
+  [[nodiscard]] bool is_quiet() const { return raft_.is_quiet() && !store_.is_copying(); }
 
   // Returns whether work is waiting for memory or a connection, so that it should run in every
   // poll.

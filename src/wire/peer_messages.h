@@ -54,8 +54,8 @@ struct RaftMessage {
   static constexpr std::uint16_t kIsWhole = 1 << 6;
   static constexpr std::uint16_t kCannotStore = 1 << 7;  // No free page, or a bad payload checksum.
 
-  // A heartbeat that waits for nothing. It is answered with the follower's own heartbeats, which
-  // halves the packets of an idle fleet.
+  // A heartbeat, or an entry in its place, that waits for nothing. It is answered with the
+  // follower's own heartbeats, which halves the packets of an idle fleet.
   static constexpr std::uint16_t kIsIdle = 1 << 8;
 
   VolumeId volume_id{};

@@ -151,6 +151,16 @@ TEST_F(Elections, InOneGroupChangeNoTermOfAnother) {
   }
 }
 
+TEST(ElectionTimers, DoNotSplitVotesAlthoughHeartbeatsAreInPhase) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    GroupScenario scenario({.seed = seed});
+    scenario.cluster.advance_time(3s);
+    scenario.node_a.pause_host();
+    ASSERT_TRUE(scenario.write_within_failover("data"));
+    EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{2}) << "seed=" << seed;
+  }
+}
+
 TEST(ElectionStorm, DoesNotFollowAShortPauseOfATenthOfTheNodes) {
   constexpr std::size_t kNodeCount = 20;
   constexpr std::size_t kGroupCount = kNodeCount * 113 / 3;  // 113 replicas on each node.

@@ -1,0 +1,90 @@
+// Which followers a Leader leaves on standby (journal/standby-follower.md).
+//
+// A commit or a read round needs only a quorum, and at a low rate each message costs its receiver a
+// wake-up. So the voters that a quorum does not need get small entries with the next heartbeat, and
+// acknowledge them with their own. This only delays messages, so safety does not depend on it.
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "raft/leader.h"
+
+namespace ramvol {
+namespace {
+
+// After this many quorums all followers get the next message, and the fastest stay off standby.
+constexpr int kQuorumsPerSelection = 64;
+
+}  // namespace
+
+void Leader::clear_standbys() {
+  for (Progress& progress : progresses_) {
+    progress.is_standby = false;
+  }
+  quorums_until_selection_ = 0;
+}
+
+void Leader::record_quorum(std::uint64_t Progress::* field, std::uint64_t value) {
+  hedge_time_ = kNever;
+  if (quorums_until_selection_ > 0) {
+    if (--quorums_until_selection_ == 0) {
+      clear_standbys();
+    }
+    return;
+  }
+  quorums_until_selection_ = kQuorumsPerSelection;
+  for (Progress& progress : progresses_) {
+    progress.is_standby = progress.*field < value;
+  }
+  for (Progress& progress : progresses_) {  // More than a quorum may have answered in one poll.
+    if (!std::exchange(progress.is_standby, true)) {
+      progress.is_standby = has_quorum([](const Progress& other) { return !other.is_standby; });
+    }
+  }
+}
+
+bool Leader::is_group_steady() const {
+  return successor_id_ == kNoReplica && state_.is_configuration_applied() &&
+         std::ranges::all_of(progresses_, [&](const Progress& progress) {
+           return progress.member.is_voter() && progress.mode == Progress::Mode::kStream &&
+                  !progress.is_paused && progress.is_current(state_);
+         });
+}
+
+bool Leader::is_hedge_due() {
+  if (state_.get_commit_index() == state_.store.log.get_last_index() &&
+      !state_.read_rounds.has_unconfirmed_round()) {
+    hedge_time_ = kNever;
+    return false;
+  }
+  const Time now = state_.context.runtime.get_time();
+  hedge_time_ = std::min(hedge_time_, now + state_.context.tuning.hedge_delay);
+  return now >= hedge_time_;
+}
+
+void Leader::update_deferrals(bool is_memory_short) {
+  const LogStore& log = state_.store.log;
+  bool may_defer = quorums_until_selection_ > 0 && !is_memory_short && is_group_steady();
+  if (may_defer && is_hedge_due()) {
+    mark_rare_branch("raft.hedge");
+    clear_standbys();
+    may_defer = false;
+  }
+  bool has_deferred_progress = false;
+  for (Progress& progress : progresses_) {
+    const bool is_behind = progress.match_index < log.get_last_index() ||
+                           progress.acknowledged_round < state_.read_rounds.get_started_round();
+    const bool was_deferred = progress.is_deferred;
+    progress.is_deferred =
+        may_defer && progress.is_standby && is_behind &&
+        progress.match_index >= progress.read_index && !progress.is_far_behind(state_) &&
+        progress.get_lag_pages(log) < state_.context.tuning.max_standby_lag_pages;
+    // What it got with a heartbeat, it would otherwise acknowledge only with its own.
+    progress.is_heartbeat_due |= was_deferred && !progress.is_deferred && is_behind;
+    has_deferred_progress |= progress.is_deferred;
+  }
+  if (!has_deferred_progress) {
+    hedge_time_ = kNever;
+  }
+}
+
+}  // namespace ramvol
