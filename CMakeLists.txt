@@ -57,3 +57,10 @@ foreach(component ${components})
   endif()
 endforeach()
 add_subdirectory(packaging)
+
+# Saves about a fifth of a build from scratch, so the Makefile turns it on. It is off by default
+# because ccache cannot cache such a build. See journal/test-duration.md.
+option(PRECOMPILE_HEADERS "Precompile the headers of other libraries" OFF)
+if(PRECOMPILE_HEADERS)
+  include(cmake/precompiled_headers.cmake)
+endif()

@@ -28,7 +28,7 @@ TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
 all:
 	@scripts/install-packages build
 	@test -f $(BUILD)/build.ninja -o -f $(BUILD)/Makefile || \
-	  cmake -G Ninja -B $(BUILD) -DSANITIZE=$(SANITIZE)
+	  cmake -G Ninja -B $(BUILD) -DSANITIZE=$(SANITIZE) -DPRECOMPILE_HEADERS=ON
 	cmake --build $(BUILD) --parallel $(JOBS) --target programs
 
 demo: all

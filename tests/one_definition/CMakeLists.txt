@@ -12,5 +12,6 @@ set_target_properties(one_definition_check PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 get_property(libraries GLOBAL PROPERTY ramvol_libraries)
 foreach(library ${libraries})
-  target_link_libraries(one_definition_check $<TARGET_OBJECTS:${library}> ${library})
+  target_link_libraries(one_definition_check
+                        "$<FILTER:$<TARGET_OBJECTS:${library}>,EXCLUDE,[.]gch$>" ${library})
 endforeach()
