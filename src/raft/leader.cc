@@ -237,7 +237,9 @@ void Leader::tick(bool is_heartbeat_due) {
   if (has_quorum([&](const Progress& progress) { return progress.is_responsive(context); })) {
     state_.record_contact();
   }
-  must_step_down_ |= !has_quorum([&](const Progress& progress) {
+  // The followers of a restarted daemon wait this long for it to reconnect.
+  const bool is_reconnecting = context.generation > 1 && now < 2 * context.tuning.election_timeout;
+  must_step_down_ |= !is_reconnecting && !has_quorum([&](const Progress& progress) {
     return now - progress.response_time < context.tuning.election_timeout;
   });
 }

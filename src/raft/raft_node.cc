@@ -113,6 +113,7 @@ void RaftNode::follow_leader(const Member& leader, const RaftMessage& message) {
         candidacy_ != Candidacy::kNone) {
       candidacy_ = Candidacy::kNone;
       fast_campaign_count_ = 0;
+      has_extended_timeout_ = false;
       reset_election_timer();
       state_.record_contact();
     }
@@ -288,6 +289,12 @@ void RaftNode::handle_link_event(Incarnation node, LinkEvent event) {
   if (event == LinkEvent::kOpened) {
     follower_->schedule_response();
     follower_->schedule_read_retry();
+  } else if (event == LinkEvent::kClosed && get_live_leader_id() != kNoReplica &&
+             !std::exchange(has_extended_timeout_, true)) {
+    // Its daemon is probably restarting. A heartbeat takes one message, and a reconnection five.
+    mark_rare_branch("raft.extend_timeout_for_restart");
+    leader_live_deadline_ += state_.context.tuning.election_timeout;
+    election_deadline_ += state_.context.tuning.election_timeout;
   } else if (event == LinkEvent::kRefused) {
     // A hint, not evidence: it only starts a pre-vote, which a live leader's followers refuse.
     mark_rare_branch("raft.fast_campaign");

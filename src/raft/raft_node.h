@@ -80,7 +80,8 @@ class RaftNode {
   // In running time.
   Duration election_deadline_{};
   Duration leader_live_deadline_{};
-  int fast_campaign_count_ = 0;  // Left after the leader's anchor refused a connection.
+  int fast_campaign_count_ = 0;        // Left after the leader's anchor refused a connection.
+  bool has_extended_timeout_ = false;  // For a closed link, since the leader was last heard.
   LogIndex leader_base_index_ = 0;
 };
 

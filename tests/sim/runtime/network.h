@@ -105,6 +105,8 @@ class Network {
   void reconnect_host(const Host& host);
   void heal_partitions();
 
+  void set_latency(Duration latency) { options_.min_latency = options_.max_latency = latency; }
+
   // Overrides NetworkOptions::bytes_per_second for one direction.
   void set_link_rate(const Host& source, const Host& destination, double bytes_per_second);
 

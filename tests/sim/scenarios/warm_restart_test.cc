@@ -59,6 +59,44 @@ TEST(WarmRestartAtStores, AppliesALargeWriteAtomically) {
   EXPECT_GT(crash_during_writes(/*node_index=*/1, 1 * kMiB, /*stride=*/97), 20);
 }
 
+// As on hosts whose cores are all busy. A heartbeat needs one such delay, and a reconnection many.
+TEST(WarmRestartWithDelays, KeepsTheTermWhenEachMessageTakes250Milliseconds) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    GroupScenario scenario({.seed = seed});
+    scenario.cluster.advance_time(1s);
+    scenario.network.set_latency(250ms);
+    scenario.cluster.advance_time(1s + seed * 30ms);
+
+    scenario.node_a.crash_daemon();
+
+    EXPECT_OK(scenario.writer.write_bytes(0, "data"));
+    scenario.cluster.advance_time(3s);
+    EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1}) << "seed=" << seed;
+  }
+}
+
+TEST_F(WarmRestart, KeepsTheTermWhenARestartExceedsTheElectionTimeout) {
+  for (int restart_count = 0; restart_count < 4; ++restart_count) {
+    ASSERT_OK(writer.write_bytes(0, "data"));
+    node_a.stop_daemon();
+    cluster.advance_time(1500ms);
+    node_a.start_daemon();
+    cluster.advance_time(1s);
+  }
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+}
+
+TEST_F(WarmRestart, ReplacesALeaderWhoseDaemonDoesNotReturn) {
+  ASSERT_OK(writer.write_bytes(0, "before"));
+  const SimulatedTime stop_time = cluster.get_time();
+  node_a.stop_daemon();
+
+  ASSERT_OK(writer.write_bytes(0, "after"));
+
+  EXPECT_LT(cluster.get_time() - stop_time, 3s);
+  node_a.start_daemon();
+}
+
 TEST_F(WarmRestart, DoesNotMoveTheExpiryOfAnAttachment) {
   const SimulatedTime grant_time = cluster.get_time();
   writer.drop_attachment();
