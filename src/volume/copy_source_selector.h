@@ -2,7 +2,8 @@
 //
 // After a node's loss, some survivors are the named source of twice as many copies as the average,
 // and would decide how long the rebuild takes. So a target fetches batches of chunks, each from the
-// source whose latest batch took less time. The other's time decays, so that it is tried again.
+// same source until the other's latest batch was clearly faster. The other's time decays, so that
+// it is tried again. A switch to the follower may wait a heartbeat interval for it to catch up.
 #pragma once
 
 #include "base/coverage.h"
@@ -24,7 +25,7 @@ class CopySourceSelector {
       return;
     }
     other_time_ -= other_time_ / kDecayDivisor;
-    if (other_time_ < running_time_) {
+    if (other_time_ < running_time_ * 3 / 4) {
       switch_source();
     }
     start_batch();
@@ -41,7 +42,7 @@ class CopySourceSelector {
   }
 
  private:
-  static constexpr int kDecayDivisor = 16;
+  static constexpr int kDecayDivisor = 64;
 
   void switch_source() {
     mark_rare_branch("volume.switch_copy_source");

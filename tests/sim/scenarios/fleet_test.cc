@@ -54,7 +54,7 @@ TEST(Fleet, RebuildsARackAtEightyFivePercentAndSendsEachByteOnce) {
 TEST(Fleet, SpreadsTheRebuildOfANodeOverTheSurvivors) {
   const Figures figures = run_scenario(
       "lose-node",
-      {.node_count = 12, .volume_count = 132, .volume_bytes = 256 * kMiB, .fill_share = 0.7});
+      {.node_count = 12, .volume_count = 132, .volume_bytes = 1 * kGiB, .fill_share = 0.7});
   const double mean_gb = figures.at("rebuild_gb") / 11;
   EXPECT_LE(figures.at("rebuild_busiest_source_gb"), 1.4 * mean_gb);
   EXPECT_LE(figures.at("rebuild_busiest_target_gb"), 1.4 * mean_gb);

@@ -19,9 +19,21 @@ int count_leader_batches(CopySourceSelector& selector, Duration named_latency,
 TEST(CopySourceSelector, FollowsTheFasterSourceWhenTheLoadChanges) {
   CopySourceSelector selector;
   EXPECT_FALSE(selector.is_leader_selected());
-  EXPECT_LE(count_leader_batches(selector, 1ms, 4ms), 6);
-  EXPECT_GE(count_leader_batches(selector, 4ms, 1ms), 90);
-  EXPECT_LE(count_leader_batches(selector, 1ms, 4ms), 6);
+  EXPECT_LE(count_leader_batches(selector, 1ms, 4ms), 2);
+  EXPECT_GE(count_leader_batches(selector, 4ms, 1ms), 95);
+  EXPECT_LE(count_leader_batches(selector, 1ms, 4ms), 5);
+}
+
+TEST(CopySourceSelector, SwitchesRarelyBetweenEqualSources) {
+  CopySourceSelector selector;
+  int switch_count = 0;
+  for (int index = 0; index < 100 * CopySourceSelector::kBatchChunkCount; ++index) {
+    const bool was_leader_selected = selector.is_leader_selected();
+    selector.record_chunk(1ms);
+    switch_count += selector.is_leader_selected() != was_leader_selected ? 1 : 0;
+  }
+  EXPECT_GE(switch_count, 2);
+  EXPECT_LE(switch_count, 6);
 }
 
 TEST(CopySourceSelector, AvoidsALeaderThatTimedOut) {
