@@ -13,8 +13,6 @@ constexpr Duration kProbeInterval = 50ms;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 25ms;
 constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;  // On one connection, over all channels.
-// In the attempt of the probe to a witness, whose tag is otherwise that of the read.
-constexpr std::uint64_t kWitnessAttemptBit = std::uint64_t{1} << 63;
 
 // Checks the data of a read against the checksums that the replica has stored or computed.
 bool is_reply_intact(const Call& call, const Reply& reply) {
@@ -43,14 +41,11 @@ Channel::Channel(Dispatcher& dispatcher, VolumeRoute route, ReplicaId pinned_id)
       id_(dispatcher.add_channel(*this)),
       route_(std::move(route)),
       is_pinned_(pinned_id != kNoReplica),
+      selector_(dispatcher.get_runtime(), dispatcher.get_links(), route_.configuration),
       target_id_(is_pinned_ ? pinned_id : route_.leader_hint),
       is_target_lost_(route_.configuration.find_member(target_id_) == nullptr) {}
 
-Channel::~Channel() {
-  dispatcher_.open_call_count -=
-      std::ranges::count_if(calls_, [](const Call& call) { return call.callback != nullptr; });
-  dispatcher_.remove_channel(id_);
-}
+Channel::~Channel() { dispatcher_.remove_channel(id_, route_.volume_id); }
 
 GroupTime Channel::estimate_group_time(Time now) const {
   return GroupTime(now.time_since_epoch() + group_time_offset_.value());
@@ -60,15 +55,8 @@ void Channel::submit_call(Call call) {
   const Duration now = dispatcher_.get_running_time();
   if (is_idle()) {
     progress_time_ = now;
-    if (nearest_id_ != kNoReplica) {
-      const bool prefers_leader = !is_nearest_only_local_ && dispatcher_.open_call_count == 0 &&
-                                  route_.configuration.find_member(route_.leader_hint) != nullptr;
-      target_id_ = prefers_leader ? route_.leader_hint : nearest_id_;
-      is_target_lost_ = false;
-    }
     is_probe_due_ = is_target_lost_;
   }
-  ++dispatcher_.open_call_count;
   call.deadline = now + dispatcher_.get_options().operation_timeout;
   calls_.push_back(std::move(call));
   dispatcher_.activate_channel(id_);
@@ -97,25 +85,25 @@ void Channel::send_call(ConnectionId connection_id, const Member& member, CallTa
                                  {get_record_bytes(request), call.trailer}, payload);
 }
 
-// With more calls open, the leader's shared rounds cost fewer messages than a witness for each.
-std::uint8_t Channel::ask_witness(CallTag tag, const Call& call) {
-  const bool is_useful = dispatcher_.open_call_count == 1 && target_id_ == route_.leader_hint &&
-                         ReadWitness::is_suitable(call);
-  const Member* member =
-      is_useful ? witness_.select_witness(route_.configuration, target_id_) : nullptr;
-  if (member == nullptr) {
-    return 0;
+const Member* Channel::find_usable_target() const {
+  return is_target_lost_ || is_retry_pending_ ? nullptr
+                                              : route_.configuration.find_member(target_id_);
+}
+
+bool Channel::send_to_target(ConnectionId connection_id, const Member& target,
+                             std::uint64_t call_id, Time now) {
+  Call* call = find_call(call_id);
+  if (call == nullptr || (is_holding_calls_ &&
+                          (call->request.type != RequestType::kWrite || !call->first_send_time))) {
+    return true;
   }
-  const ConnectionId connection_id = dispatcher_.get_links().acquire_connection(*member);
-  if (connection_id == kNoConnection) {
-    witness_.abandon_read();
-    return 0;
+  if (call->batch.get_payload_bytes() > 0 &&
+      dispatcher_.get_runtime().get_queued_bytes(connection_id) >= kMaxQueuedBytes) {
+    return false;
   }
-  witness_.start_read(tag, member->replica_id);
-  tag.attempt |= kWitnessAttemptBit;
-  send_call(connection_id, *member, tag, {.request = {.type = RequestType::kProbe}},
-            ClientRequest::kIsWitnessed);
-  return ClientRequest::kIsWitnessed;
+  send_call(connection_id, target, {id_, call_id, attempt_}, *call);
+  call->first_send_time = call->first_send_time.value_or(now);
+  return true;
 }
 
 bool Channel::send_calls(Time now) {
@@ -128,33 +116,40 @@ bool Channel::send_calls(Time now) {
     send_probes();
   }
   next_unsent_id_ = std::max(next_unsent_id_, first_call_id_);
-  const std::uint64_t end_id = first_call_id_ + calls_.size();
-  if (target == nullptr || is_target_lost_ || is_retry_pending_ || next_unsent_id_ == end_id) {
-    return true;
+  target = find_usable_target();
+  // Acquiring the connection makes the link expect an answer, so it waits for the first use.
+  ConnectionId connection_id = kNoConnection;
+  const auto acquire_connection = [&] {
+    if (target != nullptr && connection_id == kNoConnection) {
+      connection_id = dispatcher_.get_links().acquire_connection(*target);
+    }
+    return connection_id != kNoConnection;
+  };
+  if (!resent_read_ids_.empty() && acquire_connection()) {
+    for (const std::uint64_t call_id : std::exchange(resent_read_ids_, {})) {
+      send_to_target(connection_id, *target, call_id, now);
+    }
   }
-  const ConnectionId connection_id = dispatcher_.get_links().acquire_connection(*target);
-  for (; connection_id != kNoConnection && next_unsent_id_ < end_id; ++next_unsent_id_) {
-    Call* call = find_call(next_unsent_id_);
-    if (call == nullptr || (is_holding_calls_ && (call->request.type != RequestType::kWrite ||
-                                                  !call->first_send_time))) {
+  while (next_unsent_id_ < first_call_id_ + calls_.size()) {
+    if (is_new_read(find_call(next_unsent_id_)) && send_read_batch(now)) {
       continue;
     }
-    if (call->batch.get_payload_bytes() > 0 &&
-        dispatcher_.get_runtime().get_queued_bytes(connection_id) >= kMaxQueuedBytes) {
+    if (!acquire_connection()) {
+      break;
+    }
+    if (!send_to_target(connection_id, *target, next_unsent_id_, now)) {
       return false;
     }
-    const CallTag tag{id_, next_unsent_id_, attempt_};
-    send_call(connection_id, *target, tag, *call, ask_witness(tag, *call));
-    call->first_send_time = call->first_send_time.value_or(now);
+    ++next_unsent_id_;
   }
   return true;
 }
 
 void Channel::finish_call(std::uint64_t call_id, const Result<Reply>& reply) {
   Call& stored_call = calls_[call_id - first_call_id_];
+  remove_from_batch(stored_call);
   const auto callback = std::exchange(stored_call.callback, nullptr);
   Call call = std::move(stored_call);
-  --dispatcher_.open_call_count;
   while (!calls_.empty() && !calls_.front().callback) {
     calls_.pop_front();
     ++first_call_id_;
@@ -192,6 +187,10 @@ void Channel::handle_response(Reply reply) {
                             dispatcher_.get_runtime().get_time().time_since_epoch();
     group_time_offset_ = std::max(group_time_offset_.value_or(offset), offset);
   }
+  if (is_batch_tag(response.tag)) {
+    handle_batch_response(reply);
+    return;
+  }
   if (response.tag.call_id == kProbeCallId) {
     handle_probe_response(response);
     return;
@@ -207,39 +206,44 @@ void Channel::handle_response(Reply reply) {
         std::min(group_time_offset_, std::optional(response.group_time.time_since_epoch() -
                                                    call->submit_time.time_since_epoch()));
   }
-  // Without the flag, a witness has no such replica or runs a daemon that predates witnesses.
-  if ((response.tag.attempt & kWitnessAttemptBit) != 0 && !ReadWitness::is_half(response)) {
-    return;
-  }
-  if (ReadWitness::is_half(response)) {
-    reply.response.tag.attempt &= ~kWitnessAttemptBit;
-    const ReadWitness::State state = witness_.handle_half(reply);
-    if (state == ReadWitness::State::kFailed) {
-      lose_target();
-    }
-    if (state != ReadWitness::State::kConfirmed) {
-      return;
-    }
-  }
-  const bool is_misdirected = !is_pinned_ && (response.verdict == Verdict::kNotLeader ||
-                                              response.verdict == Verdict::kNoReplica);
-  if (!is_misdirected && response.verdict != Verdict::kRetry && is_reply_intact(*call, reply)) {
-    progress_time_ = dispatcher_.get_running_time();
-    if (call == &calls_.front() && call->request.type == RequestType::kWrite &&
-        (response.verdict == Verdict::kOk || response.verdict == Verdict::kNoSpace)) {
-      write_verdict_time_ = progress_time_;
-    }
-    retry_delay_ = {};
-    finish_call(response.tag.call_id, reply);
+  if (is_final(*call, reply)) {
+    accept_reply(*call, reply);
   } else if (response.tag.attempt == attempt_) {
     mark_rare_branch("client.retry");
     rewind_calls();
-    is_target_lost_ |= is_misdirected;
+    is_target_lost_ |= is_misdirected(response);
     schedule_retry();
   }
 }
 
+bool Channel::is_misdirected(const ClientResponse& response) const {
+  return !is_pinned_ &&
+         (response.verdict == Verdict::kNotLeader || response.verdict == Verdict::kNoReplica);
+}
+
+bool Channel::is_final(const Call& call, const Reply& reply) const {
+  return !is_misdirected(reply.response) && reply.response.verdict != Verdict::kRetry &&
+         is_reply_intact(call, reply);
+}
+
+// Answers of other replicas must not hide that the target is silent.
+void Channel::accept_reply(const Call& call, const Reply& reply) {
+  const ClientResponse& response = reply.response;
+  const bool is_oldest = &call == &calls_.front();
+  if (is_oldest || response.replica_id == target_id_) {
+    progress_time_ = dispatcher_.get_running_time();
+    retry_delay_ = {};
+  }
+  if (is_oldest && call.request.type == RequestType::kWrite &&
+      (response.verdict == Verdict::kOk || response.verdict == Verdict::kNoSpace)) {
+    write_verdict_time_ = progress_time_;
+  }
+  finish_call(response.tag.call_id, reply);
+}
+
 void Channel::rewind_calls() {
+  resend_batches([](const ReadBatch&) { return true; });
+  resent_read_ids_.clear();
   ++attempt_;
   next_unsent_id_ = first_call_id_;
   dispatcher_.activate_channel(id_);
@@ -284,11 +288,7 @@ void Channel::tick() {
     is_probe_due_ = true;
     dispatcher_.activate_channel(id_);
   }
-  if (witness_.check_timeout()) {
-    mark_rare_branch("client.witness_timeout");
-    witness_.abandon_read();
-    rewind_calls();
-  }
+  check_batch_timeouts(now);
   if (stall_time >= kStallTime && now >= locate_time_ && !is_pinned_) {
     locate_volume();
   }

@@ -2,8 +2,11 @@
 //
 // Calls go to one target replica. When that replica refuses, its link breaks or it falls silent,
 // the channel probes all members for the leader and sends every open call again. The group detects
-// duplicates, so repeating a call is always safe.
+// duplicates, so repeating a call is always safe. Only the first transmission of a read may go to
+// another replica (channel_reads.cc).
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <functional>
@@ -12,7 +15,8 @@
 
 #include "client/call.h"
 #include "client/dispatcher.h"
-#include "client/read_witness.h"
+#include "client/read_batch.h"
+#include "client/replica_selector.h"
 
 namespace ramvol {
 
@@ -32,12 +36,13 @@ class Channel : public std::enable_shared_from_this<Channel> {
   [[nodiscard]] GroupTime estimate_group_time(Time now) const;
 
   // Returns the voter on this machine, or kNoReplica if there is none or more than one.
-  [[nodiscard]] ReplicaId find_only_local_voter() const;
+  [[nodiscard]] ReplicaId find_only_local_voter() const { return selector_.get_only_local_id(); }
 
-  // For a channel that only reads. Prefers a voter on this machine, or else a random one, until it
-  // fails. While the client has no other call open, latency matters more than spreading the load,
-  // so the leader is used unless the preferred voter is the only local one.
-  void select_nearest_replica();
+  // From now on, every voter serves reads, not only the target.
+  void spread_reads() { spreads_reads_ = true; }
+
+  // Ignores a configuration that is not newer than the channel's.
+  void update_route(const Configuration& configuration);
 
   void submit_call(Call call);
 
@@ -74,13 +79,36 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   void send_call(ConnectionId connection_id, const Member& member, CallTag tag, const Call& call,
                  std::uint8_t flags = 0);
-  // Returns the flag that the read gets.
-  std::uint8_t ask_witness(CallTag tag, const Call& call);
+  // Returns null while nothing may be sent to the target.
+  [[nodiscard]] const Member* find_usable_target() const;
+  // Returns false if the call must wait for the connection to drain.
+  bool send_to_target(ConnectionId connection_id, const Member& target, std::uint64_t call_id,
+                      Time now);
   void send_probes();
+  // Returns whether `reply` ends the call, and is no request to send it again.
+  [[nodiscard]] bool is_final(const Call& call, const Reply& reply) const;
+  [[nodiscard]] bool is_misdirected(const ClientResponse& response) const;
+  void accept_reply(const Call& call, const Reply& reply);
   void finish_call(std::uint64_t call_id, const Result<Reply>& reply);
   [[nodiscard]] Call* find_call(std::uint64_t call_id);
 
-  void update_route(const Configuration& configuration);
+  [[nodiscard]] bool is_new_read(const Call* call) const;
+  static bool is_batch_tag(const CallTag& tag);
+  [[nodiscard]] ReadBatch* find_batch(std::uint64_t batch_id);
+  [[nodiscard]] bool are_followers_behind() const;
+  [[nodiscard]] const Member* select_server() const;
+  // Sends the new reads from next_unsent_id_ on. Returns false if no replica is usable for that.
+  bool send_read_batch(Time now);
+  void remove_from_batch(Call& call);
+  void resend_read(std::uint64_t call_id);
+  void resend_batches(absl::FunctionRef<bool(const ReadBatch&)> predicate);
+  // Resends the reads that wait for `replica_id`, as their server or their witness.
+  void resend_batches_of(ReplicaId replica_id);
+  void handle_batch_response(const Reply& reply);
+  void handle_witness_response(const ClientResponse& response);
+  void handle_contradiction(const ClientResponse& response);
+  void check_batch_timeouts(Duration now);
+
   void handle_probe_response(const ClientResponse& response);
   void lose_target();
   void rewind_calls();
@@ -98,10 +126,13 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::uint64_t next_unsent_id_ = 1;
   std::uint64_t attempt_ = 0;  // Increases with each rewind, to tell old requests to retry apart.
 
+  ReplicaSelector selector_;
+  bool spreads_reads_ = false;
+  std::deque<ReadBatch> batches_;  // The first has an open read.
+  std::uint64_t first_batch_id_ = 1;
+  std::vector<std::uint64_t> resent_read_ids_;  // Have left their batch, and wait for the target.
+
   ReplicaId target_id_;
-  ReplicaId nearest_id_{};  // See select_nearest_replica().
-  bool is_nearest_only_local_ = false;
-  ReadWitness witness_;
   RaftTerm leader_term_{};       // The highest in which a replica has answered as the leader.
   bool is_target_lost_ = false;  // Nothing is sent to it until a probe names a leader.
   bool is_probe_due_ = false;
@@ -116,6 +147,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   Duration write_verdict_time_{};  // Of the latest write that was the oldest open call.
   Duration probe_time_{};
   Duration locate_time_{};
+  Duration follower_lag_end_time_{};
 };
 
 }  // namespace ramvol

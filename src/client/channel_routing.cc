@@ -14,32 +14,12 @@ bool is_any_call(const Call& /*call*/) { return true; }
 
 }  // namespace
 
-ReplicaId Channel::find_only_local_voter() const {
-  const auto is_local_voter = [&](const Member& member) {
-    return member.is_voter() && dispatcher_.get_runtime().is_local_address(member.address);
-  };
-  const auto members = route_.configuration.get_members();
-  return std::ranges::count_if(members, is_local_voter) == 1
-             ? std::ranges::find_if(members, is_local_voter)->replica_id
-             : kNoReplica;
-}
-
-void Channel::select_nearest_replica() {
-  Runtime& runtime = dispatcher_.get_runtime();
-  std::pair<bool, std::uint64_t> best_rank;
-  for (const Member& member : route_.configuration.get_members()) {
-    const std::pair rank(runtime.is_local_address(member.address), runtime.generate_random());
-    if (member.is_voter() && rank >= best_rank) {
-      best_rank = rank;
-      nearest_id_ = member.replica_id;
-    }
-  }
-  is_nearest_only_local_ = find_only_local_voter() != kNoReplica;
-}
-
+// The attempt of such a probe is its send time, so the answer gives the round-trip time.
 void Channel::send_probes() {
+  const auto send_time = dispatcher_.get_runtime().get_time().time_since_epoch().count();
   for (const Member& member : route_.configuration.get_members()) {
-    send_call(dispatcher_.get_links().acquire_connection(member), member, {id_, kProbeCallId},
+    send_call(dispatcher_.get_links().acquire_connection(member), member,
+              {id_, kProbeCallId, static_cast<std::uint64_t>(send_time)},
               {.request = {.type = RequestType::kProbe}});
   }
 }
@@ -52,13 +32,17 @@ void Channel::handle_probe_response(const ClientResponse& response) {
                is_any_call);
     return;
   }
+  if (response.verdict == Verdict::kOk) {
+    const Time send_time{Duration(static_cast<Duration::rep>(response.tag.attempt))};
+    selector_.record_round_trip(response.replica_id,
+                                dispatcher_.get_runtime().get_time() - send_time);
+  }
   if (!response.has_flag(ClientResponse::kIsLeader) || response.raft_term < leader_term_) {
     return;
   }
   leader_term_ = response.raft_term;
   route_.leader_hint = response.replica_id;
   if (is_target_lost_ || target_id_ != response.replica_id) {
-    nearest_id_ = kNoReplica;
     target_id_ = response.replica_id;
     is_target_lost_ = false;
     is_retry_pending_ = false;
@@ -71,9 +55,7 @@ void Channel::handle_probe_response(const ClientResponse& response) {
 void Channel::update_route(const Configuration& configuration) {
   if (configuration.version > route_.configuration.version && !is_pinned_) {
     route_.configuration = configuration;
-    if (configuration.find_member(nearest_id_) == nullptr) {
-      nearest_id_ = kNoReplica;
-    }
+    selector_.load_members();
     if (configuration.find_member(target_id_) == nullptr) {
       lose_target();
     }
@@ -81,7 +63,6 @@ void Channel::update_route(const Configuration& configuration) {
 }
 
 void Channel::lose_target() {
-  nearest_id_ = kNoReplica;
   is_target_lost_ = !is_pinned_;
   is_probe_due_ = true;
   rewind_calls();
@@ -107,6 +88,12 @@ void Channel::handle_link_event(Incarnation node, LinkEvent event) {
                is_any_call);
   } else if (is_target) {
     lose_target();
+  } else {
+    for (const Member& member : members) {
+      if (member.incarnation == node) {
+        resend_batches_of(member.replica_id);
+      }
+    }
   }
 }
 

@@ -24,7 +24,9 @@ DataClient::~DataClient() = default;
 
 void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo>> callback) {
   Dispatcher& dispatcher = *dispatcher_;
-  const auto channel = std::make_shared<Channel>(dispatcher, std::move(request.route));
+  const auto channel = request.is_writer || request.route.is_lost
+                           ? std::make_shared<Channel>(dispatcher, std::move(request.route))
+                           : dispatcher.acquire_reader_channel(std::move(request.route));
   if (channel->get_route().is_lost) {
     dispatcher.post_task([channel, callback = std::move(callback)] {
       callback(tl::unexpected(channel->describe_outage()));
@@ -49,9 +51,6 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
   }
   // A reader's first request shows that the volume is available.
   const bool has_ttl = channel->get_route().parameters.ttl > Duration::zero();
-  if (!has_ttl) {
-    channel->select_nearest_replica();
-  }
   channel->submit_call(
       {.request = {.type = has_ttl ? RequestType::kRenewReader : RequestType::kRead},
        .callback = std::move(start_session)});

@@ -54,7 +54,25 @@ std::uint64_t Dispatcher::add_channel(Channel& channel) {
   return channel_count_;
 }
 
-void Dispatcher::remove_channel(std::uint64_t channel_id) { channels_.erase(channel_id); }
+void Dispatcher::remove_channel(std::uint64_t channel_id, VolumeId volume_id) {
+  channels_.erase(channel_id);
+  if (const auto entry = reader_channels_.find(volume_id);
+      entry != reader_channels_.end() && entry->second.expired()) {
+    reader_channels_.erase(entry);
+  }
+}
+
+std::shared_ptr<Channel> Dispatcher::acquire_reader_channel(VolumeRoute route) {
+  std::weak_ptr<Channel>& entry = reader_channels_[route.volume_id];
+  std::shared_ptr<Channel> channel = entry.lock();
+  if (channel) {
+    channel->update_route(route.configuration);
+  } else {
+    entry = channel = std::make_shared<Channel>(*this, std::move(route));
+    channel->spread_reads();
+  }
+  return channel;
+}
 
 Channel* Dispatcher::find_channel(std::uint64_t channel_id) const {
   const auto channel = channels_.find(channel_id);

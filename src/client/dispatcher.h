@@ -39,13 +39,14 @@ class Dispatcher final : private Poller, private LinkListener {
 
   // Returns the id that the channel's responses carry.
   std::uint64_t add_channel(Channel& channel);
-  void remove_channel(std::uint64_t channel_id);
+  void remove_channel(std::uint64_t channel_id, VolumeId volume_id);
+
+  // Returns the channel that all read attachments of the volume share, and so their batches.
+  std::shared_ptr<Channel> acquire_reader_channel(VolumeRoute route);
 
   // Calls the channel's send_calls() in the next poll. Until the channel is idle again, it also
   // gets link events and ticks.
   void activate_channel(std::uint64_t channel_id);
-
-  std::size_t open_call_count = 0;  // Maintained by the channels.
 
  private:
   Time poll() override;
@@ -63,6 +64,7 @@ class Dispatcher final : private Poller, private LinkListener {
   RunningClock running_clock_;
 
   absl::flat_hash_map<std::uint64_t, Channel*> channels_;
+  absl::flat_hash_map<VolumeId, std::weak_ptr<Channel>> reader_channels_;
   std::uint64_t channel_count_ = 0;
   std::vector<std::uint64_t> sending_channel_ids_;
   std::vector<std::uint64_t> busy_channel_ids_;  // May hold channels that have since become idle.

@@ -289,7 +289,7 @@ void Session::read_async(ReadRequest request, Callback<ReadResult> callback) {
   call->callback = [self = shared_from_this(), callback = std::move(callback)](
                        const Call& /*call*/, const Result<Reply>& reply) {
     const auto checked_reply = check_verdict(self->channel_->get_route(), reply);
-    if (!checked_reply && checked_reply.error().code == ErrorCode::kExpired) {
+    if (!checked_reply && checked_reply.error().code == ErrorCode::kExpired && self->is_writer()) {
       self->end_attachment(checked_reply.error());
     }
     callback(checked_reply.map([](const Reply& ok) {

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/coverage.h"
 #include "volume/attachment.h"
 
 namespace ramvol {
@@ -9,6 +10,10 @@ namespace {
 
 constexpr std::size_t kMaxPendingReads = 16384;
 constexpr Duration kReadTimeout = 5s;
+// Pages are checksummed, and later copied. A flush after this much finds them in the CPU's cache.
+constexpr std::size_t kFlushBytes = 128 * kKiB;
+constexpr std::size_t kRetainedReadCount = 512;  // A larger burst gives its memory back.
+constexpr std::size_t kCacheLineBytes = 64;
 constexpr std::array<std::byte, kPageSize> kZeroPage{};
 
 }  // namespace
@@ -22,34 +27,65 @@ bool ReadQueue::is_connection_full(const Requester& requester) const {
          context_.raft.tuning.max_client_queue_bytes;
 }
 
-// The client counts the quorum, so it must do so in the latest configuration. See ReadWitness.
+// The client counts the quorum, so it must do so in the latest configuration. See
+// client/read_witness.h.
 bool ReadQueue::can_serve_witnessed(const Requester& requester,
                                     const ClientRequest& request) const {
   const Leader* leader = raft_.get_leader();
   const RaftState& state = raft_.get_state();
-  return (request.flags & ClientRequest::kIsWitnessed) != 0 && leader != nullptr &&
-         leader->is_serving() && store_.get_applied_index() == state.get_commit_index() &&
+  const LogIndex applied_index = store_.get_applied_index();
+  return (request.flags & ClientRequest::kIsWitnessed) != 0 && store_.is_whole() &&
+         (leader != nullptr ? leader->is_serving() && applied_index == state.get_commit_index()
+                            : applied_index == store_.log.get_last_index()) &&
          state.is_configuration_applied() &&
          state.get_configuration().version == request.configuration_version &&
          !is_connection_full(requester);
 }
 
+const IndexEntry* ReadQueue::prefetch_entry(Bytes extents) const {
+  const auto extent = consume_record<Extent>(extents);
+  return extent ? store_.index.prefetch_entry({extent->stream_id, extent->offset / kPageSize})
+                : nullptr;
+}
+
+// Loads the next read's page from RAM while the present one is being served.
+void ReadQueue::prefetch_page(const PendingRead& read) const {
+  if (read.entry_hint == nullptr || (read.request.flags & ClientRequest::kIsConditional) != 0 ||
+      get_value(read.entry_hint->page_id) >= store_.pages.get_segment().get_end_page()) {
+    return;
+  }
+  const Bytes page = store_.pages.get_page(read.entry_hint->page_id);
+  for (std::size_t offset = 0; offset < kPageSize; offset += kCacheLineBytes) {
+    __builtin_prefetch(&page[offset]);
+  }
+}
+
 void ReadQueue::add_read(const Requester& requester, const ClientRequest& request, Bytes extents) {
-  const std::size_t heap_bytes = sizeof(PendingRead) + extents.size();
   if (!can_serve()) {
     responder_.send_response(requester, Verdict::kNotLeader);
-  } else if (can_serve_witnessed(requester, request)) {
-    serve_read(requester, request, extents, ClientResponse::kIsWitnessed);
-  } else if (requester.connection_id != kNoConnection &&
-             (reads_.size() >= kMaxPendingReads ||
-              !context_.can_hold_request(waiting_bytes_, heap_bytes))) {
-    responder_.send_response(requester, Verdict::kRetry);
-  } else {
-    reads_.push_back({requester, request, BodyBuffer(extents.begin(), extents.end()),
-                      raft_.get_state().read_rounds.request_round(),
-                      context_.raft.get_running_time() + kReadTimeout});
-    context_.add_waiting_bytes(waiting_bytes_, heap_bytes);
+    return;
   }
+  PendingRead read{requester, request, BodyBuffer(extents.begin(), extents.end()),
+                   prefetch_entry(extents)};
+  if (can_serve_witnessed(requester, request)) {
+    witnessed_reads_.push_back(std::move(read));
+  } else {
+    wait_for_round(std::move(read));
+  }
+}
+
+void ReadQueue::wait_for_round(PendingRead read) {
+  const std::size_t heap_bytes = sizeof(PendingRead) + read.extents.size();
+  if (read.requester.connection_id != kNoConnection &&
+      (reads_.size() >= kMaxPendingReads ||
+       !context_.can_hold_request(waiting_bytes_, heap_bytes))) {
+    responder_.send_response(read.requester, Verdict::kRetry);
+    return;
+  }
+  read.round = raft_.get_state().read_rounds.request_round();
+  read.deadline = context_.raft.get_running_time() + kReadTimeout;
+  reads_.push_back(std::move(read));
+  context_.add_waiting_bytes(waiting_bytes_, heap_bytes);
 }
 
 void ReadQueue::pop_read() {
@@ -59,6 +95,36 @@ void ReadQueue::pop_read() {
 }
 
 bool ReadQueue::serve_reads() {
+  unflushed_bytes_ = 0;
+  const bool has_requested_round = serve_witnessed_reads();
+  return serve_confirmed_reads() || has_requested_round;
+}
+
+// The response states the term and the index of this moment, so the condition is checked again.
+bool ReadQueue::serve_witnessed_reads() {
+  bool has_requested_round = false;
+  for (std::size_t index = 0; index < witnessed_reads_.size(); ++index) {
+    PendingRead& read = witnessed_reads_[index];
+    if (index + 1 < witnessed_reads_.size()) {
+      prefetch_page(witnessed_reads_[index + 1]);
+    }
+    if (can_serve_witnessed(read.requester, read.request)) {
+      serve_read(read, ClientResponse::kIsWitnessed);
+    } else {
+      mark_rare_branch("volume.witnessed_read_needs_round");
+      wait_for_round(std::move(read));
+      context_.raft.runtime.request_poll();
+      has_requested_round = true;
+    }
+  }
+  witnessed_reads_.clear();
+  if (witnessed_reads_.capacity() > kRetainedReadCount) {
+    witnessed_reads_.shrink_to_fit();
+  }
+  return has_requested_round;
+}
+
+bool ReadQueue::serve_confirmed_reads() {
   const std::uint64_t ready_round =
       raft_.get_state().read_rounds.get_ready_round(store_.get_applied_index());
   if (reads_.empty() || !store_.is_whole()) {
@@ -68,8 +134,11 @@ bool ReadQueue::serve_reads() {
   absl::flat_hash_map<ConnectionId, std::size_t> blocked_counts;
   while (!reads_.empty() && reads_.front().round <= ready_round) {
     PendingRead& read = reads_.front();
+    if (reads_.size() > 1) {
+      prefetch_page(reads_[1]);
+    }
     if (read.extents.empty() || !is_connection_full(read.requester)) {
-      serve_read(read.requester, read.request, read.extents, 0);
+      serve_read(read, 0);
       pop_read();
     } else if (++blocked_counts[read.requester.connection_id] >
                context_.raft.tuning.max_connection_blocked_reads) {
@@ -85,8 +154,9 @@ bool ReadQueue::serve_reads() {
   return !blocked_reads.empty();
 }
 
-void ReadQueue::serve_read(const Requester& requester, const ClientRequest& request, Bytes extents,
-                           std::uint8_t flags) {
+void ReadQueue::serve_read(const PendingRead& read, std::uint8_t flags) {
+  const Requester& requester = read.requester;
+  const ClientRequest& request = read.request;
   const VolumeState& state = store_.get_volume_state();
   if (state.is_retired != 0) {
     responder_.send_response(requester, Verdict::kRetired);
@@ -108,13 +178,18 @@ void ReadQueue::serve_read(const Requester& requester, const ClientRequest& requ
   std::vector<Bytes>& parts = context_.raft.payload_parts;
   parts.clear();
   for (std::size_t index = 0; index < request.extent_count; ++index) {
-    if (!gather_pieces(load_record<Extent>(extents, index), checksums, parts)) {
+    if (!gather_pieces(load_record<Extent>(read.extents, index), checksums, parts)) {
       page_guard_.request_repairs();
       responder_.send_response(requester, Verdict::kRetry);
       return;
     }
   }
   responder_.send_response(requester, Verdict::kOk, checksums, parts, flags);
+  unflushed_bytes_ += parts.size() * kPageSize;
+  if (unflushed_bytes_ >= kFlushBytes) {
+    unflushed_bytes_ = 0;
+    context_.raft.runtime.flush();
+  }
 }
 
 // Returns false if a page is corrupt.
@@ -148,6 +223,9 @@ void ReadQueue::expire_reads() {
 }
 
 void ReadQueue::abort_reads(Verdict verdict) {
+  for (const PendingRead& read : std::exchange(witnessed_reads_, {})) {
+    responder_.send_response(read.requester, verdict);
+  }
   while (!reads_.empty()) {
     responder_.send_response(reads_.front().requester, verdict);
     pop_read();

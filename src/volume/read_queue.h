@@ -22,7 +22,7 @@ class ReadQueue {
   // `extents` must be valid.
   void add_read(const Requester& requester, const ClientRequest& request, Bytes extents);
 
-  // Returns whether confirmed reads are waiting for their connection to drain.
+  // Returns whether it must be called again in the next poll.
   bool serve_reads();
 
   // Sends back the reads that have waited for too long, or that this replica can no longer confirm.
@@ -34,16 +34,21 @@ class ReadQueue {
     Requester requester;
     ClientRequest request;
     BodyBuffer extents;
-    std::uint64_t round;
-    Duration deadline;  // In running time.
+    const IndexEntry* entry_hint;  // Of the first page. Only for prefetching.
+    std::uint64_t round = 0;
+    Duration deadline{};  // In running time.
   };
 
   [[nodiscard]] bool can_serve() const;
   [[nodiscard]] bool is_connection_full(const Requester& requester) const;
   [[nodiscard]] bool can_serve_witnessed(const Requester& requester,
                                          const ClientRequest& request) const;
-  void serve_read(const Requester& requester, const ClientRequest& request, Bytes extents,
-                  std::uint8_t flags);
+  [[nodiscard]] const IndexEntry* prefetch_entry(Bytes extents) const;
+  void prefetch_page(const PendingRead& read) const;
+  void wait_for_round(PendingRead read);
+  bool serve_witnessed_reads();
+  bool serve_confirmed_reads();
+  void serve_read(const PendingRead& read, std::uint8_t flags);
   bool gather_pieces(const Extent& extent, BodyBuffer& checksums, std::vector<Bytes>& parts);
   void pop_read();
 
@@ -54,6 +59,8 @@ class ReadQueue {
   PageGuard& page_guard_;
   std::deque<PendingRead> reads_;  // By round.
   std::size_t waiting_bytes_ = 0;
+  std::vector<PendingRead> witnessed_reads_;  // Only until the end of this batch of events.
+  std::size_t unflushed_bytes_ = 0;
 };
 
 }  // namespace ramvol

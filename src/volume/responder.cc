@@ -28,7 +28,8 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
                                 .expiry_time = state.expiry_time,
                                 .replica_id = raft_state.get_own_id(),
                                 .verdict = verdict,
-                                .flags = flags};
+                                .flags = flags,
+ .last_log_index = std::max(store.log.get_last_index(), store.copy_state->floor_index)};
   context_.raft.runtime.send(requester.connection_id, FrameType::kClientResponse,
                              {get_record_bytes(response), configuration, trailer}, payload);
 }

@@ -39,8 +39,8 @@ struct CallTag {
 struct ClientRequest {
   static constexpr std::uint8_t kDependsOnPrevious = 1;
   static constexpr std::uint8_t kIsConditional = 2;
-  // On a read: the client also probes another voter, so a leader may answer without a confirmation.
-  // On that probe, and on such an answer, the response has the flag of the same name.
+  // On a read: the client also probes another voter, so the replica may answer without a
+  // confirmation. Such a response has the flag of the same name.
   static constexpr std::uint8_t kIsWitnessed = 4;
 
   CallTag tag;
@@ -92,6 +92,7 @@ struct ClientResponse {
   Verdict verdict = Verdict::kOk;
   std::uint8_t flags = 0;
   std::uint16_t reserved = 0;
+  LogIndex last_log_index = 0;  // No committed entry that the replica has ever stored is after it.
 
   [[nodiscard]] bool has_flag(std::uint8_t flag) const { return (flags & flag) != 0; }
 };
