@@ -6,16 +6,13 @@
 #include <memory>
 #include <string>
 
-#include "base/bytes.h"
+#include "block/block_io.h"
 #include "ramvol/client.h"
 
 namespace ramvol {
 
 class BlockDevice {
  public:
-  // A longer transfer is split into pipelined chunks, each of which is atomic.
-  static constexpr std::size_t kChunkBytes = 1 * kMiB;
-
   using PendingChunk = std::future<Result<void>>;
 
   // Fails with kInvalidArgument, and leaves no attachment, if the volume's kind is not block.
@@ -33,7 +30,7 @@ class BlockDevice {
   [[nodiscard]] Result<void> write(std::uint64_t offset, Bytes data) const;
   [[nodiscard]] Result<void> read(std::uint64_t offset, MutableBytes output) const;
 
-  // Each starts one chunk. The buffer must stay valid until the future is ready.
+  // Each starts a transfer. The buffer must stay valid until the future is ready.
   [[nodiscard]] PendingChunk start_write(std::uint64_t offset, Bytes data) const;
   [[nodiscard]] PendingChunk start_read(std::uint64_t offset, MutableBytes output) const;
 

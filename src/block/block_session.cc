@@ -2,25 +2,12 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/signalfd.h>
 
 #include <array>
-#include <csignal>
-#include <cstdlib>
 
 #include "base/error.h"
 
 namespace ramvol {
-
-void exit_by_signal(int signal_number) {
-  std::signal(signal_number, SIG_DFL);
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, signal_number);
-  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
-  std::raise(signal_number);
-  std::_Exit(128 + signal_number);  // The first process of a container ignores default actions.
-}
 
 Result<std::unique_ptr<BlockSession>> BlockSession::open(const std::string& config_path,
                                                          const std::string& volume_name,
@@ -49,19 +36,11 @@ BlockSession::~BlockSession() {
 }
 
 Result<void> BlockSession::start_signal_thread() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) {
-    struct sigaction action{};
-    sigaction(signal_number, nullptr, &action);
-    if (action.sa_handler != SIG_IGN) {  // A blocked signal is queued even under nohup.
-      sigaddset(&signals, signal_number);
-    }
-  }
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  signal_descriptor_.reset(signalfd(-1, &signals, SFD_CLOEXEC));
+  auto signal_descriptor = block_termination_signals();
+  RAMVOL_RETURN_IF_ERROR(signal_descriptor);
+  signal_descriptor_ = std::move(*signal_descriptor);
   stop_event_.reset(eventfd(0, EFD_CLOEXEC));
-  if (!signal_descriptor_.is_valid() || !stop_event_.is_valid()) {
+  if (!stop_event_.is_valid()) {
     return make_system_error("cannot watch for signals");
   }
   signal_thread_ = std::thread([this] { wait_for_signal(); });
@@ -73,16 +52,15 @@ void BlockSession::wait_for_signal() {
       {{signal_descriptor_.get(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
   while (poll(descriptors.data(), descriptors.size(), -1) < 0) {
   }
-  signalfd_siginfo signal{};
-  if (descriptors[0].revents == 0 || read(signal_descriptor_.get(), &signal, sizeof(signal)) < 0) {
+  const std::optional<int> signal_number = receive_signal(signal_descriptor_);
+  if (!signal_number) {
     return;
   }
-  const auto signal_number = static_cast<int>(signal.ssi_signo);
   const std::scoped_lock lock(device_mutex_);
   if (!device_) {
-    exit_by_signal(signal_number);
+    exit_by_signal(*signal_number);
   }
-  handler_(signal_number, device_->get_attachment());
+  handler_(*signal_number, device_->get_attachment());
 }
 
 }  // namespace ramvol

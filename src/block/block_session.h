@@ -8,13 +8,10 @@
 #include <optional>
 #include <thread>
 
-#include "base/file_descriptor.h"
 #include "block/block_device.h"
+#include "block/termination_signals.h"
 
 namespace ramvol {
-
-// Ends the process as the default action of `signal_number` does.
-[[noreturn]] void exit_by_signal(int signal_number);
 
 class BlockSession {
  public:

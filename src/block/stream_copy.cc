@@ -13,7 +13,7 @@
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kChunkBytes = BlockDevice::kChunkBytes;
+constexpr std::size_t kChunkBytes = kBlockChunkBytes;
 
 // A FIFO of chunks in flight, each with its own buffer.
 class ChunkQueue {

@@ -1,15 +1,14 @@
-// `ramvol nbd`. The process becomes nbdkit, so a signal to its pid reaches the code that renews.
-#include <fcntl.h>
-#include <sys/socket.h>
-#include <unistd.h>
-
-#include <filesystem>
-#include <vector>
+// `ramvol nbd`: serves one block volume in the foreground, on one thread.
+#include <csignal>
 
 #include "base/error.h"
+#include "block/block_io.h"
+#include "block/termination_signals.h"
+#include "cli/cluster_client.h"
 #include "cli/command_line.h"
 #include "cli/commands.h"
-#include "nbd/launch_protocol.h"
+#include "nbd/server.h"
+#include "nbd/socket_file.h"
 
 namespace ramvol {
 namespace {
@@ -19,55 +18,52 @@ struct NbdOptions {
   std::string socket_path;
   bool is_read_only = false;
   Duration busy_timeout{};
-  int thread_count = 16;
 };
 
-Result<std::string> find_plugin() {
-  std::error_code error;
-  const std::filesystem::path path =
-      std::filesystem::read_symlink("/proc/self/exe", error).parent_path().parent_path() /
-      "lib/ramvol/nbdkit-ramvol-plugin.so";
-  if (access(path.c_str(), R_OK) != 0) {
-    return make_system_error("cannot open the nbdkit plugin " + path.string());
+Result<void> serve_volume(ClientStack& stack, VolumeIo& volume, const std::string& socket_path,
+                          const bool& is_stop_requested) {
+  auto socket_file =
+      check_block_kind(volume.get_info()).and_then([&] { return SocketFile::create(socket_path); });
+  if (!socket_file) {
+    std::ignore = stack.wait_for_result<void>([&](auto done) { volume.release_async(done); });
+    return tl::unexpected(socket_file.error());
   }
-  return path.string();
-}
-
-Result<void> pass_listener() {
-  const int listener = socket(AF_UNIX, SOCK_STREAM, 0);
-  if (listener < 0 || dup2(listener, kNbdListenerDescriptor) < 0) {
-    return make_system_error("cannot create the NBD socket");
+  nbd::Server server(stack.get_loop(), volume, std::move(socket_file->listener));
+  while (!is_stop_requested) {
+    stack.get_loop().run_once();
   }
-  if (listener != kNbdListenerDescriptor) {
-    close(listener);
-  }
-  setenv("LISTEN_FDS", "1", /*replace=*/1);
-  setenv("LISTEN_PID", std::to_string(getpid()).c_str(), /*replace=*/1);
-  return {};
+  Result<void> result = stack.wait_for_result<void>([&](auto done) { server.stop(done); });
+  socket_file->remove_path();
+  return result;
 }
 
 Result<void> run_nbd(CommandContext& context, const NbdOptions& options) {
-  const auto plugin_path = find_plugin();
-  RAMVOL_RETURN_IF_ERROR(plugin_path);
-  RAMVOL_RETURN_IF_ERROR(pass_listener());
-  std::vector<std::string> arguments{
-      "nbdkit",
-      "--foreground",
-      fmt::format("--threads={}", options.thread_count),
-      *plugin_path,
-      fmt::format("{}={}", kNbdConfigKey, context.config_path),
-      fmt::format("{}={}", kNbdVolumeKey, options.volume_name),
-      fmt::format("{}={}", kNbdSocketKey, options.socket_path),
-      fmt::format("{}={}", kNbdReadOnlyKey, options.is_read_only),
-      fmt::format("{}={}ns", kNbdWaitKey, options.busy_timeout.count())};
-  std::vector<char*> argument_pointers(arguments.size() + 1, nullptr);
-  std::ranges::transform(arguments, argument_pointers.begin(),
-                         [](std::string& argument) { return argument.data(); });
-#ifdef RAMVOL_SANITIZER_RUNTIME
-  setenv("LD_PRELOAD", RAMVOL_SANITIZER_RUNTIME, /*replace=*/1);
-#endif
-  execvp(argument_pointers[0], argument_pointers.data());
-  return make_system_error("cannot run nbdkit, which the package nbdkit provides");
+  RAMVOL_RETURN_IF_ERROR(SocketFile::prepare_path(options.socket_path));
+  std::signal(SIGPIPE, SIG_IGN);  // A closed stderr must not end the export.
+  const auto signals = block_termination_signals();
+  RAMVOL_RETURN_IF_ERROR(signals);
+  auto client = ClusterClient::open(context);
+  RAMVOL_RETURN_IF_ERROR(client);
+  ClientStack& stack = client->get_stack();
+
+  bool is_attached = false;
+  bool is_stop_requested = false;
+  RAMVOL_RETURN_IF_ERROR(stack.get_loop().watch_descriptor(signals->get(), [&] {
+    if (const std::optional<int> signal_number = receive_signal(*signals)) {
+      if (!is_attached) {
+        exit_by_signal(*signal_number);
+      }
+      is_stop_requested = true;
+    }
+  }));
+  const AttachOptions attach_options{
+      .mode = options.is_read_only ? AttachMode::kRead : AttachMode::kWrite,
+      .busy_timeout = options.busy_timeout};
+  const auto volume = stack.wait_for_result<std::shared_ptr<VolumeIo>>(
+      [&](auto done) { stack.attach(options.volume_name, attach_options, done); });
+  RAMVOL_RETURN_IF_ERROR(volume);
+  is_attached = true;
+  return serve_volume(stack, **volume, options.socket_path, is_stop_requested);
 }
 
 }  // namespace
@@ -82,9 +78,6 @@ void add_nbd_command(CommandLine& command_line) {
       ->required();
   command.add_flag("--read-only", options.is_read_only, "Attach as one of many readers");
   add_wait_option(command, options.busy_timeout);
-  command.add_option("--threads", options.thread_count, "Concurrent requests per NBD connection")
-      ->check(CLI::Range(1, 256))
-      ->capture_default_str();
   command.footer("Clients connect to nbd+unix:///?socket=PATH. SIGTERM releases the volume.");
 }
 

@@ -9,7 +9,6 @@
 #include <random>
 
 #include "base/error.h"
-#include "base/file_descriptor.h"
 
 namespace ramvol {
 namespace {
@@ -63,7 +62,14 @@ Result<void> SocketFile::prepare_path(const std::filesystem::path& path) {
   return {};
 }
 
-Result<SocketFile> SocketFile::publish_socket(int descriptor, const std::filesystem::path& path) {
+Result<SocketFile> SocketFile::create(const std::filesystem::path& path) {
+  Result<SocketFile> file = SocketFile();
+  file->path_ = path;
+  file->listener.reset(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int descriptor = file->listener.get();
+  if (descriptor < 0 || fchmod(descriptor, S_IRUSR | S_IWUSR) != 0) {  // bind() uses this mode.
+    return make_path_error(path);
+  }
   // bind() creates the file before listen() can be called, so it gets a temporary name. The
   // descriptor of the directory keeps that name within kMaxPathBytes.
   const FileDescriptor directory(open(get_directory(path).c_str(), O_PATH | O_CLOEXEC));
@@ -72,8 +78,6 @@ Result<SocketFile> SocketFile::publish_socket(int descriptor, const std::filesys
   if (!directory.is_valid() || call_with_address(bind, descriptor, temporary_path) != 0) {
     return make_path_error(path);
   }
-  Result<SocketFile> file = SocketFile();
-  file->path_ = path;
   if (listen(descriptor, SOMAXCONN) != 0 || lstat(temporary_path.c_str(), &file->status_) != 0 ||
       link(temporary_path.c_str(), path.c_str()) != 0) {
     file = make_path_error(path);

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "base/file_descriptor.h"
 #include "ramvol/error.h"
 
 namespace ramvol {
@@ -15,11 +16,13 @@ class SocketFile {
   // Returns kAlreadyExists for a socket in use and for any other kind of file.
   static Result<void> prepare_path(const std::filesystem::path& path);
 
-  // Makes the unbound socket `descriptor` listen, and only then creates `path`.
-  static Result<SocketFile> publish_socket(int descriptor, const std::filesystem::path& path);
+  // Listens, and only then creates `path`, to which only its owner may connect.
+  static Result<SocketFile> create(const std::filesystem::path& path);
 
   // Does nothing if another file has taken the path.
   void remove_path() const;
+
+  FileDescriptor listener;  // Non-blocking.
 
  private:
   std::filesystem::path path_;

@@ -47,9 +47,10 @@ void EventLoop::add_listener(FileDescriptor listener, const Address& node_addres
   transport_->add_listener(std::move(listener), node_address);
 }
 
-Result<void> EventLoop::watch_descriptor(int descriptor, std::function<void()> callback) {
+Result<void> EventLoop::watch_descriptor(int descriptor, std::function<void()> callback,
+                                         std::uint32_t events) {
   RAMVOL_RETURN_IF_ERROR(epoll_->add_descriptor(
-      descriptor, {EventSource::kDescriptor, static_cast<std::uint32_t>(descriptor)}, EPOLLIN));
+      descriptor, {EventSource::kDescriptor, static_cast<std::uint32_t>(descriptor)}, events));
   descriptor_callbacks_[descriptor] = std::make_shared<std::function<void()>>(std::move(callback));
   return {};
 }

@@ -31,9 +31,10 @@ class EventLoop final : public Runtime {
   // which the cluster knows this node; a handshake that names another node is refused.
   void add_listener(FileDescriptor listener, const Address& node_address);
 
-  // Calls `callback` once per iteration while `descriptor` is readable or has an error. The caller
-  // keeps the ownership, and calls unwatch_descriptor() before it closes the descriptor.
-  Result<void> watch_descriptor(int descriptor, std::function<void()> callback);
+  // Calls `callback` once per iteration while `descriptor` has one of epoll's `events` or an error.
+  // The caller keeps the ownership, and calls unwatch_descriptor() before it closes the descriptor.
+  Result<void> watch_descriptor(int descriptor, std::function<void()> callback,
+                                std::uint32_t events = EPOLLIN);
   // May be called from any callback, including that of `descriptor`.
   void unwatch_descriptor(int descriptor);
 

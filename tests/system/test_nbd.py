@@ -1,21 +1,60 @@
-"""`ramvol nbd` with libnbd, fio and qemu-img as clients."""
+"""`ramvol nbd` and the nbdkit plugin, with libnbd, fio and qemu-img as clients."""
 
 import errno
 import itertools
 import os
 import random
+import socket
+import stat
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import psutil
 import pytest
 
-from harness.front_ends import FrontEnd, export_volume, run_front_end
+from harness.front_ends import FrontEnd, export_volume, export_with_nbdkit, run_front_end
 from harness.processes import kill_processes, pause_processes
-from harness.programs import RAMVOL, assert_error, run_command
+from harness.programs import BUILD_DIRECTORY, RAMVOL, assert_error, run_command
 from harness.waiting import repeat_in_background, wait_until
 
 MIB = 1 << 20
+PLUGIN_PATH = BUILD_DIRECTORY / "lib" / "ramvol" / "nbdkit-ramvol-plugin.so"
+OPTION_MAGIC = b"IHAVEOPT"
+READ, WRITE, DISCONNECT = 0, 1, 2
+
+
+def export_plugin(cluster, volume_name, *options):
+    is_read_only = "--read-only" in options
+    return export_with_nbdkit(
+        cluster, PLUGIN_PATH, f"volume={volume_name}", f"read-only={is_read_only}"
+    )
+
+
+with_both_servers = pytest.mark.parametrize("start_export", [export_volume, export_plugin])
+
+
+def connect_socket(export):
+    """Return a socket that has received the server's greeting."""
+    connection = socket.socket(socket.AF_UNIX)
+    connection.connect(str(export.path))
+    assert connection.recv(18, socket.MSG_WAITALL) == b"NBDMAGIC" + OPTION_MAGIC + b"\0\3"
+    return connection
+
+
+def select_export(connection):
+    """Negotiate with NBD_OPT_EXPORT_NAME, and return the size of the export."""
+    connection.sendall(struct.pack(">I8sII", 1, OPTION_MAGIC, 1, 0))
+    return struct.unpack(">Q126x", connection.recv(134, socket.MSG_WAITALL))[0]
+
+
+def encode_request(command, cookie, offset=0, length=0, flags=0):
+    return struct.pack(">IHHQQI", 0x25609513, flags, command, cookie, offset, length)
+
+
+def receive_reply(connection):
+    """Return the errno and the cookie."""
+    return struct.unpack(">4xIQ", connection.recv(16, socket.MSG_WAITALL))
 
 
 def assert_nbd_error(expected_errno, operation, *arguments):
@@ -63,13 +102,14 @@ def test_qemu_img_converts_a_sparse_image_over_old_data(cluster):
     assert cluster.get_volume_info("v")["used_bytes"] < 32 * MIB
 
 
-def test_random_requests_match_a_model_on_every_connection(cluster):
+@with_both_servers
+def test_random_requests_match_a_model_on_every_connection(cluster, start_export):
     model = bytearray(40 * MIB + 123)
     cluster.create_volume("v", kind="block", size=len(model))
     generator = random.Random(1)
     with (
-        export_volume(cluster, "v") as export,
-        export_volume(cluster, "v", "--read-only") as reader,
+        start_export(cluster, "v") as export,
+        start_export(cluster, "v", "--read-only") as reader,
     ):
         connections = [export.connect_nbd(), export.connect_nbd(), reader.connect_nbd()]
         assert connections[0].get_size() == len(model)
@@ -113,7 +153,74 @@ def test_invalid_requests_change_nothing(cluster):
         assert_nbd_error(errno.EPERM, reader_connection.pwrite, b"x", 0)
         assert_nbd_error(errno.ENOSPC, writer_connection.pwrite, b"xx", MIB - 1)
         assert_nbd_error(errno.EINVAL, writer_connection.pread, 2, MIB - 1)
+        assert_nbd_error(errno.EPERM, reader_connection.trim, 1, 0)
+        assert_nbd_error(errno.ENOSPC, writer_connection.pwrite, b"x" * 2 * MIB, 0)
+        assert_nbd_error(errno.ENOSPC, writer_connection.zero, 2, 2**64 - 1)
+        assert_nbd_error(errno.EINVAL, writer_connection.pwrite, b"x", 0, nbd.CMD_FLAG_NO_HOLE)
+        assert_nbd_error(errno.EINVAL, writer_connection.pread, 0, 0)
+        assert_nbd_error(errno.EINVAL, writer_connection.cache, 1, 0)
         assert writer_connection.pread(MIB, 0) == bytes(MIB)
+
+
+def test_negotiation_lists_and_describes_the_export(cluster):
+    cluster.create_volume("v", kind="block", size=MIB)
+    with export_volume(cluster, "v") as export:
+        assert stat.S_IMODE(export.path.stat().st_mode) == 0o600
+        connection = nbd.NBD()
+        connection.set_opt_mode(True)
+        connection.connect_unix(str(export.path))
+        assert connection.opt_list(lambda name, description: 0) == 1
+        connection.opt_info()
+        assert connection.get_size() == MIB
+        assert connection.get_block_size(nbd.SIZE_PREFERRED) == 4096
+        connection.opt_abort()
+
+        with connect_socket(export) as raw_connection:
+            truncated_go_option = struct.pack(">8sIII", OPTION_MAGIC, 7, 4, 2**32 - 1)
+            raw_connection.sendall(struct.pack(">I", 3) + truncated_go_option)
+            assert struct.unpack(">8xIII", raw_connection.recv(20)) == (7, 2**31 + 3, 0)
+
+
+def test_malformed_input_closes_only_its_connection(cluster):
+    cluster.create_volume("v", kind="block", size=MIB)
+    with export_volume(cluster, "v") as export:
+        bystander = export.connect_nbd()
+        for is_negotiated, message, cause in [
+            (False, struct.pack(">I", 4), "flags=0x4"),
+            (False, struct.pack(">I8sII", 3, b"GET / HT", 7, 0), "magic=0x474554202f204854"),
+            (False, struct.pack(">I8sII", 3, OPTION_MAGIC, 7, 2**31), "length=2147483648"),
+            (True, bytes(28), "magic=0x0;"),
+            (True, encode_request(WRITE, 1, length=4096) + b"truncated", ""),
+        ]:
+            with connect_socket(export) as connection:
+                assert not is_negotiated or select_export(connection) == MIB
+                connection.sendall(message)
+                connection.shutdown(socket.SHUT_WR)
+                assert connection.recv(1) == b""
+            assert cause in export.log_path.read_text()
+        assert bystander.pread(MIB, 0) == bytes(MIB)
+
+
+def test_pipelined_requests_complete_before_a_disconnect(cluster):
+    request_count = 3000
+    cluster.create_volume("v", kind="block", size=64 * MIB)
+    data = os.urandom(100 * request_count)
+    with export_volume(cluster, "v") as export, ThreadPoolExecutor(1) as executor:
+        # A client that never takes its replies delays nobody else, and may vanish at any time.
+        with connect_socket(export) as stalled_connection, connect_socket(export) as connection:
+            select_export(stalled_connection)
+            stalled_connection.sendall(encode_request(READ, 0, length=32 * MIB) * 100)
+            select_export(connection)
+            requests = b"".join(
+                encode_request(WRITE, offset, offset, 100) + data[offset:offset + 100]
+                for offset in range(0, len(data), 100)
+            )
+            executor.submit(connection.sendall, requests + encode_request(DISCONNECT, 0))
+            replies = [receive_reply(connection) for _ in range(request_count)]
+            assert sorted(replies) == [(0, offset) for offset in range(0, len(data), 100)]
+            assert connection.recv(1) == b""
+        assert export.connect_nbd().pread(len(data), 0) == data
+        assert export.stop() == 0
 
 
 def test_failed_start_gives_its_exit_code_and_leaves_no_socket(cluster):
@@ -146,14 +253,15 @@ def test_failed_start_gives_its_exit_code_and_leaves_no_socket(cluster):
     cluster.write_volume("free", b"not attached")
 
 
-def test_sigterm_releases_while_a_client_is_connected(cluster):
+@with_both_servers
+def test_sigterm_releases_while_a_client_is_connected(cluster, start_export):
     cluster.create_volume("v", kind="block")
-    with export_volume(cluster, "v") as export:
+    with start_export(cluster, "v") as export:
         connection = export.connect_nbd()
         connection.pwrite(b"first", 0)
 
         assert export.stop() == 0
-        assert not export.path.exists()
+        assert start_export is export_plugin or not export.path.exists()
         assert export.log_path.read_text() == ""
 
     cluster.write_volume("v", b"second", offset=5)

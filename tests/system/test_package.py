@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from harness.front_ends import FrontEnd, run_front_end
+from harness.front_ends import export_with_nbdkit
 from harness.manual import check_recipes
 from harness.programs import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, assert_error, run_command
 
@@ -74,10 +74,8 @@ def check_main_job(prefix, directory):
 
 def check_nbd_export(prefix, cluster):
     cluster.create_volume("v", kind="block")
-    socket_path = cluster.make_path("nbd.sock")
-    command = cluster.spawn("nbd", "v", "--socket", socket_path, program=prefix / "bin" / "ramvol")
-    with run_front_end(FrontEnd(socket_path, *command), os.path.exists) as export:
-        assert any(str(prefix / "lib") in argument for argument in export.process.cmdline())
+    plugin_path = prefix / "lib" / "ramvol" / "nbdkit-ramvol-plugin.so"
+    with export_with_nbdkit(cluster, plugin_path, "volume=v") as export:
         export.connect_nbd().pwrite(b"data", 0)
 
 

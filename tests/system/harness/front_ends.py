@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import re
 import signal
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -92,4 +93,24 @@ def export_volume(cluster: Cluster, volume_name: str, *options: object) -> Itera
     socket_path = cluster.make_path("nbd.sock")
     process, log_path = cluster.spawn("nbd", volume_name, "--socket", socket_path, *options)
     with run_front_end(FrontEnd(socket_path, process, log_path), Path.exists) as front_end:
+        yield front_end
+
+
+@contextlib.contextmanager
+def export_with_nbdkit(
+    cluster: Cluster, plugin_path: Path, *parameters: str
+) -> Iterator[FrontEnd]:
+    """Run nbdkit with the plugin on a new socket, which is FrontEnd.path."""
+    socket_path, pid_path = cluster.make_path("nbd.sock"), cluster.make_path("nbdkit.pid")
+    # nbdkit is not instrumented, so it must load a sanitizer's runtime, and the C++ library whose
+    # exceptions that intercepts, before the plugin.
+    preloaded_paths = re.findall(
+        r"/\S*/lib(?:asan|tsan|stdc\+\+)\.so\S*", run_command("ldd", plugin_path).stdout.decode()
+    )
+    process, log_path = cluster.spawn(
+        f"LD_PRELOAD={':'.join(preloaded_paths)}", "nbdkit", "--foreground", "--unix", socket_path,
+        "--pidfile", pid_path, plugin_path, *parameters, program=Path("/usr/bin/env"),
+    )
+    front_end = FrontEnd(socket_path, process, log_path)
+    with run_front_end(front_end, lambda _: pid_path.exists()):
         yield front_end

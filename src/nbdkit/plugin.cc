@@ -1,0 +1,163 @@
+// The nbdkit plugin, for what `ramvol nbd` lacks: TCP, TLS and nbdkit's filters. All NBD
+// connections share one attachment, which is never replaced.
+#define NBDKIT_API_VERSION 2
+#define THREAD_MODEL NBDKIT_THREAD_MODEL_PARALLEL
+#include <nbdkit-plugin.h>
+
+#include <cstdlib>
+#include <string_view>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "block/block_session.h"
+#include "nbd/error_reporter.h"
+#include "nbd/protocol.h"
+
+namespace ramvol {
+namespace {
+
+void print_error(const Error& error) { nbdkit_error("%s", format_error(error).c_str()); }
+
+struct Export {
+  std::string config_path;
+  std::string volume_name;
+  AttachOptions attach_options{.mode = AttachMode::kWrite};
+  std::unique_ptr<BlockSession> session;
+  nbd::ErrorReporter errors{print_error};
+};
+
+// nbdkit gives these callbacks no context. Never destroyed, because its threads outlive main().
+Export& nbd_export = *new Export;
+
+const BlockDevice& get_device() { return nbd_export.session->get_device(); }
+
+Result<void> release_attachment(Attachment& attachment) {
+  nbd_export.errors.start_shutdown();
+  return attachment.release().or_else(print_error);
+}
+
+// Returns the status of a request.
+template <typename T>
+int complete_request(const Result<T>& result) {
+  if (result) {
+    return 0;
+  }
+  nbdkit_set_error(nbd_export.errors.report_result(result));
+  return -1;
+}
+
+int set_parameter(const char* key, const char* value) {
+  const std::string_view name = key;
+  if (name == "config") {
+    const std::unique_ptr<char, decltype(&std::free)> path(nbdkit_realpath(value), std::free);
+    nbd_export.config_path = path ? path.get() : "";  // nbdkit changes its directory later.
+    return path ? 0 : -1;
+  }
+  if (name == "read-only") {
+    const int is_read_only = nbdkit_parse_bool(value);
+    nbd_export.attach_options.mode = is_read_only == 0 ? AttachMode::kWrite : AttachMode::kRead;
+    return is_read_only < 0 ? -1 : 0;
+  }
+  if (name == "volume") {
+    nbd_export.volume_name = value;
+  } else if (const auto timeout = parse_duration(value); name == "wait" && timeout) {
+    nbd_export.attach_options.busy_timeout = *timeout;
+  } else {
+    nbdkit_error("invalid parameter %s=%s", key, value);
+    return -1;
+  }
+  return 0;
+}
+
+int check_parameters() {
+  if (nbd_export.volume_name.empty()) {
+    nbdkit_error("the parameter volume=NAME is required");
+    return -1;
+  }
+  return 0;
+}
+
+// nbdkit's own shutdown would keep the attachment until every NBD client has disconnected.
+[[noreturn]] void release_and_exit(int /*signal_number*/, Attachment& attachment) {
+  const Result<void> result = release_attachment(attachment);
+  std::_Exit(result ? 0 : get_exit_code(result.error().code));
+}
+
+int start_export() {
+  auto session = BlockSession::open(nbd_export.config_path, nbd_export.volume_name,
+                                    nbd_export.attach_options, release_and_exit);
+  if (!session) {
+    print_error(session.error());
+    return -1;
+  }
+  nbd_export.session = std::move(*session);
+  return 0;
+}
+
+void stop_export() { std::ignore = release_attachment(get_device().get_attachment()); }
+
+void* open_connection(int /*is_read_only*/) { return NBDKIT_HANDLE_NOT_NEEDED; }
+
+std::int64_t get_size(void*) { return static_cast<std::int64_t>(get_device().get_size_bytes()); }
+
+int get_block_sizes(void*, std::uint32_t* minimum, std::uint32_t* preferred,
+                    std::uint32_t* maximum) {
+  *minimum = 1;
+  *preferred = kPageSize;
+  *maximum = nbd::kAdvertisedPayloadBytes;
+  return 0;
+}
+
+int can_write(void*) { return nbd_export.attach_options.mode == AttachMode::kWrite ? 1 : 0; }
+
+int read_range(void*, void* buffer, std::uint32_t length, std::uint64_t offset, std::uint32_t) {
+  return complete_request(get_device().read(offset, {static_cast<std::byte*>(buffer), length}));
+}
+
+int write_range(void*, const void* buffer, std::uint32_t length, std::uint64_t offset,
+                std::uint32_t) {
+  return complete_request(
+      get_device().write(offset, {static_cast<const std::byte*>(buffer), length}));
+}
+
+// Serves trim and zero. The volume's full size is reserved, so a hole is as good as stored zeros.
+int discard_range(void*, std::uint32_t length, std::uint64_t offset, std::uint32_t) {
+  return complete_request(get_device().get_attachment().discard(offset, length));
+}
+
+// Every completed write is already on a majority, so only a failed export fails a flush.
+int flush_writes(void*, std::uint32_t) {
+  return complete_request(get_device().get_attachment().check_attachment());
+}
+
+nbdkit_plugin plugin{
+    .name = "ramvol",
+    .version = RAMVOL_VERSION,
+    .description = "Exports a ramvol block volume.",
+    .config = set_parameter,
+    .config_complete = check_parameters,
+    .config_help =
+        "volume=NAME      The block volume (required).\n"
+        "config=FILE      The client configuration. Default: $RAMVOL_CONFIG.\n"
+        "read-only=BOOL   Attach as one of many readers.\n"
+        "wait=DURATION    Wait for another writer instead of failing.",
+    .open = open_connection,
+    .get_size = get_size,
+    .can_write = can_write,
+    .can_fua = [](void*) { return NBDKIT_FUA_NATIVE; },
+    .pread = read_range,
+    .pwrite = write_range,
+    .flush = flush_writes,
+    .trim = discard_range,
+    .zero = discard_range,
+    .can_multi_conn = [](void*) { return 1; },
+    .can_fast_zero = [](void*) { return 1; },
+    .after_fork = start_export,
+    .cleanup = stop_export,
+    .block_size = get_block_sizes,
+};
+
+}  // namespace
+}  // namespace ramvol
+
+NBDKIT_REGISTER_PLUGIN(ramvol::plugin)
