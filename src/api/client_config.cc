@@ -9,9 +9,12 @@
 #include "base/config_file.h"
 #include "base/error.h"
 #include "base/small_file.h"
+#include "base/units.h"
 
 namespace ramvol {
 namespace {
+
+constexpr std::uint64_t kMaxReadCacheBytes = 64 * kGiB;
 
 Result<void> validate_config(const std::filesystem::path& path, const ClientConfig& config) {
   if (config.secret_file.empty() == config.token.empty()) {
@@ -36,6 +39,17 @@ Result<void> add_seed(ClientConfig& config, const std::string& text) {
   return {};
 }
 
+Result<void> set_read_cache_size(ClientConfig& config, const std::string& text) {
+  const Result<std::uint64_t> size_bytes = parse_size(text);
+  RAMVOL_RETURN_IF_ERROR(size_bytes);
+  if (*size_bytes > kMaxReadCacheBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "size={} exceeds the limit of {}", text,
+                      format_size(kMaxReadCacheBytes));
+  }
+  config.read_cache_bytes = *size_bytes;
+  return {};
+}
+
 template <typename Field>
 auto make_setter(Field& field) {
   return [&field](const std::string& value) {
@@ -46,7 +60,7 @@ auto make_setter(Field& field) {
 
 Result<ClientConfig> parse_config_file(const std::filesystem::path& path) {
   ClientConfig config;
-  const std::array<ConfigKey, 5> keys = {{
+  const std::array<ConfigKey, 6> keys = {{
       {.name = "seeds",
        .set_value = [&](const std::string& value) { return add_seed(config, value); },
        .is_list = true},
@@ -62,6 +76,8 @@ Result<ClientConfig> parse_config_file(const std::filesystem::path& path) {
            [&](const std::string& value) {
              return parse_tls_policy(value).map([&](TlsPolicy tls) { config.tls_policy = tls; });
            }},
+      {.name = "read_cache_size",
+       .set_value = [&](const std::string& value) { return set_read_cache_size(config, value); }},
   }};
   RAMVOL_RETURN_IF_ERROR(load_config_file(path, keys));
   RAMVOL_RETURN_IF_ERROR(validate_config(path, config));
@@ -104,6 +120,9 @@ Result<void> write_client_config(const std::filesystem::path& path, const Client
   insert_unless_empty("local_node", config.local_node);
   if (config.tls_policy != TlsPolicy::kBetweenHosts) {
     table.insert("tls", get_tls_policy_name(config.tls_policy));
+  }
+  if (config.read_cache_bytes != kDefaultReadCacheBytes) {
+    table.insert("read_cache_size", static_cast<std::int64_t>(config.read_cache_bytes));
   }
   std::ostringstream text;
   text << toml::toml_formatter(

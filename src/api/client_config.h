@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "client/data_client.h"
 #include "net/transport_options.h"
 
 namespace ramvol {
@@ -20,6 +21,7 @@ struct ClientConfig {
   std::string token;
   std::string local_node;  // The default for the node that holds one replica of a new volume.
   TlsPolicy tls_policy = TlsPolicy::kBetweenHosts;
+  std::uint64_t read_cache_bytes = kDefaultReadCacheBytes;
 };
 
 // Reads `path` or, if it is empty, the file that RAMVOL_CONFIG names. Errors name the line.

@@ -27,7 +27,7 @@ struct Call {
 
   Time submit_time{};  // For the callback's own use.
   std::optional<Time> first_send_time;
-  Duration deadline{};  // In running time. Set by the channel.
+  Duration deadline{};         // In running time. Set by the channel.
   std::uint64_t batch_id = 0;  // Of the ReadBatch that a read is in, or 0.
 };
 

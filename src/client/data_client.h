@@ -15,9 +15,12 @@ namespace ramvol {
 
 class Dispatcher;
 
+inline constexpr std::uint64_t kDefaultReadCacheBytes = 32 * kMiB;
+
 struct DataClientOptions {
   std::string holder_name;  // Shown to other writers in a kBusy error. At most 63 bytes are kept.
   Duration operation_timeout = 8s;
+  std::uint64_t read_cache_bytes = kDefaultReadCacheBytes;  // See ReadCache.
   // Only for tests of the daemon's fencing: makes the client send writes after its own deadline.
   bool skips_deadline_check = false;
 };

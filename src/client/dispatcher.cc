@@ -17,7 +17,8 @@ Dispatcher::Dispatcher(Runtime& runtime, VolumeLocator& locator, DataClientOptio
       locator_(locator),
       options_(std::move(options)),
       links_(runtime, *this, {}),
-      running_clock_(kMaxRunningStep) {
+      running_clock_(kMaxRunningStep),
+      read_cache_(options_.read_cache_bytes) {
   runtime_.add_poller(*this);
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/data_client.h"
+#include "client/read_cache.h"
 #include "link/link_table.h"
 #include "wire/client_messages.h"
 
@@ -28,6 +29,7 @@ class Dispatcher final : private Poller, private LinkListener {
   [[nodiscard]] VolumeLocator& get_locator() const { return locator_; }
   [[nodiscard]] const DataClientOptions& get_options() const { return options_; }
   LinkTable& get_links() { return links_; }
+  ReadCache& get_read_cache() { return read_cache_; }
 
   // Timeouts use this time, so that a client that was paused reads its sockets before it gives up.
   [[nodiscard]] Duration get_running_time() const { return running_clock_.get_elapsed(); }
@@ -62,6 +64,7 @@ class Dispatcher final : private Poller, private LinkListener {
   DataClientOptions options_;
   LinkTable links_;
   RunningClock running_clock_;
+  ReadCache read_cache_;
 
   absl::flat_hash_map<std::uint64_t, Channel*> channels_;
   absl::flat_hash_map<VolumeId, std::weak_ptr<Channel>> reader_channels_;

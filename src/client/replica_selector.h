@@ -19,8 +19,8 @@ class ReplicaSelector {
   [[nodiscard]] ReplicaId get_only_local_id() const { return only_local_id_; }
 
   // Returns the only local voter, or else the near voter with the fewest open pages. Clients break
-  // ties differently. Unless `preferred_id` is kNoReplica, others serve only its excess load. Returns
-  // null if no voter is usable.
+  // ties differently. Unless `preferred_id` is kNoReplica, others serve only its excess load.
+  // Returns null if no voter is usable.
   [[nodiscard]] const Member* select_server(ReplicaId preferred_id) const;
 
   // Returns the nearest usable voter that is a quorum with `server_id`, or null.

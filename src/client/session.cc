@@ -286,19 +286,52 @@ void Session::read_async(ReadRequest request, Callback<ReadResult> callback) {
     });
     return;
   }
-  call->callback = [self = shared_from_this(), callback = std::move(callback)](
-                       const Call& /*call*/, const Result<Reply>& reply) {
-    const auto checked_reply = check_verdict(self->channel_->get_route(), reply);
-    if (!checked_reply && checked_reply.error().code == ErrorCode::kExpired && self->is_writer()) {
-      self->end_attachment(checked_reply.error());
-    }
-    callback(checked_reply.map([](const Reply& ok) {
-      return ReadResult{ok.response.log_index, ok.response.used_bytes,
-                        ok.response.has_flag(ClientResponse::kIsUnchanged),
-                        ok.response.has_flag(ClientResponse::kIsSealed), ok.payload};
-    }));
+  ReadCache::Copy copy;
+  if (is_cacheable(*call)) {
+    copy = dispatcher_.get_read_cache().find_pages(channel_->get_route().volume_id, call->trailer);
+  }
+  if (!copy.pages.empty()) {
+    call->request.flags = ClientRequest::kIsConditional | ClientRequest::kComparesPages;
+    call->request.argument = copy.log_index;
+  }
+  call->callback = [self = shared_from_this(), copy = std::move(copy),
+                    callback = std::move(callback)](const Call& read, const Result<Reply>& reply) {
+    self->handle_read_reply(read, reply, copy, callback);
   };
   channel_->submit_call(std::move(*call));
+}
+
+// The caller of a conditional read has its own copy.
+bool Session::is_cacheable(const Call& call) const {
+  return channel_->get_route().parameters.kind == VolumeKind::kBlock &&
+         call.request.flags != ClientRequest::kIsConditional;
+}
+
+void Session::handle_read_reply(const Call& call, const Result<Reply>& reply,
+                                const ReadCache::Copy& copy, const Callback<ReadResult>& callback) {
+  const VolumeRoute& route = channel_->get_route();
+  if (!reply || reply->response.verdict != Verdict::kOk) {
+    const Error error = check_verdict(route, reply).error();
+    if (error.code == ErrorCode::kExpired && is_writer()) {
+      end_attachment(error);
+    }
+    callback(tl::unexpected(error));
+    return;
+  }
+  const ClientResponse& response = reply->response;
+  ReadResult result{response.log_index, response.used_bytes,
+                    response.has_flag(ClientResponse::kIsUnchanged),
+                    response.has_flag(ClientResponse::kIsSealed), reply->payload};
+  std::vector<std::byte> buffer;
+  if (result.is_unchanged && !copy.pages.empty()) {
+    mark_rare_branch("client.cached_read");
+    result.is_unchanged = false;
+    result.data = copy.get_data(call.trailer, buffer);
+  } else if (!result.is_unchanged && is_cacheable(call)) {
+    dispatcher_.get_read_cache().offer_pages(route.volume_id, call.trailer, result.data,
+                                             result.log_index);
+  }
+  callback(result);
 }
 
 void Session::release_async(Callback<void> callback) {

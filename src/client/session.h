@@ -52,6 +52,9 @@ class Session final : public VolumeIo, public std::enable_shared_from_this<Sessi
 
   void fill_pipeline();
   void handle_write_reply(std::uint64_t write_id, const Call& call, const Result<Reply>& reply);
+  [[nodiscard]] bool is_cacheable(const Call& call) const;
+  void handle_read_reply(const Call& call, const Result<Reply>& reply, const ReadCache::Copy& copy,
+                         const Callback<ReadResult>& callback);
   void deliver_results();
   void post_delivery();
   void advance_release();

@@ -169,8 +169,7 @@ void ReadQueue::serve_read(const PendingRead& read, std::uint8_t flags) {
     return;
   }
   ++context_.counters.read_count;
-  if ((request.flags & ClientRequest::kIsConditional) != 0 &&
-      state.last_write_index <= request.argument) {
+  if ((request.flags & ClientRequest::kIsConditional) != 0 && is_unchanged(read)) {
     responder_.send_response(requester, Verdict::kOk, {}, {}, flags | ClientResponse::kIsUnchanged);
     return;
   }
@@ -190,6 +189,21 @@ void ReadQueue::serve_read(const PendingRead& read, std::uint8_t flags) {
     unflushed_bytes_ = 0;
     context_.raft.runtime.flush();
   }
+}
+
+bool ReadQueue::is_unchanged(const PendingRead& read) {
+  const LogIndex since_index = read.request.argument;
+  if (store_.get_volume_state().last_write_index <= since_index) {
+    return true;
+  }
+  bool are_pages_unchanged = (read.request.flags & ClientRequest::kComparesPages) != 0;
+  for (std::size_t index = 0; index < read.request.extent_count && are_pages_unchanged; ++index) {
+    visit_pieces(load_record<Extent>(read.extents, index), [&](const Piece& piece) {
+      const IndexEntry* entry = store_.index.find_entry(piece.key);
+      are_pages_unchanged &= entry != nullptr && entry->write_index <= since_index;
+    });
+  }
+  return are_pages_unchanged;
 }
 
 // Returns false if a page is corrupt.

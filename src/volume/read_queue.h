@@ -49,6 +49,7 @@ class ReadQueue {
   bool serve_witnessed_reads();
   bool serve_confirmed_reads();
   void serve_read(const PendingRead& read, std::uint8_t flags);
+  bool is_unchanged(const PendingRead& read);
   bool gather_pieces(const Extent& extent, BodyBuffer& checksums, std::vector<Bytes>& parts);
   void pop_read();
 

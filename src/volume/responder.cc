@@ -19,17 +19,18 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
   }
   flags |= raft_.get_leader() != nullptr ? ClientResponse::kIsLeader : 0;
   flags |= state.is_sealed != 0 ? ClientResponse::kIsSealed : 0;
-  const ClientResponse response{.tag = requester.tag,
-                                .raft_term = raft_state.get_term(),
-                                .group_time = raft_state.get_group_time(),
-                                .log_index = state.applied_index,
-                                .used_bytes = store.index.get_page_count() * kPageSize,
-                                .writer_term = state.writer.term,
-                                .expiry_time = state.expiry_time,
-                                .replica_id = raft_state.get_own_id(),
-                                .verdict = verdict,
-                                .flags = flags,
- .last_log_index = std::max(store.log.get_last_index(), store.copy_state->floor_index)};
+  const ClientResponse response{
+      .tag = requester.tag,
+      .raft_term = raft_state.get_term(),
+      .group_time = raft_state.get_group_time(),
+      .log_index = state.applied_index,
+      .used_bytes = store.index.get_page_count() * kPageSize,
+      .writer_term = state.writer.term,
+      .expiry_time = state.expiry_time,
+      .replica_id = raft_state.get_own_id(),
+      .verdict = verdict,
+      .flags = flags,
+      .last_log_index = std::max(store.log.get_last_index(), store.copy_state->floor_index)};
   context_.raft.runtime.send(requester.connection_id, FrameType::kClientResponse,
                              {get_record_bytes(response), configuration, trailer}, payload);
 }

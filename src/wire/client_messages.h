@@ -42,6 +42,8 @@ struct ClientRequest {
   // On a read: the client also probes another voter, so the replica may answer without a
   // confirmation. Such a response has the flag of the same name.
   static constexpr std::uint8_t kIsWitnessed = 4;
+  // With kIsConditional: only writes to the pages of the read count. An absent page is changed.
+  static constexpr std::uint8_t kComparesPages = 8;
 
   CallTag tag;
   VolumeId volume_id{};

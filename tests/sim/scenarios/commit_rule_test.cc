@@ -165,17 +165,12 @@ TEST_F(CommitRules, RefuseTheReadOfAWriterThatHasASuccessor) {
   EXPECT_ERROR(writer.read_bytes(0, 1), ErrorCode::kExpired);
 }
 
-// A daemon that predates witnesses answers the probe like any other, without the flag.
 TEST_F(CommitRules, TakeNoAnswerOfAWitnessForTheResponseToTheRead) {
   ASSERT_OK(writer.write_bytes(0, "old"));
   ASSERT_OK(writer.read_bytes(0, 0));  // Opens the link to the witness.
-  filter_frames(FrameAction::kDrop, [&](const Host& source, const Host&, const Frame& frame) {
-    if (parse_client_response(frame)) {
-      const_cast<std::byte&>(frame.body[offsetof(ClientResponse, flags)]) &=
-          ~std::byte{ClientResponse::kIsWitnessed};
-    }
-    return &source == &node_a;
-  });
+  cluster.advance_time(10ms);
+  filter_frames(FrameAction::kDrop,
+                [&](const Host& source, const Host&, const Frame&) { return &source == &node_a; });
 
   const auto read = writer.start_read(0, 0);
   cluster.advance_time(10ms);

@@ -1,4 +1,6 @@
 // No replica serves a stale read, although none of them relies on a clock.
+#include <map>
+
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
@@ -130,6 +132,168 @@ TEST_F(FollowerReads, SeeEveryAcknowledgedWriteDuringTransfers) {
   }
 
   EXPECT_GT(cluster.get_raft_term(volume_id), RaftTerm{10});
+}
+
+// Counts the requests that each node gets, and the payload bytes of the responses.
+class ReadRouting : public testing::Test, protected GroupScenario {
+ protected:
+  ReadRouting() : GroupScenario({}, {.kind = VolumeKind::kBlock}) {
+    EXPECT_OK(writer.write_bytes(0, "old"));
+    cluster.advance_time(1s);  // Every follower applies it.
+    filter_frames(FrameAction::kDrop, [&](const Host&, const Host& node, const Frame& frame) {
+      if (const auto request = parse_client_request(frame)) {
+        read_counts[&node] += request->type == RequestType::kRead ? 1 : 0;
+        probe_counts[&node] += request->type == RequestType::kProbe ? 1 : 0;
+      }
+      payload_bytes += parse_client_response(frame) ? frame.payload.size() : 0;
+      return false;
+    });
+  }
+
+  // Returns a reader whose links to all voters are open and measured.
+  Attachment attach_reader(SimulatedClient& client) {
+    Attachment reader =
+        client.start_attach(volume_id, /*is_writer=*/false).wait_for_result().value();
+    cluster.advance_time(1s);
+    for (int read_count = 0; read_count < 70; ++read_count) {
+      EXPECT_EQ(reader.read_bytes(0, 3), "old");
+    }
+    reset_counts();
+    return reader;
+  }
+
+  void reset_counts() {
+    read_counts.clear();
+    probe_counts.clear();
+    payload_bytes = 0;
+  }
+
+  static void read_concurrently(const std::vector<Attachment>& readers, std::size_t read_count) {
+    std::vector<PendingResult<std::string>> reads;
+    for (std::size_t index = 0; index < read_count; ++index) {
+      reads.push_back(readers[index % readers.size()].start_read(0, 3));
+    }
+    for (const auto& read : reads) {
+      EXPECT_EQ(read.wait_for_result(), "old");
+    }
+  }
+
+  std::map<const Host*, std::size_t> read_counts;
+  std::map<const Host*, std::size_t> probe_counts;
+  std::size_t payload_bytes = 0;
+};
+
+TEST_F(ReadRouting, SpreadsTheReadersOfOneClientOverAllVotersWithSharedWitnesses) {
+  SimulatedClient& client = cluster.add_client({});
+  read_concurrently({attach_reader(client), attach_reader(client), attach_reader(client)}, 96);
+
+  for (const Host* node : {&node_a, &node_b, &node_c}) {
+    EXPECT_EQ(read_counts[node], 32);
+  }
+  EXPECT_LE(probe_counts[&node_a] + probe_counts[&node_b] + probe_counts[&node_c], 6);
+}
+
+TEST_F(ReadRouting, AsksTheNearerWitness) {
+  for (const auto& [near_node, far_node] : {std::pair(&node_a, &node_c), {&node_c, &node_a}}) {
+    SimulatedClient& client = cluster.add_client({.colocated_node = &node_b});
+    network.set_link_rate(*far_node, client, 20'000);
+    read_concurrently({attach_reader(client)}, 1);
+
+    EXPECT_EQ(read_counts[&node_b], 1);
+    EXPECT_EQ(probe_counts[near_node], 1);
+    EXPECT_EQ(probe_counts[far_node], 0);
+  }
+}
+
+TEST_F(ReadRouting, AvoidsASilentVoterUntilItAnswersAgain) {
+  const Attachment reader = attach_reader(cluster.add_client({.colocated_node = &node_b}));
+  node_b.pause_host();
+  const auto stalled_read = reader.start_read(0, 3);
+  cluster.advance_time(300ms);
+  ASSERT_TRUE(stalled_read.is_ready());
+  read_concurrently({reader}, 10);
+  EXPECT_EQ(read_counts[&node_b], 1);
+
+  node_b.resume_host();
+  for (int read_count = 0; read_count < 3; ++read_count) {
+    cluster.advance_time(1100ms);
+    reset_counts();
+    read_concurrently({reader}, 1);
+  }
+  EXPECT_EQ(read_counts[&node_b], 1);
+}
+
+TEST_F(ReadRouting, AcceptsNoReadFromAFollowerThatLacksAnEntryOfItsWitness) {
+  const Attachment reader = attach_reader(cluster.add_client({.colocated_node = &node_c}));
+  partition_from_peers(node_c);
+  ASSERT_OK(writer.write_bytes(0, "new"));
+
+  EXPECT_EQ(reader.read_bytes(0, 3), "new");
+  EXPECT_EQ(read_counts[&node_c], 1);
+}
+
+TEST_F(ReadRouting, AcceptsNoReadFromAFollowerThatHasNotAppliedItsLog) {
+  SimulatedClient& client = cluster.add_client({.colocated_node = &node_b});
+  network.partition_hosts(client, node_a);  // So the witness is C, which misses the write.
+  const Attachment reader = attach_reader(client);
+  partition_from_peers(node_c);
+  ASSERT_OK(writer.write_bytes(0, "new"));
+
+  EXPECT_EQ(reader.read_bytes(0, 3), "new");
+}
+
+class CachedReads : public ReadRouting {
+ protected:
+  CachedReads() {
+    EXPECT_OK(writer.write_bytes(kPageSize, pages));
+    for (const Attachment* attachment : {&reader, &reader, &writer, &writer}) {
+      EXPECT_EQ(attachment->read_bytes(kPageSize, pages.size()), pages);
+    }
+    reset_counts();
+  }
+
+  const Attachment reader = attach_reader(cluster.add_client({}));
+  std::string pages = std::string(kPageSize, 'a') + std::string(kPageSize, 'b');
+};
+
+TEST_F(CachedReads, TransferNoDataWhileOtherPagesChange) {
+  ASSERT_OK(writer.write_bytes(0, "new"));
+
+  for (const Attachment* attachment : {&reader, &writer}) {
+    EXPECT_EQ(attachment->read_bytes(kPageSize, pages.size()), pages);
+    EXPECT_EQ(attachment->read_bytes(2 * kPageSize - 1, 2), "ab");
+  }
+  EXPECT_EQ(payload_bytes, 0);
+}
+
+TEST_F(CachedReads, SeeAWriteToOneOfTheirPages) {
+  ASSERT_OK(writer.write_bytes(2 * kPageSize, "new"));
+
+  EXPECT_EQ(reader.read_bytes(2 * kPageSize - 1, 5), "anewb");
+  EXPECT_EQ(writer.read_bytes(2 * kPageSize - 1, 5), "anewb");
+}
+
+TEST_F(CachedReads, SeeAWriteThatIsOlderThanTheCopyOfAnotherPage) {
+  ASSERT_OK(writer.write_bytes(2 * kPageSize, "new"));
+  ASSERT_OK(writer.write_bytes(kPageSize, "x"));
+  ASSERT_OK(reader.read_bytes(kPageSize, kPageSize));
+
+  EXPECT_EQ(reader.read_bytes(2 * kPageSize - 1, 5), "anewb");
+}
+
+TEST_F(CachedReads, SeeADiscard) {
+  WriteBatch batch;
+  batch.add_discard(/*stream_id=*/0, kPageSize, kPageSize);
+  ASSERT_OK(writer.start_write(std::move(batch)).wait_for_result());
+
+  EXPECT_EQ(reader.read_bytes(kPageSize, 1), std::string(1, '\0'));
+}
+
+TEST_F(CachedReads, FailWithoutAQuorum) {
+  node_b.kill_anchor(AnchorLoss::kPowerLoss);
+  node_c.kill_anchor(AnchorLoss::kPowerLoss);
+
+  EXPECT_ERROR(reader.read_bytes(kPageSize, pages.size()), ErrorCode::kNoQuorum);
 }
 
 }  // namespace
