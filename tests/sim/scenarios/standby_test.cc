@@ -75,7 +75,9 @@ TEST_F(Standby, ServesAReadWithoutWaitingForAHeartbeat) {
   ASSERT_OK(writer.write_bytes(0, "late"));
   const SimulatedTime start_time = cluster.get_time();
 
+  // A witness shows that the standby is behind, so the first read is repeated on the leader.
   for (const Attachment& reader : readers) {
+    EXPECT_EQ(reader.read_bytes(0, 4), "late");
     EXPECT_EQ(reader.read_bytes(0, 4), "late");
   }
   EXPECT_EQ(get_lag_entries(node_b) + get_lag_entries(node_c), 0);
