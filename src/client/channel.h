@@ -146,6 +146,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   Duration progress_time_{};
   Duration write_verdict_time_{};  // Of the latest write that was the oldest open call.
   Duration probe_time_{};
+  Duration probe_answer_time_{};  // Of any member.
   Duration locate_time_{};
   Duration follower_lag_end_time_{};
 };

@@ -1,9 +1,9 @@
 // How a Channel finds the replica to talk to, and what it reports when there is none.
 #include <algorithm>
-#include <vector>
 
 #include "base/error.h"
 #include "client/channel.h"
+#include "client/outage.h"
 
 namespace ramvol {
 namespace {
@@ -33,6 +33,7 @@ void Channel::handle_probe_response(const ClientResponse& response) {
     return;
   }
   if (response.verdict == Verdict::kOk) {
+    probe_answer_time_ = dispatcher_.get_running_time();
     const Time send_time{Duration(static_cast<Duration::rep>(response.tag.attempt))};
     selector_.record_round_trip(response.replica_id,
                                 dispatcher_.get_runtime().get_time() - send_time);
@@ -129,24 +130,11 @@ bool Channel::has_outage() const {
 }
 
 Error Channel::describe_outage() const {
-  const LinkTable& links = dispatcher_.get_links();
-  std::vector<Address> addresses;
-  for (const Member& member : route_.configuration.get_members()) {
-    addresses.push_back(member.address);
-  }
-  const bool can_recover = route_.configuration.has_quorum(
-      [&](const Member& member) { return !links.is_gone(member.incarnation); });
-  // The group may have moved since this route was current. Only the root knows, unless it is lost.
-  if (route_.is_lost || (!can_recover && is_root_lost_)) {
-    return {ErrorCode::kLost,
-            fmt::format("volume \"{}\" has lost a majority of its anchors ({}) for good; "
-                        "`ramvol volume salvage` copies what is left",
-                        route_.name, fmt::join(addresses, ", "))};
-  }
-  return {ErrorCode::kNoQuorum,
-          fmt::format("volume \"{}\" is unavailable: no quorum of its replicas ({}) has answered; "
-                      "see `ramvol status`",
-                      route_.name, fmt::join(addresses, ", "))};
+  return ramvol::describe_outage(
+      route_, dispatcher_.get_links(),
+      {.is_root_lost = is_root_lost_,
+       .root_configuration = dispatcher_.get_locator().get_root_configuration(),
+       .has_member_answered = probe_answer_time_ > progress_time_});
 }
 
 }  // namespace ramvol

@@ -35,6 +35,7 @@ class LeaderFinder {
   [[nodiscard]] bool is_searching() const { return is_searching_; }
   [[nodiscard]] Duration get_search_duration() const { return runtime_.get_time() - start_time_; }
   [[nodiscard]] const std::vector<Address>& get_addresses() const { return addresses_; }
+  [[nodiscard]] const control::ClusterView& get_view() const { return view_; }
 
   // Returns whether the current search has found that waiting for a leader is pointless: the
   // credential is rejected, nothing listens at any known address, or the root group is lost.

@@ -166,6 +166,10 @@ void RootClient::locate_volume(VolumeId volume_id, Callback<VolumeRoute> callbac
   implementation_->call_leader({}, std::move(request), convert_route, std::move(callback));
 }
 
+Configuration RootClient::get_root_configuration() const {
+  return decode_configuration(implementation_->channel.get_finder().get_view().configuration());
+}
+
 void RootClient::get_volume_info(const std::string& name,
                                  Callback<control::VolumeSummary> callback) {
   control::Request request;

@@ -61,6 +61,7 @@ class RootClient : public VolumeLocator {
 
   void find_volume(const std::string& name, Callback<VolumeRoute> callback);
   void locate_volume(VolumeId volume_id, Callback<VolumeRoute> callback) override;
+  [[nodiscard]] Configuration get_root_configuration() const override;
 
   // Asks the replicas, so the answer is current. Succeeds for a volume in any state.
   void get_volume_info(const std::string& name, Callback<control::VolumeSummary> callback);

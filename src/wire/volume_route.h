@@ -23,6 +23,9 @@ class VolumeLocator {
   // Asks the root group. kNotFound means that the volume was deleted; any other error means that
   // the root gave no answer. The callback never runs inside this call.
   virtual void locate_volume(VolumeId volume_id, Callback<VolumeRoute> callback) = 0;
+
+  // Returns the latest configuration of the root group that any node has shown, or an empty one.
+  [[nodiscard]] virtual Configuration get_root_configuration() const { return {}; }
 };
 
 }  // namespace ramvol

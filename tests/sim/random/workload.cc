@@ -82,8 +82,7 @@ void Workload::check_error(const VolumeWorkload& volume, const Error& error) con
       is_legitimate = options_.fault_profile != FaultProfile::kWarmRestart || volume.may_be_deleted;
       break;
     case ErrorCode::kLost:
-      // Without a root, a client has only its own route to judge by.
-      is_legitimate = cluster_.count_lost_members(volume.volume_id) > 1 || cluster_.has_lost_root();
+      is_legitimate = cluster_.count_lost_members(volume.volume_id) > 1;
       break;
     case ErrorCode::kNotFound:
       is_legitimate = may_be_missing(volume);

@@ -1,4 +1,7 @@
 // An anchor that restarts is a new node with an empty segment. It never stands in for the old one.
+#include <gmock/gmock.h>
+
+#include "root/encoding.h"
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
@@ -133,6 +136,66 @@ TEST(MajorityLoss, IsNotInferredFromAnOutdatedRoute) {
 
   EXPECT_ERROR(client.start_attach(scenario.volume_id, /*is_writer=*/false).wait_for_result(),
                ErrorCode::kNoQuorum);
+}
+
+// The root group runs on 5 of the 12 nodes, and the volume starts on others.
+class RootAndVolumeLoss : public testing::Test, protected GroupScenario {
+ protected:
+  RootAndVolumeLoss()
+      : GroupScenario({.node_count = 12, .has_root = true}, {.node_indexes = {11}}) {}
+
+  // Spares the volume's members.
+  void replace_root_majority() {
+    std::size_t replaced_count = 0;
+    for (SimulatedNode& node : cluster.get_nodes()) {
+      if (node.get_status(get_root_volume_id(1)) && !node.get_status(volume_id) &&
+          replaced_count < 3) {
+        node.replace_anchor();
+        ++replaced_count;
+      }
+    }
+    ASSERT_EQ(replaced_count, 3);
+  }
+
+  Result<Attachment> attach_with_initial_route() {
+    return cluster.add_client({.uses_initial_routes = true})
+        .start_attach(volume_id, /*is_writer=*/false)
+        .wait_for_result();
+  }
+
+  void recover_root() {
+    ASSERT_OK(cluster.get_operator_client().call_root(&RootClient::recover_root).wait_for_result());
+  }
+
+  const Configuration initial_configuration = cluster.get_configuration(volume_id);
+};
+
+TEST_F(RootAndVolumeLoss, AVolumeThatHasMovedOutOfReachIsNotLost) {
+  for (const Member& member : initial_configuration.get_members()) {
+    cluster.find_node(member)->replace_anchor();
+    cluster.advance_time(10s);
+  }
+  replace_root_majority();
+  ASSERT_EQ(cluster.count_lost_members(volume_id), 0);
+
+  EXPECT_ERROR(attach_with_initial_route(), ErrorCode::kNoQuorum);
+  recover_root();
+  EXPECT_OK(attach_with_initial_route());
+}
+
+TEST_F(RootAndVolumeLoss, ALossIsDescribedAtOnceAndConfirmedByTheRecoveredRoot) {
+  replace_root_majority();
+  for (const Member& member : initial_configuration.get_members().first(2)) {
+    cluster.find_node(member)->replace_anchor();
+  }
+
+  const Result<Attachment> attachment = attach_with_initial_route();
+  EXPECT_ERROR(attachment, ErrorCode::kNoQuorum);
+  EXPECT_THAT(attachment.error().message,
+              testing::AllOf(testing::HasSubstr("gone for good"),
+                             testing::HasSubstr("ramvol cluster recover-root")));
+  recover_root();
+  EXPECT_ERROR(attach_with_initial_route(), ErrorCode::kLost);
 }
 
 }  // namespace
