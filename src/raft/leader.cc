@@ -100,6 +100,9 @@ LogIndex Leader::append_entry(EntryHeader header, Bytes body, Bytes payload) {
   }
   const auto weight = static_cast<std::int64_t>(log.get_weight(index - 1, index));
   for (Progress& progress : progresses_) {
+    if (progress.match_index + 1 == index) {  // Until now it had nothing to store.
+      progress.advance_time = state_.context.get_running_time();
+    }
     progress.credit_pages = progress.is_throttling(state_) ? progress.credit_pages - weight : 0;
   }
   return index;

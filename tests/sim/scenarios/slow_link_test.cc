@@ -1,4 +1,5 @@
 // Large writes on slow links cause no election, no expiry and no error, and starve no other volume.
+#include "sim/runtime/rare_branches.h"
 #include "sim/scenarios/group_scenario.h"
 #include "wire/client_messages.h"
 
@@ -71,6 +72,27 @@ TEST(SlowLinks, KeepTheSlowerFollowerCloseEnoughToReplaceTheFasterOne) {
   }
   scenario.node_b.kill_anchor(AnchorLoss::kPowerLoss);
   EXPECT_OK(scenario.writer.start_write(0, data).wait_for_result(4s));
+}
+
+TEST(SlowLinks, KeepTheLogForAFollowerThatWasIdleWhileTheLogPoolIsFull) {
+  GroupScenario scenario({.segment_bytes = kSegmentBytes,
+                          .tuning = {.max_peer_queue_bytes = 1 * kMiB},
+                          .network = {.bytes_per_second = 64 * kMiB}},
+                         {.size_bytes = 4 * kMiB});
+  scenario.network.set_link_rate(scenario.node_a, scenario.node_c, 8 * kMiB);
+  int copy_count = 0;
+  const RareBranchListener listener(
+      [&](std::string_view name) { copy_count += name == "raft.start_copy" ? 1 : 0; });
+  const VolumeId volume_id = scenario.cluster.create_volume({.size_bytes = 4 * kMiB}).value();
+  const Attachment idle_writer = scenario.cluster.attach_writer(volume_id).value();
+  scenario.cluster.advance_time(1200ms);
+  const auto writes = start_large_writes(scenario.writer, 24);
+  scenario.cluster.advance_time(1s);  // The idle volume's last entry is now over 2 s old.
+  ASSERT_OK(start_large_writes(idle_writer, 16).back().wait_for_result(10s));
+  ASSERT_OK(writes.back().wait_for_result(10s));
+  EXPECT_TRUE(
+      scenario.cluster.poll_until([&] { return scenario.cluster.is_converged(volume_id); }, 10s));
+  EXPECT_EQ(copy_count, 0);
 }
 
 TEST(SlowLinks, AreSharedByTheVolumesThatUseThem) {
