@@ -68,6 +68,8 @@ void FaultInjector::stop_faults() {
   for (const auto& [undo_id, undo] : std::exchange(undo_actions_, {})) {
     undo();
   }
+  // Otherwise the old heartbeats of a failed leader could arrive throughout the check of progress.
+  network_.release_delayed_frames();
   for (SimulatedNode& node : cluster_.get_nodes()) {
     node.crash_daemon_at_store(0);
   }

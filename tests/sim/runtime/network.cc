@@ -261,18 +261,31 @@ void Network::send_frame(const std::shared_ptr<Socket>& socket, Packet packet) {
   if (is_replica_frame(frame.type)) {
     const bool is_delayed = random_.draw_boolean(frame_faults_.delay_probability);
     if (is_delayed || random_.draw_boolean(frame_faults_.repeat_probability)) {
-      scheduler_.schedule_after(random_.draw_duration(100us, frame_faults_.max_delay),
-                                [this, socket, packet] {
-                                  if (!socket->has_sent_close) {
-                                    send_packet(socket, packet);
-                                  }
-                                });
+      delayed_frames_.try_emplace(frame_count_, socket, packet);
+      scheduler_.schedule_after(
+          random_.draw_duration(100us, frame_faults_.max_delay),
+          [this, frame_index = frame_count_] { send_delayed_frame(frame_index); });
     }
     if (is_delayed || random_.draw_boolean(frame_faults_.drop_probability)) {
       return;
     }
   }
   send_packet(socket, std::move(packet));
+}
+
+void Network::release_delayed_frames() {
+  while (!delayed_frames_.empty()) {
+    send_delayed_frame(delayed_frames_.begin()->first);
+  }
+}
+
+void Network::send_delayed_frame(std::uint64_t frame_index) {
+  if (auto entry = delayed_frames_.extract(frame_index)) {
+    auto& [socket, packet] = entry.mapped();
+    if (!socket->has_sent_close) {
+      send_packet(socket, std::move(packet));
+    }
+  }
 }
 
 void Network::send_close(const std::shared_ptr<Socket>& socket, CloseReason reason) {

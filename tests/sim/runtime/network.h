@@ -114,6 +114,8 @@ class Network {
   void reset_connections(Host& host, double probability = 1);
 
   void set_frame_faults(const FrameFaults& faults) { frame_faults_ = faults; }
+  // Sends the frames that FrameFaults have delayed, or will repeat, now.
+  void release_delayed_frames();
 
   // The filter sees each frame as it leaves its process. An empty filter delivers every frame.
   void set_frame_filter(FrameFilter filter) { frame_filter_ = std::move(filter); }
@@ -156,6 +158,8 @@ class Network {
 
   void deliver_connect(const std::shared_ptr<Socket>& socket, Duration retransmission_timeout);
   void send_frame(const std::shared_ptr<Socket>& socket, Packet packet);
+  // Does nothing if the frame has been released.
+  void send_delayed_frame(std::uint64_t frame_index);
   void send_close(const std::shared_ptr<Socket>& socket, CloseReason reason);
   void send_packet(const std::shared_ptr<Socket>& socket, Packet packet);
   void deliver_packets(const std::shared_ptr<Socket>& socket, Duration retransmission_timeout);
@@ -172,6 +176,7 @@ class Network {
   std::set<const Host*> isolated_hosts_;                              // Never iterated.
   std::map<std::pair<const Host*, const Host*>, double> link_rates_;  // Never iterated.
   std::vector<std::pair<std::shared_ptr<Socket>, Packet>> held_frames_;
+  std::map<std::uint64_t, std::pair<std::shared_ptr<Socket>, Packet>> delayed_frames_;
   std::uint64_t frame_count_ = 0;
 };
 
