@@ -237,9 +237,14 @@ TEST_F(CheckerTest, RejectsSlowOperationUnlessClientWasStopped) {
   EXPECT_THAT(get_violated_rules(), IsEmpty());
 }
 
-TEST_F(CheckerTest, CountsPipelinedWriteFromAcknowledgementOfItsPredecessor) {
+TEST_F(CheckerTest, CountsPipelinedWriteFromItsPredecessorOnlyOnSlowLink) {
   add_write("first", 5, 13, {{0, 5}});
   add_write("first", 6, 21, {{0, 6}});
+  add_event(EventKind::kFault, 5, 32);
+  add_event(EventKind::kSlowLink, 5, 32, "reader");
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+  EXPECT_THAT(get_violated_rules({.has_unlisted_faults = true}), IsEmpty());
+  add_event(EventKind::kSlowLink, 5, 32);
   EXPECT_THAT(get_violated_rules(), IsEmpty());
   add_write("first", 7, 32, {{0, 7}});
   EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
@@ -247,12 +252,21 @@ TEST_F(CheckerTest, CountsPipelinedWriteFromAcknowledgementOfItsPredecessor) {
 
 TEST_F(CheckerTest, CountsReadAndFailedWriteFromSubmission) {
   add_event(EventKind::kOutage, 5, 21);
+  add_event(EventKind::kSlowLink, 5, 21);
   add_write("first", 5, 13, {{0, 5}});
   add_record("first", OperationKind::kRead, 6, 21, {{0, 5}});
   EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
   clients_["first"].pop_back();
   add_write("first", 6, 21, {{0, 6}}, ErrorCode::kUnknownOutcome);
   EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+}
+
+TEST_F(CheckerTest, RejectsReorderedCompletionOnlyFromApi) {
+  add_write("first", 5, 8, {{0, 5}});
+  add_write("first", 6, 7, {{0, 6}});
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+  clients_["api.first"] = clients_.extract("first").mapped();
+  EXPECT_THAT(get_violated_rules(), ElementsAre("reordered_completion"));
 }
 
 TEST_F(CheckerTest, RejectsOperationThatNeverCompletes) {
@@ -279,12 +293,14 @@ TEST_F(CheckerTest, RejectsSuccessWithoutQuorum) {
   EXPECT_THAT(get_violated_rules(), ElementsAre("success_without_quorum"));
 }
 
-TEST_F(CheckerTest, AcceptsReadWithoutQuorumOnlyFromWriteBackMount) {
-  add_event(EventKind::kNoQuorum, 5, 10);
+TEST_F(CheckerTest, AcceptsReadWithoutQuorumOnlyFromWriteBackMountBeforeItsLapse) {
+  add_event(EventKind::kNoQuorum, 5, 20);
   add_record("first", OperationKind::kRead, 6, 7, {{0, 3}});
   EXPECT_THAT(get_violated_rules(), ElementsAre("success_without_quorum"));
   clients_["first.write-back"] = clients_.extract("first").mapped();
   EXPECT_THAT(get_violated_rules(), IsEmpty());
+  add_record("first.write-back", OperationKind::kRead, 15, 16, {{0, 3}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("success_without_quorum"));
 }
 
 TEST_F(CheckerTest, RejectsLateTakeoverUnlessNodeFailedMeanwhile) {

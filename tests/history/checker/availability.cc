@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "checker/checks.h"
 
@@ -15,12 +16,16 @@ bool is_outage(const Event& event) {
   return event.kind == EventKind::kOutage || event.kind == EventKind::kNoQuorum;
 }
 
+bool is_tolerated_fault(const Event& event) {
+  return event.kind == EventKind::kFault || event.kind == EventKind::kSlowLink;
+}
+
 // Returns the events, other than tolerated faults, that can affect an operation of `client`.
 std::vector<Event> select_client_events(const ClientHistory& client,
                                         std::span<const Event> events) {
   std::vector<Event> selected_events;
   for (const Event& event : events) {
-    if (event.kind != EventKind::kFault && event.kind != EventKind::kNoSuccessor &&
+    if (!is_tolerated_fault(event) && event.kind != EventKind::kNoSuccessor &&
         event.end_time + kFailoverTime >= client.records[0].invoke_time &&
         event.affects_client(client)) {
       selected_events.push_back(event);
@@ -51,6 +56,22 @@ void check_duration(const ClientHistory& client, const Record& record, Timestamp
   }
 }
 
+// Only on a slow link may a write wait for its predecessors, for as long as they keep succeeding.
+Timestamp get_start_time(const ClientHistory& client, const Record& record,
+                         Timestamp last_acknowledgement_time, std::span<const Event> events,
+                         const CheckOptions& options) {
+  if (record.kind != OperationKind::kWrite || !record.has_succeeded() ||
+      record.completion_time - record.invoke_time <= kFailoverTime) {
+    return record.invoke_time;
+  }
+  const bool may_be_slow =
+      options.has_unlisted_faults || std::ranges::any_of(events, [&](const Event& event) {
+        return event.kind == EventKind::kSlowLink && event.affects_client(client) &&
+               event.overlaps_interval(record.invoke_time, record.completion_time);
+      });
+  return std::max(record.invoke_time, may_be_slow ? last_acknowledgement_time : 0);
+}
+
 // An outage or a pause explains errors until one failover time after its end.
 bool is_error_explained(const ClientHistory& client, const Record& record,
                         std::span<const Event> events) {
@@ -74,14 +95,28 @@ void check_errors(const ClientHistory& client, std::span<const Event> events, Re
   }
 }
 
+void check_completion_order(const ClientHistory& client, Report& report) {
+  Timestamp previous_time = 0;
+  for (const Record& record : client.records) {
+    if (record.kind != OperationKind::kWrite) {
+      continue;
+    }
+    const Timestamp time = record.completion_time != 0 ? record.completion_time : kEndOfTime;
+    if (time < std::exchange(previous_time, time)) {
+      report.add_violation("reordered_completion", format_record(client, record));
+    }
+  }
+}
+
 void check_quorum_loss(const ClientHistory& client, const Event& event, Report& report) {
   auto record =
       std::ranges::upper_bound(client.records, event.start_time, {}, &Record::invoke_time);
   for (; record != client.records.end() && record->invoke_time < event.end_time; ++record) {
     ++report.counts["operations_sent_without_quorum"];
-    // A write-back mount may answer the reads of its own writer from its cache.
-    const bool may_be_cached =
-        client.name.ends_with(".write-back") && record->kind == OperationKind::kRead;
+    // A write-back mount may answer reads from its cache, until its attachment lapses.
+    const bool may_be_cached = client.name.ends_with(".write-back") &&
+                               record->kind == OperationKind::kRead &&
+                               record->invoke_time < event.start_time + kFailoverTime;
     if (record->has_succeeded() && record->completion_time < event.end_time && !may_be_cached) {
       report.add_violation("success_without_quorum", format_record(client, *record));
     }
@@ -114,7 +149,7 @@ Timestamp get_takeover_deadline(Timestamp stop_time, std::span<const Event> even
   Timestamp deadline = term_end;
   for (const Event& event : events) {
     for (const Timestamp time : {event.start_time, event.end_time}) {
-      if (event.kind == EventKind::kFault && time < term_end) {
+      if (is_tolerated_fault(event) && time < term_end) {
         deadline = std::max(deadline, time + kFailoverTime);
       }
     }
@@ -136,16 +171,19 @@ void check_outcomes(const ClientHistory& client, std::span<const Event> events,
     if (record.kind == OperationKind::kAttach) {
       continue;  // It waits for the previous writer.
     }
-    if (record.kind == OperationKind::kWrite && record.has_succeeded()) {
-      // A pipelined write waits for its predecessors, for as long as they keep succeeding.
-      check_duration(client, record, std::max(record.invoke_time, last_acknowledgement_time),
+    if (record.completion_time != 0) {
+      check_duration(client, record,
+                     get_start_time(client, record, last_acknowledgement_time, events, options),
                      client_events, report);
-      last_acknowledgement_time = record.completion_time;
-    } else if (record.completion_time != 0) {
-      check_duration(client, record, record.invoke_time, client_events, report);
     } else if (std::ranges::count(client_events, EventKind::kKill, &Event::kind) == 0) {
       report.add_violation("operation_timeout", format_record(client, record));
     }
+    if (record.kind == OperationKind::kWrite && record.has_succeeded()) {
+      last_acknowledgement_time = record.completion_time;
+    }
+  }
+  if (client.name.starts_with("api.")) {
+    check_completion_order(client, report);
   }
   if (!options.has_unlisted_faults) {
     check_errors(client, client_events, report);

@@ -24,7 +24,8 @@ void check_linearizability(const VolumeHistory& history, const WriteOrder& order
 void check_fencing(const VolumeHistory& history, const WriteOrder& order,
                    std::span<const Event> events, Report& report);
 
-// Operations end within 10 s, fail only in an outage, and never succeed without a quorum.
+// Operations end within 10 s, fail only in an outage, and never succeed without a quorum. The API
+// completes writes in the order of their submission.
 void check_outcomes(const ClientHistory& client, std::span<const Event> events,
                     const CheckOptions& options, Report& report);
 

@@ -43,13 +43,11 @@ VolumeHistory load_volume_history(const std::filesystem::path& directory) {
 }
 
 std::vector<Event> load_events(const std::filesystem::path& path) {
-  const std::map<std::string, EventKind> kinds = {{"fault", EventKind::kFault},
-                                                  {"outage", EventKind::kOutage},
-                                                  {"pause", EventKind::kPause},
-                                                  {"no_quorum", EventKind::kNoQuorum},
-                                                  {"stall", EventKind::kStall},
-                                                  {"kill", EventKind::kKill},
-                                                  {"no_successor", EventKind::kNoSuccessor}};
+  const std::map<std::string, EventKind> kinds = {
+      {"fault", EventKind::kFault},        {"slow_link", EventKind::kSlowLink},
+      {"outage", EventKind::kOutage},      {"pause", EventKind::kPause},
+      {"no_quorum", EventKind::kNoQuorum}, {"stall", EventKind::kStall},
+      {"kill", EventKind::kKill},          {"no_successor", EventKind::kNoSuccessor}};
   std::vector<Event> events;
   std::ifstream file(path);
   std::string kind_name;

@@ -22,6 +22,7 @@ using VolumeHistory = std::vector<ClientHistory>;  // No client is empty.
 
 enum class EventKind : std::uint8_t {
   kFault,        // A fault that leaves a majority reachable. It permits no error.
+  kSlowLink,     // A kFault that limits the bandwidth, so that a pipeline of writes may be slow.
   kOutage,       // The client may be unable to reach a majority. It permits errors.
   kNoQuorum,     // An outage in which certainly no majority can communicate.
   kPause,        // The client was certainly stopped from start_time to end_time.
