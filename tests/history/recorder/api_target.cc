@@ -1,7 +1,8 @@
-// Slots are ranges of stream 0. Operations are pipelined vectors of extents.
+// Slots are ranges of stream 0. Operations are vectors of extents; most of them are pipelined.
 #include <condition_variable>
 #include <cstdio>
 #include <mutex>
+#include <random>
 
 #include "base/error.h"
 #include "format/history_file.h"
@@ -14,8 +15,12 @@ namespace {
 
 class ApiTarget : public Target {
  public:
-  ApiTarget(std::shared_ptr<Attachment> attachment, std::size_t slot_size)
-      : attachment_(std::move(attachment)), content_(slot_size) {}
+  // For a reader, `attachment` and `other_attachment` are two attachments of one client.
+  ApiTarget(std::shared_ptr<Attachment> attachment, std::shared_ptr<Attachment> other_attachment,
+            std::size_t slot_size)
+      : attachment_(std::move(attachment)),
+        other_attachment_(std::move(other_attachment)),
+        content_(slot_size) {}
 
   [[nodiscard]] TargetLimits get_limits() const override {
     return {.max_slot_count = kMaxSlotsPerOperation, .max_depth = 16};
@@ -37,6 +42,10 @@ class ApiTarget : public Target {
       }
     }
     begin_operation();
+    if (is_blocking_(random_)) {
+      finish_operation(record, attachment_->write(std::move(batch)));
+      return;
+    }
     attachment_->write_async(std::move(batch), [this, &record](const Result<WriteResult>& result) {
       finish_operation(record, result);
     });
@@ -51,13 +60,19 @@ class ApiTarget : public Target {
     if (cached_read.slot_count == record.slot_count && cached_read.slots == record.slots) {
       request.unchanged_since_index = cached_read.version;
     }
-    attachment_->read_async(
-        std::move(request), [this, &record, cached_read](const Result<ReadResult>& result) {
-          if (result) {
-            record.tags = result->is_unchanged ? cached_read.tags : decode_tags(record, *result);
-          }
-          finish_operation(record, result);
-        });
+    const auto finish_read = [this, &record, cached_read](const Result<ReadResult>& result) {
+      if (result) {
+        record.tags = result->is_unchanged ? cached_read.tags : decode_tags(record, *result);
+      }
+      finish_operation(record, result);
+    };
+    std::swap(attachment_, other_attachment_);
+    if (is_blocking_(random_)) {
+      std::vector<std::byte> output(record.slot_count * content_.size());
+      finish_read(attachment_->read(std::move(request), output));
+    } else {
+      attachment_->read_async(std::move(request), finish_read);
+    }
   }
 
   void wait_for_completions() override {
@@ -110,7 +125,10 @@ class ApiTarget : public Target {
   }
 
   std::shared_ptr<Attachment> attachment_;
+  std::shared_ptr<Attachment> other_attachment_;
   std::vector<std::byte> content_;  // One slot.
+  std::minstd_rand random_{std::random_device{}()};
+  std::bernoulli_distribution is_blocking_{0.05};
   std::mutex mutex_;
   std::condition_variable completion_;
   std::size_t in_flight_count_ = 0;
@@ -126,7 +144,10 @@ Result<std::unique_ptr<Target>> open_api_target(const TargetOptions& options) {
       options.location, {.mode = options.is_writer ? AttachMode::kWrite : AttachMode::kRead,
                          .busy_timeout = std::chrono::seconds(20)});
   RAMVOL_RETURN_IF_ERROR(attachment);
-  return std::make_unique<ApiTarget>(*attachment, options.slot_size);
+  const auto other_attachment =
+      options.is_writer ? attachment : (*client)->attach(options.location, {});
+  RAMVOL_RETURN_IF_ERROR(other_attachment);
+  return std::make_unique<ApiTarget>(*attachment, *other_attachment, options.slot_size);
 }
 
 }  // namespace ramvol::history

@@ -87,6 +87,7 @@ int main(int argc, char** argv) {
   app.add_option("output", options.output_path, "The history file to create")->required();
   app.add_flag("--writer", options.target.is_writer);
   app.add_flag("--skip-deadline-check", options.target.skips_deadline_check);
+  app.add_flag("--write-back", options.target.is_write_back, "The mount has that option");
   app.add_option("--slot-size", options.target.slot_size, "Bytes; a multiple of 512")
       ->check(CLI::Range(512, 512 * 1024));
   app.add_option("--slot-decay", options.load.slot_decay, "1 writes all slots equally often")

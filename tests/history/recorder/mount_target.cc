@@ -1,11 +1,16 @@
 // Each slot is a path, and exercises one of the kernel's caches. An absent path has kZeroTag.
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
+#include <future>
+#include <mutex>
 #include <optional>
+#include <random>
 #include <system_error>
 #include <vector>
 
@@ -19,13 +24,14 @@ namespace ramvol::history {
 namespace {
 
 enum class SlotKind : std::uint8_t {
-  kOverwrittenFile,   // pwrite and pread through a descriptor that stays open.
+  kOverwrittenFile,   // pwrite and pread on an open descriptor, or open and sendfile.
   kReplacedFile,      // Published by rename, removed by unlink, read after a new open.
   kModificationTime,  // utimensat and stat. The time is the tag.
   kDirectoryEntry,    // rename and readdir. The name of the only entry is the tag.
+  kSymbolicLink,      // Published by rename, read by readlink. The target is the tag.
 };
 
-SlotKind get_slot_kind(std::size_t slot) { return static_cast<SlotKind>(slot % 4); }
+SlotKind get_slot_kind(std::size_t slot) { return static_cast<SlotKind>(slot % 5); }
 
 // Returns the result of a system call, or throws its errno.
 template <typename T>
@@ -37,17 +43,17 @@ T check_call(T result) {
 }
 
 // Returns false for ENOENT, and throws any other errno.
-bool check_existence(int result) {
+bool check_existence(ssize_t result) {
   return (result >= 0 || errno != ENOENT) && check_call(result) >= 0;
 }
 
 class MountTarget : public Target {
  public:
-  explicit MountTarget(const TargetOptions& options)
-      : directory_(options.location), is_writer_(options.is_writer), content_(options.slot_size) {}
+  explicit MountTarget(const TargetOptions& options) : options_(options) {}
 
-  [[nodiscard]] TargetLimits get_limits() const override { return {}; }
+  [[nodiscard]] TargetLimits get_limits() const override { return {.max_depth = 8}; }
 
+  // Writes run on the calling thread, so their order is known.
   void submit_write(Record& record) override {
     run_operation(record, [&] {
       if (!write_slot(record.slots[0], record.tags[0])) {
@@ -57,8 +63,18 @@ class MountTarget : public Target {
   }
 
   void submit_read(Record& record) override {
-    run_operation(record, [&] { record.tags[0] = read_slot(record.slots[0]); });
+    const auto run_read = [this, &record, uses_page_cache = is_selected_(random_)] {
+      run_operation(record, [&] { record.tags[0] = read_slot(record.slots[0], uses_page_cache); });
+    };
+    if (!options_.is_write_back && is_selected_(random_)) {
+      concurrent_reads_.push_back(std::async(std::launch::async, run_read));
+    } else {
+      run_read();
+    }
   }
+
+  // The destructor of each future waits for its thread.
+  void wait_for_completions() override { concurrent_reads_.clear(); }
 
  private:
   template <typename Function>
@@ -73,7 +89,7 @@ class MountTarget : public Target {
   }
 
   [[nodiscard]] std::string get_path(std::size_t slot) const {
-    return fmt::format("{}/slot-{}", directory_, slot);
+    return fmt::format("{}/slot-{}", options_.location, slot);
   }
 
   // Every variant ends with a call that a write-back mount acknowledges too. Returns false for the
@@ -81,13 +97,12 @@ class MountTarget : public Target {
   bool write_slot(std::size_t slot, Timestamp tag) {
     const std::string path = get_path(slot);
     switch (get_slot_kind(slot)) {
-      case SlotKind::kOverwrittenFile:
-        if (!open_once(slot)) {
-          files_[slot] = FileDescriptor(check_call(open(path.c_str(), O_RDWR | O_CREAT, 0644)));
-        }
-        write_content(files_[slot], slot, tag);
-        check_call(fsync(files_[slot].get()));
+      case SlotKind::kOverwrittenFile: {
+        const int descriptor = check_call(open_once(slot, O_CREAT));
+        write_content(descriptor, slot, tag);
+        check_call(fsync(descriptor));
         break;
+      }
       case SlotKind::kReplacedFile:
         if (tag == kZeroTag) {
           return check_existence(unlink(path.c_str()));
@@ -102,22 +117,27 @@ class MountTarget : public Target {
       case SlotKind::kDirectoryEntry:
         rename_entry(slot, tag);
         break;
+      case SlotKind::kSymbolicLink:
+        publish_link(slot, tag);
+        break;
     }
     return true;
   }
 
-  Timestamp read_slot(std::size_t slot) {
+  Timestamp read_slot(std::size_t slot, bool uses_page_cache) {
     const std::string path = get_path(slot);
     switch (get_slot_kind(slot)) {
-      case SlotKind::kOverwrittenFile:
-        return open_once(slot) ? read_content(files_[slot], slot) : kZeroTag;
-      case SlotKind::kReplacedFile: {
-        const FileDescriptor file(open(path.c_str(), O_RDONLY));
-        if (!check_existence(file.get())) {
-          return kZeroTag;
+      case SlotKind::kOverwrittenFile: {
+        if (uses_page_cache) {
+          return read_path(slot, uses_page_cache).value_or(kZeroTag);
         }
-        const Timestamp tag = read_content(file, slot);
-        return tag == kZeroTag ? kCorruptTag : tag;  // A published file is never empty or zero.
+        const int descriptor = open_once(slot);
+        return check_existence(descriptor) ? read_content(descriptor, slot) : kZeroTag;
+      }
+      case SlotKind::kReplacedFile: {
+        // A published file is never empty or zero.
+        const std::optional<Timestamp> tag = read_path(slot, uses_page_cache);
+        return tag == kZeroTag ? kCorruptTag : tag.value_or(kZeroTag);
       }
       case SlotKind::kModificationTime: {
         struct stat status{};
@@ -127,32 +147,62 @@ class MountTarget : public Target {
       }
       case SlotKind::kDirectoryEntry:
         return read_entry_name(path).value_or(kZeroTag);
+      case SlotKind::kSymbolicLink: {
+        std::array<char, 32> target{};
+        return check_existence(readlink(path.c_str(), target.data(), target.size() - 1))
+                   ? std::strtoll(target.data(), nullptr, 10)
+                   : kZeroTag;
+      }
     }
     return kCorruptTag;
   }
 
-  // Returns false if the file does not exist.
-  bool open_once(std::size_t slot) {
-    if (files_[slot].get() < 0) {
-      files_[slot] = FileDescriptor(open(get_path(slot).c_str(), is_writer_ ? O_RDWR : O_RDONLY));
+  // Returns a descriptor that stays open, or -1 with errno. No thread waits for another's open.
+  int open_once(std::size_t slot, int flags = 0) {
+    if (const std::lock_guard lock(mutex_); files_[slot].is_valid()) {
+      return files_[slot].get();
     }
-    return check_existence(files_[slot].get());
+    FileDescriptor file(
+        open(get_path(slot).c_str(), flags | (options_.is_writer ? O_RDWR : O_RDONLY), 0644));
+    if (!file.is_valid()) {
+      return -1;
+    }
+    const std::lock_guard lock(mutex_);
+    if (!files_[slot].is_valid()) {
+      files_[slot] = std::move(file);
+    }
+    return files_[slot].get();
   }
 
-  void write_content(const FileDescriptor& file, std::size_t slot, Timestamp tag) {
-    encode_slot(slot, tag, content_);
-    if (check_call(pwrite(file.get(), content_.data(), content_.size(), 0)) !=
-        std::ssize(content_)) {
+  void write_content(int descriptor, std::size_t slot, Timestamp tag) const {
+    std::vector<std::byte> content(options_.slot_size);
+    encode_slot(slot, tag, content);
+    if (check_call(pwrite(descriptor, content.data(), content.size(), 0)) != std::ssize(content)) {
       throw std::system_error(EIO, std::generic_category(), "short write");
     }
   }
 
-  Timestamp read_content(const FileDescriptor& file, std::size_t slot) {
-    const ssize_t length = check_call(pread(file.get(), content_.data(), content_.size(), 0));
+  [[nodiscard]] Timestamp read_content(int descriptor, std::size_t slot) const {
+    std::vector<std::byte> content(options_.slot_size);
+    const ssize_t length = check_call(pread(descriptor, content.data(), content.size(), 0));
     if (length == 0) {
       return kZeroTag;
     }
-    return length == std::ssize(content_) ? decode_slot(slot, content_) : kCorruptTag;
+    return length == std::ssize(content) ? decode_slot(slot, content) : kCorruptTag;
+  }
+
+  // Opens the file anew. sendfile reads the pages that a mapping would, but fails without a signal.
+  [[nodiscard]] std::optional<Timestamp> read_path(std::size_t slot, bool uses_page_cache) const {
+    const FileDescriptor file(open(get_path(slot).c_str(), O_RDONLY));
+    if (!check_existence(file.get())) {
+      return std::nullopt;
+    }
+    if (!uses_page_cache) {
+      return read_content(file.get(), slot);
+    }
+    const FileDescriptor copy(check_call(memfd_create("slot", 0)));
+    check_call(sendfile(copy.get(), file.get(), nullptr, options_.slot_size));
+    return read_content(copy.get(), slot);
   }
 
   static bool set_modification_time(const std::string& path, Timestamp tag) {
@@ -162,16 +212,22 @@ class MountTarget : public Target {
   }
 
   void publish_file(std::size_t slot, Timestamp tag) {
-    const std::string temporary_path = directory_ + "/temporary";
+    const std::string temporary_path = options_.location + "/temporary";
     {
       const FileDescriptor file(
           check_call(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0644)));
-      write_content(file, slot, tag);
+      write_content(file.get(), slot, tag);
     }  // Like a build tool, this ignores the result of close: the rename must not overtake the
        // data.
     if (get_slot_kind(slot) == SlotKind::kModificationTime) {
       set_modification_time(temporary_path, tag);
     }
+    check_call(rename(temporary_path.c_str(), get_path(slot).c_str()));
+  }
+
+  void publish_link(std::size_t slot, Timestamp tag) {
+    const std::string temporary_path = fmt::format("{}/link-{}", options_.location, read_clock());
+    check_call(symlink(std::to_string(tag).c_str(), temporary_path.c_str()));
     check_call(rename(temporary_path.c_str(), get_path(slot).c_str()));
   }
 
@@ -207,10 +263,12 @@ class MountTarget : public Target {
     return name;
   }
 
-  std::string directory_;
-  bool is_writer_;
-  std::vector<std::byte> content_;
+  TargetOptions options_;
+  std::mutex mutex_;  // For files_.
   std::array<FileDescriptor, kSlotCount> files_;
+  std::minstd_rand random_{std::random_device{}()};
+  std::bernoulli_distribution is_selected_{0.5};
+  std::vector<std::future<void>> concurrent_reads_;
 };
 
 }  // namespace

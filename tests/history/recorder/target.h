@@ -13,9 +13,10 @@ struct TargetOptions {
   bool is_writer = false;
   std::size_t slot_size = 4096;
   bool skips_deadline_check = false;  // API only.
+  bool is_write_back = false;         // Mount only: a read may see an unacknowledged write.
 };
 
-// The operations that an interface promises to execute atomically and in order.
+// The operations that an interface executes atomically. It applies concurrent writes in order.
 struct TargetLimits {
   std::size_t max_slot_count = 1;
   std::size_t max_depth = 1;

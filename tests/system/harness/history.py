@@ -66,11 +66,13 @@ class History:
         """Yield once the client has had a successful operation, or raise StartError."""
         number = next(self._client_numbers)
         name = f"{client.interface}.{client.host_name}.{client.volume_name}.{number}"
-        name += ".write-back" if "--write-back" in client.front_end_options else ""
+        is_write_back = "--write-back" in client.front_end_options
+        name += ".write-back" if is_write_back else ""
         path = self.directory / client.volume_name / f"{name}.history"
         path.parent.mkdir(exist_ok=True)
         options = [*client.recorder_options, "--attach-time", read_clock()]
         options += ["--writer"] if client.is_writer else []
+        options += ["--write-back"] if is_write_back else []
         with contextlib.ExitStack() as exit_stack:
             location: object = client.volume_name
             holder_processes = []

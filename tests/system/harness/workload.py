@@ -25,6 +25,7 @@ from harness.processes import kill_processes, pause_processes
 
 LONG_PAUSE_SECONDS = 12
 STALL_NANOSECONDS = 1_000_000_000
+WRITABLE_MOUNT_OPTIONS = [[], [], ["--entry-cache"], ["--write-back"], ["--write-back"]]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -106,11 +107,11 @@ class Workload:
         interface = "mount" if volume.kind == "files" else random.choice(["api", "api", "nbd"])
         rate = max(10, self._client_rate * volume.relative_rate)
         recorder_options: list[object] = ["--slot-size", volume.slot_size, "--rate", rate]
-        front_end_options = []
+        front_end_options: list[object] = []
         if is_writer and interface == "api" and random.random() < 0.5:
             recorder_options.append("--skip-deadline-check")
-        if is_writer and interface == "mount" and random.random() < 0.5:
-            front_end_options.append("--write-back")
+        if is_writer and interface == "mount":
+            front_end_options += random.choice(WRITABLE_MOUNT_OPTIONS)
         host_name = random.choice(list(self._hosts))
         return ClientSpecification(
             volume_name, interface, is_writer, recorder_options, front_end_options, host_name
