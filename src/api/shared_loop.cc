@@ -70,6 +70,9 @@ void SharedLoop::run_deferred_callbacks() {
     std::exchange(callback, nullptr)();
     leave_callback();
   }
+  for (Waiter* waiter : std::exchange(deferred_waiters_, {})) {
+    complete_waiter(*waiter);
+  }
 }
 
 void SharedLoop::send_submission() {
@@ -152,6 +155,10 @@ bool SharedLoop::is_leader_finished() const {
 }
 
 void SharedLoop::complete_waiter(Waiter& waiter) {
+  if (!deferred_callbacks_.empty()) {
+    deferred_waiters_.push_back(&waiter);
+    return;
+  }
   waiter.is_complete = true;
   --blocking_operation_count_;
   if (&waiter == leader_waiter_) {

@@ -156,6 +156,7 @@ class SharedLoop {
   bool is_leader_in_callback_ = false;  // The lock is free, but the loop is in an iteration.
   bool is_submitter_polling_ = false;   // Callbacks must be deferred to a leader.
   std::deque<std::function<void()>> deferred_callbacks_;
+  std::vector<Waiter*> deferred_waiters_;  // They must not return before those callbacks have run.
   std::size_t async_operation_count_ = 0;
 
   FileDescriptor background_event_;

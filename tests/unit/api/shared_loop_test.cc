@@ -98,6 +98,16 @@ class SharedLoopTest : public ::testing::Test {
   std::jthread server_thread_;
 };
 
+TEST_F(SharedLoopTest, BlockingCallReturnsAfterCallbacksOfEarlierCompletions) {
+  for (int round = 0; round < 200; ++round) {
+    const auto has_run = std::make_shared<std::atomic<bool>>(false);
+    complete_after(0ms, "first", [has_run](const auto&) { *has_run = true; });
+    ASSERT_TRUE(shared_loop_->wait_for_result<ReadResult>(
+        [&](const auto& callback) { client_.complete_after(0ms, "second", callback); }));
+    ASSERT_TRUE(*has_run) << "round=" << round;
+  }
+}
+
 TEST_F(SharedLoopTest, BlockingCallReadsItsOwnResponse) {
   for (int round = 0; round < 3; ++round) {
     std::this_thread::sleep_for(30ms);  // The background thread now watches the loop.
