@@ -92,7 +92,7 @@ class MountTarget : public Target {
     return fmt::format("{}/slot-{}", options_.location, slot);
   }
 
-  // Every variant ends with a call that a write-back mount acknowledges too. Returns false for the
+  // Every variant ends with a call that the mount acknowledges. Returns false for the
   // unlink of an absent file.
   bool write_slot(std::size_t slot, Timestamp tag) {
     const std::string path = get_path(slot);
@@ -100,7 +100,11 @@ class MountTarget : public Target {
       case SlotKind::kOverwrittenFile: {
         const int descriptor = check_call(open_once(slot, O_CREAT));
         write_content(descriptor, slot, tag);
-        check_call(fsync(descriptor));
+        // The error of fsync may belong to a later change, so it does not refuse this write.
+        if (options_.is_write_back && fsync(descriptor) != 0) {
+          throw std::system_error(EIO, std::generic_category(),
+                                  fmt::format("fsync errno={}", errno));
+        }
         break;
       }
       case SlotKind::kReplacedFile:
