@@ -217,9 +217,11 @@ void check_takeovers(const VolumeHistory& history, std::span<const Event> events
     if (deadline >= history_end) {
       continue;
     }
-    ++report.counts["checked_takeovers"];
+    const bool is_restarted = deadline > event.start_time + kFailoverTime;
+    const std::string name = is_restarted ? "takeover_with_node_fault" : "takeover";
+    ++report.counts[name];
     const Timestamp takeover_time = find_next_acknowledgement(history, event.start_time);
-    report.update_maximum("takeover", takeover_time - event.start_time);
+    report.update_maximum(name, takeover_time - event.start_time);
     if (takeover_time > deadline) {
       report.add_violation(
           "late_takeover",

@@ -12,6 +12,8 @@ from harness.namespace_cluster import NamespaceCluster
 from harness.programs import RAMVOLD
 
 LONG_FAULT_SECONDS = 12
+FAULTLESS_SECONDS = 20
+FAULTLESS_PROBABILITY = 0.04
 
 
 def draw_duration() -> float:
@@ -45,6 +47,9 @@ class FaultInjector:
             self._inject_fault(fault)
         while time.monotonic() < deadline:
             self._inject_fault(random.choices(*zip(*self._weights.items()))[0])
+            if random.random() < FAULTLESS_PROBABILITY:
+                # A takeover is checked against exactly 10 s only if no node fails during it.
+                time.sleep(max(0, min(FAULTLESS_SECONDS, deadline - time.monotonic())))
 
     def _inject_fault(self, fault: Callable[[], None]) -> None:
         self.counts[f"fault.{fault.__name__}"] += 1
