@@ -1,0 +1,41 @@
+// An attachment survives a short outage, even one that starts just before a renewal.
+#include "sim/scenarios/group_scenario.h"
+#include "wire/volume_state.h"
+
+namespace ramvol::sim {
+namespace {
+
+class ShortOutage : public testing::TestWithParam<std::uint64_t>, protected GroupScenario {
+ protected:
+  ShortOutage()
+      : GroupScenario({.seed = GetParam(), .network = {.has_retransmission_backoff = true}}) {
+    cluster.advance_time(2 * kRenewalInterval - 20ms);
+  }
+
+  Result<WriteResult> write_after_next_expiry() {
+    cluster.advance_time(kAttachmentDuration);
+    return writer.write_bytes(0, "attached");
+  }
+};
+
+TEST_P(ShortOutage, PauseOfTheWriterKeepsTheAttachment) {
+  writer.get_client().pause_host(ClockMode::kRunning);
+  cluster.advance_time(6900ms);
+  writer.get_client().resume_host();
+
+  EXPECT_OK(write_after_next_expiry());
+}
+
+TEST_P(ShortOutage, PartitionOfAllReplicasKeepsTheAttachment) {
+  partition_from_peers(node_a);
+  partition_from_peers(node_b);
+  cluster.advance_time(5s);
+  network.heal_partitions();
+
+  EXPECT_OK(write_after_next_expiry());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ShortOutage, testing::Range<std::uint64_t>(1, 11));
+
+}  // namespace
+}  // namespace ramvol::sim
