@@ -51,6 +51,32 @@ One 32-core machine that also ran other work, with a load average of 20 to 80.
   15.6 s in the same interval. The harness now reads the kernel's list of children.
 - `operation_timeout` on a slow link, for 13 pipelined batches that all succeeded within 12.1 s. The
   promise now says that a pipelined write counts from its predecessor's verdict, and so does the rule.
+- `refused_write_visible` for a `pwrite` and `fsync` on a default mount, recorded as one operation that
+  failed with `ESTALE`. The record does not say which call failed. But the failure came at the attachment's
+  deadline, which refuses only unsent batches, and a sent one would have logged `unknown_outcome`. So the
+  `pwrite` had succeeded, and `fsync` waited for a later deletion of orphans. A default mount is now recorded
+  without `fsync`, which is stricter. On a write-back mount a failed `fsync` is an unknown outcome.
+
+## Second review of changed tests
+
+A reviewer (a model) who wrote neither the product nor these changes judged each against the promises.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `a21da7c`: a pipelined write counts from its predecessor | Yes, on a slow link: no bound can hold for an arbitrary queue, and no failover was involved. It hid no fault, since failures and stalls kept their 10 s | **No.** It also gave 16 pipelined writes up to 160 s on fast links. The old rule is restored, except under a listed `slow_link` or with unlisted faults |
+| `39c9e62`: the unlink of an absent file is a read | Yes: it changes nothing, so it has nothing to acknowledge | Stricter: it must prove that the file was absent. Only a write-back mount gains an exemption, which its documentation states |
+| `b29089c`: only write-back mounts may read without a quorum | Yes, too lenient | Stricter, but the exemption had no end. It now ends 10 s into the outage |
+| `e44634f`: the simulator delivers delayed frames when its faults end | Yes: the delay was a fault that continued into the period that requires progress | Yes: the same frames arrive, and the same bounds hold |
+
+The same review looked for rules and paths that passing runs did not exercise.
+
+| Gap | Change |
+|---|---|
+| `late_takeover` checked **no** takeover in a run of 5 minutes, because each overlapped some outage | Intervals without node faults: 19 in 5 minutes, 10 of them against exactly 10 s |
+| One request at a time on an export or a mount, and no blocking API call | Concurrent requests, and blocking calls |
+| No `readlink`, page cache or `--entry-cache` | Added to the workload |
+| No check of the order of completions | `reordered_completion` |
+| No test of "an attachment survives an outage of at least 7 s" | `ShortOutage`. The claim was too strong: at the worst moment, a partition of 5.75 s ended the attachment for 1 seed in 10, since reconnection and election count too. The guarantees now say so |
 
 ## Bugs found
 
@@ -58,3 +84,12 @@ One 32-core machine that also ran other work, with a load average of 20 to 80.
   connections recovered about 0.3 s later, under packet loss, and the successor waited from the arrival
   of a [delayed renewal](delayed-renewals.md). We first relaxed the rule, which was wrong. The product
   is fixed, and the rule is as strict as before.
+- `reordered_completion`, 26 times in 4 minutes. A write that the client refused locally had its callback
+  deferred to the background thread, and a later blocking write returned before it. It now waits.
+- By reading the code: reads beyond an export's 4 MiB waited in the socket, so without a majority each
+  further 4 MiB took another 8 s. And a witnessed read of a writer that had lapsed unknowingly could be
+  served before its late renewal reached the log. Its data was current.
+- By trying 24 system calls on each kind of mount, without a majority and after a lapse: none returned stale
+  data. On a healthy reader the kernel answers two things alone: `..` from a directory that the writer has
+  moved, and the size that `sendfile` uses after an `open` of `/proc/self/fd/N`. FUSE sends no request that
+  could correct either, so they are documented.
