@@ -35,6 +35,12 @@ made a change wait only if it wrote or discarded pages. The model test found the
 truncate that frees no page, then an "append" below the old size, and the read returns the new bytes with
 the old length. After the fix, 3,000 seeds of 4,000 steps passed.
 
+A successor first computed an orphan's age from its `ctime` and its own wall clock. The history workload
+with clock steps on separate machines found a reader's `ESTALE` 13.5 s after the rename: a successor whose
+clock was ahead deleted every orphan as it mounted. The unlink now records the group's time, which follows
+no wall clock. Restarting the 30 s at each mount would need no record, but a series of short jobs would
+then never free anything.
+
 ## The reader
 
 The length of the journal is not in the superblock, because that would write one more page per change.

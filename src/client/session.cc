@@ -51,6 +51,11 @@ Result<void> Session::check_attachment() {
   return end_error_ ? Result<void>(tl::unexpected(*end_error_)) : Result<void>();
 }
 
+Duration Session::estimate_volume_time() {
+  const Time now = dispatcher_.get_runtime().get_time();
+  return is_writer() ? channel_->estimate_group_time(now).time_since_epoch() : Duration::zero();
+}
+
 Duration Session::get_remaining_time() {
   return is_writer() && !end_error_ && !is_released_
              ? std::max(deadline_ - dispatcher_.get_runtime().get_time(), Duration::zero())

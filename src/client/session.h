@@ -33,6 +33,7 @@ class Session final : public VolumeIo, public std::enable_shared_from_this<Sessi
   void release_async(Callback<void> callback) override;
   Result<void> check_attachment() override;
   Duration get_remaining_time() override;
+  Duration estimate_volume_time() override;
 
  private:
   struct PendingWrite {

@@ -39,7 +39,8 @@ bool are_attributes_valid(const InodeAttributes& attributes) {
 
 std::uint64_t get_inode_metadata_bytes(const Inode& inode) {
   return get_record_size<InodeAttributes>(inode.link_target.size()) +
-         inode.pages.get_ranges().size() * get_record_size<PageRecord>();
+         inode.pages.get_ranges().size() * get_record_size<PageRecord>() +
+         (inode.unlink_time == kNoUnlinkTime ? 0 : get_record_size<UnlinkTimeRecord>());
 }
 
 const Directory::Entry* Directory::find_entry(std::string_view name) const {
@@ -130,6 +131,9 @@ bool FileTree::apply_record(RecordType type, Bytes body, std::uint64_t version) 
         next_inode_id_ = std::max(next_inode_id_, inode_id);
         return inode_id <= kMaxCounterValue;
       });
+    case RecordType::kUnlinkTime:
+      return decode_and_apply<UnlinkTimeRecord>(
+          body, [&](const auto& record, auto) { return set_unlink_time(record); });
   }
   return false;
 }
@@ -243,6 +247,17 @@ bool FileTree::change_pages(const PageRecord& record, bool is_addition) {
   return true;
 }
 
+bool FileTree::set_unlink_time(const UnlinkTimeRecord& record) {
+  Inode* inode = find_mutable_inode(record.inode_id);
+  if (inode == nullptr || !inode->is_orphan()) {
+    return false;
+  }
+  metadata_bytes_ -= get_inode_metadata_bytes(*inode);
+  inode->unlink_time = Duration(record.volume_time_ns);
+  metadata_bytes_ += get_inode_metadata_bytes(*inode);
+  return true;
+}
+
 // The order does not depend on hash tables, so that a simulation is reproducible.
 void FileTree::encode_checkpoint(FrameEncoder& encoder) const {
   std::vector<std::pair<InodeId, const Inode*>> sorted_inodes;
@@ -259,6 +274,10 @@ void FileTree::encode_checkpoint(FrameEncoder& encoder) const {
         inode->attributes, inode->link_target);
     for (const auto& [end_page, first_page] : inode->pages.get_ranges()) {
       encoder.add_record(RecordType::kAddPages, PageRecord{inode_id, first_page, end_page});
+    }
+    if (inode->unlink_time != kNoUnlinkTime) {
+      encoder.add_record(RecordType::kUnlinkTime,
+                         UnlinkTimeRecord{inode_id, inode->unlink_time.count()});
     }
   }
   for (const auto& [inode_id, inode] : sorted_inodes) {

@@ -12,6 +12,7 @@
 #include <memory>
 #include <string>
 
+#include "base/time.h"
 #include "fs/file_types.h"
 #include "fs/format.h"
 #include "fs/page_set.h"
@@ -21,6 +22,7 @@ namespace ramvol {
 inline constexpr std::uint64_t kFirstEntryCookie = 3;  // "." has cookie 1 and ".." has cookie 2.
 // Inode ids and cookies are below it, so they do not overflow as signed values.
 inline constexpr std::uint64_t kMaxCounterValue = INT64_MAX;
+inline constexpr Duration kNoUnlinkTime = Duration::max();
 
 struct Directory {
   struct Entry {
@@ -51,6 +53,7 @@ struct Inode {
   std::string link_target;
   std::unique_ptr<Directory> directory;  // Null unless the inode is a directory.
   std::uint64_t version = 0;             // Of the last record that changed the attributes.
+  Duration unlink_time = kNoUnlinkTime;  // Of an orphan, on the volume's clock.
 };
 
 class FileTree {
@@ -87,6 +90,7 @@ class FileTree {
   bool add_entry(const EntryRecord& record, std::string_view name);
   bool remove_entry(InodeId parent_id, std::string_view name);
   bool change_pages(const PageRecord& record, bool is_addition);
+  bool set_unlink_time(const UnlinkTimeRecord& record);
   Inode* find_mutable_inode(InodeId inode_id);
 
   absl::node_hash_map<InodeId, Inode> inodes_;

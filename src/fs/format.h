@@ -48,6 +48,7 @@ enum class RecordType : std::uint16_t {
   kAddPages = 6,     // PageRecord.
   kRemovePages = 7,  // PageRecord.
   kNextInodeId = 8,  // InodeId.
+  kUnlinkTime = 9,   // UnlinkTimeRecord.
 };
 
 struct RecordHeader {
@@ -65,6 +66,12 @@ struct PageRecord {
   InodeId inode_id;
   std::uint64_t first_page;
   std::uint64_t end_page;
+};
+
+// When an inode lost its last name. It is smaller than an entry, so an unlink needs no space.
+struct UnlinkTimeRecord {
+  InodeId inode_id;
+  std::int64_t volume_time_ns;  // See VolumeIo::estimate_volume_time().
 };
 
 template <Record Body>

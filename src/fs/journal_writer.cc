@@ -44,18 +44,17 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
   adopt_orphans();
 }
 
-// The grace period continues from the unlink, or a series of short jobs would never end it. A wrong
-// wall clock can only shorten it, or restart it.
+// The grace period continues from the unlink, or a series of short jobs would never end it. It is
+// measured on the volume's clock, because the wall clocks of two writers may differ by any amount.
 void JournalWriter::adopt_orphans() {
-  const std::int64_t now_seconds = options_.get_wall_time().seconds;
-  const std::int64_t grace_seconds = options_.orphan_grace_period / 1s;
-  const Time latest_expiry_time =
-      channel_.get_time() + options_.orphan_grace_period - kOrphanDeletionInterval;
+  const Duration volume_time = channel_.get_volume().estimate_volume_time();
+  const Duration grace_period = options_.orphan_grace_period;
+  const Time now = channel_.get_time();
   for (const InodeId inode_id : get_tree().get_orphan_ids()) {
-    const std::int64_t unlink_seconds =
-        std::clamp(get_tree().get_inode(inode_id).attributes.change_time.seconds,
-                   now_seconds - grace_seconds, now_seconds);
-    orphans_.push_back({latest_expiry_time - (now_seconds - unlink_seconds) * 1s, inode_id});
+    const Duration age =
+        volume_time - std::clamp(get_tree().get_inode(inode_id).unlink_time,
+                                 volume_time - grace_period - kOrphanDeletionInterval, volume_time);
+    orphans_.push_back({now + grace_period - age, inode_id});
   }
   std::ranges::sort(orphans_);
 }
@@ -80,6 +79,9 @@ SpaceBudget JournalWriter::get_budget_after(const Transaction& transaction) cons
 }
 
 FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
+  if (transaction.orphaned_id) {
+    transaction.set_unlink_time(channel_.get_volume().estimate_volume_time());
+  }
   const bool is_growing =
       transaction.added_page_count > 0 ||
       (transaction.added_page_count == 0 && transaction.added_metadata_bytes > 0);

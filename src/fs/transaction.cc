@@ -39,6 +39,12 @@ void Transaction::remove_entry(const EntryName& entry) {
   added_metadata_bytes -= get_entry_metadata_bytes(entry);
 }
 
+void Transaction::set_unlink_time(Duration volume_time) {
+  encoder.add_record(RecordType::kUnlinkTime,
+                     UnlinkTimeRecord{orphaned_id.value(), volume_time.count()});
+  added_metadata_bytes += static_cast<std::int64_t>(get_record_size<UnlinkTimeRecord>());
+}
+
 void Transaction::reserve_pages(const Inode& inode, PageRange range) {
   const std::uint64_t missing_count = range.end - range.first - inode.pages.count_present(range);
   if (missing_count > 0) {

@@ -31,6 +31,8 @@ struct Transaction {
   void delete_inode(const Inode& inode);
   void add_entry(const EntryName& entry, InodeId inode_id, std::uint64_t cookie);
   void remove_entry(const EntryName& entry);
+  // Must follow the removal of the last name of `orphaned_id`.
+  void set_unlink_time(Duration volume_time);
   void reserve_pages(const Inode& inode, PageRange range);
   // Does not copy `data`, which must not be empty.
   void write_data(const Inode& inode, std::uint64_t offset, Bytes data);

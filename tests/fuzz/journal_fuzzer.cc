@@ -24,7 +24,7 @@ std::string_view read_text(FuzzReader& reader) {
 }
 
 void add_record(FuzzReader& reader, FrameEncoder& encoder) {
-  const RecordType type{static_cast<std::uint16_t>(reader.read_byte() % 10)};
+  const RecordType type{static_cast<std::uint16_t>(reader.read_byte() % 11)};
   const InodeId inode_id = read_inode_id(reader);
   switch (type) {
     case RecordType::kCreateInode:
@@ -44,6 +44,10 @@ void add_record(FuzzReader& reader, FrameEncoder& encoder) {
     case RecordType::kRemovePages:
       return encoder.add_record(
           type, PageRecord{inode_id, read_page_number(reader), read_page_number(reader)});
+    case RecordType::kUnlinkTime:
+      return encoder.add_record(
+          type, UnlinkTimeRecord{inode_id,
+                                 static_cast<std::int64_t>(reader.read_number({0, INT64_MAX}))});
     default:
       return encoder.add_record(type, inode_id, read_text(reader));
   }

@@ -29,6 +29,9 @@ class RecordingVolumeIo : public VolumeIo {
   [[nodiscard]] Duration get_remaining_time() override {
     return volume_io_ ? volume_io_->get_remaining_time() : Duration::zero();
   }
+  [[nodiscard]] Duration estimate_volume_time() override {
+    return volume_io_ ? volume_io_->estimate_volume_time() : Duration::zero();
+  }
 
  private:
   // Outlives this object in the callbacks, so that they do not keep the attachment alive.

@@ -106,11 +106,32 @@ TEST_F(FileSystemTest, SuccessorDeletesOrphansOfCrashedWriter) {
   inode_uses[inode_id] = InodeUse::kOpen;
   ASSERT_TRUE(writer.unlink("file"));
   for (const Duration age : {20s, 40s}) {
+    volume.volume_time = age;
     TestMount successor(volume, true, {}, Time(age));
     successor.advance_time(0s);
     volume.run_until_idle();
     EXPECT_EQ(volume.get_page_count(), age == 20s ? 2 + kMiB / kPageSize : 2);
   }
+}
+
+TEST_F(FileSystemTest, GracePeriodSurvivesCheckpointsAndIgnoresWallClocks) {
+  const InodeId inode_id = create_file("file", "data");
+  volume.volume_time = 100s;
+  ASSERT_TRUE(writer.unlink("file"));
+  const auto read_after_takeover = [&](Duration volume_time, Duration wall_time) {
+    volume.volume_time = volume_time;
+    TestMount successor(volume, true, {.checkpoint_interval_bytes = 0}, Time(wall_time));
+    for (int index = 0; index < 20; ++index) {  // Enough for a checkpoint.
+      successor.advance_time(1ms);
+      EXPECT_TRUE(successor.call(&FileSystem::change_attributes, kRootInodeId,
+                                 AttributeChange{.mode = 0700 + index}));
+    }
+    return reader.read(inode_id);
+  };
+
+  EXPECT_EQ(read_after_takeover(110s, /*wall_time=*/1h), "data");
+  EXPECT_EQ(read_after_takeover(129s, /*wall_time=*/2h), "data");
+  EXPECT_EQ(get_error(read_after_takeover(131s, /*wall_time=*/0s)), ESTALE);
 }
 
 TEST_F(FileSystemTest, KeepsOpenOrphanEvenIfVolumeIsFull) {

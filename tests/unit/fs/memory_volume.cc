@@ -40,6 +40,8 @@ class MemoryVolume::Attachment : public VolumeIo {
   // Like a writer whose clock stood still, so that only the volume's verdicts stop it.
   Result<void> check_attachment() override { return {}; }
 
+  std::chrono::nanoseconds estimate_volume_time() override { return volume_.volume_time; }
+
  private:
   MemoryVolume& volume_;
   std::uint64_t writer_term_;

@@ -33,6 +33,7 @@ class MemoryVolume {
   [[nodiscard]] std::size_t get_page_count() const { return pages_.size(); }
   [[nodiscard]] std::uint64_t get_log_index() const { return log_index_; }
 
+  std::chrono::nanoseconds volume_time{};
   bool is_sealed = false;
   std::optional<ErrorCode> read_error;  // Fails every read while set.
   std::size_t read_count = 0;
