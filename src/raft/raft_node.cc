@@ -195,6 +195,13 @@ void RaftNode::handle_vote_request(const Member& sender, const RaftMessage& mess
     reset_election_timer();
     state_.send_urgent_message(sender,
                                state_.create_message(RaftMessageType::kVoteResponse, sender));
+  } else if (candidacy_ == Candidacy::kVote &&
+             (!is_log_current(message) || state_.get_own_id() < sender.replica_id)) {
+    // Two survivors may have split the vote. One that can win retries without a whole timeout.
+    mark_rare_branch("raft.split_vote");
+    const RaftContext& context = state_.context;
+    election_deadline_ = std::min(election_deadline_,
+                                  context.get_running_time() + context.tuning.election_timeout / 4);
   }
 }
 

@@ -1,4 +1,6 @@
 // A majority that can communicate elects a leader within 10 s, and nothing else causes an election.
+#include <set>
+
 #include "sim/runtime/rare_branches.h"
 #include "sim/scenarios/group_scenario.h"
 
@@ -37,6 +39,27 @@ TEST_F(Elections, SucceedInAnIdleGroupWhereOnlyOneFollowerCanWin) {
 
   EXPECT_TRUE(write_within_failover("ON"));
   EXPECT_EQ(&cluster.get_leader(volume_id), &node_b);
+}
+
+TEST_F(Elections, AreRepeatedSoonAfterASplitVote) {
+  std::set<const Host*> voters;
+  filter_frames(FrameAction::kHold, [&](const Host& source, const Host&, const Frame& frame) {
+    const auto message = parse_raft_message(frame);
+    const bool is_grant = is_raft_message(frame, RaftMessageType::kPreVoteResponse) &&
+                          !message->has_flag(RaftMessage::kIsRejected);
+    if (is_grant) {
+      voters.insert(&source);
+    }
+    return is_grant;
+  });
+  node_a.kill_anchor(AnchorLoss::kPowerLoss);
+  ASSERT_TRUE(cluster.wait_until([&] { return voters.size() == 2; }));
+
+  clear_frame_filter();
+  network.release_held_frames();
+
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_leader(volume_id) != nullptr; }, 400ms));
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{3});
 }
 
 // B finishes a copy pass whose pages are newer than its base, and crashes at one store of the
