@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kMaxOpenRequests = 1024;
 constexpr std::size_t kMaxOpenBytes = 4 * kMiB;
 constexpr std::size_t kMaxRetainedOutputBytes = 16 * kMiB;
+// Without it, each group of reads that has waited in the socket would take another full timeout.
+constexpr Duration kReadBackoff = 250ms;
 
 }  // namespace
 
@@ -174,8 +176,7 @@ void Connection::start_request(const Request& request, Bytes payload) {
   ++open_request_count_;
   open_request_bytes_ += byte_count;
   if (request.command == Command::kRead) {
-    read_blocks(export_.volume, request.offset, request.length,
-                std::bind_front(&Connection::complete_request, this, cookie, byte_count));
+    start_read(request);
     return;
   }
   auto callback = [this, cookie, byte_count,
@@ -188,6 +189,22 @@ void Connection::start_request(const Request& request, Bytes payload) {
     // The volume's full size is reserved, so a hole is as good as stored zeros.
     export_.combiner.add_discard(request.offset, request.length, std::move(callback));
   }
+}
+
+void Connection::start_read(const Request& request) {
+  if (export_.read_error && export_.loop.get_time() < export_.read_retry_time) {
+    complete_request(request.cookie, request.length, tl::unexpected(*export_.read_error));
+    return;
+  }
+  export_.read_error.reset();
+  read_blocks(export_.volume, request.offset, request.length,
+              [this, cookie = request.cookie, length = request.length](const Result<Bytes>& data) {
+                if (!data) {
+                  export_.read_error = data.error();
+                  export_.read_retry_time = export_.loop.get_time() + kReadBackoff;
+                }
+                complete_request(cookie, length, data);
+              });
 }
 
 void Connection::complete_request(std::uint64_t cookie, std::size_t byte_count,

@@ -17,6 +17,8 @@ struct Export {
   ExportInfo info;
   WriteCombiner combiner;
   ErrorReporter errors;
+  std::optional<Error> read_error;  // Further reads fail with it until read_retry_time.
+  Time read_retry_time{};
 };
 
 class Connection {
@@ -54,6 +56,7 @@ class Connection {
   // Returns 0, or the errno with which `request` is refused.
   [[nodiscard]] int validate_request(const Request& request) const;
   void start_request(const Request& request, Bytes payload);
+  void start_read(const Request& request);
   void complete_request(std::uint64_t cookie, std::size_t byte_count, const Result<Bytes>& result);
   void append_reply(std::uint64_t cookie, int error_number, Bytes data = {});
   void send_output();

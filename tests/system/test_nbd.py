@@ -16,7 +16,9 @@ import pytest
 from harness.front_ends import FrontEnd, export_volume, export_with_nbdkit, run_front_end
 from harness.processes import kill_processes, pause_processes
 from harness.programs import BUILD_DIRECTORY, RAMVOL, assert_error, run_command
-from harness.waiting import repeat_in_background, wait_until
+from harness.waiting import (
+    FAILOVER_SECONDS, assert_duration_below, repeat_in_background, wait_until
+)
 
 MIB = 1 << 20
 PLUGIN_PATH = BUILD_DIRECTORY / "lib" / "ramvol" / "nbdkit-ramvol-plugin.so"
@@ -337,6 +339,16 @@ def test_reads_fail_with_eio_once_the_volume_is_deleted(cluster):
 
         wait_until(is_failed, "the replicas were deleted")
         assert_nbd_error(errno.EIO, connection.pread, 1, 0)
+
+
+def test_reads_that_wait_in_the_socket_fail_within_the_failover_bound(cluster):
+    cluster.create_volume("v", kind="block")
+    daemons = [cluster.get_daemon(name) for name in cluster.get_replica_nodes("v")[:2]]
+    with export_volume(cluster, "v", "--read-only") as export, connect_socket(export) as connection:
+        select_export(connection)
+        with pause_processes(daemons), assert_duration_below(FAILOVER_SECONDS, "the reads"):
+            connection.sendall(encode_request(READ, 0, length=MIB) * 16)
+            assert [receive_reply(connection) for _ in range(16)] == [(errno.EIO, 0)] * 16
 
 
 def test_outlives_the_script_that_started_it(cluster):
