@@ -168,6 +168,13 @@ void ReadQueue::serve_read(const PendingRead& read, std::uint8_t flags) {
     responder_.send_response(requester, Verdict::kExpired, {}, {}, flags);
     return;
   }
+  if (request.writer_term != WriterTerm{} &&
+      raft_.get_state().get_group_time() >= state.expiry_time) {
+    // Only the log may refuse. The writer's next renewal makes it decide.
+    mark_rare_branch("volume.read_at_expiry");
+    responder_.send_response(requester, Verdict::kRetry);
+    return;
+  }
   ++context_.counters.read_count;
   if ((request.flags & ClientRequest::kIsConditional) != 0 && is_unchanged(read)) {
     responder_.send_response(requester, Verdict::kOk, {}, {}, flags | ClientResponse::kIsUnchanged);

@@ -24,9 +24,7 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
                              Bytes trailer, Bytes payload) {
   switch (request.type) {
     case RequestType::kProbe:
-      return responder_.send_response(
-          requester, Verdict::kOk, {}, {},
-          (request.flags & ClientRequest::kIsWitnessed) != 0 ? ClientResponse::kIsWitnessed : 0);
+      return responder_.send_response(requester, Verdict::kOk);
     case RequestType::kRead:
       return handle_read(requester, request, trailer);
     case RequestType::kWrite:

@@ -25,6 +25,19 @@ class CommitRules : public GroupTest {
     node_a.resume_host();
   }
 
+  // Returns a reader that asks A, with B as its witness.
+  Attachment attach_reader_beside_leader() {
+    SimulatedClient& client = cluster.add_client({.colocated_node = &node_a});
+    network.set_link_rate(node_c, client, 20'000);
+    Attachment reader =
+        client.start_attach(volume_id, /*is_writer=*/false).wait_for_result().value();
+    cluster.advance_time(1s);
+    for (int read_count = 0; read_count < 70; ++read_count) {  // Enough to measure all voters.
+      EXPECT_OK(reader.read_bytes(0, 0));
+    }
+    return reader;
+  }
+
   void drop_entries() {
     filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
       return parse_entry_header(frame).has_value();
@@ -136,8 +149,7 @@ TEST_F(CommitRules, KeepAnAttachmentThatADeposedLeaderDoesNotKnow) {
 }
 
 TEST_F(CommitRules, ServeNoReadThatAWitnessWithALaterTermContradicts) {
-  const Attachment reader = cluster.attach_reader(volume_id).value();
-  cluster.advance_time(10ms);
+  const Attachment reader = attach_reader_beside_leader();
   ASSERT_OK(writer.write_bytes(0, "old"));
   depose_frozen_leader();
 
@@ -145,7 +157,7 @@ TEST_F(CommitRules, ServeNoReadThatAWitnessWithALaterTermContradicts) {
 }
 
 TEST_F(CommitRules, ServeNoReadThatARemovedVoterWitnesses) {
-  const Attachment reader = cluster.attach_reader(volume_id).value();
+  const Attachment reader = attach_reader_beside_leader();
   ASSERT_OK(writer.write_bytes(0, "old"));
   request_replacement(node_a, 1, ReplicaId{2},
                       cluster.create_joining_replica(volume_id, cluster.get_node(3)).value());
@@ -160,6 +172,15 @@ TEST_F(CommitRules, ServeNoReadThatARemovedVoterWitnesses) {
 TEST_F(CommitRules, RefuseTheReadOfAWriterThatHasASuccessor) {
   writer.get_client().pause_host(ClockMode::kFrozen);
   ASSERT_OK(cluster.attach_writer(volume_id, /*busy_timeout=*/20s));
+  writer.get_client().resume_host();
+
+  EXPECT_ERROR(writer.read_bytes(0, 1), ErrorCode::kExpired);
+}
+
+TEST_F(CommitRules, RefuseTheReadOfAWriterWhoseLapseIsNotYetInTheLog) {
+  ASSERT_OK(writer.read_bytes(0, 1));
+  writer.get_client().pause_host(ClockMode::kFrozen);
+  cluster.advance_time(12s);
   writer.get_client().resume_host();
 
   EXPECT_ERROR(writer.read_bytes(0, 1), ErrorCode::kExpired);
