@@ -265,6 +265,7 @@ Result<void> Runner::run_phase(const std::string& name, Duration duration) {
 }
 
 void Runner::set_write_rate(double write_rate) {
+  end_phase();
   write_rate_ = write_rate;
   control_->rate = write_rate * (1 + options_.reads_per_write);
 }

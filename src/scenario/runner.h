@@ -38,7 +38,7 @@ class Runner final : private bench::LoadSupervisor {
   // Starts a phase, and waits for `duration`.
   Result<void> run_phase(const std::string& name, Duration duration);
 
-  // Applies from the next phase.
+  // Ends the current phase.
   void set_write_rate(double write_rate);
 
   Result<void> wait_for(Duration duration);
