@@ -29,6 +29,7 @@ void CopyScheduler::handle_chunk(Bytes body, Bytes payload) {
   const Time start_time = context_.raft.runtime.get_time();
   const auto chunk = decode_copy_chunk(body, payload);
   if (Replica* replica = chunk ? replicas_.activate_replica(chunk->response.volume_id) : nullptr) {
+    window_.complete_request(chunk->response.volume_id, start_time);
     replica->get_copy_target().handle_chunk(*chunk, payload);
   }
   receive_cost_ = context_.raft.runtime.get_time() - start_time;
@@ -47,11 +48,15 @@ Time CopyScheduler::request_chunk(Time now) {
   if (now < request_time_) {
     return request_time_;
   }
+  if (now < window_.get_open_time() && has_active_clients(now)) {
+    return window_.get_open_time();
+  }
   if (!prepare_memory()) {
     return now + kMemoryRetryInterval;
   }
   if (Replica* replica = replicas_.find_replica(targets.front()); replica != nullptr) {
     replica->get_copy_target().send_request();
+    window_.add_request(targets.front(), now);
     context_.raft.runtime.flush();
   }
   targets.pop_front();
@@ -68,10 +73,14 @@ bool CopyScheduler::prepare_memory() const {
          prepare_memory_((allocator.first_unused_page + kPreparedPages - freed_count) * kPageSize);
 }
 
-Duration CopyScheduler::get_chunk_interval(Time now, Duration cost) {
+bool CopyScheduler::has_active_clients(Time now) {
   const std::uint64_t count = context_.applied_write_count + context_.counters.read_count;
   foreground_time_ = std::exchange(foreground_count_, count) != count ? now : foreground_time_;
-  if (now - foreground_time_ >= kForegroundIdleTime) {
+  return now - foreground_time_ < kForegroundIdleTime;
+}
+
+Duration CopyScheduler::get_chunk_interval(Time now, Duration cost) {
+  if (!has_active_clients(now)) {
     return {};
   }
   const auto interval = cost / context_.raft.tuning.copy_time_share;

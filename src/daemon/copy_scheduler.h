@@ -1,10 +1,12 @@
 // Keeps copy passes below foreground traffic, at both of their ends. In each poll this node serves
 // at most one chunk and requests at most one. While clients are active, each direction takes only a
-// share of the event loop's time. A copy that a quorum may be waiting for is not paced.
+// share of the event loop's time, and a CopyWindow limits the requests. A copy that a quorum may be
+// waiting for is not paced.
 #pragma once
 
 #include <deque>
 
+#include "daemon/copy_window.h"
 #include "daemon/data_plane.h"
 #include "daemon/replica_set.h"
 
@@ -34,6 +36,7 @@ class CopyScheduler {
   void send_chunk(const QueuedRequest& queued_request);
   Time request_chunk(Time now);
   [[nodiscard]] bool prepare_memory() const;
+  bool has_active_clients(Time now);
   // Returns the time from the start of a chunk that takes `cost` to the start of the next one.
   Duration get_chunk_interval(Time now, Duration cost);
 
@@ -41,6 +44,7 @@ class CopyScheduler {
   ReplicaSet& replicas_;
   MemoryPreparer prepare_memory_;
   std::deque<QueuedRequest> requests_;  // The urgent ones first.
+  CopyWindow window_;
   Time serve_time_{};
   Time request_time_{};
   Duration receive_cost_{};  // Of the latest chunk.
