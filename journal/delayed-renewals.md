@@ -28,4 +28,7 @@ ahead for good, by 0.36 s per hour at 100 ppm. A delayed renewal then counted fr
 time as well. Each successful renewal now caps the estimate.
 
 **What remains.** If *every* renewal is delayed, the bound drifts towards the arrival by 1 ms per second.
-A delayed grant starts the chain late, until one renewal arrives on time.
+A delayed grant starts the chain late, until one renewal arrives on time. And if the *replicas'* clocks
+stop while a renewal is delayed, no clock of theirs shows the delay. One seed in 3,000 then waited 10.5 s
+after the faults had ended. The 10 s assume running clocks, so the simulator allows a second 10 s in that
+case only: with retransmission backoff, and a node's clock stopped in the previous 10 s.

@@ -14,7 +14,7 @@ from harness.workload import Workload
 def test_history_under_faults_violates_no_promise(start_cluster, is_full_size, request):
     cluster = start_cluster(5, "1GiB", uses_namespaces=True)
     history = History(cluster.make_path("history"))
-    workload = Workload(cluster.hosts, history, client_rate=6000 if is_full_size else 100)
+    workload = Workload(cluster.hosts, history, client_rate=12000 if is_full_size else 100)
     injector = FaultInjector(cluster, history)
     workload.create_volumes(cluster)
 

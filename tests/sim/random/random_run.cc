@@ -122,13 +122,20 @@ class RandomRun {
     const SimulatedTime start_time = cluster_.get_time();
     const auto bound =
         std::chrono::ceil<Duration>(kFailoverBound / (1 - options_.cluster.max_clock_rate_error));
+    // The bound assumes running clocks. A renewal that was sent before the nodes' clocks stopped
+    // looks recent to them, and its retransmission can arrive after the faults have ended.
+    const bool may_hide_delay =
+        options_.cluster.network.has_retransmission_backoff &&
+        std::ranges::any_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
+          return node.get_freeze_end_time() > start_time - kFailoverBound;
+        });
     for (const bool is_writer : {false, true}) {
       const VolumeWorkload* stalled_volume = nullptr;
       const auto has_progress = [&] {
         stalled_volume = find_stalled_volume(is_writer, start_time, has_disabled_node ? 0 : 1);
         return stalled_volume == nullptr;
       };
-      if (!cluster_.poll_until(has_progress, bound)) {
+      if (!cluster_.poll_until(has_progress, is_writer && may_hide_delay ? 2 * bound : bound)) {
         get_scheduler().report_violation(
             "volume_id={} has no successful {} although a majority has been connected since "
             "time={:.6f}s",
