@@ -8,6 +8,8 @@
 #include "cli/commands.h"
 #include "cli/status_report.h"
 #include "cli/summary_json.h"
+#include "root/control_tuning.h"
+#include "root/limits.h"
 
 namespace ramvol {
 namespace {
@@ -15,6 +17,10 @@ namespace {
 struct ConfigureOptions {
   std::string directory;
   std::vector<std::string> seeds;
+};
+
+struct InitOptions {
+  std::uint32_t cell_size = ControlTuning{}.cell_size;
 };
 
 struct UpgradeOptions {
@@ -83,10 +89,11 @@ Result<void> run_configure(CommandContext& context, const ConfigureOptions& opti
   return {};
 }
 
-Result<void> run_init(CommandContext& context) {
+Result<void> run_init(CommandContext& context, const InitOptions& options) {
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
-  const auto cluster_id = client->call_root<ClusterId>(&RootClient::init_cluster);
+  const auto cluster_id =
+      client->call_root<ClusterId>(&RootClient::init_cluster_with_cell_size, options.cell_size);
   RAMVOL_RETURN_IF_ERROR(cluster_id);
   print_result(context, {{"cluster_id", fmt::format("{}", *cluster_id)}},
                fmt::format("Created cluster {}", *cluster_id));
@@ -178,6 +185,18 @@ void add_configure_command(CommandLine& command_line) {
       ->required();
 }
 
+void add_init_command(CommandLine& command_line) {
+  auto [command, options] = command_line.add_command(
+      "cluster init", "Create a cluster from the running anchors", run_init);
+  command
+      .add_option("--cell-size", options.cell_size,
+                  "Nodes that share volumes with each other; 2000 places volumes at random")
+      ->type_name("N")
+      ->check(CLI::Range(kReplicaCount, kMaxNodeCount).description(""))
+      ->capture_default_str();
+  command.footer("The anchors at all seeds of the config file must be running.");
+}
+
 void add_upgrade_command(CommandLine& command_line) {
   auto [command, options] = command_line.add_command(
       "cluster upgrade", "Restart every daemon with another binary, keeping all data", run_upgrade);
@@ -202,8 +221,7 @@ void add_cluster_commands(CommandLine& command_line) {
   command_line.add_command("status", "Show the cluster's health, and what to do about problems",
                            run_status);
   add_configure_command(command_line);
-  command_line.add_command("cluster init", "Create a cluster from the running anchors", run_init)
-      .footer("The anchors at all seeds of the config file must be running.");
+  add_init_command(command_line);
   add_upgrade_command(command_line);
   command_line
       .add_command("cluster recover-root", "Replace a root group that has lost its majority",

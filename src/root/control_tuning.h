@@ -16,7 +16,7 @@ struct ControlTuning {
   // A new volume is placed elsewhere if one of its nodes has not created its replica by then.
   Duration create_timeout = 500ms;
 
-  std::uint32_t cell_size = 33;
+  std::uint32_t cell_size = 33;            // Unless `cluster init` has set one.
   std::uint32_t max_copies_per_node = 16;  // Rebuilds that have one node as their target.
   // Applies while more than 2 nodes, and more than a tenth of all nodes, are silent.
   double mass_silence_rebuilds_per_second = 10;

@@ -33,7 +33,8 @@ Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning&
       timers_(runtime),
       store_(host, get_root_volume_id(initial_view_.epoch()), leadership_id,
              [&runtime] { runtime.request_poll(); }),
-      state_(store_, initial_view_.epoch(), tuning.cell_size),
+      state_(store_, initial_view_.epoch(),
+             initial_view_.cell_size() != 0 ? initial_view_.cell_size() : tuning.cell_size),
       context_{runtime, tuning, timers_, store_, state_} {}
 
 void Controller::load_next_records() {

@@ -90,6 +90,7 @@ bool merge_view(control::ClusterView& view, const control::ClusterView& other) {
     return false;
   }
   view.set_cluster_id(other.cluster_id());
+  view.set_cell_size(std::max(view.cell_size(), other.cell_size()));
   view.set_epoch(other.epoch());
   view.set_configuration(other.configuration());
   return true;

@@ -46,7 +46,8 @@ RootBootstrap::RootBootstrap(Runtime& runtime, LeaderChannel& channel, Duration 
       callback_(std::move(callback)),
       timers_(runtime) {}
 
-void RootBootstrap::init_cluster(const std::vector<Address>& addresses) {
+void RootBootstrap::init_cluster(const std::vector<Address>& addresses, std::uint32_t cell_size) {
+  plan_.mutable_view()->set_cell_size(cell_size);
   probe_nodes(addresses, step_timeout_, &RootBootstrap::plan_first_root);
 }
 
@@ -173,6 +174,7 @@ void RootBootstrap::plan_next_root() {
                       kReplicaCount, nodes_.size(),
                       view.cluster_id().empty() ? " and none is a member" : "")});
   } else {
+    plan_.mutable_view()->set_cell_size(view.cell_size());
     make_plan(view.cluster_id(), std::max(view.epoch(), claimed_epoch) + 1);
   }
 }

@@ -22,7 +22,7 @@ class RootBootstrap {
   RootBootstrap(Runtime& runtime, LeaderChannel& channel, Duration step_timeout,
                 Callback<control::ClusterView> callback);
 
-  void init_cluster(const std::vector<Address>& addresses);
+  void init_cluster(const std::vector<Address>& addresses, std::uint32_t cell_size);
   void recover_root();
 
  private:

@@ -110,12 +110,17 @@ void RootClient::add_addresses(const std::vector<Address>& addresses) {
 }
 
 void RootClient::init_cluster(Callback<ClusterId> callback) {
+  init_cluster_with_cell_size(0, std::move(callback));
+}
+
+void RootClient::init_cluster_with_cell_size(std::uint32_t cell_size,
+                                             Callback<ClusterId> callback) {
   implementation_
       ->create_bootstrap([callback = std::move(callback)](const auto& result) {
         callback(result.map(
             [](const auto& view) { return decode_record<ClusterId>(view.cluster_id()); }));
       })
-      .init_cluster(implementation_->options.seed_addresses);
+      .init_cluster(implementation_->options.seed_addresses, cell_size);
 }
 
 void RootClient::recover_root(Callback<std::uint64_t> callback) {

@@ -30,7 +30,9 @@ def test_configure_and_init_create_a_cluster_from_running_anchors(cluster_direct
         other_config = ("--config", cluster.directory / "other" / "client.toml")
         result = cluster.run("cluster", "init", *other_config, check=False)
         assert_error(result, "permission_denied")
-        cluster_id = cluster.run_json("cluster", "init")["cluster_id"]
+        result = cluster.run("cluster", "init", "--cell-size", "2", check=False)
+        assert_error(result, "invalid_argument")
+        cluster_id = cluster.run_json("cluster", "init", "--cell-size", "2000")["cluster_id"]
 
         assert cluster.run_json("status")["cluster_id"] == cluster_id
         cluster.create_volume("v")

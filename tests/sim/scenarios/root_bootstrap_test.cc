@@ -104,6 +104,42 @@ TEST(RootBootstrap, ANewAnchorWithoutSeedsIsFoundAtItsPredecessorsAddress) {
   EXPECT_EQ(node.state(), control::NODE_UP);
 }
 
+TEST(RootBootstrap, TheCellSizeSurvivesAFailoverAndARecoveryOfTheRoot) {
+  NewNodes fleet(12);
+  SimulatedClient& client = fleet.add_client(0, 12);
+  const auto count_cells = [&](const std::string& volume_name) {
+    EXPECT_OK(
+        client.call_root(&RootClient::create_volume, CreateVolumeOptions{volume_name, {1 * kMiB}})
+            .wait_for_result());
+    return std::ranges::max(fleet.list_nodes(), {}, &control::NodeSummary::cell).cell();
+  };
+  const auto list_voters = [&] {
+    std::vector<SimulatedNode*> voters;
+    for (SimulatedNode& node : fleet.nodes) {
+      if (node.get_status(get_root_volume_id(1))) {
+        voters.push_back(&node);
+      }
+    }
+    return voters;
+  };
+  ASSERT_OK(client.call_root(&RootClient::init_cluster_with_cell_size, 4).wait_for_result());
+  EXPECT_EQ(count_cells("first"), 3);
+
+  const std::vector<SimulatedNode*> voters = list_voters();
+  for (SimulatedNode* voter : voters) {
+    voter->pause_host();
+    fleet.cluster.advance_time(3s);
+    voter->resume_host();
+  }
+  fleet.cluster.advance_time(3s);
+  EXPECT_EQ(count_cells("after-failover"), 3);
+
+  std::ranges::for_each(voters, &SimulatedNode::replace_anchor);
+  ASSERT_OK(client.call_root(&RootClient::recover_root).wait_for_result());
+  fleet.cluster.advance_time(5s);
+  EXPECT_EQ(count_cells("after-recovery"), 3);
+}
+
 TEST(RootBootstrap, ANameIsTakenOverOnlyFromASilentNode) {
   NewNodes fleet(6);
   ASSERT_OK(fleet.init_cluster());
