@@ -93,6 +93,7 @@ void Connection::receive_input() {
       byte_count = receive_bytes(space);
       consume_input(space.first(byte_count));
     }
+    context_.epoll.record_transfer(get_event_key(), byte_count);
     if (byte_count < space.size()) {
       break;  // The socket is empty, which another recv() would only confirm.
     }
@@ -292,6 +293,7 @@ std::size_t Connection::send_parts(std::span<iovec> parts) {
   for (const iovec& part : parts) {
     requested_bytes += part.iov_len;
   }
+  context_.epoll.record_transfer(get_event_key(), byte_count);
   if (byte_count < requested_bytes) {
     set_blocked(true);
   }

@@ -14,6 +14,7 @@ namespace {
 
 // A loop that never sleeps stops polling idle rings after this many waits.
 constexpr std::uint32_t kRingExpiryWaitCount = 1024;
+constexpr std::size_t kMinBulkBytes = 16 * kKiB;
 
 }  // namespace
 
@@ -45,13 +46,14 @@ std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
     return collect_events(timeout);
   }
   const Time start_time = read_boot_clock();
+  spin_policy_.record_bulk_connections(
+      bulk_connection_mask_.exchange(0, std::memory_order_relaxed));
   const Duration spin_duration = std::min(spin_policy_.get_spin_duration(start_time), timeout);
   std::span<const epoll_event> events;
   Time end_time = start_time;
   if (spin_duration > Duration::zero()) {
     events = spin_for_events(start_time + spin_duration);
     end_time = read_boot_clock();
-    spin_policy_.record_spin(end_time, end_time - start_time);
   }
   if (events.empty()) {
     timeout -= timeout == Duration::max() ? Duration::zero() : spin_duration;
@@ -65,9 +67,15 @@ std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
 std::span<const epoll_event> Epoll::spin_for_events(Time deadline) {
   ring_poller_.disable_signals();
   std::span<const epoll_event> events = collect_events(Duration::zero());
-  while (events.empty() && read_boot_clock() < deadline) {
+  Duration longest_yield{};
+  Time now;
+  while (events.empty() && (now = read_boot_clock()) < deadline) {
     sched_yield();  // The sender of the next event may be waiting for this core.
+    longest_yield = std::max(longest_yield, read_boot_clock() - now);
     events = collect_events(Duration::zero());
+  }
+  if (longest_yield > Duration::zero()) {
+    spin_policy_.record_yield(now + longest_yield, longest_yield);
   }
   return events;
 }
@@ -93,6 +101,12 @@ std::span<const epoll_event> Epoll::collect_events(Duration timeout) {
 
 void Epoll::poll_rings(const std::shared_ptr<SharedRings>& rings, EventKey key) {
   ring_poller_.add_rings(rings, std::bit_cast<std::uint64_t>(key));
+}
+
+void Epoll::record_transfer(EventKey key, std::size_t byte_count) {
+  if (byte_count >= kMinBulkBytes) {
+    bulk_connection_mask_.fetch_or(std::uint64_t{1} << key.id % 64, std::memory_order_relaxed);
+  }
 }
 
 EventKey Epoll::get_key(const epoll_event& event) {

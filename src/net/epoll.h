@@ -4,6 +4,7 @@
 
 #include <sys/epoll.h>
 
+#include <atomic>
 #include <span>
 #include <vector>
 
@@ -47,6 +48,9 @@ class Epoll {
   // waiting.
   bool enable_ring_signals() { return ring_poller_.enable_signals(); }
 
+  // Tells the spin policy that a connection has sent or received `byte_count` bytes at once.
+  void record_transfer(EventKey key, std::size_t byte_count);
+
   static EventKey get_key(const epoll_event& event);
 
  private:
@@ -57,6 +61,7 @@ class Epoll {
   FileDescriptor descriptor_;
   SpinPolicy spin_policy_;
   RingPoller ring_poller_;
+  std::atomic<std::uint64_t> bulk_connection_mask_ = 0;  // Since the last wait.
   std::uint32_t wait_count_ = 0;
   std::vector<epoll_event> events_ = std::vector<epoll_event>(256);
 };

@@ -8,7 +8,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
+#include <utility>
 
 #include "base/time.h"
 
@@ -20,23 +22,44 @@ class SpinPolicy {
 
   // Returns how long to poll before sleeping.
   [[nodiscard]] Duration get_spin_duration(Time now) const {
-    return now >= resume_time_ && confidences_[history_] >= kSpinConfidence ? max_spin_
+    return now >= resume_time_ && confidences_[history_] >= kSpinConfidence ? spin_limit_
                                                                             : Duration::zero();
   }
 
   // Call it after every wait, whether it polled or slept.
   void record_wait(Duration duration) {
-    const bool is_short = duration < max_spin_;
+    const bool is_short = duration < spin_limit_;
     int& confidence = confidences_[history_];
     confidence = std::clamp(confidence + (is_short ? 1 : -2), 0, kMaxConfidence);
     history_ = (history_ << 1 | (is_short ? 1 : 0)) % confidences_.size();
   }
 
-  // A polling thread is not woken by its event. If it has yielded its core to a busy thread, it
-  // waits for that thread's whole time slice. Sleeping for a while then bounds that loss.
-  void record_spin(Time end_time, Duration duration) {
-    if (const Duration lost_time = duration - max_spin_; lost_time > kMaxLostTime) {
-      resume_time_ = end_time + std::min(lost_time * kPenaltyFactor, kMaxPenalty);
+  // Call it after a poll, with the longest time for which that yielded its core.
+  //
+  // A polling thread is not woken by its event. If it has yielded to a busy thread, it waits for
+  // that thread's whole time slice. Sleeping for a while then bounds that loss. And a core that
+  // always has another thread to run is never idle, so waking on it is cheaper than polling.
+  void record_yield(Time end_time, Duration duration) {
+    if (duration > kMaxLostTime) {
+      resume_time_ = end_time + std::min(duration * kPenaltyFactor, kMaxPenalty);
+    }
+    shared_count_ =
+        duration > kMaxIdleYield ? std::min(shared_count_ + 1, kMaxSharedCount) : shared_count_ / 2;
+    if (shared_count_ >= kMinSharedCount) {
+      resume_time_ = std::max(resume_time_,
+                              end_time + kMaxLostTime * (1 << (shared_count_ - kMinSharedCount)));
+    }
+  }
+
+  // Call it before every wait, with one bit for each connection that has moved bulk data since the
+  // last. On more connections than one group has, requests overlap and hide each other's wake-ups.
+  // The loop then polls for no longer than a wake-up costs.
+  void record_bulk_connections(std::uint64_t connection_mask) {
+    bulk_connection_mask_ |= connection_mask;
+    if (++wait_count_ % kBulkWindowWaitCount == 0) {
+      const int connection_count = std::popcount(std::exchange(bulk_connection_mask_, 0));
+      spin_limit_ =
+          connection_count > kGroupConnectionCount ? std::min(max_spin_, kWakeUpCost) : max_spin_;
     }
   }
 
@@ -46,11 +69,21 @@ class SpinPolicy {
   static constexpr Duration kMaxLostTime = 500us;
   static constexpr int kPenaltyFactor = 50;
   static constexpr Duration kMaxPenalty = 250ms;
+  static constexpr Duration kMaxIdleYield = 4us;  // A longer one has run another thread.
+  static constexpr int kMinSharedCount = 5;
+  static constexpr int kMaxSharedCount = 12;
+  static constexpr std::uint32_t kBulkWindowWaitCount = 32;
+  static constexpr int kGroupConnectionCount = 3;  // Of a leader: the writer and two followers.
+  static constexpr Duration kWakeUpCost = 25us;
 
   Duration max_spin_;
+  Duration spin_limit_ = max_spin_;
   std::size_t history_ = 0;  // One bit for each recent wait, set if it was short.
   std::array<int, 16> confidences_{};
   Time resume_time_{};
+  int shared_count_ = 0;  // Of recent polls that shared their core.
+  std::uint32_t wait_count_ = 0;
+  std::uint64_t bulk_connection_mask_ = 0;
 };
 
 }  // namespace ramvol::net

@@ -26,9 +26,34 @@ TEST(SpinPolicy, SleepsForAWhileAfterLosingItsCore) {
     policy.record_wait(10us);
   }
   ASSERT_EQ(policy.get_spin_duration(kNow), kMaxSpin);
-  policy.record_spin(kNow, 3ms);
+  policy.record_yield(kNow, 3ms);
   EXPECT_EQ(policy.get_spin_duration(kNow + 100ms), Duration::zero());
   EXPECT_EQ(policy.get_spin_duration(kNow + 1s), kMaxSpin);
+}
+
+TEST(SpinPolicy, SleepsWhileEveryPollSharesItsCore) {
+  SpinPolicy policy(kMaxSpin);
+  for (int round = 0; round < 20; ++round) {
+    policy.record_wait(10us);
+    policy.record_yield(kNow, round % 2 == 0 ? 15us : 1us);
+  }
+  ASSERT_EQ(policy.get_spin_duration(kNow), kMaxSpin);
+  for (int round = 0; round < 20; ++round) {
+    policy.record_yield(kNow, 15us);
+  }
+  EXPECT_EQ(policy.get_spin_duration(kNow + 10ms), Duration::zero());
+  EXPECT_EQ(policy.get_spin_duration(kNow + 100ms), kMaxSpin);
+}
+
+TEST(SpinPolicy, PollsBrieflyWhileMoreConnectionsThanOneGroupHasMoveBulkData) {
+  SpinPolicy policy(kMaxSpin);
+  for (const int connection_count : {3, 4, 0}) {
+    for (int round = 0; round < 64; ++round) {
+      policy.record_bulk_connections(connection_count > 0 ? 1U << round % connection_count : 0);
+      policy.record_wait(10us);
+    }
+    EXPECT_EQ(policy.get_spin_duration(kNow), connection_count == 4 ? 25us : kMaxSpin);
+  }
 }
 
 }  // namespace
