@@ -7,7 +7,7 @@
 namespace ramvol {
 namespace {
 
-constexpr std::uint64_t kPrefetchDistance = 4;
+constexpr std::uint64_t kPrefetchDistance = 16;
 constexpr int kOwnerShift = 2;
 constexpr PageDescriptor kReferenceMask = 3;
 

@@ -2,11 +2,15 @@
 // crash leaks no page. Nothing here commits.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 
 #include "segment/segment.h"
 
 namespace ramvol {
+
+using PageIdList = absl::InlinedVector<PageId, 4>;
 
 // Free pages wait in a FIFO ring. A freed page is not reused before recycle_freed_pages(), so a
 // queued send that refers to it stays valid, and a rollback finds its bytes unchanged.
@@ -36,6 +40,7 @@ class PageAllocator {
     const auto descriptors = segment_.get_descriptors();
     __builtin_prefetch(
         &descriptors[std::min<std::size_t>(get_value(page_id), descriptors.size() - 1)], 1);
+    asm volatile("");  // GCC would otherwise find no side effect here, and delete the call.
   }
 
   // Fails unless every page that was ever used is either referenced or once in the free ring.
@@ -68,7 +73,21 @@ class ReplicaPages {
   }
 
   PageId allocate_page() { return allocator_.allocate_page(slot_index_); }
+
+  PageIdList allocate_pages(std::size_t page_count) {
+    PageIdList page_ids(page_count);
+    for (PageId& page_id : page_ids) {
+      page_id = allocate_page();
+    }
+    return page_ids;
+  }
+
   void prefetch_descriptor(PageId page_id) const { allocator_.prefetch_descriptor(page_id); }
+  void prefetch_descriptors(std::span<const PageId> page_ids) const {
+    for (const PageId page_id : page_ids) {
+      prefetch_descriptor(page_id);
+    }
+  }
 
   void add_reference(PageId page_id) {
     verify_ownership(page_id);

@@ -10,8 +10,6 @@ constexpr std::size_t kNodeCapacity = kPageSize / sizeof(IndexEntry) - 1;
 // Siblings that fit into this many entries are merged. get_reservation_bytes() relies on it.
 constexpr std::size_t kMergeThreshold = kNodeCapacity * 3 / 4;
 
-constexpr std::size_t kPrefetchDistance = 8;
-
 std::uint32_t compute_entry_checksum(const IndexEntry& entry) {
   return compute_crc32c(get_record_bytes(entry).first(offsetof(IndexEntry, entry_checksum)));
 }
@@ -136,10 +134,6 @@ void PageIndex::put_page(PageKey key, PageId page_id, LogIndex write_index,
                          std::uint32_t page_checksum) {
   const IndexEntry entry = create_entry(key, page_id, write_index, page_checksum);
   if (const IndexEntry* displaced_entry = locate_key(key); displaced_entry != nullptr) {
-    const auto [leaf, position] = get_leaf_step();
-    if (position + kPrefetchDistance < leaf->count.value) {  // A longer write displaces it soon.
-      pages_.prefetch_descriptor(leaf->entries[position + kPrefetchDistance].page_id);
-    }
     pages_.remove_reference(displaced_entry->page_id);
     pages_.get_segment().modify(*displaced_entry) = entry;
     return;

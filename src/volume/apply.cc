@@ -36,12 +36,24 @@ std::uint32_t merge_page(ReplicaStore& store, PageGuard& page_guard, const Piece
   return compute_crc32c(page);
 }
 
+// prefetch_entries() covers an extent of one page.
+void prefetch_displaced_pages(ReplicaStore& store, const Extent& extent) {
+  if (std::size_t page_count = count_pieces(extent); page_count > 1) {
+    store.index.scan_entries({extent.stream_id, extent.offset / kPageSize},
+                             [&](const IndexEntry& entry) {
+                               store.pages.prefetch_descriptor(entry.page_id);
+                               return --page_count > 0;
+                             });
+  }
+}
+
 // Repeating an unfinished operation is harmless: its pieces have distinct keys, and those that the
 // index already refers to are skipped.
 void apply_batch(ReplicaStore& store, PageGuard& page_guard, LogIndex index,
                  const LogEntry& entry) {
   const BatchView batch = entry.get_batch();
   const std::uint64_t resumed_cursor = store.apply_state->operation_cursor;
+  store.pages.prefetch_descriptors(entry.page_ids);
   std::size_t piece_index = 0;
   for (std::uint64_t cursor = 1; cursor <= batch.get_operation_count(); ++cursor) {
     const BatchOperation operation = batch.get_operation(cursor - 1);
@@ -60,6 +72,7 @@ void apply_batch(ReplicaStore& store, PageGuard& page_guard, LogIndex index,
       erase_pages(store, first_key, first_key.advance(extent.length / kPageSize), commit_progress);
       continue;
     }
+    prefetch_displaced_pages(store, extent);
     visit_pieces(extent, [&](const Piece& piece) {
       const PageId page_id = entry.page_ids[piece_index];
       std::uint32_t checksum = batch.get_checksum(piece_index++);
