@@ -25,15 +25,12 @@ void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes pa
     return;
   }
   matched_index_ = std::max(matched_index_, message.index);
-  if (message.has_flag(RaftMessage::kHasEntry)) {
-    if (!store_entry(message, trailer, payload)) {
-      reject_append(message.index + 1, message.index, RaftMessage::kCannotStore);
-      commit_matched_entries(message.commit_index);
-      return;
-    }
-    matched_index_ = std::max(matched_index_, message.index + 1);
-  }
+  const bool has_stored_all =
+      !message.has_flag(RaftMessage::kHasEntry) || store_entries(message.index, trailer, payload);
   commit_matched_entries(message.commit_index);
+  if (!has_stored_all) {
+    return;
+  }
   is_response_due_ |= !message.has_flag(RaftMessage::kIsIdle);
   idle_response_count_ = 2;
 }
@@ -65,29 +62,47 @@ void Follower::handle_mismatch(const RaftMessage& message) {
   is_response_due_ = true;
 }
 
-bool Follower::store_entry(const RaftMessage& message, Bytes trailer, Bytes payload) {
-  const auto header = consume_record<EntryHeader>(trailer);
-  if (!header || !is_valid_entry(*header, trailer, payload.size())) {
+// Rejects the first entry that it cannot store, and then returns false.
+bool Follower::store_entries(LogIndex previous_index, Bytes trailer, Bytes payload) {
+  const Time now = state_.context.runtime.get_time();
+  for (LogIndex index = previous_index + 1; !trailer.empty(); ++index) {
+    const auto entry = consume_record<AppendedEntry>(trailer);
+    if (!entry || entry->body_bytes > trailer.size() || entry->payload_bytes > payload.size() ||
+        !store_entry(index, entry->header, trailer.first(entry->body_bytes),
+                     payload.first(entry->payload_bytes), now - entry->age)) {
+      is_response_due_ |= index > previous_index + 1;
+      reject_append(index, index - 1, RaftMessage::kCannotStore);
+      return false;
+    }
+    trailer = trailer.subspan(entry->body_bytes);
+    payload = payload.subspan(entry->payload_bytes);
+    matched_index_ = std::max(matched_index_, index);
+  }
+  return true;
+}
+
+bool Follower::store_entry(LogIndex index, const EntryHeader& header, Bytes body, Bytes payload,
+                           Time local_time) {
+  if (!is_valid_entry(header, body, payload.size())) {
     return false;
   }
-  if (has_entry(message.index + 1, header->term)) {
+  if (has_entry(index, header.term)) {
     return true;
   }
-  const BatchView batch(trailer, header->operation_count);
+  const BatchView batch(body, header.operation_count);
   if (!batch.matches_payload(payload)) {
     mark_rare_branch("raft.bad_payload");
     return false;
   }
-  if (message.index < state_.store.log.get_last_index()) {
+  if (index <= state_.store.log.get_last_index()) {
     mark_rare_branch("raft.truncate_conflict");
-    state_.truncate_after(message.index);
+    state_.truncate_after(index - 1);
   }
   if (!state_.store.log.has_space(batch.get_piece_count())) {
     mark_rare_branch("raft.follower_full");
     return false;
   }
-  state_.append_entry(*header, trailer, payload,
-                      state_.context.runtime.get_time() - message.entry_age);
+  state_.append_entry(header, body, payload, local_time);
   return true;
 }
 

@@ -34,7 +34,9 @@ class Follower {
  private:
   [[nodiscard]] bool has_entry(LogIndex index, RaftTerm term) const;
   void handle_mismatch(const RaftMessage& message);
-  bool store_entry(const RaftMessage& message, Bytes trailer, Bytes payload);
+  bool store_entries(LogIndex previous_index, Bytes trailer, Bytes payload);
+  bool store_entry(LogIndex index, const EntryHeader& header, Bytes body, Bytes payload,
+                   Time local_time);
   void commit_matched_entries(LogIndex leader_commit_index);
   [[nodiscard]] RaftMessage create_response() const;
   void reject_append(LogIndex rejected_index, LogIndex probe_index, std::uint16_t flags);

@@ -9,6 +9,34 @@ constexpr std::uint64_t kFairSharePages = 64;
 // Keeps the queue below the transport's limit for one connection.
 constexpr std::size_t kFairQueueFactor = 8;
 
+// Small payloads share one append, up to this many pages in all.
+constexpr std::uint64_t kMaxSharedAppendPages = 15;
+
+using AppendTrailer = absl::InlinedVector<std::byte, 2 * kKiB>;
+
+// Fills `trailer` and context.payload_parts with the entries of one append. Returns the index that
+// follows them.
+LogIndex encode_entries(const LogStore& log, LogIndex first_index, RaftContext& context,
+                        AppendTrailer& trailer) {
+  const Time now = context.runtime.get_time();
+  context.payload_parts.clear();
+  for (LogIndex index = first_index;; ++index) {
+    const LogEntry& entry = log.get_entry(index);
+    const AppendedEntry record{
+        entry.header, now - entry.local_time, static_cast<std::uint32_t>(entry.body.size()),
+        static_cast<std::uint32_t>(log.collect_payload(entry, context.payload_parts))};
+    for (const Bytes bytes : {get_record_bytes(record), Bytes(entry.body)}) {
+      trailer.insert(trailer.end(), bytes.begin(), bytes.end());
+    }
+    if (index == log.get_last_index() || entry.page_ids.empty() ||
+        log.get_entry(index + 1).page_ids.empty() ||
+        log.get_weight(first_index - 1, index + 1) > kMaxSharedAppendPages) {
+      return index + 1;
+    }
+    mark_rare_branch("raft.share_append");
+  }
+}
+
 }  // namespace
 
 RaftMessage Leader::create_leader_message(RaftMessageType type, const Member& receiver) const {
@@ -79,25 +107,18 @@ bool Leader::send_entries(Progress& progress) {
   if (connection_id == kNoConnection) {
     return true;
   }
-  const Time now = context.runtime.get_time();
-  std::optional<RaftMessage> message;  // Built once, because that reads the clock.
-  for (; progress.next_index <= log.get_last_index(); ++progress.next_index) {
-    const LogEntry& entry = log.get_entry(progress.next_index);
-    if (entry.page_ids.empty() ? !can_queue_header(connection_id)
-                               : !can_queue_payload(progress, connection_id)) {
+  while (progress.next_index <= log.get_last_index()) {
+    if (log.get_entry(progress.next_index).page_ids.empty()
+            ? !can_queue_header(connection_id)
+            : !can_queue_payload(progress, connection_id)) {
       return false;
     }
-    if (!message) {
-      message = create_append(progress);
-      message->flags |= RaftMessage::kHasEntry;
-    }
-    message->index = progress.next_index - 1;
-    message->index_term = log.get_term(message->index);
-    message->entry_age = now - entry.local_time;
-    log.get_payload(entry, context.payload_parts);
+    RaftMessage message = create_append(progress);
+    message.flags |= RaftMessage::kHasEntry;
+    AppendTrailer trailer;
+    progress.next_index = encode_entries(log, progress.next_index, context, trailer);
     context.runtime.send(connection_id, FrameType::kRaftMessage,
-                         {get_record_bytes(*message), get_record_bytes(entry.header), entry.body},
-                         context.payload_parts);
+                         {get_record_bytes(message), trailer}, context.payload_parts);
   }
   return true;
 }

@@ -119,17 +119,22 @@ bool LogStore::has_space(std::size_t piece_count) const {
 
 void LogStore::append_entry(const EntryHeader& header, Bytes body, Bytes payload, Time local_time,
                             PageReuse reuse) {
-  Segment& segment = pages_.get_segment();
-  LogEntry entry{.header = header, .local_time = local_time, .position = bounds_->tail};
-  append_bytes(entry.body, body);
-  entry.page_ids.reserve(entry.get_batch().get_piece_count());
-  entry.get_batch().visit_written_pieces([&](std::size_t, const Piece& piece) {
-    const PageId page_id = entry.page_ids.emplace_back(pages_.allocate_page());
-    copy_to_page(segment.get_unpublished(pages_.get_page(page_id)).subspan(piece.offset),
+  const BatchView batch(body, header.operation_count);
+  PageIdList page_ids = pages_.allocate_pages(batch.get_piece_count());
+  batch.visit_written_pieces([&](std::size_t piece_index, const Piece& piece) {
+    const Bytes page = pages_.get_page(page_ids[piece_index]);
+    copy_to_page(pages_.get_segment().get_unpublished(page).subspan(piece.offset),
                  payload.first(piece.length), reuse);
     payload = payload.subspan(piece.length);
   });
+  append_stored_entry(header, body, std::move(page_ids), local_time);
+}
 
+void LogStore::append_stored_entry(const EntryHeader& header, Bytes body, PageIdList page_ids,
+                                   Time local_time) {
+  Segment& segment = pages_.get_segment();
+  LogEntry entry{header, local_time, BodyBuffer(body.begin(), body.end()), std::move(page_ids),
+                 bounds_->tail};
   RecordHeader record{header, local_time, static_cast<std::uint16_t>(body.size()),
                       static_cast<std::uint16_t>(entry.page_ids.size())};
   record.checksum = compute_record_checksum(get_last_index() + 1, record, entry);
@@ -146,6 +151,7 @@ void LogStore::append_entry(const EntryHeader& header, Bytes body, Bytes payload
 }
 
 void LogStore::release_payload(const LogEntry& entry) {
+  pages_.prefetch_descriptors(entry.page_ids);
   for (const PageId page_id : entry.page_ids) {
     pages_.remove_reference(page_id);
   }
@@ -197,17 +203,19 @@ void LogStore::reset(LogIndex base_index, RaftTerm base_term) {
   bounds_.store({bounds_->head, bounds_->tail, base_index, base_term, base_index});
 }
 
-void LogStore::get_payload(const LogEntry& entry, std::vector<Bytes>& parts) const {
-  parts.clear();
+std::size_t LogStore::collect_payload(const LogEntry& entry, std::vector<Bytes>& parts) const {
+  std::size_t payload_bytes = 0;
   entry.get_batch().visit_written_pieces([&](std::size_t piece_index, const Piece& piece) {
     parts.push_back(
         pages_.get_page(entry.page_ids[piece_index]).subspan(piece.offset, piece.length));
+    payload_bytes += piece.length;
   });
+  return payload_bytes;
 }
 
 bool LogStore::is_payload_intact(const LogEntry& entry) const {
   std::vector<Bytes> parts;
-  get_payload(entry, parts);
+  collect_payload(entry, parts);
   for (std::size_t piece_index = 0; piece_index < parts.size(); ++piece_index) {
     if (compute_crc32c(parts[piece_index]) != entry.get_batch().get_checksum(piece_index)) {
       return false;

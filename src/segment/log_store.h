@@ -5,7 +5,6 @@
 // the entry is applied. The log holds one reference to each of those pages.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
@@ -36,7 +35,7 @@ struct LogEntry {
   EntryHeader header;
   Time local_time;  // When the leader appended it, on this node's unadjusted clock.
   BodyBuffer body;
-  absl::InlinedVector<PageId, 4> page_ids;  // One for each piece.
+  PageIdList page_ids;  // One for each piece.
   LogPosition position;
   std::uint64_t total_weight = 0;  // Of this entry and all before it. See LogStore::get_weight().
 
@@ -81,14 +80,18 @@ class LogStore {
   // The entry must be valid, and has_space() must hold.
   void append_entry(const EntryHeader& header, Bytes body, Bytes payload, Time local_time,
                     PageReuse reuse = PageReuse::kSoon);
+  // The same for a payload that is stored already. Takes over the references to `page_ids`.
+  void append_stored_entry(const EntryHeader& header, Bytes body, PageIdList page_ids,
+                           Time local_time);
   void remove_after(LogIndex index);
   void remove_through(LogIndex index);
 
   // Moves an empty log to another position, in the open transaction.
   void reset(LogIndex base_index, RaftTerm base_term);
 
-  // Replaces `parts` with the entry's pieces, which stay valid until pages are recycled.
-  void get_payload(const LogEntry& entry, std::vector<Bytes>& parts) const;
+  // Appends the entry's pieces to `parts`, and returns their total size. They stay valid until
+  // pages are recycled.
+  std::size_t collect_payload(const LogEntry& entry, std::vector<Bytes>& parts) const;
   [[nodiscard]] bool is_payload_intact(const LogEntry& entry) const;
 
   void visit_references(absl::FunctionRef<void(PageId)> visitor) const;

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "wire/batch.h"
+#include "wire/entry.h"
 #include "wire/frame_type.h"
 
 namespace ramvol {
@@ -28,8 +29,8 @@ enum class RaftMessageType : std::uint16_t {
   kPreVoteResponse = 2,
   kVoteRequest = 3,
   kVoteResponse = 4,
-  // index, index_term: the entry before this one. second_index: the start of the leader's log.
-  // Followed by an EntryHeader and its body (kHasEntry), or by a Member (kHasCopySource).
+  // index, index_term: the entry before the first one. second_index: the start of the leader's log.
+  // Followed by AppendedEntries (kHasEntry), or by a Member (kHasCopySource).
   kAppend = 5,
   // index: the last entry known to match, or the next one to probe if kIsRejected.
   // commit_index: the follower's copy floor. second_index: the rejected index, or the base of the
@@ -68,12 +69,20 @@ struct RaftMessage {
   LogIndex commit_index = 0;
   LogIndex second_index = 0;
   std::uint64_t read_round = 0;         // Echoed in the response. See ReadRounds.
-  Duration entry_age{};                 // On the sender's unadjusted clock.
   std::uint32_t copied_page_count = 0;  // A running total, if kIsCopying.
   RaftMessageType type{};
   std::uint16_t flags = 0;
 
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (flags & flag) != 0; }
+};
+
+// One of the consecutive entries of an append. Followed by its body. The frame's payload is that of
+// all entries.
+struct AppendedEntry {
+  EntryHeader header;
+  Duration age{};  // On the sender's unadjusted clock.
+  std::uint32_t body_bytes = 0;
+  std::uint32_t payload_bytes = 0;
 };
 
 // Asks for the next chunk of a copy pass. The source keeps no state between chunks.

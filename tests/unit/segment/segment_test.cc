@@ -17,7 +17,7 @@ void append_write(LogStore& log, RaftTerm term, const std::string& data) {
 
 std::string load_payload(const LogStore& log, LogIndex index) {
   std::vector<Bytes> parts;
-  log.get_payload(log.get_entry(index), parts);
+  log.collect_payload(log.get_entry(index), parts);
   std::string payload;
   for (const Bytes part : parts) {
     payload += to_string_view(part);
