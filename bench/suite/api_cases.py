@@ -29,7 +29,7 @@ class Concurrency:
 SATURATION = {
     "4KiB": Concurrency((256,), ((8, 16), (16, 32)), 32),
     "mix": Concurrency((8,), ((8, 1),), 1),
-    "1MiB": Concurrency((4,), ((2, 1),), 1),
+    "1MiB": Concurrency((2,), ((2, 1),), 1),
 }
 
 

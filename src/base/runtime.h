@@ -59,6 +59,27 @@ class ConnectionHandler {
   virtual void handle_close(ConnectionId connection_id, CloseReason reason) = 0;
 };
 
+// A frame whose body has arrived and is verified. The spans are valid only during the call.
+struct PartialFrame {
+  Principal principal;  // Of the connection's initiator, which may be this process.
+  FrameType type;
+  Bytes body;
+  Bytes payload_prefix;
+  std::size_t payload_bytes;
+};
+
+// Sees the large payloads of all connections while they arrive. The Runtime chooses which.
+class PayloadObserver {
+ public:
+  virtual ~PayloadObserver() = default;
+
+  // Each call for a frame extends the same bytes. Unless the connection closes, the last call gets
+  // the span that handle_frame() gets next.
+  virtual void handle_payload_prefix(ConnectionId connection_id, const PartialFrame& frame) = 0;
+  // Follows that handle_frame() at once.
+  virtual void handle_frame_end(ConnectionId connection_id) = 0;
+};
+
 class Poller {
  public:
   virtual ~Poller() = default;
@@ -84,6 +105,9 @@ class Runtime {
 
   // Sets the handler of accepted connections. Until then none is accepted.
   virtual void set_accept_handler(ConnectionHandler& handler) = 0;
+
+  // `observer` may be null.
+  virtual void set_payload_observer(PayloadObserver* observer) = 0;
 
   // Starts to connect. Frames may be sent at once; they wait for the authentication. While an
   // anchor lives, a connection to it waits for its daemon instead of being refused. A connection

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "daemon/copy_scheduler.h"
 #include "daemon/frame_router.h"
+#include "daemon/payload_stager.h"
 #include "daemon/replica_set.h"
 
 namespace ramvol {
@@ -239,6 +240,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     context_.raft.running_clock.advance(now);
     Time next_time = std::min(peers_.poll(now), copy_links_.poll(now));
     next_time = std::min(next_time, replicas_.process_replicas(now));
+    next_time = std::min(next_time, payload_stager_.poll(now));
     next_time = std::min(next_time, priority_peers_.poll(now));
     runtime_.flush();
     next_time = std::min(next_time, copy_scheduler_.poll(now));
@@ -295,6 +297,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
   ReplicaSet replicas_;
   CopyScheduler copy_scheduler_;
   FrameRouter router_;
+  PayloadStager payload_stager_{context_, replicas_};
   std::map<std::uint64_t, LocalCall> local_calls_;
   std::uint64_t local_call_count_ = 0;
 };

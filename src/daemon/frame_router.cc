@@ -1,7 +1,6 @@
 #include "daemon/frame_router.h"
 
 namespace ramvol {
-namespace {
 
 bool is_allowed(const Principal& principal, const ClientRequest& request) {
   if (is_root_volume(request.volume_id)) {
@@ -24,8 +23,6 @@ bool is_allowed(const Principal& principal, const ClientRequest& request) {
       return false;
   }
 }
-
-}  // namespace
 
 void FrameRouter::handle_accept(ConnectionId connection_id, const Principal& principal) {
   connections_[connection_id] = {principal};

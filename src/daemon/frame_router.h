@@ -9,6 +9,9 @@
 
 namespace ramvol {
 
+// Returns whether the initiator of a connection may make `request`.
+bool is_allowed(const Principal& principal, const ClientRequest& request);
+
 class FrameRouter {
  public:
   FrameRouter(Incarnation incarnation, VolumeContext& context, ReplicaSet& replicas,

@@ -14,6 +14,8 @@ namespace {
 
 // After this much input, the other connections and the pollers get their turn.
 constexpr std::size_t kReceiveBudgetBytes = 256 * kKiB;
+// A shorter payload arrives in one packet, and stays in the cache until it is handled.
+constexpr std::size_t kMinObservedPayloadBytes = 64 * kKiB;
 // The peer decrypts one slice while this side encrypts the next, and both stay in the cache.
 constexpr std::size_t kEncodeSliceBytes = 128 * kKiB;
 
@@ -198,11 +200,28 @@ void Connection::dispatch_frames() {
     if (!frame) {
       fail_with_error(frame.error());
     } else if (*frame) {
+      const bool is_observed = report_payload_prefix(**frame, (*frame)->payload.size());
       handler_->handle_frame(id_, **frame);
+      if (is_observed) {
+        context_.payload_observer->handle_frame_end(id_);
+      }
     } else {
+      if (const auto incomplete = decoder_.get_incomplete_frame()) {
+        report_payload_prefix(incomplete->frame, incomplete->payload_bytes);
+      }
       break;
     }
   }
+}
+
+// Returns whether the payload is observed.
+bool Connection::report_payload_prefix(const Frame& frame, std::size_t payload_bytes) {
+  if (payload_bytes < kMinObservedPayloadBytes || context_.payload_observer == nullptr) {
+    return false;
+  }
+  context_.payload_observer->handle_payload_prefix(
+      id_, {*get_principal(), frame.type, frame.body, frame.payload, payload_bytes});
+  return true;
 }
 
 void Connection::stage_bytes(Bytes bytes) {

@@ -21,6 +21,7 @@ struct ConnectionContext {
   // Called when an accepted connection is authenticated. Sets its handler or fails it.
   std::function<void(Connection&)> admit_connection;
   std::function<void(const std::string&)> report_warning;
+  PayloadObserver* payload_observer = nullptr;
 
   BufferPool pool;
   std::vector<ConnectionId> unflushed_ids;
@@ -84,6 +85,7 @@ class Connection {
   void consume_input(Bytes input);
   void advance_handshake(Bytes& input);
   void dispatch_frames();
+  bool report_payload_prefix(const Frame& frame, std::size_t payload_bytes);
 
   void schedule_flush();
   void send_staged_parts();

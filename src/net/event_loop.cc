@@ -163,6 +163,10 @@ void EventLoop::set_accept_handler(ConnectionHandler& handler) {
   transport_->set_accept_handler(handler);
 }
 
+void EventLoop::set_payload_observer(PayloadObserver* observer) {
+  transport_->set_payload_observer(observer);
+}
+
 ConnectionId EventLoop::connect(const Address& address, ConnectionHandler& handler) {
   return transport_->connect(address, handler);
 }

@@ -68,6 +68,7 @@ class EventLoop final : public Runtime {
   void remove_poller(Poller& poller) override;
   void request_poll() override;
   void set_accept_handler(ConnectionHandler& handler) override;
+  void set_payload_observer(PayloadObserver* observer) override;
   ConnectionId connect(const Address& address, ConnectionHandler& handler) override;
   void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
             std::span<const Bytes> payload) override;

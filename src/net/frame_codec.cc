@@ -64,7 +64,7 @@ MutableBytes FrameDecoder::get_input_space() {
   }
   const std::size_t limit_offset =
       std::max(kWindowBytes, begin_offset_ + partial_frame_bytes_ + kLookaheadBytes);
-  return {&buffer_[end_offset_], limit_offset - end_offset_};
+  return {&buffer_[end_offset_], std::min(limit_offset - end_offset_, kWindowBytes)};
 }
 
 Result<std::optional<Frame>> FrameDecoder::decode_frame() {
@@ -82,20 +82,35 @@ Result<std::optional<Frame>> FrameDecoder::decode_frame() {
   }
   const std::size_t checked_bytes = sizeof(FrameHeader) + header->body_bytes;
   const std::size_t frame_bytes = checked_bytes + header->payload_bytes;
+  if (!is_body_verified_ && input.size() >= checked_bytes) {
+    const std::uint32_t checksum = compute_frame_checksum(input.first(checked_bytes));
+    if (checksum != header->checksum) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "frame has checksum={:08x}, but its content has checksum={:08x}",
+                        header->checksum, checksum);
+    }
+    is_body_verified_ = true;
+  }
   if (input.size() < frame_bytes) {
     partial_frame_bytes_ = frame_bytes;
     return std::nullopt;
   }
-  const std::uint32_t checksum = compute_frame_checksum(input.first(checked_bytes));
-  if (checksum != header->checksum) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "frame has checksum={:08x}, but its content has checksum={:08x}",
-                      header->checksum, checksum);
-  }
+  is_body_verified_ = false;
   begin_offset_ += frame_bytes;
   partial_frame_bytes_ = 0;
   return Frame{header->type, content.first(header->body_bytes),
                content.subspan(header->body_bytes, header->payload_bytes)};
+}
+
+std::optional<FrameDecoder::IncompleteFrame> FrameDecoder::get_incomplete_frame() const {
+  if (!is_body_verified_) {
+    return std::nullopt;
+  }
+  Bytes content(buffer_.get() + begin_offset_, end_offset_ - begin_offset_);
+  const FrameHeader header = *consume_record<FrameHeader>(content);
+  return IncompleteFrame{
+      {header.type, content.first(header.body_bytes), content.subspan(header.body_bytes)},
+      header.payload_bytes};
 }
 
 void FrameDecoder::release_idle_buffer() {

@@ -44,6 +44,11 @@ class FrameDecoder {
   static constexpr std::size_t kWindowBytes = 256 * kKiB;  // Fits into the L2 cache.
   static constexpr std::size_t kLookaheadBytes = 4 * kKiB;
 
+  struct IncompleteFrame {
+    Frame frame;  // With the part of the payload that has arrived.
+    std::size_t payload_bytes;
+  };
+
   explicit FrameDecoder(BufferPool& pool) : pool_(pool) {}
 
   // Returns where the next input goes; never empty. Invalidates the frames decoded so far.
@@ -54,6 +59,10 @@ class FrameDecoder {
   // Returns nothing if more input is needed. After an error the stream cannot be used.
   Result<std::optional<Frame>> decode_frame();
 
+  // After decode_frame() has returned nothing: the next frame, if its body is complete and
+  // verified.
+  [[nodiscard]] std::optional<IncompleteFrame> get_incomplete_frame() const;
+
   // Returns the buffer to the pool unless it holds a partial frame.
   void release_idle_buffer();
 
@@ -63,6 +72,7 @@ class FrameDecoder {
   std::size_t begin_offset_ = 0;  // Of the first frame that was not decoded.
   std::size_t end_offset_ = 0;
   std::size_t partial_frame_bytes_ = 0;  // That frame's full size, once its header is known.
+  bool is_body_verified_ = false;
 };
 
 }  // namespace ramvol::net

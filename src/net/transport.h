@@ -20,6 +20,7 @@ class Transport {
 
   void add_listener(FileDescriptor listener, const Address& node_address);
   void set_accept_handler(ConnectionHandler& handler);
+  void set_payload_observer(PayloadObserver* observer) { context_.payload_observer = observer; }
 
   ConnectionId connect(const Address& address, ConnectionHandler& handler);
   void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,

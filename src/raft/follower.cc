@@ -90,7 +90,7 @@ bool Follower::store_entry(LogIndex index, const EntryHeader& header, Bytes body
     return true;
   }
   const BatchView batch(body, header.operation_count);
-  if (!batch.matches_payload(payload)) {
+  if (!state_.store.verify_payload(batch, payload)) {
     mark_rare_branch("raft.bad_payload");
     return false;
   }

@@ -1,5 +1,7 @@
 #include "raft/raft_state.h"
 
+#include "base/coverage.h"
+
 namespace ramvol {
 
 RaftState::RaftState(RaftContext& raft_context, ReplicaStore& replica_store)
@@ -73,9 +75,14 @@ void RaftState::advance_group_time(GroupTime group_time) {
 
 void RaftState::append_entry(const EntryHeader& header, Bytes body, Bytes payload,
                              Time local_time) {
-  const bool is_leader = store.hard_state->leader_id == get_own_id();
-  store.log.append_entry(header, body, payload, local_time,
-                         is_leader ? PageReuse::kSoon : PageReuse::kLate);
+  if (store.staged_payload.holds_payload(payload)) {
+    mark_rare_branch("raft.append_staged_payload");
+    store.log.append_stored_entry(header, body, store.staged_payload.take_pages(), local_time);
+  } else {
+    const bool is_leader = store.hard_state->leader_id == get_own_id();
+    store.log.append_entry(header, body, payload, local_time,
+                           is_leader ? PageReuse::kSoon : PageReuse::kLate);
+  }
   if (header.kind == EntryKind::kConfiguration) {
     configuration_ = load_record<Configuration>(body);
     configuration_index_ = store.log.get_last_index();

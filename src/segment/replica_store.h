@@ -7,6 +7,7 @@
 #include "segment/checked_value.h"
 #include "segment/log_store.h"
 #include "segment/page_index.h"
+#include "segment/staged_payload.h"
 #include "wire/volume_state.h"
 
 namespace ramvol {
@@ -55,6 +56,7 @@ struct ReplicaHeader {
   CheckedCell<CopyState> copy_state;
   CheckedCell<LogBounds> log_bounds;
   CheckedCell<IndexRoot> index_root;
+  CheckedCell<StagedPayload::Root> staged_payload;
 };
 
 // Constructing it recovers the replica, in time proportional to its log.
@@ -69,7 +71,8 @@ struct ReplicaStore {
         configuration(pages, header.configuration),
         copy_state(pages, header.copy_state),
         index(pages, header.index_root),
-        log(pages, header.log_bounds, node_log_weight) {}
+        log(pages, header.log_bounds, node_log_weight),
+        staged_payload(pages, header.staged_payload) {}
 
   void commit() const { pages.get_segment().commit(); }
 
@@ -82,6 +85,11 @@ struct ReplicaStore {
     return !is_copying() && get_applied_index() >= std::max<LogIndex>(copy_state->floor_index, 1);
   }
 
+  // Returns whether `payload` has the checksums of `batch`.
+  [[nodiscard]] bool verify_payload(const BatchView& batch, Bytes payload) const {
+    return staged_payload.holds_payload(payload) || batch.matches_payload(payload);
+  }
+
   ReplicaPages pages;
   const ReplicaHeader& header;
   CheckedValue<ReplicaIdentity> identity;
@@ -91,6 +99,7 @@ struct ReplicaStore {
   CheckedValue<CopyState> copy_state;
   PageIndex index;
   LogStore log;
+  StagedPayload staged_payload;
 };
 
 }  // namespace ramvol

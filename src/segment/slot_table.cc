@@ -58,7 +58,8 @@ std::optional<SlotIndex> SlotTable::create_slot(const ReplicaIdentity& identity,
       CheckedCell<Configuration>::create(configuration),
       CheckedCell<CopyState>::create({}),
       CheckedCell<LogBounds>::create(LogStore::create_bounds(pages, base_index, base_term)),
-      CheckedCell<IndexRoot>::create(PageIndex::create_root(pages))};
+      CheckedCell<IndexRoot>::create(PageIndex::create_root(pages)),
+      CheckedCell<StagedPayload::Root>::create({})};
   segment_.get_unpublished(pages.get_page_as<ReplicaHeader>(header_page_id)) = header;
   return pages.get_slot_index();
 }
@@ -138,6 +139,7 @@ Result<void> SlotTable::check_references(const ReplicaStore& store) const {
   const auto count_reference = [&](PageId page_id) { ++reference_counts[page_id]; };
   store.log.visit_references(count_reference);
   store.index.visit_references(count_reference);
+  store.staged_payload.visit_references(count_reference);
   for (const auto& [page_id, expected_count] : reference_counts) {
     if (const int count = allocator_.get_reference_count(page_id, slot_index);
         count != expected_count) {

@@ -63,7 +63,7 @@ void Replica::handle_write(const Requester& requester, const ClientRequest& requ
     responder_.send_response(requester, Verdict::kInvalid);
     return;
   }
-  if (!batch.matches_payload(payload)) {
+  if (!store_.verify_payload(batch, payload)) {
     mark_rare_branch("volume.bad_client_payload");
     responder_.send_response(requester, Verdict::kRetry);
     return;

@@ -36,6 +36,7 @@ class IsolatedRuntime final : public Runtime {
   void remove_poller(Poller& /*poller*/) override { poller_ = nullptr; }
   void request_poll() override {}
   void set_accept_handler(ConnectionHandler& /*handler*/) override {}
+  void set_payload_observer(PayloadObserver* /*observer*/) override {}
   ConnectionId connect(const Address&, ConnectionHandler&) override { return ConnectionId{1}; }
   void send(ConnectionId, FrameType, std::initializer_list<Bytes>,
             std::span<const Bytes>) override {}

@@ -15,6 +15,11 @@ constexpr Duration kMaxWakeupDelay = 60us;
 // Of leaving the rest of a socket's frames for the next step.
 constexpr double kShortReadProbability = 0.02;
 
+// Far below the threshold of EventLoop, so that ordinary workloads reach the observer.
+constexpr std::size_t kMinObservedPayloadBytes = 6 * kKiB;
+// Of leaving the rest of an observed payload for the next step.
+constexpr double kPartialPayloadProbability = 0.3;
+
 // A connection with more queued bytes is broken, as in EventLoop.
 constexpr std::size_t kMaxQueuedBytes = 64 * kMiB;
 
@@ -258,8 +263,45 @@ void Process::accept_connections() {
   }
 }
 
+bool Process::is_payload_observed(const Packet& packet) const {
+  return payload_observer_ != nullptr &&
+         packet.content.size() - packet.body_bytes >= kMinObservedPayloadBytes;
+}
+
+void Process::report_payload_prefix(const Socket& socket, const Frame& frame,
+                                    std::size_t prefix_bytes) {
+  payload_observer_->handle_payload_prefix(
+      socket.connection_id, {socket.principal, frame.type, frame.body,
+                             frame.payload.first(prefix_bytes), frame.payload.size()});
+}
+
+// Sometimes reports only half of the next frame's payload, and then returns true.
+bool Process::pause_inside_payload(const Socket& socket) {
+  const Packet& packet = socket.received_packets.front();
+  if (!is_payload_observed(packet) || !random_.draw_boolean(kPartialPayloadProbability)) {
+    return false;
+  }
+  report_payload_prefix(socket, packet.get_frame(), packet.get_frame().payload.size() / 2);
+  return true;
+}
+
+void Process::deliver_frame(const Socket& socket, const Packet& packet) {
+  const Frame frame = packet.get_frame();
+  const bool is_observed = is_payload_observed(packet);
+  if (is_observed) {
+    report_payload_prefix(socket, frame, frame.payload.size());
+  }
+  socket.handler->handle_frame(socket.connection_id, frame);
+  if (is_observed) {
+    payload_observer_->handle_frame_end(socket.connection_id);
+  }
+}
+
 void Process::read_socket(const std::shared_ptr<Socket>& socket) {
   while (!socket->received_packets.empty()) {
+    if (pause_inside_payload(*socket)) {
+      return notify_readable(socket);
+    }
     const Packet packet = network_.read_packet(*socket);
     switch (packet.kind) {
       case Packet::Kind::kAccepted:
@@ -271,7 +313,7 @@ void Process::read_socket(const std::shared_ptr<Socket>& socket) {
           scheduler_.trace_event(host_.get_name(), "from {}: {}", socket->peer->host->get_name(),
                                  describe_frame(packet.get_frame()));
         }
-        socket->handler->handle_frame(socket->connection_id, packet.get_frame());
+        deliver_frame(*socket, packet);
         if (random_.draw_boolean(kShortReadProbability) && !socket->received_packets.empty()) {
           return notify_readable(socket);
         }

@@ -52,6 +52,7 @@ class Process : public Runtime {
   void remove_poller(Poller& poller) override;
   void request_poll() override;
   void set_accept_handler(ConnectionHandler& handler) override;
+  void set_payload_observer(PayloadObserver* observer) override { payload_observer_ = observer; }
   ConnectionId connect(const Address& address, ConnectionHandler& handler) override;
   void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
             std::span<const Bytes> payload) override;
@@ -79,6 +80,10 @@ class Process : public Runtime {
   bool run_guarded(const std::function<void()>& action);
   void accept_connections();
   void read_socket(const std::shared_ptr<Socket>& socket);
+  [[nodiscard]] bool is_payload_observed(const Packet& packet) const;
+  void report_payload_prefix(const Socket& socket, const Frame& frame, std::size_t prefix_bytes);
+  bool pause_inside_payload(const Socket& socket);
+  void deliver_frame(const Socket& socket, const Packet& packet);
   Time run_pollers();
   void check_busy_loop(bool has_input);
   ConnectionId register_socket(const std::shared_ptr<Socket>& socket, ConnectionHandler& handler);
@@ -97,6 +102,7 @@ class Process : public Runtime {
   std::vector<Poller*> pollers_;  // A removed poller is null until the end of the step.
   std::vector<std::function<void()>> tasks_;
   ConnectionHandler* accept_handler_ = nullptr;
+  PayloadObserver* payload_observer_ = nullptr;
   ConnectionId last_connection_id_{};
   absl::flat_hash_map<ConnectionId, std::shared_ptr<Socket>> sockets_;
   std::vector<std::shared_ptr<Socket>> readable_sockets_;

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "net/frame_codec.h"
 #include "net/hello.h"
 #include "unit/net/loop_fixture.h"
 
@@ -98,6 +99,61 @@ TEST_P(ConnectionTest, SendsMoreScatteredPartsThanOneSystemCallTakes) {
   client_.loop->send(connection_id, FrameType::kControl, {}, parts);
   ASSERT_TRUE(run_until({&client_, &server_}, [&] { return !server_.frames.empty(); }));
   EXPECT_EQ(server_.frames[0].payload, expected);
+}
+
+struct RecordingObserver final : PayloadObserver {
+  void handle_payload_prefix(ConnectionId /*connection_id*/, const PartialFrame& frame) override {
+    EXPECT_EQ(to_string_view(frame.body), "large");
+    EXPECT_EQ(frame.payload_bytes, payload.size());
+    EXPECT_TRUE(payload.starts_with(to_string_view(frame.payload_prefix)));
+    prefix_sizes.push_back(frame.payload_prefix.size());
+  }
+  void handle_frame_end(ConnectionId /*connection_id*/) override { ++end_count; }
+
+  const std::string payload = make_pattern(kMaxFramePayloadBytes, 5);
+  std::vector<std::size_t> prefix_sizes;
+  int end_count = 0;
+};
+
+TEST_P(ConnectionTest, ReportsGrowingPrefixesOfALargePayload) {
+  RecordingObserver observer;
+  server_.loop->set_payload_observer(&observer);
+  const ConnectionId connection_id = open_connection();
+  client_.send_frame(connection_id, "large", observer.payload);
+  client_.send_frame(connection_id, "small", "payload");
+
+  ASSERT_TRUE(run_until({&client_, &server_}, [&] { return server_.frames.size() == 2; }));
+  ASSERT_GE(observer.prefix_sizes.size(), kMaxFramePayloadBytes / FrameDecoder::kWindowBytes);
+  EXPECT_TRUE(std::ranges::is_sorted(observer.prefix_sizes));
+  EXPECT_EQ(observer.prefix_sizes.back(), observer.payload.size());
+  EXPECT_EQ(observer.end_count, 1);
+}
+
+// A loop with listeners shares this flush with its second thread.
+TEST_P(ConnectionTest, FlushesLargePayloadsToSeveralPeersOfWhichOneHasClosed) {
+  constexpr std::size_t kConnectionCount = 4;
+  constexpr std::size_t kRoundCount = 8;
+  const ConnectionId closed_id = open_connection();
+  for (std::size_t count = 1; count < kConnectionCount; ++count) {
+    client_.connect(address_);
+  }
+  ASSERT_TRUE(
+      run_until({&client_, &server_}, [&] { return server_.accepted.size() == kConnectionCount; }));
+  client_.loop->close(closed_id);
+
+  const std::string payload = make_pattern(kMiB, 6);
+  for (std::size_t round = 0; round < kRoundCount; ++round) {
+    for (const auto& [connection_id, principal] : server_.accepted) {
+      server_.loop->send(connection_id, FrameType::kControl, {}, std::array{to_bytes(payload)});
+    }
+    server_.loop->flush();
+  }
+
+  constexpr std::size_t kFrameCount = (kConnectionCount - 1) * kRoundCount;
+  ASSERT_TRUE(run_until({&client_, &server_}, [&] {
+    return client_.frames.size() == kFrameCount && server_.closed.size() == 1;
+  }));
+  EXPECT_EQ(std::ranges::count(client_.frames, payload, &ReceivedFrame::payload), kFrameCount);
 }
 
 TEST_P(ConnectionTest, ReportsTokenPrincipal) {
