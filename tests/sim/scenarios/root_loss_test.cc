@@ -133,8 +133,17 @@ TEST_F(RootTest, ACreationThatReachedAFailingLeaderHasAnUnknownOutcome) {
 struct RootRecovery : RootScenario {
   RootRecovery() : RootScenario({.node_count = 12}) {
     EXPECT_EQ(create_volumes("volume", 30, 64 * kKiB), 30);
-    EXPECT_OK(call_root(&RootClient::create_volume,
-                        CreateVolumeOptions{"salvaged", {kMiB}, "node-9", false, true}));
+    // Placement is random, and this volume must remain.
+    for (int attempt = 0; attempt < 20 && !volume_ids.contains("salvaged"); ++attempt) {
+      EXPECT_OK(call_root(&RootClient::create_volume,
+                          CreateVolumeOptions{"salvaged", {kMiB}, "node-9", false, true}));
+      delete_volumes_that_need_the_majority();
+    }
+    EXPECT_TRUE(wait_until_settled(2s));
+  }
+
+  // Records the others in volume_ids.
+  void delete_volumes_that_need_the_majority() {
     const auto summaries = call_root(&RootClient::list_volumes);
     for (const control::VolumeSummary& volume : summaries.value()) {
       const auto affected_count = std::ranges::count_if(majority, [&](const SimulatedNode* node) {
@@ -146,7 +155,6 @@ struct RootRecovery : RootScenario {
         volume_ids[volume.name()] = volume.volume_id();
       }
     }
-    EXPECT_TRUE(wait_until_settled(2s));
   }
 
   void recover_root() {
