@@ -53,14 +53,6 @@ std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
   const Time start_time = read_boot_clock();
   spin_policy_.record_bulk_connections(
       bulk_connection_mask_.exchange(0, std::memory_order_relaxed));
-  // A busy loop lets input accumulate, so that its senders need not wake it.
-  if (const Duration pause = 100us - (start_time - last_end_time_);
-      spin_policy_.is_under_bulk_load() && mean_wait_ < 300us && pause > 0us && pause < timeout &&
-      collect_events(0us).empty()) {
-    ring_poller_.disable_signals();
-    const timespec pause_spec = to_timespec(pause);
-    nanosleep(&pause_spec, nullptr);
-  }
   const Duration spin_duration = std::min(spin_policy_.get_spin_duration(start_time), timeout);
   std::span<const epoll_event> events;
   Time end_time = start_time;
@@ -74,8 +66,6 @@ std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
     end_time = read_boot_clock();
   }
   spin_policy_.record_wait(end_time - start_time);
-  last_end_time_ = end_time;
-  mean_wait_ = (mean_wait_ * 7 + std::min<Duration>(end_time - start_time, 2ms)) / 8;
   return events;
 }
 

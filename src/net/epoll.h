@@ -65,8 +65,6 @@ class Epoll {
   RingPoller ring_poller_;
   std::atomic<std::uint64_t> bulk_connection_mask_ = 0;  // Since the last wait.
   std::uint32_t wait_count_ = 0;
-  Time last_end_time_{};
-  Duration mean_wait_{1s};
   std::vector<epoll_event> events_ = std::vector<epoll_event>(256);
 };
 

@@ -63,8 +63,6 @@ class SpinPolicy {
     }
   }
 
-  [[nodiscard]] bool is_under_bulk_load() const { return spin_limit_ < max_spin_; }
-
  private:
   static constexpr int kSpinConfidence = 3;
   static constexpr int kMaxConfidence = 7;
