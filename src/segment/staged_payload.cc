@@ -56,24 +56,6 @@ void StagedPayload::store_pieces(Bytes prefix) {
   Bytes input = prefix.subspan(stored_prefix_.size());
   for (; stored_count_ < pieces_.size() && pieces_[stored_count_].length <= input.size();
        ++stored_count_) {
-    if (const auto group = std::span(pieces_).subspan(stored_count_);
-        input.size() >= kPageGroupSize * kPageSize &&
-        std::ranges::all_of(group.first(kPageGroupSize),
-                            [](const StagedPiece& piece) { return piece.length == kPageSize; })) {
-      PageGroup targets{};
-      for (std::size_t index = 0; index < kPageGroupSize; ++index) {
-        targets[index] = pages_.get_segment()
-                             .get_unpublished(pages_.get_page(page_ids_[stored_count_ + index]))
-                             .data();
-      }
-      for (std::size_t index = 0;
-           const std::uint32_t checksum : copy_to_page_group(targets, input, PageReuse::kLate)) {
-        is_intact_ &= checksum == group[index++].checksum;
-      }
-      stored_count_ += kPageGroupSize - 1;
-      input = input.subspan(kPageGroupSize * kPageSize);
-      continue;
-    }
     const StagedPiece& piece = pieces_[stored_count_];
     const Bytes page = pages_.get_page(page_ids_[stored_count_]);
     is_intact_ &= compute_crc32c(input.first(piece.length)) == piece.checksum;
