@@ -1,13 +1,10 @@
 #include "net/connection.h"
 
-#include <fcntl.h>
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <climits>
-#include <csignal>
 #include <system_error>
 
 #include "net/socket.h"
@@ -21,47 +18,6 @@ constexpr std::size_t kReceiveBudgetBytes = 256 * kKiB;
 constexpr std::size_t kMinObservedPayloadBytes = 64 * kKiB;
 // The peer decrypts one slice while this side encrypts the next, and both stay in the cache.
 constexpr std::size_t kEncodeSliceBytes = 128 * kKiB;
-
-// An experiment, and unsafe: the socket refers to the pages after the flush, when they may be
-// reused. Short parts are copied, because their buffer is reused at once. Returns like sendmsg().
-ssize_t splice_parts(int socket, std::span<iovec> parts) {
-  thread_local const std::array<int, 2> pipe_ends = [] {
-    std::array<int, 2> ends{};
-    std::ignore = pipe(ends.data());
-    fcntl(ends[1], F_SETPIPE_SZ, kMiB);
-    return ends;
-  }();
-  const auto is_page = [](const iovec& part) {
-    return (reinterpret_cast<std::uintptr_t>(part.iov_base) | part.iov_len) % (4 * kKiB) == 0;
-  };
-  ssize_t total_bytes = 0;
-  while (!parts.empty()) {
-    const bool is_spliced = is_page(parts.front());
-    std::size_t part_count = 0;
-    ssize_t run_bytes = 0;
-    for (; part_count < parts.size() && is_page(parts[part_count]) == is_spliced; ++part_count) {
-      run_bytes += static_cast<ssize_t>(parts[part_count].iov_len);
-    }
-    const msghdr message{.msg_iov = parts.data(), .msg_iovlen = part_count};
-    ssize_t result = 0;
-    if (is_spliced && run_bytes >= ssize_t{64 * kKiB} && run_bytes <= ssize_t{kMiB}) {
-      const ssize_t piped_bytes = vmsplice(pipe_ends[1], parts.data(), part_count, 0);
-      result = splice(pipe_ends[0], nullptr, socket, nullptr, piped_bytes, SPLICE_F_NONBLOCK);
-      thread_local std::vector<std::byte> discarded(kMiB);
-      if (result < piped_bytes) {
-        std::ignore = read(pipe_ends[0], discarded.data(), kMiB);
-      }
-    } else {
-      result = sendmsg(socket, &message, MSG_NOSIGNAL | (part_count < parts.size() ? MSG_MORE : 0));
-    }
-    if (result < run_bytes) {
-      return total_bytes > 0 ? total_bytes + std::max<ssize_t>(result, 0) : result;
-    }
-    total_bytes += result;
-    parts = parts.subspan(part_count);
-  }
-  return total_bytes;
-}
 
 // Removes `byte_count` bytes from the front of `parts`.
 std::span<iovec> skip_bytes(std::span<iovec> parts, std::size_t byte_count) {
@@ -358,10 +314,8 @@ std::size_t Connection::send_parts(std::span<iovec> parts) {
     byte_count = take_ring_result(rings_->write_parts(parts));
   } else {
     const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-    const ssize_t result = send_result_ ? *send_result_
-                           : parts.size() > 1 && channel_.get_output().is_empty()
-                               ? (signal(SIGPIPE, SIG_IGN), splice_parts(socket_.get(), parts))
-                               : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+    const ssize_t result =
+        send_result_ ? *send_result_ : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
     if (std::exchange(send_result_, std::nullopt)) {
       errno = static_cast<int>(-result);
     }
