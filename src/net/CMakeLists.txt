@@ -1,1 +1,1 @@
-ramvol_add_library(net ramvol_base OpenSSL::SSL OpenSSL::Crypto uring)
+ramvol_add_library(net ramvol_base OpenSSL::SSL OpenSSL::Crypto)

@@ -249,18 +249,6 @@ void Connection::schedule_flush() {
   }
 }
 
-bool Connection::prepare_send(Uring& uring) {
-  if (staged_parts_.empty() || staged_parts_.size() > IOV_MAX || rings_ || close_reason_ ||
-      !channel_.is_transparent() || !channel_.get_output().is_empty() || is_blocked_) {
-    return false;
-  }
-  uring_message_ = {.msg_iov = staged_parts_.data(), .msg_iovlen = staged_parts_.size()};
-  io_uring_sqe* entry = uring.get_entry();
-  io_uring_prep_sendmsg(entry, socket_.get(), &uring_message_, MSG_NOSIGNAL | MSG_DONTWAIT);
-  io_uring_sqe_set_data(entry, this);
-  return true;
-}
-
 void Connection::flush_output() {
   is_flush_scheduled_ = false;
   if (!staged_parts_.empty()) {
@@ -314,11 +302,7 @@ std::size_t Connection::send_parts(std::span<iovec> parts) {
     byte_count = take_ring_result(rings_->write_parts(parts));
   } else {
     const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-    const ssize_t result =
-        send_result_ ? *send_result_ : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-    if (std::exchange(send_result_, std::nullopt)) {
-      errno = static_cast<int>(-result);
-    }
+    const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
     if (result < 0 && errno != EAGAIN) {
       fail_with_errno(errno);
     }

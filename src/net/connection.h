@@ -65,9 +65,6 @@ class Connection {
   // on another connection.
   void send_staged_parts();
   void flush_output();
-  // Queues the first sendmsg() of flush_output() on `uring`, if it can be.
-  bool prepare_send(Uring& uring);
-  void set_send_result(int result) { send_result_ = result; }
   [[nodiscard]] std::size_t get_queued_bytes() const {
     return staged_bytes_ + channel_.get_queued_bytes();
   }
@@ -112,8 +109,6 @@ class Connection {
   FrameDecoder decoder_;
   std::vector<iovec> staged_parts_;
   std::size_t staged_bytes_ = 0;
-  msghdr uring_message_{};
-  std::optional<int> send_result_;
   TcpCounters checked_counters_;
   std::optional<CloseReason> close_reason_;
   bool is_flush_scheduled_ = false;

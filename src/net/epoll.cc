@@ -20,11 +20,6 @@ constexpr std::size_t kMinBulkBytes = 16 * kKiB;
 
 int Epoll::control_descriptor(int operation, int descriptor, EventKey key, std::uint32_t events) {
   epoll_event event{.events = events, .data = {.u64 = std::bit_cast<std::uint64_t>(key)}};
-  if (uring_) {
-    operation == EPOLL_CTL_DEL ? uring_->remove_descriptor(descriptor)
-                               : uring_->set_descriptor(descriptor, event);
-    return 0;
-  }
   return epoll_ctl(descriptor_.get(), operation, descriptor, &event);
 }
 
@@ -88,9 +83,8 @@ std::span<const epoll_event> Epoll::spin_for_events(Time deadline) {
 std::span<const epoll_event> Epoll::collect_events(Duration timeout) {
   const timespec timeout_spec = to_timespec(timeout);
   const int event_count =
-      uring_ ? uring_->wait_for_events(events_, timeout)
-             : epoll_pwait2(descriptor_.get(), events_.data(), static_cast<int>(events_.size()),
-                            timeout == Duration::max() ? nullptr : &timeout_spec, nullptr);
+      epoll_pwait2(descriptor_.get(), events_.data(), static_cast<int>(events_.size()),
+                   timeout == Duration::max() ? nullptr : &timeout_spec, nullptr);
   if (event_count < 0) {
     // SIGCONT also interrupts the wait. A process that was paused must see its sockets before its
     // pollers see the elapsed time.

@@ -12,7 +12,6 @@
 #include "base/time.h"
 #include "net/ring_poller.h"
 #include "net/spin_policy.h"
-#include "net/uring.h"
 #include "ramvol/error.h"
 
 namespace ramvol::net {
@@ -60,7 +59,6 @@ class Epoll {
   std::span<const epoll_event> spin_for_events(Time deadline);
 
   FileDescriptor descriptor_;
-  std::unique_ptr<UringPoller> uring_{is_uring_enabled() ? new UringPoller : nullptr};
   SpinPolicy spin_policy_;
   RingPoller ring_poller_;
   std::atomic<std::uint64_t> bulk_connection_mask_ = 0;  // Since the last wait.

@@ -123,28 +123,8 @@ void Transport::flush_bulk_connections() {
   bulk_connections_.clear();
 }
 
-// One system call for the short output of all connections.
-void Transport::submit_sends() {
-  unsigned count = 0;
-  for (const ConnectionId connection_id : context_.unflushed_ids) {
-    Connection* connection = find_open_connection(connection_id);
-    if (connection != nullptr && connection->get_staged_bytes() < 256 * kKiB) {
-      count += connection->prepare_send(*uring_) ? 1 : 0;
-    }
-  }
-  io_uring_submit_and_wait(&uring_->ring, count);
-  for (io_uring_cqe* completion = nullptr; count > 0; --count) {
-    RAMVOL_CHECK(io_uring_wait_cqe(&uring_->ring, &completion) == 0);
-    static_cast<Connection*>(io_uring_cqe_get_data(completion))->set_send_result(completion->res);
-    io_uring_cqe_seen(&uring_->ring, completion);
-  }
-}
-
 // Short output goes first, so that no response or acknowledgement waits for a payload.
 void Transport::flush() {
-  if (uring_) {
-    submit_sends();
-  }
   for (const ConnectionId connection_id : context_.unflushed_ids) {
     if (const auto position = connections_.find(connection_id); position != connections_.end()) {
       Connection& connection = *position->second;

@@ -64,7 +64,6 @@ class Transport {
   void admit_connection(Connection& connection);
   void limit_token_output(const Connection& connection);
   void flush_bulk_connections();
-  void submit_sends();
 
   void run_maintenance(Time now);
   void destroy_closed_connections();
@@ -78,7 +77,6 @@ class Transport {
   LocalAddresses local_addresses_;
   std::vector<Connection*> bulk_connections_;  // Only during flush().
   FlushThread flush_thread_;
-  std::unique_ptr<Uring> uring_{is_uring_enabled() ? new Uring : nullptr};
 
   std::vector<Listener> listeners_;
   ConnectionHandler* accept_handler_ = nullptr;
