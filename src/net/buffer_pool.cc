@@ -12,7 +12,6 @@ namespace ramvol::net {
 BufferPool::~BufferPool() { unmap_oldest_buffers(free_buffers_.size()); }
 
 BufferPool::Buffer BufferPool::acquire_buffer() {
-  const std::lock_guard lock(mutex_);
   if (free_buffers_.empty()) {
     // malloc() would keep freed buffers of this size resident.
     void* data = mmap(nullptr, kBufferBytes, PROT_READ | PROT_WRITE,
@@ -25,11 +24,6 @@ BufferPool::Buffer BufferPool::acquire_buffer() {
   free_buffers_.pop_back();
   min_free_count_ = std::min(min_free_count_, free_buffers_.size());
   return buffer;
-}
-
-void BufferPool::release_buffer(std::byte* data) {
-  const std::lock_guard lock(mutex_);
-  free_buffers_.push_back(data);
 }
 
 void BufferPool::trim_buffers() {

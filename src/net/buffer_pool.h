@@ -3,7 +3,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "base/bytes.h"
@@ -17,7 +16,7 @@ class BufferPool {
 
   struct Releaser {
     BufferPool* pool;
-    void operator()(std::byte* data) const { pool->release_buffer(data); }
+    void operator()(std::byte* data) const { pool->free_buffers_.push_back(data); }
   };
   // Returns to its pool on destruction, so the pool must outlive it.
   using Buffer = std::unique_ptr<std::byte[], Releaser>;
@@ -27,8 +26,7 @@ class BufferPool {
   BufferPool& operator=(const BufferPool&) = delete;
   ~BufferPool();
 
-  // Returns the most recently released buffer, if there is one. Buffers may be acquired and
-  // released concurrently, but not during any other method.
+  // Returns the most recently released buffer, if there is one.
   Buffer acquire_buffer();
 
   // Unmaps the buffers that were not needed since the previous call.
@@ -38,10 +36,8 @@ class BufferPool {
  private:
   static constexpr std::size_t kRetainedCount = 3;  // For input, output and TLS records.
 
-  void release_buffer(std::byte* data);
   void unmap_oldest_buffers(std::size_t count);
 
-  std::mutex mutex_;
   std::vector<std::byte*> free_buffers_;
   std::size_t min_free_count_ = 0;  // Since the previous trim_buffers().
 };

@@ -252,9 +252,10 @@ void Connection::schedule_flush() {
 void Connection::flush_output() {
   is_flush_scheduled_ = false;
   if (!staged_parts_.empty()) {
-    if (staged_bytes_ > 0) {
+    if (!close_reason_) {
       send_staged_parts();
     }
+    staged_bytes_ = 0;
     staged_parts_.clear();
     context_.spare_part_lists.push_back(std::exchange(staged_parts_, {}));
   }
@@ -265,7 +266,6 @@ void Connection::flush_output() {
 
 void Connection::send_staged_parts() {
   std::span<iovec> parts = staged_parts_;
-  staged_bytes_ = 0;
   while (!parts.empty() && !close_reason_) {
     if (channel_.is_transparent() && channel_.get_output().is_empty() && !is_blocked_) {
       const std::size_t part_count = std::min<std::size_t>(parts.size(), IOV_MAX);
@@ -349,15 +349,11 @@ void Connection::close_socket(CloseReason reason) {
     context_.epoll.remove_descriptor(socket_.get());
     socket_.reset();
   }
-  const std::lock_guard lock(context_.failure_mutex);
   context_.closed_ids.push_back(id_);
 }
 
 void Connection::fail_with_error(const Error& error) {
-  {
-    const std::lock_guard lock(context_.failure_mutex);
-    context_.report_warning(fmt::format("connection with peer={}: {}", peer_name_, error.message));
-  }
+  context_.report_warning(fmt::format("connection with peer={}: {}", peer_name_, error.message));
   close_socket(error.code == ErrorCode::kPermissionDenied ? CloseReason::kUnauthenticated
                                                           : CloseReason::kBroken);
 }

@@ -1,9 +1,7 @@
 // One stream socket: moves bytes between it, its Channel and its handler.
 #pragma once
 
-#include <atomic>
 #include <functional>
-#include <mutex>
 #include <string>
 #include <vector>
 
@@ -29,8 +27,7 @@ struct ConnectionContext {
   std::vector<ConnectionId> unflushed_ids;
   std::vector<ConnectionId> closed_ids;              // Closed, and not yet destroyed.
   std::vector<std::vector<iovec>> spare_part_lists;  // Keep their capacity between flushes.
-  std::atomic<bool> has_observed_queue_shrunk = false;
-  std::mutex failure_mutex;  // Guards closed_ids and report_warning during send_staged_parts().
+  bool has_observed_queue_shrunk = false;
 };
 
 class Connection {
@@ -60,10 +57,6 @@ class Connection {
 
   // Borrows `bytes` until the next flush_output().
   void stage_bytes(Bytes bytes);
-  [[nodiscard]] std::size_t get_staged_bytes() const { return staged_bytes_; }
-  // The costly part of flush_output(), which must follow. May run concurrently with the same call
-  // on another connection.
-  void send_staged_parts();
   void flush_output();
   [[nodiscard]] std::size_t get_queued_bytes() const {
     return staged_bytes_ + channel_.get_queued_bytes();
@@ -95,6 +88,7 @@ class Connection {
   bool report_payload_prefix(const Frame& frame, std::size_t payload_bytes);
 
   void schedule_flush();
+  void send_staged_parts();
   void send_queued_output();
   std::size_t send_parts(std::span<iovec> parts);
   void set_blocked(bool is_blocked);

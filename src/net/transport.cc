@@ -111,32 +111,13 @@ void Transport::limit_token_output(const Connection& connection) {
   }
 }
 
-void Transport::flush_bulk_connections() {
-  if (bulk_connections_.size() > 1 && !listeners_.empty()) {
-    flush_thread_.run_tasks(bulk_connections_.size(), [this](std::size_t index) {
-      bulk_connections_[index]->send_staged_parts();
-    });
-  }
-  for (Connection* connection : bulk_connections_) {
-    connection->flush_output();
-  }
-  bulk_connections_.clear();
-}
-
-// Short output goes first, so that no response or acknowledgement waits for a payload.
 void Transport::flush() {
   for (const ConnectionId connection_id : context_.unflushed_ids) {
     if (const auto position = connections_.find(connection_id); position != connections_.end()) {
-      Connection& connection = *position->second;
-      limit_token_output(connection);
-      if (connection.get_staged_bytes() < 256 * kKiB) {
-        connection.flush_output();
-      } else {
-        bulk_connections_.push_back(&connection);
-      }
+      limit_token_output(*position->second);
+      position->second->flush_output();
     }
   }
-  flush_bulk_connections();
   context_.unflushed_ids.clear();
   encoder_.release_frames();
   if (maintenance_time_ == kNever && context_.pool.has_excess_buffers()) {

@@ -8,7 +8,6 @@
 
 #include "net/admission.h"
 #include "net/connection.h"
-#include "net/flush_thread.h"
 #include "net/output_budget.h"
 #include "net/socket.h"
 #include "net/transport_options.h"
@@ -63,7 +62,6 @@ class Transport {
   bool evict_oldest_handshake();
   void admit_connection(Connection& connection);
   void limit_token_output(const Connection& connection);
-  void flush_bulk_connections();
 
   void run_maintenance(Time now);
   void destroy_closed_connections();
@@ -75,8 +73,6 @@ class Transport {
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   ConnectionId last_connection_id_ = kNoConnection;
   LocalAddresses local_addresses_;
-  std::vector<Connection*> bulk_connections_;  // Only during flush().
-  FlushThread flush_thread_;
 
   std::vector<Listener> listeners_;
   ConnectionHandler* accept_handler_ = nullptr;
