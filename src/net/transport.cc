@@ -1,5 +1,8 @@
 #include "net/transport.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
 #include <cerrno>
 
 #include "base/check.h"
@@ -10,6 +13,7 @@ namespace ramvol::net {
 namespace {
 
 constexpr int kMaxAcceptsPerEvent = 64;
+constexpr std::size_t kMinBulkOutputBytes = 256 * kKiB;
 constexpr Duration kTrimInterval = 2s;
 constexpr Duration kWarningInterval = 1s;
 
@@ -111,13 +115,21 @@ void Transport::limit_token_output(const Connection& connection) {
   }
 }
 
+// Short output goes first, so that no response or acknowledgement waits for another's payload.
 void Transport::flush() {
+  absl::InlinedVector<Connection*, 8> bulk_connections;
   for (const ConnectionId connection_id : context_.unflushed_ids) {
     if (const auto position = connections_.find(connection_id); position != connections_.end()) {
-      limit_token_output(*position->second);
-      position->second->flush_output();
+      Connection& connection = *position->second;
+      limit_token_output(connection);
+      if (connection.get_queued_bytes() < kMinBulkOutputBytes) {
+        connection.flush_output();
+      } else {
+        bulk_connections.push_back(&connection);
+      }
     }
   }
+  std::ranges::for_each(bulk_connections, &Connection::flush_output);
   context_.unflushed_ids.clear();
   encoder_.release_frames();
   if (maintenance_time_ == kNever && context_.pool.has_excess_buffers()) {

@@ -129,7 +129,6 @@ TEST_P(ConnectionTest, ReportsGrowingPrefixesOfALargePayload) {
   EXPECT_EQ(observer.end_count, 1);
 }
 
-// A loop with listeners shares this flush with its second thread.
 TEST_P(ConnectionTest, FlushesLargePayloadsToSeveralPeersOfWhichOneHasClosed) {
   constexpr std::size_t kConnectionCount = 4;
   constexpr std::size_t kRoundCount = 8;
