@@ -56,7 +56,9 @@ bool PayloadStager::start_staging(ConnectionId connection_id, const Target& targ
   }
   const BatchView batch(target.body, target.operation_count);
   const std::size_t piece_count = batch.get_piece_count();
-  if (piece_count > StagedPayload::kMaxPieceCount || !store.log.has_space(piece_count + 1)) {
+  const Leader* leader = target.replica->get_raft().get_leader();
+  if (piece_count > StagedPayload::kMaxPieceCount || !store.log.has_space(piece_count + 1) ||
+      (leader != nullptr && !leader->can_append(piece_count))) {
     return false;
   }
   store.staged_payload.allocate_pages(batch);
