@@ -29,3 +29,36 @@ Three nodes on 16 CPUs of an idle EPYC (family 25) VM, `ramvol bench`, alternati
 and also saves CPU time. It costs elsewhere: about 70 µs per write at 313 writes/s (2% of one core over
 the client and three nodes), and 160 µs at 3,000. With every core busy it was worse in two runs of three;
 the cause is not known. `TransportOptions::max_spin` of zero always sleeps.
+
+## Two cases in which polling lost
+
+These figures are from 16 CPUs of another idle EPYC (family 25) VM, in turn, all three runs.
+
+**A shared core.** With the client and three daemons on one CPU, each polled and yielded to the others, and
+a profile (on a family 26 VM) had 37% of the time in context switches and `sched_yield`. A core that always has
+another thread to run is never idle, so a
+wake-up on it is cheap. After five polls in which a yield took over 4 µs, the loop now sleeps instead, for
+0.5 ms, doubling up to 64 ms.
+
+| 4 KiB, depth 1, one CPU | p50, µs | p99, µs |
+|---|---|---|
+| The first working commit | 104 / 99 / 103 | 182 / 205 / 212 |
+| Always yield | 63 / 62 / 67 | 258 / 229 / 250 |
+| Sleep on a shared core | 67 / 67 / 66 | 195 / 200 / 175 |
+
+**Bulk load.** Under the saturated mix, most waits are below 200 µs, so every daemon polled through them,
+although other requests hide a wake-up. The first rule limited polls to 25 or 60 µs whenever the loop moved
+over 24 KiB per wait. It also caught a single large write, whose p50 rose from 729 / 565 / 602 to
+668 / 750 / 741 µs. So the limit of 25 µs now applies only while bulk data moves on more connections than one
+group has.
+
+| Mix, saturated | CPU per write, µs | Thousand/s |
+|---|---|---|
+| Poll for up to 200 µs | 687 / 652 / 684 | 16.8 / 18.5 / 17.8 |
+| 25 µs under bulk load | 635 / 551 / 591 | 16.2 / 17.5 / 16.5 |
+
+That trades 7% of the peak throughput for 14% of the CPU time, which belongs to the jobs.
+
+**The cost at 313 writes/s per node** is now within the noise. One volume on three nodes takes
+280 / 364 / 292 µs of CPU per 4 KiB write with polling, and 365 / 248 / 290 without, over the client and all
+daemons. Either is about 9% of one core.

@@ -43,7 +43,8 @@ socket does not take is copied. So no send pins a page, and a client that never 
 The starting design receives a payload straight into its final pages. Here it is stored once, but it
 passes through the connection's buffer, where its checksum is verified. That is as safe (nothing is
 published before the check, and no receive is ever in flight into a page), and one `recv` serves many
-small writes. It costs one more copy for large writes.
+small writes. It costs one more copy for large writes. Those are now stored in chunks while they arrive;
+[write-throughput.md](write-throughput.md) compares that with receiving into the pages.
 
 ## Corrupt metadata
 

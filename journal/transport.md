@@ -24,8 +24,8 @@ Result over a Unix socket: 4 KiB frames at depth 64 cost 1.7 / 1.7 / 1.8 µs of 
 per second. A server that had carried 1 MiB frames over all three transports had 4.3 MiB of anonymous
 memory.
 
-Not built: per-connection ring buffers (memory), and io_uring (container runtimes often forbid it, and
-at depth 64 system calls are already shared by many frames).
+Not built: per-connection ring buffers (memory). io_uring was [built later](write-throughput.md), and
+gained nothing: under load, system calls are already shared by many frames.
 
 ## Polling before sleeping
 

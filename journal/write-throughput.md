@@ -1,4 +1,6 @@
-# Saturated writes
+# Large and saturated writes
+
+## First round
 
 **Problem.** Saturated writes reach about 2.5 times Valkey at 4 KiB and 1.3 times at 1 MiB, against a
 target of 3.
@@ -26,17 +28,145 @@ range.
 - Bypassing the caches stores a cold page in 84 ns instead of 204 in a microbenchmark. End to end it shows
   only as 13-15 µs of CPU per write against 15-16. It stays for that. A leader does not use it: reading
   the page back for the send took 719 ns against 360.
-- The lag limit changes nothing, so the long tail at 1 MiB (p99 15-20 ms) is not follower lag. Its cause
-  is not known.
+- The lag limit changes nothing, so the long tail at 1 MiB (p99 15-20 ms) is not follower lag. The
+  second round found its cause.
 - Fixed TCP buffers may help one volume, but need `CAP_NET_ADMIN`, and would disable autotuning on a real
   network. Not adopted.
 
-**Rejected without building.** Splicing pages into the sockets would remove the leader's two largest
-copies. But on loopback the receiver then reads the leader's pages at any later time, after they may have
-been reused, and only a CRC would stand between that and a corrupt replica. It would also gain nothing
-under TLS. Unix sockets between daemons would likewise speed up only a cluster on one machine.
+**Rejected without building.** Unix sockets between daemons would speed up only a cluster on one machine.
 
-**Next.** Forward a large write while it still arrives, and receive it straight into its pages.
+## Second round
+
+All figures are from 16 CPUs of an idle EPYC (family 25) VM, unless they say otherwise. Environment
+variables switched each change in one build, and the variants ran in turn for 1 s each. All three runs are
+listed. There were three sessions, A, B and C, on different VMs, so compare only within one. Placement
+changes with every run, and differences below 10% are within the noise.
+
+### Profile
+
+Saturated, in session A, with payloads already stored as they arrive. CPU time of all processes, in µs per write:
+
+| Work | 1 MiB | 4 KiB |
+|---|---|---|
+| Two copies into sockets | 650 | 2.0 |
+| Two copies out of sockets | 450 | 1.2 |
+| The leader's copies out of the ring and into pages | 390 | 1.3 |
+| The followers' copies into pages | 290 | 0.7 |
+| The client's copy into the ring | 220 | 1.0 |
+| Four checksums | 440 | 1.6 |
+| The benchmark generates the data | 180 | 0.7 |
+| Page descriptors and allocation, on a fragmented segment | 260 | 0.8 |
+| Waking other threads | 150 | 1.7 |
+| The rest, of which no function is above 2.5% | 1,140 | 14.9 |
+| All | 4,170 | 25.9 |
+
+The rest includes the kernel's work per packet, and at 4 KiB the protocol. With all cores copying, one copy
+of 1 MiB takes 150 to 320 µs, where an otherwise idle core needs 60 to 120. Three times Valkey at 1 MiB is
+6.7 GB/s, or 2,500 µs per write with 16 evenly busy CPUs. The copies, the checksums and the generator alone
+take 2,600. The probe reaches 7.7 GB/s with six copies, constant data and no checksum.
+
+**The tail at 1 MiB was queueing.** The benchmark kept 16 writes in flight for ramvol and 8 for Valkey. In a
+closed loop they collect at the busiest leader. With 8, throughput was 2,543 / 2,402 writes/s against
+2,428 / 2,172 / 2,213, and p99 was 6.7 / 8.6 ms against 21 / 24 / 31. Uniform traffic with 16 still had
+16 ms, so skew is not the cause. The suite now keeps 8 in flight for both systems. That changes the
+benchmark, not the product.
+
+### Kept
+
+| Change | Work | Without | With |
+|---|---|---|---|
+| Send to the standby after the commit (B) | 1 MiB, depth 1, p50 µs | 766 / 676 / 668 | 713 / 586 / 569 |
+| The same (C) | | 700 / 725 / 885 | 627 / 684 / 745 |
+| Store a payload while it arrives (A) | 1 MiB, depth 1, p50 µs | 872 / 770 / 729 | 942 / 692 / 680 |
+| The same (C) | | 983 / 733 / 664 | 627 / 684 / 745 |
+| The same (C) | Its CPU, µs | 2,428 / 1,815 / 1,612 | 1,573 / 1,650 / 1,832 |
+| The same (B) | Mix, thousand/s | 16.2 / 14.9 / 14.4 | 17.3 / 15.9 / 16.4 |
+| The leader also bypasses the caches for it (B) | 1 MiB, saturated, CPU µs | 3,186 / 3,200 / 2,762 | 2,810 / 2,694 / 2,670 |
+| Descriptor prefetches (C) | Mix, CPU µs | 727 / 616 / 602 | 635 / 551 / 591 |
+| The same (C) | 4 KiB, CPU µs | 20.8 / 20.9 / 20.7 | 20.1 / 21.1 / 19.7 |
+| Up to 15 small writes in one append (B) | 4 KiB, one volume, thousand/s | 154 / 178 / 202 | 234 / 209 / 169 |
+| The same (C) | 4 KiB, 32 volumes, CPU µs | 20.9 / 25.5 / 21.5 | 20.1 / 21.1 / 19.7 |
+| [Short polls under bulk load](polling.md) (C) | Mix, CPU µs | 687 / 652 / 684 | 635 / 551 / 591 |
+| 32-byte instead of 16-byte streaming stores (microbenchmark, family 26) | 1 MiB of scattered pages, µs | 91 | 54 |
+
+- **The standby.** The leader's one thread is the critical path at depth 1, and it made both copies before
+  it read the first acknowledgement. The second copy now overlaps with the client's next write. If the chosen
+  follower stalls, a large write waits for the hedge delay, as a small one does.
+- **Storing while it arrives** (`PayloadStager`, `StagedPayload`) verifies and stores each chunk of up to
+  256 KiB while it is in the cache. It works alike for a socket, TLS and a ring. The bytes are first copied
+  into the daemon's buffer, so a client that changes them later changes nothing. The frame stays complete
+  in that buffer, so staged pages may be dropped at any time, and the protocol is unchanged. In session A it
+  cost CPU at saturation (5,685 / 4,298 / 4,558 µs per MiB against 4,496 / 3,653 / 3,831), while it still
+  prefetched each target page and the leader used ordinary stores. In B it did not (2,902 / 2,880 / 3,313
+  against 3,120 / 3,014 / 3,247).
+- **The descriptor prefetches of the first round were not in the binary.** GCC finds no side effect in a
+  function that only prefetches, and deletes its calls. The profile showed misses exactly where they were
+  prefetched, and `objdump` showed why.
+- Each flush also sends short output before payloads. That was not measured by itself.
+
+### Rejected
+
+Each commit is reverted by a later one.
+
+| Attempt | Work | Without | With |
+|---|---|---|---|
+| A second thread for large sends, `d59bd61` (A) | 1 MiB, depth 1, p50 µs | 942 / 692 / 680 | 795 / 713 / 672 |
+| The same (A) | 1 MiB, saturated, per second | 1,909 / 2,219 / 2,307 | 2,364 / 2,246 / 2,106 |
+| The same, with TLS (B) | 1 MiB, one volume, depth 4, per second | 630 / 501 / 641 | 637 / 691 / 594 |
+| io_uring for readiness and batched sends, `1cfac77` (A) | 4 KiB, depth 1, p50 µs | 24 / 22 / 31 | 24 / 26 / 41 |
+| The same (A) | 4 KiB, saturated, thousand/s | 604 / 546 / 562 | 511 / 561 / 544 |
+| Splicing pages into the sockets, `f7d6138` (A) | 1 MiB, saturated, per second | 2,428 / 2,172 / 2,213 | **2,698 / 2,768 / 2,819** |
+| The same (A) | 1 MiB, depth 1, p50 µs | 905 / 1,106 / 791 | 827 / 999 / 934 |
+| One loop for the copy and CRC of four pages, `3c58efd` (B) | 1 MiB, depth 1, p50 µs | 770 / 688 / 676 | 766 / 676 / 668 |
+| The same (B) | Mix, thousand/s | 17.3 / 15.9 / 16.4 | 15.2 / 15.3 / 16.6 |
+| Sleeping 100 µs between batches under bulk load, `521befa` (C) | 4 KiB, saturated, CPU µs | 20.1 / 21.1 / 19.7 | 19.7 / 19.0 / 19.7 |
+| The same (C) | Its p50, µs | 1,237 / 1,171 / 1,065 | 1,311 / 1,221 / 1,286 |
+
+These changed only a constant or one line, and have no commit:
+
+| Attempt | Work | Without | With |
+|---|---|---|---|
+| Prefetching the next free pages, for the TLB (B) | 4 KiB, saturated, thousand/s | 731 / 697 / 730 | 672 / 681 / 660 |
+| 1,024 writes in flight per thread, not 256 (B) | The same | 672 / 681 / 660 | 641 / 638 / 573 |
+| Pollers run after 1 MiB of input (B) | The same | 672 / 681 / 660 | 582 / 791 / 663 |
+| Receiving in chunks of 64 KiB (B) | 1 MiB, depth 1, p50 µs | 782 / 754 / 885 | 774 / 897 / 922 |
+
+- **Splicing gains a quarter, and is unsafe.** The receiver reads the leader's pages at any later time, even
+  after the daemon has died and its successor has reused them. Only the CRC would prevent a corrupt replica,
+  and it is no guard here: all pages that end in their own CRC32C have the same checksum. It also gains
+  nothing under TLS. `MSG_ZEROCOPY` reports when pages are free, but copies on loopback, and was not built.
+- **The second thread** should have halved the leader's largest cost. Probably it reads the pages from another
+  cache, and so is slower by as much as it saves. That was not profiled.
+- **io_uring** saves system calls, which are about 1% of the profile. It was built with one-shot polls and one
+  submission per flush; receives still used `recv`.
+- **The fused loop** halves an ordinary store with its checksum (121 to 70 µs per MiB), but not a streaming
+  one (63 to 61).
+- **Receiving straight into the pages** was measured only as a microbenchmark: 1 MiB over loopback TCP on a
+  busy family 26 VM, in four runs. The receiver was busy for 197 / 205 / 155 / 123 µs, against
+  217 / 222 / 163 / 101 when it stores chunks from its buffer, and 245 / 246 / 192 / 102 when it waits for the
+  whole frame. The kernel's copy into cold pages costs about what the saved copy does. A frame would also be
+  lost whenever its pages had to be released, so it was not built.
+- **Forwarding a write while it arrives** was not built. The leader's thread is busy for that whole time, so
+  it would only reorder its work.
+
+### Result
+
+Two runs of `bench/compare.py --rows S4,S5,S6 --seconds 1` in session C; the mean of both.
+
+| Row | Work | ramvol | Valkey | Ratio | Target |
+|---|---|---|---|---|---|
+| S4 | 1 MiB p50, p99, µs | 698, 1,210 | 1,311, 2,015 | 1.88, 1.67 | 2 |
+| S5 | 4 KiB, thousand/s; p99, ms | 674; 5.1 | 297; 9.0 | 2.27 | 3 |
+| S5 | Mix | 15.1; 7.8 | 10.5; 7.1 | 1.44 | 3 |
+| S5 | 1 MiB, GB/s; p99, ms | 3.12; 7.1 | 2.22; 6.3 | 1.41 | 3 |
+| S6 | 4 KiB, mix, CPU µs | 20.8, 683 | 31.3, 816 | 1.50, 1.19 | 2 |
+
+Every one still misses. At depth 1, ramvol now equals the probe (737 µs), which makes both copies first. In
+the same session the first working commit took 918 / 954 / 1,024 µs at depth 1 against 627 / 684 / 745, and
+598 / 610 / 651 µs of CPU per write of the mix against 635 / 551 / 591 (on 512 MiB; the suite uses 1 GiB).
+
+**Next.** The leader could send once and let the first follower relay, which halves its sends under TLS too.
+Checksums that follow the payload would overlap the client's 60 to 120 µs of CRC with the transfer.
 
 ## Idle cost
 
