@@ -9,7 +9,14 @@ class ShortOutage : public testing::TestWithParam<std::uint64_t>, protected Grou
  protected:
   ShortOutage()
       : GroupScenario({.seed = GetParam(), .network = {.has_retransmission_backoff = true}}) {
-    cluster.advance_time(2 * kRenewalInterval - 20ms);
+    bool has_renewed = false;
+    filter_frames(FrameAction::kDeliver, [&](const Host&, const Host&, const Frame& frame) {
+      const auto request = parse_client_request(frame);
+      return has_renewed |= request && request->type == RequestType::kRenew;
+    });
+    EXPECT_TRUE(cluster.wait_until([&] { return has_renewed; }, 2 * kRenewalInterval));
+    clear_frame_filter();
+    cluster.advance_time(kRenewalInterval - 20ms);
   }
 
   Result<WriteResult> write_after_next_expiry() {
