@@ -36,6 +36,9 @@ One 32-core machine that also ran other work, with a load average of 20 to 80.
 | `61a2786` | 1 h | 56,419,828 | 2,948 | No violation. 10,177 writes were sent after a lapse. The longest operation took 2.9 s, or 8.1 s without a quorum |
 | `947e946` | 30 min | 1,359,252 | 1,736 | Two violations, both below |
 | `1cbeca5` | 8 min | 6,405,382 | 474 | No violation |
+| `ee20c66` | 1 h | 35,862,075 | 3,475 | 120 `refused_write_visible`, all for one `pwrite` and `fsync`: a false alarm, below. 53 takeovers, the longest 9.6 s |
+| `14bbafc` | 7 min | 2,230,664 | 382 | 4 `operation_timeout` on an export: a bug, below |
+| `1e941f5` | 5 min | | | Not valid: a cluster of 800 nodes shared the machine, at a load average of 320. Four takeovers took up to 13.6 s. Restarted daemons did nothing for 6 s, so no majority was running. We suspect that they waited behind `MADV_COLLAPSE`, but have no stack |
 
 ## False alarms
 
@@ -52,10 +55,11 @@ One 32-core machine that also ran other work, with a load average of 20 to 80.
 - `operation_timeout` on a slow link, for 13 pipelined batches that all succeeded within 12.1 s. The
   promise now says that a pipelined write counts from its predecessor's verdict, and so does the rule.
 - `refused_write_visible` for a `pwrite` and `fsync` on a default mount, recorded as one operation that
-  failed with `ESTALE`. The record does not say which call failed. But the failure came at the attachment's
-  deadline, which refuses only unsent batches, and a sent one would have logged `unknown_outcome`. So the
-  `pwrite` had succeeded, and `fsync` waited for a later deletion of orphans. A default mount is now recorded
-  without `fsync`, which is stricter. On a write-back mount a failed `fsync` is an unknown outcome.
+  failed with `ESTALE`, once in each of two runs. The record does not say which call failed. In a direct trial
+  with a pause and an outage, the `pwrite` succeeded and `fsync` gave `ESTALE`, but only if an orphan's deletion
+  fell due in between: `fsync` waits for that batch too. A default mount is now recorded without `fsync`, which
+  is stricter, and would report a `pwrite` that is both refused and applied. On a write-back mount a failed
+  `fsync` is an unknown outcome. A second reviewer confirmed this change.
 
 ## Second review of changed tests
 
@@ -67,6 +71,7 @@ A reviewer (a model) who wrote neither the product nor these changes judged each
 | `39c9e62`: the unlink of an absent file is a read | Yes: it changes nothing, so it has nothing to acknowledge | Stricter: it must prove that the file was absent. Only a write-back mount gains an exemption, which its documentation states |
 | `b29089c`: only write-back mounts may read without a quorum | Yes, too lenient | Stricter, but the exemption had no end. It now ends 10 s into the outage |
 | `e44634f`: the simulator delivers delayed frames when its faults end | Yes: the delay was a fault that continued into the period that requires progress | Yes: the same frames arrive, and the same bounds hold |
+| `dfa17f6`: the simulator gives a writer 20 s if node clocks stopped and TCP backs off | Yes: the 10 s assume running clocks, and no replica can tell that such a renewal is old | In all other seeds. In those, 20 s is more than the retransmission needs, so they no longer test the takeover bound |
 
 The same review looked for rules and paths that passing runs did not exercise.
 
@@ -86,8 +91,9 @@ The same review looked for rules and paths that passing runs did not exercise.
   is fixed, and the rule is as strict as before.
 - `reordered_completion`, 26 times in 4 minutes. A write that the client refused locally had its callback
   deferred to the background thread, and a later blocking write returned before it. It now waits.
-- By reading the code: reads beyond an export's 4 MiB waited in the socket, so without a majority each
-  further 4 MiB took another 8 s. And a witnessed read of a writer that had lapsed unknowingly could be
+- By reading the code, and then by `operation_timeout` after 15.1 s: reads beyond an export's 4 MiB waited in the socket, so without a majority each
+  further 4 MiB took another 8 s.
+- By reading the code: a witnessed read of a writer that had lapsed unknowingly could be
   served before its late renewal reached the log. Its data was current.
 - By trying 24 system calls on each kind of mount, without a majority and after a lapse: none returned stale
   data. On a healthy reader the kernel answers two things alone: `..` from a directory that the writer has
