@@ -22,9 +22,10 @@ shared AMD EPYC virtual machine.
 ## Result
 
 At commit `0a97d72`, seeds 0 to 99,999 pass: 158 million operations in 803 simulated hours, in 875 s on
-12 cores. They reach 44 of the product's 48 marked rare branches. Of the other four, scenarios reach
-`raft.follower_full` and `root.supersede_node_by_name`. `volume.copy_target_full` was reached only before
-the fixes of bugs 7 and 8, and `volume.apply_waits` never.
+12 cores. They reach 44 of the product's 48 marked rare branches. Scenarios reach the other four:
+`root.supersede_node_by_name`, and in `FullFollower.*` `raft.follower_full`, `volume.copy_target_full` and
+`volume.apply_waits`. The last needs entries without a payload, such as long lists of discards, because
+every other append leaves room for the index. All three recover once other groups commit.
 
 The two runs of that size before it failed at 4 of 100,000 and at 2 of 87,000 seeds, and gave bugs 10 to
 14. So we expect that a run ten times as long would find more.
@@ -52,6 +53,18 @@ group or ended an attachment without need.
 | 14 | One lost member stopped a group for good, during a move | Only the former leader had the joint configuration, so it needed the learner's vote. Only the learner had the lost leader's no-op, so it refused, and as a learner it did not campaign. Now a replica that refuses a shorter log may campaign. | 1 of 87,000 seeds | `Reconfiguration.ElectsALeaderWhenOnlyALearnerHasTheLatestLog` |
 | 15 | A successor waited 11.7 s | Its wait counted from the arrival of a renewal that a partition had [delayed](delayed-renewals.md). | Seed 16232, and a real history | `Fencing.AdmitsASuccessorInTimeAlthough*` |
 
+## `lost` without a root
+
+A client that had lost the root judged by its own route, and reported `lost` for a volume that had moved out of
+its reach. The checker tolerated that, and no longer does (`RootAndVolumeLoss.*`).
+
+| Option | Verdict |
+|---|---|
+| Believe a surviving member that knows no newer configuration | Not proof: it may have been removed while it was cut off |
+| Ask every node for the volume | The client knows only a sample of the nodes, and no list that it has is certain to be current |
+| Never say `lost` without the root | Sound, but on three nodes every majority loss takes the root too, and would never be reported as such |
+| **`no_quorum` with a message that names what is gone; `lost` only if the root was lost on exactly the volume's anchors and the survivor answers** | Chosen. The exception is wrong only if both groups have left all three nodes without that survivor's knowledge, and no node that the client reaches knows. The verdict on the root is then wrong as well |
+
 ## What remains
 
 - The fix of 8 limits a leader's uncommitted log to an eighth of its own node's free pages. By our
@@ -62,8 +75,6 @@ group or ended an attachment without need.
 - Once a move has appended its joint configuration, the learner counts as a voter. Losing it and one
   other target voter in that short time loses the volume, although two old voters may hold all its data
   (bug 13). `volume salvage` is the way out.
-- A client that has lost the root too judges by its own route, and can then report `lost` for a volume
-  that has moved out of its reach.
 - A leader with corrupt pages that reaches only a follower which needs a copy makes no progress until it
   reaches the third replica. Nor does a group whose longest log has a corrupt uncommitted entry while
   another member is lost. Each is two faults in one group.
@@ -85,3 +96,5 @@ group or ended an attachment without need.
   lapse, with no write in flight for a fault to hit.
 - No seed filled a log pool while the large writes went to `files` volumes, because near its quota such a
   volume takes one write at a time. Bugs 7 and 8 appeared once they went to `block` volumes.
+- One seed found no progress for 10 s with only the leader paused. Its heartbeats, which an earlier fault had
+  delayed by up to 12 s, kept arriving. The end of the faults now delivers all delayed frames.
