@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kForegroundIdleTime = 100ms;
 constexpr Duration kMaxChunkInterval = 20ms;
 constexpr Duration kMemoryRetryInterval = 1ms;
-constexpr std::uint64_t kPreparedPages = 8 * kMiB / kPageSize;  // For all chunks in flight.
+constexpr std::uint64_t kPreparedChunkCount = 16;  // For all chunks in flight.
 
 }  // namespace
 
@@ -31,6 +31,7 @@ void CopyScheduler::handle_chunk(Bytes body, Bytes payload) {
   if (Replica* replica = chunk ? replicas_.activate_replica(chunk->response.volume_id) : nullptr) {
     window_.complete_request(chunk->response.volume_id, start_time);
     replica->get_copy_target().handle_chunk(*chunk, payload);
+    chunk_page_count_ = payload.size() / kPageSize;
   }
   receive_cost_ = context_.raft.runtime.get_time() - start_time;
 }
@@ -65,12 +66,14 @@ Time CopyScheduler::request_chunk(Time now) {
 }
 
 // A first touch of memory can stop the event loop for milliseconds. Freed pages are used first.
+// The amount follows the chunks, since many nodes of one host may each copy a few small volumes.
 bool CopyScheduler::prepare_memory() const {
   const Segment& segment = context_.allocator.get_segment();
   const AllocatorState& allocator = segment.get_header().allocator;
   const std::uint64_t freed_count = allocator.free_tail - allocator.free_head;
-  return !prepare_memory_ || freed_count >= kPreparedPages ||
-         prepare_memory_((allocator.first_unused_page + kPreparedPages - freed_count) * kPageSize);
+  const std::uint64_t needed_count = kPreparedChunkCount * chunk_page_count_;
+  return !prepare_memory_ || freed_count >= needed_count ||
+         prepare_memory_((allocator.first_unused_page + needed_count - freed_count) * kPageSize);
 }
 
 bool CopyScheduler::has_active_clients(Time now) {

@@ -47,7 +47,8 @@ class CopyScheduler {
   CopyWindow window_;
   Time serve_time_{};
   Time request_time_{};
-  Duration receive_cost_{};  // Of the latest chunk.
+  Duration receive_cost_{};  // These two are of the latest received chunk.
+  std::uint64_t chunk_page_count_ = 0;
   std::uint64_t foreground_count_ = 0;
   Time foreground_time_{};
 };
