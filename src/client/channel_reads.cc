@@ -71,7 +71,8 @@ bool Channel::send_read_batch(Time now) {
   batch.send_time = now;
   batch.progress_time = dispatcher_.get_running_time();
   LinkTable& links = dispatcher_.get_links();
-  const std::uint8_t flags = witness != nullptr ? ClientRequest::kIsWitnessed : 0;
+  const std::uint8_t flags =
+      ClientRequest::kSkipsPageCheck | (witness != nullptr ? ClientRequest::kIsWitnessed : 0);
   if (witness != nullptr) {
     batch.witness_id = witness->replica_id;
     send_call(links.acquire_connection(*witness), *witness,
@@ -158,6 +159,11 @@ void Channel::handle_batch_response(const Reply& reply) {
     handle_contradiction(response);
   } else if (!is_final(*call, reply)) {
     mark_rare_branch("client.server_refuses_read");
+    const Member* server = route_.configuration.find_member(batch->server_id);
+    if (response.verdict == Verdict::kOk && server != nullptr && server->replica_id != target_id_) {
+      // The data has failed its checksum. This makes the server check its pages, and repair them.
+      send_call(dispatcher_.get_links().acquire_connection(*server), *server, response.tag, *call);
+    }
     selector_.record_failure(batch->server_id);
     resend_read(response.tag.call_id);
   } else {

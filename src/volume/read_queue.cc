@@ -10,10 +10,7 @@ namespace {
 
 constexpr std::size_t kMaxPendingReads = 16384;
 constexpr Duration kReadTimeout = 5s;
-// Pages are checksummed, and later copied. A flush after this much finds them in the CPU's cache.
-constexpr std::size_t kFlushBytes = 128 * kKiB;
 constexpr std::size_t kRetainedReadCount = 512;  // A larger burst gives its memory back.
-constexpr std::size_t kCacheLineBytes = 64;
 constexpr std::array<std::byte, kPageSize> kZeroPage{};
 
 }  // namespace
@@ -42,21 +39,10 @@ bool ReadQueue::can_serve_witnessed(const Requester& requester,
          !is_connection_full(requester);
 }
 
-const IndexEntry* ReadQueue::prefetch_entry(Bytes extents) const {
-  const auto extent = consume_record<Extent>(extents);
-  return extent ? store_.index.prefetch_entry({extent->stream_id, extent->offset / kPageSize})
-                : nullptr;
-}
-
-// Loads the next read's page from RAM while the present one is being served.
-void ReadQueue::prefetch_page(const PendingRead& read) const {
-  if (read.entry_hint == nullptr || (read.request.flags & ClientRequest::kIsConditional) != 0 ||
-      get_value(read.entry_hint->page_id) >= store_.pages.get_segment().get_end_page()) {
-    return;
-  }
-  const Bytes page = store_.pages.get_page(read.entry_hint->page_id);
-  for (std::size_t offset = 0; offset < kPageSize; offset += kCacheLineBytes) {
-    __builtin_prefetch(&page[offset]);
+// The cache misses of the reads that arrive together then overlap.
+void ReadQueue::prefetch_entry(Bytes extents) const {
+  if (const auto extent = consume_record<Extent>(extents)) {
+    std::ignore = store_.index.prefetch_entry({extent->stream_id, extent->offset / kPageSize});
   }
 }
 
@@ -65,8 +51,8 @@ void ReadQueue::add_read(const Requester& requester, const ClientRequest& reques
     responder_.send_response(requester, Verdict::kNotLeader);
     return;
   }
-  PendingRead read{requester, request, BodyBuffer(extents.begin(), extents.end()),
-                   prefetch_entry(extents)};
+  prefetch_entry(extents);
+  PendingRead read{requester, request, BodyBuffer(extents.begin(), extents.end())};
   if (can_serve_witnessed(requester, request)) {
     witnessed_reads_.push_back(std::move(read));
   } else {
@@ -95,7 +81,6 @@ void ReadQueue::pop_read() {
 }
 
 bool ReadQueue::serve_reads() {
-  unflushed_bytes_ = 0;
   const bool has_requested_round = serve_witnessed_reads();
   return serve_confirmed_reads() || has_requested_round;
 }
@@ -103,11 +88,7 @@ bool ReadQueue::serve_reads() {
 // The response states the term and the index of this moment, so the condition is checked again.
 bool ReadQueue::serve_witnessed_reads() {
   bool has_requested_round = false;
-  for (std::size_t index = 0; index < witnessed_reads_.size(); ++index) {
-    PendingRead& read = witnessed_reads_[index];
-    if (index + 1 < witnessed_reads_.size()) {
-      prefetch_page(witnessed_reads_[index + 1]);
-    }
+  for (PendingRead& read : witnessed_reads_) {
     if (can_serve_witnessed(read.requester, read.request)) {
       serve_read(read, ClientResponse::kIsWitnessed);
     } else {
@@ -134,9 +115,6 @@ bool ReadQueue::serve_confirmed_reads() {
   absl::flat_hash_map<ConnectionId, std::size_t> blocked_counts;
   while (!reads_.empty() && reads_.front().round <= ready_round) {
     PendingRead& read = reads_.front();
-    if (reads_.size() > 1) {
-      prefetch_page(reads_[1]);
-    }
     if (read.extents.empty() || !is_connection_full(read.requester)) {
       serve_read(read, 0);
       pop_read();
@@ -180,22 +158,18 @@ void ReadQueue::serve_read(const PendingRead& read, std::uint8_t flags) {
     responder_.send_response(requester, Verdict::kOk, {}, {}, flags | ClientResponse::kIsUnchanged);
     return;
   }
+  const bool trusts_pages = (request.flags & ClientRequest::kSkipsPageCheck) != 0;
   BodyBuffer checksums;
   std::vector<Bytes>& parts = context_.raft.payload_parts;
   parts.clear();
   for (std::size_t index = 0; index < request.extent_count; ++index) {
-    if (!gather_pieces(load_record<Extent>(read.extents, index), checksums, parts)) {
+    if (!gather_pieces(load_record<Extent>(read.extents, index), trusts_pages, checksums, parts)) {
       page_guard_.request_repairs();
       responder_.send_response(requester, Verdict::kRetry);
       return;
     }
   }
   responder_.send_response(requester, Verdict::kOk, checksums, parts, flags);
-  unflushed_bytes_ += parts.size() * kPageSize;
-  if (unflushed_bytes_ >= kFlushBytes) {
-    unflushed_bytes_ = 0;
-    context_.raft.runtime.flush();
-  }
 }
 
 bool ReadQueue::is_unchanged(const PendingRead& read) {
@@ -214,18 +188,22 @@ bool ReadQueue::is_unchanged(const PendingRead& read) {
 }
 
 // Returns false if a page is corrupt.
-bool ReadQueue::gather_pieces(const Extent& extent, BodyBuffer& checksums,
+bool ReadQueue::gather_pieces(const Extent& extent, bool trusts_pages, BodyBuffer& checksums,
                               std::vector<Bytes>& parts) {
   bool is_intact = true;
   visit_pieces(extent, [&](const Piece& piece) {
     const IndexEntry* entry = store_.index.find_entry(piece.key);
-    const auto page = entry != nullptr ? page_guard_.load_page(*entry) : Bytes(kZeroPage);
+    const bool is_stored_page = entry != nullptr && piece.length == kPageSize;
+    std::optional<Bytes> page = kZeroPage;
+    if (entry != nullptr) {
+      page = is_stored_page && trusts_pages ? store_.pages.get_page(entry->page_id)
+                                            : page_guard_.load_page(*entry);
+    }
     if (!page) {
       is_intact = false;
       return;
     }
     const Bytes part = parts.emplace_back(page->subspan(piece.offset, piece.length));
-    const bool is_stored_page = entry != nullptr && piece.length == kPageSize;
     append_bytes(checksums,
                  get_record_bytes(is_stored_page ? entry->page_checksum : compute_crc32c(part)));
   });

@@ -34,7 +34,6 @@ class ReadQueue {
     Requester requester;
     ClientRequest request;
     BodyBuffer extents;
-    const IndexEntry* entry_hint;  // Of the first page. Only for prefetching.
     std::uint64_t round = 0;
     Duration deadline{};  // In running time.
   };
@@ -43,14 +42,14 @@ class ReadQueue {
   [[nodiscard]] bool is_connection_full(const Requester& requester) const;
   [[nodiscard]] bool can_serve_witnessed(const Requester& requester,
                                          const ClientRequest& request) const;
-  [[nodiscard]] const IndexEntry* prefetch_entry(Bytes extents) const;
-  void prefetch_page(const PendingRead& read) const;
+  void prefetch_entry(Bytes extents) const;
   void wait_for_round(PendingRead read);
   bool serve_witnessed_reads();
   bool serve_confirmed_reads();
   void serve_read(const PendingRead& read, std::uint8_t flags);
   bool is_unchanged(const PendingRead& read);
-  bool gather_pieces(const Extent& extent, BodyBuffer& checksums, std::vector<Bytes>& parts);
+  bool gather_pieces(const Extent& extent, bool trusts_pages, BodyBuffer& checksums,
+                     std::vector<Bytes>& parts);
   void pop_read();
 
   VolumeContext& context_;
@@ -61,7 +60,6 @@ class ReadQueue {
   std::deque<PendingRead> reads_;  // By round.
   std::size_t waiting_bytes_ = 0;
   std::vector<PendingRead> witnessed_reads_;  // Only until the end of this batch of events.
-  std::size_t unflushed_bytes_ = 0;
 };
 
 }  // namespace ramvol

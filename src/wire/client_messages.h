@@ -44,6 +44,9 @@ struct ClientRequest {
   static constexpr std::uint8_t kIsWitnessed = 4;
   // With kIsConditional: only writes to the pages of the read count. An absent page is changed.
   static constexpr std::uint8_t kComparesPages = 8;
+  // On a read: the replica sends a whole page with its stored checksum, and leaves the check to the
+  // client. After a mismatch the client repeats the read without the flag, which starts a repair.
+  static constexpr std::uint8_t kSkipsPageCheck = 16;
 
   CallTag tag;
   VolumeId volume_id{};

@@ -148,6 +148,22 @@ TEST_F(PageState, IsRepairedBeforeAPartOfACorruptPageIsServed) {
   EXPECT_EQ(node_a.get_data_plane()->get_counters().repaired_page_count, 1);
 }
 
+TEST_F(PageState, IsRepairedAfterAReaderHasFoundAWholePageCorrupt) {
+  ASSERT_OK(writer.write_bytes(0, kOldPage));
+  for (SimulatedNode* node : {&node_a, &node_b}) {
+    SimulatedClient& client = cluster.add_client({.colocated_node = node});
+    const Attachment reader =
+        client.start_attach(volume_id, /*is_writer=*/false).wait_for_result().value();
+    ASSERT_TRUE(wait_for_convergence());
+    cluster.advance_time(10ms);
+    corrupt_old_page(*node);
+
+    EXPECT_EQ(reader.read_bytes(0, kPageSize), kOldPage);
+    cluster.advance_time(5ms);  // Too short for the scrub.
+    EXPECT_EQ(node->get_data_plane()->get_counters().repaired_page_count, 1);
+  }
+}
+
 TEST_F(PageState, IsNotRepairedWithAnotherVersionOfThePage) {
   ASSERT_OK(writer.write_bytes(0, kOldPage));
   ASSERT_TRUE(wait_for_convergence());
