@@ -78,7 +78,17 @@ std::size_t PageIndex::search_node(const Node& node, PageKey key) const {
   if (guess < entries.size() && entries[guess].get_key() == key) {
     return guess + 1;
   }
-  return std::ranges::upper_bound(entries, key, {}, &IndexEntry::get_key) - entries.begin();
+  // The children of an inner node are evenly spaced if the stream was written in order.
+  if (entries.size() > 2 && entries.back().page_number > entries[0].page_number) {
+    const std::size_t position =
+        1 + guess * (entries.size() - 1) / (entries.back().page_number - entries[0].page_number);
+    if (position < entries.size() && position > 0 && entries[position - 1].get_key() <= key &&
+        key < entries[position].get_key()) {
+      return position;
+    }
+  }
+  const auto get_key = [](const IndexEntry& entry) { return entry.get_key(); };
+  return std::ranges::upper_bound(entries, key, {}, get_key) - entries.begin();
 }
 
 const IndexEntry* PageIndex::locate_key(PageKey key) {
