@@ -43,6 +43,44 @@ led to it. Two schemes were worked out and rejected without being built:
 - Treat consecutive requests of one thread as one call. `mkdir` of an existing directory followed by a
   relative `stat` looks exactly like one walk.
 
+## No lookup can skip its confirmation
+
+Lookups are 44% of the default mount's requests for `tar`, 66% for git, 63% for ccache and 85% for npm, and
+between machines each is a round trip. So the question was opened again, with `fs/namei.c`, `fs/open.c`,
+`fs/stat.c` and `fs/fuse` of Linux 6.1 and 6.12: can the mount still receive every lookup, and answer those
+of *directories* from memory? One confirmation anywhere within a call would be enough for the writer. It has
+to be the call's last request, or its first.
+
+**The last request.** These calls end with the lookup of a directory, and send nothing after it:
+
+| Call | What the kernel then answers alone |
+|---|---|
+| `open(O_PATH)`, `open_tree`, `inotify_add_watch`, `statx` with `AT_STATX_DONT_SYNC` | Success |
+| `mkdir`, `link`, `symlink`, `open(O_EXCL)` | `EEXIST` |
+| `open` for writing, `unlink`, `truncate` | `EISDIR` |
+| `readlink`, and so each step of `realpath` | `EINVAL` |
+| Any call whose path leaves the mount again, by `..` or a mount point | Whatever is outside |
+
+Each says that the directory exists, which a successor may have made false. `mkdir -p` acts on that answer.
+`ESTALE` and the kernel's retry with `LOOKUP_REVAL` do not help, because no request is left to fail.
+
+**The first request.** A lookup in the directory that the same thread has just looked up is probably part of
+the same walk. But `open("a/b", O_PATH)` sends exactly the requests of `open("a", O_PATH)` followed, any time
+later, by `openat(descriptor, "b", O_PATH)`. The second `openat` needs a confirmation, so no rule that sees
+only requests can skip one. Other evidence of a call's boundaries was considered, and not built:
+
+| Evidence | Why not |
+|---|---|
+| The time between the two requests | It is a clock |
+| `FORGET`, which would show that nobody holds the directory | Only virtiofs drops a name with its last reference |
+| A new node id in each lookup reply | `O_PATH` keeps that id too, and a changed id detaches mounts and working directories |
+| `/proc/TID/syscall`, and the path in the caller's memory | It needs the right to trace the job, and a model of each call's flags and of symbolic links outside the mount. Two calls can have the same registers |
+
+So the default is unchanged, and costs one round trip per component. `--entry-cache` is this design with the
+remaining calls left to the clock. `test_no_name_is_revealed_without_majority` makes calls from both lists
+while a majority is paused, and the planted bug `skip_confirmation_of_directories` shows that it notices.
+The cost of a request was reduced instead ([mount-latency.md](mount-latency.md)).
+
 ## Data bypasses the page cache
 
 With the page cache, a `read` is a `GETATTR` and then, if cold, a `READ`. An unaligned `write` is split
@@ -77,8 +115,7 @@ are the median and range of five alternating runs with all processes on one core
 | A sealed volume is opened and cached by the kernel alone | Read the tree again (16 cores, 3 runs) | 1.69 s (1.34-3.27), not sealed | 0.083 s (0.069-0.086); tmpfs 0.091 s |
 
 On one core a FUSE request costs 10 µs and a round trip 65-85 µs, and the `ramvol` binary's own code was 3%
-of a profile of `tar`. So the default mount is bound by round trips that its promise requires, and stays
-slower than an unreplicated pass-through.
+of a profile of `tar`. So the default mount is bound by the requests and round trips that its promise requires.
 
 ## The 10 s bound
 
