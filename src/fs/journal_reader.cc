@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kMinWindowBytes = 1 * kKiB;
 constexpr std::size_t kMaxWindowBytes = kMaxBatchBytes - kMaxTransferBytes - sizeof(Superblock);
 constexpr std::size_t kWindowGrowthFactor = 16;
+constexpr std::size_t kMaxActiveReads = 8;
 
 }  // namespace
 
@@ -42,15 +43,16 @@ void JournalReader::fetch_sealed(Extent file_range, Callback<Bytes> callback) {
 }
 
 void JournalReader::start_read() {
-  if (is_reading_ || waiting_requests_.empty()) {
+  if (waiting_requests_.empty() || active_read_count_ >= (is_current_ ? kMaxActiveReads : 1)) {
     return;
   }
   window_bytes_ = std::clamp(window_bytes_, kMinWindowBytes, kMaxWindowBytes);
-  ReadRequest read{.extents = {{kSuperblockStreamId, 0, sizeof(Superblock)},
-                               {get_journal_stream_id(state_.superblock.epoch),
-                                state_.journal_bytes, window_bytes_}}};
+  const std::uint64_t epoch = state_.superblock.epoch;
+  ActiveRead read{epoch, {get_journal_stream_id(epoch), state_.journal_bytes, window_bytes_}};
+  ReadRequest volume_read{
+      .extents = {{kSuperblockStreamId, 0, sizeof(Superblock)}, read.journal_window}};
   std::uint64_t free_bytes = kMaxBatchBytes - sizeof(Superblock) - window_bytes_;
-  while (!waiting_requests_.empty() && read.extents.size() < kMaxBatchExtents) {
+  while (!waiting_requests_.empty() && volume_read.extents.size() < kMaxBatchExtents) {
     Request& request = waiting_requests_.front();
     const Extent& range = request.file_range;
     // A retry ignores the known size, so that a growing file cannot make it fail again.
@@ -59,54 +61,51 @@ void JournalReader::start_read() {
       break;
     }
     if (request.fetched_length > 0) {
-      read.extents.push_back({range.stream_id, range.offset, request.fetched_length});
+      volume_read.extents.push_back({range.stream_id, range.offset, request.fetched_length});
       free_bytes -= request.fetched_length;
     }
-    active_requests_.push_back(std::move(request));
+    read.requests.push_back(std::move(request));
     waiting_requests_.pop_front();
   }
-  if (is_current_ && read.extents.size() == 2) {
-    read.unchanged_since_index = state_.log_index;
+  if (is_current_ && volume_read.extents.size() == 2) {
+    volume_read.unchanged_since_index = state_.log_index;
   }
-  is_reading_ = true;
-  channel_.read_extents(std::move(read),
-                        [this](const Result<ReadResult>& result) { handle_read(result); });
+  ++active_read_count_;
+  channel_.read_extents(std::move(volume_read),
+                        [this, read = std::move(read)](const Result<ReadResult>& result) mutable {
+                          handle_read(read, result);
+                        });
 }
 
-void JournalReader::handle_read(const Result<ReadResult>& result) {
-  const std::size_t metadata_bytes = sizeof(Superblock) + window_bytes_;
-  Result<bool> is_current = true;
+// Reads complete in any order. One that is older than the tree still confirms it.
+void JournalReader::handle_read(ActiveRead& read, const Result<ReadResult>& result) {
   if (!result) {
-    is_current = tl::unexpected(result.error());
-  } else if (!result->is_unchanged) {
-    is_current = apply_metadata(result->data.first(metadata_bytes), result->log_index);
+    fail_requests(read, result.error());
+  } else if (!result->is_unchanged && result->log_index >= state_.log_index) {
+    Result<bool> is_current = apply_metadata(read, *result);
     is_current_ = is_current.value_or(false);
+    state_.log_index = result->log_index;
     if (!is_current) {
       is_current.error().message.insert(0, "volume " + channel_.get_info().volume_name + ": ");
       channel_.record_error(is_current.error());
       state_ = {};
+      fail_requests(read, is_current.error());
     }
   }
-
-  if (!is_current) {
-    fail_requests(is_current.error());
-  } else if (*is_current) {
-    state_.log_index = result->log_index;
-    is_sealed_ = result->is_sealed;
-    complete_requests(result->is_unchanged ? Bytes() : result->data.subspan(metadata_bytes));
+  if (result && is_current_) {
+    is_sealed_ |= result->is_sealed;
+    complete_requests(read, *result);
   }
-  // The requests that are still active need another read, and keep their position in the queue.
   waiting_requests_.insert(waiting_requests_.begin(),
-                           std::make_move_iterator(active_requests_.begin()),
-                           std::make_move_iterator(active_requests_.end()));
-  active_requests_.clear();
-  is_reading_ = false;
+                           std::make_move_iterator(read.requests.begin()),
+                           std::make_move_iterator(read.requests.end()));
+  --active_read_count_;
   start_read();
 }
 
-Result<bool> JournalReader::apply_metadata(Bytes metadata, std::uint64_t log_index) {
+Result<bool> JournalReader::apply_metadata(const ActiveRead& read, const ReadResult& result) {
   using Status = DecodedFrame::Status;
-  const Result<Superblock> superblock = decode_superblock(metadata.first(sizeof(Superblock)));
+  const Result<Superblock> superblock = decode_superblock(result.data.first(sizeof(Superblock)));
   RAMVOL_RETURN_IF_ERROR(superblock);
   if (superblock->epoch != state_.superblock.epoch) {
     mark_rare_branch("fs.reader_loads_checkpoint");
@@ -115,48 +114,59 @@ Result<bool> JournalReader::apply_metadata(Bytes metadata, std::uint64_t log_ind
     return false;
   }
   state_.superblock = *superblock;
+  const Extent& window = read.journal_window;
+  if (read.epoch != superblock->epoch || state_.journal_bytes < window.offset ||
+      state_.journal_bytes > window.offset + window.length) {
+    return false;
+  }
 
-  Bytes tail = metadata.subspan(sizeof(Superblock));
+  Bytes tail = result.data.subspan(sizeof(Superblock), window.length)
+                   .subspan(state_.journal_bytes - window.offset);
   DecodedFrame frame = consume_frame(tail);
   for (; frame.status == Status::kComplete; frame = consume_frame(tail)) {
-    if (!state_.tree.apply_records(frame.records, log_index)) {
+    if (!state_.tree.apply_records(frame.records, result.log_index)) {
       frame.status = Status::kCorrupt;
       break;
     }
     state_.journal_bytes += sizeof(FrameHeader) + frame.records.size();
   }
   if (frame.status == Status::kTruncated) {
-    window_bytes_ *= kWindowGrowthFactor;
+    window_bytes_ = window.length * kWindowGrowthFactor;
     return false;
   }
   if (frame.status == Status::kCorrupt || state_.journal_bytes < superblock->checkpoint_bytes) {
     return make_error(ErrorCode::kSystem, "the journal of epoch={} is corrupt at offset={}",
                       superblock->epoch, state_.journal_bytes);
   }
-  window_bytes_ = std::max(window_bytes_ / 2, 2 * (window_bytes_ - tail.size()));
+  window_bytes_ = std::max(window.length / 2, 2 * (window.length - tail.size()));
   return true;
 }
 
-void JournalReader::complete_requests(Bytes file_data) {
-  for (Request& request : std::exchange(active_requests_, {})) {
+void JournalReader::complete_requests(ActiveRead& read, const ReadResult& result) {
+  Bytes file_data = result.is_unchanged
+                        ? Bytes()
+                        : result.data.subspan(sizeof(Superblock) + read.journal_window.length);
+  for (Request& request : std::exchange(read.requests, {})) {
     const Bytes data = file_data.first(request.fetched_length);
     file_data = file_data.subspan(request.fetched_length);
     const std::uint64_t length = get_available_length(request.file_range);
-    if (length <= data.size()) {
+    if (length == 0 ||
+        (length <= data.size() &&
+         get_tree().get_inode(request.file_range.stream_id).version <= result.log_index)) {
       request.callback(data.first(length));
     } else {
-      mark_rare_branch("fs.reader_retries_grown_file");
+      mark_rare_branch("fs.reader_retries_changed_file");
       request.is_retry = true;
-      active_requests_.push_back(std::move(request));
+      read.requests.push_back(std::move(request));
     }
   }
 }
 
 // The waiting requests fail too: another timeout would exceed their 10 s.
-void JournalReader::fail_requests(const Error& error) {
-  std::ranges::move(waiting_requests_, std::back_inserter(active_requests_));
+void JournalReader::fail_requests(ActiveRead& read, const Error& error) {
+  std::ranges::move(waiting_requests_, std::back_inserter(read.requests));
   waiting_requests_.clear();
-  for (const Request& request : std::exchange(active_requests_, {})) {
+  for (const Request& request : std::exchange(read.requests, {})) {
     request.callback(tl::unexpected(error));
   }
 }

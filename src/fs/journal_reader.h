@@ -1,8 +1,8 @@
 // Keeps a FileTree current by following the journal.
 //
 // Every volume read fetches the superblock, the journal tail and the requested file data together,
-// so metadata and data always belong to one log index. One read is in flight at a time, and the
-// requests that arrive meanwhile share the next one.
+// so metadata and data always belong to one log index. A few reads may be in flight; the requests
+// that arrive beyond that share the next one.
 #pragma once
 
 #include <deque>
@@ -17,7 +17,7 @@ struct JournalState {
   FileTree tree;
   Superblock superblock;
   std::uint64_t journal_bytes = 0;  // The part of the journal that `tree` reflects.
-  std::uint64_t log_index = 0;      // No inode has a higher version.
+  std::uint64_t log_index = 0;      // Of the latest read that was applied.
 };
 
 class JournalReader {
@@ -45,21 +45,27 @@ class JournalReader {
     bool is_retry = false;
   };
 
+  struct ActiveRead {
+    std::uint64_t epoch;
+    Extent journal_window;
+    std::vector<Request> requests;
+  };
+
   [[nodiscard]] std::uint64_t get_available_length(const Extent& file_range) const;
   void fetch_sealed(Extent file_range, Callback<Bytes> callback);
   void start_read();
-  void handle_read(const Result<ReadResult>& result);
+  void handle_read(ActiveRead& read, const Result<ReadResult>& result);
   // Returns whether the tree reached the end of the journal.
-  Result<bool> apply_metadata(Bytes metadata, std::uint64_t log_index);
-  void complete_requests(Bytes file_data);
-  void fail_requests(const Error& error);
+  Result<bool> apply_metadata(const ActiveRead& read, const ReadResult& result);
+  // Leaves the requests that need another read in `read`.
+  void complete_requests(ActiveRead& read, const ReadResult& result);
+  void fail_requests(ActiveRead& read, const Error& error);
 
   VolumeChannel& channel_;
   JournalState state_;
   std::deque<Request> waiting_requests_;
-  std::vector<Request> active_requests_;
-  std::size_t window_bytes_ = 0;  // Of the journal tail in the next or active read.
-  bool is_reading_ = false;
+  std::size_t window_bytes_ = 0;  // Of the journal tail in the next read.
+  std::size_t active_read_count_ = 0;
   bool is_current_ = false;  // The tree reflects the whole journal at state_.log_index.
   bool is_sealed_ = false;
 };
