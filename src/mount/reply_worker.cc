@@ -138,6 +138,8 @@ bool ReplyWorker::poll_for_caller(pid_t thread_id) {
     if (write_submitted_reply()) {
       const long previous_count = std::exchange(preemption_count, count_preemptions());
       is_miss = preemption_count == previous_count;
+    } else {
+      sched_yield();  // SCHED_IDLE does not give way to a thread of another cgroup or session.
     }
   }
   polled_thread_id_ = 0;
