@@ -87,7 +87,11 @@ Result<void> Mount::start() {
 }
 
 void Mount::handle_request() {
-  state_.session->handle_request();
+  static const int drain = getenv("DRAIN") ? atoi(getenv("DRAIN")) : 1;
+  state_.file_system->hold(true);
+  for (int count = 0; count < drain && state_.session->handle_request(); ++count) {
+  }
+  state_.file_system->hold(false);
   if (is_unmounted()) {
     loop_.unwatch_descriptor(state_.session->get_descriptor());
   }
