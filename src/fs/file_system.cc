@@ -88,7 +88,7 @@ void FileSystem::reply_when_confirmed(FileResult<T> result, FileCallback<T> call
   } else if (options_.is_write_back) {
     callback(std::move(result));
   } else {
-    writer_->confirm_tree(std::exchange(version_, UINT64_MAX), bind_result(std::move(result), std::move(callback)));
+    writer_->confirm_tree(bind_result(std::move(result), std::move(callback)));
   }
 }
 
@@ -144,12 +144,10 @@ void FileSystem::await_inode(InodeId inode_id, Callback<void> callback) {
 
 void FileSystem::look_up_entry(Caller caller, EntryName entry, FileCallback<FileStatus> callback) {
   run_query<FileStatus>(
-      [this, caller = std::move(caller),
+      [caller = std::move(caller),
        entry = std::move(entry)](const FileTree& tree) -> FileResult<FileStatus> {
         const FileResult<ResolvedEntry> resolved = resolve_entry(tree, caller, entry);
         RAMVOL_RETURN_IF_ERROR(resolved);
-        static const bool vers = getenv("VERS");
-        if (vers) version_ = std::max(resolved->parent->version, resolved->inode ? resolved->inode->version : 0);
         if (resolved->inode == nullptr) {
           return tl::unexpected(ENOENT);
         }

@@ -34,7 +34,6 @@ class FileSystem {
   // Performs the work that is due, and returns when to call again. Call it after every batch of
   // operations too.
   Time poll();
-  void hold(bool h) { if (writer_) writer_->hold(h); }
 
   void look_up_entry(Caller caller, EntryName entry, FileCallback<FileStatus> callback);
   // Fails with EACCES unless `caller` has the permissions in `access_mask` (R_OK, W_OK, X_OK).
@@ -93,7 +92,6 @@ class FileSystem {
   void run_change(const Caller& caller, Plan plan, ChangeCallback callback);
   template <typename T>
   void reply_when_confirmed(FileResult<T> result, FileCallback<T> callback);
-  std::uint64_t version_ = UINT64_MAX;
   [[nodiscard]] const FileTree& get_tree() const;
 
   FileSystemOptions options_;

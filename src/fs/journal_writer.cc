@@ -217,21 +217,16 @@ Time JournalWriter::poll() {
   return std::min(send_time_, delete_expired_orphans());
 }
 
-void JournalWriter::confirm_tree(std::uint64_t version, Callback<void> callback) {
-  waiting_.emplace_back(std::min(version, pipeline_.get_last_sequence()), std::move(callback));
-  send_confirmation();
-}
-void JournalWriter::send_confirmation() {
-  static const int limit = getenv("FLIGHT") ? atoi(getenv("FLIGHT")) : 1000;
-  if (held_ || waiting_.empty() || in_flight_ >= limit) return;
-  ++in_flight_;
-  channel_.read_extents({}, [this, w = std::exchange(waiting_, {})](const Result<ReadResult>& result) mutable {
-    --in_flight_;
-    send_confirmation();
-    for (auto& [sequence, callback] : w) {
-      if (result) pipeline_.await_batch(sequence, std::move(callback)); else callback(tl::unexpected(result.error()));
-    }
-  });
+void JournalWriter::confirm_tree(Callback<void> callback) {
+  channel_.read_extents({},
+                        [this, sequence = pipeline_.get_last_sequence(),
+                         callback = std::move(callback)](const Result<ReadResult>& result) mutable {
+                          if (result) {
+                            pipeline_.await_batch(sequence, std::move(callback));
+                          } else {
+                            callback(tl::unexpected(result.error()));
+                          }
+                        });
 }
 
 void JournalWriter::read_data(const Inode& inode, Extent range, Callback<Bytes> callback) {

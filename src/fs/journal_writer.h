@@ -34,12 +34,7 @@ class JournalWriter {
   void defer_changes(Callback<void> callback);
   // Like await_changes(), and also confirms that the attachment was current after this call began,
   // so that no successor has changed the volume.
-  void confirm_tree(std::uint64_t version, Callback<void> callback);
-  void hold(bool h) { held_ = h; send_confirmation(); }
-  void send_confirmation();
-  bool held_ = false;
-  int in_flight_ = 0;
-  std::vector<std::pair<std::uint64_t, Callback<void>>> waiting_;
+  void confirm_tree(Callback<void> callback);
   // Reads a non-empty range within `inode`, as it is in the tree now.
   void read_data(const Inode& inode, Extent range, Callback<Bytes> callback);
 

@@ -87,11 +87,7 @@ Result<void> Mount::start() {
 }
 
 void Mount::handle_request() {
-  static const int drain = getenv("DRAIN") ? atoi(getenv("DRAIN")) : 1;
-  state_.file_system->hold(true);
-  for (int count = 0; count < drain && state_.session->handle_request(); ++count) {
-  }
-  state_.file_system->hold(false);
+  state_.session->handle_request();
   if (is_unmounted()) {
     loop_.unwatch_descriptor(state_.session->get_descriptor());
   }
