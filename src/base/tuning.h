@@ -15,9 +15,11 @@ struct Tuning {
   Duration election_timeout = 1s;  // Each wait is random, from this to 1.5 times this.
 
   // A voter that the quorum does not need gets entries with its heartbeats, while it lacks fewer
-  // pages than this. It gets them at once if the others take longer than hedge_delay.
+  // pages than this. It gets them at once if the others take longer than the hedge delay, which
+  // follows their usual time within these bounds.
   std::uint64_t max_standby_lag_pages = 16;
-  Duration hedge_delay = 4ms;
+  Duration min_hedge_delay = 4ms;
+  Duration max_hedge_delay = 100ms;
 
   // Log limits of one replica, in pages of payload (an entry counts as at least one).
   std::uint64_t max_uncommitted_pages = 4096;

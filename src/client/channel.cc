@@ -9,7 +9,6 @@
 namespace ramvol {
 namespace {
 
-constexpr Duration kProbeInterval = 50ms;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 25ms;
 constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;  // On one connection, over all channels.
@@ -284,12 +283,13 @@ void Channel::tick() {
     }
   }
   if (is_target_lost_ || (stall_time >= kStallTime && now >= probe_time_)) {
-    probe_time_ = now + kProbeInterval;
-    is_probe_due_ = true;
+    probe_time_ = now + kMaxProbeInterval;  // An answer shortens it.
+    is_probe_due_ = is_probe_unanswered_ = true;
     dispatcher_.activate_channel(id_);
   }
   check_batch_timeouts(now);
-  if (stall_time >= kStallTime && now >= locate_time_ && !is_pinned_) {
+  if (stall_time >= (is_target_lost_ ? kStallTime : kMaxProbeInterval) && now >= locate_time_ &&
+      !is_pinned_) {
     locate_volume();
   }
 }

@@ -75,6 +75,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
  private:
   // Without a verdict for this long, the channel probes.
   static constexpr Duration kStallTime = 200ms;
+  static constexpr Duration kMaxProbeInterval = 1s;
   static constexpr std::uint64_t kProbeCallId = 0;
 
   void send_call(ConnectionId connection_id, const Member& member, CallTag tag, const Call& call,
@@ -136,6 +137,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   RaftTerm leader_term_{};       // The highest in which a replica has answered as the leader.
   bool is_target_lost_ = false;  // Nothing is sent to it until a probe names a leader.
   bool is_probe_due_ = false;
+  bool is_probe_unanswered_ = false;  // No member has answered since tick() last probed.
   bool is_retry_pending_ = false;
   bool is_locating_ = false;
   bool is_root_lost_ = false;  // As of the last locate_volume().

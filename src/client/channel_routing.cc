@@ -9,6 +9,9 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kLocateInterval = 500ms;
+// Under overload every channel stalls, so probes must slow down with the members that answer them.
+constexpr Duration kMinProbeInterval = 50ms;
+constexpr int kRoundTripsPerProbe = 4;
 
 bool is_any_call(const Call& /*call*/) { return true; }
 
@@ -35,8 +38,13 @@ void Channel::handle_probe_response(const ClientResponse& response) {
   if (response.verdict == Verdict::kOk) {
     probe_answer_time_ = dispatcher_.get_running_time();
     const Time send_time{Duration(static_cast<Duration::rep>(response.tag.attempt))};
-    selector_.record_round_trip(response.replica_id,
-                                dispatcher_.get_runtime().get_time() - send_time);
+    const Duration round_trip = dispatcher_.get_runtime().get_time() - send_time;
+    selector_.record_round_trip(response.replica_id, round_trip);
+    if (std::exchange(is_probe_unanswered_, false)) {
+      probe_time_ =
+          std::min(probe_time_, probe_answer_time_ +
+                                    std::max(kMinProbeInterval, kRoundTripsPerProbe * round_trip));
+    }
   }
   if (!response.has_flag(ClientResponse::kIsLeader) || response.raft_term < leader_term_) {
     return;
@@ -49,7 +57,10 @@ void Channel::handle_probe_response(const ClientResponse& response) {
     is_retry_pending_ = false;
     rewind_calls();
   } else {
-    probe_time_ = dispatcher_.get_running_time() + kStallTime;  // It is alive, only slow.
+    // It is alive, only slow. If it loses its quorum, it steps down and refuses the calls.
+    const Duration now = dispatcher_.get_running_time();
+    probe_time_ = now + std::clamp(now - progress_time_, kStallTime, kMaxProbeInterval);
+    locate_time_ = probe_time_ + kLocateInterval;
   }
 }
 
@@ -79,7 +90,7 @@ void Channel::handle_link_event(Incarnation node, LinkEvent event) {
   const Member* target = route_.configuration.find_member(target_id_);
   const bool is_target = target != nullptr && target->incarnation == node;
   if (event == LinkEvent::kOpened) {
-    is_probe_due_ |= is_target_lost_;
+    is_probe_due_ |= is_target_lost_ || is_probe_unanswered_;
     dispatcher_.activate_channel(id_);
   } else if (is_target && event == LinkEvent::kDenied) {
     fail_calls({ErrorCode::kPermissionDenied,

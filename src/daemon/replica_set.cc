@@ -13,6 +13,7 @@ void prefetch_object(const T& object) {
   for (std::size_t offset = 0; offset < sizeof(T); offset += kCacheLineBytes) {
     __builtin_prefetch(reinterpret_cast<const char*>(&object) + offset);
   }
+  asm volatile("");  // GCC deletes the calls of a function that only prefetches.
 }
 
 }  // namespace

@@ -118,6 +118,7 @@ class Leader {
   LogIndex corrupt_index_ = 0;  // A committed entry that cannot be sent, and must leave the log.
 
   int quorums_until_selection_ = 0;  // Zero while no member is on standby.
+  Time wait_start_time_ = kNever;    // Of the present wait for a quorum.
   Time hedge_time_ = kNever;
 
   Duration settle_time_{};  // In running time. Follows the last restart that this leader noticed.

@@ -14,6 +14,10 @@ namespace {
 // After this many quorums all followers get the next message, and the fastest stay off standby.
 constexpr int kQuorumsPerSelection = 64;
 
+// Hedges add load, so on a busy node or a slow network they wait for this many mean quorum times.
+constexpr int kHedgeFactor = 4;
+constexpr int kQuorumTimeSampleCount = 16;
+
 }  // namespace
 
 void Leader::clear_standbys() {
@@ -25,6 +29,12 @@ void Leader::clear_standbys() {
 
 void Leader::record_quorum(std::uint64_t Progress::* field, std::uint64_t value) {
   hedge_time_ = kNever;
+  if (const Time start_time = std::exchange(wait_start_time_, kNever); start_time != kNever) {
+    RaftContext& context = state_.context;
+    const Duration sample =
+        std::min(context.runtime.get_time() - start_time, context.tuning.max_hedge_delay);
+    context.mean_quorum_time += (sample - context.mean_quorum_time) / kQuorumTimeSampleCount;
+  }
   if (quorums_until_selection_ > 0) {
     if (--quorums_until_selection_ == 0) {
       clear_standbys();
@@ -53,11 +63,15 @@ bool Leader::is_group_steady() const {
 bool Leader::is_hedge_due() {
   if (state_.get_commit_index() == state_.store.log.get_last_index() &&
       !state_.read_rounds.has_unconfirmed_round()) {
-    hedge_time_ = kNever;
+    hedge_time_ = wait_start_time_ = kNever;
     return false;
   }
-  const Time now = state_.context.runtime.get_time();
-  hedge_time_ = std::min(hedge_time_, now + state_.context.tuning.hedge_delay);
+  const RaftContext& context = state_.context;
+  const Time now = context.runtime.get_time();
+  wait_start_time_ = std::min(wait_start_time_, now);
+  hedge_time_ =
+      wait_start_time_ + std::clamp(kHedgeFactor * context.mean_quorum_time,
+                                    context.tuning.min_hedge_delay, context.tuning.max_hedge_delay);
   return now >= hedge_time_;
 }
 

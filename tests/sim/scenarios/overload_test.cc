@@ -35,6 +35,25 @@ TEST(Overload, AWriteDoesNotTimeOutWhileEarlierWritesSucceed) {
   EXPECT_GT(run_pipelined_writes(scenario, 256), DataClientOptions{}.operation_timeout);
 }
 
+TEST(Overload, ASlowWriteCausesOneRoundOfProbes) {
+  GroupScenario scenario({.network = {.min_latency = 150ms, .max_latency = 150ms}});
+  ASSERT_OK(scenario.writer.write_bytes(0, "first"));
+  int probe_count = 0;
+  scenario.filter_frames(FrameAction::kDeliver, [&](const Host&, const Host&, const Frame& frame) {
+    const auto request = parse_client_request(frame);
+    probe_count += request && request->type == RequestType::kProbe ? 1 : 0;
+    return false;
+  });
+
+  constexpr int kWriteCount = 10;
+  for (int write_index = 0; write_index < kWriteCount; ++write_index) {
+    ASSERT_OK(scenario.writer.write_bytes(0, "data"));
+  }
+  scenario.clear_frame_filter();
+
+  EXPECT_LE(probe_count, 3 * kWriteCount);
+}
+
 TEST(Overload, AReplicaFreesItsOldLogBeforeItCopies) {
   GroupScenario scenario({.tuning = {.max_retained_pages = 8}},
                          {.size_bytes = 2 * kMiB, .kind = VolumeKind::kBlock});

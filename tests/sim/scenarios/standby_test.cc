@@ -59,9 +59,9 @@ TEST_F(Standby, ReplacesASilentFollowerAfterOneHedgeDelay) {
   const SimulatedTime hedged_time = cluster.get_time();
   ASSERT_OK(writer.write_bytes(0, "prompt"));
 
-  EXPECT_GE(hedged_time - start_time, tuning.hedge_delay);
-  EXPECT_LT(hedged_time - start_time, 2 * tuning.hedge_delay);
-  EXPECT_LT(cluster.get_time() - hedged_time, tuning.hedge_delay);
+  EXPECT_GE(hedged_time - start_time, tuning.min_hedge_delay);
+  EXPECT_LT(hedged_time - start_time, 2 * tuning.min_hedge_delay);
+  EXPECT_LT(cluster.get_time() - hedged_time, tuning.min_hedge_delay);
 }
 
 TEST_F(Standby, ServesAReadWithoutWaitingForAHeartbeat) {
