@@ -94,9 +94,11 @@ void Session::end_attachment(const Error& error) {
   });
 }
 
+// The phase is random, so that attachments which began together do not renew in one burst.
 void Session::start_renewal() {
   if (is_writer() || channel_->get_route().parameters.ttl > Duration::zero()) {
-    renewal_time_ = grant_.send_time + kRenewalInterval;
+    const std::uint64_t random_value = dispatcher_.get_runtime().generate_random();
+    renewal_time_ = grant_.send_time + Duration(random_value % kRenewalInterval.count());
     start_timer(renewal_time_);
   }
 }
