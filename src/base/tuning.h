@@ -15,8 +15,8 @@ struct Tuning {
   Duration election_timeout = 1s;  // Each wait is random, from this to 1.5 times this.
 
   // A voter that the quorum does not need gets entries with its heartbeats, while it lacks fewer
-  // pages than this. It gets them at once if the others take longer than the hedge delay, which
-  // follows their usual time within these bounds.
+  // committed pages than this. It gets them at once if the others take longer than the hedge delay,
+  // which follows their usual time within these bounds.
   std::uint64_t max_standby_lag_pages = 16;
   Duration min_hedge_delay = 4ms;
   Duration max_hedge_delay = 100ms;

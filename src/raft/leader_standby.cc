@@ -2,7 +2,8 @@
 //
 // A commit or a read round needs only a quorum, and at a low rate each message costs its receiver a
 // wake-up. So the voters that a quorum does not need get small entries with the next heartbeat, and
-// acknowledge them with their own. This only delays messages, so safety does not depend on it.
+// acknowledge them with their own. They get a large entry once it is committed, so that the writer
+// waits for one copy and not two. This only delays messages, so safety does not depend on it.
 #include <algorithm>
 
 #include "base/coverage.h"
@@ -12,7 +13,7 @@ namespace ramvol {
 namespace {
 
 // After this many quorums all followers get the next message, and the fastest stay off standby.
-constexpr int kQuorumsPerSelection = 64;
+constexpr int kQuorumsPerSelection = 256;
 
 // Hedges add load, so on a busy node or a slow network they wait for this many mean quorum times.
 constexpr int kHedgeFactor = 4;
@@ -87,11 +88,13 @@ void Leader::update_deferrals(bool is_memory_short) {
   for (Progress& progress : progresses_) {
     const bool is_behind = progress.match_index < log.get_last_index() ||
                            progress.acknowledged_round < state_.read_rounds.get_started_round();
+    const std::uint64_t committed_lag_pages = log.get_weight(
+        progress.match_index, std::max(progress.match_index, state_.get_commit_index()));
     const bool was_deferred = progress.is_deferred;
-    progress.is_deferred =
-        may_defer && progress.is_standby && is_behind &&
-        progress.match_index >= progress.read_index && !progress.is_far_behind(state_) &&
-        progress.get_lag_pages(log) < state_.context.tuning.max_standby_lag_pages;
+    progress.is_deferred = may_defer && progress.is_standby && is_behind &&
+                           progress.match_index >= progress.read_index &&
+                           !progress.is_far_behind(state_) &&
+                           committed_lag_pages < state_.context.tuning.max_standby_lag_pages;
     // What it got with a heartbeat, it would otherwise acknowledge only with its own.
     progress.is_heartbeat_due |= was_deferred && !progress.is_deferred && is_behind;
     has_deferred_progress |= progress.is_deferred;

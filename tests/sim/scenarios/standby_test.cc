@@ -52,6 +52,25 @@ TEST_F(Standby, GetsItsEntriesWithTheNextHeartbeat) {
                                  tuning.heartbeat_interval * 6 / 5));
 }
 
+TEST_F(Standby, GetsALargeEntryAsSoonAsItIsCommitted) {
+  const SimulatedNode& standby = create_lagging_standby();
+  const LogIndex index = node_a.get_data_plane()->inspect_replica(volume_id)->last_index + 1;
+  std::vector<LogIndex> commit_indexes;
+  filter_frames(FrameAction::kDeliver, [&](const Host&, const Host& receiver, const Frame& frame) {
+    if (&receiver == &standby && frame.payload.size() == 256 * kKiB) {
+      commit_indexes.push_back(parse_raft_message(frame)->commit_index);
+    }
+    return false;
+  });
+
+  ASSERT_OK(writer.write_bytes(0, std::string(256 * kKiB, 'x')));
+  cluster.advance_time(tuning.min_hedge_delay / 2);
+  clear_frame_filter();
+
+  EXPECT_EQ(commit_indexes, std::vector{index});
+  EXPECT_EQ(get_lag_entries(standby), 0);
+}
+
 TEST_F(Standby, ReplacesASilentFollowerAfterOneHedgeDelay) {
   get_other_follower(create_lagging_standby()).pause_host();
   const SimulatedTime start_time = cluster.get_time();
