@@ -94,11 +94,9 @@ void Session::end_attachment(const Error& error) {
   });
 }
 
-// The phase is random, so that attachments which began together do not renew in one burst.
 void Session::start_renewal() {
   if (is_writer() || channel_->get_route().parameters.ttl > Duration::zero()) {
-    const std::uint64_t random_value = dispatcher_.get_runtime().generate_random();
-    renewal_time_ = grant_.send_time + Duration(random_value % kRenewalInterval.count());
+    renewal_time_ = grant_.send_time + kRenewalInterval;
     start_timer(renewal_time_);
   }
 }
@@ -119,7 +117,13 @@ void Session::handle_timer() {
   }
   const Time now = dispatcher_.get_runtime().get_time();
   if (now >= renewal_time_) {
-    renewal_time_ = now + kRenewalInterval;
+    // The second renewal comes at a random time, so that attachments which began together do not
+    // keep renewing in one burst.
+    const bool is_first = renewal_time_ == grant_.send_time + kRenewalInterval;
+    renewal_time_ =
+        now +
+        (is_first ? Duration(dispatcher_.get_runtime().generate_random() % kRenewalInterval.count())
+                  : kRenewalInterval);
     submit_renewal(now);
   }
   start_timer(deadline_ > now ? std::min(renewal_time_, deadline_) : renewal_time_);
