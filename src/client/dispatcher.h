@@ -42,6 +42,7 @@ class Dispatcher final : private Poller, private LinkListener {
   // Returns the id that the channel's responses carry.
   std::uint64_t add_channel(Channel& channel);
   void remove_channel(std::uint64_t channel_id, VolumeId volume_id);
+  [[nodiscard]] std::size_t get_channel_count() const { return channels_.size(); }
 
   // Returns the channel that all read attachments of the volume share, and so their batches.
   std::shared_ptr<Channel> acquire_reader_channel(VolumeRoute route);

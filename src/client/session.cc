@@ -94,9 +94,15 @@ void Session::end_attachment(const Error& error) {
   });
 }
 
+// Attachments that a client began together get random phases, so that they do not renew in one
+// burst.
 void Session::start_renewal() {
   if (is_writer() || channel_->get_route().parameters.ttl > Duration::zero()) {
     renewal_time_ = grant_.send_time + kRenewalInterval;
+    if (dispatcher_.get_channel_count() > 1) {
+      renewal_time_ -=
+          Duration(dispatcher_.get_runtime().generate_random() % kRenewalInterval.count());
+    }
     start_timer(renewal_time_);
   }
 }
@@ -117,13 +123,7 @@ void Session::handle_timer() {
   }
   const Time now = dispatcher_.get_runtime().get_time();
   if (now >= renewal_time_) {
-    // The second renewal comes at a random time, so that attachments which began together do not
-    // keep renewing in one burst.
-    const bool is_first = renewal_time_ == grant_.send_time + kRenewalInterval;
-    renewal_time_ =
-        now +
-        (is_first ? Duration(dispatcher_.get_runtime().generate_random() % kRenewalInterval.count())
-                  : kRenewalInterval);
+    renewal_time_ = now + kRenewalInterval;
     submit_renewal(now);
   }
   start_timer(deadline_ > now ? std::min(renewal_time_, deadline_) : renewal_time_);
