@@ -103,8 +103,10 @@ void RootSession::log_warning(const std::string& message) {
 }
 
 void RootSession::handle_leader(const Address& address) {
-  // A session that has recovered during the search stays.
-  if (connection_id_ == kNoConnection || address != leader_address_ || unanswered_scan_count_ > 0) {
+  // A leader that answers a probe may only be busy, and a new session would add to its load.
+  const ControlTuning& tuning = options_.tuning;
+  const bool is_broken = unanswered_scan_count_ * tuning.scan_interval > 2 * tuning.suspect_timeout;
+  if (connection_id_ == kNoConnection || address != leader_address_ || is_broken) {
     open_session(address);
   }
 }

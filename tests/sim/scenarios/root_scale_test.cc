@@ -8,6 +8,7 @@
 #include "root/encoding.h"
 #include "sim/scenarios/assertions.h"
 #include "sim/scenarios/root_new_nodes.h"
+#include "sim/scenarios/root_scenario.h"
 
 namespace ramvol::sim {
 namespace {
@@ -108,6 +109,23 @@ TEST_F(RootScaleTest, IdlesFailsOverAndRebuildsWithConstantLoadPerNode) {
   ASSERT_TRUE(cluster.poll_until(
       [&] { return get_status().healthy_volume_count() == volume_count + 1; }, 5s));
   print_figure("seconds_to_rebuild", to_seconds(cluster.get_time() - removal_time));
+}
+
+// Each registration costs a handshake and an inventory, which would delay a busy leader further.
+TEST_F(RootTest, NodesKeepTheirSessionsWithALeaderThatAnswersLate) {
+  ASSERT_TRUE(wait_until_settled());
+  std::size_t registration_count = 0;
+  filter_control_messages([&](const Host&, const Host&, const control::Envelope& envelope) {
+    registration_count += envelope.report().has_registration() ? 1 : 0;
+    return envelope.has_command() ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  cluster.advance_time(4500ms);
+  EXPECT_EQ(registration_count, 0);
+  cluster.advance_time(3s);  // Now the connection itself is suspect.
+  EXPECT_EQ(registration_count, cluster.get_nodes().size());
+  network.set_frame_filter({});
+  network.release_held_frames();
+  EXPECT_TRUE(wait_until_settled());
 }
 
 }  // namespace
