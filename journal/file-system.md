@@ -44,19 +44,26 @@ then never free anything.
 ## The reader
 
 The length of the journal is not in the superblock, because that would write one more page per change.
-Frames delimit themselves, and the reader fetches a window that grows when a frame is cut off. One read
-is in flight at a time, shared by all waiting requests. With concurrent reads, data from one log index
-could arrive after the tree had moved to a later one.
+Frames delimit themselves, and the reader fetches a window that grows when a frame is cut off. Up to
+eight reads are in flight, and further requests share the next. So data from one log index can arrive after
+the tree has moved to a later one. It is used only if the file has not changed in between.
 
-Up to eight concurrent reads were built all the same (the commit "Let a reader have several reads in
-flight"), on the guess that parallel callers would wait one round trip instead of two. They did not,
-because only a client's sole read gets a witness, and the others share the leader's rounds. On loopback
-the difference was within the noise. It was reverted. Simulated microseconds per call:
+Concurrent reads were built on the guess that parallel callers would wait one round trip instead of two. At
+first they did not, because only a client's sole read got a witness, and the others shared the leader's
+rounds. The change was reverted. Simulated microseconds per call:
 
 | Callers | 1 | 2 | 8 | 32 |
 |---|---|---|---|---|
 | One read in flight | 321 | 572 | 572 | 572 |
 | Eight | 321 | 492 | 548 | 631 |
+
+It came back once every flush of reads had its own witness. With 0.2 ms between the nodes, eight parallel
+`cksum`s of 400 files then took 0.28 s (0.27-0.30) instead of 0.39 s in all three runs, on an idle VM. On
+loopback it makes no difference.
+
+A new reader of 100,000 files spends 130 ms of CPU time on a busy VM, mostly where it first touches its 45 MB
+of inodes and entries. A flat table of pointers and a B-tree, in place of the node-based hash table, changed
+nothing (medians of nine alternating runs: 131 against 134 ms, and 166 against 169 ms), and were dropped.
 
 A checkpoint is encoded in one step, which blocks the mount. Measured against a volume in memory, on a
 loaded machine:

@@ -42,6 +42,8 @@ cores, nearly all of it compiling.
 | `reuse_page_of_queued_send` | `PageState.KeepsAFreedPageUntilItsSendIsFlushed` (new) | 38 |
 | `cache_negative_lookup_in_reader` | Random seeds | 0 |
 | `cache_negative_lookup_in_kernel` | `test_file_coherence.py` | not simulated |
+| `skip_confirmation_of_directories` | `test_file_coherence.py` (new) | not simulated |
+| `use_file_data_of_older_read` | `Model.MatchesWithPipelinedCallersAndCrashes` | none up to 1,500 |
 | `commit_entry_of_earlier_term` | `CommitRules.DoNotCommitAnEntryOfAnEarlierTermThatAMajorityHolds` (new) | none |
 | `read_before_no_op` | `CommitRules.ServeNoReadBeforeTheNoOpOfTheSuccessorCommits` (new) | 212 |
 | `skip_joint_configuration` | `Reconfiguration.CommitsNothingWithoutAMajorityOfTheOldVoters` (new) | none |
