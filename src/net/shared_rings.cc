@@ -1,6 +1,5 @@
 #include "net/shared_rings.h"
 
-#include <emmintrin.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -36,23 +35,6 @@ constexpr std::size_t kMemoryBytes = 2 * (SharedRings::kRingBytes + 4 * kKiB);
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
 // A long write is published in slices, so that the reader copies out while the writer copies in.
 constexpr std::size_t kSliceBytes = 64 * kKiB;
-
-thread_local bool is_bulk_write;
-
-// Non-temporal stores do not fetch the ring's lines from the reader's cache.
-void copy_to_ring(std::byte* target, const std::byte* source, std::size_t size) {
-  if (!is_bulk_write || size < kKiB) {
-    std::memcpy(target, source, size);
-    return;
-  }
-  std::size_t offset = -reinterpret_cast<std::uintptr_t>(target) % 64;
-  std::memcpy(target, source, offset);
-  for (const std::size_t end = size - (size - offset) % 64; offset < end; offset += 16) {
-    _mm_stream_si128(reinterpret_cast<__m128i*>(target + offset),
-                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(source + offset)));
-  }
-  std::memcpy(target + offset, source + offset, size - offset);
-}
 
 tl::unexpected<Error> make_position_error(std::uint64_t read_position,
                                           std::uint64_t write_position) {
@@ -110,11 +92,6 @@ void SharedRings::send_signal_if_requested(std::atomic<std::uint32_t>& request) 
 
 Result<std::size_t> SharedRings::write_parts(std::span<const iovec> parts) {
   const std::uint64_t first_position = write_position_;
-  std::size_t total_bytes = 0;
-  for (const iovec& part : parts) {
-    total_bytes += part.iov_len;
-  }
-  is_bulk_write = total_bytes >= 32 * kKiB;
   if (output_.read_position.load() == write_position_) {
     write_origin_ = write_position_;
     writable_end_ = write_position_ + kRingBytes;
@@ -154,7 +131,7 @@ Result<std::size_t> SharedRings::write_bytes(Bytes bytes) {
     const std::size_t size =
         std::min({bytes.size() - written_bytes, writable_end_ - write_position_,
                   kRingBytes - offset, kSliceBytes});
-    copy_to_ring(&output_.bytes[offset], &bytes[written_bytes], size);
+    std::memcpy(&output_.bytes[offset], &bytes[written_bytes], size);
     written_bytes += size;
     write_position_ += size;
     if (write_position_ - published_position_ >= kSliceBytes) {
@@ -166,7 +143,6 @@ Result<std::size_t> SharedRings::write_bytes(Bytes bytes) {
 
 void SharedRings::publish_output() {
   if (std::exchange(published_position_, write_position_) != write_position_) {
-    _mm_sfence();
     output_.write_position.store(write_position_);
     send_signal_if_requested(output_.is_input_signal_cancelled);
   }
