@@ -9,6 +9,8 @@ constexpr std::uint64_t kVolumeStride = 0x9e3779b1;  // Separates the first page
 // Only one in this many pages may evict another. A popular page soon succeeds, while uniform reads
 // of a large volume copy little in vain.
 constexpr std::uint64_t kEvictionInterval = 16;
+constexpr std::size_t kMaxPrefetchedPages = 8;  // Of one read.
+constexpr std::size_t kCacheLineBytes = 64;
 
 template <typename Visitor>
 void visit_all_pieces(Bytes extents, const Visitor& visitor) {
@@ -44,6 +46,11 @@ ReadCache::Copy ReadCache::find_pages(VolumeId volume_id, Bytes extents) {
     is_complete = slot != nullptr && slot->page && slot->key == key;
     if (is_complete) {
       slot->last_key = key;
+      // A cached page is rarely in the CPU's cache, and the round trip leaves time to load it.
+      const std::size_t prefetched_bytes = copy.pages.size() < kMaxPrefetchedPages ? kPageSize : 0;
+      for (std::size_t offset = 0; offset < prefetched_bytes; offset += kCacheLineBytes) {
+        __builtin_prefetch(&(*slot->page)[offset]);
+      }
       copy.pages.push_back(slot->page);
       copy.log_index = std::min(copy.log_index, slot->log_index);
     }
