@@ -25,14 +25,15 @@ Result<void> serve_volume(ClientStack& stack, VolumeIo& volume, const std::strin
   auto socket_file =
       check_block_kind(volume.get_info()).and_then([&] { return SocketFile::create(socket_path); });
   if (!socket_file) {
-    std::ignore = stack.wait_for_result<void>([&](auto done) { volume.release_async(done); });
+    std::ignore =
+        stack.wait_for_result<void>([&](const auto& done) { volume.release_async(done); });
     return tl::unexpected(socket_file.error());
   }
   nbd::Server server(stack.get_loop(), volume, std::move(socket_file->listener));
   while (!is_stop_requested) {
     stack.get_loop().run_once();
   }
-  Result<void> result = stack.wait_for_result<void>([&](auto done) { server.stop(done); });
+  Result<void> result = stack.wait_for_result<void>([&](const auto& done) { server.stop(done); });
   socket_file->remove_path();
   return result;
 }
@@ -60,7 +61,7 @@ Result<void> run_nbd(CommandContext& context, const NbdOptions& options) {
       .mode = options.is_read_only ? AttachMode::kRead : AttachMode::kWrite,
       .busy_timeout = options.busy_timeout};
   const auto volume = stack.wait_for_result<std::shared_ptr<VolumeIo>>(
-      [&](auto done) { stack.attach(options.volume_name, attach_options, done); });
+      [&](const auto& done) { stack.attach(options.volume_name, attach_options, done); });
   RAMVOL_RETURN_IF_ERROR(volume);
   is_attached = true;
   return serve_volume(stack, **volume, options.socket_path, is_stop_requested);

@@ -170,6 +170,7 @@ class ReadRouting : public testing::Test, protected GroupScenario {
 
   static void read_concurrently(const std::vector<Attachment>& readers, std::size_t read_count) {
     std::vector<PendingResult<std::string>> reads;
+    reads.reserve(read_count);
     for (std::size_t index = 0; index < read_count; ++index) {
       reads.push_back(readers[index % readers.size()].start_read(0, 3));
     }
