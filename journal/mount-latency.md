@@ -45,7 +45,7 @@ Two things went wrong:
   to 0.21 s for reading them, and 0.36 to 0.23 s for `tar` with write-back. Single runs were up to five times
   slower in either form. The tables below predate this change.
 - A process ends only once all its threads have run. With a busy loop on every CPU and no privilege to raise
-  their priority, the exit took 0.4 to 0.6 s instead of 0.02 s. This remains.
+  their priority, the exit took 0.4 to 0.6 s instead of 0.02 s, and 1.0 to 1.5 s with two loops. This remains.
 
 ## Attempts
 

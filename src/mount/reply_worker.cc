@@ -96,9 +96,13 @@ void ReplyWorker::repeat_replies() {
   }
 }
 
-// Only a privileged process may raise the priority, which shortens the exit on a busy machine.
+// The thread must run in order to end, so it gets all CPUs of the owner. Only a privileged process
+// may also raise its priority.
 void ReplyWorker::request_stop() {
   if (!is_stop_requested_) {
+    cpu_set_t cpus{};
+    sched_getaffinity(0, sizeof(cpus), &cpus);
+    pthread_setaffinity_np(thread_.native_handle(), sizeof(cpus), &cpus);
     const sched_param parameters{};
     pthread_setschedparam(thread_.native_handle(), SCHED_OTHER, &parameters);
     is_stop_requested_ = true;
