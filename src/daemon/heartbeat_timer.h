@@ -5,6 +5,7 @@
 // then exchanges its heartbeats in one burst. No promise depends on the phase.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
 #include "base/ids.h"
@@ -21,6 +22,10 @@ class HeartbeatTimer {
   // once in half an interval. `sender` is the lowest node whose heartbeat has arrived since the
   // previous call.
   bool check_expiry(Time now, std::optional<Incarnation> sender);
+
+  [[nodiscard]] bool is_reference(Incarnation node) const { return node == reference_node_; }
+  // Moves to a random phase.
+  void drop_reference(std::uint64_t random_value);
 
   [[nodiscard]] Time get_deadline() const { return deadline_; }
 

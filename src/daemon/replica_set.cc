@@ -7,6 +7,8 @@
 namespace ramvol {
 namespace {
 
+constexpr Duration kIdleDelay = 2s;  // After the last applied write.
+
 template <typename T>
 void prefetch_object(const T& object) {
   constexpr std::size_t kCacheLineBytes = 64;
@@ -215,9 +217,25 @@ void ReplicaSet::scrub_pages(Duration elapsed) {
   }
 }
 
+// Nodes that share a machine compete for its cores during a common burst, which delays writes.
+bool ReplicaSet::check_heartbeat_timer(Time now) {
+  if (std::exchange(previous_write_count_, context_.applied_write_count) !=
+      context_.applied_write_count) {
+    idle_time_ = now + kIdleDelay;
+  }
+  Runtime& runtime = context_.raft.runtime;
+  const std::optional<Member> sender = std::exchange(context_.raft.heartbeat_sender, {});
+  if (sender && (now >= idle_time_ || !runtime.is_local_address(sender->address))) {
+    return heartbeat_timer_.check_expiry(now, sender->incarnation);
+  }
+  if (sender && heartbeat_timer_.is_reference(sender->incarnation)) {
+    heartbeat_timer_.drop_reference(runtime.generate_random());
+  }
+  return heartbeat_timer_.check_expiry(now, std::nullopt);
+}
+
 Time ReplicaSet::process_replicas(Time now) {
-  const bool is_heartbeat_due =
-      heartbeat_timer_.check_expiry(now, std::exchange(context_.raft.heartbeat_sender, {}));
+  const bool is_heartbeat_due = check_heartbeat_timer(now);
   if (is_heartbeat_due || now >= tick_time_) {
     tick_replicas(now, is_heartbeat_due);
   }

@@ -59,6 +59,7 @@ class ReplicaSet {
   void schedule_slot(SlotIndex slot_index);
   template <typename Visitor>
   void activate_all(const Visitor& visitor);
+  bool check_heartbeat_timer(Time now);
   void tick_replicas(Time now, bool is_heartbeat_due);
   void process_slot(SlotIndex slot_index);
   // Forgets the deadlines that were cancelled, and returns the earliest of the others.
@@ -80,6 +81,8 @@ class ReplicaSet {
 
   Time tick_time_{};
   HeartbeatTimer heartbeat_timer_;
+  std::uint64_t previous_write_count_ = 0;
+  Time idle_time_{};
   std::size_t scrub_slot_index_ = 0;
 };
 

@@ -24,7 +24,7 @@ struct RaftContext {
   std::uint64_t leadership_count = 0;
   Duration mean_quorum_time{};  // From a send until a quorum has answered, over all groups.
   // The lowest node whose periodic heartbeat has arrived since the last poll.
-  std::optional<Incarnation> heartbeat_sender;
+  std::optional<Member> heartbeat_sender;
   std::vector<Bytes> payload_parts;  // Scratch space for one send.
 
   // Failure detection uses this time, which leaves out the daemon's own stalls.

@@ -254,7 +254,7 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
     follow_leader(sender, message);
     follower_->handle_append(message, trailer, payload);
     if (auto& lowest = state_.context.heartbeat_sender; message.has_flag(RaftMessage::kIsIdle)) {
-      lowest = std::min(lowest.value_or(sender.incarnation), sender.incarnation);
+      lowest = std::ranges::min(lowest.value_or(sender), sender, {}, &Member::incarnation);
     }
   } else if (type == RaftMessageType::kAppendResponse && leader_) {
     leader_->handle_append_response(message);

@@ -45,6 +45,17 @@ TEST(HeartbeatTimer, AdoptsEveryPhaseOfTheLowestPeer) {
 
 TEST(HeartbeatTimer, IgnoresHigherPeers) { EXPECT_EQ(get_final_phase({{kHighNode, 199ms}}), 0ms); }
 
+TEST(HeartbeatTimer, LeavesThePhaseOfADroppedReference) {
+  HeartbeatTimer timer(kInterval, kOwnNode);
+  ASSERT_TRUE(timer.check_expiry(Time(10s), kLowNode));
+  ASSERT_TRUE(timer.is_reference(kLowNode));
+
+  timer.drop_reference(Duration(30ms).count());
+
+  EXPECT_FALSE(timer.is_reference(kLowNode));
+  EXPECT_EQ(timer.get_deadline(), Time(10s + kInterval / 2 + 30ms));
+}
+
 TEST(HeartbeatTimer, ReplacesASilentReference) {
   EXPECT_EQ(get_final_phase({{kLowestNode, 20ms, 13s}, {kLowNode, 77ms}}), 77ms);
 }
