@@ -13,7 +13,8 @@ that it is simulated. All figures here are simulated; [docs/scale.md](../docs/sc
 | **Store the last page, and cut the source's answer in the network** | Chosen: 30 lines. A chunk that covers a range and has no pages is valid, so the target asks for the next range. It makes every round trip of a real copy, with the default tuning |
 
 It does not model the copying of memory, a second pass over changed pages, or the progress that the root shows.
-A rack's rebuild is 18 million chunks of 512 KiB, and takes a quarter of an hour.
+A rack's rebuild took a quarter of an hour of CPU time as 18 million chunks of 512 KiB. We did not repeat it at full
+size with chunks of 128 KiB.
 
 Segments of 282 GB do not fit 1,000 times into 47 bits of address space. Pages are first used in address
 order, so the simulator maps the tables and one GiB, followed by a guard page.
@@ -26,7 +27,7 @@ Nothing that broke a ban of the scenarios, and nothing per node that grows with 
 |---|---|---|
 | A node's rebuild took twice the time that the links allow | One source served 7 or 8 copies, against a mean of 3.5 | [Placement](placement.md#spreading-a-rebuild) |
 | One stall of 2.3 s among 1,908 elections | Most likely a split vote, which cost a second election timeout. Smaller runs showed those in their traces | One of the two candidates retries after a quarter of a timeout (`a534906`). The next run had at most 1.4 s among 1,909 |
-| The p99 of writes rises about tenfold during a rebuild | Writes wait behind chunks on a full first-in, first-out link | See the chunk size in [placement](placement.md#spreading-a-rebuild) |
+| The p99 rose about tenfold during a rebuild | Writes wait behind chunks on a full first-in, first-out link | [Smaller chunks](placement.md#spreading-a-rebuild) make that 2.2 times |
 | With a rack down, 85% of data is 90.7% of reservations, so creations are refused | The index's 2.5% | None. The sizing guide allows for it |
 
 ## Wrong guesses
@@ -46,6 +47,7 @@ Nothing that broke a ban of the scenarios, and nothing per node that grows with 
 ## The runs
 
 The full-size runs took up to an hour each, on a machine that others shared, while the product changed. Those in
-the documentation are from the code of `9b5f3ac` and `a534906`, give or take
-unrelated commits. An earlier ten-minute upgrade of 800 nodes with 30,000 volumes
+the documentation are from the code of `9b5f3ac` (the upgrades, the rack, `pause-both`) and `a534906`, give or take unrelated commits, and of
+`57fdbb8` for the loss of one node. The pauses, the one-minute upgrade and the rack also pass on 100 nodes with seeds 2
+to 4 at `d6f71cd`. An earlier ten-minute upgrade of 800 nodes with 30,000 volumes
 also had no election, rebuild or error in 3.6 million operations, and a longest stall of 51 ms.

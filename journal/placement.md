@@ -30,11 +30,12 @@ every node. [docs/scale.md](../docs/scale.md#cells-against-random-placement) has
 | Simulated, with chunks of 512 KiB | Cells of 33 | Cells of 66 | Random, 800 nodes |
 |---|---|---|---|
 | Rebuild of 225 GB at 1 GB/s | 9.6 s | 6.1-6.6 s | 3.6 s, the time of one volume |
+| The same with the present chunks of 128 KiB | 11.0 s | | 7.0 s, likewise |
 | Connections to other nodes | 32 | 59 | 139 |
 | Pairs of 800 nodes that share a volume | 3.9% | 7.6%, calculated | 24% |
 
 Both lose the same number of volumes for each second of exposure: cells only group the losses. Random placement
-shortens the exposure from 30 s to 24 s, because 20 s of it is detection, and so loses a fifth fewer volumes, in
+shortens the exposure from 31 s to 27 s, because 20 s of it is detection, and so loses an eighth fewer volumes, in
 five times as many incidents. We keep cells. Each incident needs an operator, whatever its size; a node
 exchanges heartbeats with a quarter of the peers, so they share packets; and a rebuild loads one cell only. On links
 of 1 Gbit/s a cell's rebuild would take over a minute, and larger cells are the better choice.
@@ -66,7 +67,11 @@ The chunk size trades that against the writes that wait behind chunks, whose p99
 |---|---|---|
 | 512 KiB | 9.5-9.7 s | 6.2-6.4 ms |
 | 256 KiB | 9.7-10.1 s | 3.3 ms |
-| 128 KiB | 10.3-10.5 s | 1.7 ms |
+| **128 KiB** | 10.3-10.5 s; 10.6-10.7 s at `57fdbb8` | 1.7-1.8 ms |
+
+So at exactly 1 GB/s no size meets both 10 s and twice the p99. With 128 KiB, batches of 128 chunks did not help
+either (10.5-10.9 s; a lone copy 5.9 s instead of 6.3 s). Two chunks in flight for each copy might shorten it, but a request
+starts at the key where the previous answer ended.
 
 ## Failure domains against availability
 

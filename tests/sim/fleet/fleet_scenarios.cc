@@ -9,6 +9,7 @@ namespace ramvol::sim {
 namespace {
 
 constexpr Duration kPauseDuration = 12s;
+constexpr Duration kFailoverTime = 5s;  // Its stalls do not count as the latency before a rebuild.
 constexpr double kMaxTakeoverMs = 10'000;
 
 // Reports the share of node pairs whose loss would take the majority of some volume.
@@ -160,6 +161,8 @@ void run_loss(Fleet& fleet, const Nodes& nodes, AnchorLoss loss) {
   report_elapsed("seconds_until_status_is_current");
   fleet.report_traffic();
 
+  fleet.cluster.advance_time(
+      std::max<Duration>(loss_time + kFailoverTime - fleet.cluster.get_time(), 0s));
   const OperationResults& results = fleet.load.results_by_impact[get_value(Impact::kMinority)];
   const std::size_t failover_end = results.latencies.size();
   fleet.wait_for_status([](const auto& status) { return status.dead_node_count() > 0; }, 30s);
