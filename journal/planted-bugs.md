@@ -68,6 +68,12 @@ cores, nearly all of it compiling.
 | `answer_from_previous_leadership` | Random seeds | 56 |
 | `ignore_term_of_witness` | `CommitRules.ServeNoReadThatAWitnessWithALaterTermContradicts` (new) | none |
 | `witness_in_old_configuration` | `CommitRules.ServeNoReadThatARemovedVoterWitnesses` (new) | 551 |
+| `ignore_log_of_witness` | `ReadRouting.AcceptsNoReadFromAFollowerThatLacksAnEntryOfItsWitness` | not tried |
+| `witness_unapplied_log` | `ReadRouting.AcceptsNoReadFromAFollowerThatHasNotAppliedItsLog` | not tried |
+| `validate_changed_page` | `CachedReads.SeeAWriteToOneOfTheirPages` | 20 of the first 41 |
+| `validate_discarded_page` | `CachedReads.SeeADiscard` | not tried |
+| `validate_newest_cached_page` | `CachedReads.SeeAWriteThatIsOlderThanTheCopyOfAnotherPage` | not tried |
+| `read_after_unlogged_lapse` | `CommitRules.RefuseTheReadOfAWriterWhoseLapseIsNotYetInTheLog` | not tried |
 | `trust_renewal_estimate` | `CommitRules.DoNotMistakeAJumpInGroupTimeForADelayedRenewal` | not tried |
 | `wait_from_renewal_arrival` | `Fencing.AdmitsASuccessorInTimeAlthough*` | not tried |
 
