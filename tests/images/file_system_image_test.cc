@@ -1,0 +1,111 @@
+// A files volume that any version wrote must open whole. The image is a list of its pages.
+#include "images/image_files.h"
+#include "unit/fs/test_mount.h"
+
+namespace ramvol {
+namespace {
+
+constexpr std::uint64_t kVolumeBytes = 16 * kMiB;
+constexpr std::uint64_t kSparseOffset = 5 * kGiB;
+constexpr Timestamp kModificationTime{1'700'000'000, 123};
+
+struct PageHeader {
+  std::uint64_t stream_id;
+  std::uint64_t page_number;
+};
+
+void create_tree(TestMount& mount, const std::string& name) {
+  const InodeId directory_id = mount.create(name, S_IFDIR | 0750)->inode_id;
+  const auto create_file = [&](const std::string& file_name) {
+    return mount.create(file_name, S_IFREG | 0644, directory_id)->inode_id;
+  };
+  const InodeId file_id = create_file("temporary");
+  ASSERT_TRUE(mount.write(file_id, 0, generate_text(name, 20'000)));
+  ASSERT_TRUE(
+      mount.call(&FileSystem::allocate_range, file_id, 4000, 9000, AllocateMode::kPunchHole));
+  ASSERT_TRUE(mount.call(&FileSystem::rename_entry, EntryName{directory_id, "temporary"},
+                         EntryName{directory_id, "file"}, RenameMode::kReplace));
+  ASSERT_TRUE(mount.call(&FileSystem::link_inode, file_id, EntryName{directory_id, "hard link"}));
+  ASSERT_TRUE(mount.call(
+      &FileSystem::change_attributes, file_id,
+      AttributeChange{.mode = 0604,
+                      .uid = 7,
+                      .gid = 8,
+                      .modification_time = {TimeChange::Kind::kExplicit, kModificationTime}}));
+  ASSERT_TRUE(mount.call(&FileSystem::create_inode, EntryName{directory_id, "symbolic link"},
+                         NewInode{.mode = S_IFLNK | 0777, .link_target = "../target"}));
+  ASSERT_TRUE(mount.write(create_file("sparse"), kSparseOffset, "end"));
+  ASSERT_TRUE(mount.write(create_file("orphan"), 0, "unlinked"));
+  ASSERT_TRUE(mount.unlink("orphan", directory_id));
+}
+
+void check_tree(TestMount& mount, const std::string& name) {
+  const FileStatus directory = mount.look_up(name).value();
+  EXPECT_EQ(directory.mode, S_IFDIR | 0750);
+  EXPECT_EQ(mount.list(directory.inode_id).size(), 4);
+  const auto look_up = [&](const std::string& file_name) {
+    return mount.look_up(file_name, directory.inode_id).value();
+  };
+  const FileStatus file = look_up("file");
+  EXPECT_EQ(mount.read(file.inode_id), generate_text(name, 20'000).replace(4000, 9000, 9000, '\0'));
+  EXPECT_EQ(std::tuple(file.mode, file.uid, file.gid, file.link_count, file.modification_time),
+            std::tuple(S_IFREG | 0604U, 7U, 8U, 2U, kModificationTime));
+  EXPECT_EQ(look_up("hard link").inode_id, file.inode_id);
+  EXPECT_EQ(mount.read(look_up("sparse").inode_id, kSparseOffset - 1), std::string("\0end", 4));
+  EXPECT_EQ(mount.wait_for<FileResult<std::string>>([&](auto done) {
+    mount.file_system.read_link(mount.caller, look_up("symbolic link").inode_id, done);
+  }),
+            "../target");
+}
+
+std::string create_image() {
+  MemoryVolume volume(kVolumeBytes);
+  {
+    TestMount mount(volume, /*is_writer=*/true, {.checkpoint_interval_bytes = 1});
+    create_tree(mount, "checkpoint");
+    // Only garbage makes the journal longer than twice a checkpoint.
+    for (int count = 0; count < 1000; ++count) {
+      EXPECT_TRUE(
+          mount.call(&FileSystem::change_attributes, kRootInodeId, AttributeChange{.mode = 0755}));
+      mount.advance_time(1ms);
+    }
+    volume.run_until_idle();
+  }
+  TestMount mount(volume, /*is_writer=*/true);
+  create_tree(mount, "journal");
+  std::string image;
+  for (const auto& [key, page] : volume.get_pages()) {
+    image += to_string_view(get_record_bytes(PageHeader{key.first, key.second}));
+    image += to_string_view(page);
+  }
+  const Bytes first_page = volume.get_pages().at({kSuperblockStreamId, 0});
+  EXPECT_GT(decode_superblock(first_page.first(sizeof(Superblock)))->checkpoint_bytes, 500);
+  return image;
+}
+
+TEST(FileSystemImage, OfEveryVersionIsReadableAndWritable) {
+  store_current_image("files.pages", create_image());
+  for (const std::filesystem::path& directory : list_image_directories()) {
+    SCOPED_TRACE(directory);
+    MemoryVolume volume(kVolumeBytes);
+    const std::string image = load_image(directory / "files.pages");
+    for (Bytes input = to_bytes(image); const auto header = consume_record<PageHeader>(input);
+         input = input.subspan(kPageSize)) {
+      volume.overwrite_bytes(header->stream_id, header->page_number * kPageSize,
+                             input.first(kPageSize));
+    }
+    TestMount reader(volume, /*is_writer=*/false);
+    ASSERT_TRUE(reader.load_result);
+    check_tree(reader, "checkpoint");
+    check_tree(reader, "journal");
+
+    TestMount writer(volume, /*is_writer=*/true);
+    create_tree(writer, "new");
+    for (const std::string name : {"checkpoint", "journal", "new"}) {
+      check_tree(reader, name);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace ramvol

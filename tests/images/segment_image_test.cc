@@ -1,0 +1,90 @@
+// The segments that any version left must recover warm: with the root's records, the pages, the log
+// and the attachment, and without an election. Each image is one node of a cluster of three.
+#include "images/image_files.h"
+#include "sim/cluster/simulated_cluster.h"
+#include "sim/scenarios/assertions.h"
+
+namespace ramvol::sim {
+namespace {
+
+const ClusterOptions kClusterOptions{.has_root = true, .checks_every_step = false};
+constexpr std::size_t kDataBytes = 1536 * kKiB;  // Its index has more than one level.
+
+// What a node keeps besides the segment, which follows this header.
+struct ImageHeader {
+  Incarnation incarnation;
+  Time time;
+};
+
+void create_images() {
+  SimulatedCluster cluster(kClusterOptions);
+  const VolumeOptions options{.size_bytes = 2 * kMiB, .kind = VolumeKind::kBlock, .name = "stored"};
+  const Attachment writer = cluster.attach_writer(cluster.create_volume(options).value()).value();
+  ASSERT_OK(writer.write_bytes(0, generate_text("page", kDataBytes)));
+  cluster.advance_time(3s);
+
+  // Only the leader gets this entry, and it is killed inside the transaction of the next one.
+  cluster.get_node(1).stop_daemon();
+  cluster.get_node(2).stop_daemon();
+  writer.start_write(5000, "only in the log");
+  cluster.advance_time(10ms);
+  SimulatedNode& leader = cluster.get_node(0);
+  leader.crash_daemon_at_store(3, [&] { leader.stop_daemon(); });
+  writer.start_write(0, "rolled back");
+  cluster.advance_time(10ms);
+  ASSERT_EQ(leader.get_data_plane(), nullptr);
+
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    const ImageHeader header{node.get_incarnation(), node.get_clock().read_time()};
+    std::string image(to_string_view(get_record_bytes(header)));
+    image += to_string_view(node.get_segment());
+    image.resize(image.find_last_not_of('\0') + 1);
+    store_current_image(node.get_name() + ".segment", image);
+  }
+}
+
+void restore_images(SimulatedCluster& cluster, const std::filesystem::path& directory) {
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    const std::string image = load_image(directory / (node.get_name() + ".segment"));
+    Bytes input = to_bytes(image);
+    const ImageHeader header = consume_record<ImageHeader>(input).value();
+    node.restore_anchor(header.incarnation, input);
+    node.get_clock().reset_time(header.time);
+  }
+}
+
+TEST(SegmentImage, OfEveryVersionRecoversWarm) {
+  create_images();
+  for (const std::filesystem::path& directory : list_image_directories()) {
+    SCOPED_TRACE(directory);
+    SimulatedCluster cluster(kClusterOptions);
+    restore_images(cluster, directory);
+    SimulatedClient& client = cluster.add_client();
+    const auto route =
+        client.call_root(&RootClient::find_volume, std::string("stored")).wait_for_result();
+    ASSERT_OK(route);
+    const VolumeId volume_id = route->volume_id;
+    register_volume(cluster.get_volumes(), *route);
+
+    EXPECT_ERROR(cluster.attach_writer(volume_id), ErrorCode::kBusy);
+    const Attachment successor = cluster.attach_writer(volume_id, /*busy_timeout=*/10s).value();
+    EXPECT_EQ(successor.get_volume_io()->get_info().writer_term, 2);
+    EXPECT_OK(successor.write_bytes(kDataBytes, "new"));
+    EXPECT_TRUE(successor.read_bytes(0, kDataBytes + 3) ==
+                generate_text("page", kDataBytes).replace(5000, 15, "only in the log") + "new");
+    EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+    const VerifyResult result = client.start_verify(volume_id).wait_for_result().value();
+    ASSERT_EQ(result.replicas.size(), 3);
+    for (const ReplicaDigest& replica : result.replicas) {
+      EXPECT_TRUE(replica.has_answered);
+      EXPECT_EQ(replica.digest, result.replicas.front().digest);
+      EXPECT_EQ(replica.repaired_page_count + replica.corrupt_page_count, 0);
+    }
+    EXPECT_OK(
+        client.call_root(&RootClient::create_volume, CreateVolumeOptions{"new", route->parameters})
+            .wait_for_result());
+  }
+}
+
+}  // namespace
+}  // namespace ramvol::sim
