@@ -32,7 +32,7 @@ themselves had taken 2 to 42 ms from the old daemon's exit. What remained was th
 message delays, against one for a heartbeat, within the same 1 s. Nodes also run builds, so busy hosts are normal.
 
 In the simulator, a leader's daemon was killed while every message had a fixed delay. The table gives the runs,
-of 8, that changed the term. At 350 ms the write fails with every variant.
+of 8, that changed the term. At 350 ms a write fails even with both parts.
 
 | Delay | 150 ms | 200 ms | 250 ms | 300 ms | No delay, and the daemon is absent for 1.5 s |
 |---|---|---|---|---|---|
@@ -50,13 +50,13 @@ returns. The extension is granted once per contact, so a crash loop cannot renew
 tried: an upgrade to a binary that hangs would stall its groups for as long.
 
 Afterwards three upgrades had no election: in one minute, in ten, and in one minute under overload, with a
-median latency of 0.5 s and up to 51% of the CPU time taken by the host. These runs also include `89eabcd`, which
-lowered the fleet's CPU use from 16 to 9 cores, so only the simulator shows the effect of this change by itself.
+median latency of 0.5 s and up to 51% of the CPU time taken by the host. These runs also include `89eabcd`, after which
+the fleet used 9 cores instead of 16, so only the simulator shows the effect of this change by itself.
 
 ## Losing a rack populated 110 times what it copied
 
 The same fleet lost a rack of 20 nodes, with 35 MiB of pages in 2,250 replicas. The rebuild stalled the whole fleet
-for 4.5 s, and **2,669 elections** were in groups with no replica on that rack. The machine's shared memory had grown by
+for 4.5 s, and **2,669 elections** were in groups with no replica on that rack. In a repeat, the machine's shared memory grew by
 3.9 GiB: each target populated 8 MiB before its first request, and this virtual machine supplies untouched memory slowly.
 
 | Variant; the first two alternated | Growth of shared memory | Rebuild | Longest stall | Elections in unaffected groups | Errors |
@@ -70,6 +70,9 @@ shared memory by gigabytes. It is reported, but says little. Large copies still 
 12 nodes took 0.45 to 0.68 s, against 0.57 to 1.16 s before, in three alternating runs on the busy machine.
 
 ## Pauses
+
+The upgrade and pause figures in `docs/scale.md` are of `55a12a0`. In them the latency of the fleet rose and fell
+every 2.5 s, the renewal interval: the client did not yet spread the renewals of attachments that began together.
 
 Every full-size pause passed at its first run. With 5% of the daemons paused at random, 237 and 286 of 30,000 volumes had
 two replicas among them; 3 × 0.05² predicts 220. No design with three replicas keeps those attachments for 12 s, so the
