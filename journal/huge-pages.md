@@ -48,3 +48,14 @@ Small pages are populated ahead in the same way. When more than 1 GiB of them is
 which at worst doubles the faults of a working set that would have fitted. In the loop above, kill to `waitpid`
 took 70-131 ms. The bound matters more once the segment is locked, which doubles the teardown of small pages:
 532-608 ms for 4 GiB.
+
+## What remains: a collapse can block the event loop
+
+`MADV_COLLAPSE` holds the process's `mmap_lock` for reading. Any `mmap` or `munmap` of the event loop waits
+for it: a large allocation, a new thread, or the rings of a new local client. In a loop that mapped and
+unmapped 1 MiB on a machine with a load average of 100, the longest call took 16 and 99 ms while another thread
+collapsed new chunks, and 0.1 and 0.2 ms while it slept (two runs).
+
+With 800 daemons on the same machine, restarted daemons of another cluster did nothing for about 6 s. We
+suspect the same lock, held while each collapse waits its turn in the machine-wide `lru_add_drain_all()`; no
+stack was captured. The next step is to collapse from a process with its own address space.
