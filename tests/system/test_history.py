@@ -13,6 +13,9 @@ from harness.workload import Workload
 @pytest.mark.timeout(0)  # The duration is an option, and every wait has its own timeout.
 def test_history_under_faults_violates_no_promise(start_cluster, is_full_size, request):
     cluster = start_cluster(5, "1GiB", uses_namespaces=True)
+    for host in list(cluster.hosts.values())[:2]:  # The default holds every page of the workload.
+        with host.config_path.open("a") as file:
+            file.write('read_cache_size = "128KiB"\n')
     history = History(cluster.make_path("history"))
     workload = Workload(cluster.hosts, history, client_rate=12000 if is_full_size else 100)
     injector = FaultInjector(cluster, history)
