@@ -94,12 +94,13 @@ int get_access_mask(int open_flags) {
 }
 
 // Without an entry cache a confirmed FUSE_LOOKUP has resolved the name, and root may read and write
-// whatever the mode is. So no change on the volume can affect the answer.
+// whatever the mode is. So no change on the volume can affect the answer. A reader also needs
+// the current size, since an open through /proc/PID/fd has no lookup.
 bool is_open_unconditional(const FuseRequest& request, InodeId inode_id, int open_flags) {
   FileSystem& file_system = request.get_file_system();
-  return request.get_mount().cache == KernelCache::kNothing && request.get_caller().uid == 0 &&
-         get_access_mask(open_flags) != X_OK && file_system.get_known_version(inode_id) != 0 &&
-         file_system.check_failure();
+  return file_system.is_writer() && request.get_mount().cache == KernelCache::kNothing &&
+         request.get_caller().uid == 0 && get_access_mask(open_flags) != X_OK &&
+         file_system.get_known_version(inode_id) != 0 && file_system.check_failure();
 }
 
 // Also opens directories. The inode counts as open from now, so that an unlink during the round
