@@ -25,7 +25,7 @@ from harness.processes import kill_processes, pause_processes
 
 LONG_PAUSE_SECONDS = 12
 STALL_NANOSECONDS = 1_000_000_000
-WRITABLE_MOUNT_OPTIONS = [[], [], ["--entry-cache"], ["--write-back"], ["--write-back"]]
+WRITABLE_MOUNT_OPTIONS = ["", "", "--entry-cache", "--write-back", "--write-back"]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -111,7 +111,7 @@ class Workload:
         if is_writer and interface == "api" and random.random() < 0.5:
             recorder_options.append("--skip-deadline-check")
         if is_writer and interface == "mount":
-            front_end_options += random.choice(WRITABLE_MOUNT_OPTIONS)
+            front_end_options += random.choice(WRITABLE_MOUNT_OPTIONS).split()
         host_name = random.choice(list(self._hosts))
         return ClientSpecification(
             volume_name, interface, is_writer, recorder_options, front_end_options, host_name
