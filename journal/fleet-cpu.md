@@ -43,7 +43,7 @@ The budget of 128 µs is reached only when queues form batches, and those queues
 |---|---|---|---|
 | The standby follower: p99 at 100,000 writes/s | 48.5 ms | 29.5 ms | Yes |
 | Busy nodes out of phase: the same | 40.9 ms | 29.5 ms | Yes |
-| No polling (`max_spin = 0`): p50 at 250,000, before the probe fix below | 1,132 ms | 451 ms | Polling now stops on a shared core |
+| No polling (`max_spin = 0`): p50 at 250,000, before the probe fix below. The run with polling also paid for first touches of memory | 1,132 ms | 451 ms | Polling now stops on a shared core |
 | `SCHED_BATCH` for the nodes: completed of 250,000, with a busy host | 144,200 | 157,200 | No; within the noise |
 | Each cell on one core, against a quarter of the cells on seven: p50 and p99 at 250,000 | 53, 153 ms | 22, 109 ms | No; it starves the root leader |
 
