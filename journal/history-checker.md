@@ -97,5 +97,5 @@ The same review looked for rules and paths that passing runs did not exercise.
   served before its late renewal reached the log. Its data was current.
 - By trying 24 system calls on each kind of mount, without a majority and after a lapse: none returned stale
   data. On a healthy reader the kernel answers two things alone: `..` from a directory that the writer has
-  moved, and the size that `sendfile` uses after an `open` of `/proc/self/fd/N`. FUSE sends no request that
-  could correct either, so they are documented.
+  moved, and the size that `sendfile` uses after an `open` of `/proc/self/fd/N`. The second is [fixed](kernel-caches.md). FUSE sends no
+  request that could correct the first, so it is documented.

@@ -117,6 +117,24 @@ are the median and range of five alternating runs with all processes on one core
 On one core a FUSE request costs 10 µs and a round trip 65-85 µs, and the `ramvol` binary's own code was 3%
 of a profile of `tar`. So the default mount is bound by the requests and round trips that its promise requires.
 
+## The size that `sendfile` uses
+
+On a reader, `sendfile` could silently copy less than was acknowledged before the `open`, for two reasons.
+An `open` of `/proc/PID/fd/N` or `/dev/stdin` has no `LOOKUP`. And the kernel discards the attributes of a
+reply if anything has updated or invalidated the inode since the request. The first was found by trying system
+calls, and at first only documented. A test for its fix, with four threads that copy a growing file, showed the
+second in five runs of five, with ordinary opens.
+
+| Attempt | Result |
+|---|---|
+| An empty `FUSE_NOTIFY_STORE` at the end of the file, which needs no read and no page lock | No effect |
+| Store the last byte, if the file has changed since the last attributes that we sent | Still short, since those may have been discarded. It also exposed the zeros at the end of a cached page |
+| **Drop the pages, store the last byte and drop them again, once for each version.** Before an `OPEN`, and before attributes if the file has cached pages | The test passes 20 of 20 runs |
+| The same, but before attributes only if the file has grown | Needed, because the update makes the kernel discard a smaller size, which `lseek` then missed |
+
+A reader therefore confirms every `OPEN`, which gives up the gain in the table above. A file that has not
+changed since its first lookup needs no update. The writer's kernel always knows the size.
+
 ## The 10 s bound
 
 When the `LOOKUP` of a cached name fails, the kernel sends another. Two timeouts of 8 s would exceed the

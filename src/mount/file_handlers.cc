@@ -109,13 +109,17 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   const FuseRequest request(handle);
   const int flags = file_info->flags;
   request.get_mount().kernel_inodes.add_open_file(inode_id);
-  const auto reply = [request, inode_id, flags](const FileResult<FileStatus>& status) {
-    if (status) {
+  const auto finish_open = [request, inode_id, flags](int error) {
+    if (error == 0) {
       request.reply_open_file(inode_id, flags);
     } else {
       request.get_mount().kernel_inodes.remove_open_file(inode_id);
-      request.reply_error(status.error());
+      request.reply_error(error);
     }
+  };
+  const auto reply = [request, finish_open](const FileResult<FileStatus>& status) {
+    status ? request.get_mount().size_updater.update_size(*status, finish_open)
+           : finish_open(status.error());
   };
   if ((flags & O_TRUNC) != 0) {
     request.get_file_system().change_attributes(

@@ -9,6 +9,7 @@
 #include "fs/file_system.h"
 #include "mount/fuse_session.h"
 #include "mount/kernel_inodes.h"
+#include "mount/size_updater.h"
 
 namespace ramvol {
 
@@ -46,6 +47,7 @@ struct MountState {
   std::shared_ptr<VolumeIo> volume;
   KernelInodes kernel_inodes;
   std::unique_ptr<FuseSession> session;
+  SizeUpdater size_updater{*this};
   std::unique_ptr<FileSystem> file_system;  // Destroyed first: its callbacks reply to the session.
 };
 
@@ -90,6 +92,9 @@ class FuseRequest {
  private:
   // Returns the timeout of whatever the kernel may cache, in seconds.
   [[nodiscard]] double get_cache_timeout() const;
+  // Calls `send`, after an update of the size if a file with cached pages has grown.
+  template <typename Send>
+  void send_attributes(const FileStatus& status, Send send) const;
   [[nodiscard]] fuse_entry_param make_entry(const FileStatus& status) const;
   [[nodiscard]] fuse_file_info open_file(InodeId inode_id, int open_flags) const;
 

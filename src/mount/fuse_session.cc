@@ -95,6 +95,12 @@ void FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
   fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/-1, /*len=*/0);
 }
 
+void FuseSession::store_byte(fuse_ino_t inode_id, std::uint64_t offset, std::byte value) {
+  fuse_bufvec data{.count = 1, .buf = {{.size = 1, .mem = &value}}};
+  fuse_lowlevel_notify_store(session_, inode_id, static_cast<off_t>(offset), &data,
+                             FUSE_BUF_NO_SPLICE);
+}
+
 // libfuse 3.14 cannot request two capabilities, so these two hooks add them to its FUSE_INIT reply.
 ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size, void* session) {
   const ssize_t length = read(descriptor, buffer, size);

@@ -45,6 +45,10 @@ class FuseSession {
   // Makes the kernel ask for the attributes of `inode_id` again. Does not wait.
   void invalidate_attributes(fuse_ino_t inode_id);
 
+  // Puts one byte into the kernel's cache, which extends the file up to it. Waits like
+  // invalidate_pages().
+  void store_byte(fuse_ino_t inode_id, std::uint64_t offset, std::byte value);
+
   // Readable while a request is queued, or after an unmount.
   [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }
   [[nodiscard]] ReplyRouter& get_reply_router() { return *reply_router_; }

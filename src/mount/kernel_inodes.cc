@@ -5,28 +5,45 @@
 namespace ramvol {
 
 void KernelInodes::remove_references(InodeId inode_id, std::uint64_t count) {
-  Counts& counts = counts_[inode_id];
-  counts.reference_count -= std::min(count, counts.reference_count);
-  erase_if_unused(inode_id, counts);
+  State& state = states_[inode_id];
+  state.reference_count -= std::min(count, state.reference_count);
+  erase_if_unused(inode_id, state);
 }
 
 void KernelInodes::remove_open_file(InodeId inode_id) {
-  Counts& counts = counts_[inode_id];
-  if (--counts.open_count == 0) {
+  State& state = states_[inode_id];
+  if (--state.open_count == 0) {
     cached_versions.erase(inode_id);  // The next open drops the pages.
   }
-  erase_if_unused(inode_id, counts);
+  erase_if_unused(inode_id, state);
 }
 
-void KernelInodes::erase_if_unused(InodeId inode_id, const Counts& counts) {
-  if (counts.reference_count == 0 && counts.open_count == 0) {
-    counts_.erase(inode_id);
+void KernelInodes::erase_if_unused(InodeId inode_id, const State& state) {
+  if (state.reference_count == 0 && state.open_count == 0) {
+    states_.erase(inode_id);
   }
+}
+
+void KernelInodes::set_size_version(InodeId inode_id, std::uint64_t version) {
+  if (const auto iterator = states_.find(inode_id); iterator != states_.end()) {
+    iterator->second.size_version = version;
+  }
+}
+
+void KernelInodes::set_size(InodeId inode_id, std::uint64_t size) {
+  if (const auto iterator = states_.find(inode_id); iterator != states_.end()) {
+    iterator->second.size = size;
+  }
+}
+
+KernelInodes::State KernelInodes::get_state(InodeId inode_id) const {
+  const auto iterator = states_.find(inode_id);
+  return iterator == states_.end() ? State{} : iterator->second;
 }
 
 InodeUse KernelInodes::get_use(InodeId inode_id) const {
-  const auto iterator = counts_.find(inode_id);
-  if (iterator == counts_.end()) {
+  const auto iterator = states_.find(inode_id);
+  if (iterator == states_.end()) {
     return InodeUse::kUnused;
   }
   return iterator->second.open_count > 0 ? InodeUse::kOpen : InodeUse::kReferenced;
@@ -34,7 +51,7 @@ InodeUse KernelInodes::get_use(InodeId inode_id) const {
 
 std::vector<InodeId> KernelInodes::list_inode_ids() const {
   std::vector<InodeId> inode_ids = {kRootInodeId};
-  for (const auto& [inode_id, counts] : counts_) {
+  for (const auto& [inode_id, state] : states_) {
     inode_ids.push_back(inode_id);
   }
   return inode_ids;

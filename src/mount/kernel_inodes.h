@@ -12,12 +12,25 @@ namespace ramvol {
 
 class KernelInodes {
  public:
-  // Every reply that carries an entry adds a reference, until FUSE_FORGET removes it.
-  void add_reference(InodeId inode_id) { ++counts_[inode_id].reference_count; }
+  // Every reply that carries an entry adds a reference, until FUSE_FORGET removes it. The
+  // first gives the kernel the size at `version`.
+  void add_reference(InodeId inode_id, std::uint64_t version = 0) {
+    ++states_.try_emplace(inode_id, State{.size_version = version}).first->second.reference_count;
+  }
   void remove_references(InodeId inode_id, std::uint64_t count);
 
-  void add_open_file(InodeId inode_id) { ++counts_[inode_id].open_count; }
+  void add_open_file(InodeId inode_id) { ++states_[inode_id].open_count; }
   void remove_open_file(InodeId inode_id);
+
+  // The latest version whose size the kernel is certain to have got, or 0.
+  void set_size_version(InodeId inode_id, std::uint64_t version);
+  [[nodiscard]] std::uint64_t get_size_version(InodeId inode_id) const {
+    return get_state(inode_id).size_version;
+  }
+
+  // The size that the kernel got last, or 0.
+  void set_size(InodeId inode_id, std::uint64_t size);
+  [[nodiscard]] std::uint64_t get_size(InodeId inode_id) const { return get_state(inode_id).size; }
 
   [[nodiscard]] InodeUse get_use(InodeId inode_id) const;
 
@@ -29,14 +42,18 @@ class KernelInodes {
   absl::flat_hash_map<InodeId, std::uint64_t> cached_versions;
 
  private:
-  struct Counts {
+  struct State {
     std::uint64_t reference_count = 0;
     std::uint64_t open_count = 0;
+    std::uint64_t size_version = 0;
+    std::uint64_t size = 0;
   };
 
-  void erase_if_unused(InodeId inode_id, const Counts& counts);
+  // Returns zeros for an inode that the kernel does not hold.
+  [[nodiscard]] State get_state(InodeId inode_id) const;
+  void erase_if_unused(InodeId inode_id, const State& state);
 
-  absl::flat_hash_map<InodeId, Counts> counts_;
+  absl::flat_hash_map<InodeId, State> states_;
 };
 
 }  // namespace ramvol

@@ -96,6 +96,7 @@ void Mount::handle_request() {
 Time Mount::poll() {
   report_errors();
   return std::min({state_.file_system->poll(), poll_cached_files(),
+                   state_.size_updater.poll(loop_.get_time()),
                    state_.session->get_reply_router().poll(loop_.get_time())});
 }
 
@@ -149,7 +150,8 @@ void Mount::invalidate_changed_files() {
 
 Result<void> Mount::unmount_directory() {
   is_serving_ = false;
-  while (!state_.session->get_reply_router().stop_workers() || !invalidator_->is_idle()) {
+  while (!state_.session->get_reply_router().stop_workers() || !invalidator_->is_idle() ||
+         !state_.size_updater.stop_updates()) {
     loop_.run_once(1ms);
   }
   invalidator_.reset();

@@ -38,6 +38,62 @@ def test_reader_sees_each_change_at_once(writer, reader):
         assert (reader.path / f"moved-{index}/file").read_bytes() == b"ot"
 
 
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_PATH], ids=["readable", "path"])
+def test_open_without_lookup_sees_the_current_size(writer, reader, tmp_path, flags):
+    (writer.path / "file").write_bytes(b"old")
+    descriptor = os.open(reader.path / "file", flags)
+    try:
+        for content in (b"same page", b"longer" * 5000, b"shorter", b"", b"x" * 4097):
+            (writer.path / "file").write_bytes(content)
+            # Python's open() would call fstat, which refreshes the size.
+            reopened = os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY)
+            with open(tmp_path / "copy", "wb") as copy:
+                while os.sendfile(copy.fileno(), reopened, None, MIB):
+                    pass
+            os.close(reopened)
+            assert (tmp_path / "copy").read_bytes() == content
+    finally:
+        os.close(descriptor)
+
+
+def test_seek_finds_the_end_of_a_file_with_cached_pages(writer, reader):
+    (writer.path / "file").write_bytes(b"x" * 5000)
+    with open(reader.path / "file", "rb", buffering=0) as file, open(os.devnull, "wb") as sink:
+        for size in (9000, 100, 200, 50, 0, 70):
+            os.sendfile(sink.fileno(), file.fileno(), 0, MIB)
+            os.truncate(writer.path / "file", size)
+            assert os.lseek(file.fileno(), 0, os.SEEK_END) == size
+
+
+def test_sendfile_copies_a_growing_file_up_to_its_size_before_the_open(writer, reader, tmp_path):
+    content = random.randbytes(300_000)
+    acknowledged_size = 0
+
+    def copy_repeatedly(index):
+        descriptor = os.open(reader.path / "file", os.O_PATH)
+        paths = [reader.path / "file", f"/proc/self/fd/{descriptor}"]
+        minimum_size = 0
+        while minimum_size < len(content):
+            minimum_size = acknowledged_size
+            source = os.open(paths[index % 2], os.O_RDONLY)
+            with open(tmp_path / f"copy-{index}", "w+b") as copy:
+                while os.sendfile(copy.fileno(), source, None, MIB):
+                    pass
+                copied = os.pread(copy.fileno(), MIB, 0)
+            os.close(source)
+            assert len(copied) >= minimum_size
+            assert content.startswith(copied)
+        os.close(descriptor)
+
+    with open(writer.path / "file", "wb", buffering=0) as output, ThreadPoolExecutor() as pool:
+        copies = [pool.submit(copy_repeatedly, index) for index in range(4)]
+        for end in range(100, len(content) + 1, 100):
+            output.write(content[acknowledged_size:end])
+            acknowledged_size = end
+    for copy in copies:
+        copy.result()
+
+
 def test_reader_cannot_change_anything(writer, reader):
     (writer.path / "file").touch()
     for change in (lambda path: open(path, "w"), os.unlink, lambda path: os.chmod(path, 0)):
