@@ -129,11 +129,12 @@ second in five runs of five, with ordinary opens.
 |---|---|
 | An empty `FUSE_NOTIFY_STORE` at the end of the file, which needs no read and no page lock | No effect |
 | Store the last byte, if the file has changed since the last attributes that we sent | Still short, since those may have been discarded. It also exposed the zeros at the end of a cached page |
-| **Drop the pages, store the last byte and drop them again, once for each version.** Before an `OPEN`, and before attributes if the file has cached pages | The test passes 20 of 20 runs |
+| Drop the pages, store the last byte and drop them again, once for each version. Before an `OPEN`, and before attributes if the file has cached pages | The test passes 20 of 20 runs |
 | The same, but before attributes only if the file has grown | Needed, because the update makes the kernel discard a smaller size, which `lseek` then missed |
+| **The same, but only if the file is longer than a lower bound of the kernel's size** | Needed, because the stored byte could land in a page that another thread had just read at a newer version. For a page that was being overwritten, 180 of 13,178 copies mixed two versions. That remains possible only if a file grows and its last byte is overwritten at once |
 
 A reader therefore confirms every `OPEN`, which gives up the gain in the table above. A file that has not
-changed since its first lookup needs no update. The writer's kernel always knows the size.
+grown since its first lookup needs no update. The writer's kernel always knows the size.
 
 ## The 10 s bound
 

@@ -149,16 +149,22 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
   const bool fills_page_cache = file_info->lock_owner == 0;  // Only a direct read has an owner.
   request.get_file_system().read_file(
       inode_id, offset, length,
-      request.make_callback([inode_id, fills_page_cache](FuseRequest request, Bytes data) {
-        MountState& mount = request.get_mount();
-        if (fills_page_cache && !mount.file_system->is_writer() &&
-            !mount.file_system->is_sealed()) {
-          mount.kernel_inodes.cached_versions.try_emplace(
-              inode_id, mount.file_system->get_known_version(inode_id));
-        }
-        fuse_reply_buf(request.get_handle(), reinterpret_cast<const char*>(data.data()),
-                       data.size());
-      }));
+      request.make_callback(
+          [inode_id, offset, length, fills_page_cache](FuseRequest request, Bytes data) {
+            MountState& mount = request.get_mount();
+            if (fills_page_cache && !mount.file_system->is_writer() &&
+                !mount.file_system->is_sealed()) {
+              mount.kernel_inodes.cached_versions.try_emplace(
+                  inode_id, mount.file_system->get_known_version(inode_id));
+            }
+            if (fills_page_cache && data.size() < length) {  // The kernel takes that for the end.
+              KernelInodes& inodes = mount.kernel_inodes;
+              inodes.set_min_size(inode_id,
+                                  std::min(inodes.get_min_size(inode_id), offset + data.size()));
+            }
+            fuse_reply_buf(request.get_handle(), reinterpret_cast<const char*>(data.data()),
+                           data.size());
+          }));
 }
 
 void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std::size_t length,

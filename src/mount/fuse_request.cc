@@ -106,9 +106,8 @@ fuse_entry_param FuseRequest::make_entry(const FileStatus& status) const {
 }
 
 void FuseRequest::reply_entry(const FileStatus& status) const {
-  const std::uint64_t version = get_file_system().get_known_version(status.inode_id);
-  send_attributes(status, [*this, status, version] {
-    get_mount().kernel_inodes.add_reference(status.inode_id, version);
+  send_attributes(status, [*this, status] {
+    get_mount().kernel_inodes.add_reference(status.inode_id, status.size);
     const fuse_entry_param entry = make_entry(status);
     fuse_reply_entry(request_, &entry);
   });

@@ -24,15 +24,16 @@ void KernelInodes::erase_if_unused(InodeId inode_id, const State& state) {
   }
 }
 
-void KernelInodes::set_size_version(InodeId inode_id, std::uint64_t version) {
+void KernelInodes::set_min_size(InodeId inode_id, std::uint64_t size) {
   if (const auto iterator = states_.find(inode_id); iterator != states_.end()) {
-    iterator->second.size_version = version;
+    iterator->second.min_size = size;
   }
 }
 
 void KernelInodes::set_size(InodeId inode_id, std::uint64_t size) {
   if (const auto iterator = states_.find(inode_id); iterator != states_.end()) {
     iterator->second.size = size;
+    iterator->second.min_size = std::min(iterator->second.min_size, size);
   }
 }
 

@@ -13,22 +13,22 @@ namespace ramvol {
 class KernelInodes {
  public:
   // Every reply that carries an entry adds a reference, until FUSE_FORGET removes it. The
-  // first gives the kernel the size at `version`.
-  void add_reference(InodeId inode_id, std::uint64_t version = 0) {
-    ++states_.try_emplace(inode_id, State{.size_version = version}).first->second.reference_count;
+  // first gives the kernel `size`.
+  void add_reference(InodeId inode_id, std::uint64_t size = 0) {
+    ++states_.try_emplace(inode_id, State{.min_size = size}).first->second.reference_count;
   }
   void remove_references(InodeId inode_id, std::uint64_t count);
 
   void add_open_file(InodeId inode_id) { ++states_[inode_id].open_count; }
   void remove_open_file(InodeId inode_id);
 
-  // The latest version whose size the kernel is certain to have got, or 0.
-  void set_size_version(InodeId inode_id, std::uint64_t version);
-  [[nodiscard]] std::uint64_t get_size_version(InodeId inode_id) const {
-    return get_state(inode_id).size_version;
+  // A lower bound of the kernel's size, whichever replies it has discarded.
+  void set_min_size(InodeId inode_id, std::uint64_t size);
+  [[nodiscard]] std::uint64_t get_min_size(InodeId inode_id) const {
+    return get_state(inode_id).min_size;
   }
 
-  // The size that the kernel got last, or 0.
+  // The size that the kernel got last, or 0. Setting it can lower that bound.
   void set_size(InodeId inode_id, std::uint64_t size);
   [[nodiscard]] std::uint64_t get_size(InodeId inode_id) const { return get_state(inode_id).size; }
 
@@ -45,7 +45,7 @@ class KernelInodes {
   struct State {
     std::uint64_t reference_count = 0;
     std::uint64_t open_count = 0;
-    std::uint64_t size_version = 0;
+    std::uint64_t min_size = 0;
     std::uint64_t size = 0;
   };
 

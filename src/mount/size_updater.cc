@@ -15,13 +15,12 @@ constexpr Duration kUpdatePollInterval = 100us;
 }  // namespace
 
 void SizeUpdater::update_size(const FileStatus& status, Reply reply) {
-  const std::uint64_t version = mount_.file_system->get_known_version(status.inode_id);
-  if (S_ISREG(status.mode) && status.size > 0 && !mount_.file_system->is_writer() &&
-      version != mount_.kernel_inodes.get_size_version(status.inode_id)) {
+  if (S_ISREG(status.mode) && !mount_.file_system->is_writer() &&
+      status.size > mount_.kernel_inodes.get_min_size(status.inode_id)) {
     mount_.file_system->read_file(
         status.inode_id, status.size - 1, 1,
-        [this, status, version, reply = std::move(reply)](const FileResult<Bytes>& data) {
-          handle_last_byte(status, version, data, reply);
+        [this, status, reply = std::move(reply)](const FileResult<Bytes>& data) {
+          handle_last_byte(status, data, reply);
         });
   } else if (std::ranges::count(waiting_replies_, status.inode_id, &WaitingReply::inode_id) > 0) {
     waiting_replies_.push_back({status.inode_id, std::move(reply)});
@@ -30,8 +29,8 @@ void SizeUpdater::update_size(const FileStatus& status, Reply reply) {
   }
 }
 
-void SizeUpdater::handle_last_byte(const FileStatus& status, std::uint64_t version,
-                                   const FileResult<Bytes>& data, const Reply& reply) {
+void SizeUpdater::handle_last_byte(const FileStatus& status, const FileResult<Bytes>& data,
+                                   const Reply& reply) {
   if (!data || is_stopping_) {
     reply(data ? ENOTCONN : data.error());
   } else if (data->empty()) {  // The file has shrunk.
@@ -40,7 +39,7 @@ void SizeUpdater::handle_last_byte(const FileStatus& status, std::uint64_t versi
           new_status ? update_size(*new_status, reply) : reply(new_status.error());
         });
   } else {
-    mount_.kernel_inodes.set_size_version(status.inode_id, version);
+    mount_.kernel_inodes.set_min_size(status.inode_id, status.size);
     const auto update = [&session = *mount_.session, status, last_byte = data->front()] {
       session.invalidate_pages(status.inode_id);
       session.store_byte(status.inode_id, status.size - 1, last_byte);

@@ -2,8 +2,9 @@
 //
 // sendfile, splice and mappings use both without a request. The attributes in a reply do not
 // suffice: the kernel discards them after a concurrent update, an open may have no lookup, and a
-// larger size exposes the zeros at the end of a cached page. So after a change the mount drops the
-// pages and then stores the last byte, which raises the size. See journal/kernel-caches.md.
+// larger size exposes the zeros at the end of a cached page. So after a file has grown, the mount
+// drops the pages and then stores the last byte, which raises the size. See
+// journal/kernel-caches.md.
 #pragma once
 
 #include <deque>
@@ -38,8 +39,8 @@ class SizeUpdater {
     std::future<void> update;  // Has its own thread, since it can wait for a read. May be empty.
   };
 
-  void handle_last_byte(const FileStatus& status, std::uint64_t version,
-                        const FileResult<Bytes>& data, const Reply& reply);
+  void handle_last_byte(const FileStatus& status, const FileResult<Bytes>& data,
+                        const Reply& reply);
 
   MountState& mount_;
   std::deque<WaitingReply> waiting_replies_;  // No reply overtakes an update of its file.

@@ -94,6 +94,24 @@ def test_sendfile_copies_a_growing_file_up_to_its_size_before_the_open(writer, r
         copy.result()
 
 
+def test_sendfile_copies_one_version_of_an_overwritten_page(writer, reader, tmp_path):
+    def copy_repeatedly(index):
+        with open(tmp_path / f"copy-{index}", "w+b", buffering=0) as copy:
+            for _ in range(500):
+                with open(reader.path / "file", "rb", buffering=0) as source:
+                    copy.seek(0)
+                    assert os.sendfile(copy.fileno(), source.fileno(), None, MIB) == 4096
+                assert len(set(os.pread(copy.fileno(), 4096, 0))) == 1
+
+    with open(writer.path / "file", "wb", buffering=0) as output, ThreadPoolExecutor() as pool:
+        output.write(bytes(4096))
+        copies = [pool.submit(copy_repeatedly, index) for index in range(4)]
+        while not all(copy.done() for copy in copies):
+            os.pwrite(output.fileno(), random.randbytes(1) * 4096, 0)
+    for copy in copies:
+        copy.result()
+
+
 def test_reader_cannot_change_anything(writer, reader):
     (writer.path / "file").touch()
     for change in (lambda path: open(path, "w"), os.unlink, lambda path: os.chmod(path, 0)):
