@@ -72,6 +72,9 @@ A reviewer (a model) who wrote neither the product nor these changes judged each
 | `b29089c`: only write-back mounts may read without a quorum | Yes, too lenient | Stricter, but the exemption had no end. It now ends 10 s into the outage |
 | `e44634f`: the simulator delivers delayed frames when its faults end | Yes: the delay was a fault that continued into the period that requires progress | Yes: the same frames arrive, and the same bounds hold |
 | `dfa17f6`: the simulator gives a writer 20 s if node clocks stopped and TCP backs off | Yes: the 10 s assume running clocks, and no replica can tell that such a renewal is old | In all other seeds. In those, 20 s is more than the retransmission needs, so they no longer test the takeover bound |
+| `2bfc64f`: a fixture retries a random placement | Yes: it could delete a volume that its test needs | Yes: no assertion changed |
+| `b4acd54`: the standby's scenario reads twice | Yes: a witness now sends the first read to the leader | Yes: twice the reads must end within the same 10 ms |
+| `f107c57`: two scenarios fix the server and the witness | Yes: with another choice they passed without reaching their rule | Stricter: the same assertions, on the intended path |
 
 The same review looked for rules and paths that passing runs did not exercise.
 
@@ -99,3 +102,5 @@ The same review looked for rules and paths that passing runs did not exercise.
   data. On a healthy reader the kernel answers two things alone: `..` from a directory that the writer has
   moved, and the size that `sendfile` uses after an `open` of `/proc/self/fd/N`. The second is [fixed](kernel-caches.md). FUSE sends no
   request that could correct the first, so it is documented.
+- By reading that fix: it stored one byte into the page cache, so that `sendfile` of a page that was being
+  overwritten could mix two versions. Testing it showed two more [limits](kernel-caches.md) of the kernel's size.

@@ -136,6 +136,11 @@ second in five runs of five, with ordinary opens.
 A reader therefore confirms every `OPEN`, which gives up the gain in the table above. A file that has not
 grown since its first lookup needs no update. The writer's kernel always knows the size.
 
+Two uses of the kernel's size remain, and are documented. `io_submit` returned 0 at the old end of a file that
+had grown since the `open`, without sending a request. And while three threads called `stat` on a changing file,
+208 of 2,184 calls of `lseek(SEEK_END)` returned an earlier size, because the kernel had discarded the reply.
+`fstat` and `pread` use the reply itself, and were right in all 3,986 calls.
+
 ## The 10 s bound
 
 When the `LOOKUP` of a cached name fails, the kernel sends another. Two timeouts of 8 s would exceed the
