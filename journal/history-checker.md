@@ -34,7 +34,7 @@ One 32-core machine that also ran other work, with a load average of 20 to 80.
 | Commit | Duration | Operations | Faults | Result |
 |---|---|---|---|---|
 | `61a2786` | 1 h | 56,419,828 | 2,948 | No violation. 10,177 writes were sent after a lapse. The longest operation took 2.9 s, or 8.1 s without a quorum |
-| `947e946` | 30 min | 1,359,252 | 1,736 | Two violations, both below |
+| A work-in-progress commit before `1cbeca5`, not kept | 30 min | 1,359,252 | 1,736 | Two violations, both below |
 | `1cbeca5` | 8 min | 6,405,382 | 474 | No violation |
 | `ee20c66` | 1 h | 35,862,075 | 3,475 | 120 `refused_write_visible`, all for one `pwrite` and `fsync`: a false alarm, below. 53 takeovers, the longest 9.6 s |
 | `14bbafc` | 7 min | 2,230,664 | 382 | 4 `operation_timeout` on an export: a bug, below |

@@ -39,12 +39,12 @@ range.
 
 All figures are from 16 CPUs of an idle EPYC (family 25) VM, unless they say otherwise. Environment
 variables switched each change in one build, and the variants ran in turn for 1 s each. All three runs are
-listed. There were three sessions, A, B and C, on different VMs, so compare only within one. Placement
+listed. There were three series of runs, A, B and C, on different VMs, so compare only within one. Placement
 changes with every run, and differences below 10% are within the noise.
 
 ### Profile
 
-Saturated, in session A, with payloads already stored as they arrive. CPU time of all processes, in µs per write:
+Saturated, in series A, with payloads already stored as they arrive. CPU time of all processes, in µs per write:
 
 | Work | 1 MiB | 4 KiB |
 |---|---|---|
@@ -95,7 +95,7 @@ benchmark, not the product.
 - **Storing while it arrives** (`PayloadStager`, `StagedPayload`) verifies and stores each chunk of up to
   256 KiB while it is in the cache. It works alike for a socket, TLS and a ring. The bytes are first copied
   into the daemon's buffer, so a client that changes them later changes nothing. The frame stays complete
-  in that buffer, so staged pages may be dropped at any time, and the protocol is unchanged. In session A it
+  in that buffer, so staged pages may be dropped at any time, and the protocol is unchanged. In series A it
   cost CPU at saturation (5,685 / 4,298 / 4,558 µs per MiB against 4,496 / 3,653 / 3,831), while it still
   prefetched each target page and the leader used ordinary stores. In B it did not (2,902 / 2,880 / 3,313
   against 3,120 / 3,014 / 3,247).
@@ -151,7 +151,7 @@ These changed only a constant or one line, and have no commit:
 
 ### Result
 
-Two runs of `bench/compare.py --rows S4,S5,S6 --seconds 1` in session C; the mean of both.
+Two runs of `bench/compare.py --rows S4,S5,S6 --seconds 1` in series C; the mean of both.
 
 | Row | Work | ramvol | Valkey | Ratio | Target |
 |---|---|---|---|---|---|
@@ -162,7 +162,7 @@ Two runs of `bench/compare.py --rows S4,S5,S6 --seconds 1` in session C; the mea
 | S6 | 4 KiB, mix, CPU µs | 20.8, 683 | 31.3, 816 | 1.50, 1.19 | 2 |
 
 Every one still misses. At depth 1, ramvol now equals the probe (737 µs), which makes both copies first. In
-the same session the first working commit took 918 / 954 / 1,024 µs at depth 1 against 627 / 684 / 745, and
+the same series the first working commit took 918 / 954 / 1,024 µs at depth 1 against 627 / 684 / 745, and
 598 / 610 / 651 µs of CPU per write of the mix against 635 / 551 / 591 (on 512 MiB; the suite uses 1 GiB).
 
 **Next.** The leader could send once and let the first follower relay, which halves its sends under TLS too.
