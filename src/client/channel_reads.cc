@@ -1,5 +1,5 @@
 // How a Channel sends a read for the first time: in a batch, to any voter, and with a witness.
-// Whatever goes wrong on that path, the read is sent again to the target, which confirms it itself.
+// After any failure on that path, the read is sent again to the target, which confirms it itself.
 #include <algorithm>
 
 #include "base/coverage.h"

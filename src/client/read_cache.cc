@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::uint64_t kVolumeStride = 0x9e3779b1;  // Separates the first pages of the volumes.
 // Only one in this many pages may evict another. A popular page soon succeeds, while uniform reads
-// of a large volume copy little in vain.
+// of a large volume store few pages that are never read again.
 constexpr std::uint64_t kEvictionInterval = 16;
 constexpr std::size_t kMaxPrefetchedPages = 8;  // Of one read.
 constexpr std::size_t kCacheLineBytes = 64;

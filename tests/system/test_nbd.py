@@ -186,7 +186,7 @@ def test_negotiation_lists_and_describes_the_export(cluster):
 def test_malformed_input_closes_only_its_connection(cluster):
     cluster.create_volume("v", kind="block", size=MIB)
     with export_volume(cluster, "v") as export:
-        bystander = export.connect_nbd()
+        other_connection = export.connect_nbd()
         for is_negotiated, message, cause in [
             (False, struct.pack(">I", 4), "flags=0x4"),
             (False, struct.pack(">I8sII", 3, b"GET / HT", 7, 0), "magic=0x474554202f204854"),
@@ -200,7 +200,7 @@ def test_malformed_input_closes_only_its_connection(cluster):
                 connection.shutdown(socket.SHUT_WR)
                 assert connection.recv(1) == b""
             assert cause in export.log_path.read_text()
-        assert bystander.pread(MIB, 0) == bytes(MIB)
+        assert other_connection.pread(MIB, 0) == bytes(MIB)
 
 
 def test_pipelined_requests_complete_before_a_disconnect(cluster):
@@ -208,7 +208,7 @@ def test_pipelined_requests_complete_before_a_disconnect(cluster):
     cluster.create_volume("v", kind="block", size=64 * MIB)
     data = os.urandom(100 * request_count)
     with export_volume(cluster, "v") as export, ThreadPoolExecutor(1) as executor:
-        # A client that never takes its replies delays nobody else, and may vanish at any time.
+        # A client that never reads its replies delays no other, and may disconnect at any time.
         with connect_socket(export) as stalled_connection, connect_socket(export) as connection:
             select_export(stalled_connection)
             stalled_connection.sendall(encode_request(READ, 0, length=32 * MIB) * 100)

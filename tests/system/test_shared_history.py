@@ -29,7 +29,7 @@ def test_merged_history_orders_the_clients_of_two_machines(cluster):
         arguments = (*MODULE_OPTIONS, command, *options, "--output", output_directory)
         return cluster.spawn(*arguments, program=Path(sys.executable), cwd=WORKING_DIRECTORY)
 
-    def check(*options):
+    def run_checker(*options):
         arguments = (*MODULE_OPTIONS, "check", "--output", cluster.make_path("all"), *options)
         return run_command(sys.executable, *arguments, check=False, cwd=WORKING_DIRECTORY)
 
@@ -42,12 +42,12 @@ def test_merged_history_orders_the_clients_of_two_machines(cluster):
 
     faults_path = cluster.make_path("faults.txt")
     faults_path.write_text(f"no_quorum {start_seconds - 60} {start_seconds - 1} *\n")
-    result = check("--faults", faults_path, *directories)
+    result = run_checker("--faults", faults_path, *directories)
     assert result.returncode == 0, result.stderr
     assert json.loads(result.stdout)["counts"]["mount.write.ok"] > 0
 
     faults_path.write_text(f"no_quorum {start_seconds} {time.time()} *\n")
-    assert b"success_without_quorum" in check("--faults", faults_path, *directories).stderr
+    assert b"success_without_quorum" in run_checker("--faults", faults_path, *directories).stderr
 
     shift_reference_times(directories[0] / "clock.txt", 1_000_000_000)
-    assert re.search(b"stale_read|read_before_write", check(*directories).stderr)
+    assert re.search(b"stale_read|read_before_write", run_checker(*directories).stderr)

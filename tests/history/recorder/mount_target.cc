@@ -195,7 +195,7 @@ class MountTarget : public Target {
     return length == std::ssize(content) ? decode_slot(slot, content) : kCorruptTag;
   }
 
-  // Opens the file anew. sendfile reads the pages that a mapping would, but fails without a signal.
+  // Reopens the file. sendfile reads the pages that a mapping would, but fails without a signal.
   [[nodiscard]] std::optional<Timestamp> read_path(std::size_t slot, bool uses_page_cache) const {
     const FileDescriptor file(open(get_path(slot).c_str(), O_RDONLY));
     if (!check_existence(file.get())) {

@@ -68,7 +68,6 @@ class SimulatedClient : public Host {
 
   // SIGKILL, followed by a new process without attachments. Pending operations never complete.
   void restart_client();
-  [[nodiscard]] std::uint64_t get_restart_count() const { return restart_count_; }
 
   // Use these three only inside the client's process: in a task or a callback.
   [[nodiscard]] DataClient& get_data_client() const { return *data_client_; }

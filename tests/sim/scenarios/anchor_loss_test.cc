@@ -144,7 +144,7 @@ class RootAndVolumeLoss : public testing::Test, protected GroupScenario {
   RootAndVolumeLoss()
       : GroupScenario({.node_count = 12, .has_root = true}, {.node_indexes = {11}}) {}
 
-  // Spares the volume's members.
+  // Kills no member of the volume.
   void replace_root_majority() {
     std::size_t replaced_count = 0;
     for (SimulatedNode& node : cluster.get_nodes()) {

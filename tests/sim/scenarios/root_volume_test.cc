@@ -170,7 +170,7 @@ TEST_F(RootTest, AvoidsANodeThatCannotCreateAReplica) {
       << "an unknown replica must never be deleted";
 }
 
-TEST_F(RootTest, ARetriedDeletionSparesALaterVolumeOfTheSameName) {
+TEST_F(RootTest, ARetriedDeletionKeepsALaterVolumeOfTheSameName) {
   ASSERT_OK(create_volume("name"));
   SimulatedClient& client = cluster.add_client();
   filter_control_messages([&](const Host&, const Host& destination, const auto& envelope) {
