@@ -39,19 +39,28 @@ void SizeUpdater::handle_last_byte(const FileStatus& status, const FileResult<By
           new_status ? update_size(*new_status, reply) : reply(new_status.error());
         });
   } else {
-    mount_.kernel_inodes.set_min_size(status.inode_id, status.size);
-    const auto update = [&session = *mount_.session, status, last_byte = data->front()] {
+    start_update(status, data->front(), reply);
+  }
+}
+
+void SizeUpdater::start_update(const FileStatus& status, std::byte last_byte, const Reply& reply) {
+  std::future<void> update;
+  try {
+    update = std::async(std::launch::async, [&session = *mount_.session, status, last_byte] {
       session.invalidate_pages(status.inode_id);
       session.store_byte(status.inode_id, status.size - 1, last_byte);
       session.invalidate_pages(status.inode_id);  // A page may be newer than that byte.
-    };
-    const auto finish_update = [this, status, reply](int error) {
-      mount_.kernel_inodes.set_size(status.inode_id, status.size);
-      reply(error);
-    };
-    waiting_replies_.push_back(
-        {status.inode_id, finish_update, std::async(std::launch::async, update)});
+    });
+  } catch (const std::system_error&) {  // No thread can be started.
+    reply(ENOMEM);
+    return;
   }
+  mount_.kernel_inodes.set_min_size(status.inode_id, status.size);
+  const auto finish_update = [this, status, reply](int error) {
+    mount_.kernel_inodes.set_size(status.inode_id, status.size);
+    reply(error);
+  };
+  waiting_replies_.push_back({status.inode_id, finish_update, std::move(update)});
 }
 
 Time SizeUpdater::poll(Time now) {

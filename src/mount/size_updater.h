@@ -41,6 +41,7 @@ class SizeUpdater {
 
   void handle_last_byte(const FileStatus& status, const FileResult<Bytes>& data,
                         const Reply& reply);
+  void start_update(const FileStatus& status, std::byte last_byte, const Reply& reply);
 
   MountState& mount_;
   std::deque<WaitingReply> waiting_replies_;  // No reply overtakes an update of its file.
