@@ -225,8 +225,10 @@ bool LogStore::is_payload_intact(const LogEntry& entry) const {
 }
 
 void LogStore::visit_references(absl::FunctionRef<void(PageId)> visitor) const {
+  std::uint64_t page_count = 0;
   for (PageId page_id = bounds_->head.page_id; page_id != bounds_->tail.page_id;
        page_id = get_next_page(page_id)) {
+    pages_.verify_metadata(++page_count < pages_.get_segment().get_end_page(), "log page list");
     visitor(page_id);
   }
   visitor(bounds_->tail.page_id);

@@ -51,6 +51,17 @@ TEST(SegmentDeathTest, StopsIfTheUndoLogRestoresAnImpossibleHeader) {
   EXPECT_DEATH(test.recover_segment(), "the undo log is corrupt");
 }
 
+TEST(LogStore, FailsTheReplicaIfItsPagesFormACycle) {
+  TestSegment test;
+  for (int count = 0; count < 200; ++count) {
+    append_write(test.store->log, RaftTerm{1}, "data");
+  }
+  const PageId page_id = test.store->log.get_entry(2).position.page_id;
+  std::memcpy(&test.get_memory()[get_value(page_id) * kPageSize], &page_id, sizeof(page_id));
+
+  EXPECT_THROW(test.store->log.visit_references([](PageId) {}), SimulatedCrash);
+}
+
 TEST(LogStore, RecoversAfterRemovalsAtBothEnds) {
   TestSegment test;
   for (int number = 2; number <= 300; ++number) {
