@@ -52,6 +52,8 @@ group or ended an attachment without need.
 | 13 | A volume that could never resume stayed `unavailable`, and blocked upgrades | A voter and the learner were lost during a move. The survivors held a joint configuration that could never commit, which the root could not see. Replicas now report it, and the volume is `lost`. | 1 of 87,000 seeds | `MajorityLoss.IsReportedWhenItHitsTheNewHalfOfAnUncommittedJointConfiguration` |
 | 14 | One lost member stopped a group for good, during a move | Only the former leader had the joint configuration, so it needed the learner's vote. Only the learner had the lost leader's no-op, so it refused, and as a learner it did not campaign. Now a replica that refuses a shorter log may campaign. | 1 of 87,000 seeds | `Reconfiguration.ElectsALeaderWhenOnlyALearnerHasTheLatestLog` |
 | 15 | A successor waited 11.7 s | Its wait counted from the arrival of a renewal that a partition had [delayed](delayed-renewals.md). | Seed 16232, and a real history | `Fencing.AdmitsASuccessorInTimeAlthough*` |
+| 16 | A volume had no writer for 10.5 s | A grant that TCP had delayed reached its client after the client's own deadline. The client neither used nor released it. | 1 of 100,000 seeds | `Fencing.ReleasesAGrantThatArrivedAfterItsClientsDeadline` |
+| 17 | The check of page accounting never ended | A flipped bit closed the list of a log's pages into a cycle. Recovery and truncation stop at such a link, but this walk had no bound. | 1 of 100,000 seeds | `LogStore.FailsTheReplicaIfItsPagesFormACycle` |
 
 ## `lost` without a root
 

@@ -351,7 +351,15 @@ void Session::release_async(Callback<void> callback) {
   post_delivery();
 }
 
-// An attachment that has already ended is not released: its group may be unreachable.
+// The group may count from a grant or renewal that arrived late, and keep a successor waiting. The
+// session's own channel sends nothing more.
+void Session::send_late_release() {
+  const auto channel = std::make_shared<Channel>(dispatcher_, channel_->get_route());
+  channel->submit_call({.request = create_request(RequestType::kRelease),
+                        .callback = [channel](const Call&, const Result<Reply>&) {}});
+}
+
+// The release of an attachment that has already ended does not wait: its group may be unreachable.
 void Session::advance_release() {
   if (!std::exchange(has_started_release_, true)) {
     const Result<void> status = check_attachment();
@@ -359,6 +367,9 @@ void Session::advance_release() {
     dispatcher_.cancel_timer(timer_id_);
     if (!is_writer() || !status) {
       release_result_ = status;
+      if (dispatcher_.get_runtime().get_time() >= deadline_) {
+        send_late_release();
+      }
     } else {
       Call call{create_request(RequestType::kRelease)};
       call.callback = [self = shared_from_this()](const Call&, const Result<Reply>& reply) {

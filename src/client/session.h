@@ -58,6 +58,7 @@ class Session final : public VolumeIo, public std::enable_shared_from_this<Sessi
                          const Callback<ReadResult>& callback);
   void deliver_results();
   void post_delivery();
+  void send_late_release();
   void advance_release();
 
   void start_timer(Time time);

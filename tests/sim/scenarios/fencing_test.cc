@@ -78,6 +78,26 @@ TEST_F(Fencing, AdmitsASuccessorInTimeAlthoughTheNextLeaderGotTheRenewalLate) {
   EXPECT_LT(cluster.get_time() - pause_time, 10s);
 }
 
+TEST_F(Fencing, ReleasesAGrantThatArrivedAfterItsClientsDeadline) {
+  ASSERT_OK(writer.release_attachment());
+  SimulatedClient& client = cluster.add_client();
+  filter_frames(FrameAction::kHold, [&](const Host& source, const Host&, const Frame& frame) {
+    Bytes body = frame.body;
+    return &source == &client && frame.type == FrameType::kClientRequest &&
+           consume_record<ClientRequest>(body)->type == RequestType::kGrant;
+  });
+  const auto attachment = client.start_attach(volume_id, /*is_writer=*/true);
+  cluster.advance_time(10ms);
+  client.get_clock().reset_time(client.get_clock().read_time() + 10s);  // As in a pause.
+  clear_frame_filter();
+  network.release_held_frames();
+
+  EXPECT_ERROR(attachment.wait_for_result().value().release_attachment(), ErrorCode::kExpired);
+
+  cluster.advance_time(10ms);
+  EXPECT_FALSE(node_a.get_status(volume_id)->is_attached);
+}
+
 TEST_F(Fencing, RefusesAWriteAfterTheLapseAlthoughNoSuccessorExists) {
   writer.get_client().pause_host(ClockMode::kFrozen);
   for (int change_count = 0; change_count < 4; ++change_count) {
