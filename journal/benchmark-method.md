@@ -36,3 +36,20 @@ A busy machine is *faster* at serial work, presumably because waking an idle vir
 - **A stall is not the maximum latency.** In an open loop, the maximum includes the queue that builds
   up behind a slow period. The stall is the longest time in which an attachment had work due and no
   success, per volume, so one stalled volume shows among thousands.
+- **Equal writes in flight at 1 MiB.** The suite first kept 16 in flight for ramvol and 8 for Valkey, and now keeps 8
+  for both. ramvol's p99 fell from 16.9 ms to 6.1 ms because of that change, not because of the product: the first
+  working commit also fell, from 17.6 ms to 7.0 ms.
+
+## What the table lost between two commits
+
+The table was measured at `8a5b63e` and at `5933923`, on different idle VMs of one type, each time alternating with the
+first working commit. These rows became worse. None was profiled again or bisected.
+
+| Work | `8a5b63e` | `5933923` | Reference, then and now |
+|---|---|---|---|
+| npm, default mount, s | 3.54 (3.05-3.84) | 4.54 (3.71-4.55) | bindfs 2.05, 1.82 |
+| npm, `--write-back`, s | 1.75 (1.68-1.97) | 1.94 (1.84-1.97) | tmpfs 1.69, 1.55 |
+| 4 KiB, depth 1, p99, µs | 75 (62-83) | 94 (88-99) | Probe 62, 58 |
+| Saturated mix, thousand/s | 17.8 (17.6-18.8) | 16.6 (15.2-17.3) | First working commit 16.1, 18.2 |
+| Its p99, ms | 6.7 (6.2-7.1) | 7.9 (7.8-8.1) | First working commit 7.4, 6.6 |
+| Stall of all three daemons with 20 GiB, ms (one run each) | 27 | 53.6 | |
