@@ -3,8 +3,8 @@
 ## Problem and set-up
 
 Everything else was built and tested on one machine, where a link moves gigabytes per second and every
-replica is local. This entry records what happened on seven separate virtual machines, each with 4 AMD
-EPYC cores, 16 GiB and Linux 7.3. Five were nodes with 10 GiB segments, installed from the Debian package
+replica is local. This entry records what happened on separate virtual machines: first on seven, and from
+"The deployment guide" onwards on up to 100. The first seven had 4 AMD EPYC cores, 16 GiB and Linux 7.3. Five were nodes with 10 GiB segments, installed from the Debian package
 by `docs/deployment.md`. Two were only clients. TLS was on.
 
 The network is a tunnel that uses the machines' own cores. By pair and minute, a TCP round trip with
@@ -163,3 +163,95 @@ order, the last after 12.1 and 14.3 s, with at most 6.3 s between two verdicts. 
 does not time out a write while those before it succeed, but the rule counted from the submission. The
 promise and the rule now count from the previous write's acknowledgement. Checked again with that rule,
 the same two histories have no violation, and their longest operation took 8.3 s.
+
+## The deployment guide
+
+Three new machines each booted Debian 12 with systemd in a container that shared the machine's network.
+The dependencies were in apt's cache, because the machines reach no mirror. Followed as written, the guide
+failed in three places:
+
+| Step | What happened |
+|---|---|
+| `ramvol cluster configure` | `command not found`. The guide and the packaging page each sent the reader to the other first |
+| `install -o ramvol secret /etc/ramvol/secret`, on the machine that had created it | `are the same file`. The secret stayed root's, the service failed five times, and systemd then refused to start it |
+| "Edit the addresses and the size" | The example's `failure_domain = "rack-1"` put all nodes in one domain |
+
+The guide is now one sequence of six steps, and it worked in three new containers. Each machine then ran
+three jobs, each a `tar -x`, a git commit, a compiler and a rename. Meanwhile each node got `systemctl reload`
+and a newer package, and `cluster upgrade` followed. All nine jobs succeeded in `raft_term` 1, another
+machine verified each, and every anchor kept its pid.
+
+The secret was copied by the test's own means, and `sed` stood in for the editor. The machines lack
+`CAP_SYS_RESOURCE` and cgroup v2, so `LimitMEMLOCK`, `OOMScoreAdjust` and `MemorySwapMax` were not checked.
+
+## The history with every rule
+
+`shared_workload check --faults` now takes the faults' Unix times. Each workload records one pair of wall
+and boot times at its start, and the median converts them, so later clock steps do not matter.
+
+Each run had five nodes and two client machines of 2 cores, TLS, and 10 minutes of faults: 10 partitions
+(2 one-way, and 2 with no majority anywhere), loss of 1, 2 and 15%, a power loss of each node, a pause of a
+machine and 3 of daemons, about 80 daemon kills, over 200 steps of the wall clock by up to 2 h, and kills and
+pauses of clients. Only a partition or the 15% loss permitted an error, besides a client's own pause.
+
+| Commit | MTU | Operations | Sent without a quorum | Takeovers; the longest | Violations |
+|---|---|---|---|---|---|
+| `ee20c66` | 1,500 | 2,121,303 | 578 | 162; 9.49 s | 1 `unexplained_error` |
+| `22e3d83` | 60,000 | 2,134,846 | 990 | 165; 9.62 s | None |
+
+The violation was real, and only a rule that had been skipped could show it. A reader got `ESTALE` for a file
+replaced at most 13.5 s earlier, where 30 s are promised. A new writer continued each orphan's grace period
+by comparing two machines' wall clocks. It now uses the volume's clock (`file-system.md`).
+
+## Anchor loss with real data
+
+Ten machines with 8 cores ran one node each, 85.9% full. One connection carried 41 to 266 MB/s, by pair.
+Rebuild time was linear from the start, but foreground writes paid for it:
+
+| Target's pacing | Rebuilt | Seconds | Write p99, ms: before; during | Ratio |
+|---|---|---|---|---|
+| A share of the event loop's time | 2.8 GB | 3.5 | 13.1; 39.6 | 3.0 |
+| | 5.3 GB | 5.3 | 17.3; 34.3 | 2.0 |
+| | 5.3 GB | 6.1 | 10.6; 99.6 | 9.4 |
+| | 10.5 GB | 17.0 | 14.8; 51.4 | 3.5 |
+| | 19.8 GB | 29.0 | 10.3; 44.6 | 4.3 |
+| A window of chunks that return within 5 ms | 5.3 GB | 18.4 | 17.7; 18.6 | 1.05 |
+| The same, with chunks of 128 KiB instead of 512 | 5.3 GB | 12.4 | 12.1; 13.8 | 1.15 |
+| **Within 10 ms**, with chunks of 512 KiB | 10.4 GB | 19.0 | 12.5; 21.8 | 1.7 |
+
+CPU was not the limit here. A target had one chunk in flight for each of its copies, about 4 MiB, and a link of
+70 MB/s queues that for 60 ms. A separate connection does not help, because the queue is in the network.
+`CopyWindow` grows by one after a chunk that returns in time, and otherwise shrinks by one. A fixed window
+would either idle a fast link or fill a slow one. The product has the 10 ms window and the smaller chunks.
+
+**Copy passes without any fault, not solved.** While 36 client threads filled nodes of 3 or 6 GiB, up to 54
+replicas per run fell out of their leaders' logs, and caught up by copy passes. With a full log pool, a leader
+keeps entries only for a follower that has answered in the last 0.3 s and stored something in the last 2 s. The
+follower of an idle volume failed the second test, so its timer now starts when it first lacks an entry.
+`KeepTheLogForAFollowerThatWasIdle…` fails without that. But the final runs still had 36 and 53 such passes at
+those sizes, and none at 12 or 24 GiB, whose pool of 5% is larger. The remaining cause was not measured.
+
+**One failure is not fully explained.** In the 10.5 GB run, at `d78132c`, 51 reads of the final read-back
+failed with `no_quorum` after 8 s, on three clients. No data was wrong. The 36 threads each had 16 MiB of reads in
+flight, and each failed volume that was named had two replicas on the three slowest machines. That client sent all
+open reads again, to the leader, after a stall of 200 ms, so the likely cause is a queue of over 8 s on those
+links. The nodes' logs were not kept. Two attempts with 25 s of such reads did not reproduce it, at 1.6 s at most.
+The read path has been rewritten since, but reads still have no window: `docs/limits.md` states that.
+
+## 100 machines
+
+`docs/scale.md` has the set-up and the final figures. The first attempt ran `ramvol scenario` on all 100
+machines, and never reached its first phase on 91 of them. Each client listed all 30,000 volumes, which filled
+the root leader's link and delayed its answers by over 2 s. That was the tool's load, but it exposed two
+reactions that made an overload worse:
+
+| Reaction | Change |
+|---|---|
+| A node whose heartbeat was unanswered probed for the leader, found the same one, and replaced its session, with a handshake and an inventory. The root saw 10,956 such sessions in 80 s | The session stays for up to 6 s while the same leader answers probes. `NodesKeepTheirSessions…` fails without that. It was not measured again on machines |
+| Every channel that stalls for 200 ms asks the root for its route | Already being changed for overload on one machine, in `7562917` |
+
+The later runs used `ramvol bench` on every machine, and listed the volumes from one. Two full runs, at
+`9c47e9a` and on the final source, agreed in every count that must be zero.
+
+One wrong step was instructive. New anchors were started with the seeds of a cluster that was still running, and
+joined it. Its root voters were then replaced, and it rightly reported `lost` instead of becoming a new cluster.
