@@ -250,8 +250,59 @@ reactions that made an overload worse:
 | A node whose heartbeat was unanswered probed for the leader, found the same one, and replaced its session, with a handshake and an inventory. The root saw 10,956 such sessions in 80 s | The session stays for up to 6 s while the same leader answers probes. `NodesKeepTheirSessions…` fails without that. It was not measured again on machines |
 | Every channel that stalls for 200 ms asks the root for its route | Already being changed for overload on one machine, in `7562917` |
 
-The later runs used `ramvol bench` on every machine, and listed the volumes from one. Two full runs, at
-`9c47e9a` and on the final source, agreed in every count that must be zero.
+The later runs used `ramvol bench` on every machine, and listed the volumes from one. At `9c47e9a`, every fault of
+`docs/scale.md` ran with no forbidden error, expiry, election or rebuild, and a history of 760,140 operations
+had no violation. The final source ran on other machines, some of them far slower, and showed two weaknesses.
+**Neither is solved.**
 
-One wrong step was instructive. New anchors were started with the seeds of a cluster that was still running, and
-joined it. Its root voters were then replaced, and it rightly reported `lost` instead of becoming a new cluster.
+| Run on the final source | What happened | Evidence for the cause |
+|---|---|---|
+| First start of the peak load | 100 clients created 30,000 volumes at 3,000 per second. The root leader answered nobody in time for about 12 s, and saw 2,500 sessions close. 90 load generators and 89 jobs failed to start, so the faults ran at a tenth of the load | Its machine had lost three times as much CPU time to its host as a normal one, and had 5,642 TCP timeouts. The root has no admission control. The second run started at 1,200 per second |
+| The same run | About 55 attachments expired although their groups had a majority. Two clients had them all, and both used one machine, which was not the destroyed one | Latency there grew from 60 ms to 19 s. A probe then moved 36 MB/s instead of 250 |
+| Second run, during the upgrade | 40 attachments expired, all led by one machine | Its probes moved 31 to 47 MB/s, and its operations took 4.8 s before the upgrade |
+
+The likely cause of the expiries is that a renewal shares its connection with all of a client's attachments. Each of
+300 attachments limits only its own writes in flight, so an open loop above the link's rate queues more than 7 s. A
+window per connection, or a second connection for renewals, is the next step. No answer was wrong.
+
+### The stall of a restart
+
+One daemon's restart stalls its volumes for 100 ms, against 30 ms on seven machines. The new daemon uses about 60 ms
+of CPU in its first 0.3 s, and a restart of ten on 4 cores takes five times as long as one, so CPU is the bound. It
+authenticates about 64 connections, since both ends dial. Stalls just above 1 s are probably a lost SYN.
+
+The source was frozen, so the attempts are settings. Each is ten kills on 100 machines, with a third of the volumes.
+
+| Setting | Stall, ms: median (range) | CPU of the new daemon, ms |
+|---|---|---|
+| Default; two runs | 147 (52-665); 87 (35-132) | 58; 62 |
+| `tls = "never"` | 60 (42-74) | 30 |
+| Two nodes per machine instead of ten | 87 (75-141) | 97, with five times the load |
+| `cluster init --cell-size 10` | 36 (27-90) | 40 |
+
+So the handshakes are about half of the cost, and their count decides. Small cells meet the target, but a rebuild then
+has 9 sources instead of 32, so the default stays. Cheaper handshakes, without the key exchange, would lose forward secrecy.
+
+### Throughput per machine
+
+100 machines wrote 30% less per machine than the first ten. All four cores are three quarters busy, and ramvol uses
+about half of that; the rest is the tunnel. The same write took 65 µs of CPU on the first ten machines and 97 µs on all.
+
+| Attempt on the 100 machines | 4 KiB writes per machine, thousand/s | Mix, MB/s |
+|---|---|---|
+| Default | 16.2 / 16.3 / 17.5 | 97 / 106 / 95 |
+| Ten separate clusters, to remove the fleet's size | 17.8 / 17.2 / 18.3 | 91 / 91 / 98 |
+| `tls = "never"`, one run | 15.8 | 97 |
+| Two nodes per machine, for larger batches; one run | 19.2 | 94 |
+
+So most of the gap is the hardware: the first ten were faster machines, and ran without the other 90. An earlier set of
+10, 30 and 100, at `1e941f5`, wrote 19.3, 20.7 and 16.6 thousand per second.
+
+### Mistakes of the test itself
+
+- New anchors were twice started with the seeds of a cluster that was still running, and joined it. Its root voters were then
+  replaced, and it rightly reported `lost`.
+- A fixed schedule twice stopped anchors under a late client. That spoiled a rebuild run, and gave one machine 32
+  errors in the last round of the ten clusters.
+- A history was first collected while seven of its eight machines were still recording. The checker reported 61,273
+  corrupt reads, of writes that it had not been given. The complete history has no violation.
