@@ -3,11 +3,11 @@
 **Question.** When an anchor dies in a nearly full cell, does every volume heal without an overflow,
 how fast, and what do foreground writes pay? The goal is a write p99 of at most twice its earlier value.
 
-```sh
-/usr/bin/python3 -m pytest -s tests/system/test_rebuild.py -k 85 --full-size
-```
+[Scale](../docs/scale.md#anchor-loss-r6) has the current figures and their command.
 
-34 nodes on one 32-core machine, over loopback, with 2.13 GiB of capacity each, 85.1-86.5% of it stored
+## First runs
+
+These used a system test that `ramvol scenario anchor-loss` has replaced. It had 34 nodes on one 32-core machine, over loopback, with 2.13 GiB of capacity each, 85.1-86.5% of it stored
 pages. There are 1,316 volumes of 16 MiB. The killed node has 116 replicas with 1.95 GB. Sixteen of its
 volumes are overwritten in batches of 256 KiB to 1 MiB, at up to 100 operations/s for each writer and
 each reader, and every read is checked. This is a scaled-down fleet: a real node holds 225 GB.
@@ -39,3 +39,29 @@ interval. An untested explanation is first-touch page faults in the targets' eve
 takes 58 MB of memory that it has never used, this VM supplies 0.26 GB/s per thread, and the quotient is
 the observed 0.23 s. The next step is to populate a joining replica's memory before its copy starts, and
 to pace the target as well as the source.
+
+## Pacing the target
+
+We built both steps, and tried smaller chunks. These runs lose one of 8 nodes of 4 GiB that are 80% full, on an
+idle 32-core machine with 2,500 writes of the mix per second. The variants alternated, and each cell has three runs.
+
+| Variant | Write p99 in the rebuild, over that before | GB/s per source |
+|---|---|---|
+| Only the source is paced, with chunks of 512 KiB | 2.0, 1.7, 1.9 | 0.44, 0.44, 0.47 |
+| The target spaces its requests by their cost | 1.7, 2.0, 2.0 | 0.39, 0.37, 0.42 |
+| The target waits until 8 MiB are populated | 2.0, 1.6, 3.4 | 0.39, 0.55, 0.53 |
+| Both | 2.0, 1.6, 2.5 | 0.45, 0.38, 0.46 |
+| Both, with 64 MiB | 1.6, 2.4, 1.6 | 0.46, 0.39, 0.39 |
+| The same, with chunks of 128 KiB | **1.2, 1.3, 1.3** | 0.43, 0.40, 0.33 |
+
+**The guess was wrong.** Neither step has an effect beyond the noise here, and the old code is at 2 times, not 8, under a
+load that does not saturate a node. What a write waits for is one chunk, so chunks are now 128 KiB. Populating ahead even did
+[harm](scenarios.md) with 800 nodes on one machine, and is now proportional to the chunks. The queue at the target stays,
+because the [window](separate-machines.md) that helps on slow links uses it.
+
+First touches do not limit the rate either. With all memory touched beforehand, 12 nodes that were 73% full copied 0.24 to 0.27 GB/s per
+source, against 0.25 to 0.28 on new memory at 86%. Their p99 rose 1.4 to 2.2 times, and 1.4 to 1.9 times on new memory.
+
+**What remains.** 1 GB/s per source is missed: without the fixed 0.45 s, it is about 0.45 GB/s. We have no CPU profile of a
+rebuild yet. The suspects are the single chunk that each copy has in flight, and the half of the loop's time that copies get.
+Thirty-three survivors on 32 cores raise the p99 7 times.
