@@ -38,7 +38,28 @@ One 32-core machine that also ran other work, with a load average of 20 to 80.
 | `1cbeca5` | 8 min | 6,405,382 | 474 | No violation |
 | `ee20c66` | 1 h | 35,862,075 | 3,475 | 120 `refused_write_visible`, all for one `pwrite` and `fsync`: a false alarm, below. 53 takeovers, the longest 9.6 s |
 | `14bbafc` | 7 min | 2,230,664 | 382 | 4 `operation_timeout` on an export: a bug, below |
-| `1e941f5` | 5 min | | | Not valid: a cluster of 800 nodes shared the machine, at a load average of 320. Four takeovers took up to 13.6 s. Restarted daemons did nothing for 6 s, so no majority was running. We suspect that they waited behind `MADV_COLLAPSE`, but have no stack |
+| `1e941f5` | 5 min | | | **Open.** Four `late_takeover` of up to 13.6 s, and a failed root command that ended the run. A cluster of 800 nodes shared the machine, at a load average of 320, and restarted daemons did nothing for 6 s. We suspect [a collapse](huge-pages.md), but have no stack |
+| `dfa17f6` | 1 h | 43,006,169 | 3,233 | **Open.** One `late_takeover` of 18.1 s, beside the same 800 nodes. Two restarted daemons logged nothing for 12 s |
+| `e3829a6` | 30 min | 38,575,001 | 1,677 | No violation. 113 takeovers, the longest 9.5 s. The longest operation took 2.7 s, or 8.1 s without a quorum |
+| `cdb80de` | 25 min | 39,265,784 | 1,411 | No violation. 106 takeovers, the longest 9.7 s. The longest operation took 3.1 s, or 8.0 s without a quorum |
+
+### Which paths a history reaches
+
+A run of 400 s at `7407c53` (3,902,646 operations, no violation) used a Clang build with `-fprofile-instr-generate`,
+`-fprofile-update=atomic` and `LLVM_PROFILE_FILE=%m%c`, whose counters survive SIGKILL. It executed 2,412 of the
+2,690 lines of the data path and its front ends that had changed since `054b88a`.
+
+| Path | Times reached |
+|---|---|
+| A read from the client's cache | 516,505 |
+| A witness has a longer log; a later term; times out | 27,306; 8; 2,312 |
+| A writer's read after its expiry; a reader mount's overtaken read | 6; 7 |
+| Several entries in one append; a hedge to the standby | 671,072; 2,809 |
+| A staged payload is appended; released; recovered after a crash | 64,354; 64; 36 |
+| A split vote; a longer timeout for a restart; a change of copy source | 20; 410; 34 |
+
+Most of the other lines handle invalid input, corruption, a full follower, a lost root, idle links or the CLI's
+transfers. The history also has no file that grows by appends, no NBD flush and no NBD read above 1 MiB.
 
 ## False alarms
 
