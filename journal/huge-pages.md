@@ -56,6 +56,11 @@ for it: a large allocation, a new thread, or the rings of a new local client. In
 unmapped 1 MiB on a machine with a load average of 100, the longest call took 16 and 99 ms while another thread
 collapsed new chunks, and 0.1 and 0.2 ms while it slept (two runs).
 
-With 800 daemons on the same machine, restarted daemons of another cluster did nothing for about 6 s. We
-suspect the same lock, held while each collapse waits its turn in the machine-wide `lru_add_drain_all()`; no
-stack was captured. The next step is to collapse from a process with its own address space.
+With 800 daemons on the same machine, restarted daemons of another cluster did nothing for 6 to 12 s, which
+[broke the 10 s of a takeover](history-checker.md#long-runs). To confirm the mechanism, we restarted a daemon
+with 512 MiB every 6 s while 800 others started and filled 30,000 volumes, and sampled `/proc/PID/task/*/stack`.
+Its event loop was blocked for up to 2.0 s, in `mmap` or `brk`. In each of those 86 samples the populator or the
+collapser was in `madvise_collapse`, waiting in the machine-wide `lru_add_drain_all()`.
+
+This is not fixed. The next steps are to collapse from a process with its own address space, and not to
+collapse inherited chunks that are already huge.
