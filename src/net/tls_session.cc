@@ -169,8 +169,14 @@ Result<std::optional<Principal>> TlsSession::advance_handshake(Bytes& input) {
 }
 
 Result<void> TlsSession::write_records(Bytes plaintext) {
+  if (plaintext.empty()) {
+    return {};
+  }
+  const std::size_t record_count = divide_rounding_up(plaintext.size(), SSL3_RT_MAX_PLAIN_LENGTH);
+  const bool needs_new_key = key_record_count_ + record_count > kMaxRecordsPerKey;
+  key_record_count_ = (needs_new_key ? 0 : key_record_count_) + record_count;
   std::size_t written_bytes = 0;
-  if (!plaintext.empty() &&
+  if ((needs_new_key && SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) ||
       SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &written_bytes) != 1) {
     return make_error(ErrorCode::kInvalidArgument, "TLS write failed: {}", take_openssl_error());
   }

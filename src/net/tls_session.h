@@ -16,6 +16,10 @@ inline constexpr std::byte kTlsHandshakeRecordType{0x16};
 
 class TlsSession final : public Handshake {
  public:
+  // RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key, and OpenSSL does not count
+  // them. A connection between two nodes can exceed that within minutes.
+  static constexpr std::size_t kMaxRecordsPerKey = 1 << 16;
+
   // Gathers small parts, because each record has a fixed cost.
   struct RecordBuffer {
     std::array<std::byte, 16 * kKiB> data;
@@ -49,6 +53,7 @@ class TlsSession final : public Handshake {
   ByteQueue& output_;
   Bytes* input_ = nullptr;  // Only during a call that takes input.
   SSL* ssl_;
+  std::size_t key_record_count_ = 0;  // Written under the current key.
   Hello hello_;
   Credential credential_;
   std::optional<AcceptPolicy> policy_;  // Empty on the initiator.

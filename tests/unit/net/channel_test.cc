@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+
 #include "base/error.h"
 
 namespace ramvol::net {
@@ -140,6 +142,24 @@ TEST_P(TlsChannelTest, RefusesChangedRecord) {
   std::string second_flight = exchange_flights(acceptor).second;
   second_flight[second_flight.size() - 20] ^= 1;
   EXPECT_THAT(deliver_bytes(acceptor, second_flight).error().message, HasSubstr("TLS read failed"));
+}
+
+TEST_P(TlsChannelTest, UpdatesItsKeyAfterTheRecordLimit) {
+  Channel acceptor(pool_, policy_);
+  ASSERT_TRUE(deliver_bytes(acceptor, exchange_flights(acceptor).second));
+  const iovec part = to_iovec(to_bytes("x"));
+  std::map<std::size_t, std::size_t> write_counts;  // By the size of the output.
+  for (std::size_t index = 0; index < TlsSession::kMaxRecordsPerKey + 1; ++index) {
+    ASSERT_TRUE(initiator_.encode_output({&part, 1}));
+    const std::string output = take_output(initiator_);
+    ++write_counts[output.size()];
+    Bytes input = to_bytes(output);
+    std::array<std::byte, 2> plaintext{};
+    ASSERT_EQ(acceptor.decode_input(input, plaintext).value_or(0), 1) << "index=" << index;
+    ASSERT_EQ(plaintext[0], std::byte{'x'});
+  }
+  ASSERT_EQ(write_counts.size(), 2);
+  EXPECT_EQ(write_counts.rbegin()->second, 1);  // The write that a KeyUpdate record precedes.
 }
 
 TEST_P(TlsChannelTest, LimitsBytesBeforeAuthentication) {
