@@ -92,8 +92,11 @@ std::optional<fs::path> find_covered_working_directory(const std::vector<MountRe
 // Runs in the child process. The exit codes are those of a shell.
 [[noreturn]] void execute_command(std::vector<std::string> command,
                                   const std::optional<fs::path>& working_directory,
-                                  const sigset_t& signal_mask) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);  // The mounts end with the parent.
+                                  const sigset_t& signal_mask, pid_t parent_pid) {
+  // The mounts end with the parent, which may have died before the prctl().
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent_pid) {
+    _exit(126);
+  }
   sigprocmask(SIG_SETMASK, &signal_mask, nullptr);
   unsetenv(kConfigVariable);
   if (working_directory && chdir(working_directory->c_str()) != 0) {
@@ -146,13 +149,14 @@ Result<void> mount_and_execute(const std::vector<std::string>& command,
       return {};
     }
   }
+  const pid_t parent_pid = getpid();
   // posix_spawn would block this thread until the exec, which may need the mounts.
   process.pid = fork();
   if (process.pid < 0) {
     return make_system_error("fork");
   }
   if (process.pid == 0) {
-    execute_command(command, working_directory, volumes.get_original_signal_mask());
+    execute_command(command, working_directory, volumes.get_original_signal_mask(), parent_pid);
   }
   volumes.serve_until(has_ended);
   for (const std::unique_ptr<Mount>& mount : volumes.get_mounts()) {

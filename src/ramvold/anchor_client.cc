@@ -2,7 +2,9 @@
 
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 
+#include <csignal>
 #include <cstdlib>
 
 #include "base/error.h"
@@ -21,6 +23,11 @@ Result<AnchorClient> AnchorClient::open_inherited_channel() {
 }
 
 Result<DaemonStart> AnchorClient::wait_for_start() {
+  // The kernel clears the anchor's request if the binary has file capabilities, or if a wrapper
+  // changes the user. The start message proves that the anchor was alive after this call.
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0) {
+    return make_system_error("prctl(PR_SET_PDEATHSIG)");
+  }
   RAMVOL_RETURN_IF_ERROR(send_message(channel_.get(), {kLoadedMessage}));
   std::optional<ReceivedMessage> message;
   do {

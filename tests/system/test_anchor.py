@@ -14,7 +14,7 @@ import psutil
 import pytest
 
 from harness.processes import is_alive, kill_processes, pause_processes, send_signal, wait_for_exit
-from harness.programs import BUILD_DIRECTORY, assert_error, run_command
+from harness.programs import BUILD_DIRECTORY, RAMVOLD, assert_error, run_command
 from harness.waiting import wait_until
 
 ANCHOR = BUILD_DIRECTORY / "bin" / "ramvol-anchor"
@@ -135,6 +135,17 @@ def test_stopped_daemon_dies_with_its_anchor_and_a_successor_is_a_new_node(node)
     assert node.start_anchor(listen=report["address"])["incarnation"] != report["incarnation"]
     start = node.wait_for_start(2)
     assert (start["generation"], start["previous_pid"]) == ("1", 0)
+
+
+def test_daemon_dies_with_its_anchor_after_a_wrapper_clears_its_parent_death_signal(node):
+    node.daemon_path = node.write_script("wrapper", f"exec setpriv --pdeathsig clear {RAMVOLD}")
+    node.start_anchor()
+    daemons = node.anchor.children()
+    try:
+        kill_processes([node.anchor])
+        wait_for_exit(daemons)
+    finally:
+        kill_processes(daemons)
 
 
 def test_hangup_is_ignored_and_sigterm_ends_both_processes(node):
