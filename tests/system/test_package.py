@@ -46,7 +46,8 @@ def get_sanitizer_flags():
 
 def unpack_package(package_directory, output_directory):
     (package_path,) = package_directory.glob("ramvol_*_*.deb")
-    assert b"libfuse3" in run_command("dpkg-deb", "--field", package_path, "Depends").stdout
+    dependencies = run_command("dpkg-deb", "--field", package_path, "Depends").stdout
+    assert b"libfuse3" in dependencies and b"nbdkit" not in dependencies
     run_command("dpkg-deb", "--extract", package_path, output_directory)
     prefix = output_directory / "usr"
     assert sorted(os.listdir(prefix / "bin")) == ["ramvol", "ramvol-anchor", "ramvold"]
