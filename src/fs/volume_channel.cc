@@ -1,11 +1,6 @@
 #include "fs/volume_channel.h"
 
 namespace ramvol {
-namespace {
-
-constexpr Duration kReadBackoff = 250ms;
-
-}  // namespace
 
 VolumeChannel::VolumeChannel(std::shared_ptr<VolumeIo> volume, std::function<Time()> get_time)
     : volume_(std::move(volume)), info_(volume_->get_info()), get_time_(std::move(get_time)) {}
@@ -21,8 +16,8 @@ void VolumeChannel::write_batch(WriteBatch batch, Callback<WriteResult> callback
 }
 
 void VolumeChannel::read_extents(ReadRequest request, Callback<ReadResult> callback) {
-  if (last_error_ && get_time() < next_read_time_) {
-    callback(tl::unexpected(*last_error_));
+  if (const auto& error = read_backoff_.find_error(get_time_)) {
+    callback(tl::unexpected(*error));
     return;
   }
   volume_->read_async(std::move(request),
@@ -33,7 +28,7 @@ void VolumeChannel::read_extents(ReadRequest request, Callback<ReadResult> callb
                         }
                         if (!result) {
                           record_error(result.error());
-                          next_read_time_ = get_time() + kReadBackoff;
+                          read_backoff_.record_failure(result.error(), get_time());
                         }
                         callback(std::move(result));
                       });

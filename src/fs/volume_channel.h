@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "base/time.h"
+#include "base/read_backoff.h"
 #include "ramvol/volume_io.h"
 
 namespace ramvol {
@@ -34,7 +34,7 @@ class VolumeChannel {
   std::function<Time()> get_time_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   std::optional<Error> last_error_;
-  Time next_read_time_ = Time::min();
+  ReadBackoff read_backoff_;
 };
 
 }  // namespace ramvol

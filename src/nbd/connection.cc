@@ -14,8 +14,6 @@ namespace {
 constexpr std::size_t kMaxOpenRequests = 1024;
 constexpr std::size_t kMaxOpenBytes = 4 * kMiB;
 constexpr std::size_t kMaxRetainedOutputBytes = 16 * kMiB;
-// Without it, each group of reads that has waited in the socket would take another full timeout.
-constexpr Duration kReadBackoff = 250ms;
 
 }  // namespace
 
@@ -192,16 +190,15 @@ void Connection::start_request(const Request& request, Bytes payload) {
 }
 
 void Connection::start_read(const Request& request) {
-  if (export_.read_error && export_.loop.get_time() < export_.read_retry_time) {
-    complete_request(request.cookie, request.length, tl::unexpected(*export_.read_error));
+  if (const auto& error =
+          export_.read_backoff.find_error([&] { return export_.loop.get_time(); })) {
+    complete_request(request.cookie, request.length, tl::unexpected(*error));
     return;
   }
-  export_.read_error.reset();
   read_blocks(export_.volume, request.offset, request.length,
               [this, cookie = request.cookie, length = request.length](const Result<Bytes>& data) {
                 if (!data) {
-                  export_.read_error = data.error();
-                  export_.read_retry_time = export_.loop.get_time() + kReadBackoff;
+                  export_.read_backoff.record_failure(data.error(), export_.loop.get_time());
                 }
                 complete_request(cookie, length, data);
               });

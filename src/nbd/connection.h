@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/file_descriptor.h"
+#include "base/read_backoff.h"
 #include "block/write_combiner.h"
 #include "nbd/error_reporter.h"
 #include "nbd/input_buffer.h"
@@ -17,8 +18,7 @@ struct Export {
   ExportInfo info;
   WriteCombiner combiner;
   ErrorReporter errors;
-  std::optional<Error> read_error;  // Further reads fail with it until read_retry_time.
-  Time read_retry_time{};
+  ReadBackoff read_backoff;
 };
 
 class Connection {
