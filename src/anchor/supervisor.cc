@@ -3,12 +3,11 @@
 #include <absl/strings/escaping.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/signalfd.h>
 
 #include <array>
-#include <csignal>
 
 #include "base/error.h"
+#include "base/signals.h"
 #include "base/units.h"
 
 namespace ramvol {
@@ -33,21 +32,6 @@ constexpr Duration kMaxClockStep = 2 * kProgressInterval;
 constexpr int kMaxExternalKillCount = 3;
 
 Time read_clock() { return Time(std::chrono::steady_clock::now().time_since_epoch()); }
-
-Result<FileDescriptor> create_signal_descriptor() {
-  std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard exit statuses.
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : {SIGCHLD, SIGINT, SIGTERM, SIGUSR1}) {
-    sigaddset(&signals, signal_number);
-  }
-  sigprocmask(SIG_BLOCK, &signals, nullptr);
-  FileDescriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
-  if (!descriptor.is_valid()) {
-    return make_system_error("signalfd");
-  }
-  return descriptor;
-}
 
 std::string describe_process(const DaemonProcess& process, const std::string& event) {
   return fmt::format("daemon=\"{}\" pid={} {}",
@@ -75,10 +59,13 @@ Supervisor::Supervisor(const NodeResources& resources, StartParameters parameter
       binary_(std::move(binary)) {}
 
 Result<void> Supervisor::run(const std::function<void()>& handle_ready) {
-  const Result<FileDescriptor> signal_descriptor = create_signal_descriptor();
+  const Result<FileDescriptor> signal_descriptor =
+      open_signal_descriptor({SIGCHLD, SIGINT, SIGTERM, SIGUSR1});
   RAMVOL_RETURN_IF_ERROR(signal_descriptor);
   while (true) {
-    const int signal_number = wait_for_event(signal_descriptor->get());
+    wait_for_event(signal_descriptor->get());
+    const std::uint32_t signal_number =
+        receive_signal(*signal_descriptor).value_or(signalfd_siginfo{}).ssi_signo;
     if (signal_number == SIGTERM || signal_number == SIGINT) {
       spdlog::warn("received signal {}; discarding the segment", signal_number);
       return {};
@@ -112,7 +99,7 @@ Duration Supervisor::get_timeout(const DaemonProcess& process) const {
                                                                        : kProgressTimeout;
 }
 
-int Supervisor::wait_for_event(int signal_descriptor) {
+void Supervisor::wait_for_event(int signal_descriptor) {
   Duration deadline = daemon_ ? get_time() + kMaxWait : restart_time_;
   std::vector<pollfd> descriptors = {{.fd = signal_descriptor, .events = POLLIN}};
   for (const DaemonProcess* process : {daemon_.get(), candidate_.get()}) {
@@ -125,11 +112,6 @@ int Supervisor::wait_for_event(int signal_descriptor) {
       std::clamp(deadline - get_time(), Duration::zero(), kMaxWait));
   poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout.count()));
   clock_.advance(read_clock());
-
-  signalfd_siginfo information{};
-  return read(signal_descriptor, &information, sizeof(information)) > 0
-             ? static_cast<int>(information.ssi_signo)
-             : 0;
 }
 
 std::optional<DaemonExit> Supervisor::poll_process(DaemonProcess& process) {

@@ -29,8 +29,7 @@ class Supervisor {
  private:
   [[nodiscard]] Duration get_time() const { return clock_.get_elapsed(); }
   [[nodiscard]] Duration get_timeout(const DaemonProcess& process) const;
-  // Returns the number of a received signal, or 0.
-  int wait_for_event(int signal_descriptor);
+  void wait_for_event(int signal_descriptor);
 
   void poll_daemon();
   void poll_candidate();

@@ -52,15 +52,16 @@ void BlockSession::wait_for_signal() {
       {{signal_descriptor_.get(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
   while (poll(descriptors.data(), descriptors.size(), -1) < 0) {
   }
-  const std::optional<int> signal_number = receive_signal(signal_descriptor_);
-  if (!signal_number) {
+  const auto signal = receive_signal(signal_descriptor_);
+  if (!signal) {
     return;
   }
+  const auto signal_number = static_cast<int>(signal->ssi_signo);
   const std::scoped_lock lock(device_mutex_);
   if (!device_) {
-    exit_by_signal(*signal_number);
+    exit_by_signal(signal_number);
   }
-  handler_(*signal_number, device_->get_attachment());
+  handler_(signal_number, device_->get_attachment());
 }
 
 }  // namespace ramvol

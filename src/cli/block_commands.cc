@@ -1,10 +1,10 @@
 // `ramvol write` and `ramvol read`.
 #include <unistd.h>
 
-#include <csignal>
 #include <optional>
 
 #include "base/error.h"
+#include "base/signals.h"
 #include "block/block_session.h"
 #include "block/stream_copy.h"
 #include "cli/command_line.h"
@@ -66,12 +66,9 @@ Result<void> copy_to_stdout(const CommandContext& context, const ReadOptions& op
 
 Result<void> run_read(CommandContext& context, const ReadOptions& options) {
   // If the reader of stdout goes away, SIGPIPE stays pending until the attachment is released.
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGPIPE);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  set_signal_blocked(SIGPIPE, true);
   Result<void> result = copy_to_stdout(context, options);
-  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  set_signal_blocked(SIGPIPE, false);
   return result;
 }
 

@@ -53,28 +53,19 @@ Result<std::unique_ptr<MountedVolumes>> MountedVolumes::create(const CommandCont
 }
 
 Result<void> MountedVolumes::receive_signals(SignalHandler signal_handler) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : {SIGTERM, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGCHLD}) {
-    sigaddset(&signals, signal_number);
+  std::vector<int> signal_numbers = {SIGTERM, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGCHLD};
+  if (!is_signal_ignored(SIGHUP)) {
+    signal_numbers.push_back(SIGHUP);
   }
-  struct sigaction hangup_action{};
-  sigaction(SIGHUP, nullptr, &hangup_action);
-  if (hangup_action.sa_handler != SIG_IGN) {  // As under nohup.
-    sigaddset(&signals, SIGHUP);
-  }
-  std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit status.
-  signal_descriptor_.reset(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
-  sigaddset(&signals, SIGPIPE);  // A closed stderr must not end the mounts.
-  if (!signal_descriptor_.is_valid() ||
-      sigprocmask(SIG_BLOCK, &signals, &original_signal_mask_) != 0) {
-    return make_system_error("signalfd");
-  }
+  pthread_sigmask(SIG_SETMASK, nullptr, &original_signal_mask_);
+  set_signal_blocked(SIGPIPE, true);  // A closed stderr must not end the mounts.
+  Result<FileDescriptor> descriptor = open_signal_descriptor(signal_numbers);
+  RAMVOL_RETURN_IF_ERROR(descriptor);
+  signal_descriptor_ = std::move(*descriptor);
   return stack_->get_loop().watch_descriptor(
       signal_descriptor_.get(), [this, signal_handler = std::move(signal_handler)] {
-        signalfd_siginfo signal{};
-        if (read(signal_descriptor_.get(), &signal, sizeof(signal)) == sizeof(signal)) {
-          signal_handler(signal);
+        if (const auto signal = receive_signal(signal_descriptor_)) {
+          signal_handler(*signal);
         }
       });
 }

@@ -1,9 +1,6 @@
 // The volumes that one `ramvol mount` or `ramvol run` has attached and mounted.
 #pragma once
 
-#include <sys/signalfd.h>
-
-#include <csignal>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -11,6 +8,7 @@
 #include <vector>
 
 #include "api/client_stack.h"
+#include "base/signals.h"
 #include "cli/command_line.h"
 #include "mount/mount.h"
 

@@ -50,9 +50,9 @@ Result<void> run_nbd(CommandContext& context, const NbdOptions& options) {
   bool is_attached = false;
   bool is_stop_requested = false;
   RAMVOL_RETURN_IF_ERROR(stack.get_loop().watch_descriptor(signals->get(), [&] {
-    if (const std::optional<int> signal_number = receive_signal(*signals)) {
+    if (const auto signal = receive_signal(*signals)) {
       if (!is_attached) {
-        exit_by_signal(*signal_number);
+        exit_by_signal(static_cast<int>(signal->ssi_signo));
       }
       is_stop_requested = true;
     }
