@@ -12,14 +12,13 @@
 #include "base/config_file.h"
 #include "base/error.h"
 #include "base/names.h"
+#include "base/segment_limits.h"
 #include "base/units.h"
-#include "segment/segment_hooks.h"
 
 namespace ramvol {
 namespace {
 
 constexpr const char* kDefaultListenAddress = "127.0.0.1:7400";
-constexpr std::uint64_t kMaxSegmentBytes = 8192 * kGiB;
 
 struct Setting {
   ConfigKey key;

@@ -16,4 +16,9 @@ ramvol_add_library(cli
 
 add_executable(ramvol main.cc)
 target_link_libraries(ramvol ramvol_cli)
+
+add_executable(ramvol-monitor monitor_main.cc)
+target_link_libraries(ramvol-monitor ramvol_monitor ramvol_cli)
+set_target_properties(ramvol-monitor PROPERTIES
+                      RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib/ramvol)
 add_dependencies(ramvol ramvol-monitor)

@@ -9,8 +9,3 @@ foreach(name status.html status.css status.js)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/${name})
 endforeach()
 target_include_directories(ramvol_monitor PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-
-add_executable(ramvol-monitor main.cc)
-target_link_libraries(ramvol-monitor ramvol_monitor ramvol_cli)
-set_target_properties(ramvol-monitor PROPERTIES
-                      RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib/ramvol)

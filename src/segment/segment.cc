@@ -4,11 +4,12 @@
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "base/segment_limits.h"
 
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kMaxSegmentBytes = std::size_t{UINT32_MAX} * kPageSize;
+static_assert(kMaxSegmentBytes / kPageSize <= UINT32_MAX, "a page number has 32 bits");
 
 std::size_t align_up(std::size_t offset, std::size_t alignment) {
   return divide_rounding_up(offset, alignment) * alignment;

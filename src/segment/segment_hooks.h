@@ -1,15 +1,10 @@
 // The points at which a segment's owner takes part in crashes.
 #pragma once
 
-#include <cstddef>
 #include <cstdlib>
 #include <functional>
 
-#include "base/bytes.h"
-
 namespace ramvol {
-
-inline constexpr std::size_t kMinSegmentBytes = 32 * kMiB;
 
 struct SegmentHooks {
   // Called before each store to the segment, if set. A test throws from it to simulate SIGKILL.

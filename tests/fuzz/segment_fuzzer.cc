@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/segment_limits.h"
 #include "daemon/data_plane.h"
 #include "fuzz/fuzz_input.h"
 #include "segment/layout.h"

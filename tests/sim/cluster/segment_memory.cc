@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/segment_limits.h"
 #include "ramvol/volume_io.h"
 #include "segment/segment_hooks.h"
 

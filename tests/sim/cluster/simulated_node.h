@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/segment_limits.h"
 #include "daemon/daemon.h"
 #include "sim/cluster/segment_memory.h"
 #include "sim/runtime/process.h"

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/segment_limits.h"
 #include "segment/slot_table.h"
 
 namespace ramvol {
