@@ -17,9 +17,8 @@ Result<void> run_bench(CommandContext& context, const BenchCommandOptions& comma
   const auto config = load_client_config(context.config_path);
   RAMVOL_RETURN_IF_ERROR(config);
 
-  const auto result = bench::run_benchmark(
-      *config, command_options.benchmark,
-      [](const std::string& message) { fmt::print(stderr, "{}\n", message); }, watch_interrupts());
+  const auto result =
+      bench::run_benchmark(*config, command_options.benchmark, print_message, watch_interrupts());
   RAMVOL_RETURN_IF_ERROR(result);
 
   const auto report = bench::build_json_report(*result, command_options.lists_volumes);
@@ -30,7 +29,7 @@ Result<void> run_bench(CommandContext& context, const BenchCommandOptions& comma
   }
   const bench::Measurements& measurements = result->measurements;
   if (const auto& violation = measurements.first_violation) {
-    fmt::print(stderr, "{}: {}\n", violation->name, violation->message);
+    print_message(fmt::format("{}: {}", violation->name, violation->message));
     context.exit_code = EXIT_FAILURE;
     return {};
   }

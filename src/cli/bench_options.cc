@@ -1,6 +1,8 @@
 #include "cli/bench_options.h"
 
-#include <csignal>
+#include <cstdio>
+
+#include "base/signals.h"
 
 namespace ramvol {
 namespace {
@@ -9,7 +11,9 @@ std::atomic<bool> is_interrupted = false;
 
 void handle_interrupt(int signal_number) {
   is_interrupted = true;
-  std::signal(signal_number, SIG_DFL);
+  if (signal_number == SIGINT) {  // `timeout` repeats SIGTERM, and a closing terminal SIGHUP.
+    std::signal(SIGINT, SIG_DFL);
+  }
 }
 
 }  // namespace
@@ -49,9 +53,14 @@ void add_load_options(CLI::App& command, bench::BenchOptions& options) {
                    "Do not check the working set at the end");
 }
 
+void print_message(const std::string& message) { std::fputs((message + "\n").c_str(), stderr); }
+
 const std::atomic<bool>& watch_interrupts() {
-  std::signal(SIGINT, handle_interrupt);
-  std::signal(SIGTERM, handle_interrupt);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
+    if (signal_number != SIGHUP || !is_signal_ignored(SIGHUP)) {
+      std::signal(signal_number, handle_interrupt);
+    }
+  }
   return is_interrupted;
 }
 

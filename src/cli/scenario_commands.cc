@@ -48,7 +48,7 @@ Result<void> report_result(CommandContext& context, const Json& result,
     RAMVOL_RETURN_IF_ERROR(write_plot(plot_path, image));
   }
   for (const std::string failure : result.at("failures")) {
-    fmt::print(stderr, "scenario_failed: {:?}\n", failure);
+    print_message(fmt::format("scenario_failed: {:?}", failure));
     context.exit_code = EXIT_FAILURE;
   }
   return {};
@@ -93,7 +93,6 @@ Result<void> run_scenario(CommandContext& context, const RunOptions& run_options
           .show_progress(completed, total, label, "");
     }
   };
-  const auto print_message = [](const std::string& text) { fmt::print(stderr, "{}\n", text); };
   const auto result = run_options.run_scenario(
       {*config, print_message, show_progress, watch_interrupts()}, options);
   RAMVOL_RETURN_IF_ERROR(result);
@@ -108,7 +107,9 @@ Result<void> run_merge(CommandContext& context, const MergeOptions& options) {
       current_path = path;
       const auto text = read_small_file(path, "result", kMaxResultBytes);
       RAMVOL_RETURN_IF_ERROR(text);
-      RAMVOL_RETURN_IF_ERROR(scenario::merge_result(total, Json::parse(*text)));
+      if (const auto result = scenario::merge_result(total, Json::parse(*text)); !result) {
+        return make_error(result.error().code, "result={:?}: {}", path, result.error().message);
+      }
     }
     return report_result(context, total, options.plot_path);
   } catch (const Json::exception& error) {
@@ -169,7 +170,9 @@ void add_node_fault_options(CLI::App& command, RunOptions& options) {
   for (CLI::Option* option :
        {command.add_option("--node", selection.names,
                            "Repeatable; default: the leader of the busiest volume"),
-        command.add_option("--domain", selection.failure_domain, "Every node of a failure domain"),
+        command.add_option_function<std::string>(
+            "--domain", [&selection](const std::string& name) { selection.failure_domain = name; },
+            "Every node of a failure domain"),
         command.add_flag("--root-leader", selection.has_root_leader, "The root group's leader"),
         command.add_option("--percent", selection.percent, "This share of the nodes, at random"),
         command.add_option("--hook", options.hook_program,

@@ -13,7 +13,7 @@ constexpr Duration kOverflowCheckInterval = 200ms;
 enum PhaseIndex : std::uint8_t { kDegraded = 1, kRebuild };
 
 Result<void> kill_anchors(Runner& runner, const ScenarioOptions& options) {
-  const auto nodes = runner.select_nodes();
+  const auto nodes = runner.select_fault_nodes();
   RAMVOL_RETURN_IF_ERROR(nodes);
   add_fault_nodes(runner, *nodes);
   runner.begin_phase("degraded");

@@ -59,6 +59,18 @@ Result<void> wait_for_outside_fault(Runner& runner, const std::string& phase_nam
   return {};
 }
 
+Result<void> run_while_paused(const FaultInjector& inject_fault, const Nodes& nodes,
+                              const std::function<Result<void>()>& step) {
+  Result<void> outcome;
+  try {
+    outcome = inject_fault(FaultAction::kPauseDaemon, nodes).and_then(step);
+  } catch (const std::exception& error) {
+    outcome = make_error(ErrorCode::kSystem, "the pause failed: {}", error.what());
+  }
+  const Result<void> resume_outcome = inject_fault(FaultAction::kResumeDaemon, nodes);
+  return outcome ? resume_outcome : outcome;
+}
+
 Result<void> run_fault_hook(const std::string& program, FaultAction action, const Nodes& nodes) {
   const std::string action_name = kActionNames.at(get_value(action));
   std::vector<Result<pid_t>> pids;

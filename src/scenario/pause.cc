@@ -74,19 +74,19 @@ class PauseScenario {
 
  private:
   Result<void> pause_daemons(Runner& runner) {
-    const auto nodes = runner.select_nodes();
+    const auto nodes = runner.select_fault_nodes();
     RAMVOL_RETURN_IF_ERROR(nodes);
     add_fault_nodes(runner, *nodes);
     runner.begin_phase("pause");
     const auto writers = PausedWriters::create(environment_, options_.paused_writer_count, *nodes);
     RAMVOL_RETURN_IF_ERROR(writers);
-    Result<void> outcome = options_.inject_fault(FaultAction::kPauseDaemon, *nodes);
-    auto takeover = std::async(std::launch::async, &PausedWriters::run_takeover, writers->get(),
-                               options_.pause_duration);
-    outcome = outcome.and_then([&] { return runner.wait_for(options_.pause_duration); });
-    const Result<void> resume_outcome = options_.inject_fault(FaultAction::kResumeDaemon, *nodes);
-    RAMVOL_RETURN_IF_ERROR(outcome);
-    RAMVOL_RETURN_IF_ERROR(resume_outcome);
+    std::future<Result<TakeoverResult>>
+        takeover;  // Its destructor blocks, so it outlives the pause.
+    RAMVOL_RETURN_IF_ERROR(run_while_paused(options_.inject_fault, *nodes, [&] {
+      takeover = std::async(std::launch::async, &PausedWriters::run_takeover, writers->get(),
+                            options_.pause_duration);
+      return runner.wait_for(options_.pause_duration);
+    }));
     return takeover.get().map([this](const TakeoverResult& result) { takeover_ = result; });
   }
 

@@ -8,6 +8,7 @@ namespace ramvol::scenario {
 
 // Adds `part`, the result of another client in the same run, to `total`. The quantiles of a phase
 // stay exact. Those of the series become the highest of any client, which is an upper bound.
+// Fails if `total` already includes a client of `part`, or started at another time.
 Result<void> merge_result(Json& total, const Json& part);
 
 // Returns a self-contained SVG image of the latency over time.

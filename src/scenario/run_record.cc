@@ -144,6 +144,7 @@ Json summarize_record(const RunRecord& record, std::uint64_t expected_restart_co
   }
   Json summary{
       {"client_count", 1},
+      {"client_ids", Json::array({fmt::format("{:016x}", record.client_id)})},
       {"start_unix_seconds", to_seconds(record.start_system_time.time_since_epoch())},
       {"node_count", record.initial_state.status.up_node_count()},
       {"fault_nodes", fault_node_names},

@@ -21,6 +21,7 @@ struct RunRecord {
   // Returns how the fault nodes affect the volume with `volume_index`.
   [[nodiscard]] Impact get_impact(std::size_t volume_index) const;
 
+  std::uint64_t client_id = 0;            // Random, so that a merge detects a repeated result.
   std::vector<std::string> volume_names;  // Of the load, by volume index.
   std::size_t block_size = 0;
   Time load_start_time;  // The origin of the samples.

@@ -2,11 +2,11 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
-#include <random>
 
 #include "base/error.h"
 #include "base/units.h"
 #include "root/limits.h"
+#include "scenario/node_selection.h"
 
 namespace ramvol::scenario {
 namespace {
@@ -83,6 +83,7 @@ Result<Json> Runner::run_scenario(const ScenarioEnvironment& environment,
     record.failures.push_back(format_error(runner.outcome_.error()));
   }
   record.load = std::move(*load);
+  record.client_id = runner.worker_.get_stack().get_loop().generate_random();
   Json result{{"scenario", definition.name},
               {"passed", false},
               {"failures", Json::array()},
@@ -321,38 +322,11 @@ Result<Nodes> Runner::list_nodes() {
   return nodes;
 }
 
-Result<Nodes> Runner::select_nodes() {
-  auto nodes = list_nodes();
-  RAMVOL_RETURN_IF_ERROR(nodes);
-  std::erase_if(*nodes, std::not_fn(is_up));
-  NodeSelection selection = options_.selection;
-  if (selection.names.empty() && selection.failure_domain.empty() && !selection.has_root_leader &&
-      selection.percent == 0) {
-    selection.names = {record_.initial_state.volumes.at(record_.volume_names.front()).leader()};
-  }
-  for (const std::string& name : selection.names) {
-    if (std::ranges::count(*nodes, name, &control::NodeSummary::name) == 0) {
-      return make_error(ErrorCode::kNotFound, "node={:?} is not up; see `ramvol node list`", name);
-    }
-  }
-  std::ranges::shuffle(*nodes, std::mt19937_64(std::random_device()()));
-  const double drawn_count = selection.percent * static_cast<double>(nodes->size()) / 100;
-  Nodes selected_nodes;
-  for (std::size_t index = 0; index < nodes->size(); ++index) {
-    const control::NodeSummary& node = (*nodes)[index];
-    if (static_cast<double>(index) < drawn_count ||
-        std::ranges::count(selection.names, node.name()) != 0 ||
-        node.failure_domain() == selection.failure_domain ||
-        (selection.has_root_leader && node.root_leader())) {
-      selected_nodes.push_back(node);
-    }
-  }
-  if (selected_nodes.empty()) {
-    return make_error(ErrorCode::kNotFound,
-                      "no node of failure_domain={:?} is up; see `ramvol node list`",
-                      selection.failure_domain);
-  }
-  return selected_nodes;
+Result<Nodes> Runner::select_fault_nodes() {
+  return list_nodes().and_then([this](const Nodes& nodes) {
+    return select_nodes(nodes, options_.selection,
+                        record_.initial_state.volumes.at(record_.volume_names.front()).leader());
+  });
 }
 
 Result<Nodes> Runner::find_failed_nodes() {

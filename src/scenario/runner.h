@@ -49,7 +49,7 @@ class Runner final : private bench::LoadSupervisor {
   // Also records each node whose segment has overflowed.
   Result<Nodes> list_nodes();
   // Returns the nodes that the selection of the options names.
-  Result<Nodes> select_nodes();
+  Result<Nodes> select_fault_nodes();
   // Returns the nodes that were up at the start and are not up now, in their initial state.
   Result<Nodes> find_failed_nodes();
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,7 +23,7 @@ using FaultInjector = std::function<Result<void>(FaultAction, const Nodes&)>;
 // The union of these is affected. If all are empty: the leader of the busiest volume.
 struct NodeSelection {
   std::vector<std::string> names;
-  std::string failure_domain;
+  std::optional<std::string> failure_domain;
   bool has_root_leader = false;
   double percent = 0;  // Of the nodes that are up, drawn at random and rounded up.
 };

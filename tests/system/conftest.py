@@ -24,8 +24,10 @@ HAS_FAILED = pytest.StashKey[bool]()
 
 
 def pytest_configure() -> None:
-    # A shell starts a background job with SIGINT ignored, which the tested programs would inherit.
+    # A background job has SIGINT ignored, and nohup SIGHUP, which the tested programs would inherit.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
+        signal.signal(signal.SIGHUP, lambda *_: None)  # exec resets a handler to the default.
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

@@ -114,6 +114,11 @@ def test_pause_through_hook_is_found_by_observer_and_results_merge(start_cluster
         f"resume {node_fields}",
     ]
     parts = [json.loads(path.read_text()) for path in result_paths]
+    result = cluster.run("scenario", "merge", *[result_paths[0]] * 2, check=False)
+    assert "client_id=" in assert_error(result, "invalid_argument")
+    # The observer had to start first, so there was no common --start-at.
+    parts[1]["start_unix_seconds"] = parts[0]["start_unix_seconds"]
+    result_paths[1].write_text(json.dumps(parts[1]))
     plot_path = cluster.make_path("plot.svg")
     total = cluster.run_json("scenario", "merge", *result_paths, "--plot", plot_path)
     for result, volume_count in [(parts[0], 20), (parts[1], 20), (total, 40)]:
@@ -132,14 +137,15 @@ def test_pause_through_hook_is_found_by_observer_and_results_merge(start_cluster
     assert "affected p99" in ElementTree.parse(plot_path).getroot().itertext()
 
 
-def test_interrupted_pause_resumes_its_daemon_and_deletes_its_volumes(cluster):
+@pytest.mark.parametrize("signal_name", ["SIGINT", "SIGHUP"])
+def test_interrupted_pause_resumes_its_daemon_and_deletes_its_volumes(cluster, signal_name):
     process, log_path = cluster.spawn(
         "scenario", "pause", *SHORT_RUN, *SMALL_VOLUMES, "--baseline", 0, "--node", "node-2",
         "--paused-writers", 0, "--duration", "20s",
     )
     daemon = cluster.get_daemon("node-2")
     wait_until(lambda: daemon.status() == "stopped", "node-2 was paused")
-    process.send_signal(signal.SIGINT)
+    process.send_signal(signal.Signals[signal_name])
 
     assert process.wait(timeout=15) != 0
     assert "interrupted" in log_path.read_text()
@@ -155,9 +161,9 @@ def test_bad_fault_options_change_nothing(cluster, tmp_path):
     assert "--hook" in assert_error(result, "invalid_argument")
     assert_error(cluster.run(*options, "--fill", "nan", check=False), "invalid_argument")
 
-    for fault_options, cause in [(("--node", "absent"), "absent"), (("--hook", "false"), "false")]:
+    for fault_options in [("--node", "node-1", "--domain", "absent"), ("--hook", "false")]:
         result = cluster.run(*options, *fault_options, check=False)
-        assert result.returncode == 1 and cause in result.stderr.decode()
+        assert result.returncode == 1 and fault_options[-1] in result.stderr.decode()
     assert [node["state"] for node in cluster.list_nodes()] == ["up"] * 5
     assert cluster.run_json("volume", "list") == []
 

@@ -51,7 +51,11 @@ class ResultTest : public testing::Test {
     measurements.volumes[volume_index] = {.error_count = 1, .has_lost_attachment = true};
   }
 
-  Json summarize_run() { return summarize_record(record, /*expected_restart_count=*/0); }
+  // Each call stands for another client.
+  Json summarize_run() {
+    ++record.client_id;
+    return summarize_record(record, /*expected_restart_count=*/0);
+  }
 
   RunRecord record;
 };
@@ -110,11 +114,41 @@ TEST_F(ResultTest, MergeAddsLoadsAndKeepsQuantilesExact) {
 
 TEST_F(ResultTest, MergeRefusesAnotherScenarioAndAMalformedHistogram) {
   Json total = summarize_run();
-  Json part = total;
+  Json part = summarize_run();
   part["phases"][0]["fleet"]["writes"]["histogram"] = "1:x";
   EXPECT_THAT(merge_result(total, part).error().message, HasSubstr("1:x"));
+  part = summarize_run();
   part["phases"][0]["name"] = "peak";
   EXPECT_THAT(merge_result(total, part).error().message, HasSubstr("peak"));
+}
+
+TEST_F(ResultTest, MergeRefusesARepeatedClient) {
+  const Json part = summarize_run();
+  Json total = summarize_run();
+  ASSERT_TRUE(merge_result(total, part));
+  EXPECT_THAT(merge_result(total, part).error().message, HasSubstr("client_id="));
+  EXPECT_EQ(total["client_count"], 2);
+}
+
+TEST_F(ResultTest, MergeComparesEachStartWithTheFirst) {
+  Json total = summarize_run();
+  record.start_system_time += 400ms;
+  ASSERT_TRUE(merge_result(total, summarize_run()));
+  record.start_system_time += 400ms;
+  EXPECT_THAT(merge_result(total, summarize_run()).error().message, HasSubstr("--start-at"));
+}
+
+TEST_F(ResultTest, MergeTakesTheMaximumOfDetailsAndRefusesAnUnknownNumber) {
+  Json total = summarize_run();
+  Json part = summarize_run();
+  total["details"] = {{"rebuilt_bytes", 7}};
+  part["details"] = {{"rebuilt_bytes", 5}, {"source_count", 2}};
+  ASSERT_TRUE(merge_result(total, part));
+  EXPECT_EQ(total["details"], Json({{"rebuilt_bytes", 7}, {"source_count", 2}}));
+
+  part = summarize_run();
+  total["new_count"] = part["new_count"] = 1;
+  EXPECT_THAT(merge_result(total, part).error().message, HasSubstr("new_count"));
 }
 
 TEST_F(ResultTest, PlotEscapesText) {
