@@ -32,10 +32,10 @@ in ms from the `kill` call:
 | 4 GiB, huge pages disabled, little of it mapped | 14 / 31 | 25 / 43 | 37 / 72 |
 
 A standby daemon that is already linked could save at most the 9 ms between the first two columns. It would
-add a process to every node, and "the anchor's child" would no longer mean the daemon. The target holds
-without it, so it was not built. The handshake would support it unchanged.
+add a process to every node, and "the anchor's child" would no longer mean the daemon. It was not
+built, because [moving the teardown](huge-pages.md#teardown-after-the-exit) out of the first column gained more. The handshake would support it unchanged.
 
-When the anchor dies, the daemon is the last holder of the segment, and its exit frees every page: 82 ms for
+When the anchor dies, the last process that has the segment frees every page: 82 ms for
 8 GiB of huge pages, and 1.26 s for 6 GiB of small ones. Peers do not wait for that. The segment has a lower
 descriptor than every socket and is released last, so connections closed after 12 and 14 ms.
 

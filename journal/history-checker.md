@@ -38,8 +38,8 @@ One 32-core machine that also ran other work, with a load average of 20 to 80.
 | `1cbeca5` | 8 min | 6,405,382 | 474 | No violation |
 | `ee20c66` | 1 h | 35,862,075 | 3,475 | 120 `refused_write_visible`, all for one `pwrite` and `fsync`: a false alarm, below. 53 takeovers, the longest 9.6 s |
 | `14bbafc` | 7 min | 2,230,664 | 382 | 4 `operation_timeout` on an export: a bug, below |
-| `1e941f5` | 5 min | | | **Open.** Four `late_takeover` of up to 13.6 s, and a failed root command that ended the run. A cluster of 800 nodes shared the machine, at a load average of 320, and restarted daemons did nothing for 6 s. [A collapse](huge-pages.md) can do that; these runs have no stack |
-| `dfa17f6` | 1 h | 43,006,169 | 3,233 | **Open.** One `late_takeover` of 18.1 s, beside the same 800 nodes. Two restarted daemons logged nothing for 12 s |
+| `1e941f5` | 5 min | | | Four `late_takeover` of up to 13.6 s, and a failed root command that ended the run. A cluster of 800 nodes shared the machine, at a load average of 320, and restarted daemons did nothing for 6 s. [A collapse](huge-pages.md#a-collapse-blocked-the-event-loop) did that in a reproduction, and was moved to another process; these runs have no stack |
+| `dfa17f6` | 1 h | 43,006,169 | 3,233 | One `late_takeover` of 18.1 s, beside the same 800 nodes. Two restarted daemons logged nothing for 12 s |
 | `d456dcd` | 1 h | 75,235,988 | 3,289 | No violation. 126 takeovers, the longest 9.6 s. The longest operation took 3.2 s, or 8.2 s without a quorum. No 800 nodes ran beside it |
 | `e3829a6` | 30 min | 38,575,001 | 1,677 | No violation. 113 takeovers, the longest 9.5 s. The longest operation took 2.7 s, or 8.1 s without a quorum |
 | `cdb80de` | 25 min | 39,265,784 | 1,411 | No violation. 106 takeovers, the longest 9.7 s. The longest operation took 3.1 s, or 8.0 s without a quorum |

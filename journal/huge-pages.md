@@ -1,4 +1,4 @@
-# Huge pages by MADV_COLLAPSE, populated ahead of the allocator
+# Page tables: huge pages from another process, and teardown after the exit
 
 **Problem.** A killed daemon is reaped, and its sockets close, only after the kernel has torn down its page
 tables. With 4 GiB of small pages mapped that took 219-265 ms, which extrapolates to 13 s for 225 GB. A first
@@ -42,25 +42,52 @@ overtakes it and SIGKILL waits. A populator that has been overtaken hands those 
 continues at the allocator's position. That thread also collapses what a killed daemon left on small pages. It
 finds full chunks with `SEEK_HOLE`, so it needs no knowledge of the layout and takes no memory for sparse ones.
 
-## Without huge pages
+## A collapse blocked the event loop
 
-Small pages are populated ahead in the same way. When more than 1 GiB of them is mapped, all are unmapped,
-which at worst doubles the faults of a working set that would have fitted. In the loop above, kill to `waitpid`
-took 70-131 ms. The bound matters more once the segment is locked, which doubles the teardown of small pages:
-532-608 ms for 4 GiB.
+At first these threads were the daemon's own. `MADV_COLLAPSE` holds the process's `mmap_lock` for reading while
+it waits in the machine-wide `lru_add_drain_all()`. Any `mmap`, `munmap` or `brk` of the event loop waits for it: a
+large allocation, a new thread, or the rings of a new local client. A starting daemon makes dozens of those calls.
+We knew of waits of 16 and 99 ms at a load average of 100, and wrongly took them for a small cost. With 800 daemons
+on the same machine, restarted daemons of another cluster then did nothing for 6 to 12 s, which
+[broke the 10 s of a takeover](history-checker.md#long-runs).
 
-## What remains: a collapse can block the event loop
+Now a forked process populates, through a read-only mapping of its own. The daemon sends it 8 bytes for each chunk
+that the allocator reaches, and takes one fault for that chunk. Inherited chunks are collapsed 128 to a call, so a
+restart with 225 GB drains the CPUs 840 times instead of 107,000.
 
-`MADV_COLLAPSE` holds the process's `mmap_lock` for reading. Any `mmap` or `munmap` of the event loop waits
-for it: a large allocation, a new thread, or the rings of a new local client. In a loop that mapped and
-unmapped 1 MiB on a machine with a load average of 100, the longest call took 16 and 99 ms while another thread
-collapsed new chunks, and 0.1 and 0.2 ms while it slept (two runs).
+To compare the two, a daemon of each kind with 512 MiB was restarted every 6 s for 45 s, at the same time, while 800
+others started and filled 30,000 volumes. We sampled the stack of its event loop every 20 ms.
 
-With 800 daemons on the same machine, restarted daemons of another cluster did nothing for 6 to 12 s, which
-[broke the 10 s of a takeover](history-checker.md#long-runs). To confirm the mechanism, we restarted a daemon
-with 512 MiB every 6 s while 800 others started and filled 30,000 volumes, and sampled `/proc/PID/task/*/stack`.
-Its event loop was blocked for up to 2.0 s, in `mmap` or `brk`. In each of those 86 samples the populator or the
-collapser was in `madvise_collapse`, waiting in the machine-wide `lru_add_drain_all()`.
+| Populator | Samples in uninterruptible sleep | Longest such sleep |
+|---|---|---|
+| Threads of the daemon | 115, each beside a thread in `madvise_collapse` | 1.7 s; 2.0 s in an earlier run |
+| **A process** | 0 | |
 
-This is not fixed. The next steps are to collapse from a process with its own address space, and not to
-collapse inherited chunks that are already huge.
+The process costs 0.5 MiB per node. If it dies, the daemon carries on with small pages, since no promise depends on it.
+
+## Teardown after the exit
+
+Even huge pages cost a dying daemon 0.5 ms per GiB, so a restart of all three daemons with 20 GiB stalled for 54 ms,
+against a target of 50. A profile was not needed: the time from the kill to `waitpid` grew with the mapped bytes,
+and nothing else did. At 225 GB it would exceed 100 ms.
+
+The kernel frees an address space when its last user exits. So the daemon starts a process with `CLONE_VM` that
+only waits on the daemon's pidfd. The daemon's exit is then just the closing of its sockets, and the holder frees
+the page tables while the next daemon already serves. Exclusion is unchanged: the anchor still waits until every
+thread of the daemon is dead, and the holder runs four system calls, none of which touches the segment.
+
+Five kills of all three daemons under 5,000 operations per second, at a load average of 50 to 70, one run each:
+
+| Stored | Variant | Kill to `waitpid`, ms | Longest stall, ms |
+|---|---|---|---|
+| 8 GiB, huge pages | The daemon frees its page tables | 15-121 | 411 |
+| | **The holder does** | 0.7-1.3 | 20 |
+| 4 GiB, small pages | The daemon does, and unmaps all whenever 1 GiB is mapped | 73-150 | 189 |
+| | **The holder does** | 1.0-6.6 | 89 |
+
+The stalls include the populator's change. The holder also replaces the bound on mapped small pages, which kept the
+exit short by making a large working set fault again and again. If the holder is killed too, as by `pkill -f ramvold`, a daemon
+on small pages takes 100 ms per mapped GiB to exit. Its peers see a pause, which is safe.
+
+Two alternatives were not built. A robust mutex would let the anchor start the next daemon early, but clients would wait
+on the old sockets. `vfork` from a spare thread shares the address space too, but that thread would add 1 to the load average.

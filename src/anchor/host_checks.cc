@@ -85,7 +85,7 @@ std::vector<std::string> check_host(const HostSettings& settings, std::uint64_t 
   }
   if (!settings.has_huge_pages) {
     warnings.emplace_back(
-        "transparent huge pages are unavailable, so restarts and first accesses are slower; check "
+        "transparent huge pages are unavailable, so first accesses are slower; check "
         "/sys/kernel/mm/transparent_hugepage/shmem_enabled");
   }
   return warnings;

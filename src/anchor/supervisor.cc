@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include <array>
 
@@ -62,6 +64,8 @@ Result<void> Supervisor::run(const std::function<void()>& handle_ready) {
   const Result<FileDescriptor> signal_descriptor =
       open_signal_descriptor({SIGCHLD, SIGINT, SIGTERM, SIGUSR1});
   RAMVOL_RETURN_IF_ERROR(signal_descriptor);
+  // A daemon's children outlive it, and the init process of a container may not reap them.
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
   while (true) {
     wait_for_event(signal_descriptor->get());
     const std::uint32_t signal_number =
@@ -75,6 +79,7 @@ Result<void> Supervisor::run(const std::function<void()>& handle_ready) {
     }
     poll_daemon();
     poll_candidate();
+    reap_orphans();
     if (!has_served_ && failure_count_ > 0) {
       return make_error(ErrorCode::kSystem, "the first daemon did not start: {}", last_failure_);
     }
@@ -157,6 +162,18 @@ void Supervisor::poll_candidate() {
     daemon_ = std::move(candidate_);
     parameters_.node.last_upgrade = {.upgrade_id = requested_upgrade_id_};
     failure_count_ = 0;
+  }
+}
+
+void Supervisor::reap_orphans() {
+  const auto has_pid = [](const auto& process, pid_t pid) {
+    return process && process->get_pid() == pid;
+  };
+  // A daemon that has just exited has a pending SIGCHLD, so the next iteration continues.
+  siginfo_t child{};
+  while (waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0 && child.si_pid != 0 &&
+         !has_pid(daemon_, child.si_pid) && !has_pid(candidate_, child.si_pid)) {
+    waitpid(child.si_pid, nullptr, 0);
   }
 }
 

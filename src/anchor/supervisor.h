@@ -33,6 +33,7 @@ class Supervisor {
 
   void poll_daemon();
   void poll_candidate();
+  void reap_orphans();
   std::optional<DaemonExit> poll_process(DaemonProcess& process);
   void spawn_daemon();
   void start_daemon();

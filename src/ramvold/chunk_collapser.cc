@@ -5,8 +5,6 @@
 
 #include <algorithm>
 
-#include "anchor/options.h"
-
 namespace ramvol {
 namespace {
 
@@ -14,16 +12,15 @@ constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 10s;
 // A few failures usually mean only that the event loop was using one of the pages.
 constexpr Duration kWarningRetryDelay = 1s;
-constexpr Duration kLimitCheckInterval = 100ms;
+// Amortizes the fixed cost of a collapse. The exit of the process waits for at most this many.
+constexpr std::size_t kMaxInheritedRangeLength = 128;
 
 }  // namespace
 
 ChunkCollapser::ChunkCollapser(const SegmentMapping& mapping, ChunkIndex inherited_end,
-                               CollapserOptions options)
+                               Duration inherited_chunk_delay)
     : mapping_(mapping),
-      options_(options),
-      collapse_time_(Clock::now() + options.inherited_chunk_delay),
-      thread_(&ChunkCollapser::run_thread, this, inherited_end) {}
+      thread_(&ChunkCollapser::run_thread, this, inherited_end, inherited_chunk_delay) {}
 
 ChunkCollapser::~ChunkCollapser() {
   {
@@ -34,76 +31,57 @@ ChunkCollapser::~ChunkCollapser() {
   thread_.join();
 }
 
-Result<void> ChunkCollapser::collapse_now(ChunkIndex chunk) {
-  Result<void> result = mapping_.collapse_chunk(chunk);
-  if (result) {
-    ++huge_chunk_count_;
-  } else {
-    collapse_later(chunk);
+Result<void> ChunkCollapser::collapse_now(ChunkRange range) {
+  Result<void> result = mapping_.collapse_chunks(range);
+  if (!result) {
+    mapping_.populate_chunks(range);
+    collapse_later(range);
   }
   return result;
 }
 
-void ChunkCollapser::collapse_later(ChunkIndex chunk) {
+void ChunkCollapser::collapse_later(ChunkRange range) {
   const std::lock_guard lock(mutex_);
-  small_chunks_.push_back(chunk);
+  small_chunks_.push_back(range);
   condition_.notify_one();
 }
 
-void ChunkCollapser::run_thread(ChunkIndex inherited_end) {
+void ChunkCollapser::run_thread(ChunkIndex inherited_end, Duration inherited_chunk_delay) {
   pthread_setname_np(pthread_self(), "collapser");
-  // Collapsing a chunk that is already huge only maps it, which also locks it again.
-  const std::vector<ChunkIndex> inherited_chunks = mapping_.find_full_chunks(inherited_end);
+  if (!sleep_for(inherited_chunk_delay)) {
+    return;
+  }
+  for (const ChunkRange range :
+       mapping_.find_full_chunks(inherited_end, kMaxInheritedRangeLength)) {
+    std::ignore = collapse_now(range);
+  }
+  Duration retry_delay{};
+  bool has_warned = false;
+  while (const std::optional<ChunkRange> range = wait_for_small_chunks()) {
+    const Result<void> result = collapse_now(*range);
+    retry_delay = result ? 0s : std::clamp(2 * retry_delay, kMinRetryDelay, kMaxRetryDelay);
+    if (retry_delay >= kWarningRetryDelay && !std::exchange(has_warned, true)) {
+      spdlog::warn("no huge pages for the segment ({}); first accesses are slower",
+                   result.error().message);
+    }
+    sleep_for(retry_delay);
+  }
+}
+
+bool ChunkCollapser::sleep_for(Duration delay) {
   std::unique_lock lock(mutex_);
-  small_chunks_.insert(small_chunks_.end(), inherited_chunks.begin(), inherited_chunks.end());
-  while (!is_stopping_) {
-    const Clock::time_point now = Clock::now();
-    if (can_exceed_mapped_limit() && now >= limit_check_time_) {
-      limit_mapped_set(lock);
-    } else if (!small_chunks_.empty() && now >= collapse_time_) {
-      collapse_next_chunk(lock);
-    } else {
-      condition_.wait_until(lock, get_wake_time());
-    }
+  return !condition_.wait_for(lock, delay, [&] { return is_stopping_; });
+}
+
+std::optional<ChunkRange> ChunkCollapser::wait_for_small_chunks() {
+  std::unique_lock lock(mutex_);
+  condition_.wait(lock, [&] { return is_stopping_ || !small_chunks_.empty(); });
+  if (is_stopping_) {
+    return std::nullopt;
   }
-}
-
-ChunkCollapser::Clock::time_point ChunkCollapser::get_wake_time() const {
-  if (small_chunks_.empty()) {
-    return Clock::time_point::max();
-  }
-  return can_exceed_mapped_limit() ? std::min(collapse_time_, limit_check_time_) : collapse_time_;
-}
-
-bool ChunkCollapser::can_exceed_mapped_limit() const {
-  return small_chunks_.size() * kHugePageBytes > options_.max_small_mapped_bytes;
-}
-
-void ChunkCollapser::collapse_next_chunk(std::unique_lock<std::mutex>& lock) {
-  const ChunkIndex chunk = small_chunks_.front();
+  const ChunkRange range = small_chunks_.front();
   small_chunks_.pop_front();
-  lock.unlock();
-  const Result<void> result = collapse_now(chunk);
-  retry_delay_ = result ? 0s : std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
-  collapse_time_ = Clock::now() + retry_delay_;
-  if (retry_delay_ >= kWarningRetryDelay && !std::exchange(has_warned_, true)) {
-    spdlog::warn("no huge pages for the segment ({}); restarts and first accesses are slower",
-                 result.error().message);
-  }
-  lock.lock();
-}
-
-void ChunkCollapser::limit_mapped_set(std::unique_lock<std::mutex>& lock) {
-  const std::size_t huge_bytes = huge_chunk_count_ * kHugePageBytes;
-  if (SegmentMapping::get_mapped_bytes() > huge_bytes + options_.max_small_mapped_bytes) {
-    const std::deque<ChunkIndex> chunks = small_chunks_;
-    lock.unlock();
-    for (const ChunkIndex chunk : chunks) {
-      mapping_.unmap_chunk(chunk);
-    }
-    lock.lock();
-  }
-  limit_check_time_ = Clock::now() + kLimitCheckInterval;
+  return range;
 }
 
 }  // namespace ramvol

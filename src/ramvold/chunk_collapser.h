@@ -1,13 +1,12 @@
-// A background thread for the chunks that are on small pages: those that the event loop touched
-// first, and those for which the kernel had no huge page. It collapses them, and meanwhile bounds
-// how many small pages are mapped. It sleeps while there are none. Thread-safe.
+// A background thread for the chunks that may be on small pages: those of earlier daemons, those
+// that the event loop touched first, and those for which the kernel had no huge page. It collapses
+// them, and sleeps while there are none. Thread-safe.
 #pragma once
 
-#include <atomic>
-#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "base/time.h"
@@ -15,48 +14,33 @@
 
 namespace ramvol {
 
-struct CollapserOptions {
-  // Small pages are unmapped beyond this, because an exit takes about 60 ms per GiB of them.
-  std::size_t max_small_mapped_bytes = 1 * kGiB;
-  // Chunks that earlier daemons filled are checked after this delay, so as not to slow the restart.
-  Duration inherited_chunk_delay = 1s;
-};
-
 class ChunkCollapser {
  public:
-  // Earlier daemons used the chunks below `inherited_end`.
-  ChunkCollapser(const SegmentMapping& mapping, ChunkIndex inherited_end, CollapserOptions options);
+  // Earlier daemons used the chunks below `inherited_end`. They are mapped, and so locked again,
+  // after `inherited_chunk_delay`.
+  ChunkCollapser(const SegmentMapping& mapping, ChunkIndex inherited_end,
+                 Duration inherited_chunk_delay);
   ~ChunkCollapser();
 
-  // Collapses `chunk` on the calling thread. After a failure, the background thread retries.
-  Result<void> collapse_now(ChunkIndex chunk);
-  // Leaves `chunk` to the background thread.
-  void collapse_later(ChunkIndex chunk);
+  // Collapses `range` on the calling thread. If that fails, it is populated with small pages, and
+  // the background thread retries.
+  Result<void> collapse_now(ChunkRange range);
+  // Leaves `range` to the background thread.
+  void collapse_later(ChunkRange range);
 
  private:
-  using Clock = std::chrono::steady_clock;
-
-  void run_thread(ChunkIndex inherited_end);
-  [[nodiscard]] Clock::time_point get_wake_time() const;
-  [[nodiscard]] bool can_exceed_mapped_limit() const;
-  // Both release `lock` during system calls.
-  void collapse_next_chunk(std::unique_lock<std::mutex>& lock);
-  void limit_mapped_set(std::unique_lock<std::mutex>& lock);
+  void run_thread(ChunkIndex inherited_end, Duration inherited_chunk_delay);
+  // Returns false if the collapser is stopping.
+  bool sleep_for(Duration delay);
+  // Returns nothing if the collapser is stopping.
+  std::optional<ChunkRange> wait_for_small_chunks();
 
   const SegmentMapping& mapping_;
-  const CollapserOptions options_;
-  std::atomic<std::size_t> huge_chunk_count_ = 0;
 
   std::mutex mutex_;
   std::condition_variable condition_;
-  std::deque<ChunkIndex> small_chunks_;  // Guarded by mutex_. Not known to be huge.
+  std::deque<ChunkRange> small_chunks_;  // Guarded by mutex_. Not known to be huge.
   bool is_stopping_ = false;             // Guarded by mutex_.
-
-  // Used only by the thread.
-  Clock::time_point collapse_time_;
-  Clock::time_point limit_check_time_;
-  Duration retry_delay_{};
-  bool has_warned_ = false;
 
   std::thread thread_;
 };

@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
@@ -6,8 +7,9 @@
 #include "base/error.h"
 #include "daemon/daemon.h"
 #include "net/event_loop.h"
+#include "ramvold/address_space_holder.h"
 #include "ramvold/anchor_client.h"
-#include "ramvold/page_populator.h"
+#include "ramvold/populator_process.h"
 
 namespace ramvol {
 namespace {
@@ -15,26 +17,20 @@ namespace {
 // Reports to the anchor and to the populator in every iteration of the event loop.
 class ProgressPoller final : public Poller {
  public:
-  ProgressPoller(Runtime& runtime, DataPlane& data_plane, const SegmentMapping& mapping,
+  ProgressPoller(Runtime& runtime, DataPlane& data_plane, PopulatorProcess& populator,
                  AnchorClient& anchor)
-      : runtime_(runtime),
-        data_plane_(data_plane),
-        anchor_(anchor),
-        populator_(mapping, data_plane.get_unused_offset()) {
-    data_plane.set_memory_preparer(std::bind_front(&PagePopulator::populate_below, &populator_));
-  }
+      : runtime_(runtime), data_plane_(data_plane), populator_(populator), anchor_(anchor) {}
 
   Time poll() override {
-    const Time now = runtime_.get_time();
-    populator_.set_unused_offset(data_plane_.get_unused_offset(), now);
-    return anchor_.report_progress(now);
+    populator_.set_unused_offset(data_plane_.get_unused_offset());
+    return anchor_.report_progress(runtime_.get_time());
   }
 
  private:
   Runtime& runtime_;
   DataPlane& data_plane_;
+  PopulatorProcess& populator_;
   AnchorClient& anchor_;
-  PagePopulator populator_;
 };
 
 void raise_soft_limits() {
@@ -68,9 +64,11 @@ Result<void> run_daemon(AnchorClient& anchor) {
   RAMVOL_RETURN_IF_ERROR(start);
   const NodeInfo& node = start->parameters.node;
 
-  const auto mapping = SegmentMapping::create(std::move(start->segment));
+  Result<PopulatorProcess> populator = PopulatorProcess::spawn(start->segment);
+  RAMVOL_RETURN_IF_ERROR(populator);
+  RAMVOL_RETURN_IF_ERROR(spawn_address_space_holder());
+  const auto mapping = SegmentMapping::create(std::move(start->segment), PROT_READ | PROT_WRITE);
   RAMVOL_RETURN_IF_ERROR(mapping);
-  std::ignore = (*mapping)->lock_on_fault();  // The anchor warns if RLIMIT_MEMLOCK is too low.
   const auto loop = create_event_loop(*start);
   RAMVOL_RETURN_IF_ERROR(loop);
   const auto daemon = Daemon::open(
@@ -79,7 +77,7 @@ Result<void> run_daemon(AnchorClient& anchor) {
        .request_upgrade = std::bind_front(&AnchorClient::request_upgrade, std::cref(anchor))});
   RAMVOL_RETURN_IF_ERROR(daemon);
 
-  ProgressPoller poller(**loop, (*daemon)->get_data_plane(), **mapping, anchor);
+  ProgressPoller poller(**loop, (*daemon)->get_data_plane(), *populator, anchor);
   (*loop)->add_poller(poller);
   anchor.report_ready();
   spdlog::info("serving name={} generation={} version={}", node.name, node.generation,

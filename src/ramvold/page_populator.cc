@@ -9,14 +9,14 @@
 
 namespace ramvol {
 
-PagePopulator::PagePopulator(const SegmentMapping& mapping, std::size_t unused_offset,
+PagePopulator::PagePopulator(const SegmentMapping& mapping, ChunkIndex unused_chunk,
                              PopulatorOptions options)
     : mapping_(mapping),
       options_(options),
-      current_chunk_(unused_offset / kHugePageBytes),
+      current_chunk_(unused_chunk),
       next_chunk_(current_chunk_),
       end_chunk_(std::min(current_chunk_ + 2, mapping.get_chunk_count())),
-      collapser_(mapping, current_chunk_, options.collapser) {
+      collapser_(mapping, current_chunk_, options.inherited_chunk_delay) {
   const std::lock_guard lock(mutex_);
   threads_.emplace_back(&PagePopulator::run_thread, this);
 }
@@ -30,8 +30,8 @@ PagePopulator::~PagePopulator() {
   std::ranges::for_each(threads_, &std::thread::join);
 }
 
-void PagePopulator::set_unused_offset(std::size_t unused_offset, Time now) {
-  const ChunkIndex chunk = unused_offset / kHugePageBytes;
+void PagePopulator::set_unused_chunk(ChunkIndex chunk, Time now) {
+  const std::lock_guard lock(mutex_);
   if (chunk <= current_chunk_) {
     return;
   }
@@ -42,23 +42,9 @@ void PagePopulator::set_unused_offset(std::size_t unused_offset, Time now) {
   current_chunk_time_ = now;
   const std::size_t lookahead = std::min(static_cast<std::size_t>(recent_chunk_count_),
                                          options_.max_lookahead_bytes / kHugePageBytes);
-  {
-    const std::lock_guard lock(mutex_);
-    current_chunk_ = chunk;
-    end_chunk_ = std::clamp(chunk + 1 + lookahead, end_chunk_, mapping_.get_chunk_count());
-  }
+  current_chunk_ = chunk;
+  end_chunk_ = std::clamp(chunk + 1 + lookahead, end_chunk_, mapping_.get_chunk_count());
   condition_.notify_one();
-}
-
-bool PagePopulator::populate_below(std::size_t end_offset) {
-  const ChunkIndex end_chunk =
-      std::min(divide_rounding_up(end_offset, kHugePageBytes), mapping_.get_chunk_count());
-  const std::lock_guard lock(mutex_);
-  if (end_chunk > end_chunk_) {
-    end_chunk_ = end_chunk;
-    condition_.notify_one();
-  }
-  return end_chunk <= (running_chunks_.empty() ? next_chunk_ : *running_chunks_.begin());
 }
 
 void PagePopulator::run_thread() {
@@ -74,20 +60,16 @@ void PagePopulator::run_thread() {
     const ChunkIndex chunk = next_chunk_++;
     // A chunk that the event loop has filled can wait: it needs the later ones next.
     if (chunk < current_chunk_) {
-      collapser_.collapse_later(chunk);
+      collapser_.collapse_later({chunk});
       continue;
     }
     // One waiting chunk is normal when the lookahead grows.
     if (next_chunk_ + 1 < end_chunk_) {
       wake_or_add_thread();
     }
-    running_chunks_.insert(chunk);
     lock.unlock();
-    if (!collapser_.collapse_now(chunk)) {
-      mapping_.populate_chunk(chunk);
-    }
+    std::ignore = collapser_.collapse_now({chunk});
     lock.lock();
-    running_chunks_.erase(chunk);
   }
 }
 

@@ -1,12 +1,10 @@
-// Background threads that put huge pages ahead of the allocator, so that the event loop takes no
-// first-touch faults and a killed daemon has few page table entries to tear down
-// (journal/huge-pages.md). They sleep while nothing is allocated.
+// Background threads that put huge pages ahead of the allocator, so that the event loop takes one
+// cheap fault per chunk (journal/huge-pages.md). They sleep while nothing is allocated.
 #pragma once
 
 #include <algorithm>
 #include <condition_variable>
 #include <mutex>
-#include <set>
 #include <thread>
 #include <vector>
 
@@ -22,21 +20,19 @@ struct PopulatorOptions {
   // Threads are added while work is waiting. In a virtual machine whose host allocates memory on
   // first touch, each populates only 0.3 GB/s.
   std::size_t max_thread_count = std::min(8U, std::thread::hardware_concurrency());
-  CollapserOptions collapser;
+  // Chunks that earlier daemons filled are checked after this delay, so as not to slow the restart.
+  Duration inherited_chunk_delay = 1s;
 };
 
 class PagePopulator {
  public:
-  // `unused_offset` is the start of the memory that was never allocated.
-  PagePopulator(const SegmentMapping& mapping, std::size_t unused_offset,
+  // `unused_chunk` holds the start of the memory that was never allocated.
+  PagePopulator(const SegmentMapping& mapping, ChunkIndex unused_chunk,
                 PopulatorOptions options = {});
   ~PagePopulator();
 
-  // Called by the event loop in every iteration. Costs one comparison within a chunk.
-  void set_unused_offset(std::size_t unused_offset, Time now);
-
-  // Extends the lookahead to `end_offset`. Returns whether the memory below it is populated.
-  bool populate_below(std::size_t end_offset);
+  // Reports that the allocator has reached `chunk`. Always called by the same thread.
+  void set_unused_chunk(ChunkIndex chunk, Time now);
 
  private:
   void run_thread();
@@ -48,16 +44,15 @@ class PagePopulator {
 
   std::mutex mutex_;
   std::condition_variable condition_;
-  // Guarded by mutex_. Only the event loop writes current_chunk_, so it reads it without the lock.
+  // Guarded by mutex_.
   ChunkIndex current_chunk_;  // Holds the unused offset.
   ChunkIndex next_chunk_;     // No thread has taken this chunk or a later one.
   ChunkIndex end_chunk_;      // The chunks below it should be populated.
-  std::set<ChunkIndex> running_chunks_;
   bool is_stopping_ = false;
   std::size_t idle_thread_count_ = 0;
   std::vector<std::thread> threads_;
 
-  // Used only by the event loop.
+  // Used only by set_unused_chunk().
   Time current_chunk_time_{};
   double recent_chunk_count_ = 0;  // Decays exponentially over lookahead_duration.
 

@@ -1,5 +1,5 @@
-// The daemon's mapping of the segment, managed in chunks of one huge page. No method changes the
-// content, so any of them may run on another thread while the event loop uses the memory.
+// A mapping of the segment, managed in chunks of one huge page. No method changes the content, so
+// any of them may run while another thread or process uses the memory.
 #pragma once
 
 #include <cstddef>
@@ -15,30 +15,32 @@ namespace ramvol {
 // An offset in the segment, divided by kHugePageBytes.
 using ChunkIndex = std::size_t;
 
+struct ChunkRange {
+  ChunkIndex first = 0;
+  std::size_t count = 1;
+
+  bool operator==(const ChunkRange&) const = default;
+};
+
 class SegmentMapping {
  public:
-  // Touches no page. The size of `segment` must be a multiple of kHugePageBytes.
-  static Result<std::unique_ptr<SegmentMapping>> create(FileDescriptor segment);
+  // `protection` is that of mmap(). The size of `segment` must be a multiple of kHugePageBytes.
+  // Touches no page. If RLIMIT_MEMLOCK allows, each page is locked in RAM from its first use on.
+  static Result<std::unique_ptr<SegmentMapping>> create(FileDescriptor segment, int protection);
   ~SegmentMapping();
 
   [[nodiscard]] MutableBytes get_memory() const { return memory_; }
   [[nodiscard]] std::size_t get_chunk_count() const;
 
-  // Keeps each page in RAM from its first use on. Fails if RLIMIT_MEMLOCK is too low.
-  [[nodiscard]] Result<void> lock_on_fault() const;
-
-  // Backs a chunk with a huge page and maps it. SIGKILL waits for this call, so it takes one chunk.
-  [[nodiscard]] Result<void> collapse_chunk(ChunkIndex chunk) const;
-  // Fills the holes of a chunk with small pages, and maps them.
-  void populate_chunk(ChunkIndex chunk) const;
-  // Drops the page table entries of a chunk. Its pages stay in the segment.
-  void unmap_chunk(ChunkIndex chunk) const;
+  // Backs each chunk with a huge page and maps it. All but the first must have a page already.
+  // Each call waits for work on every CPU, even if the chunks are already huge.
+  [[nodiscard]] Result<void> collapse_chunks(ChunkRange range) const;
+  // Fills the holes of the chunks with small pages, and maps them.
+  void populate_chunks(ChunkRange range) const;
 
   // Returns the chunks below `end` that have no hole, so that collapsing them takes no memory.
-  [[nodiscard]] std::vector<ChunkIndex> find_full_chunks(ChunkIndex end) const;
-
-  // Returns the bytes of shared memory and files that this process has in its page tables.
-  static std::size_t get_mapped_bytes();
+  [[nodiscard]] std::vector<ChunkRange> find_full_chunks(ChunkIndex end,
+                                                         std::size_t max_range_length) const;
 
  private:
   SegmentMapping(FileDescriptor segment, MutableBytes reservation, MutableBytes memory);

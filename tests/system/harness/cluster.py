@@ -14,7 +14,8 @@ from typing import Any
 import psutil
 
 from harness.processes import (
-    is_alive, kill_processes, list_children, pause_processes, wait_for_exit
+    is_alive, is_alive_and_not_auxiliary, kill_processes, list_children, pause_processes,
+    wait_for_exit
 )
 from harness.programs import RAMVOL, CommandResult, run_command
 from harness.waiting import wait_until
@@ -169,7 +170,7 @@ class Cluster:
         """Return the running daemon of a node, waiting for its anchor to start one."""
         anchor = self.anchors[node_name]
         return wait_until(
-            lambda: [child for child in list_children(anchor) if is_alive(child)],
+            lambda: list(filter(is_alive_and_not_auxiliary, list_children(anchor))),
             f"{node_name} had a daemon",
             interval=0.002,
         )[0]

@@ -10,7 +10,7 @@ from typing import Any
 
 import psutil
 
-from harness.processes import list_children, list_process_tree
+from harness.processes import is_alive_and_not_auxiliary, list_children, list_process_tree
 from harness.programs import BUILD_DIRECTORY, CommandResult, run_command
 from harness.waiting import wait_until
 
@@ -74,7 +74,7 @@ class Container:
 
     def find_process(self, program_path: str) -> psutil.Process:
         """Return the only process of the container whose first argument is `program_path`."""
-        processes = list_process_tree(self.init_process)
+        processes = filter(is_alive_and_not_auxiliary, list_process_tree(self.init_process))
         (process,) = [process for process in processes if process.cmdline()[:1] == [program_path]]
         return process
 

@@ -11,10 +11,20 @@ import psutil
 
 from harness.waiting import wait_until
 
+AUXILIARY_PROCESS_NAMES = ("ramvol-populate", "ramvol-unmap")
+
 
 def is_alive(process: psutil.Process) -> bool:
     try:
         return bool(process.is_running() and process.status() != psutil.STATUS_ZOMBIE)
+    except psutil.NoSuchProcess:
+        return False
+
+
+def is_alive_and_not_auxiliary(process: psutil.Process) -> bool:
+    """A daemon's auxiliary processes have its command line, and briefly outlive it."""
+    try:
+        return is_alive(process) and process.name() not in AUXILIARY_PROCESS_NAMES
     except psutil.NoSuchProcess:
         return False
 

@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "anchor/options.h"
+#include "ramvold/populator_process.h"
 
 namespace ramvol {
 namespace {
@@ -25,15 +26,17 @@ bool wait_until(Condition condition) {
   return condition();
 }
 
-std::size_t get_huge_mapped_bytes() {
+std::size_t get_mapped_bytes(std::string_view field_name) {
   std::ifstream file("/proc/self/smaps_rollup");
   std::string word;
-  while (file >> word && word != "ShmemPmdMapped:") {
+  while (file >> word && word != field_name) {
   }
   std::size_t size_kib = 0;
   file >> size_kib;
   return size_kib * kKiB;
 }
+
+std::size_t get_huge_mapped_bytes() { return get_mapped_bytes("ShmemPmdMapped:"); }
 
 class PagePopulatorTest : public testing::Test {
  protected:
@@ -44,7 +47,8 @@ class PagePopulatorTest : public testing::Test {
 
   // Does to the page tables what a daemon restart does.
   void remap_segment() {
-    mapping_ = SegmentMapping::create(FileDescriptor(dup(segment_.get()))).value();
+    mapping_ =
+        SegmentMapping::create(FileDescriptor(dup(segment_.get())), PROT_READ | PROT_WRITE).value();
   }
 
   [[nodiscard]] std::size_t get_resident_bytes() const {
@@ -76,7 +80,8 @@ class HugePageTest : public PagePopulatorTest {
     PagePopulatorTest::SetUp();
     FileDescriptor probe(memfd_create("probe", MFD_CLOEXEC));
     ASSERT_EQ(ftruncate(probe.get(), kHugePageBytes), 0);
-    if (const auto result = SegmentMapping::create(std::move(probe)).value()->collapse_chunk(0);
+    if (const auto result =
+            SegmentMapping::create(std::move(probe), PROT_READ).value()->collapse_chunks({0});
         !result) {
       GTEST_SKIP() << "this kernel provides no huge pages: " << result.error().message;
     }
@@ -92,7 +97,7 @@ class SmallPageTest : public PagePopulatorTest {
 TEST_F(PagePopulatorTest, KeepsOneChunkAheadOfASlowAllocator) {
   PagePopulator populator(*mapping_, 0);
   for (ChunkIndex chunk = 1; chunk <= 5; ++chunk) {
-    populator.set_unused_offset(chunk * kHugePageBytes, Time(chunk * 10s));
+    populator.set_unused_chunk(chunk, Time(chunk * 10s));
     ASSERT_TRUE(wait_until([&] { return get_resident_bytes() >= (chunk + 2) * kHugePageBytes; }));
   }
   std::this_thread::sleep_for(100ms);
@@ -100,43 +105,36 @@ TEST_F(PagePopulatorTest, KeepsOneChunkAheadOfASlowAllocator) {
 }
 
 TEST_F(PagePopulatorTest, PopulatesFurtherAheadOfAFastAllocatorUpToTheLimit) {
-  PagePopulator populator(
-      *mapping_, 0, {.max_lookahead_bytes = 32 * kMiB, .collapser = {.inherited_chunk_delay = 0s}});
+  PagePopulator populator(*mapping_, 0,
+                          {.max_lookahead_bytes = 32 * kMiB, .inherited_chunk_delay = 0s});
   for (ChunkIndex chunk = 1; chunk <= 32; ++chunk) {
-    populator.set_unused_offset(chunk * kHugePageBytes, Time(chunk * 1ms));
+    populator.set_unused_chunk(chunk, Time(chunk * 1ms));
   }
   EXPECT_TRUE(wait_until([&] { return get_resident_bytes() >= (64 + 24) * kMiB; }));
   std::this_thread::sleep_for(100ms);
   EXPECT_LE(get_resident_bytes(), (64 + 2 + 32) * kMiB);
 }
 
-TEST_F(PagePopulatorTest, ReportsRequestedMemoryOnlyOnceItIsResident) {
-  PagePopulator populator(*mapping_, 0);
-  ASSERT_FALSE(populator.populate_below(31 * kMiB));
-  ASSERT_TRUE(wait_until([&] { return populator.populate_below(31 * kMiB); }));
-  EXPECT_EQ(get_resident_bytes(), 32 * kMiB);
-  EXPECT_TRUE(wait_until([&] { return populator.populate_below(2 * kSegmentBytes); }));
-}
-
 TEST_F(PagePopulatorTest, StopsAtTheEndOfTheSegment) {
-  PagePopulator populator(*mapping_, kSegmentBytes - kHugePageBytes);
+  PagePopulator populator(*mapping_, mapping_->get_chunk_count() - 1);
   ASSERT_TRUE(wait_until([&] { return get_resident_bytes() == kHugePageBytes; }));
-  populator.set_unused_offset(kSegmentBytes, Time(1s));
+  populator.set_unused_chunk(mapping_->get_chunk_count(), Time(1s));
   std::this_thread::sleep_for(100ms);
   EXPECT_EQ(get_resident_bytes(), kHugePageBytes);
 }
 
 TEST_F(PagePopulatorTest, FindsOnlyChunksWithoutHoles) {
   const MutableBytes memory = mapping_->get_memory();
-  std::ranges::fill(memory.subspan(1 * kMiB, 6 * kMiB), std::byte{1});
+  std::ranges::fill(memory.subspan(1 * kMiB, 8 * kMiB), std::byte{1});
   std::ranges::fill(memory.subspan(10 * kMiB, 4 * kMiB), std::byte{1});
-  EXPECT_THAT(mapping_->find_full_chunks(/*end=*/6), testing::ElementsAre(1, 2, 5));
+  EXPECT_THAT(mapping_->find_full_chunks(/*end=*/6, /*max_range_length=*/2),
+              testing::ElementsAre(ChunkRange{1, 2}, ChunkRange{3, 1}, ChunkRange{5, 1}));
 }
 
 TEST_F(HugePageTest, NextMappingGetsHugePagesOnFirstAccess) {
   fill_pattern(8 * kMiB);
   for (ChunkIndex chunk = 0; chunk < 4; ++chunk) {
-    ASSERT_TRUE(wait_until([&] { return mapping_->collapse_chunk(chunk).has_value(); }));
+    ASSERT_TRUE(wait_until([&] { return mapping_->collapse_chunks({chunk}).has_value(); }));
   }
   remap_segment();
   EXPECT_EQ(get_huge_mapped_bytes(), 0);
@@ -147,20 +145,22 @@ TEST_F(HugePageTest, NextMappingGetsHugePagesOnFirstAccess) {
 TEST_F(HugePageTest, CollapsesWhatAnEarlierDaemonLeftOnSmallPages) {
   fill_pattern(32 * kMiB);
   remap_segment();
-  const PagePopulator populator(*mapping_, 32 * kMiB, {.collapser = {.inherited_chunk_delay = 0s}});
+  const PagePopulator populator(*mapping_, /*unused_chunk=*/16, {.inherited_chunk_delay = 0s});
   EXPECT_TRUE(wait_until([&] { return get_huge_mapped_bytes() == 36 * kMiB; }));
   expect_pattern(32 * kMiB);
 }
 
-TEST_F(HugePageTest, LosesNoStoreThatRacesWithACollapse) {
-  PagePopulator populator(*mapping_, 0, {.collapser = {.inherited_chunk_delay = 0s}});
+TEST_F(HugePageTest, LosesNoStoreThatRacesWithACollapseInThePopulatorProcess) {
+  PopulatorProcess populator = PopulatorProcess::spawn(segment_).value();
   for (std::size_t offset = 0; offset < kSegmentBytes; offset += 4 * kKiB) {
     std::memcpy(&mapping_->get_memory()[offset], &offset, sizeof(offset));
-    // Reports late, so that the thread works on chunks that this loop is still filling.
-    populator.set_unused_offset(offset - std::min(offset, 3 * kMiB), Time(offset * 1ms));
+    // Reports late, so that the process works on chunks that this loop is still filling.
+    populator.set_unused_offset(offset - std::min(offset, 3 * kMiB));
   }
-  EXPECT_TRUE(wait_until([&] { return get_huge_mapped_bytes() == kSegmentBytes; }));
-  expect_pattern(kSegmentBytes);
+  EXPECT_TRUE(wait_until([&] {
+    expect_pattern(kSegmentBytes);
+    return get_huge_mapped_bytes() == kSegmentBytes;
+  }));
 }
 
 TEST_F(SmallPageTest, PopulatesAheadWithoutHugePages) {
@@ -169,16 +169,11 @@ TEST_F(SmallPageTest, PopulatesAheadWithoutHugePages) {
   EXPECT_EQ(get_huge_mapped_bytes(), 0);
 }
 
-TEST_F(SmallPageTest, BoundsTheMappedSetAndKeepsTheContent) {
-  constexpr std::size_t kMappedLimit = 64 * kMiB;
-  std::ignore = mapping_->lock_on_fault();  // Locked pages must be unmapped too.
-  fill_pattern(kSegmentBytes);
-  const PagePopulator populator(*mapping_, kSegmentBytes,
-                                {.collapser = {.max_small_mapped_bytes = kMappedLimit}});
-  for (int round = 0; round < 2; ++round) {
-    EXPECT_TRUE(wait_until([&] { return SegmentMapping::get_mapped_bytes() <= kMappedLimit; }));
-    expect_pattern(kSegmentBytes);
-  }
+TEST_F(SmallPageTest, MapsWhatAnEarlierDaemonLeft) {
+  fill_pattern(32 * kMiB);
+  remap_segment();
+  const PagePopulator populator(*mapping_, /*unused_chunk=*/16, {.inherited_chunk_delay = 0s});
+  EXPECT_TRUE(wait_until([&] { return get_mapped_bytes("Pss_Shmem:") == 36 * kMiB; }));
 }
 
 }  // namespace
