@@ -24,7 +24,7 @@ HAS_FAILED = pytest.StashKey[bool]()
 
 
 def pytest_configure() -> None:
-    # A background job has SIGINT ignored, and nohup SIGHUP, which the tested programs would inherit.
+    # A background job ignores SIGINT, and nohup SIGHUP. The tested programs would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
         signal.signal(signal.SIGHUP, lambda *_: None)  # exec resets a handler to the default.
