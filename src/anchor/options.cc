@@ -79,7 +79,7 @@ std::vector<Setting> create_settings(AnchorOptions& options) {
       {{"failure_domain", make_setter(options.failure_domain, parse_label)},
        "--failure-domain",
        "NAME",
-       "Such as the rack (default: the node name)"},
+       "Such as the rack (default: the host name)"},
       {{"listen", make_setter(options.listen_address, resolve_address)},
        "--listen",
        "HOST:PORT",
@@ -133,6 +133,7 @@ AnchorOptions get_default_options() {
   std::array<char, HOST_NAME_MAX + 1> host_name{};
   gethostname(host_name.data(), HOST_NAME_MAX);
   return {.name = host_name.data(),
+          .failure_domain = host_name.data(),
           .listen_address = resolve_address(kDefaultListenAddress).value(),
           .segment_bytes = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * getpagesize() / 2),
           .daemon_path = get_sibling_program_path("ramvold")};
@@ -144,9 +145,9 @@ bool is_wildcard_address(const Address& address) {
 
 // Fills in the defaults that depend on other options, and checks the options against each other.
 Result<AnchorOptions> complete_options(AnchorOptions options) {
-  RAMVOL_RETURN_IF_ERROR(validate_name("host name", options.name, kMaxNodeNameLength));
-  if (options.failure_domain.empty()) {
-    options.failure_domain = options.name;
+  for (const std::string& label : {options.name, options.failure_domain}) {
+    RAMVOL_RETURN_IF_ERROR(validate_name("host name (the default of --name and --failure-domain)",
+                                         label, kMaxNodeNameLength));
   }
   if (options.advertised_address == Address{}) {
     options.advertised_address = options.listen_address;

@@ -7,6 +7,7 @@
 #include <ctime>
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -23,26 +24,31 @@ std::int64_t parse_integer(const std::string& text) {
   return absl::SimpleAtoi(text, &value) ? value : 0;
 }
 
-// Returns 0 unless the process is an anchor or the child of one.
-std::int64_t read_node_ticks(const std::filesystem::path& process_directory,
-                             const std::set<pid_t>& anchor_pids) {
-  const auto pid = static_cast<pid_t>(parse_integer(process_directory.filename()));
-  std::string line;
-  if (pid == 0 || !std::getline(std::ifstream(process_directory / "stat"), line)) {
-    return 0;
+struct ProcessUsage {
+  pid_t parent_pid = 0;
+  std::int64_t tick_count = 0;  // With that of the children that it has reaped.
+};
+
+std::map<pid_t, ProcessUsage> read_processes() {
+  std::map<pid_t, ProcessUsage> processes;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    const auto pid = static_cast<pid_t>(parse_integer(entry.path().filename()));
+    std::string line;
+    if (pid == 0 || !std::getline(std::ifstream(entry.path() / "stat"), line)) {
+      continue;
+    }
+    const std::vector<std::string> fields =
+        absl::StrSplit(line.substr(line.rfind(')') + 1), ' ', absl::SkipEmpty());
+    if (fields.size() < kFirstTimeIndex + kTimeFieldCount) {
+      continue;
+    }
+    ProcessUsage& process = processes[pid];
+    process.parent_pid = static_cast<pid_t>(parse_integer(fields[kParentPidIndex]));
+    for (std::size_t index = 0; index < kTimeFieldCount; ++index) {
+      process.tick_count += parse_integer(fields[kFirstTimeIndex + index]);
+    }
   }
-  const std::vector<std::string> fields =
-      absl::StrSplit(line.substr(line.rfind(')') + 1), ' ', absl::SkipEmpty());
-  if (fields.size() < kFirstTimeIndex + kTimeFieldCount ||
-      (!anchor_pids.contains(pid) &&
-       !anchor_pids.contains(static_cast<pid_t>(parse_integer(fields[kParentPidIndex]))))) {
-    return 0;
-  }
-  std::int64_t tick_count = 0;
-  for (std::size_t index = 0; index < kTimeFieldCount; ++index) {
-    tick_count += parse_integer(fields[kFirstTimeIndex + index]);
-  }
-  return tick_count;
+  return processes;
 }
 
 }  // namespace
@@ -51,8 +57,14 @@ CpuUsage read_cpu_usage(const std::set<pid_t>& anchor_pids) {
   timespec client_time{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &client_time);
   std::int64_t tick_count = 0;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    tick_count += read_node_ticks(entry.path(), anchor_pids);
+  const std::map<pid_t, ProcessUsage> processes = read_processes();
+  for (const auto& [pid, process] : processes) {
+    // A daemon is the child of an anchor, and has children of its own.
+    const auto parent = processes.find(process.parent_pid);
+    if (anchor_pids.contains(pid) || anchor_pids.contains(process.parent_pid) ||
+        (parent != processes.end() && anchor_pids.contains(parent->second.parent_pid))) {
+      tick_count += process.tick_count;
+    }
   }
   return {.client = std::chrono::seconds(client_time.tv_sec) + Duration(client_time.tv_nsec),
           .nodes = tick_count * (Duration(1s) / sysconf(_SC_CLK_TCK))};

@@ -11,7 +11,7 @@ namespace ramvol::bench {
 
 struct CpuUsage {
   Duration client{};
-  Duration nodes{};  // The anchors and their daemons, including daemons that have exited.
+  Duration nodes{};  // The anchors and their descendants, including those that have exited.
 };
 
 // Returns the totals since each process started.

@@ -35,11 +35,11 @@ class AnchorOptionsTest : public testing::Test {
       std::filesystem::path(testing::TempDir()) / fmt::format("anchor-{}.toml", getpid());
 };
 
-TEST_F(AnchorOptionsTest, DefaultsToLoopbackAndItsOwnFailureDomain) {
+TEST_F(AnchorOptionsTest, DefaultsToLoopbackAndTheFailureDomainOfItsHost) {
   const AnchorOptions options = parse_flags({"--secret-file", "/s", "--name", "a"}).value();
   EXPECT_EQ(format_address(options.listen_address), "127.0.0.1:7400");
   EXPECT_EQ(options.advertised_address, options.listen_address);
-  EXPECT_EQ(options.failure_domain, "a");
+  EXPECT_EQ(options.failure_domain, parse_flags({"--secret-file", "/s"}).value().name);
   EXPECT_EQ(options.tls_policy, "between-hosts");
   EXPECT_EQ(options.daemon_path.filename(), "ramvold");
   EXPECT_EQ(options.segment_bytes % kHugePageBytes, 0);
