@@ -224,12 +224,12 @@ CPU was not the limit here. A target had one chunk in flight for each of its cop
 `CopyWindow` grows by one after a chunk that returns in time, and otherwise shrinks by one. A fixed window
 would either idle a fast link or fill a slow one. The product has the 10 ms window and the smaller chunks.
 
-**Copy passes without any fault, not solved.** While 36 client threads filled nodes of 3 or 6 GiB, up to 54
+**Copy passes without any fault.** While 36 client threads filled nodes of 3 or 6 GiB, up to 54
 replicas per run fell out of their leaders' logs, and caught up by copy passes. With a full log pool, a leader
-keeps entries only for a follower that has answered in the last 0.3 s and stored something in the last 2 s. The
+kept entries only for a follower that had answered in the last 0.3 s and stored something in the last 2 s. The
 follower of an idle volume failed the second test, so its timer now starts when it first lacks an entry.
 `KeepTheLogForAFollowerThatWasIdle…` fails without that. But the final runs still had 36 and 53 such passes at
-those sizes, and none at 12 or 24 GiB, whose pool of 5% is larger. The remaining cause was not measured.
+those sizes, and none at 12 or 24 GiB, whose pool of 5% is larger. [Log retention](log-retention.md) has the remaining causes.
 
 **One failure is not fully explained.** In the 10.5 GB run, at `d78132c`, 51 reads of the final read-back
 failed with `no_quorum` after 8 s, on three clients. No data was wrong. The 36 threads each had 16 MiB of reads in

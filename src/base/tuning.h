@@ -25,6 +25,9 @@ struct Tuning {
   std::uint64_t max_uncommitted_pages = 4096;
   std::uint64_t max_follower_lag_pages = 8192;  // Beyond it, a responsive voter throttles writes.
   std::uint64_t max_retained_pages = 65536;     // Beyond it, a silent member needs copy passes.
+  std::uint64_t min_retained_pages = 32;        // What each log may hold when the pool is full.
+  // How long a write waits for followers that its quorum does not need. Then it is appended anyway.
+  Duration max_throttle_time = 2s;
 
   std::size_t max_peer_queue_bytes = 4 * kMiB;     // Entries wait in the log while it is exceeded.
   std::size_t max_client_queue_bytes = 16 * kMiB;  // Reads wait while it is exceeded.

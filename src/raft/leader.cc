@@ -76,16 +76,14 @@ bool Leader::can_append(std::size_t piece_count) const {
   }
   // After an election, a follower must store the whole uncommitted log before any of it commits.
   // Leaders on nearly full nodes therefore keep it short, and leave room for each other's entries.
-  if (pages >= state_.store.pages.get_available_count() / 8 ||
-      !log.has_space(piece_count + kMaxBatchBytes / kPageSize)) {
-    return false;
-  }
-  return pages < max_pages && std::ranges::none_of(
-                                  progresses_,
-                                  [&](const Progress& progress) {
-                                    return progress.credit_pages < 0 &&
-                                           progress.is_throttling(state_);
-                                  });
+  return pages < std::min(max_pages, state_.store.pages.get_available_count() / 8) &&
+         log.has_space(piece_count + kMaxBatchBytes / kPageSize);
+}
+
+bool Leader::is_throttled() const {
+  return std::ranges::any_of(progresses_, [&](const Progress& progress) {
+    return progress.credit_pages < 0 && progress.is_throttling(state_);
+  });
 }
 
 LogIndex Leader::append_entry(EntryHeader header, Bytes body, Bytes payload) {

@@ -28,9 +28,11 @@ class Leader {
     return no_op_index_ != 0 && state_.store.get_applied_index() >= no_op_index_;
   }
 
-  // Returns whether an entry with `piece_count` pages of payload may be appended now. Only entries
-  // with a payload are throttled, so renewals pass a slow follower.
+  // Returns whether the log has room for an entry with `piece_count` pages of payload.
   [[nodiscard]] bool can_append(std::size_t piece_count) const;
+
+  // Returns whether entries with a payload should wait for a member that is falling behind.
+  [[nodiscard]] bool is_throttled() const;
 
   // Sets the entry's term and stamp, and returns its index.
   LogIndex append_entry(EntryHeader header, Bytes body, Bytes payload);
@@ -42,7 +44,8 @@ class Leader {
   void transfer_leadership(ReplicaId successor);
 
   // Transfers the leadership to the voter on the writer's machine, which saves each write a round
-  // trip. Does nothing unless that voter is current, or soon after a member has restarted.
+  // trip. Does nothing unless that voter is current, soon after a member has restarted, or while
+  // a member needs entries that the successor may have released.
   void follow_writer(ReplicaId successor);
 
   void handle_append_response(const RaftMessage& message);
@@ -67,8 +70,8 @@ class Leader {
   // Returns when send_messages() must run even if no event arrives, or kNever.
   [[nodiscard]] Time get_hedge_time() const { return hedge_time_; }
 
-  // Returns the index through which no member needs the log. If `is_memory_short`, only members
-  // that are storing entries right now are considered.
+  // Returns the index through which no member needs the log. If `is_memory_short`, members that are
+  // silent, copying or unable to store are not considered.
   [[nodiscard]] LogIndex get_releasable_index(bool is_memory_short) const;
 
  private:

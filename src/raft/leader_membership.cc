@@ -80,7 +80,12 @@ void Leader::transfer_leadership(ReplicaId successor) {
 }
 
 void Leader::follow_writer(ReplicaId successor) {
-  if (state_.context.get_running_time() >= settle_time_) {
+  const RaftContext& context = state_.context;
+  const bool has_lagging_member = std::ranges::any_of(progresses_, [&](const Progress& progress) {
+    return progress.member.replica_id != successor && progress.is_advancing(context) &&
+           progress.get_lag_pages(state_.store.log) > context.tuning.min_retained_pages;
+  });
+  if (context.get_running_time() >= settle_time_ && !has_lagging_member) {
     transfer_leadership(successor);
   }
 }

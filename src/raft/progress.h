@@ -55,13 +55,13 @@ struct Progress {
            context.get_running_time() - response_time < context.tuning.election_timeout;
   }
 
-  // On a slow link, one entry takes longer than a heartbeat interval. Keepalives cover that time.
+  // On a saturated link, streamed entries queue for seconds behind those of other groups, and only
+  // keepalives show that the member runs. One that rejects entries or copies has no such queue.
   [[nodiscard]] bool is_advancing(const RaftContext& context) const {
-    const Duration now = context.get_running_time();
-    const Tuning& tuning = context.tuning;
-    return has_responded && advance_time &&
-           now - response_time < tuning.heartbeat_interval + tuning.tick_interval &&
-           now - *advance_time < 2 * tuning.election_timeout;
+    const int timeout_factor = mode == Mode::kStream ? 10 : 2;
+    return is_responsive(context) && advance_time &&
+           context.get_running_time() - *advance_time <
+               timeout_factor * context.tuning.election_timeout;
   }
 
   [[nodiscard]] bool is_current(const RaftState& state) const {

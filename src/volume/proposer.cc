@@ -157,15 +157,33 @@ LogIndex Proposer::get_aged_renewal_index() const {
   return age >= kAttachmentDuration ? store_.get_volume_state().renewal_index : 0;
 }
 
+// A short log may always grow, so groups that fill the pool cannot starve the others. The wait is
+// bounded, because a client that times out loses its attachment, while a copy pass loses nothing.
+bool Proposer::is_throttled(const Proposal& proposal) const {
+  const Tuning& tuning = context_.raft.tuning;
+  const LogStore& log = store_.log;
+  const bool exceeds_pool =
+      context_.is_log_pool_full() &&
+      log.get_weight(log.get_base_index(), log.get_last_index()) > tuning.min_retained_pages;
+  if (!exceeds_pool && !raft_.get_leader()->is_throttled()) {
+    return false;
+  }
+  // Uncommitted entries cannot be released, so they must not grow past a full pool.
+  if (context_.raft.runtime.get_time() - tuning.max_throttle_time < proposal.queue_time ||
+      (exceeds_pool && store_.get_applied_index() < log.get_last_index())) {
+    return true;
+  }
+  mark_rare_branch("volume.throttle_timeout");
+  return false;
+}
+
 bool Proposer::append_proposal(Proposal proposal) {
   Leader& leader = *raft_.get_leader();
   EntryHeader& header = proposal.header;
   const std::size_t piece_count =
       BatchView(proposal.body, header.operation_count).get_piece_count();
-  // An empty log may always take one entry, so groups without a quorum cannot starve the others.
-  const bool is_pool_full = piece_count > 0 && context_.is_log_pool_full() &&
-                            store_.log.get_base_index() < store_.log.get_last_index();
-  if (is_pool_full || !leader.can_append(piece_count)) {
+  // Only entries with a payload are throttled, so renewals pass a slow follower.
+  if (!leader.can_append(piece_count) || (piece_count > 0 && is_throttled(proposal))) {
     return false;
   }
   const QuotaVerdict quota_verdict = check_quota(proposal);

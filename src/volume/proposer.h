@@ -63,6 +63,7 @@ class Proposer {
   [[nodiscard]] bool can_queue_write(const Proposal& proposal) const;
   void propose_write(const Proposal& proposal);
   bool append_proposal(Proposal proposal);
+  [[nodiscard]] bool is_throttled(const Proposal& proposal) const;
   bool queue_write(const Proposal& proposal);
   void pop_waiting_write();
 

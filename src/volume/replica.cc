@@ -203,16 +203,22 @@ void Replica::release_log() {
   if (log.get_base_index() >= applied_index) {
     return;
   }
-  const bool is_memory_short = context_.is_memory_short();
   const Leader* leader = raft_.get_leader();
-  LogIndex index = is_memory_short ? applied_index : raft_.get_leader_base_index();
-  if (leader != nullptr) {
-    index = leader->get_releasable_index(is_memory_short);
-  }
+  LogIndex index = leader != nullptr ? leader->get_releasable_index(/*is_memory_short=*/false)
+                                     : raft_.get_leader_base_index();
   index = std::clamp(index, log.get_base_index(), applied_index);
-  while (index < applied_index &&
-         log.get_weight(index, log.get_last_index()) > context_.raft.tuning.max_retained_pages) {
-    ++index;
+  const auto shorten_log = [&](std::uint64_t max_pages, LogIndex max_index) {
+    while (index < std::min(max_index, applied_index) &&
+           log.get_weight(index, log.get_last_index()) > max_pages) {
+      ++index;
+    }
+  };
+  const Tuning& tuning = context_.raft.tuning;
+  shorten_log(context_.is_memory_exhausted() ? 0 : tuning.max_retained_pages, applied_index);
+  if (context_.is_memory_short()) {
+    shorten_log(
+        tuning.min_retained_pages,
+        leader != nullptr ? leader->get_releasable_index(/*is_memory_short=*/true) : applied_index);
   }
   log.remove_through(index);
 }

@@ -39,14 +39,19 @@ struct VolumeContext {
   DataPlaneCounters counters;
   std::vector<std::pair<CallTag, Verdict>> local_results;
 
-  // Then logs keep only what a member is fetching right now.
+  // Then logs keep only min_retained_pages, and what a responsive member has yet to store.
   [[nodiscard]] bool is_memory_short() const {
     return log_weight > log_pool_pages / 2 || allocator.get_available_count() < log_pool_pages / 2;
   }
 
-  // Leaders leave the last quarter of the pool to followers, or full nodes could wait for each
-  // other.
+  // Then leaders throttle writes, which leaves the last quarter of the pool to followers.
   [[nodiscard]] bool is_log_pool_full() const { return log_weight >= log_pool_pages * 3 / 4; }
+
+  // Then logs keep no applied entry. So the entries that one node keeps for another never prevent
+  // it from storing that node's, and full nodes cannot wait for each other.
+  [[nodiscard]] bool is_memory_exhausted() const {
+    return allocator.get_available_count() < log_pool_pages / 4;
+  }
 
   // A queue of requests, which now holds `queue_bytes`, may not grow past what remains free. So it
   // gets at most half of the limit, and the clients of one volume cannot keep out those of another.
