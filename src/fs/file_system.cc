@@ -215,6 +215,18 @@ void FileSystem::get_usage(FileCallback<FileSystemUsage> callback) {
       std::move(callback));
 }
 
+void FileSystem::confirm_tree(FileCallback<const FileTree*> callback) {
+  run_query<const FileTree*>([](const FileTree& tree) { return &tree; }, std::move(callback));
+}
+
+void FileSystem::get_known_tree(FileCallback<const FileTree*> callback) {
+  if (reader_.is_current()) {
+    callback(&get_tree());
+  } else {
+    confirm_tree(std::move(callback));
+  }
+}
+
 void FileSystem::read_file(InodeId inode_id, std::uint64_t offset, std::size_t length,
                            FileCallback<Bytes> callback) {
   if (length > kMaxTransferBytes) {

@@ -49,6 +49,12 @@ class FileSystem {
                          FileCallback<std::uint64_t> callback);
   void get_usage(FileCallback<FileSystemUsage> callback);
 
+  // For a reader. The tree is valid only during the callback. The first contains every change that
+  // was acknowledged before the call. The second contains what any completed operation has seen,
+  // and normally needs no round trip.
+  void confirm_tree(FileCallback<const FileTree*> callback);
+  void get_known_tree(FileCallback<const FileTree*> callback);
+
   // A change returns the status of the inode that it created, changed, moved or unlinked.
   using ChangeCallback = FileCallback<FileStatus>;
   void create_inode(const Caller& caller, const EntryName& entry, const NewInode& new_inode,

@@ -75,6 +75,8 @@ struct Caller {
 struct EntryName {
   InodeId parent_id = 0;
   std::string name;
+
+  bool operator==(const EntryName&) const = default;
 };
 
 struct DirectoryEntry {

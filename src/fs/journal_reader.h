@@ -29,8 +29,10 @@ class JournalReader {
   // only updates the tree.
   void fetch(Extent file_range, Callback<Bytes> callback);
 
-  // Consistent only during a callback of fetch(), or if is_sealed().
+  // Consistent only during a callback of fetch(), or if is_current().
   [[nodiscard]] const FileTree& get_tree() const { return state_.tree; }
+  // Returns whether the tree is whole, and at least as recent as during every callback so far.
+  [[nodiscard]] bool is_current() const { return is_current_; }
   // Returns whether the tree is final. fetch() then needs no round trip for an empty range.
   [[nodiscard]] bool is_sealed() const { return is_sealed_; }
 

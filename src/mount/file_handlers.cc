@@ -94,13 +94,12 @@ int get_access_mask(int open_flags) {
 }
 
 // Without an entry cache a confirmed FUSE_LOOKUP has resolved the name, and root may read and write
-// whatever the mode is. So no change on the volume can affect the answer. A reader also needs
-// the current size, since an open through /proc/PID/fd has no lookup.
+// whatever the mode is. So no change on the volume can affect the answer.
 bool is_open_unconditional(const FuseRequest& request, InodeId inode_id, int open_flags) {
   FileSystem& file_system = request.get_file_system();
-  return file_system.is_writer() && request.get_mount().cache == KernelCache::kNothing &&
-         request.get_caller().uid == 0 && get_access_mask(open_flags) != X_OK &&
-         file_system.get_known_version(inode_id) != 0 && file_system.check_failure();
+  return request.get_mount().cache == KernelCache::kNothing && request.get_caller().uid == 0 &&
+         get_access_mask(open_flags) != X_OK && file_system.get_known_version(inode_id) != 0 &&
+         file_system.check_failure();
 }
 
 // Also opens directories. The inode counts as open from now, so that an unlink during the round
@@ -109,17 +108,13 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   const FuseRequest request(handle);
   const int flags = file_info->flags;
   request.get_mount().kernel_inodes.add_open_file(inode_id);
-  const auto finish_open = [request, inode_id, flags](int error) {
-    if (error == 0) {
+  const auto reply = [request, inode_id, flags](const FileResult<FileStatus>& status) {
+    if (status) {
       request.reply_open_file(inode_id, flags);
     } else {
       request.get_mount().kernel_inodes.remove_open_file(inode_id);
-      request.reply_error(error);
+      request.reply_error(status.error());
     }
-  };
-  const auto reply = [request, finish_open](const FileResult<FileStatus>& status) {
-    status ? request.get_mount().size_updater.update_size(*status, finish_open)
-           : finish_open(status.error());
   };
   if ((flags & O_TRUNC) != 0) {
     request.get_file_system().change_attributes(
@@ -144,27 +139,10 @@ void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
 }
 
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off_t offset,
-                 fuse_file_info* file_info) {
+                 fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
-  const bool fills_page_cache = file_info->lock_owner == 0;  // Only a direct read has an owner.
-  request.get_file_system().read_file(
-      inode_id, offset, length,
-      request.make_callback(
-          [inode_id, offset, length, fills_page_cache](FuseRequest request, Bytes data) {
-            MountState& mount = request.get_mount();
-            if (fills_page_cache && !mount.file_system->is_writer() &&
-                !mount.file_system->is_sealed()) {
-              mount.kernel_inodes.cached_versions.try_emplace(
-                  inode_id, mount.file_system->get_known_version(inode_id));
-            }
-            if (fills_page_cache && data.size() < length) {  // The kernel takes that for the end.
-              KernelInodes& inodes = mount.kernel_inodes;
-              inodes.set_min_size(inode_id,
-                                  std::min(inodes.get_min_size(inode_id), offset + data.size()));
-            }
-            fuse_reply_buf(request.get_handle(), reinterpret_cast<const char*>(data.data()),
-                           data.size());
-          }));
+  request.get_file_system().read_file(inode_id, offset, length,
+                                      request.make_callback(&FuseRequest::reply_data));
 }
 
 void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std::size_t length,

@@ -70,31 +70,10 @@ double FuseRequest::get_cache_timeout() const {
              : std::max(0.0, to_seconds(mount.volume->get_remaining_time() - kDeadlineMargin));
 }
 
-template <typename Send>
-void FuseRequest::send_attributes(const FileStatus& status, Send send) const {
-  KernelInodes& inodes = get_mount().kernel_inodes;
-  const auto reply = [*this, &inodes, status, send](int error) {
-    if (error != 0) {
-      reply_error(error);
-      return;
-    }
-    send();
-    inodes.set_size(status.inode_id, status.size);
-  };
-  // An update makes the kernel discard this reply, and cannot lower the size.
-  if (inodes.cached_versions.contains(status.inode_id) &&
-      status.size > inodes.get_size(status.inode_id)) {
-    get_mount().size_updater.update_size(status, reply);
-  } else {
-    reply(0);
-  }
-}
-
 void FuseRequest::reply_status(const FileStatus& status) const {
-  send_attributes(status, [*this, attributes = to_stat(status)] {
-    fuse_reply_attr(request_, &attributes,
-                    get_mount().is_everything_cached() ? get_cache_timeout() : 0);
-  });
+  const struct stat attributes = to_stat(status);
+  fuse_reply_attr(request_, &attributes,
+                  get_mount().is_everything_cached() ? get_cache_timeout() : 0);
 }
 
 fuse_entry_param FuseRequest::make_entry(const FileStatus& status) const {
@@ -106,11 +85,17 @@ fuse_entry_param FuseRequest::make_entry(const FileStatus& status) const {
 }
 
 void FuseRequest::reply_entry(const FileStatus& status) const {
-  send_attributes(status, [*this, status] {
-    get_mount().kernel_inodes.add_reference(status.inode_id, status.size);
-    const fuse_entry_param entry = make_entry(status);
-    fuse_reply_entry(request_, &entry);
-  });
+  get_mount().kernel_inodes.add_reference(status.inode_id);
+  send_entry(status);
+}
+
+void FuseRequest::send_entry(const FileStatus& status) const {
+  const fuse_entry_param entry = make_entry(status);
+  fuse_reply_entry(request_, &entry);
+}
+
+void FuseRequest::reply_data(Bytes data) const {
+  fuse_reply_buf(request_, reinterpret_cast<const char*>(data.data()), data.size());
 }
 
 void FuseRequest::reply_missing_entry() const {

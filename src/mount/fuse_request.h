@@ -8,8 +8,8 @@
 
 #include "fs/file_system.h"
 #include "mount/fuse_session.h"
+#include "mount/inode_updater.h"
 #include "mount/kernel_inodes.h"
-#include "mount/size_updater.h"
 
 namespace ramvol {
 
@@ -47,7 +47,7 @@ struct MountState {
   std::shared_ptr<VolumeIo> volume;
   KernelInodes kernel_inodes;
   std::unique_ptr<FuseSession> session;
-  SizeUpdater size_updater{*this};
+  std::unique_ptr<InodeUpdater> inode_updater;  // Only on a reader that caches nothing.
   std::unique_ptr<FileSystem> file_system;  // Destroyed first: its callbacks reply to the session.
 };
 
@@ -82,6 +82,9 @@ class FuseRequest {
   void reply_success(const FileStatus& /*status*/) const { reply_error(0); }
   void reply_status(const FileStatus& status) const;
   void reply_entry(const FileStatus& status) const;
+  // Like reply_entry(), for a caller that counts the reference itself.
+  void send_entry(const FileStatus& status) const;
+  void reply_data(Bytes data) const;
   void reply_missing_entry() const;
   void reply_created_file(const FileStatus& status, int open_flags) const;
   void reply_open_file(InodeId inode_id, int open_flags) const;
@@ -92,9 +95,6 @@ class FuseRequest {
  private:
   // Returns the timeout of whatever the kernel may cache, in seconds.
   [[nodiscard]] double get_cache_timeout() const;
-  // Calls `send`, after an update of the size if a file with cached pages has grown.
-  template <typename Send>
-  void send_attributes(const FileStatus& status, Send send) const;
   [[nodiscard]] fuse_entry_param make_entry(const FileStatus& status) const;
   [[nodiscard]] fuse_file_info open_file(InodeId inode_id, int open_flags) const;
 
@@ -104,5 +104,7 @@ class FuseRequest {
 // Each sets the handlers that one source file defines.
 void add_entry_handlers(fuse_lowlevel_ops& operations);
 void add_file_handlers(fuse_lowlevel_ops& operations, const MountState& mount);
+// Replaces some of those, for a mount with an InodeUpdater.
+void add_reader_handlers(fuse_lowlevel_ops& operations);
 
 }  // namespace ramvol

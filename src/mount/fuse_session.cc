@@ -86,19 +86,9 @@ bool FuseSession::handle_request() {
   return true;
 }
 
-void FuseSession::invalidate_pages(fuse_ino_t inode_id) {
-  // Fails only if the kernel has already dropped the inode or the mount.
-  fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/0, /*len=*/0);
-}
-
+// Fails only if the kernel has already dropped the inode or the mount.
 void FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
   fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/-1, /*len=*/0);
-}
-
-void FuseSession::store_byte(fuse_ino_t inode_id, std::uint64_t offset, std::byte value) {
-  fuse_bufvec data{.count = 1, .buf = {{.size = 1, .mem = &value}}};
-  fuse_lowlevel_notify_store(session_, inode_id, static_cast<off_t>(offset), &data,
-                             FUSE_BUF_NO_SPLICE);
 }
 
 // libfuse 3.14 cannot request two capabilities, so these two hooks add them to its FUSE_INIT reply.
@@ -117,7 +107,7 @@ ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size
 
 ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, void* session) {
   auto& self = *static_cast<FuseSession*>(session);
-  // A notification has no request id, and may come from another thread.
+  // A notification has no request id.
   const auto& header = *static_cast<const fuse_out_header*>(parts[0].iov_base);
   if (header.unique != 0 && self.reply_router_->route_reply(
                                 header.unique, std::span(parts, part_count), read_boot_clock())) {

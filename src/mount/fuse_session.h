@@ -38,16 +38,9 @@ class FuseSession {
   // Passes one request to the operations. Returns false if none is queued.
   bool handle_request();
 
-  // Drops the cached pages of `inode_id`. Waits for reads of those pages, so it must not be called
-  // by the thread that handles requests.
-  void invalidate_pages(fuse_ino_t inode_id);
-
-  // Makes the kernel ask for the attributes of `inode_id` again. Does not wait.
+  // Makes the kernel ask for the attributes of `inode_id` again, and discard those in the
+  // replies to its earlier requests. Does not wait.
   void invalidate_attributes(fuse_ino_t inode_id);
-
-  // Puts one byte into the kernel's cache, which extends the file up to it. Waits like
-  // invalidate_pages().
-  void store_byte(fuse_ino_t inode_id, std::uint64_t offset, std::byte value);
 
   // Readable while a request is queued, or after an unmount.
   [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }

@@ -12,9 +12,7 @@ void KernelInodes::remove_references(InodeId inode_id, std::uint64_t count) {
 
 void KernelInodes::remove_open_file(InodeId inode_id) {
   State& state = states_[inode_id];
-  if (--state.open_count == 0) {
-    cached_versions.erase(inode_id);  // The next open drops the pages.
-  }
+  --state.open_count;
   erase_if_unused(inode_id, state);
 }
 
@@ -22,24 +20,6 @@ void KernelInodes::erase_if_unused(InodeId inode_id, const State& state) {
   if (state.reference_count == 0 && state.open_count == 0) {
     states_.erase(inode_id);
   }
-}
-
-void KernelInodes::set_min_size(InodeId inode_id, std::uint64_t size) {
-  if (const auto iterator = states_.find(inode_id); iterator != states_.end()) {
-    iterator->second.min_size = size;
-  }
-}
-
-void KernelInodes::set_size(InodeId inode_id, std::uint64_t size) {
-  if (const auto iterator = states_.find(inode_id); iterator != states_.end()) {
-    iterator->second.size = size;
-    iterator->second.min_size = std::min(iterator->second.min_size, size);
-  }
-}
-
-KernelInodes::State KernelInodes::get_state(InodeId inode_id) const {
-  const auto iterator = states_.find(inode_id);
-  return iterator == states_.end() ? State{} : iterator->second;
 }
 
 InodeUse KernelInodes::get_use(InodeId inode_id) const {

@@ -10,8 +10,6 @@
 namespace ramvol {
 namespace {
 
-// How often a reader looks for changes while the kernel caches pages of an open file.
-constexpr Duration kRefreshInterval = 250ms;
 constexpr int kMaxRequestsBeforeUnmount = 256;
 
 Timestamp get_wall_time() {
@@ -69,18 +67,26 @@ Result<void> Mount::start() {
   fuse_lowlevel_ops operations{};
   add_entry_handlers(operations);
   add_file_handlers(operations, state_);
-  Result<std::unique_ptr<FuseSession>> session =
-      FuseSession::mount({.directory = state_.options.directory,
-                          .volume_name = state_.volume->get_info().volume_name,
-                          .is_read_only = !state_.file_system->is_writer(),
-                          .has_kernel_permission_checks = state_.is_everything_cached(),
-                          .max_reply_thread_count = state_.options.max_reply_thread_count},
-                         operations, &state_);
+  const bool needs_updater = !state_.file_system->is_writer() && !state_.is_everything_cached();
+  if (needs_updater) {
+    add_reader_handlers(operations);
+  }
+  Result<std::unique_ptr<FuseSession>> session = FuseSession::mount(
+      {.directory = state_.options.directory,
+       .volume_name = state_.volume->get_info().volume_name,
+       .is_read_only = !state_.file_system->is_writer(),
+       .has_kernel_permission_checks = needs_updater || state_.is_everything_cached(),
+       .max_reply_thread_count = state_.options.max_reply_thread_count},
+      operations, &state_);
   RAMVOL_RETURN_IF_ERROR(session);
-  RAMVOL_RETURN_IF_ERROR(
-      loop_.watch_descriptor((*session)->get_descriptor(), [this] { handle_request(); }));
   state_.session = std::move(*session);
-  invalidator_.emplace(*state_.session);
+  if (needs_updater) {
+    state_.inode_updater =
+        std::make_unique<InodeUpdater>(loop_, *state_.file_system, *state_.session);
+    RAMVOL_RETURN_IF_ERROR(state_.inode_updater->start(state_.options.directory));
+  }
+  RAMVOL_RETURN_IF_ERROR(
+      loop_.watch_descriptor(state_.session->get_descriptor(), [this] { handle_request(); }));
   loop_.add_poller(*this);
   is_serving_ = true;
   return {};
@@ -95,8 +101,8 @@ void Mount::handle_request() {
 
 Time Mount::poll() {
   report_errors();
-  return std::min({state_.file_system->poll(), poll_cached_files(),
-                   state_.size_updater.poll(loop_.get_time()),
+  return std::min({state_.file_system->poll(),
+                   state_.inode_updater ? state_.inode_updater->poll() : kNever,
                    state_.session->get_reply_router().poll(loop_.get_time())});
 }
 
@@ -119,42 +125,12 @@ void Mount::report_errors() {
   }
 }
 
-// The kernel serves mappings without a request, so the mount has to ask for changes itself.
-Time Mount::poll_cached_files() {
-  if (state_.kernel_inodes.cached_versions.empty() || state_.file_system->is_sealed()) {
-    return kNever;
-  }
-  if (loop_.get_time() >= next_refresh_time_) {
-    next_refresh_time_ = kNever;
-    state_.file_system->get_status({}, kRootInodeId, F_OK, [this](const auto& status) {
-      next_refresh_time_ = loop_.get_time() + kRefreshInterval;
-      if (status) {
-        invalidate_changed_files();
-      }
-    });
-    loop_.request_poll();
-  }
-  return next_refresh_time_;
-}
-
-void Mount::invalidate_changed_files() {
-  for (auto& [inode_id, cached_version] : state_.kernel_inodes.cached_versions) {
-    const std::uint64_t version = state_.file_system->get_known_version(inode_id);
-    // The pages of a deleted file stay: a running program may still need them.
-    if (is_serving_ && version != 0 && version != cached_version) {
-      cached_version = version;
-      invalidator_->schedule_invalidation(inode_id);
-    }
-  }
-}
-
 Result<void> Mount::unmount_directory() {
   is_serving_ = false;
-  while (!state_.session->get_reply_router().stop_workers() || !invalidator_->is_idle() ||
-         !state_.size_updater.stop_updates()) {
+  while (!state_.session->get_reply_router().stop_workers() ||
+         (state_.inode_updater && !state_.inode_updater->stop())) {
     loop_.run_once(1ms);
   }
-  invalidator_.reset();
   if (!is_unmounted()) {
     loop_.unwatch_descriptor(state_.session->get_descriptor());
   }
@@ -171,6 +147,7 @@ Result<void> Mount::unmount_directory() {
 Result<void> Mount::stop() {
   const Result<void> result = is_serving_ ? unmount_directory() : Result<void>();
   state_.file_system.reset();
+  state_.inode_updater.reset();
   state_.session.reset();
   const Result<void> release_result = run_until_complete(
       [this](Callback<void> callback) { state_.volume->release_async(std::move(callback)); });

@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "mount/fuse_request.h"
-#include "mount/page_invalidator.h"
 #include "net/event_loop.h"
 
 namespace ramvol {
@@ -39,17 +38,13 @@ class Mount : private Poller {
   Time poll() override;
   void handle_request();
   void report_errors();
-  Time poll_cached_files();
-  void invalidate_changed_files();
   Result<void> unmount_directory();
   Result<void> run_until_complete(const std::function<void(Callback<void>)>& start_operation);
 
   EventLoop& loop_;
   ErrorHandler error_handler_;
   MountState state_;
-  std::optional<PageInvalidator> invalidator_;
   std::optional<Error> last_error_;
-  Time next_refresh_time_{};
   bool is_serving_ = false;
 };
 

@@ -48,6 +48,8 @@ class EventLoop final : public Runtime {
   // Both are thread-safe and async-signal-safe. wake() ends the current or the next wait.
   void stop();
   void wake();
+  // Returns the descriptor that both write to.
+  [[nodiscard]] int get_wake_descriptor() const { return wake_event_.get(); }
 
   // The next five methods serve threads that share a loop under one mutex.
 

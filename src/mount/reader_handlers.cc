@@ -1,0 +1,106 @@
+// The FUSE requests that differ on a reader of a volume that is not sealed.
+//
+// The kernel checks permissions itself, with attributes that it never caches. So it sends
+// FUSE_GETATTR for a directory before it follows any name in it, ".." included, and for an inode
+// before it opens it. That request confirms the tree, for the rest of the same system call too.
+#include <fcntl.h>
+#include <poll.h>
+
+#include <cerrno>
+
+#include "mount/fuse_request.h"
+
+namespace ramvol {
+namespace {
+
+InodeUpdater& get_updater(const FuseRequest& request) { return *request.get_mount().inode_updater; }
+
+KernelView& get_view(const FuseRequest& request) { return get_updater(request).get_view(); }
+
+bool is_from_probe(const FuseRequest& request) {
+  return request.get_thread_id() == get_updater(request).get_probe_thread_id();
+}
+
+void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
+  const FuseRequest request(handle);
+  if (is_from_probe(request)) {
+    request.send_entry(
+        get_view(request).record_probe_lookup(get_updater(request).get_probe_target()));
+    return;
+  }
+  get_updater(request).look_up_entry({parent_id, name},
+                                     request.make_callback(&FuseRequest::send_entry));
+}
+
+void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {
+  get_view(FuseRequest(handle)).remove_references(inode_id, count);
+  fuse_reply_none(handle);
+}
+
+void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
+  const FuseRequest request(handle);
+  if (is_from_probe(request)) {
+    request.reply_status(get_view(request).get_status(inode_id));
+  } else {
+    get_updater(request).synchronize_inode(inode_id,
+                                           request.make_callback(&FuseRequest::reply_status));
+  }
+}
+
+// io_uring polls a file before it compares the offset of a read with the size.
+void handle_poll(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/,
+                 fuse_pollhandle* poll_handle) {
+  const FuseRequest request(handle);
+  fuse_pollhandle_destroy(poll_handle);
+  get_updater(request).synchronize_inode(
+      inode_id, request.make_callback([](FuseRequest request, const FileStatus& /*status*/) {
+        fuse_reply_poll(request.get_handle(), POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM);
+      }));
+}
+
+void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  if ((file_info->flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) {  // After `mount -o remount,rw`.
+    request.reply_error(EROFS);
+    return;
+  }
+  get_view(request).record_open(inode_id);
+  request.reply_open_file(inode_id, file_info->flags);
+}
+
+void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
+  const FuseRequest request(handle);
+  get_view(request).record_release(inode_id);
+  request.reply_error(0);
+}
+
+void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off_t offset,
+                 fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  const bool fills_page_cache = file_info->lock_owner == 0;  // Only a direct read has an owner.
+  request.get_file_system().read_file(
+      inode_id, offset, length, request.make_callback([=](FuseRequest request, Bytes data) {
+        if (fills_page_cache) {
+          get_view(request).record_page_read(
+              inode_id, request.get_file_system().get_known_version(inode_id),
+              data.size() < length ? std::optional(offset + data.size()) : std::nullopt);
+        }
+        request.reply_data(data);
+      }));
+}
+
+}  // namespace
+
+void add_reader_handlers(fuse_lowlevel_ops& operations) {
+  operations.lookup = handle_lookup;
+  operations.forget = handle_forget;
+  operations.getattr = handle_getattr;
+  operations.poll = handle_poll;
+  operations.open = handle_open;
+  operations.release = handle_release;
+  operations.read = handle_read;
+  operations.opendir = nullptr;  // libfuse then answers with success.
+  operations.releasedir = nullptr;
+}
+
+}  // namespace ramvol

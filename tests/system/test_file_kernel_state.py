@@ -1,0 +1,187 @@
+"""A reader's kernel answers some calls from its own copy of an inode, which must be current."""
+
+import contextlib
+import errno
+import itertools
+import mmap
+import os
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.async_reads import AioContext, read_with_io_uring
+from harness.files import MIB, assert_errno
+from harness.front_ends import mount_volume
+from harness.processes import kill_processes
+from harness.programs import run_command
+from harness.waiting import assert_duration_below, wait_until
+
+
+@contextlib.contextmanager
+def repeat_in_threads(*functions):
+    """Call each function in a loop on its own thread within the block, and raise its exception."""
+    has_finished = threading.Event()
+
+    def repeat_call(function):
+        while not has_finished.is_set():
+            function()
+
+    with ThreadPoolExecutor(len(functions)) as executor:
+        futures = [executor.submit(repeat_call, function) for function in functions]
+        try:
+            yield
+        finally:
+            has_finished.set()
+        for future in futures:
+            future.result()
+
+
+@contextlib.contextmanager
+def open_descriptor(path, flags=os.O_RDONLY):
+    descriptor = os.open(path, flags)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def copy_with_sendfile(path):
+    with open_descriptor(path) as source, open(os.memfd_create("copy"), "rb") as copy:
+        os.sendfile(copy.fileno(), source, None, MIB)
+        return os.pread(copy.fileno(), MIB, 0)
+
+
+def test_parent_of_working_directory_follows_moves(writer, reader):
+    for name in ("old", "old/middle/work", "new", "new/deep"):
+        (writer.path / name).mkdir(parents=True)
+        (writer.path / name / "file").write_text(name)
+    with contextlib.chdir(reader.path / "old/middle/work"):
+        assert run_command("cat", "../../file").stdout == b"old"
+        (writer.path / "old/middle").rename(writer.path / "new/deep/renamed")
+        assert run_command("cat", "../../file").stdout == b"new/deep"
+        assert os.getcwd() == str(reader.path / "new/deep/renamed/work")
+
+        # The former ancestors become descendants.
+        (writer.path / "new/deep/renamed/work").rename(writer.path / "old/work")
+        (writer.path / "new").rename(writer.path / "old/work/new")
+        assert sorted(os.listdir("..")) == ["file", "work"]
+        assert os.path.samefile("new/deep/renamed/../../../../..", reader.path)
+
+        (writer.path / "old/work").rename(writer.path / "work")
+        run_command("rm", "-r", writer.path / "old")
+        assert os.listdir("..") == ["work"]
+
+
+def test_parent_is_current_while_other_threads_look_up_the_directory(writer, reader):
+    parents = [f"parent-{index}" for index in range(3)]
+    for parent in parents:
+        (writer.path / parent).mkdir()
+    (writer.path / parents[-1] / "work").mkdir()
+    parent_inodes = {parent: (writer.path / parent).stat().st_ino for parent in parents}
+
+    def look_up_directory():
+        with contextlib.suppress(FileNotFoundError):
+            os.close(os.open(reader.path / random.choice(parents) / "work", os.O_PATH))
+
+    with open_descriptor(reader.path / parents[-1] / "work", os.O_PATH) as work:
+        with repeat_in_threads(*[look_up_directory] * 3, lambda: os.stat("..", dir_fd=work)):
+            for index in range(600):
+                source, target = parents[(index - 1) % 3], parents[index % 3]
+                (writer.path / source / "work").rename(writer.path / target / "work")
+                if index % 4 != 0:
+                    assert os.stat("..", dir_fd=work).st_ino == parent_inodes[target]
+
+
+def test_size_and_mode_are_current_while_other_threads_ask_for_them(writer, reader):
+    path = reader.path / "file"
+    with open(writer.path / "file", "wb") as output, open_descriptor(path) as descriptor:
+        with repeat_in_threads(path.stat, path.stat, lambda: copy_with_sendfile(path)):
+            for mode in [0o755, 0o644] * 300:
+                size = random.randrange(20_000)
+                output.truncate(size)
+                assert os.lseek(descriptor, 0, os.SEEK_END) == size
+                os.fchmod(output.fileno(), mode)
+                assert os.access(path, os.X_OK) == (mode == 0o755)
+
+
+def test_splice_copies_one_version_of_a_page_that_grows_and_is_overwritten(writer, reader):
+    index = 0
+
+    def check_copy():
+        pipe_output, pipe_input = os.pipe()
+        with open_descriptor(reader.path / f"file-{index}") as source, open(pipe_input, "wb"):
+            os.splice(source, pipe_input, MIB)
+        with open(pipe_output, "rb") as copy:
+            assert len(set(copy.read())) <= 1
+
+    (writer.path / "file-0").touch()
+    with repeat_in_threads(*[check_copy] * 4):
+        for next_index in range(1, 4):
+            with open(writer.path / f"file-{next_index}", "wb") as output:
+                index = next_index
+                for size in range(1, mmap.PAGESIZE, 2):
+                    os.pwrite(output.fileno(), bytes([size % 255 + 1]) * size, 0)
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_DIRECT], ids=["buffered", "direct"])
+def test_asynchronous_reads_follow_a_growing_file(writer, reader, flags):
+    with (
+        open(writer.path / "file", "wb", buffering=0) as output,
+        open_descriptor(reader.path / "file", flags) as descriptor,
+        contextlib.closing(AioContext()) as context,
+    ):
+        for offset in range(0, 12, 4):
+            output.write(b"data")
+            with assert_duration_below(2, "the update of the size"):
+                wait_until(lambda: context.read_range(descriptor, 4, offset) == b"data", "it grew")
+        for offset in range(12, 100, 4):
+            output.write(b"more")
+            assert read_with_io_uring(descriptor, 4, offset) == b"more"
+
+
+def test_reader_can_be_unmounted_right_after_an_update(writer, reader):
+    (writer.path / "file").touch()
+    assert (reader.path / "file").stat().st_size == 0
+    (writer.path / "file").write_text("data")
+    assert (reader.path / "file").stat().st_size == 4
+    run_command("fusermount3", "-u", reader.path)
+    assert reader.process.wait(30) == 0
+
+
+def test_reader_is_updated_until_it_is_detached(cluster, writer, tmp_path):
+    directory = tmp_path / "before/mount"
+    directory.mkdir(parents=True)
+    (writer.path / "file").touch()
+    process, _ = cluster.spawn("mount", "files", directory, "--read-only")
+    wait_until((directory / "file").exists, "the reader was mounted")
+    with open_descriptor(directory / "file") as descriptor:
+        directory.parent.rename(tmp_path / "after")
+        try:
+            os.truncate(writer.path / "file", 1)
+            assert os.lseek(descriptor, 0, os.SEEK_END) == 1
+        finally:
+            run_command("fusermount3", "-u", "-z", tmp_path / "after/mount")
+        os.truncate(writer.path / "file", 2)
+        with assert_errno(errno.ENOTCONN):
+            os.lseek(descriptor, 0, os.SEEK_END)
+    assert process.wait(30) == 0
+
+
+def test_killed_reader_exits_during_updates(cluster, writer):
+    """Its helper thread is then waiting for a reply, or for a page that another thread reads."""
+    sizes = itertools.count(MIB)
+
+    def copy_file():
+        with contextlib.suppress(OSError):
+            copy_with_sendfile(mount.path / "file")
+
+    with open(writer.path / "file", "wb") as output:
+        for _ in range(10):
+            with mount_volume(cluster, "files", "--read-only") as mount:
+                with repeat_in_threads(lambda: output.truncate(next(sizes)), *[copy_file] * 3):
+                    time.sleep(0.05)
+                    kill_processes(mount.get_processes())
+                    mount.process.wait(10)
