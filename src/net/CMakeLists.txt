@@ -1,1 +1,1 @@
-ramvol_add_library(net ramvol_base OpenSSL::SSL OpenSSL::Crypto)
+ramvol_add_library(net ramvol_wire OpenSSL::SSL OpenSSL::Crypto)

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "net/socket.h"
+#include "wire/frame_type.h"
 
 namespace ramvol::net {
 namespace {
@@ -33,14 +34,24 @@ std::span<iovec> skip_bytes(std::span<iovec> parts, std::size_t byte_count) {
 
 }  // namespace
 
-void Connection::start_io(FileDescriptor socket) {
-  if (const auto result = context_.epoll.add_descriptor(socket.get(), get_event_key(), EPOLLIN);
-      !result) {
-    fail_with_error(result.error());
-    return;
-  }
+void Connection::start_io(FileDescriptor socket, Epoll& epoll) {
   socket_ = std::move(socket);
-  schedule_flush();
+  if (watch_socket(epoll)) {
+    schedule_flush();
+  }
+}
+
+// Returns false if it has closed the connection.
+bool Connection::watch_socket(Epoll& epoll) {
+  if (Epoll* previous_epoll = std::exchange(epoll_, &epoll)) {
+    previous_epoll->remove_descriptor(socket_.get());
+  }
+  const Result<void> result = epoll.add_descriptor(
+      socket_.get(), get_event_key(), is_blocked_ && !rings_ ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  if (!result) {
+    fail_with_error(result.error());
+  }
+  return result.has_value();
 }
 
 void Connection::handle_ring_events(std::uint32_t events) {
@@ -200,6 +211,10 @@ void Connection::dispatch_frames() {
     if (!frame) {
       fail_with_error(frame.error());
     } else if (*frame) {
+      if (epoll_ != &context_.epoll && (*frame)->type != FrameType::kControl &&
+          !watch_socket(context_.epoll)) {
+        break;
+      }
       const bool is_observed = report_payload_prefix(**frame, (*frame)->payload.size());
       handler_->handle_frame(id_, **frame);
       if (is_observed) {
@@ -332,8 +347,8 @@ bool Connection::check_transfer_progress() {
 
 void Connection::set_blocked(bool is_blocked) {
   if (std::exchange(is_blocked_, is_blocked) != is_blocked && !close_reason_ && !rings_) {
-    context_.epoll.modify_descriptor(socket_.get(), get_event_key(),
-                                     is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
+    epoll_->modify_descriptor(socket_.get(), get_event_key(),
+                              is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   }
 }
 
@@ -346,7 +361,7 @@ void Connection::close_socket(CloseReason reason) {
     rings_->close_rings();
   }
   if (socket_.is_valid()) {
-    context_.epoll.remove_descriptor(socket_.get());
+    epoll_->remove_descriptor(socket_.get());
     socket_.reset();
   }
   context_.closed_ids.push_back(id_);

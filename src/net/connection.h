@@ -42,8 +42,9 @@ class Connection {
         channel_(context.pool, channel_arguments...),
         decoder_(context.pool) {}
 
-  // Takes a socket that is connected or connecting.
-  void start_io(FileDescriptor socket);
+  // Takes a socket that is connected or connecting. `epoll` watches it until the first frame of a
+  // type other than kControl arrives, and context.epoll from then on.
+  void start_io(FileDescriptor socket, Epoll& epoll);
 
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   [[nodiscard]] const std::optional<Principal>& get_principal() const {
@@ -76,6 +77,7 @@ class Connection {
     return {EventSource::kConnection, get_value(id_)};
   }
 
+  bool watch_socket(Epoll& epoll);
   void handle_ring_events(std::uint32_t events);
   void receive_input();
   std::size_t receive_bytes(MutableBytes space);
@@ -97,6 +99,7 @@ class Connection {
   ConnectionId id_;
   std::string peer_name_;
   FileDescriptor socket_;
+  Epoll* epoll_ = nullptr;              // Watches socket_.
   std::shared_ptr<SharedRings> rings_;  // If set, the socket carries only signals.
   ConnectionHandler* handler_ = nullptr;
   Channel channel_;

@@ -16,7 +16,7 @@
 
 namespace ramvol::net {
 
-enum class EventSource : std::uint8_t { kConnection, kListener, kDescriptor };
+enum class EventSource : std::uint8_t { kConnection, kListener, kBackground, kDescriptor };
 
 struct EventKey {
   EventSource source : 8;
@@ -28,8 +28,8 @@ class Epoll {
   // Reported in place of epoll's flags when a connection's shared rings have input.
   static constexpr std::uint32_t kRingInput = EPOLLPRI;
   // See TransportOptions::max_spin.
-  Epoll(FileDescriptor descriptor, Duration max_spin)
-      : descriptor_(std::move(descriptor)), spin_policy_(max_spin) {}
+  Epoll(FileDescriptor descriptor, Duration max_spin, std::size_t max_event_count = 256)
+      : descriptor_(std::move(descriptor)), spin_policy_(max_spin), events_(max_event_count) {}
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
@@ -63,7 +63,7 @@ class Epoll {
   RingPoller ring_poller_;
   std::atomic<std::uint64_t> bulk_connection_mask_ = 0;  // Since the last wait.
   std::uint32_t wait_count_ = 0;
-  std::vector<epoll_event> events_ = std::vector<epoll_event>(256);
+  std::vector<epoll_event> events_;
 };
 
 }  // namespace ramvol::net

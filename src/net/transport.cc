@@ -13,6 +13,8 @@ namespace ramvol::net {
 namespace {
 
 constexpr int kMaxAcceptsPerEvent = 64;
+constexpr std::size_t kBackgroundBatchSize = 16;
+constexpr Duration kMaxBackgroundDuration = 5ms;  // In one iteration. Checked after each batch.
 constexpr std::size_t kMinBulkOutputBytes = 256 * kKiB;
 constexpr Duration kTrimInterval = 2s;
 constexpr Duration kWarningInterval = 1s;
@@ -69,7 +71,7 @@ ConnectionId Transport::connect(const Address& address, ConnectionHandler& handl
                      make_hello(options_.credential.principal, kind, address), options_.credential);
   connection.set_handler(&handler);
   if (socket) {
-    connection.start_io(std::move(*socket));
+    connection.start_io(std::move(*socket), context_.epoll);
   } else {
     connection.fail_with_errno(socket.error());
   }
@@ -160,11 +162,34 @@ void Transport::close(ConnectionId connection_id) {
 
 void Transport::add_listener(FileDescriptor listener, const Address& node_address) {
   RAMVOL_CHECK(options_.credential.principal.has_cluster_secret());
+  if (!background_epoll_) {
+    create_background_epoll();
+  }
   const Result<void> result =
       context_.epoll.add_descriptor(listener.get(), {EventSource::kListener, listeners_.size()}, 0);
   RAMVOL_CHECK(result, "{}", result.error().message);
   listeners_.push_back({std::move(listener), node_address});
   set_accepting(accept_handler_ != nullptr);
+}
+
+void Transport::create_background_epoll() {
+  background_epoll_.emplace(FileDescriptor(epoll_create1(EPOLL_CLOEXEC)), Duration::zero(),
+                            kBackgroundBatchSize);
+  const Result<void> result = context_.epoll.add_descriptor(background_epoll_->get_descriptor(),
+                                                            {EventSource::kBackground, 0}, EPOLLIN);
+  RAMVOL_CHECK(result, "{}", result.error().message);
+}
+
+// Level-triggered epoll returns the ready descriptors in turn, so no connection starves.
+void Transport::handle_background_events() {
+  const Time deadline = read_boot_clock() + kMaxBackgroundDuration;
+  std::span<const epoll_event> events;
+  do {
+    events = background_epoll_->wait_for_events(Duration::zero());
+    for (const epoll_event& event : events) {
+      handle_connection_event(Epoll::get_key(event), event.events);
+    }
+  } while (events.size() == kBackgroundBatchSize && read_boot_clock() < deadline);
 }
 
 void Transport::set_accept_handler(ConnectionHandler& handler) {
@@ -222,7 +247,7 @@ void Transport::start_accepted_connection(FileDescriptor socket, const SocketAdd
   configure_socket(socket.get(), peer.storage.ss_family, is_peer_local);
   Connection& connection = add_connection(peer_name, policy);
   admission_.start_handshake(connection.get_id(), read_boot_clock());
-  connection.start_io(std::move(socket));
+  connection.start_io(std::move(socket), *background_epoll_);
 }
 
 // Peers without a credential must not be able to lock out those that have one.
@@ -247,7 +272,15 @@ void Transport::admit_connection(Connection& connection) {
 void Transport::handle_event(EventKey key, std::uint32_t events) {
   if (key.source == EventSource::kListener) {
     accept_connections(listeners_[key.id]);
-  } else if (Connection* connection = find_open_connection(ConnectionId{key.id})) {
+  } else if (key.source == EventSource::kBackground) {
+    handle_background_events();
+  } else {
+    handle_connection_event(key, events);
+  }
+}
+
+void Transport::handle_connection_event(EventKey key, std::uint32_t events) {
+  if (Connection* connection = find_open_connection(ConnectionId{key.id})) {
     connection->handle_events(events);
   }
 }

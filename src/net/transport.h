@@ -55,6 +55,9 @@ class Transport {
   Connection& add_connection(const Arguments&... arguments);
   [[nodiscard]] bool requires_tls(bool is_peer_local) const;
 
+  void create_background_epoll();
+  void handle_background_events();
+  void handle_connection_event(EventKey key, std::uint32_t events);
   void set_accepting(bool is_accepting);
   void accept_connections(const Listener& listener);
   void start_accepted_connection(FileDescriptor socket, const SocketAddress& peer,
@@ -75,6 +78,9 @@ class Transport {
   LocalAddresses local_addresses_;
 
   std::vector<Listener> listeners_;
+  // Watches the accepted connections that are in their handshake or carry only control frames. They
+  // get a bounded time in each iteration, because a root leader has one for every node and client.
+  std::optional<Epoll> background_epoll_;
   ConnectionHandler* accept_handler_ = nullptr;
   bool is_accept_paused_ = false;
   Admission admission_;

@@ -13,7 +13,8 @@ struct ControlTuning {
   Duration heartbeat_interval = 1s;  // From a node to the root leader.
   Duration suspect_timeout = 3s;     // Of silence in either direction of a session.
   Duration dead_timeout = 20s;       // Of silence, before a node's replicas are rebuilt.
-  // A new volume is placed elsewhere if one of its nodes has not created its replica by then.
+  // A new volume is placed elsewhere if one of its nodes reports its replica this much later than
+  // another.
   Duration create_timeout = 500ms;
 
   std::uint32_t cell_size = 33;            // Unless `cluster init` has set one.

@@ -9,6 +9,16 @@
 #include "root/replica_reports.h"
 
 namespace ramvol {
+namespace {
+
+// These bound the commands, reports and log entries that are on their way
+// (journal/root-overload.md).
+constexpr std::size_t kMaxActiveVolumeRequests = 128;
+constexpr std::size_t kMaxActiveListings = 2;
+// Of each kind of work in one poll. Then the other kinds and the event loop get their turn.
+constexpr Duration kTimeSlice = 2ms;
+
+}  // namespace
 
 Controller::Parts::Parts(ControllerContext& context, const control::ClusterView& view)
     : membership(context, view),
@@ -35,7 +45,9 @@ Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning&
              [&runtime] { runtime.request_poll(); }),
       state_(store_, initial_view_.epoch(),
              initial_view_.cell_size() != 0 ? initial_view_.cell_size() : tuning.cell_size),
-      context_{runtime, tuning, timers_, store_, state_} {}
+      context_{runtime, tuning, timers_, store_, state_},
+      volume_requests_(context_, kMaxActiveVolumeRequests),
+      listing_requests_(context_, kMaxActiveListings) {}
 
 void Controller::load_next_records() {
   if (state_.load_next_records()) {
@@ -52,8 +64,10 @@ Time Controller::poll() {
     return kNever;
   }
   parts_->membership.advance_clock();
-  parts_->reconciler.reconcile_dirty_volumes();
-  parts_->refresher.run_ready_functions();
+  parts_->reconciler.reconcile_dirty_volumes(context_.runtime.get_time() + kTimeSlice);
+  parts_->refresher.run_ready_functions(context_.runtime.get_time() + kTimeSlice);
+  start_queued_requests(listing_requests_);
+  start_queued_requests(volume_requests_);
   store_.flush();
   if (state_.has_dirty_volumes()) {
     context_.runtime.request_poll();
@@ -80,6 +94,46 @@ void Controller::respond_as_leader(const RequestOrigin& origin, control::Respons
 void Controller::handle_request(const RequestOrigin& origin, const Principal& principal,
                                 const control::Request& request) {
   context_.open_requests.insert(origin);
+  switch (request.body_case()) {
+    case control::Request::kLocateVolumeId:
+      return respond_with_route(origin, {},
+                                find_active_volume(VolumeId{request.locate_volume_id()}));
+    case control::Request::kFindVolumeName:
+      return respond_with_route(origin, principal, find_active_volume(request.find_volume_name()));
+    case control::Request::kCreateVolume:
+    case control::Request::kDeleteVolumeId:
+    case control::Request::kInspectVolumeName:
+      return volume_requests_.add_request({origin, request});
+    case control::Request::kListVolumesAfter:
+    case control::Request::kListNodes:
+    case control::Request::kListNodeCounters:
+    case control::Request::kGetStatus:
+      return listing_requests_.add_request({origin, request});
+    default:
+      return start_request(origin, request);
+  }
+}
+
+void Controller::handle_close(ConnectionId connection_id) {
+  volume_requests_.remove_connection(connection_id);
+  listing_requests_.remove_connection(connection_id);
+  parts_->membership.handle_close(connection_id);
+}
+
+void Controller::start_queued_requests(RequestQueue& queue) {
+  // While the reconciler is behind, one request per poll lets it catch up.
+  const Time deadline =
+      context_.runtime.get_time() + (state_.has_dirty_volumes() ? 0s : kTimeSlice);
+  while (const std::optional<RequestQueue::Entry> entry = queue.take_request()) {
+    start_request(entry->origin, entry->request);
+    context_.runtime.request_poll();
+    if (context_.runtime.get_time() >= deadline) {
+      break;
+    }
+  }
+}
+
+void Controller::start_request(const RequestOrigin& origin, const control::Request& request) {
   Parts& parts = *parts_;
   switch (request.body_case()) {
     case control::Request::kCreateVolume:
@@ -90,11 +144,6 @@ void Controller::handle_request(const RequestOrigin& origin, const Principal& pr
         context_.delete_volume(**volume);
       }
       return context_.respond_done(origin, {});
-    case control::Request::kLocateVolumeId:
-      return respond_with_route(origin, {},
-                                find_active_volume(VolumeId{request.locate_volume_id()}));
-    case control::Request::kFindVolumeName:
-      return respond_with_route(origin, principal, find_active_volume(request.find_volume_name()));
     case control::Request::kInspectVolumeName:
       return inspect_volume(origin, request.inspect_volume_name());
     case control::Request::kListVolumesAfter:

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "root/refresher.h"
+#include "root/request_queue.h"
 #include "root/summarizer.h"
 
 namespace ramvol {
@@ -22,9 +23,11 @@ class Controller {
   // Until then, it takes no requests and has no membership.
   [[nodiscard]] bool is_loaded() const { return parts_.has_value(); }
 
-  // The caller has checked that `principal` may send this kind of request.
+  // The caller has checked that `principal` may send this kind of request. Changes and listings
+  // wait for their admission, so that no burst of them delays a heartbeat.
   void handle_request(const RequestOrigin& origin, const Principal& principal,
                       const control::Request& request);
+  void handle_close(ConnectionId connection_id);
 
   // Sends `response` once the leadership is confirmed.
   void respond_as_leader(const RequestOrigin& origin, control::Response response);
@@ -56,6 +59,8 @@ class Controller {
   };
 
   void load_next_records();
+  void start_queued_requests(RequestQueue& queue);
+  void start_request(const RequestOrigin& origin, const control::Request& request);
 
   Result<Volume*> find_active_volume(const std::string& name);
   Result<Volume*> find_active_volume(VolumeId volume_id);
@@ -73,6 +78,8 @@ class Controller {
   RecordStore store_;
   ClusterState state_;
   ControllerContext context_;
+  RequestQueue volume_requests_;
+  RequestQueue listing_requests_;
   std::optional<Parts> parts_;
 };
 

@@ -1,5 +1,6 @@
 #include "root/leader_channel.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "root/encoding.h"
@@ -20,27 +21,27 @@ bool is_mutation(const control::Request& request) {
 
 }  // namespace
 
-LeaderChannel::LeaderChannel(Runtime& runtime)
+LeaderChannel::LeaderChannel(Runtime& runtime, Duration timeout)
     : runtime_(runtime),
+      timeout_(timeout),
       timers_(runtime),
       channel_(runtime),
       finder_(runtime, channel_,
               {.handle_leader = [this](const Address& address) { handle_leader(address); }}) {}
 
-void LeaderChannel::send_request(control::Request request, Time deadline,
+void LeaderChannel::send_request(control::Request request, Time start_time,
                                  Callback<control::Response> callback) {
   const Time now = runtime_.get_time();
   const std::uint64_t operation_id = ++operation_count_;
   Operation& operation = operations_[operation_id];
   operation = {
-      .request = std::move(request), .deadline = deadline, .callback = std::move(callback)};
-  operation.deadline_timer = timers_.schedule(deadline - now, [this, operation_id] {
-    fail_operation(operation_id, finder_.describe_failure());
-  });
+      .request = std::move(request), .start_time = start_time, .callback = std::move(callback)};
+  operation.deadline_timer = timers_.schedule(
+      get_time_left(operation), [this, operation_id] { check_deadline(operation_id); });
   if (!timers_.is_pending(progress_timer_)) {
     progress_timer_ = timers_.schedule(kProgressInterval, [this] { check_progress(); });
   }
-  const bool is_leader_confirmed = now - leader_answer_time_ < kLeaderConfirmationTimeout;
+  const bool is_leader_confirmed = now - get_leader_contact_time() < kLeaderConfirmationTimeout;
   if (leader_address_ && (is_leader_confirmed || !is_mutation(operation.request))) {
     send_attempt(operation_id, operation);
   } else {
@@ -48,12 +49,30 @@ void LeaderChannel::send_request(control::Request request, Time deadline,
   }
 }
 
+Duration LeaderChannel::get_time_left(const Operation& operation) const {
+  return std::max(operation.start_time, channel_.get_queue_notice_time()) + timeout_ -
+         runtime_.get_time();
+}
+
+Time LeaderChannel::get_leader_contact_time() const {
+  return std::max(leader_answer_time_, channel_.get_queue_notice_time());
+}
+
+void LeaderChannel::check_deadline(std::uint64_t operation_id) {
+  Operation& operation = operations_.at(operation_id);
+  if (const Duration time_left = get_time_left(operation); time_left > 0s) {
+    operation.deadline_timer =
+        timers_.schedule(time_left, [this, operation_id] { check_deadline(operation_id); });
+  } else {
+    fail_operation(operation_id, finder_.describe_failure());
+  }
+}
+
 void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operation) {
   operation.receiver = leader_address_;
   operation.send_time = runtime_.get_time();
   ++operation.unresolved_count;
-  channel_.send_request(*leader_address_, operation.request,
-                        operation.deadline - operation.send_time,
+  channel_.send_request(*leader_address_, operation.request, get_time_left(operation),
                         [this, operation_id, attempt_number = ++operation.attempt_count,
                          receiver = *leader_address_](RpcResult result) {
                           handle_result(operation_id, attempt_number, receiver, std::move(result));
@@ -115,7 +134,8 @@ void LeaderChannel::check_progress() {
     return;
   }
   // A paused leader neither answers nor closes its connections, so look for a successor.
-  const Time last_activity = std::max(operations_.begin()->second.send_time, leader_answer_time_);
+  const Time last_activity =
+      std::max(operations_.begin()->second.send_time, get_leader_contact_time());
   if (runtime_.get_time() - last_activity >= kLeaderConfirmationTimeout) {
     finder_.start_search();
   }

@@ -12,11 +12,13 @@ namespace ramvol {
 
 class LeaderChannel {
  public:
-  explicit LeaderChannel(Runtime& runtime);
+  LeaderChannel(Runtime& runtime, Duration timeout);
 
   // `request` may be executed more than once, so it must be idempotent. An error response becomes
-  // an Error. At `deadline` the call fails with the errors that root_client.h lists.
-  void send_request(control::Request request, Time deadline, Callback<control::Response> callback);
+  // an Error. The call fails with the errors that root_client.h lists at `timeout` after
+  // `start_time`, or after the leader's latest queue notice.
+  void send_request(control::Request request, Time start_time,
+                    Callback<control::Response> callback);
 
   RpcChannel& get_rpc_channel() { return channel_; }
   LeaderFinder& get_finder() { return finder_; }
@@ -24,7 +26,7 @@ class LeaderChannel {
  private:
   struct Operation {
     control::Request request;
-    Time deadline;
+    Time start_time;
     Callback<control::Response> callback;
     std::optional<Address> receiver;  // Of the latest attempt, until that one fails.
     Time send_time{};
@@ -33,6 +35,9 @@ class LeaderChannel {
     TimerId deadline_timer;
   };
 
+  [[nodiscard]] Duration get_time_left(const Operation& operation) const;
+  [[nodiscard]] Time get_leader_contact_time() const;
+  void check_deadline(std::uint64_t operation_id);
   void send_attempt(std::uint64_t operation_id, Operation& operation);
   void handle_result(std::uint64_t operation_id, std::uint32_t attempt_number,
                      const Address& receiver, RpcResult result);
@@ -42,6 +47,7 @@ class LeaderChannel {
   void complete_operation(std::uint64_t operation_id, Result<control::Response> result);
 
   Runtime& runtime_;
+  Duration timeout_;
   TimerQueue timers_;
   TimerId progress_timer_;
   RpcChannel channel_;

@@ -78,7 +78,7 @@ void NodeAgent::handle_accept(ConnectionId connection_id, const Principal& princ
 void NodeAgent::handle_close(ConnectionId connection_id, CloseReason /*reason*/) {
   principals_.erase(connection_id);
   if (controller_ && controller_->is_loaded()) {
-    controller_->get_membership().handle_close(connection_id);
+    controller_->handle_close(connection_id);
   }
 }
 

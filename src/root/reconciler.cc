@@ -16,13 +16,16 @@ constexpr Duration kRevisitInterval = 250ms;
 
 }  // namespace
 
-void Reconciler::reconcile_dirty_volumes() {
+void Reconciler::reconcile_dirty_volumes(Time deadline) {
   for (std::size_t count = 0; count < kMaxVolumesPerStep; ++count) {
     Volume* volume = state_.take_dirty_volume();
     if (volume == nullptr) {
       return;
     }
     reconcile_volume(*volume);
+    if (context_.runtime.get_time() >= deadline) {
+      return;
+    }
   }
 }
 

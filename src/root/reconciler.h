@@ -17,8 +17,8 @@ class Reconciler {
   Reconciler(ControllerContext& context, VolumeCreator& creator, Rebuilder& rebuilder)
       : context_(context), state_(context.state), creator_(creator), rebuilder_(rebuilder) {}
 
-  // Reconciles a bounded number of volumes. Some may stay dirty.
-  void reconcile_dirty_volumes();
+  // Reconciles a bounded number of volumes, and stops at `deadline`. Some may stay dirty.
+  void reconcile_dirty_volumes(Time deadline);
 
   // The active volumes in `state` as of their last reconciliation, without the root group.
   [[nodiscard]] const std::set<VolumeId>& get_volume_ids(control::VolumeState state) const {

@@ -143,10 +143,11 @@ void RecordStore::flush() {
     if (!dirty_pages_.empty()) {
       run_after_commit(std::move(run_functions));  // The commit is a confirmation.
     } else {
-      host_.confirm_leadership(volume_id_, leadership_id_,
-                               guard_callback([this, run_functions = std::move(run_functions)] {
-                                 run_after_commit(run_functions);
-                               }));
+      host_.confirm_leadership(
+          volume_id_, leadership_id_,
+          guard_callback([this, run_functions = std::move(run_functions)]() mutable {
+            run_after_commit(std::move(run_functions));
+          }));
     }
   }
   if (dirty_pages_.empty()) {

@@ -41,11 +41,15 @@ bool Refresher::is_ready(Wait& wait) const {
          context_.runtime.get_time() >= wait.deadline;
 }
 
-void Refresher::run_ready_functions() {
+void Refresher::run_ready_functions(Time deadline) {
   for (auto wait = waits_.begin(); wait != waits_.end();) {
     if (is_ready(*wait)) {
       wait->function();
       wait = waits_.erase(wait);
+      if (context_.runtime.get_time() >= deadline) {
+        context_.runtime.request_poll();
+        return;
+      }
     } else {
       ++wait;
     }

@@ -21,8 +21,8 @@ class Refresher {
   void run_after_refresh(const std::vector<Node*>& nodes, std::optional<VolumeId> volume_id,
                          std::function<void()> function);
 
-  // Call after the dirty volumes have been reconciled.
-  void run_ready_functions();
+  // Call after the dirty volumes have been reconciled. After `deadline` it runs only one function.
+  void run_ready_functions(Time deadline);
 
  private:
   struct Wait {

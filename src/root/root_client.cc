@@ -41,21 +41,22 @@ Result<void> validate_node_name(const std::string& name) {
 class RootClient::Implementation {
  public:
   Implementation(Runtime& runtime, RootClientOptions options)
-      : runtime(runtime), options(std::move(options)), channel(runtime), timers_(runtime) {}
-
-  [[nodiscard]] Time get_deadline() const { return runtime.get_time() + options.operation_timeout; }
+      : runtime(runtime),
+        options(std::move(options)),
+        channel(runtime, this->options.operation_timeout),
+        timers_(runtime) {}
 
   // Sends `request` unless `validation` has failed, and passes convert(response) to `callback`.
   template <typename T, typename Convert>
   void call_leader(const Result<void>& validation, control::Request request, Convert convert,
-                   Callback<T> callback, std::optional<Time> deadline = {}) {
+                   Callback<T> callback, std::optional<Time> start_time = {}) {
     if (!validation) {
       timers_.schedule(0s, [error = validation.error(), callback = std::move(callback)] {
         callback(tl::unexpected(error));
       });
       return;
     }
-    channel.send_request(std::move(request), deadline.value_or(get_deadline()),
+    channel.send_request(std::move(request), start_time.value_or(runtime.get_time()),
                          [convert, callback = std::move(callback)](auto response) {
                            callback(std::move(response).map(convert));
                          });
@@ -70,7 +71,7 @@ class RootClient::Implementation {
                               Callback<std::vector<control::VolumeSummary>> callback) {
     control::Request request;
     request.set_list_volumes_after(volumes.empty() ? "" : volumes.back().name());
-    channel.send_request(std::move(request), get_deadline(),
+    channel.send_request(std::move(request), runtime.get_time(),
                          [this, volumes = std::move(volumes),
                           callback = std::move(callback)](auto response) mutable {
                            if (!response) {
@@ -149,12 +150,12 @@ void RootClient::create_volume(const CreateVolumeOptions& options, Callback<Volu
 
 void RootClient::delete_volume(const std::string& name, Callback<void> callback) {
   // A retried deletion by name could delete a later volume with that name.
-  find_volume(name, [this, deadline = implementation_->get_deadline(),
+  find_volume(name, [this, start_time = implementation_->runtime.get_time(),
                      callback = std::move(callback)](const Result<VolumeRoute>& route) mutable {
     control::Request request;
     request.set_delete_volume_id(route ? get_value(route->volume_id) : 0);
     implementation_->call_leader(route.map([](const VolumeRoute& /*route*/) {}), std::move(request),
-                                 discard_response, std::move(callback), deadline);
+                                 discard_response, std::move(callback), start_time);
   });
 }
 

@@ -1,8 +1,9 @@
 // The client of the root group. It finds the root leader from seed addresses, follows it through
 // failovers, and retries idempotently. Sans-IO and not thread-safe.
 //
-// Every call completes within RootClientOptions::operation_timeout. Besides the errors of the
-// operation, it can fail with:
+// Every call completes within RootClientOptions::operation_timeout, not counting the time for which
+// an overloaded leader queues this client's requests. Besides the errors of the operation, it can
+// fail with:
 //   kNoQuorum          no root leader answered, and nothing changed;
 //   kLost              a majority of the root voters was replaced by new anchors;
 //   kUnknownOutcome    the leader failed after it had received a request that changes something;
@@ -72,7 +73,7 @@ class RootClient : public VolumeLocator {
   // Asks the replicas, so the answer is current. Succeeds for a volume in any state.
   void get_volume_info(const std::string& name, Callback<control::VolumeSummary> callback);
 
-  // Ordered by name, from the nodes' latest reports. Fetches pages of 1,000 volumes, each with its
+  // Ordered by name, from the nodes' latest reports. Fetches pages of 200 volumes, each with its
   // own timeout.
   void list_volumes(Callback<std::vector<control::VolumeSummary>> callback);
 

@@ -30,11 +30,8 @@ void RpcChannel::send_request(const Address& address, control::Request request, 
   timers_.cancel(connection.idle_timer);
 
   const std::uint64_t request_id = ++request_count_;
-  const TimerId timeout_timer =
-      timers_.schedule(timeout, [=, this, response_count = connection.response_count] {
-        handle_timeout(connection_id, request_id, response_count);
-      });
-  connection.calls.emplace(request_id, Call{std::move(callback), timeout_timer});
+  connection.calls.emplace(request_id, Call{std::move(callback), timeout});
+  schedule_timeout(connection_id, request_id, timeout);
 
   control::Envelope envelope;
   envelope.set_request_id(request_id);
@@ -44,9 +41,13 @@ void RpcChannel::send_request(const Address& address, control::Request request, 
 }
 
 void RpcChannel::handle_frame(ConnectionId connection_id, const Frame& frame) {
-  if (auto envelope = parse_envelope(frame); envelope && envelope->has_response()) {
-    ++connections_.at(connection_id).response_count;
+  std::optional<control::Envelope> envelope = parse_envelope(frame);
+  Connection& connection = connections_.at(connection_id);
+  if (envelope && envelope->has_response()) {
+    ++connection.response_count;
     complete_call(connection_id, envelope->request_id(), std::move(*envelope->mutable_response()));
+  } else if (envelope && envelope->has_queue_notice()) {
+    queue_notice_time_ = connection.queue_notice_time = runtime_.get_time();
   }
 }
 
@@ -57,9 +58,23 @@ void RpcChannel::handle_close(ConnectionId connection_id, CloseReason reason) {
                                       : RpcFailure::kUnanswered);
 }
 
+void RpcChannel::schedule_timeout(ConnectionId connection_id, std::uint64_t request_id,
+                                  Duration delay) {
+  Connection& connection = connections_.at(connection_id);
+  connection.calls.at(request_id).timeout_timer =
+      timers_.schedule(delay, [=, this, response_count = connection.response_count] {
+        handle_timeout(connection_id, request_id, response_count);
+      });
+}
+
 void RpcChannel::handle_timeout(ConnectionId connection_id, std::uint64_t request_id,
                                 std::uint64_t previous_response_count) {
-  if (connections_.at(connection_id).response_count == previous_response_count) {
+  const Connection& connection = connections_.at(connection_id);
+  const Duration time_left =
+      connection.queue_notice_time + connection.calls.at(request_id).timeout - runtime_.get_time();
+  if (time_left > 0s) {
+    schedule_timeout(connection_id, request_id, time_left);
+  } else if (connection.response_count == previous_response_count) {
     // The peer may have vanished without closing the connection.
     close_connection(connection_id, RpcFailure::kUnanswered);
   } else {

@@ -26,13 +26,18 @@ class RpcChannel final : private ConnectionHandler {
   explicit RpcChannel(Runtime& runtime) : runtime_(runtime), timers_(runtime) {}
   ~RpcChannel() override;
 
-  // `callback` runs exactly once, and never inside this call.
+  // `callback` runs exactly once, and never inside this call. A queue notice from `address`
+  // restarts `timeout`.
   void send_request(const Address& address, control::Request request, Duration timeout,
                     std::function<void(RpcResult)> callback);
+
+  // Returns when a root leader last said that requests of this channel are waiting for their turn.
+  [[nodiscard]] Time get_queue_notice_time() const { return queue_notice_time_; }
 
  private:
   struct Call {
     std::function<void(RpcResult)> callback;
+    Duration timeout;
     TimerId timeout_timer;
   };
 
@@ -40,11 +45,13 @@ class RpcChannel final : private ConnectionHandler {
     Address address;
     std::map<std::uint64_t, Call> calls;  // By request id.
     std::uint64_t response_count = 0;
+    Time queue_notice_time{};
     TimerId idle_timer;
   };
 
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
+  void schedule_timeout(ConnectionId connection_id, std::uint64_t request_id, Duration delay);
   void handle_timeout(ConnectionId connection_id, std::uint64_t request_id,
                       std::uint64_t previous_response_count);
   void complete_call(ConnectionId connection_id, std::uint64_t request_id, RpcResult result);
@@ -55,6 +62,7 @@ class RpcChannel final : private ConnectionHandler {
   std::map<Address, ConnectionId> connection_ids_;
   std::map<ConnectionId, Connection> connections_;
   std::uint64_t request_count_ = 0;
+  Time queue_notice_time_{};
 };
 
 }  // namespace ramvol

@@ -9,8 +9,8 @@
 namespace ramvol {
 namespace {
 
+constexpr int kMaxPageVolumeCount = 200;  // About 1 ms of the event loop.
 // These keep a response within kMaxFrameBodyBytes.
-constexpr int kMaxPageVolumeCount = 1000;
 constexpr std::size_t kMaxPageBytes = kMaxFrameBodyBytes / 2;
 constexpr std::size_t kMaxListedPathLength = 160;
 constexpr int kMaxUnhealthyVolumeCount = 20;

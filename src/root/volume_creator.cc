@@ -13,7 +13,6 @@
 namespace ramvol {
 namespace {
 
-constexpr Duration kRetryInterval = 25ms;
 constexpr Duration kMaxCreationTime = 6s;
 constexpr Duration kResponseMargin = 500ms;
 
@@ -104,10 +103,15 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
     state_.update_volume(volume, [&] { volume.phase = control::PHASE_ACTIVE; });
     return;
   }
-  const Duration age = context_.runtime.get_time() - creation.plan_time;
-  // If no node has answered, the delay is more likely here than there.
-  const bool is_overdue = age >= context_.tuning.create_timeout &&
-                          std::ranges::any_of(volume.replicas, has_observation);
+  const Time now = context_.runtime.get_time();
+  clock_.advance(now);
+  // Until one node has answered, the delay is more likely here than there.
+  if (!creation.first_report_time && std::ranges::any_of(volume.replicas, has_observation)) {
+    creation.first_report_time = clock_.get_elapsed();
+  }
+  const bool is_overdue =
+      creation.first_report_time &&
+      clock_.get_elapsed() - *creation.first_report_time >= context_.tuning.create_timeout;
   bool has_failed_node = false;
   for (const PlacedReplica& replica : volume.replicas) {
     if (!replica.observation && is_overdue && replica.node->is_connected()) {
@@ -119,7 +123,7 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
   const bool should_replace = has_failed_node && !creation.waiters.empty() &&
                               !choose_initial_nodes(creation.waiters.front().request).nodes.empty();
   if (should_replace || std::ranges::any_of(volume.replicas, &PlacedReplica::is_destroyed) ||
-      (creation.waiters.empty() && age >= kMaxCreationTime)) {
+      (creation.waiters.empty() && now - creation.plan_time >= kMaxCreationTime)) {
     mark_rare_branch("root.abort_creation");
     context_.delete_volume(volume);
   }
@@ -200,6 +204,7 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
     context_.send_creation(added, replica);
   }
   creation.plan_time = context_.runtime.get_time();
+  creation.first_report_time.reset();
 }
 
 void VolumeCreator::answer_waiters(Creation& creation, const Volume& volume) {

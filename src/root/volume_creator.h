@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ class VolumeCreator {
   void advance_creation(const std::string& name);
 
  private:
+  static constexpr Duration kRetryInterval = 25ms;
+
   struct Waiter {
     RequestOrigin origin;
     control::CreateVolumeRequest request;
@@ -35,6 +38,7 @@ class VolumeCreator {
   struct Creation {
     std::vector<Waiter> waiters;
     Time plan_time;
+    std::optional<Duration> first_report_time;  // Of a replica of the plan, on clock_.
   };
 
   void check_plan(Creation& creation, Volume& volume);
@@ -52,6 +56,8 @@ class VolumeCreator {
   Membership& membership_;
   std::map<std::string, Creation> creations_;
   TimerId retry_timer_;
+  // A slow leader has unread reports, so its own delays must not count against a node.
+  RunningClock clock_{2 * kRetryInterval};
 };
 
 }  // namespace ramvol
