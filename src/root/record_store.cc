@@ -3,18 +3,11 @@
 #include <utility>
 
 #include "base/check.h"
-#include "root/encoding.h"
 
 namespace ramvol {
 namespace {
 
-using RecordLength = std::uint16_t;
-
 constexpr std::size_t kPagesPerLoadStep = 16;
-
-std::size_t get_stored_size(const std::string& record) {
-  return sizeof(RecordLength) + record.size();
-}
 
 }  // namespace
 
@@ -35,79 +28,82 @@ Result<void> RecordStore::read_pages() {
 bool RecordStore::load_next_records(
     const std::function<void(RecordLocation, std::string_view)>& visitor) {
   for (std::size_t count = 0; count < kPagesPerLoadStep && !unvisited_pages_.empty(); ++count) {
-    const auto& [page_index, content] = unvisited_pages_.front();
+    auto& [page_index, content] = unvisited_pages_.front();
     add_pages(page_index + 1 - pages_.size());
-    Bytes page = to_bytes(content);
-    while (const RecordLength length = consume_record<RecordLength>(page).value_or(0)) {
-      RAMVOL_CHECK(length <= page.size(), "record length={} exceeds page {}", length, page_index);
-      const std::string_view record = to_string_view(page.first(length));
-      visitor(insert_record(page_index, std::string(record)), record);
-      page = page.subspan(length);
-    }
+    pages_[page_index].content = RecordPage(std::move(content));
+    pages_[page_index].content.visit_records(
+        [&, page_index = page_index](std::size_t offset, std::string_view record) {
+          visitor({page_index, offset}, record);
+        });
+    update_gap_index(page_index);
     unvisited_pages_.pop_front();
   }
   return unvisited_pages_.empty();
 }
 
-void RecordStore::put_record(RecordLocation& location, std::string record) {
+void RecordStore::put_record(RecordLocation& location, std::string_view record) {
   RAMVOL_CHECK(!record.empty() && record.size() <= kMaxRecordBytes, "record size={}",
                record.size());
-  std::uint32_t page_index = location.page_index;
-  if (location.record_id != 0) {
-    if (pages_[page_index].records.at(location.record_id) == record) {
+  RecordPage::Range gap;
+  if (location.offset) {
+    RecordPage& page = pages_[location.page_index].content;
+    if (page.get_record(*location.offset) == record) {
       return;
     }
-    remove_record(location);
+    page.erase_record(*location.offset);
+    gap = page.get_gap(*location.offset);
   }
-  if (location.record_id == 0 || pages_[page_index].free_bytes < get_stored_size(record)) {
-    const auto best_fit = pages_by_free_bytes_.lower_bound({get_stored_size(record), 0});
-    if (best_fit == pages_by_free_bytes_.end()) {
-      page_index = static_cast<std::uint32_t>(pages_.size());
-      add_pages(1);
-    } else {
-      page_index = best_fit->second;
+  if (!RecordPage::fits_into_gap(record, gap.length)) {
+    if (location.offset) {
+      mark_dirty(location.page_index);
     }
+    location.page_index = find_or_add_page(record);
+    gap = pages_[location.page_index].content.find_largest_gap();
   }
-  location = insert_record(page_index, std::move(record));
-  mark_dirty(page_index);
+  pages_[location.page_index].content.write_record(gap, record);
+  location.offset = gap.offset;
+  mark_dirty(location.page_index);
   flush_if_batch_is_full();
 }
 
 void RecordStore::erase_record(RecordLocation& location) {
-  if (location.record_id != 0) {
-    remove_record(std::exchange(location, {}));
+  if (const std::optional<std::size_t> offset = std::exchange(location.offset, {})) {
+    pages_[location.page_index].content.erase_record(*offset);
+    mark_dirty(location.page_index);
     flush_if_batch_is_full();
   }
 }
 
+// The best fit is a gap of exactly the record's size, or else one with room for another header.
+std::uint32_t RecordStore::find_or_add_page(std::string_view record) {
+  for (const std::size_t header_count : {1, 2}) {
+    const auto best_fit =
+        pages_by_gap_length_.lower_bound({record.size() + header_count * kRecordHeaderBytes, 0});
+    if (best_fit != pages_by_gap_length_.end() &&
+        RecordPage::fits_into_gap(record, best_fit->first)) {
+      return best_fit->second;
+    }
+  }
+  add_pages(1);
+  return static_cast<std::uint32_t>(pages_.size() - 1);
+}
+
 void RecordStore::add_pages(std::size_t page_count) {
   for (std::size_t count = 0; count < page_count; ++count) {
-    pages_by_free_bytes_.emplace(kPageSize, pages_.size());
+    pages_by_gap_length_.emplace(kPageSize, pages_.size());
     pages_.emplace_back();
   }
 }
 
-RecordLocation RecordStore::insert_record(std::uint32_t page_index, std::string record) {
+void RecordStore::update_gap_index(std::uint32_t page_index) {
   Page& page = pages_[page_index];
-  set_free_bytes(page_index, page.free_bytes - get_stored_size(record));
-  page.records.emplace(++record_count_, std::move(record));
-  return {page_index, record_count_};
-}
-
-void RecordStore::remove_record(const RecordLocation& location) {
-  Page& page = pages_[location.page_index];
-  const auto entry = page.records.extract(location.record_id);
-  set_free_bytes(location.page_index, page.free_bytes + get_stored_size(entry.mapped()));
-  mark_dirty(location.page_index);
-}
-
-void RecordStore::set_free_bytes(std::uint32_t page_index, std::size_t free_bytes) {
-  pages_by_free_bytes_.erase(
-      {std::exchange(pages_[page_index].free_bytes, free_bytes), page_index});
-  pages_by_free_bytes_.emplace(free_bytes, page_index);
+  pages_by_gap_length_.erase({page.largest_gap_length, page_index});
+  page.largest_gap_length = page.content.find_largest_gap().length;
+  pages_by_gap_length_.emplace(page.largest_gap_length, page_index);
 }
 
 void RecordStore::mark_dirty(std::uint32_t page_index) {
+  update_gap_index(page_index);
   dirty_pages_.insert(page_index);
   request_poll_();
 }
@@ -165,20 +161,10 @@ void RecordStore::flush() {
   dirty_pages_.clear();
 }
 
-WriteBatch RecordStore::encode_dirty_pages() const {
+WriteBatch RecordStore::encode_dirty_pages() {
   WriteBatch batch;
   for (const std::uint32_t page_index : dirty_pages_) {
-    std::string bytes;
-    for (const auto& [record_id, record] : pages_[page_index].records) {
-      bytes += encode_record(static_cast<RecordLength>(record.size()));
-      bytes += record;
-    }
-    if (bytes.empty()) {
-      batch.add_discard(0, page_index * kPageSize, kPageSize);
-    } else {
-      bytes.resize(kPageSize);
-      batch.add_write(0, page_index * kPageSize, to_bytes(bytes));
-    }
+    pages_[page_index].content.encode_changes(page_index * kPageSize, batch);
   }
   return batch;
 }

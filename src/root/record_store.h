@@ -11,21 +11,19 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "root/record_page.h"
 #include "volume/replica_host.h"
 
 namespace ramvol {
 
-// A page is a sequence of (16-bit length, record), which ends at a zero length.
-inline constexpr std::size_t kMaxRecordBytes = kPageSize - sizeof(std::uint16_t);
-
 struct RecordLocation {
   std::uint32_t page_index = 0;
-  std::uint64_t record_id = 0;  // 0: the record is not stored.
+  std::optional<std::size_t> offset;  // Empty if the record is not stored.
 };
 
 class RecordStore {
@@ -43,7 +41,7 @@ class RecordStore {
 
   // Inserts or atomically replaces the record at `location`, and updates `location`. `record` has 1
   // to kMaxRecordBytes bytes.
-  void put_record(RecordLocation& location, std::string record);
+  void put_record(RecordLocation& location, std::string_view record);
   void erase_record(RecordLocation& location);
 
   // Runs `function` once all changes so far have committed, which may be at once. Functions run in
@@ -63,17 +61,16 @@ class RecordStore {
 
  private:
   struct Page {
-    std::map<std::uint64_t, std::string> records;  // By record id.
-    std::size_t free_bytes = kPageSize;
+    RecordPage content;
+    std::size_t largest_gap_length = kPageSize;
   };
 
   void add_pages(std::size_t page_count);
-  RecordLocation insert_record(std::uint32_t page_index, std::string record);
-  void remove_record(const RecordLocation& location);
-  void set_free_bytes(std::uint32_t page_index, std::size_t free_bytes);
+  std::uint32_t find_or_add_page(std::string_view record);
+  void update_gap_index(std::uint32_t page_index);
   void mark_dirty(std::uint32_t page_index);
   void flush_if_batch_is_full();
-  [[nodiscard]] WriteBatch encode_dirty_pages() const;
+  [[nodiscard]] WriteBatch encode_dirty_pages();
   // Returns a callback that runs `function` on success, unless this store has failed or is gone.
   Callback<void> guard_callback(std::function<void()> function);
 
@@ -83,9 +80,8 @@ class RecordStore {
   std::function<void()> request_poll_;
   std::vector<Page> pages_;
   std::deque<std::pair<std::uint32_t, std::string>> unvisited_pages_;  // With their indexes.
-  absl::btree_set<std::pair<std::size_t, std::uint32_t>> pages_by_free_bytes_;
+  absl::btree_set<std::pair<std::size_t, std::uint32_t>> pages_by_gap_length_;
   absl::btree_set<std::uint32_t> dirty_pages_;
-  std::uint64_t record_count_ = 0;
   std::uint64_t proposed_batch_count_ = 0;
   std::uint64_t committed_batch_count_ = 0;
   // With the number of batches that must have committed.

@@ -128,5 +128,41 @@ TEST_F(RootTest, NodesKeepTheirSessionsWithALeaderThatAnswersLate) {
   EXPECT_TRUE(wait_until_settled());
 }
 
+// The burst takes longer than the operation timeout of 8.5 s.
+TEST(RootOverload, ABurstWaitsAtALeaderWithSlowLinksAndAnotherClientPassesIt) {
+  RootScenario scenario({.node_count = 7, .segment_bytes = 256 * kMiB});
+  SimulatedCluster& cluster = scenario.cluster;
+  ASSERT_TRUE(scenario.wait_until_settled());
+  const SimulatedNode& leader = *scenario.get_voters(scenario.get_root_id()).front();
+  SimulatedClient& burst_client = cluster.add_client({});
+  for (const SimulatedNode* node : scenario.get_voters(scenario.get_root_id())) {
+    scenario.network.set_link_rate(leader, *node, 60e3);
+  }
+  const std::uint64_t raft_term = scenario.get_status().root().raft_term();
+  std::size_t registration_count = 0;
+  scenario.filter_control_messages(
+      [&](const Host&, const Host&, const control::Envelope& envelope) {
+        registration_count += envelope.report().has_registration() ? 1 : 0;
+        return FrameAction::kDeliver;
+      });
+
+  const SimulatedTime start_time = cluster.get_time();
+  std::vector<PendingResult<VolumeRoute>> results;
+  for (std::size_t index = 0; index < 1500; ++index) {
+    results.push_back(burst_client.call_root(
+        &RootClient::create_volume, CreateVolumeOptions{fmt::format("v{}", index), {kPageSize}}));
+  }
+  cluster.advance_time(1s);
+  ASSERT_OK(scenario.create_volume("job"));
+  EXPECT_LT(cluster.get_time() - start_time, 5s);
+  for (const PendingResult<VolumeRoute>& result : results) {
+    ASSERT_OK(result.wait_for_result());
+  }
+  fmt::print("TOOK {}\n", to_seconds(cluster.get_time() - start_time));
+  EXPECT_GT(cluster.get_time() - start_time, 9s);
+  EXPECT_EQ(registration_count, 0);
+  EXPECT_EQ(scenario.get_status().root().raft_term(), raft_term);
+}
+
 }  // namespace
 }  // namespace ramvol::sim

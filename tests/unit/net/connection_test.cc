@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <set>
+#include <thread>
 
 #include "net/frame_codec.h"
 #include "net/hello.h"
@@ -45,6 +47,40 @@ class ConnectionTest : public ::testing::TestWithParam<TransportKind> {
   Endpoint client_{make_options({.key = secret_})};
   Address address_ = server_.start_listening();
 };
+
+// The handler of a control frame takes 1 ms, so one iteration has time for one batch of 16.
+TEST(ControlConnections, TakeTurnsAndDoNotDelayADataConnection) {
+  const Key secret = generate_key();
+  Endpoint server({.credential = {.key = secret}});
+  Endpoint client({.credential = {.key = secret}});
+  const Address address = server.start_listening();
+  std::vector<ConnectionId> control_ids(48);
+  std::ranges::generate(control_ids, [&] { return client.connect(address); });
+  const ConnectionId data_id = client.connect(address);
+  client.loop->send(data_id, FrameType::kHello, {}, {});
+  ASSERT_TRUE(run_until({&client, &server}, [&] {
+    return server.accepted.size() == control_ids.size() + 1 && server.frames.size() == 1;
+  }));
+
+  std::set<ConnectionId> served_ids;
+  server.frame_observer = [&](ConnectionId connection_id) {
+    served_ids.insert(connection_id);
+    std::this_thread::sleep_for(1ms);
+  };
+  for (int iteration = 0; iteration < 3; ++iteration) {
+    server.frames.clear();
+    for (const ConnectionId connection_id : control_ids) {
+      client.send_frame(connection_id, "heartbeat");
+    }
+    client.loop->send(data_id, FrameType::kRaftMessage, {}, {});
+    client.loop->flush();
+    ASSERT_TRUE(run_until({&server}, [&] {
+      return std::ranges::count(server.frames, FrameType::kRaftMessage, &ReceivedFrame::type) == 1;
+    }));
+    EXPECT_LE(served_ids.size(), 1 + 16 * (iteration + 1));
+  }
+  EXPECT_TRUE(run_until({&server}, [&] { return served_ids.size() == control_ids.size() + 1; }));
+}
 
 TEST_P(ConnectionTest, DeliversFramesSentBeforeHandshakeAndReplies) {
   server_.frame_observer = [&](ConnectionId id) {

@@ -22,7 +22,10 @@ class FakeReplicaHost : public ReplicaHost {
       if (data == nullptr) {
         pages.erase(extent.offset);
       } else {
-        pages[extent.offset] = to_string_view({data, extent.length});
+        std::string& page = pages[extent.offset / kPageSize * kPageSize];
+        page.resize(kPageSize);
+        page.replace(extent.offset % kPageSize, extent.length,
+                     to_string_view({data, extent.length}));
       }
     }
     callback({});

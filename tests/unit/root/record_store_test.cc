@@ -77,6 +77,47 @@ TEST_F(RecordStoreTest, PacksRecordsAndFreesEmptyPages) {
   EXPECT_THAT(host.pages, IsEmpty());
 }
 
+TEST_F(RecordStoreTest, AChangeWritesOnlyItsRecordAndReusesGaps) {
+  std::vector<RecordLocation> locations(40);
+  for (RecordLocation& stored : locations) {
+    store.put_record(stored, std::string(200, 'x'));
+  }
+  const auto flush_changes = [&] {
+    store.flush();
+    const std::size_t length = host.proposals.back().first.get_operations().front().extent.length;
+    host.commit_next_batch();
+    return length;
+  };
+  flush_changes();
+  store.put_record(locations[5], std::string(198, 'y'));
+  EXPECT_EQ(flush_changes(), 202);
+  store.put_record(locations[5], std::string(200, 'z'));
+  EXPECT_EQ(flush_changes(), 202);
+  store.erase_record(locations[5]);
+  EXPECT_EQ(flush_changes(), 2);
+  store.put_record(location, std::string(200, 'w'));
+  EXPECT_EQ(flush_changes(), 202);
+  EXPECT_EQ(store.get_stored_bytes(), 2 * kPageSize);
+  EXPECT_EQ(load_records(host).count(std::string(200, 'x')), 39);
+}
+
+TEST_F(RecordStoreTest, MixedSizesLeaveLittleSpaceUnused) {
+  std::mt19937_64 random(1);
+  std::vector<RecordLocation> locations(1000);
+  std::vector<std::string> records(locations.size());
+  for (int step = 0; step < 30'000; ++step) {
+    const std::size_t index = random() % locations.size();
+    records[index] = std::to_string(step) + std::string(130 + random() % 130, 'x');
+    store.put_record(locations[index], records[index]);
+    if (step % 10 == 9) {
+      store.flush();
+      host.commit_next_batch();
+    }
+  }
+  EXPECT_TRUE(load_records(host) == std::multiset(records.begin(), records.end()));
+  EXPECT_LT(store.get_stored_bytes(), locations.size() * 200 * 3 / 2);
+}
+
 TEST_F(RecordStoreTest, AnUnchangedRecordIsNotProposedAgain) {
   store.put_record(location, "record");
   store.flush();
