@@ -35,6 +35,8 @@ struct ControllerContext {
   RecordStore& store;
   ClusterState& state;
   std::set<RequestOrigin> open_requests;  // Received and not yet answered.
+  std::set<RequestOrigin>
+      unplaced_requests;  // Creations among them that have had to wait for nodes.
 };
 
 [[nodiscard]] tl::unexpected<Error> make_unknown_node_error(const std::string& name);

@@ -5,7 +5,8 @@
 namespace ramvol {
 namespace {
 
-constexpr Duration kMaxActiveTime = 1s;
+// Nodes that reconnect do so within this time.
+constexpr Duration kMaxUnplacedTime = 1s;
 // Shorter than the silence after which a client searches for another leader.
 constexpr Duration kNoticeInterval = 400ms;
 
@@ -54,7 +55,8 @@ void RequestQueue::release_finished_requests() {
   std::erase_if(active_requests_, [&](const ActiveRequest& request) {
     const bool is_answered = !context_.open_requests.contains(request.origin);
     has_answered_request_ |= is_answered;
-    return is_answered || now - request.start_time >= kMaxActiveTime;
+    return is_answered || (now - request.start_time >= kMaxUnplacedTime &&
+                           context_.unplaced_requests.contains(request.origin));
   });
 }
 

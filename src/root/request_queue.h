@@ -18,8 +18,8 @@ class RequestQueue {
     control::Request request;
   };
 
-  // A request is in progress from take_request() until it leaves context.open_requests, and for at
-  // most 1 s, because it may be waiting for a node that has failed.
+  // A request is in progress from take_request() until it leaves context.open_requests, or is 1 s
+  // old and in context.unplaced_requests.
   RequestQueue(ControllerContext& context, std::size_t max_active_count)
       : context_(context), max_active_count_(max_active_count) {}
 

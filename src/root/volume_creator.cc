@@ -163,6 +163,9 @@ bool VolumeCreator::start_plan(Creation& creation) {
     const bool may_nodes_return =
         counts.connected_count < kReplicaCount && counts.eligible_count >= kReplicaCount;
     if (placement.should_wait || may_nodes_return || membership_.is_warming_up()) {
+      for (const Waiter& blocked_waiter : creation.waiters) {
+        context_.unplaced_requests.insert(blocked_waiter.origin);
+      }
       return false;
     }
     refusal = tl::unexpected(describe_placement_failure(waiter.request));

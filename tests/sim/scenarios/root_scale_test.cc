@@ -128,40 +128,72 @@ TEST_F(RootTest, NodesKeepTheirSessionsWithALeaderThatAnswersLate) {
   EXPECT_TRUE(wait_until_settled());
 }
 
-// The burst takes longer than the operation timeout of 8.5 s.
-TEST(RootOverload, ABurstWaitsAtALeaderWithSlowLinksAndAnotherClientPassesIt) {
-  RootScenario scenario({.node_count = 7, .segment_bytes = 256 * kMiB});
-  SimulatedCluster& cluster = scenario.cluster;
-  ASSERT_TRUE(scenario.wait_until_settled());
-  const SimulatedNode& leader = *scenario.get_voters(scenario.get_root_id()).front();
-  SimulatedClient& burst_client = cluster.add_client({});
-  for (const SimulatedNode* node : scenario.get_voters(scenario.get_root_id())) {
-    scenario.network.set_link_rate(leader, *node, 60e3);
+class RootOverloadTest : public testing::Test {
+ protected:
+  void start_cluster(std::size_t node_count) {
+    fleet.emplace(node_count, 1, node_count, 1 * kGiB);
+    ASSERT_OK(fleet->init_cluster());
+    fleet->cluster.advance_time(1s);
   }
-  const std::uint64_t raft_term = scenario.get_status().root().raft_term();
+
+  std::vector<PendingResult<VolumeRoute>> start_creations(const std::string& prefix,
+                                                          std::size_t volume_count) {
+    SimulatedClient& client = fleet->add_client(0, 3);
+    std::vector<PendingResult<VolumeRoute>> results;
+    for (std::size_t index = 0; index < volume_count; ++index) {
+      results.push_back(client.call_root(
+          &RootClient::create_volume,
+          CreateVolumeOptions{fmt::format("{}-{}", prefix, index), {1 * kMiB}}));
+    }
+    return results;
+  }
+
+  control::VolumeSummary get_root_summary() {
+    return fleet->add_client(0, 3).call_root(&RootClient::get_status).wait_for_result()->root();
+  }
+
+  std::optional<NewNodes> fleet;
+};
+
+TEST_F(RootOverloadTest, ABurstWaitsBeyondItsTimeoutAndAnotherClientPassesIt) {
+  start_cluster(7);
+  SimulatedCluster& cluster = fleet->cluster;
+  const control::VolumeSummary root = get_root_summary();
+  const auto leader = std::ranges::find(fleet->nodes, root.leader(), &SimulatedNode::get_name);
+  for (const SimulatedNode& node : fleet->nodes) {
+    cluster.get_network().set_link_rate(*leader, node, 50e3);
+  }
   std::size_t registration_count = 0;
-  scenario.filter_control_messages(
-      [&](const Host&, const Host&, const control::Envelope& envelope) {
-        registration_count += envelope.report().has_registration() ? 1 : 0;
-        return FrameAction::kDeliver;
-      });
+  cluster.get_network().set_frame_filter([&](const Host&, const Host&, const Frame& frame) {
+    const std::optional<control::Envelope> envelope = parse_envelope(frame);
+    registration_count += envelope && envelope->report().has_registration() ? 1 : 0;
+    return FrameAction::kDeliver;
+  });
 
   const SimulatedTime start_time = cluster.get_time();
-  std::vector<PendingResult<VolumeRoute>> results;
-  for (std::size_t index = 0; index < 1500; ++index) {
-    results.push_back(burst_client.call_root(
-        &RootClient::create_volume, CreateVolumeOptions{fmt::format("v{}", index), {kPageSize}}));
-  }
-  cluster.advance_time(1s);
-  ASSERT_OK(scenario.create_volume("job"));
-  EXPECT_LT(cluster.get_time() - start_time, 5s);
+  const auto results = start_creations("burst", 600);
+  cluster.advance_time(500ms);
+  EXPECT_OK(start_creations("job", 1).front().wait_for_result());
+  EXPECT_LT(cluster.get_time() - start_time, 7s);
   for (const PendingResult<VolumeRoute>& result : results) {
-    ASSERT_OK(result.wait_for_result());
+    EXPECT_OK(result.wait_for_result());
   }
-  fmt::print("TOOK {}\n", to_seconds(cluster.get_time() - start_time));
-  EXPECT_GT(cluster.get_time() - start_time, 9s);
+  EXPECT_GT(cluster.get_time() - start_time, RootClientOptions{}.operation_timeout + 1s);
   EXPECT_EQ(registration_count, 0);
-  EXPECT_EQ(scenario.get_status().root().raft_term(), raft_term);
+  EXPECT_EQ(get_root_summary().raft_term(), root.raft_term());
+  cluster.get_network().set_frame_filter({});
+}
+
+TEST_F(RootOverloadTest, CreationsThatCannotBePlacedDoNotHoldUpTheQueue) {
+  start_cluster(3);
+  const std::size_t follower_index = get_root_summary().leader() == "node-0" ? 1 : 0;
+  fleet->nodes[follower_index].pause_host();
+  fleet->cluster.advance_time(4s);
+  const SimulatedTime start_time = fleet->cluster.get_time();
+  for (const PendingResult<VolumeRoute>& result : start_creations("burst", 300)) {
+    EXPECT_ERROR(result.wait_for_result(), ErrorCode::kNoQuorum);
+  }
+  EXPECT_LT(fleet->cluster.get_time() - start_time, 9s);
 }
 
 }  // namespace
