@@ -6,6 +6,7 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)  # No limit, so that a new file does not regroup the others.
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 if(NOT CMAKE_BUILD_TYPE)
@@ -15,6 +16,9 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
                     -fno-semantic-interposition)
 add_compile_definitions(RAMVOL_VERSION="${PROJECT_VERSION}")
+if(CMAKE_UNITY_BUILD)  # GCC takes the included source files for headers.
+  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
+endif()
 
 set(SANITIZE "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")
 if(SANITIZE)
@@ -46,21 +50,22 @@ endfunction()
 
 enable_testing()
 add_custom_target(programs)  # Everything under src/, without the tests.
+add_custom_target(test_programs)  # What `make test` runs: no benchmark, probe or fuzzer.
 file(GLOB components CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt
      bench/CMakeLists.txt)
 foreach(component ${components})
   cmake_path(GET component PARENT_PATH directory)
   add_subdirectory(${directory})
+  get_directory_property(targets DIRECTORY ${directory} BUILDSYSTEM_TARGETS)
+  list(REMOVE_ITEM targets ramvol-fleet-sim)
   if(directory MATCHES "/src/[^/]+$")
-    get_directory_property(targets DIRECTORY ${directory} BUILDSYSTEM_TARGETS)
     add_dependencies(programs ${targets})
+  elseif(targets AND NOT directory MATCHES "/(bench|tests/fuzz|tests/transport)$")
+    add_dependencies(test_programs ${targets})
   endif()
 endforeach()
 add_subdirectory(packaging)
 
-# Saves about a fifth of a build from scratch, so the Makefile turns it on. It is off by default
-# because ccache cannot cache such a build. See journal/test-duration.md.
-option(PRECOMPILE_HEADERS "Precompile the headers of other libraries" OFF)
-if(PRECOMPILE_HEADERS)
-  include(cmake/precompiled_headers.cmake)
+if(CMAKE_UNITY_BUILD)
+  include(cmake/unity_build.cmake)
 endif()

@@ -16,11 +16,11 @@ BUILD ?= build$(if $(SANITIZE),-$(subst $(comma),-,$(SANITIZE)))
 PYTHON := /usr/bin/python3
 FUZZ_SECONDS ?= 30
 
-# A compiler takes up to 1 GiB. A system test mostly waits for timeouts, and takes up to 2 GiB.
+# A compiler takes up to 1.5 GiB. A system test mostly waits for timeouts, and takes up to 2 GiB.
 core_count := $(shell nproc)
 memory_gib := $(shell awk '/^MemAvailable/ { print int($$2 / 1048576) }' /proc/meminfo)
 get_minimum = $(shell echo $$(( $(1) < $(2) ? $(1) : $(2) )))
-JOBS ?= $(call get_minimum,$(core_count),$(memory_gib) + 1)
+JOBS ?= $(call get_minimum,$(core_count),$(memory_gib) * 2 / 3 + 1)
 TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
 
 .PHONY: all demo test package bench bench-programs lint fuzz fleet-sim planted-bugs clean
@@ -29,7 +29,7 @@ TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
 all:
 	@scripts/install-packages build
 	@test -f $(BUILD)/build.ninja -o -f $(BUILD)/Makefile || \
-	  cmake -G Ninja -B $(BUILD) -DSANITIZE=$(SANITIZE) -DPRECOMPILE_HEADERS=ON
+	  cmake -G Ninja -B $(BUILD) -DSANITIZE=$(SANITIZE) -DCMAKE_UNITY_BUILD=ON
 	cmake --build $(BUILD) --parallel $(JOBS) --target programs
 
 demo: all
@@ -39,7 +39,7 @@ demo: all
 test: all
 	@scripts/install-packages package demo test
 	@test -x $(BUILD)/tools/usr/bin/promtool || scripts/unpack-package prometheus $(BUILD)/tools
-	cmake --build $(BUILD) --parallel $(JOBS)
+	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
 	RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" $(PYTHON) -m pytest -n $(TEST_JOBS) tests/system
 
@@ -54,9 +54,10 @@ bench-programs: all
 bench: bench-programs
 	@$(PYTHON) bench/compare.py --build $(BUILD) $(BENCH_OPTIONS)
 
-# clang-tidy needs the generated headers.
+# Builds the programs that no test runs, and the generated headers that clang-tidy needs.
 lint: all
 	@scripts/install-packages demo test lint
+	cmake --build $(BUILD) --parallel $(JOBS)
 	scripts/lint $(BUILD) $(JOBS)
 
 fuzz:

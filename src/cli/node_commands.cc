@@ -18,7 +18,7 @@ struct NodeOptions {
   bool is_cancellation = false;
 };
 
-Result<void> run_list(CommandContext& context) {
+Result<void> run_node_list(CommandContext& context) {
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
   const auto nodes = client->list_nodes();
@@ -145,7 +145,8 @@ void add_remove_command(CommandLine& command_line) {
 }  // namespace
 
 void add_node_commands(CommandLine& command_line) {
-  command_line.add_command("node list", "List the nodes with their state and memory", run_list);
+  command_line.add_command("node list", "List the nodes with their state and memory",
+                           run_node_list);
   add_drain_command(command_line);
   add_remove_command(command_line);
 }

@@ -48,7 +48,7 @@ Result<void> check_digests(const std::string& volume_name, const VerifyResult& r
   return {};
 }
 
-Json convert_to_json(const control::VolumeSummary& volume, const ReplicaDigest& replica) {
+Json convert_digest_to_json(const control::VolumeSummary& volume, const ReplicaDigest& replica) {
   return {{"node", get_node_name(volume, replica.member)},
           {"answered", replica.has_answered},
           {"digest", replica.has_answered ? Json(fmt::format("{:016x}", replica.digest)) : Json()},
@@ -85,7 +85,7 @@ Result<void> run_verify(CommandContext& context, const RepairOptions& options) {
   if (context.is_json) {
     Json replicas = Json::array();
     for (const ReplicaDigest& replica : result->replicas) {
-      replicas.push_back(convert_to_json(volume, replica));
+      replicas.push_back(convert_digest_to_json(volume, replica));
     }
     print_json({{"name", options.volume_name},
                 {"consistent", verdict.has_value()},

@@ -17,7 +17,7 @@ using scenario::ScenarioOptions;
 
 constexpr std::size_t kMaxResultBytes = 256 * kMiB;
 
-struct RunOptions {
+struct ScenarioRunOptions {
   Result<Json> (*run_scenario)(const scenario::ScenarioEnvironment&, const ScenarioOptions&);
   ScenarioOptions scenario;
   bool has_node_fault = false;
@@ -55,7 +55,7 @@ Result<void> report_result(CommandContext& context, const Json& result,
 }
 
 Result<scenario::FaultInjector> create_fault_injector(const CommandContext& context,
-                                                      const RunOptions& options) {
+                                                      const ScenarioRunOptions& options) {
   if (!options.has_node_fault || options.is_external) {
     return nullptr;
   }
@@ -71,7 +71,7 @@ Result<scenario::FaultInjector> create_fault_injector(const CommandContext& cont
       });
 }
 
-Result<void> run_scenario(CommandContext& context, const RunOptions& run_options) {
+Result<void> run_scenario(CommandContext& context, const ScenarioRunOptions& run_options) {
   const auto config = load_client_config(context.config_path);
   RAMVOL_RETURN_IF_ERROR(config);
   const auto inject_fault = create_fault_injector(context, run_options);
@@ -124,10 +124,10 @@ void add_plot_option(CLI::App& command, std::string& path) {
 }
 
 // `options.scenario` gets `defaults`, which --help shows.
-std::pair<CLI::App&, RunOptions&> add_scenario_command(CommandLine& command_line,
-                                                       const std::string& name,
-                                                       const std::string& description,
-                                                       const RunOptions& defaults) {
+std::pair<CLI::App&, ScenarioRunOptions&> add_scenario_command(CommandLine& command_line,
+                                                               const std::string& name,
+                                                               const std::string& description,
+                                                               const ScenarioRunOptions& defaults) {
   auto [command, run_options] =
       command_line.add_command("scenario " + name, description, run_scenario);
   run_options = defaults;
@@ -155,7 +155,7 @@ std::pair<CLI::App&, RunOptions&> add_scenario_command(CommandLine& command_line
 }
 
 // Returns --external.
-CLI::Option* add_fault_options(CLI::App& command, RunOptions& options) {
+CLI::Option* add_fault_options(CLI::App& command, ScenarioRunOptions& options) {
   add_duration_option(command, "--baseline", options.scenario.baseline, "Load before the fault");
   add_duration_option(command, "--timeout", options.scenario.timeout,
                       "The limit of each wait for the cluster");
@@ -163,7 +163,7 @@ CLI::Option* add_fault_options(CLI::App& command, RunOptions& options) {
                           "Inject nothing; wait for the fault, and find its nodes");
 }
 
-void add_node_fault_options(CLI::App& command, RunOptions& options) {
+void add_node_fault_options(CLI::App& command, ScenarioRunOptions& options) {
   options.has_node_fault = true;
   scenario::NodeSelection& selection = options.scenario.selection;
   CLI::Option* external = add_fault_options(command, options);
@@ -182,7 +182,7 @@ void add_node_fault_options(CLI::App& command, RunOptions& options) {
   }
 }
 
-void add_peak_command(CommandLine& command_line) {
+void add_peak_scenario(CommandLine& command_line) {
   auto [command, options] =
       add_scenario_command(command_line, "peak", "Steady load with jobs, and a ramp into overload",
                            {scenario::run_peak, {.job_rate = 10}});
@@ -192,7 +192,7 @@ void add_peak_command(CommandLine& command_line) {
   add_duration_option(command, "--step", options.scenario.ramp_step, "Each phase of the ramp");
 }
 
-void add_upgrade_command(CommandLine& command_line) {
+void add_upgrade_scenario(CommandLine& command_line) {
   auto [command, options] =
       add_scenario_command(command_line, "upgrade", "Restart every daemon under load",
                            {scenario::run_upgrade, {.reads_per_write = 1}});
@@ -204,7 +204,7 @@ void add_upgrade_command(CommandLine& command_line) {
   static_cast<CLI::Option_group*>(source)->add_option(add_fault_options(command, options));
 }
 
-void add_pause_command(CommandLine& command_line) {
+void add_pause_scenario(CommandLine& command_line) {
   auto [command, options] =
       add_scenario_command(command_line, "pause", "Pause daemons and writers under load",
                            {scenario::run_pause, {.reads_per_write = 1}});
@@ -223,9 +223,9 @@ void add_pause_command(CommandLine& command_line) {
 
 void add_scenario_commands(CommandLine& command_line) {
   command_line.add_group("scenario", "Check a cluster under load and faults");
-  add_peak_command(command_line);
-  add_upgrade_command(command_line);
-  add_pause_command(command_line);
+  add_peak_scenario(command_line);
+  add_upgrade_scenario(command_line);
+  add_pause_scenario(command_line);
   auto [anchor_loss, anchor_loss_options] = add_scenario_command(
       command_line, "anchor-loss", "Destroy nodes under load, and measure the rebuild",
       {scenario::run_anchor_loss, {.reads_per_write = 1}});

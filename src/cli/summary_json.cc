@@ -11,7 +11,7 @@ Json convert_empty_to_null(const std::string& text) { return text.empty() ? Json
 // A script that passed an unknown pid of 0 to kill(2) would signal its own process group.
 Json convert_zero_to_null(std::uint64_t value) { return value == 0 ? Json() : Json(value); }
 
-Json convert_to_json(const control::RebuildStatus& rebuild) {
+Json convert_rebuild_to_json(const control::RebuildStatus& rebuild) {
   return {{"active_count", rebuild.active_count()},
           {"waiting_count", rebuild.waiting_count()},
           {"blocked_count", rebuild.blocked_count()},
@@ -102,7 +102,7 @@ Json convert_to_json(const control::ClusterStatus& status) {
           {"reserved_bytes", status.reserved_bytes()},
           {"used_bytes", status.used_bytes()},
           {"failure_domain_count", status.failure_domain_count()},
-          {"rebuild", convert_to_json(status.rebuild())},
+          {"rebuild", convert_rebuild_to_json(status.rebuild())},
           {"upgrade", convert_to_json(status.upgrade())},
           {"unhealthy_volumes", convert_to_json_array(status.unhealthy_volumes())}};
 }

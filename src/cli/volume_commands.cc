@@ -94,7 +94,7 @@ Result<void> run_create(CommandContext& context, const CreateOptions& options) {
   return {};
 }
 
-Result<void> run_list(CommandContext& context) {
+Result<void> run_volume_list(CommandContext& context) {
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
   const auto volumes =
@@ -177,7 +177,7 @@ auto add_named_command(CommandLine& command_line, const std::string& path,
 
 void add_volume_commands(CommandLine& command_line) {
   add_create_command(command_line);
-  command_line.add_command("volume list", "List the volumes with their state", run_list);
+  command_line.add_command("volume list", "List the volumes with their state", run_volume_list);
   add_named_command(command_line, "volume info", "Show a volume's state and replicas", run_info);
   add_named_command(command_line, "volume delete", "Delete a volume and its data", run_delete);
   auto [seal_command, seal_options] =

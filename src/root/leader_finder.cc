@@ -9,7 +9,7 @@
 namespace ramvol {
 namespace {
 
-constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kLeaderProbeTimeout = 2s;
 constexpr Duration kHedgeDelay = 100ms;  // Before the next candidate is probed as well.
 constexpr Duration kMinBackoff = 4ms;
 constexpr Duration kMaxClientBackoff = 100ms;
@@ -101,7 +101,7 @@ void LeaderFinder::probe_next_candidate() {
       *probe.mutable_view() = view_;
     }
     channel_.send_request(
-        address, std::move(request), kProbeTimeout,
+        address, std::move(request), kLeaderProbeTimeout,
         [this, address](const RpcResult& result) { handle_probe_result(address, result); });
     timers_.reschedule(timer_, kHedgeDelay, [this] { probe_next_candidate(); });
     return;

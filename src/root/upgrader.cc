@@ -13,7 +13,7 @@
 namespace ramvol {
 namespace {
 
-constexpr Duration kStepInterval = 25ms;
+constexpr Duration kUpgradeStepInterval = 25ms;
 constexpr Duration kFirstNodeTrialTime = 1s;
 constexpr std::size_t kMaxCandidatesPerStep = 16;
 constexpr std::size_t kMaxFailureLength = 1024;
@@ -85,7 +85,7 @@ void Upgrader::finish_upgrade(control::UpgradeState state, const std::string& fa
 }
 
 void Upgrader::schedule_step() {
-  context_.timers.reschedule(step_timer_, kStepInterval, [this] { run_step(); });
+  context_.timers.reschedule(step_timer_, kUpgradeStepInterval, [this] { run_step(); });
 }
 
 Upgrader::Survey Upgrader::survey_nodes() const {
@@ -180,8 +180,9 @@ std::optional<std::string> Upgrader::find_obstacle(const Node& node) const {
 
 void Upgrader::restart_node(Node& node) {
   const control::StartUpgradeRequest& request = state_.get_upgrade().request();
-  next_restart_time_ = std::max(next_restart_time_, context_.runtime.get_time() - kStepInterval) +
-                       std::chrono::duration_cast<Duration>(1s / request.nodes_per_second());
+  next_restart_time_ =
+      std::max(next_restart_time_, context_.runtime.get_time() - kUpgradeStepInterval) +
+      std::chrono::duration_cast<Duration>(1s / request.nodes_per_second());
   // The node's next registration replaces this, and so tells whether the command arrived.
   node.registration.set_pending_upgrade_id(request.upgrade_id());
   control::NodeCommand command;

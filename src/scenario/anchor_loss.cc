@@ -69,7 +69,7 @@ std::size_t count_sources(const RunRecord& record) {
   return source_names.size();
 }
 
-void add_details(const RunRecord& record, Json& result) {
+void add_rebuild_details(const RunRecord& record, Json& result) {
   std::uint64_t lost_bytes = 0;
   for (const auto& [name, node] : record.fault_nodes) {
     lost_bytes += node.used_bytes();
@@ -110,7 +110,7 @@ Result<Json> run_anchor_loss(const ScenarioEnvironment& environment,
                               {.name = "anchor-loss",
                                .banned_counts = {"majority_loss_count"},
                                .run_phases = std::bind_front(run_phases, options),
-                               .add_details = add_details});
+                               .add_details = add_rebuild_details});
 }
 
 }  // namespace ramvol::scenario

@@ -32,7 +32,7 @@ Result<bool> check_upgrade(const control::ClusterStatus& status) {
   return upgrade.state() == control::UPGRADE_DONE;
 }
 
-void add_details(const RunRecord& record, Json& result) {
+void add_upgrade_details(const RunRecord& record, Json& result) {
   result["details"] = {
       {"upgraded_node_count", record.final_state.status.upgrade().upgraded_count()},
       {"upgrade_seconds", result["phases"][1]["duration_seconds"]}};
@@ -57,7 +57,7 @@ Result<Json> run_upgrade(const ScenarioEnvironment& environment, const ScenarioO
                                                  "rebuild_count", "root_rebuild_count"},
                                .expected_restart_count = 1,
                                .run_phases = run_phases,
-                               .add_details = add_details});
+                               .add_details = add_upgrade_details});
 }
 
 }  // namespace ramvol::scenario

@@ -5,7 +5,7 @@ namespace ramvol::sim {
 namespace {
 
 constexpr Duration kReconcileInterval = 300ms;
-constexpr Duration kRepairTimeout = 30s;
+constexpr Duration kDirectRepairTimeout = 30s;
 
 class DirectOperator : public Operator {
  public:
@@ -40,9 +40,9 @@ class DirectOperator : public Operator {
         return cluster_.count_lost_members(volume_id) > 1 ||
                is_fully_replicated(cluster_, volume_id);
       };
-      if (!cluster_.poll_until(is_final, kRepairTimeout)) {
+      if (!cluster_.poll_until(is_final, kDirectRepairTimeout)) {
         cluster_.get_scheduler().report_violation("volume_id={} is not fully replicated after {} s",
-                                                  volume_id, to_seconds(kRepairTimeout));
+                                                  volume_id, to_seconds(kDirectRepairTimeout));
       }
     }
   }

@@ -9,7 +9,7 @@ namespace {
 // One write of 1 MiB takes 2.5 s on each connection: longer than the election timeout, and than the
 // time after which a silent link is replaced.
 constexpr double kSlowBytesPerSecond = 0.4 * kMiB;
-constexpr std::size_t kSegmentBytes = 256 * kMiB;
+constexpr std::size_t kLargeSegmentBytes = 256 * kMiB;
 
 std::vector<PendingResult<WriteResult>> start_large_writes(const Attachment& writer, int count) {
   std::vector<PendingResult<WriteResult>> writes;
@@ -22,7 +22,7 @@ std::vector<PendingResult<WriteResult>> start_large_writes(const Attachment& wri
 
 TEST(SlowLinks, CarryPipelinedLargeWritesWithoutAnElectionOrExpiry) {
   GroupScenario scenario(
-      {.segment_bytes = kSegmentBytes, .network = {.bytes_per_second = kSlowBytesPerSecond}},
+      {.segment_bytes = kLargeSegmentBytes, .network = {.bytes_per_second = kSlowBytesPerSecond}},
       {.size_bytes = 4 * kMiB});
   for (const auto& write : start_large_writes(scenario.writer, 8)) {
     ASSERT_OK(write.wait_for_result(10s));
@@ -50,7 +50,7 @@ TEST(SlowLinks, KeepAnAttachmentWhoseRenewalsTakeUpToSixSeconds) {
 }
 
 TEST(SlowLinks, CarryACopyWhoseChunksTakeLongerThanTheirRetryTime) {
-  GroupScenario scenario({.segment_bytes = kSegmentBytes,
+  GroupScenario scenario({.segment_bytes = kLargeSegmentBytes,
                           .tuning = {.max_retained_pages = 8, .copy_chunk_pages = 256},
                           .network = {.bytes_per_second = kSlowBytesPerSecond}},
                          {.size_bytes = 4 * kMiB});
@@ -63,7 +63,7 @@ TEST(SlowLinks, CarryACopyWhoseChunksTakeLongerThanTheirRetryTime) {
 
 TEST(SlowLinks, KeepTheSlowerFollowerCloseEnoughToReplaceTheFasterOne) {
   GroupScenario scenario(
-      {.segment_bytes = 4 * kSegmentBytes, .network = {.bytes_per_second = 8 * kMiB}},
+      {.segment_bytes = 4 * kLargeSegmentBytes, .network = {.bytes_per_second = 8 * kMiB}},
       {.size_bytes = 4 * kMiB});
   scenario.network.set_link_rate(scenario.node_a, scenario.node_c, 1.5 * kMiB);
   const std::string data(1 * kMiB, 'x');
@@ -75,7 +75,7 @@ TEST(SlowLinks, KeepTheSlowerFollowerCloseEnoughToReplaceTheFasterOne) {
 }
 
 TEST(SlowLinks, KeepTheLogForAFollowerThatWasIdleWhileTheLogPoolIsFull) {
-  GroupScenario scenario({.segment_bytes = kSegmentBytes,
+  GroupScenario scenario({.segment_bytes = kLargeSegmentBytes,
                           .tuning = {.max_peer_queue_bytes = 1 * kMiB},
                           .network = {.bytes_per_second = 64 * kMiB}},
                          {.size_bytes = 4 * kMiB});
@@ -96,7 +96,7 @@ TEST(SlowLinks, KeepTheLogForAFollowerThatWasIdleWhileTheLogPoolIsFull) {
 }
 
 TEST(SlowLinks, AreSharedByTheVolumesThatUseThem) {
-  GroupScenario scenario({.segment_bytes = kSegmentBytes,
+  GroupScenario scenario({.segment_bytes = kLargeSegmentBytes,
                           .tuning = {.max_peer_queue_bytes = 1 * kMiB},
                           .network = {.bytes_per_second = 16 * kMiB}},
                          {.size_bytes = 4 * kMiB});
