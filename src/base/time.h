@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdint>
 
 namespace ramvol {
 
@@ -32,14 +33,17 @@ class RunningClock {
   void advance(Time now) {
     elapsed_ += std::clamp(now - previous_time_, Duration::zero(), max_step_);
     previous_time_ = now;
+    ++step_count_;
   }
 
   [[nodiscard]] Duration get_elapsed() const { return elapsed_; }
+  [[nodiscard]] std::uint64_t get_step_count() const { return step_count_; }
 
  private:
   Duration max_step_;
   Duration elapsed_{};
   Time previous_time_{};
+  std::uint64_t step_count_ = 0;
 };
 
 }  // namespace ramvol

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "link/transfer_window.h"
 #include "wire/batch.h"
 #include "wire/client_messages.h"
 
@@ -27,8 +28,23 @@ struct Call {
 
   Time submit_time{};  // For the callback's own use.
   std::optional<Time> first_send_time;
-  Duration deadline{};         // In running time. Set by the channel.
+
+  // The rest is set by the channel. Times are in running time.
+  Duration deadline{};
+  Duration priority_time{};  // From then on, a renewal is also sent on the priority link.
+  TransferWindow::Transfer transfer;
   std::uint64_t batch_id = 0;  // Of the ReadBatch that a read is in, or 0.
 };
+
+// Returns the bytes that a write sends, or a read asks for.
+inline std::size_t get_transfer_bytes(const Call& call) {
+  std::size_t total_bytes = call.batch.get_payload_bytes();
+  if (call.request.type == RequestType::kRead) {
+    for (std::size_t index = 0; index < call.request.extent_count; ++index) {
+      total_bytes += load_record<Extent>(call.trailer, index).length;
+    }
+  }
+  return total_bytes;
+}
 
 }  // namespace ramvol

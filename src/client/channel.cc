@@ -13,6 +13,13 @@ constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 25ms;
 constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;  // On one connection, over all channels.
 
+constexpr Duration kRenewalCheckInterval = 100ms;
+constexpr Duration kMaxLeaderAnswerAge = 2s;
+
+bool is_renewal(const Call& call) {
+  return call.request.type == RequestType::kRenew || call.request.type == RequestType::kRenewReader;
+}
+
 // Checks the data of a read against the checksums that the replica has stored or computed.
 bool is_reply_intact(const Call& call, const Reply& reply) {
   if (call.request.type != RequestType::kRead || reply.response.verdict != Verdict::kOk ||
@@ -57,6 +64,7 @@ void Channel::submit_call(Call call) {
     is_probe_due_ = is_target_lost_;
   }
   call.deadline = now + dispatcher_.get_options().operation_timeout;
+  call.priority_time = now + kPriorityDelay;
   calls_.push_back(std::move(call));
   dispatcher_.activate_channel(id_);
 }
@@ -89,6 +97,38 @@ const Member* Channel::find_usable_target() const {
                                               : route_.configuration.find_member(target_id_);
 }
 
+bool Channel::start_transfer(const Member& member, Call& call) {
+  auto transfer = dispatcher_.get_window(member.incarnation)
+                      .start_transfer(window_sender_, get_transfer_bytes(call));
+  if (transfer) {
+    call.transfer = std::move(*transfer);
+  }
+  return transfer.has_value();
+}
+
+// A renewal may pass the writes before it, and applies once however often it arrives.
+void Channel::send_late_renewals(Duration now) {
+  const Member* target = find_usable_target();
+  if (now < renewal_check_time_ || target == nullptr || is_holding_calls_) {
+    return;
+  }
+  renewal_check_time_ = now + kRenewalCheckInterval;
+  for (std::uint64_t call_id = first_call_id_; call_id < first_call_id_ + calls_.size();
+       ++call_id) {
+    Call* call = find_call(call_id);
+    if (call == nullptr || !is_renewal(*call) || now < call->priority_time) {
+      continue;
+    }
+    const ConnectionId connection_id = dispatcher_.get_priority_links().acquire_connection(*target);
+    if (connection_id != kNoConnection) {
+      mark_rare_branch("client.priority_renewal");
+      call->priority_time = now + kPriorityDelay;
+      call->first_send_time = call->first_send_time.value_or(dispatcher_.get_runtime().get_time());
+      send_call(connection_id, *target, {id_, call_id, attempt_}, *call);
+    }
+  }
+}
+
 bool Channel::send_to_target(ConnectionId connection_id, const Member& target,
                              std::uint64_t call_id, Time now) {
   Call* call = find_call(call_id);
@@ -96,8 +136,9 @@ bool Channel::send_to_target(ConnectionId connection_id, const Member& target,
                           (call->request.type != RequestType::kWrite || !call->first_send_time))) {
     return true;
   }
-  if (call->batch.get_payload_bytes() > 0 &&
-      dispatcher_.get_runtime().get_queued_bytes(connection_id) >= kMaxQueuedBytes) {
+  if ((call->batch.get_payload_bytes() > 0 &&
+       dispatcher_.get_runtime().get_queued_bytes(connection_id) >= kMaxQueuedBytes) ||
+      !start_transfer(target, *call)) {
     return false;
   }
   send_call(connection_id, target, {id_, call_id, attempt_}, *call);
@@ -125,13 +166,23 @@ bool Channel::send_calls(Time now) {
     return connection_id != kNoConnection;
   };
   if (!resent_read_ids_.empty() && acquire_connection()) {
-    for (const std::uint64_t call_id : std::exchange(resent_read_ids_, {})) {
-      send_to_target(connection_id, *target, call_id, now);
+    for (; !resent_read_ids_.empty(); resent_read_ids_.pop_front()) {
+      if (!send_to_target(connection_id, *target, resent_read_ids_.front(), now)) {
+        return false;
+      }
     }
   }
   while (next_unsent_id_ < first_call_id_ + calls_.size()) {
-    if (is_new_read(find_call(next_unsent_id_)) && send_read_batch(now)) {
-      continue;
+    if (is_new_read(find_call(next_unsent_id_))) {
+      if (selector_.check_survey(now)) {
+        send_probes();
+      }
+      if (const Member* server = select_server(); server != nullptr) {
+        if (!send_read_batch(*server, now)) {
+          return false;
+        }
+        continue;
+      }
     }
     if (!acquire_connection()) {
       break;
@@ -147,6 +198,7 @@ bool Channel::send_calls(Time now) {
 void Channel::finish_call(std::uint64_t call_id, const Result<Reply>& reply) {
   Call& stored_call = calls_[call_id - first_call_id_];
   remove_from_batch(stored_call);
+  stored_call.transfer = {};
   const auto callback = std::exchange(stored_call.callback, nullptr);
   Call call = std::move(stored_call);
   while (!calls_.empty() && !calls_.front().callback) {
@@ -185,6 +237,9 @@ void Channel::handle_response(Reply reply) {
     const Duration offset = response.group_time.time_since_epoch() -
                             dispatcher_.get_runtime().get_time().time_since_epoch();
     group_time_offset_ = std::max(group_time_offset_.value_or(offset), offset);
+  }
+  if (response.replica_id == target_id_) {
+    is_leader_congested_ = response.has_flag(ClientResponse::kIsCongested);
   }
   if (is_batch_tag(response.tag)) {
     handle_batch_response(reply);
@@ -230,19 +285,23 @@ void Channel::accept_reply(const Call& call, const Reply& reply) {
   const ClientResponse& response = reply.response;
   const bool is_oldest = &call == &calls_.front();
   if (is_oldest || response.replica_id == target_id_) {
-    progress_time_ = dispatcher_.get_running_time();
+    progress_time_ = leader_answer_time_ = dispatcher_.get_running_time();
     retry_delay_ = {};
   }
   if (is_oldest && call.request.type == RequestType::kWrite &&
       (response.verdict == Verdict::kOk || response.verdict == Verdict::kNoSpace)) {
     write_verdict_time_ = progress_time_;
   }
+  call.transfer.record_acknowledgement();
   finish_call(response.tag.call_id, reply);
 }
 
 void Channel::rewind_calls() {
   resend_batches([](const ReadBatch&) { return true; });
   resent_read_ids_.clear();
+  for (Call& call : calls_) {
+    call.transfer = {};
+  }
   ++attempt_;
   next_unsent_id_ = first_call_id_;
   dispatcher_.activate_channel(id_);
@@ -267,11 +326,27 @@ void Channel::schedule_retry() {
   });
 }
 
+// A leader without a quorum steps down, so its answers show that the group is available.
+bool Channel::has_backpressure(Duration now) const {
+  const auto is_congested = [&](const Member& member) {
+    return (window_sender_.is_waiting() &&
+            dispatcher_.get_window(member.incarnation).is_congested()) ||
+           dispatcher_.get_links().is_congested(member.incarnation);
+  };
+  return !is_holding_calls_ && !is_target_lost_ &&
+         now - leader_answer_time_ < kMaxLeaderAnswerAge &&
+         (is_leader_congested_ ||
+          std::ranges::any_of(route_.configuration.get_members(), is_congested));
+}
+
 void Channel::tick() {
   const auto self = shared_from_this();
   const Duration now = dispatcher_.get_running_time();
   const Duration stall_time = now - progress_time_;
-  if (calls_.front().deadline <= now) {
+  if (has_backpressure(now)) {
+    backpressure_end_time_ = now + dispatcher_.get_options().operation_timeout * 3 / 4;
+  }
+  if (std::max(calls_.front().deadline, backpressure_end_time_) <= now) {
     // A write does not time out while the writes before it are getting their verdicts.
     const bool is_advancing =
         now - write_verdict_time_ < dispatcher_.get_options().operation_timeout;
@@ -288,6 +363,7 @@ void Channel::tick() {
     dispatcher_.activate_channel(id_);
   }
   check_batch_timeouts(now);
+  send_late_renewals(now);
   if (stall_time >= (is_target_lost_ ? kStallTime : kMaxProbeInterval) && now >= locate_time_ &&
       !is_pinned_) {
     locate_volume();

@@ -76,6 +76,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Without a verdict for this long, the channel probes.
   static constexpr Duration kStallTime = 200ms;
   static constexpr Duration kMaxProbeInterval = 1s;
+  // After this long, renewals and probes use the priority links.
+  static constexpr Duration kPriorityDelay = 1500ms;
   static constexpr std::uint64_t kProbeCallId = 0;
 
   void send_call(ConnectionId connection_id, const Member& member, CallTag tag, const Call& call,
@@ -85,7 +87,11 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Returns false if the call must wait for the connection to drain.
   bool send_to_target(ConnectionId connection_id, const Member& target, std::uint64_t call_id,
                       Time now);
+  // Returns false if the call must wait for the window of `member`.
+  bool start_transfer(const Member& member, Call& call);
   void send_probes();
+  void send_late_renewals(Duration now);
+  [[nodiscard]] bool has_backpressure(Duration now) const;
   // Returns whether `reply` ends the call, and is no request to send it again.
   [[nodiscard]] bool is_final(const Call& call, const Reply& reply) const;
   [[nodiscard]] bool is_misdirected(const ClientResponse& response) const;
@@ -98,8 +104,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   [[nodiscard]] ReadBatch* find_batch(std::uint64_t batch_id);
   [[nodiscard]] bool are_followers_behind() const;
   [[nodiscard]] const Member* select_server() const;
-  // Sends the new reads from next_unsent_id_ on. Returns false if no replica is usable for that.
-  bool send_read_batch(Time now);
+  // Sends the new reads from next_unsent_id_ on. Returns false if the first must wait.
+  bool send_read_batch(const Member& server, Time now);
   void remove_from_batch(Call& call);
   void resend_read(std::uint64_t call_id);
   void resend_batches(absl::FunctionRef<bool(const ReadBatch&)> predicate);
@@ -122,6 +128,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool is_pinned_;
   std::optional<Duration> group_time_offset_;
 
+  TransferWindow::Sender window_sender_;
   std::deque<Call> calls_;  // A finished call has no callback. The first is never finished.
   std::uint64_t first_call_id_ = 1;
   std::uint64_t next_unsent_id_ = 1;
@@ -131,7 +138,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool spreads_reads_ = false;
   std::deque<ReadBatch> batches_;  // The first has an open read.
   std::uint64_t first_batch_id_ = 1;
-  std::vector<std::uint64_t> resent_read_ids_;  // Have left their batch, and wait for the target.
+  std::deque<std::uint64_t> resent_read_ids_;  // Have left their batch, and wait for the target.
 
   ReplicaId target_id_;
   RaftTerm leader_term_{};       // The highest in which a replica has answered as the leader.
@@ -139,6 +146,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool is_probe_due_ = false;
   bool is_probe_unanswered_ = false;  // No member has answered since tick() last probed.
   bool is_retry_pending_ = false;
+  bool is_leader_congested_ = false;
   bool is_locating_ = false;
   bool is_root_lost_ = false;  // As of the last locate_volume().
   bool is_holding_calls_ = false;
@@ -146,7 +154,11 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   // In running time.
   Duration progress_time_{};
-  Duration write_verdict_time_{};  // Of the latest write that was the oldest open call.
+  Duration write_verdict_time_{};     // Of the latest write that was the oldest open call.
+  Duration backpressure_end_time_{};  // No call times out before it.
+  Duration leader_answer_time_{};     // Of the latest verdict, or probe that the target answered as
+                                      // the leader.
+  Duration renewal_check_time_{};
   Duration probe_time_{};
   Duration probe_answer_time_{};  // Of any member.
   Duration locate_time_{};

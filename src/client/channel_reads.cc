@@ -16,11 +16,7 @@ constexpr Duration kWitnessTimeout = 25ms;  // From the server's answer.
 constexpr Duration kFollowerLagTime = 100ms;
 
 std::size_t count_pages(const Call& call) {
-  std::uint64_t total_bytes = 0;
-  for (std::size_t index = 0; index < call.request.extent_count; ++index) {
-    total_bytes += load_record<Extent>(call.trailer, index).length;
-  }
-  return std::max<std::size_t>(total_bytes / kPageSize, 1);
+  return std::max<std::size_t>(get_transfer_bytes(call) / kPageSize, 1);
 }
 
 }  // namespace
@@ -53,12 +49,9 @@ const Member* Channel::select_server() const {
              : nullptr;
 }
 
-bool Channel::send_read_batch(Time now) {
-  if (selector_.check_survey(now)) {
-    send_probes();
-  }
-  const Member* server = select_server();
-  if (server == nullptr) {
+bool Channel::send_read_batch(const Member& server_member, Time now) {
+  const Member* server = &server_member;
+  if (!start_transfer(*server, *find_call(next_unsent_id_))) {
     return false;
   }
   const bool is_large = count_pages(*find_call(next_unsent_id_)) > ReadBatch::kMaxWitnessedPages;
@@ -83,7 +76,8 @@ bool Channel::send_read_batch(Time now) {
   for (; batch.open_page_count < ReadBatch::kMaxPages; ++next_unsent_id_) {
     Call* call = find_call(next_unsent_id_);
     if (!is_new_read(call) ||
-        (batch.open_page_count > 0 && count_pages(*call) > ReadBatch::kMaxWitnessedPages)) {
+        (batch.open_page_count > 0 &&
+         (count_pages(*call) > ReadBatch::kMaxWitnessedPages || !start_transfer(*server, *call)))) {
       break;
     }
     batch.open_page_count += count_pages(*call);
@@ -111,7 +105,9 @@ void Channel::remove_from_batch(Call& call) {
 }
 
 void Channel::resend_read(std::uint64_t call_id) {
-  remove_from_batch(*find_call(call_id));
+  Call& call = *find_call(call_id);
+  remove_from_batch(call);
+  call.transfer = {};
   resent_read_ids_.push_back(call_id);
   dispatcher_.activate_channel(id_);
 }
@@ -207,14 +203,21 @@ void Channel::handle_contradiction(const ClientResponse& response) {
 
 // The target would only get the same reads twice. If it is silent, tick() looks for another.
 void Channel::check_batch_timeouts(Duration now) {
+  const auto get_queue_time = [&](ReplicaId replica_id) {
+    const Member* member = route_.configuration.find_member(replica_id);
+    return member != nullptr ? 2 * dispatcher_.get_window(member->incarnation).get_latency()
+                             : Duration::zero();
+  };
   resend_batches([&](const ReadBatch& batch) {
     const Duration idle_time = now - batch.progress_time;
-    if (!batch.held_replies.empty() && idle_time >= kWitnessTimeout) {
+    if (!batch.held_replies.empty() &&
+        idle_time >= kWitnessTimeout + get_queue_time(batch.witness_id)) {
       mark_rare_branch("client.witness_timeout");
       selector_.record_failure(batch.witness_id);
       return true;
     }
-    if (std::min(idle_time, now - selector_.get_answer_time(batch.server_id)) < kStallTime) {
+    if (std::min(idle_time, now - selector_.get_answer_time(batch.server_id)) <
+        kStallTime + get_queue_time(batch.server_id)) {
       return false;
     }
     mark_rare_branch("client.server_timeout");

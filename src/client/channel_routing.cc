@@ -20,10 +20,15 @@ bool is_any_call(const Call& /*call*/) { return true; }
 // The attempt of such a probe is its send time, so the answer gives the round-trip time.
 void Channel::send_probes() {
   const auto send_time = dispatcher_.get_runtime().get_time().time_since_epoch().count();
+  const bool is_late = dispatcher_.get_running_time() - progress_time_ >= kPriorityDelay;
   for (const Member& member : route_.configuration.get_members()) {
-    send_call(dispatcher_.get_links().acquire_connection(member), member,
-              {id_, kProbeCallId, static_cast<std::uint64_t>(send_time)},
-              {.request = {.type = RequestType::kProbe}});
+    const ConnectionId connection_id = dispatcher_.get_links().acquire_connection(member);
+    const ConnectionId priority_id =
+        is_late ? dispatcher_.get_priority_links().acquire_connection(member) : kNoConnection;
+    for (const ConnectionId id : {connection_id, priority_id}) {
+      send_call(id, member, {id_, kProbeCallId, static_cast<std::uint64_t>(send_time)},
+                {.request = {.type = RequestType::kProbe}});
+    }
   }
 }
 
@@ -59,6 +64,7 @@ void Channel::handle_probe_response(const ClientResponse& response) {
   } else {
     // It is alive, only slow. If it loses its quorum, it steps down and refuses the calls.
     const Duration now = dispatcher_.get_running_time();
+    leader_answer_time_ = now;
     probe_time_ = now + std::clamp(now - progress_time_, kStallTime, kMaxProbeInterval);
     locate_time_ = probe_time_ + kLocateInterval;
   }

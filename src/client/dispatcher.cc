@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kTickInterval = 25ms;
 constexpr Duration kMaxRunningStep = 250ms;
+constexpr std::size_t kMaxWindowBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -17,6 +18,7 @@ Dispatcher::Dispatcher(Runtime& runtime, VolumeLocator& locator, DataClientOptio
       locator_(locator),
       options_(std::move(options)),
       links_(runtime, *this, {}),
+      priority_links_(runtime, priority_listener_, {}),
       running_clock_(kMaxRunningStep),
       read_cache_(options_.read_cache_bytes) {
   runtime_.add_poller(*this);
@@ -34,6 +36,10 @@ Dispatcher::~Dispatcher() {
     std::exchange(tasks_, {});
     std::exchange(timers_, {});
   }
+}
+
+TransferWindow& Dispatcher::get_window(Incarnation node) {
+  return windows_.try_emplace(node, runtime_, running_clock_, kMaxWindowBytes).first->second;
 }
 
 void Dispatcher::post_task(std::function<void()> task) {
@@ -155,7 +161,7 @@ Time Dispatcher::poll() {
     runtime_.flush();
     tick_time_ = std::min(tick_time_, now + kTickInterval);
   }
-  const Time link_time = links_.poll(now);
+  const Time link_time = std::min(links_.poll(now), priority_links_.poll(now));
   return std::min({link_time, tick_time_, timers_.empty() ? kNever : timers_.begin()->first.first});
 }
 

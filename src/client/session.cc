@@ -8,6 +8,8 @@
 namespace ramvol {
 namespace {
 
+constexpr std::size_t kMaxInFlightBytes = 8 * kMiB;
+
 // Only a write that was sent has an unknown outcome. The requests after it are never sent.
 Error convert_to_refusal(const Error& end_error) {
   if (end_error.code != ErrorCode::kUnknownOutcome) {
@@ -209,15 +211,13 @@ void Session::write_async(WriteBatch batch, Callback<WriteResult> callback) {
 void Session::fill_pipeline() {
   next_unsent_write_id_ = std::max(next_unsent_write_id_, first_write_id_);
   const std::uint64_t end_id = first_write_id_ + std::min(writes_.size(), kVerdictWindow);
-  for (; next_unsent_write_id_ < end_id && window_.has_room() && !end_error_;
+  for (; next_unsent_write_id_ < end_id && in_flight_bytes_ < kMaxInFlightBytes && !end_error_;
        ++next_unsent_write_id_) {
-    PendingWrite& pending_write = writes_[next_unsent_write_id_ - first_write_id_];
-    std::optional<Call>& call = pending_write.call;
+    std::optional<Call>& call = writes_[next_unsent_write_id_ - first_write_id_].call;
     if (!call) {
       continue;
     }
-    pending_write.queued_bytes = window_.add_write(call->batch.get_payload_bytes());
-    pending_write.start_time = dispatcher_.get_running_time();
+    in_flight_bytes_ += call->batch.get_payload_bytes();
     call->callback = [self = shared_from_this(), write_id = next_unsent_write_id_](
                          const Call& write, const Result<Reply>& reply) {
       self->handle_write_reply(write_id, write, reply);
@@ -229,9 +229,7 @@ void Session::fill_pipeline() {
 
 void Session::handle_write_reply(std::uint64_t write_id, const Call& call,
                                  const Result<Reply>& reply) {
-  const PendingWrite& write = writes_[write_id - first_write_id_];
-  window_.remove_write(call.batch.get_payload_bytes(), write.queued_bytes,
-                       dispatcher_.get_running_time() - write.start_time);
+  in_flight_bytes_ -= call.batch.get_payload_bytes();
   Result<WriteResult> result = check_verdict(channel_->get_route(), reply).map([](const Reply& ok) {
     return WriteResult{ok.response.log_index, ok.response.used_bytes};
   });

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "client/channel.h"
-#include "client/write_window.h"
 #include "ramvol/volume_io.h"
 
 namespace ramvol {
@@ -40,8 +39,6 @@ class Session final : public VolumeIo, public std::enable_shared_from_this<Sessi
     std::optional<Call> call;  // Until the pipeline has room for it.
     Callback<WriteResult> callback;
     std::optional<Result<WriteResult>> result;
-    std::size_t queued_bytes = 0;  // See WriteWindow.
-    Duration start_time{};         // In running time.
   };
 
   [[nodiscard]] bool is_writer() const { return grant_.writer_term != WriterTerm{}; }
@@ -84,7 +81,7 @@ class Session final : public VolumeIo, public std::enable_shared_from_this<Sessi
   std::uint64_t first_write_id_ = 0;
   std::uint64_t next_unsent_write_id_ = 0;
   std::uint64_t last_sequence_ = 0;
-  WriteWindow window_;
+  std::size_t in_flight_bytes_ = 0;
 };
 
 }  // namespace ramvol

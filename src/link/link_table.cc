@@ -73,6 +73,12 @@ bool LinkTable::is_transferring(Incarnation node) const {
   return link != nullptr && link->is_awaiting_frame && link->transfer_scan_count > 0;
 }
 
+bool LinkTable::is_congested(Incarnation node) const {
+  const Link* link = find_link(node);
+  return link != nullptr && link->is_open && link->awaiting_scan_count > 1 &&
+         link->transfer_scan_count == kMaxSilentScans;
+}
+
 bool LinkTable::is_gone(Incarnation node) const {
   const Link* link = find_link(node);
   return link != nullptr && link->is_gone;
@@ -149,7 +155,7 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
   Link& link = *found_link->second;
   if (link.connection_id == connection_id) {
     link.is_awaiting_frame = false;
-    link.silent_scan_count = 0;
+    link.silent_scan_count = link.awaiting_scan_count = 0;
     if (!link.is_open) {
       handle_hello(link, frame);
       return;
@@ -193,6 +199,7 @@ bool LinkTable::check_silence(Link& link) {
   if (!link.is_awaiting_frame) {
     return false;
   }
+  ++link.awaiting_scan_count;
   if (runtime_.check_transfer_progress(link.connection_id)) {
     link.transfer_scan_count = kMaxSilentScans;
     link.silent_scan_count = 0;

@@ -46,6 +46,9 @@ class LinkTable final : public ConnectionHandler {
   // Returns whether the link awaits a frame, and was seen to move bytes within the last 2 s.
   [[nodiscard]] bool is_transferring(Incarnation node) const;
 
+  // Returns whether the link has awaited a frame for over 250 ms, and is still moving bytes.
+  [[nodiscard]] bool is_congested(Incarnation node) const;
+
   // Returns whether another incarnation has answered at the node's address.
   [[nodiscard]] bool is_gone(Incarnation node) const;
 
@@ -73,6 +76,7 @@ class LinkTable final : public ConnectionHandler {
     bool is_awaiting_frame = false;
     // Timeouts count scans, not time, so that a stall of this process closes nothing.
     int silent_scan_count = 0;
+    int awaiting_scan_count = 0;
     int idle_scan_count = 0;
     int transfer_scan_count = 0;  // Left until is_transferring() ends.
     Duration backoff{};

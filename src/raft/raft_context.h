@@ -8,6 +8,7 @@
 #include "base/runtime.h"
 #include "base/tuning.h"
 #include "link/link_table.h"
+#include "link/transfer_window.h"
 
 namespace ramvol {
 
@@ -19,6 +20,8 @@ struct RaftContext {
   const Tuning& tuning;
   std::uint64_t generation;
   RunningClock running_clock;
+  // The uncommitted writes of all groups that this node leads.
+  TransferWindow write_window{runtime, running_clock, 32 * kMiB};
 
   std::uint64_t election_count = 0;
   std::uint64_t leadership_count = 0;

@@ -195,6 +195,13 @@ bool Proposer::append_proposal(Proposal proposal) {
     header.operation_count = 0;
     proposal.body = proposal.payload = {};
   }
+  // The root group's entries do not wait for the writes of volumes.
+  auto transfer = context_.raft.write_window.start_transfer(
+      window_sender_,
+      proposal.requester.connection_id == kNoConnection ? 0 : proposal.payload.size());
+  if (!transfer) {
+    return false;
+  }
   const auto writer_replica_id =
       header.kind == EntryKind::kGrant ? static_cast<ReplicaId>(header.argument) : kNoReplica;
   if (header.kind == EntryKind::kGrant || header.kind == EntryKind::kSeal) {
@@ -202,7 +209,7 @@ bool Proposer::append_proposal(Proposal proposal) {
   }
   appended_requests_.push_back({leader.append_entry(header, proposal.body, proposal.payload),
                                 proposal.requester, proposal.payload.size(), proposal.queue_time,
-                                writer_replica_id});
+                                writer_replica_id, std::move(*transfer)});
   return true;
 }
 
@@ -211,6 +218,7 @@ void Proposer::handle_applied_entry(LogIndex index, const LogEntry& entry, Verdi
     return;
   }
   const AppendedRequest& request = appended_requests_.front();
+  request.transfer.record_acknowledgement();
   if (verdict == Verdict::kRetry) {  // A gap that this leader could not yet see.
     last_proposed_write_ = {};
   }

@@ -2,7 +2,8 @@
 //
 // A write that the log cannot take yet waits on the heap, in arrival order, within the limits of
 // the node and of its connection. Beyond them its sender is told to retry, and so is the sender of
-// a write whose predecessor was turned away.
+// a write whose predecessor was turned away. A renewal passes the waiting writes, but commits only
+// after the entries before it, so all groups of the node share one window for their entries.
 #pragma once
 
 #include <deque>
@@ -53,6 +54,7 @@ class Proposer {
     std::size_t payload_bytes;
     Time queue_time;
     ReplicaId writer_replica_id;  // Of a grant: the voter on the machine of the writer, if any.
+    TransferWindow::Transfer transfer;
   };
 
   enum class QuotaVerdict : std::uint8_t { kFits, kExceeds, kUndecided };
@@ -76,6 +78,7 @@ class Proposer {
   std::pair<WriterTerm, std::uint64_t> last_proposed_write_;
   std::deque<WaitingWrite> waiting_writes_;
   std::size_t waiting_bytes_ = 0;
+  TransferWindow::Sender window_sender_;
   std::deque<AppendedRequest> appended_requests_;
 };
 

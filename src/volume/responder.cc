@@ -19,6 +19,7 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
   }
   flags |= raft_.get_leader() != nullptr ? ClientResponse::kIsLeader : 0;
   flags |= state.is_sealed != 0 ? ClientResponse::kIsSealed : 0;
+  flags |= context_.raft.write_window.is_congested() ? ClientResponse::kIsCongested : 0;
   const ClientResponse response{
       .tag = requester.tag,
       .raft_term = raft_state.get_term(),

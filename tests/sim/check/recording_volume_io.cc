@@ -7,16 +7,12 @@
 #include "sim/check/payload_pool.h"
 
 namespace ramvol::sim {
-namespace {
-
-constexpr Duration kMaxOperationDuration = 10s;
-
-}  // namespace
 
 struct RecordingVolumeIo::Recorder {
   Host& host;
   VolumeHistory& history;
   AttachmentRecord& attachment;
+  Duration max_operation_duration;
   std::deque<WriteRecord*> pending_writes;
   bool is_submitting = false;
   SimulatedTime last_verdict_time{};  // A write may wait for as long as those before it succeed.
@@ -29,7 +25,7 @@ struct RecordingVolumeIo::Recorder {
                                  format_attachment(attachment));
     }
     const auto duration = (scheduler.get_time() - start_time) * host.get_clock().get_rate();
-    if (duration > kMaxOperationDuration && host.get_pause_end_time() < start_time) {
+    if (duration > max_operation_duration && host.get_pause_end_time() < start_time) {
       scheduler.report_violation("a {} of {} took {:.3f} s", operation,
                                  format_attachment(attachment),
                                  to_seconds(scheduler.get_time() - start_time));
@@ -84,11 +80,13 @@ struct RecordingVolumeIo::Recorder {
 
 RecordingVolumeIo::RecordingVolumeIo(Host& host, std::shared_ptr<VolumeIo> volume_io,
                                      VolumeHistory& history, AttachmentRecord& attachment,
-                                     SimulatedTime attach_time)
+                                     SimulatedTime attach_time, Duration max_operation_duration)
     : volume_io_(std::move(volume_io)),
       info_(volume_io_->get_info()),
       attach_time_(attach_time),
-      recorder_(std::make_shared<Recorder>(Recorder{host, history, attachment})) {}
+      recorder_(
+          std::make_shared<Recorder>(Recorder{host, history, attachment, max_operation_duration})) {
+}
 
 void RecordingVolumeIo::record_lapse() {
   EventIndex& lapse = recorder_->attachment.lapse;

@@ -13,7 +13,8 @@ class RecordingVolumeIo : public VolumeIo {
  public:
   // `attachment` is an element of history.attachments.
   RecordingVolumeIo(Host& host, std::shared_ptr<VolumeIo> volume_io, VolumeHistory& history,
-                    AttachmentRecord& attachment, SimulatedTime attach_time);
+                    AttachmentRecord& attachment, SimulatedTime attach_time,
+                    Duration max_operation_duration);
 
   // Destroys the wrapped VolumeIo, which stops its renewal. Later operations never complete.
   void drop_attachment() { volume_io_.reset(); }

@@ -134,8 +134,9 @@ void SimulatedClient::attach_async(VolumeId volume_id, bool is_writer, Duration 
                              .checks_deadline = !options_.data_client.skips_deadline_check});
         get_scheduler().trace_event(get_name(), "{}: {}", history.volume_name,
                                     format_attachment(record));
-        auto volume_io = std::make_shared<RecordingVolumeIo>(*this, std::move(*result), history,
-                                                             record, start_time);
+        auto volume_io =
+            std::make_shared<RecordingVolumeIo>(*this, std::move(*result), history, record,
+                                                start_time, options_.max_operation_duration);
         attachments_.push_back(volume_io);
         callback(Attachment(*this, std::move(volume_io)));
       });

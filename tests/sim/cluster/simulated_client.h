@@ -24,7 +24,8 @@ struct ClientOptions {
   RootClientOptions root_client;  // Without seed_addresses, routes come from the VolumeDirectory.
   Principal principal;
   bool uses_initial_routes = false;  // Attaches with the route from the creation, as with a token.
-  const Host* colocated_node = nullptr;  // Counts as local, but has its own clock and faults.
+  const Host* colocated_node = nullptr;   // Counts as local, but has its own clock and faults.
+  Duration max_operation_duration = 10s;  // Raise it only for a load that itself takes longer.
 };
 
 // Blocking calls for scenario tests. Each runs the simulation until its operation completes. Those

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kRetransmissionTimeout = 200ms;
 constexpr Duration kMaxRetransmissionTimeout = 120s;
+constexpr std::size_t kShortFrameBytes = 1500;
 
 bool is_replica_frame(FrameType type) {
   return type >= FrameType::kRaftMessage && type < FrameType::kClientRequest;
@@ -299,9 +300,14 @@ void Network::send_packet(const std::shared_ptr<Socket>& socket, Packet packet) 
   const double bytes_per_second =
       link_rate == link_rates_.end() ? options_.bytes_per_second : link_rate->second;
   SimulatedTime end_time = occupy_link(socket->link_idle_time, packet, bytes_per_second);
-  if (const double host_rate = options_.host_bytes_per_second; host_rate > 0) {
+  if (const double host_rate = options_.host_bytes_per_second;
+      host_rate > 0 &&
+      !(options_.has_fair_host_queues && packet.content.size() < kShortFrameBytes)) {
     end_time = std::max({end_time, occupy_link(socket->host->egress_idle_time_, packet, host_rate),
                          occupy_link(socket->peer->host->ingress_idle_time_, packet, host_rate)});
+    if (options_.has_fair_host_queues) {
+      socket->link_idle_time = end_time;
+    }
   }
   packet.arrival_time = end_time + draw_latency();
   socket->unread_bytes += packet.content.size();

@@ -22,6 +22,9 @@ struct NetworkOptions {
   double bytes_per_second = 1e9;  // Of each direction of each connection.
   // Of each direction of each host. Its connections share it, first in, first out. 0: unlimited.
   double host_bytes_per_second = 0;
+  // A short frame waits only for its own connection, as where a host's queue is short and TCP holds
+  // the backlog of each connection.
+  bool has_fair_host_queues = false;
   // A delivery includes the frames of its connection that are due within this time. That saves
   // events, as one packet carries many small frames.
   Duration coalescing_time{};

@@ -84,6 +84,12 @@ class NamespaceCluster(Cluster):
                 exit_stack.callback(run_command, *nft, "delete table ip faults")
             yield
 
+    def limit_rate(self, node_name: str, bytes_per_second: int) -> None:
+        """Limit both directions of a node's link, each with a queue of 50 ms."""
+        shaper = f"root tbf rate {bytes_per_second}bps burst 64kb latency 50ms".split()
+        for host, device in ((self.hosts[node_name], "uplink"), (self, node_name)):
+            run_command(*host.command_prefix, "tc", "qdisc", "replace", "dev", device, *shaper)
+
     def get_links(self) -> list[tuple[str, str]]:
         return [(first, second) for first in self.hosts for second in self.hosts if first != second]
 

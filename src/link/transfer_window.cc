@@ -1,0 +1,109 @@
+#include "link/transfer_window.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kTargetLatency = 200ms;
+constexpr std::size_t kMinLimitBytes = 64 * kKiB;
+// A sender may always have this much in flight, so a small write does not wait for a turn.
+constexpr std::size_t kExemptBytes = 16 * kKiB;
+// An older transfer no longer occupies the window, and its sender waits for it instead. A group
+// that cannot commit therefore does not stop the others.
+constexpr Duration kOverdueTime = 2s;
+
+}  // namespace
+
+void TransferWindow::Transfer::record_acknowledgement() const {
+  if (state_.window == nullptr) {
+    return;
+  }
+  TransferWindow& window = *state_.window;
+  const Duration now = window.clock_.get_elapsed();
+  if (std::exchange(window.has_refused_sender_, false)) {
+    window.congestion_end_time_ = now + kOverdueTime;
+  }
+  const Duration latency = now - state_.start_time;
+  const std::size_t limit_bytes =
+      latency < kTargetLatency / 2 ? std::max(window.limit_bytes_, 2 * state_.queued_bytes)
+                                   : state_.queued_bytes * kTargetLatency.count() / latency.count();
+  window.limit_bytes_ = std::clamp(limit_bytes, kMinLimitBytes, window.max_bytes_);
+  window.latency_ = std::min(latency, kOverdueTime);
+}
+
+void TransferWindow::Transfer::release_bytes() const {
+  state_.sender->in_flight_bytes -= state_.bytes;
+  if (state_.window == nullptr) {
+    return;
+  }
+  TransferWindow& window = *state_.window;
+  if (state_.id < window.first_entry_id_) {
+    --state_.sender->overdue_count;
+  } else {
+    window.entries_[state_.id - window.first_entry_id_].sender = nullptr;
+    window.in_flight_bytes_ -= state_.bytes;
+  }
+  if (window.has_waiting_sender()) {
+    window.runtime_.request_poll();
+  }
+}
+
+bool TransferWindow::has_waiting_sender() const {
+  return std::min(previous_wait_start_time_, wait_start_time_) != Duration::max();
+}
+
+void TransferWindow::remove_ended_and_overdue_entries() {
+  for (; !entries_.empty(); entries_.pop_front(), ++first_entry_id_) {
+    const Entry& entry = entries_.front();
+    if (entry.sender == nullptr) {
+      continue;
+    }
+    if (clock_.get_elapsed() - entry.start_time < kOverdueTime) {
+      return;
+    }
+    mark_rare_branch("link.overdue_transfer");
+    ++entry.sender->overdue_count;
+    in_flight_bytes_ -= entry.bytes;
+  }
+}
+
+// The sender that has waited longest takes all the room that there is in one poll.
+bool TransferWindow::admit_sender(Sender& sender) {
+  if (std::exchange(step_, clock_.get_step_count()) != clock_.get_step_count()) {
+    previous_wait_start_time_ = std::exchange(wait_start_time_, Duration::max());
+  }
+  if (in_flight_bytes_ < limit_bytes_) {
+    if (sender.wait_start_time <= previous_wait_start_time_ || sender.admission_step == step_) {
+      sender.wait_start_time = Duration::max();
+      sender.admission_step = step_;
+      return true;
+    }
+    runtime_.request_poll();
+  }
+  mark_rare_branch("link.window_full");
+  has_refused_sender_ = true;
+  sender.wait_start_time = std::min(sender.wait_start_time, clock_.get_elapsed());
+  wait_start_time_ = std::min(wait_start_time_, sender.wait_start_time);
+  return false;
+}
+
+std::optional<TransferWindow::Transfer> TransferWindow::start_transfer(Sender& sender,
+                                                                       std::size_t bytes) {
+  if (bytes == 0 || sender.in_flight_bytes + bytes <= kExemptBytes) {
+    return Transfer({&sender, bytes});
+  }
+  remove_ended_and_overdue_entries();
+  if (sender.overdue_count > 0 || !admit_sender(sender)) {
+    return std::nullopt;
+  }
+  in_flight_bytes_ += bytes;
+  const Duration now = clock_.get_elapsed();
+  entries_.push_back({&sender, bytes, now});
+  return Transfer(
+      {&sender, bytes, this, first_entry_id_ + entries_.size() - 1, in_flight_bytes_, now});
+}
+
+}  // namespace ramvol

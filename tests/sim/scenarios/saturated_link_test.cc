@@ -1,0 +1,69 @@
+// Many attachments offer more than the link of their leader carries. They are slowed down, with no
+// expiry, election or error.
+#include "sim/check/payload_pool.h"
+#include "sim/cluster/simulated_cluster.h"
+#include "sim/scenarios/assertions.h"
+
+namespace ramvol::sim {
+namespace {
+
+// The load takes 12 s on one link, and writes take twice as long to reach both followers.
+constexpr std::size_t kVolumeCount = 24;
+constexpr std::size_t kOperationsPerVolume = 2;
+constexpr std::size_t kOperationBytes = 1 * kMiB;
+constexpr double kLinkBytesPerSecond = 4 * kMiB;
+
+// The parameter is the number of clients.
+class SaturatedLink : public testing::TestWithParam<std::size_t> {
+ protected:
+  SaturatedLink() {
+    SimulatedClient* client = nullptr;
+    for (std::size_t index = 0; index < kVolumeCount; ++index) {
+      client = index < GetParam() ? &cluster.add_client({.max_operation_duration = 40s}) : client;
+      volume_ids.push_back(cluster.create_volume({.size_bytes = 2 * kOperationBytes}).value());
+      writers.push_back(client->start_attach(volume_ids.back(), true).wait_for_result().value());
+    }
+  }
+
+  template <typename Function>
+  void run_load(Function start_operation) {
+    std::vector<decltype(start_operation(writers[0]))> operations;
+    for (std::size_t index = 0; index < kVolumeCount * kOperationsPerVolume; ++index) {
+      operations.push_back(start_operation(writers[index % kVolumeCount]));
+    }
+    cluster.advance_time(5s);
+    cluster.get_node(0).crash_daemon();
+    for (const auto& operation : operations) {
+      ASSERT_OK(operation.wait_for_result());
+    }
+    for (std::size_t index = 0; index < kVolumeCount; ++index) {
+      EXPECT_OK(writers[index].release_attachment());
+      EXPECT_EQ(cluster.get_raft_term(volume_ids[index]), RaftTerm{1});
+    }
+  }
+
+  SimulatedCluster cluster{
+      {.segment_bytes = 2 * kGiB,
+       .network = {.host_bytes_per_second = kLinkBytesPerSecond, .has_fair_host_queues = true},
+       .checks_every_step = false}};
+  std::vector<VolumeId> volume_ids;
+  std::vector<Attachment> writers;
+};
+
+TEST_P(SaturatedLink, SlowsDownWrites) {
+  Random random(1);
+  run_load([&](const Attachment& writer) {
+    WriteBatch batch;
+    batch.add_borrowed_write(0, 0, draw_payload(random, kOperationBytes));
+    return writer.start_write(std::move(batch));
+  });
+}
+
+TEST_P(SaturatedLink, SlowsDownReads) {
+  run_load([](const Attachment& writer) { return writer.start_read(0, kOperationBytes); });
+}
+
+INSTANTIATE_TEST_SUITE_P(ClientCounts, SaturatedLink, testing::Values(1, kVolumeCount));
+
+}  // namespace
+}  // namespace ramvol::sim
