@@ -1,8 +1,6 @@
 // Byte spans, CRC32C, and the encoding of fixed-layout records (little-endian, no padding).
 #pragma once
 
-#include <isa-l/crc.h>
-
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -58,10 +56,7 @@ std::optional<T> consume_record(Bytes& input) {
 }
 
 // Pass the result of a previous call as `previous` to continue a checksum.
-inline std::uint32_t compute_crc32c(Bytes bytes, std::uint32_t previous = 0) {
-  auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
-  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~previous);
-}
+std::uint32_t compute_crc32c(Bytes bytes, std::uint32_t previous = 0);
 
 constexpr std::uint64_t divide_rounding_up(std::uint64_t dividend, std::uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;

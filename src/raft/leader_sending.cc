@@ -25,9 +25,8 @@ LogIndex encode_entries(const LogStore& log, LogIndex first_index, RaftContext& 
     const AppendedEntry record{
         entry.header, now - entry.local_time, static_cast<std::uint32_t>(entry.body.size()),
         static_cast<std::uint32_t>(log.collect_payload(entry, context.payload_parts))};
-    for (const Bytes bytes : {get_record_bytes(record), Bytes(entry.body)}) {
-      trailer.insert(trailer.end(), bytes.begin(), bytes.end());
-    }
+    append_bytes(trailer, get_record_bytes(record));
+    append_bytes(trailer, entry.body);
     if (index == log.get_last_index() || entry.page_ids.empty() ||
         log.get_entry(index + 1).page_ids.empty() ||
         log.get_weight(first_index - 1, index + 1) > kMaxSharedAppendPages) {

@@ -17,8 +17,11 @@ namespace ramvol {
 // Holds a small batch without a heap allocation.
 using BodyBuffer = absl::InlinedVector<std::byte, 64>;
 
-inline void append_bytes(BodyBuffer& buffer, Bytes bytes) {
-  buffer.insert(buffer.end(), bytes.begin(), bytes.end());
+// InlinedVector::insert() would copy one byte at a time.
+template <std::size_t InlineBytes>
+void append_bytes(absl::InlinedVector<std::byte, InlineBytes>& buffer, Bytes bytes) {
+  buffer.resize(buffer.size() + bytes.size());
+  std::copy(bytes.begin(), bytes.end(), buffer.end() - bytes.size());
 }
 
 struct PageKey {
