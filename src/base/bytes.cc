@@ -9,8 +9,8 @@
 namespace ramvol {
 namespace {
 
-// ISA-L's fixed cost is that of this many bytes with the crc32 instruction. Most inputs are shorter:
-// a small write checksums about 10 metadata records on each replica.
+// ISA-L's fixed cost is that of this many bytes with the crc32 instruction. Most inputs are
+// shorter: a small write checksums about 10 metadata records on each replica.
 constexpr std::size_t kMinLibraryBytes = 256;
 
 std::uint32_t extend_with_library(Bytes bytes, std::uint32_t state) {

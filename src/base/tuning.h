@@ -20,6 +20,8 @@ struct Tuning {
   std::uint64_t max_standby_lag_pages = 16;
   Duration min_hedge_delay = 4ms;
   Duration max_hedge_delay = 100ms;
+  // If that voter lacks this many pages, the other follower sends them, and not the leader.
+  std::uint64_t min_relay_pages = 32;
 
   // Log limits of one replica, in pages of payload (an entry counts as at least one).
   std::uint64_t max_uncommitted_pages = 4096;

@@ -1,8 +1,15 @@
 #include "raft/follower.h"
 
 #include "base/coverage.h"
+#include "raft/append_sender.h"
 
 namespace ramvol {
+namespace {
+
+// Relayed entries cannot wait in the log, so they may exceed the usual limit of a link's queue.
+constexpr std::size_t kRelayQueueFactor = 4;
+
+}  // namespace
 
 // Every committed entry is in the log of every leader that this replica can still follow.
 bool Follower::has_entry(LogIndex index, RaftTerm term) const {
@@ -110,6 +117,46 @@ bool Follower::store_entry(LogIndex index, const EntryHeader& header, Bytes body
 void Follower::commit_matched_entries(LogIndex leader_commit_index) {
   const LogIndex floor_index = state_.store.copy_state->floor_index;
   state_.advance_commit_index(std::min(std::max(leader_commit_index, floor_index), matched_index_));
+}
+
+// The target answers only the leader, so an open link must not be made to expect a frame.
+ConnectionId Follower::find_relay_connection(const Member& target) const {
+  RaftContext& context = state_.context;
+  const ConnectionId connection_id = context.peers.find_connection(target.incarnation);
+  if (connection_id == kNoConnection) {
+    return context.peers.acquire_connection(target);
+  }
+  const std::size_t limit_bytes = kRelayQueueFactor * context.tuning.max_peer_queue_bytes;
+  return context.runtime.get_queued_bytes(connection_id) < limit_bytes ? connection_id
+                                                                       : kNoConnection;
+}
+
+// Only entries that are known to match the leader's log may be sent in its name.
+bool Follower::relay_entries(const RelayTarget& target, LogIndex last_index) const {
+  const LogStore& log = state_.store.log;
+  RaftMessage append = target.append;
+  if (state_.store.is_copying() || append.index < log.get_base_index() ||
+      last_index > std::min(matched_index_, log.get_last_index())) {
+    return false;
+  }
+  append.flags |= RaftMessage::kIsRelayed;
+  while (append.index < last_index) {
+    const ConnectionId connection_id = find_relay_connection(target.member);
+    if (connection_id == kNoConnection) {
+      return false;
+    }
+    append.index_term = log.get_term(append.index);
+    append.index = send_append(state_, connection_id, append, last_index);
+  }
+  return true;
+}
+
+void Follower::handle_relay_request(const RaftMessage& request, Bytes trailer) const {
+  const auto target = consume_record<RelayTarget>(trailer);
+  if (!target || !relay_entries(*target, request.index)) {
+    mark_rare_branch("raft.refuse_relay");
+    state_.send_message(leader_, state_.create_message(RaftMessageType::kRelayRefusal, leader_));
+  }
 }
 
 void Follower::handle_read_index(const RaftMessage& message) {

@@ -17,6 +17,8 @@ class Follower {
   [[nodiscard]] const std::optional<Member>& get_copy_source() const { return copy_source_; }
 
   void handle_append(const RaftMessage& message, Bytes trailer, Bytes payload);
+  // Passes entries on to another follower, or refuses. See leader_relay.cc.
+  void handle_relay_request(const RaftMessage& request, Bytes trailer) const;
   void handle_read_index(const RaftMessage& message);
 
   // Tells the leader about the progress of a copy pass.
@@ -38,6 +40,8 @@ class Follower {
   bool store_entry(LogIndex index, const EntryHeader& header, Bytes body, Bytes payload,
                    Time local_time);
   void commit_matched_entries(LogIndex leader_commit_index);
+  [[nodiscard]] ConnectionId find_relay_connection(const Member& target) const;
+  [[nodiscard]] bool relay_entries(const RelayTarget& target, LogIndex last_index) const;
   [[nodiscard]] RaftMessage create_response() const;
   void reject_append(LogIndex rejected_index, LogIndex probe_index, std::uint16_t flags);
 

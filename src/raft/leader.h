@@ -53,6 +53,9 @@ class Leader {
   void handle_read_request(const RaftMessage& message);
   void handle_link_event(Incarnation node, LinkEvent event);
 
+  // Sends all entries directly for a while, including those that were relayed and are unanswered.
+  void suspend_relay();
+
   void tick(bool is_heartbeat_due);
 
   // Returns whether nothing is due before the next heartbeat.
@@ -97,6 +100,11 @@ class Leader {
   bool is_hedge_due();
   void update_deferrals(bool is_memory_short);
 
+  void update_relay(Progress& progress, bool may_defer);
+  // Returns false if the member's next entries are to be sent directly.
+  bool relay_entries(Progress& progress);
+  void request_relay(const Member& relay, Progress& progress, LogIndex last_index);
+
   void advance_membership();
   void advance_transfer();
   void confirm_reads();
@@ -123,6 +131,7 @@ class Leader {
   int quorums_until_selection_ = 0;  // Zero while no member is on standby.
   Time wait_start_time_ = kNever;    // Of the present wait for a quorum.
   Time hedge_time_ = kNever;
+  Duration relay_resume_time_{};  // In running time.
 
   Duration settle_time_{};  // In running time. Follows the last restart that this leader noticed.
   ReplicaId successor_id_{};

@@ -1,5 +1,6 @@
 // The messages that a Leader sends to each member.
 #include "base/coverage.h"
+#include "raft/append_sender.h"
 #include "raft/leader.h"
 
 namespace ramvol {
@@ -8,33 +9,6 @@ namespace {
 constexpr std::uint64_t kFairSharePages = 64;
 // Keeps the queue below the transport's limit for one connection.
 constexpr std::size_t kFairQueueFactor = 8;
-
-// Small payloads share one append, up to this many pages in all.
-constexpr std::uint64_t kMaxSharedAppendPages = 15;
-
-using AppendTrailer = absl::InlinedVector<std::byte, 2 * kKiB>;
-
-// Fills `trailer` and context.payload_parts with the entries of one append. Returns the index that
-// follows them.
-LogIndex encode_entries(const LogStore& log, LogIndex first_index, RaftContext& context,
-                        AppendTrailer& trailer) {
-  const Time now = context.runtime.get_time();
-  context.payload_parts.clear();
-  for (LogIndex index = first_index;; ++index) {
-    const LogEntry& entry = log.get_entry(index);
-    const AppendedEntry record{
-        entry.header, now - entry.local_time, static_cast<std::uint32_t>(entry.body.size()),
-        static_cast<std::uint32_t>(log.collect_payload(entry, context.payload_parts))};
-    append_bytes(trailer, get_record_bytes(record));
-    append_bytes(trailer, entry.body);
-    if (index == log.get_last_index() || entry.page_ids.empty() ||
-        log.get_entry(index + 1).page_ids.empty() ||
-        log.get_weight(first_index - 1, index + 1) > kMaxSharedAppendPages) {
-      return index + 1;
-    }
-    mark_rare_branch("raft.share_append");
-  }
-}
 
 }  // namespace
 
@@ -51,7 +25,8 @@ RaftMessage Leader::create_leader_message(RaftMessageType type, const Member& re
 RaftMessage Leader::create_append(Progress& progress) const {
   const LogStore& log = state_.store.log;
   RaftMessage message = create_leader_message(RaftMessageType::kAppend, progress.member);
-  message.index = progress.next_index - 1;
+  // A heartbeat can overtake relayed entries, and must not be rejected for that.
+  message.index = progress.has_relayed_entries() ? progress.match_index : progress.next_index - 1;
   message.index_term = log.get_term(message.index);
   message.commit_index = state_.get_commit_index();
   message.read_round = progress.sent_round = state_.read_rounds.get_started_round();
@@ -99,7 +74,7 @@ bool Leader::send_entries(Progress& progress) {
     progress.is_heartbeat_due = true;
   }
   if (progress.mode != Progress::Mode::kStream || progress.is_paused ||
-      progress.next_index > log.get_last_index()) {
+      progress.next_index > log.get_last_index() || relay_entries(progress)) {
     return true;
   }
   const ConnectionId connection_id = context.peers.acquire_connection(progress.member);
@@ -112,12 +87,8 @@ bool Leader::send_entries(Progress& progress) {
             : !can_queue_payload(progress, connection_id)) {
       return false;
     }
-    RaftMessage message = create_append(progress);
-    message.flags |= RaftMessage::kHasEntry;
-    AppendTrailer trailer;
-    progress.next_index = encode_entries(log, progress.next_index, context, trailer);
-    context.runtime.send(connection_id, FrameType::kRaftMessage,
-                         {get_record_bytes(message), trailer}, context.payload_parts);
+    progress.next_index =
+        send_append(state_, connection_id, create_append(progress), log.get_last_index()) + 1;
   }
   return true;
 }

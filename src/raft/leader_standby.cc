@@ -97,7 +97,8 @@ void Leader::update_deferrals(bool is_memory_short) {
                            committed_lag_pages < state_.context.tuning.max_standby_lag_pages;
     // What it got with a heartbeat, it would otherwise acknowledge only with its own.
     progress.is_heartbeat_due |= was_deferred && !progress.is_deferred && is_behind;
-    has_deferred_progress |= progress.is_deferred;
+    update_relay(progress, may_defer);
+    has_deferred_progress |= progress.is_deferred || progress.may_use_relay;
   }
   if (!has_deferred_progress) {
     hedge_time_ = kNever;

@@ -30,6 +30,10 @@ struct Progress {
   bool is_standby = false;   // The other members are a quorum, and were faster.
   bool is_deferred = false;  // It is on standby, and what it lacks waits for a heartbeat.
 
+  bool may_use_relay = false;
+  LogIndex relayed_index = 0;   // The last entry that another follower was asked to send to it.
+  Duration relay_start_time{};  // In running time: when relayed entries last began to be in flight.
+
   bool has_responded = false;  // To this leader, on the current connection.
   bool is_whole = false;
   Duration response_time{};              // In running time. Starts at the leadership's start.
@@ -49,6 +53,8 @@ struct Progress {
   // While the member is throttling, the pages that the leader may still append. The member earns
   // one for every two that it stores, so it gains on the writer without ever stopping it.
   std::int64_t credit_pages = 0;
+
+  [[nodiscard]] bool has_relayed_entries() const { return relayed_index > match_index; }
 
   [[nodiscard]] bool is_responsive(const RaftContext& context) const {
     return has_responded &&

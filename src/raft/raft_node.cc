@@ -215,7 +215,8 @@ void RaftNode::observe_peer(RaftTerm term, GroupTime group_time) {
 void RaftNode::handle_message(Incarnation node, const RaftMessage& message, Bytes trailer,
                               Bytes payload) {
   const Member sender = find_sender(node, message.sender_id);
-  if (sender.incarnation != node) {
+  // A relayed append comes from a node other than its sender's, so the sender must be known.
+  if ((sender.incarnation != node) != message.has_flag(RaftMessage::kIsRelayed)) {
     return;
   }
   // The term of a pre-vote request, or of its grant, is only a proposal.
@@ -264,6 +265,10 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
                                state_.create_message(RaftMessageType::kKeepaliveResponse, sender));
   } else if (type == RaftMessageType::kKeepaliveResponse && leader_) {
     leader_->handle_keepalive_response(message);
+  } else if (type == RaftMessageType::kRelayRequest && follower_) {
+    follower_->handle_relay_request(message, trailer);
+  } else if (type == RaftMessageType::kRelayRefusal && leader_) {
+    leader_->suspend_relay();
   } else if (type == RaftMessageType::kReadIndexRequest && leader_) {
     leader_->handle_read_request(message);
   } else if (type == RaftMessageType::kReadIndexResponse && follower_) {

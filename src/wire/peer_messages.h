@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "wire/batch.h"
+#include "wire/configuration.h"
 #include "wire/entry.h"
 #include "wire/frame_type.h"
 
@@ -43,6 +44,9 @@ enum class RaftMessageType : std::uint16_t {
   // nothing. second_index: as in kAppend.
   kKeepalive = 10,
   kKeepaliveResponse = 11,
+  // Asks a follower to send its entries up to `index` to another. Followed by a RelayTarget.
+  kRelayRequest = 12,
+  kRelayRefusal = 13,
 };
 
 struct RaftMessage {
@@ -58,6 +62,7 @@ struct RaftMessage {
   // A heartbeat, or an entry in its place, that waits for nothing. It is answered with the
   // follower's own heartbeats, which halves the packets of an idle fleet.
   static constexpr std::uint16_t kIsIdle = 1 << 8;
+  static constexpr std::uint16_t kIsRelayed = 1 << 9;  // An append that a follower has passed on.
 
   VolumeId volume_id{};
   ReplicaId sender_id{};
@@ -83,6 +88,11 @@ struct AppendedEntry {
   Duration age{};  // On the sender's unadjusted clock.
   std::uint32_t body_bytes = 0;
   std::uint32_t payload_bytes = 0;
+};
+
+struct RelayTarget {
+  Member member;
+  RaftMessage append;  // The leader's message for the first entry.
 };
 
 // Asks for the next chunk of a copy pass. The source keeps no state between chunks.

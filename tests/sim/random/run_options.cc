@@ -17,6 +17,7 @@ Tuning draw_tuning(Random& random) {
   }
   vary(tuning.max_uncommitted_pages, 2, 128);
   vary(tuning.max_standby_lag_pages, 1, 256);
+  vary(tuning.min_relay_pages, 1, 8);
   tuning.min_hedge_delay = random.draw_duration(0ms, 50ms);
   vary(tuning.max_follower_lag_pages, 2, 128);
   tuning.max_retained_pages = tuning.max_follower_lag_pages * random.draw_log_uniform(1, 8);

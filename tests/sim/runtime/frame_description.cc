@@ -18,7 +18,9 @@ constexpr std::array kRaftMessageNames = {"",
                                           "read_index_response",
                                           "timeout_now",
                                           "keepalive",
-                                          "keepalive_response"};
+                                          "keepalive_response",
+                                          "relay_request",
+                                          "relay_refusal"};
 
 template <Record T>
 std::optional<T> parse_record(const Frame& frame, FrameType expected_type) {

@@ -1,0 +1,41 @@
+#include "raft/append_sender.h"
+
+#include "base/coverage.h"
+
+namespace ramvol {
+namespace {
+
+// Small payloads share one append, up to this many pages in all.
+constexpr std::uint64_t kMaxSharedAppendPages = 15;
+
+}  // namespace
+
+LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMessage message,
+                     LogIndex last_index) {
+  const LogStore& log = state.store.log;
+  RaftContext& context = state.context;
+  const Time now = context.runtime.get_time();
+  absl::InlinedVector<std::byte, 2 * kKiB> trailer;
+  context.payload_parts.clear();
+  LogIndex index = message.index + 1;
+  for (;; ++index) {
+    const LogEntry& entry = log.get_entry(index);
+    const AppendedEntry record{
+        entry.header, now - entry.local_time, static_cast<std::uint32_t>(entry.body.size()),
+        static_cast<std::uint32_t>(log.collect_payload(entry, context.payload_parts))};
+    append_bytes(trailer, get_record_bytes(record));
+    append_bytes(trailer, entry.body);
+    if (index == last_index || entry.page_ids.empty() ||
+        log.get_entry(index + 1).page_ids.empty() ||
+        log.get_weight(message.index, index + 1) > kMaxSharedAppendPages) {
+      break;
+    }
+    mark_rare_branch("raft.share_append");
+  }
+  message.flags |= RaftMessage::kHasEntry;
+  context.runtime.send(connection_id, FrameType::kRaftMessage, {get_record_bytes(message), trailer},
+                       context.payload_parts);
+  return index;
+}
+
+}  // namespace ramvol

@@ -1,0 +1,13 @@
+// Sends log entries to a follower, for the leader or for the follower that relays them.
+#pragma once
+
+#include "raft/raft_state.h"
+
+namespace ramvol {
+
+// Sends `message` with the stored entry after message.index. Following entries up to `last_index`
+// share the append while their payloads are small. Returns the last index that was sent.
+LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMessage message,
+                     LogIndex last_index);
+
+}  // namespace ramvol
