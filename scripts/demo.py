@@ -137,8 +137,8 @@ class BuildJob:
         )
 
 
-def measure_stall(directory: Path, victim_pids: list[int]) -> float:
-    """SIGKILL the victims during a series of writes. Return the longest write, in milliseconds."""
+def measure_stall(directory: Path, killed_pids: list[int]) -> float:
+    """SIGKILL `killed_pids` during a series of writes. Return the longest latency in ms."""
     durations = []
     with open(directory / "probe", "wb", buffering=0) as file:
 
@@ -149,7 +149,7 @@ def measure_stall(directory: Path, victim_pids: list[int]) -> float:
 
         with repeat_in_background(write_probe, interval=0.001):
             time.sleep(0.1)
-            for pid in victim_pids:
+            for pid in killed_pids:
                 os.kill(pid, signal.SIGKILL)
             time.sleep(FAULT_OBSERVATION_SECONDS)
     return 1000 * max(durations)
@@ -159,10 +159,10 @@ def inject_fault(
     cluster: Cluster, job: BuildJob, description: str, pid_field: str, node_names: list[str]
 ) -> None:
     old_term = cluster.get_volume_info()["raft_term"]
-    victim_pids = cluster.get_pids(pid_field, node_names)
+    killed_pids = cluster.get_pids(pid_field, node_names)
     # In a process of its own, because the build's threads would add their waits for the GIL.
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
-        stall = executor.submit(measure_stall, job.writer_directory, victim_pids).result()
+        stall = executor.submit(measure_stall, job.writer_directory, killed_pids).result()
     info = cluster.get_volume_info()
     outcome = "no election" if info["raft_term"] == old_term else f"{info['leader']} was elected"
     print_result(f"{description:<42} longest write {stall:6.1f} ms, {outcome}")

@@ -1,4 +1,4 @@
-"""A cluster whose nodes are a chosen round trip apart, and talk over TCP with TLS.
+"""A cluster whose nodes are a chosen round trip apart, and communicate over TCP with TLS.
 
 The first node shares the benchmark's network namespace, as a job shares the machine of a node.
 """

@@ -22,7 +22,7 @@ SMALL_VOLUME_MIB = 128
 
 @dataclass(frozen=True)
 class Fault:
-    victims: str  # "leader", "follower" or "all".
+    target_role: str  # "leader", "follower" or "all".
     pid_field: str  # Of `ramvol node list`.
     signal_number: signal.Signals
     load_seconds: float
@@ -32,7 +32,7 @@ class Fault:
         followers = [replica["node"] for replica in volume_info["replicas"]
                      if replica["node"] != leader]
         return {"leader": [leader], "follower": followers[:1], "all": [leader, *followers]}[
-            self.victims]
+            self.target_role]
 
 
 # An election that a restart provokes would come within 1.5 s, so the load outlasts that.

@@ -28,7 +28,7 @@ struct ClientOptions {
 struct VolumeOptions {
   std::uint64_t size_bytes = std::uint64_t{2} << 30;
   VolumeKind kind = VolumeKind::kFiles;  // Use kBlock for data that is not written by a mount.
-  std::string near_node;  // Gets one replica if it has room. Empty: local_node of the config file.
+  std::string near_node;  // Gets one replica if it has space. Empty: local_node of the config file.
   std::chrono::nanoseconds ttl{};  // Deletes the volume this long after its last attachment ends.
 };
 

@@ -1,4 +1,4 @@
-// The anchor's start-up warnings about settings of the host that endanger or slow the segment.
+// The anchor's start-up warnings about settings of the host that risk its memory or slow it.
 #pragma once
 
 #include <cstdint>

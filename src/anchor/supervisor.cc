@@ -30,7 +30,7 @@ constexpr Duration kMaxWait = kProgressInterval * 3 / 2;
 // A pause of the whole node counts for at most this long towards any timeout.
 constexpr Duration kMaxClockStep = 2 * kProgressInterval;
 
-// A new binary is blamed for external kills only from this many failures on, as by the OOM killer.
+// External kills, as by the OOM killer, roll back a new binary only from this many failures on.
 constexpr int kMaxExternalKillCount = 3;
 
 Time read_clock() { return Time(std::chrono::steady_clock::now().time_since_epoch()); }

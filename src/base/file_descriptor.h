@@ -22,7 +22,7 @@ class FileDescriptor {
   [[nodiscard]] int get() const { return descriptor_; }
   [[nodiscard]] bool is_valid() const { return descriptor_ >= 0; }
 
-  // Gives up the ownership without closing the descriptor.
+  // Releases the ownership without closing the descriptor.
   int release() { return std::exchange(descriptor_, -1); }
 
   void reset(int descriptor = -1) {

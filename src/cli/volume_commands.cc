@@ -156,7 +156,7 @@ void add_create_command(CommandLine& command_line) {
       .add_option("--kind", options.kind, "files for mount and run; block for write, read and nbd")
       ->transform(CLI::IsMember({"files", "block"}, CLI::ignore_case))
       ->capture_default_str();
-  command.add_option("--near", options.volume.near_node, "Put one replica here if there is room")
+  command.add_option("--near", options.volume.near_node, "Put one replica here if there is space")
       ->type_name("NODE");
   add_duration_option(command, "--ttl", options.volume.ttl,
                       "Delete the volume this long after its last attachment ends")

@@ -150,7 +150,7 @@ Result<void> ReplicaSet::create_replica(const ReplicaSpec& spec, std::uint64_t c
                               : std::nullopt;
   if (!slot_index) {
     return make_error(ErrorCode::kNoSpace,
-                      "no room for volume_id={} with reservation_bytes={}: reserved_bytes={} "
+                      "no space for volume_id={} with reservation_bytes={}: reserved_bytes={} "
                       "capacity_bytes={} replica_count={}",
                       spec.volume_id, reservation_bytes, usage.reserved_bytes, usage.capacity_bytes,
                       usage.replica_count);

@@ -1,4 +1,4 @@
-// One data connection to each node that the owner talks to, shared by all groups or attachments.
+// One data connection to each node that the owner sends to, shared by all groups or attachments.
 // A link names the node by incarnation, so it never reaches a successor at the same address. It
 // reconnects by itself while it is in use.
 #pragma once

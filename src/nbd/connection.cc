@@ -20,7 +20,7 @@ constexpr std::size_t kMaxRetainedOutputBytes = 16 * kMiB;
 Connection::Connection(Export& nbd_export, FileDescriptor socket)
     : export_(nbd_export), socket_(std::move(socket)), negotiation_(nbd_export.info, output_) {}
 
-bool Connection::has_room() const {
+bool Connection::has_capacity() const {
   return !has_input_ended_ && open_request_count_ < kMaxOpenRequests &&
          open_request_bytes_ + output_.size() - sent_bytes_ < kMaxOpenBytes;
 }
@@ -33,7 +33,8 @@ void Connection::poll() {
 }
 
 void Connection::update_events() {
-  const std::uint32_t events = (has_room() ? EPOLLIN : 0U) | (is_output_blocked_ ? EPOLLOUT : 0U);
+  const std::uint32_t events =
+      (has_capacity() ? EPOLLIN : 0U) | (is_output_blocked_ ? EPOLLOUT : 0U);
   if (std::exchange(watched_events_, events) == events) {
     return;
   }
@@ -53,7 +54,7 @@ void Connection::update_events() {
 }
 
 void Connection::receive_input() {
-  if (!has_room() || input_.get_input().size() >= message_bytes_) {
+  if (!has_capacity() || input_.get_input().size() >= message_bytes_) {
     return;  // poll() handles the input that is already here.
   }
   const MutableBytes space = input_.get_space(message_bytes_);
@@ -67,7 +68,7 @@ void Connection::receive_input() {
 }
 
 void Connection::handle_input() {
-  while (has_room() && input_.get_input().size() >= message_bytes_) {
+  while (has_capacity() && input_.get_input().size() >= message_bytes_) {
     const Bytes input = input_.get_input();
     const Result<std::size_t> byte_count = handle_message(input);
     if (!byte_count) {

@@ -30,7 +30,7 @@ class Connection {
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
 
-  // Sends the queued replies, and resumes the input if they made room. Call it in each poll.
+  // Sends the queued replies, and resumes the input if they freed capacity. Call it in each poll.
   void poll();
 
   // Returns whether the input has ended, and every request is complete and answered.
@@ -46,7 +46,7 @@ class Connection {
     std::size_t remaining_bytes;
   };
 
-  [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool has_capacity() const;
   void receive_input();
   void handle_input();
   // Handles the next message if it is complete. Returns its size, or else a lower bound of that.

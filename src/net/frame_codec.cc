@@ -54,7 +54,7 @@ MutableBytes FrameDecoder::get_input_space() {
   if (!buffer_) {
     buffer_ = pool_.acquire_buffer();
   }
-  // A frame that starts inside the window has room to complete there. One that starts after the
+  // A frame that starts inside the window has space to complete there. One that starts after the
   // window has received at most the lookahead, so it is always moved.
   const std::size_t partial_bytes = end_offset_ - begin_offset_;
   if (partial_bytes <= kLookaheadBytes) {

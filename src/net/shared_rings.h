@@ -35,7 +35,7 @@ class SharedRings {
   ~SharedRings();
 
   // Both return the number of bytes copied, or an error if the other side's position is invalid.
-  // After a short write, a signal follows when there is room again.
+  // After a short write, a signal follows when there is space again.
   Result<std::size_t> write_parts(std::span<const iovec> parts);
   Result<std::size_t> read_bytes(MutableBytes space);
 

@@ -13,7 +13,7 @@
 namespace ramvol::net {
 namespace {
 
-// A message with one part and room for one descriptor.
+// A message with one part and space for one descriptor.
 struct DescriptorMessage {
   DescriptorMessage(void* data, std::size_t size) : part{data, size} {}
 

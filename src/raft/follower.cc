@@ -42,7 +42,7 @@ void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes pa
   idle_response_count_ = 2;
 }
 
-// One append earns two responses, so that drift between the two timers leaves no gap.
+// One append permits two responses, so that drift between the two timers leaves no gap.
 void Follower::handle_heartbeat_tick() {
   is_read_retry_due_ = true;
   if (idle_response_count_ > 0) {

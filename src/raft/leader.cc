@@ -75,7 +75,7 @@ bool Leader::can_append(std::size_t piece_count) const {
     return pages < max_pages + kMaxBatchBytes / kPageSize * 4;
   }
   // After an election, a follower must store the whole uncommitted log before any of it commits.
-  // Leaders on nearly full nodes therefore keep it short, and leave room for each other's entries.
+  // Leaders on nearly full nodes therefore keep it short, and leave space for each other's entries.
   return pages < std::min(max_pages, state_.store.pages.get_available_count() / 8) &&
          log.has_space(piece_count + kMaxBatchBytes / kPageSize);
 }

@@ -28,7 +28,7 @@ class Leader {
     return no_op_index_ != 0 && state_.store.get_applied_index() >= no_op_index_;
   }
 
-  // Returns whether the log has room for an entry with `piece_count` pages of payload.
+  // Returns whether the log has space for an entry with `piece_count` pages of payload.
   [[nodiscard]] bool can_append(std::size_t piece_count) const;
 
   // Returns whether entries with a payload should wait for a member that is falling behind.

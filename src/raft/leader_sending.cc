@@ -36,7 +36,7 @@ RaftMessage Leader::create_append(Progress& progress) const {
 }
 
 // Past the link's limit, a group may still send while little of its own is unacknowledged.
-// Otherwise the groups that run first would take all room, and starve the others.
+// Otherwise the groups that run first would take the whole queue, and starve the others.
 bool Leader::can_queue_payload(const Progress& progress, ConnectionId connection_id) const {
   const std::size_t limit_bytes = state_.context.tuning.max_peer_queue_bytes;
   const std::size_t queued_bytes = state_.context.runtime.get_queued_bytes(connection_id);

@@ -50,8 +50,8 @@ struct Progress {
   int pass_count = 0;            // Since it was last current.
   std::uint32_t copied_page_count = 0;
 
-  // While the member is throttling, the pages that the leader may still append. The member earns
-  // one for every two that it stores, so it gains on the writer without ever stopping it.
+  // While the member is throttling, the pages that the leader may still append. The member is
+  // credited one for every two that it stores, so it gains on the writer without ever stopping it.
   std::int64_t credit_pages = 0;
 
   [[nodiscard]] bool has_relayed_entries() const { return relayed_index > match_index; }

@@ -27,10 +27,10 @@ class RaftNode {
   [[nodiscard]] const Leader* get_leader() const { return leader_ ? &*leader_ : nullptr; }
   Follower* get_follower() { return follower_ ? &*follower_ : nullptr; }
 
-  // Returns kNoReplica unless this replica leads, or has recently heard from a leader.
+  // Returns kNoReplica unless this replica leads, or has recently received from a leader.
   [[nodiscard]] ReplicaId get_live_leader_id() const;
 
-  // Where the leader's log starts, as last heard. Followers keep their log from there too.
+  // Where the leader's log starts, as last reported. Followers keep their log from there too.
   [[nodiscard]] LogIndex get_leader_base_index() const { return leader_base_index_; }
 
   void handle_message(Incarnation node, const RaftMessage& message, Bytes trailer, Bytes payload);
@@ -81,7 +81,7 @@ class RaftNode {
   Duration election_deadline_{};
   Duration leader_live_deadline_{};
   int fast_campaign_count_ = 0;        // Left after the leader's anchor refused a connection.
-  bool has_extended_timeout_ = false;  // For a closed link, since the leader was last heard.
+  bool has_extended_timeout_ = false;  // For a closed link, since the leader was last reported.
   LogIndex leader_base_index_ = 0;
 };
 

@@ -15,7 +15,7 @@ constexpr Duration kMinBackoff = 4ms;
 constexpr Duration kMaxClientBackoff = 100ms;
 constexpr Duration kMaxNodeBackoff = 1s;
 constexpr Duration kRefusalTimeout = 1s;  // Anchors that are just starting refuse connections.
-// Long enough to hear of newer root members, and shorter than a volume operation's timeout.
+// Long enough to learn of newer root members, and shorter than a volume operation's timeout.
 constexpr Duration kLossTimeout = 4s;
 constexpr std::size_t kOtherNodesPerRound = 3;
 
@@ -155,27 +155,27 @@ const LeaderFinder::Candidate* LeaderFinder::find_result(const Address& address)
   return has_result ? &entry->second : nullptr;
 }
 
-LeaderFinder::Tally LeaderFinder::count_results() const {
-  Tally tally;
+LeaderFinder::ProbeCounts LeaderFinder::count_results() const {
+  ProbeCounts counts;
   for (const Address& address : addresses_) {
     if (const Candidate* candidate = find_result(address)) {
-      tally.answered_count += candidate->failure ? 0 : 1;
-      tally.refused_count += candidate->failure == RpcFailure::kRefused ? 1 : 0;
-      tally.unauthenticated_count += candidate->failure == RpcFailure::kUnauthenticated ? 1 : 0;
+      counts.answered_count += candidate->failure ? 0 : 1;
+      counts.refused_count += candidate->failure == RpcFailure::kRefused ? 1 : 0;
+      counts.unauthenticated_count += candidate->failure == RpcFailure::kUnauthenticated ? 1 : 0;
     }
   }
-  return tally;
+  return counts;
 }
 
 bool LeaderFinder::has_failed() const {
   if (!is_searching_) {
     return false;
   }
-  const Tally tally = count_results();
+  const ProbeCounts counts = count_results();
   const bool have_all_failed =
-      tally.refused_count + tally.unauthenticated_count == addresses_.size();
-  if (tally.answered_count == 0 && tally.unauthenticated_count > 0) {
-    return have_all_failed || tally.unauthenticated_count >= kOtherNodesPerRound;
+      counts.refused_count + counts.unauthenticated_count == addresses_.size();
+  if (counts.answered_count == 0 && counts.unauthenticated_count > 0) {
+    return have_all_failed || counts.unauthenticated_count >= kOtherNodesPerRound;
   }
   if (have_all_failed) {
     return get_search_duration() >= kRefusalTimeout;
@@ -184,29 +184,29 @@ bool LeaderFinder::has_failed() const {
 }
 
 Error LeaderFinder::describe_failure() const {
-  const Tally tally = count_results();
+  const ProbeCounts counts = count_results();
   if (addresses_.empty()) {
     return {ErrorCode::kInvalidArgument, "the client configuration has no seed address"};
   }
   if (!is_searching_) {
     return {ErrorCode::kNoQuorum, "the root leader did not answer in time; try again"};
   }
-  if (tally.answered_count == 0 && tally.unauthenticated_count > 0) {
+  if (counts.answered_count == 0 && counts.unauthenticated_count > 0) {
     return {ErrorCode::kPermissionDenied,
             fmt::format("{} nodes rejected the credential; check the secret file or the token",
-                        tally.unauthenticated_count)};
+                        counts.unauthenticated_count)};
   }
-  if (tally.answered_count == 0) {
+  if (counts.answered_count == 0) {
     return {ErrorCode::kNoQuorum,
             fmt::format("none of the {} known nodes answered ({} refused the connection; the first "
                         "is {}); check that the cluster is running",
-                        addresses_.size(), tally.refused_count, addresses_.front())};
+                        addresses_.size(), counts.refused_count, addresses_.front())};
   }
   if (view_.cluster_id().empty()) {
     return {ErrorCode::kNoQuorum,
             fmt::format("the {} nodes that answered belong to no cluster; if it is new, run "
                         "`ramvol cluster init`",
-                        tally.answered_count)};
+                        counts.answered_count)};
   }
   const auto is_replaced = [this](const Member& member) {
     const Candidate* candidate = find_result(member.address);

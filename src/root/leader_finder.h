@@ -16,7 +16,8 @@ namespace ramvol {
 class LeaderFinder {
  public:
   struct Options {
-    // A node sends its view with each probe, and backs off further, because it never gives up.
+    // A node sends its view with each probe, and backs off further, because it retries without
+    // limit.
     bool is_node = false;
     std::function<void(const control::ClusterView&)> handle_view;  // Optional.
     std::function<void(const Address&)> handle_leader;             // The search has stopped.
@@ -54,7 +55,7 @@ class LeaderFinder {
     Time incarnation_time{};  // When that incarnation first answered.
   };
 
-  struct Tally {
+  struct ProbeCounts {
     std::size_t answered_count = 0;
     std::size_t refused_count = 0;
     std::size_t unauthenticated_count = 0;
@@ -67,7 +68,7 @@ class LeaderFinder {
   [[nodiscard]] Duration get_backoff();
   // Returns null unless `address` has answered or failed during the current search.
   [[nodiscard]] const Candidate* find_result(const Address& address) const;
-  [[nodiscard]] Tally count_results() const;
+  [[nodiscard]] ProbeCounts count_results() const;
 
   Runtime& runtime_;
   RpcChannel& channel_;

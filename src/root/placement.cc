@@ -7,8 +7,8 @@
 namespace ramvol {
 namespace {
 
-// kEventually also counts what is about to become free.
-enum class Horizon : std::uint8_t { kNow, kEventually };
+// kAfterRelease also counts the reservations that are about to be released.
+enum class Horizon : std::uint8_t { kNow, kAfterRelease };
 
 bool can_take_replica(const Node& node, const PlacementRequest& request, Horizon horizon) {
   const bool is_now = horizon == Horizon::kNow;
@@ -114,14 +114,14 @@ Placement choose_nodes(const Topology& topology, const PlacementRequest& request
   }
   // A short wait is better than a volume that spans cells for its whole life.
   for (const std::size_t index : cell_indexes) {
-    if (!choose_in_scope(topology.cells[index], request, Horizon::kEventually).empty()) {
+    if (!choose_in_scope(topology.cells[index], request, Horizon::kAfterRelease).empty()) {
       return {.should_wait = true};
     }
   }
   if (auto nodes = choose_in_scope(topology.nodes, request, Horizon::kNow); !nodes.empty()) {
     return {.nodes = std::move(nodes)};
   }
-  return {.should_wait = !choose_in_scope(topology.nodes, request, Horizon::kEventually).empty()};
+  return {.should_wait = !choose_in_scope(topology.nodes, request, Horizon::kAfterRelease).empty()};
 }
 
 std::uint64_t get_limit_bytes(const Node& node, SpaceLimit space_limit) {

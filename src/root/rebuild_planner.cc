@@ -83,7 +83,7 @@ RebuildPlan make_plan(const Replicas& kept, std::vector<Node*> new_nodes = {}) {
 }
 
 PlanFailure get_failure(const Placement& placement) {
-  return placement.should_wait ? PlanFailure::kWait : PlanFailure::kNoRoom;
+  return placement.should_wait ? PlanFailure::kWait : PlanFailure::kNoSpace;
 }
 
 Placement place_replicas(const ControllerContext& context, const Volume& volume,
@@ -148,7 +148,7 @@ bool can_replace_in_place(const PlacedReplica& leader, const Targets& targets) {
          });
 }
 
-// Replaces as many of the leaving targets as there is room for, the failed ones first.
+// Replaces as many of the leaving targets as there is space for, the failed ones first.
 tl::expected<RebuildPlan, PlanFailure> plan_replacement(const ControllerContext& context,
                                                         const Volume& volume, Targets targets,
                                                         std::size_t voter_count,
@@ -172,7 +172,7 @@ tl::expected<RebuildPlan, PlanFailure> plan_replacement(const ControllerContext&
     }
     kept.push_back(leaving[index]);
   }
-  return tl::unexpected(PlanFailure::kNoRoom);
+  return tl::unexpected(PlanFailure::kNoSpace);
 }
 
 }  // namespace
@@ -224,7 +224,7 @@ tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& con
   if (voter_count < targets.get_size() && !may_shrink) {
     return tl::unexpected(PlanFailure::kWait);
   }
-  // A voter that an earlier intent gave up may have returned.
+  // A voter that an earlier intent dropped may have returned.
   for (const PlacedReplica& replica : volume.replicas) {
     if (targets.kept.size() < voter_count && !replica.is_target() && replica.node->is_eligible() &&
         is_sound_voter(*leader, replica)) {
@@ -238,7 +238,7 @@ tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& con
     return make_plan(targets.kept);
   }
   auto plan = plan_replacement(context, volume, targets, voter_count, space_limit);
-  if (!plan && plan.error() == PlanFailure::kNoRoom && can_replace_in_place(*leader, targets)) {
+  if (!plan && plan.error() == PlanFailure::kNoSpace && can_replace_in_place(*leader, targets)) {
     return make_plan(targets.kept);
   }
   return plan;

@@ -31,7 +31,7 @@ struct RebuildPlan {
   std::vector<Node*> new_nodes;
 };
 
-enum class PlanFailure : std::uint8_t { kWait, kNoRoom };
+enum class PlanFailure : std::uint8_t { kWait, kNoSpace };
 
 // Returns nothing for a group without a leader, since only a leader can change the members.
 std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,

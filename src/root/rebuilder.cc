@@ -104,7 +104,7 @@ void Rebuilder::run_step() {
     const auto plan =
         plan_rebuild(context_, volume, is_limited ? SpaceLimit::kMassRebuild : SpaceLimit::kRebuild,
                      now - entry.enqueue_time >= kRootShrinkDelay);
-    entry.is_blocked = !plan && plan.error() == PlanFailure::kNoRoom;
+    entry.is_blocked = !plan && plan.error() == PlanFailure::kNoSpace;
     has_pass_waited_ |= !plan && !entry.is_blocked;
     if (plan) {
       if (is_limited) {
@@ -207,7 +207,7 @@ std::string Rebuilder::describe_rebuild(const Volume& volume) const {
 
 std::string Rebuilder::describe_blockage(const Volume& volume, const QueueEntry& entry) const {
   return fmt::format(
-      "no room for a new replica: no other node that is up has {} unreserved{}; add a node or "
+      "no space for a new replica: no other node that is up has {} unreserved{}; add a node or "
       "delete volumes",
       format_size(get_reservation_bytes(volume.parameters.size_bytes)),
       entry.is_caused_by_silence && is_mass_silence()

@@ -16,7 +16,7 @@ class Rebuilder {
   // Call whenever anything about `volume` has changed, also after its deletion.
   void update_volume(const Volume& volume);
 
-  // Makes the volumes that found no room try again.
+  // Makes the volumes that found no space try again.
   void retry_blocked_volumes();
 
   // Takes time in proportion to the volumes that are being rebuilt or wait for it.

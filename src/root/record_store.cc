@@ -74,7 +74,7 @@ void RecordStore::erase_record(RecordLocation& location) {
   }
 }
 
-// The best fit is a gap of exactly the record's size, or else one with room for another header.
+// The best fit is a gap of exactly the record's size, or else one with space for another header.
 std::uint32_t RecordStore::find_or_add_page(std::string_view record) {
   for (const std::size_t header_count : {1, 2}) {
     const auto best_fit =

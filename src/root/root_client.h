@@ -31,7 +31,7 @@ struct RootClientOptions {
 struct CreateVolumeOptions {
   std::string name;
   VolumeParameters parameters;
-  std::string near_node;  // Gets the first leader if it is up and has room. Must name a node.
+  std::string near_node;  // Gets the first leader if it is up and has space. Must name a node.
   // Returns the volume of that name, whatever its parameters, instead of kAlreadyExists.
   bool accepts_existing = false;
   bool possibly_incomplete = false;  // A permanent mark, for the target of a salvage.

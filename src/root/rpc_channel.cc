@@ -75,7 +75,7 @@ void RpcChannel::handle_timeout(ConnectionId connection_id, std::uint64_t reques
   if (time_left > 0s) {
     schedule_timeout(connection_id, request_id, time_left);
   } else if (connection.response_count == previous_response_count) {
-    // The peer may have vanished without closing the connection.
+    // The peer may have failed without closing the connection.
     close_connection(connection_id, RpcFailure::kUnanswered);
   } else {
     complete_call(connection_id, request_id, tl::unexpected(RpcFailure::kUnanswered));

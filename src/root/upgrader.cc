@@ -139,9 +139,9 @@ void Upgrader::run_step() {
        count < std::min(candidates.size(), kMaxCandidatesPerStep) && now >= next_restart_time_;
        ++count) {
     Node& node = *candidates[candidate_cursor_++ % candidates.size()];
-    const std::optional<std::string> obstacle = find_obstacle(node);
-    wait_reason_ = obstacle.value_or("");
-    if (!obstacle) {
+    const std::optional<std::string> reason = find_wait_reason(node);
+    wait_reason_ = reason.value_or("");
+    if (!reason) {
       restart_node(node);
       if (upgraded_count == 0) {
         return;
@@ -150,7 +150,7 @@ void Upgrader::run_step() {
   }
 }
 
-std::optional<std::string> Upgrader::find_obstacle(const Node& node) const {
+std::optional<std::string> Upgrader::find_wait_reason(const Node& node) const {
   if (!node.is_connected()) {
     return fmt::format("node={} is not up", node.get_name());
   }

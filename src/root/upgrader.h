@@ -37,7 +37,7 @@ class Upgrader {
   void schedule_step();
   void run_step();
   // Returns why the daemon of `node` must not restart now, if anything.
-  [[nodiscard]] std::optional<std::string> find_obstacle(const Node& node) const;
+  [[nodiscard]] std::optional<std::string> find_wait_reason(const Node& node) const;
   void restart_node(Node& node);
   void finish_upgrade(control::UpgradeState state, const std::string& failure = {});
 

@@ -151,7 +151,7 @@ bool VolumeCreator::start_plan(Creation& creation) {
                          kMaxVolumeCount);
   } else if (const Node* voter = find_full_root_voter(state_)) {
     refusal = make_error(ErrorCode::kNoSpace,
-                         "root voter node={} has no room for more volume records; delete volumes, "
+                         "root voter node={} has no space for more volume records; delete volumes, "
                          "or drain it",
                          voter->get_name());
   } else if (const Placement placement = choose_initial_nodes(waiter.request);

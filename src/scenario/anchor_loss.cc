@@ -108,7 +108,7 @@ Result<Json> run_anchor_loss(const ScenarioEnvironment& environment,
                              const ScenarioOptions& options) {
   return Runner::run_scenario(environment, options,
                               {.name = "anchor-loss",
-                               .banned_counts = {"majority_loss_count"},
+                               .required_zero_counts = {"majority_loss_count"},
                                .run_phases = std::bind_front(run_phases, options),
                                .add_details = add_rebuild_details});
 }

@@ -102,7 +102,7 @@ Result<Json> run_pause(const ScenarioEnvironment& environment, const ScenarioOpt
   return Runner::run_scenario(
       environment, options,
       {.name = "pause",
-       .banned_counts = {"rebuild_count", "root_rebuild_count"},
+       .required_zero_counts = {"rebuild_count", "root_rebuild_count"},
        .prepare = std::bind_front(&PauseScenario::measure_detached_cost, &pause),
        .run_phases = std::bind_front(&PauseScenario::run_phases, &pause),
        .add_details = std::bind_front(&PauseScenario::add_details, &pause)});

@@ -20,8 +20,8 @@ Result<Json> run_peak(const ScenarioEnvironment& environment, const ScenarioOpti
   };
   return Runner::run_scenario(environment, options,
                               {.name = "peak",
-                               .banned_counts = {"election_count", "root_election_count",
-                                                 "rebuild_count", "root_rebuild_count"},
+                               .required_zero_counts = {"election_count", "root_election_count",
+                                                        "rebuild_count", "root_rebuild_count"},
                                .run_phases = run_phases});
 }
 

@@ -70,7 +70,7 @@ std::uint64_t sum_counts(const Map& counts) {
   return total;
 }
 
-// `fleet` includes `without_majority`, whose errors and expiries are correct behaviour.
+// `fleet` includes `without_majority`, whose errors and expiries are correct behavior.
 Json summarize_counts(const RunRecord& record, const VolumeCounts& fleet,
                       const VolumeCounts& without_majority, std::uint64_t expected_restart_count) {
   const bench::Measurements& measurements = record.load.measurements;

@@ -11,16 +11,16 @@
 namespace ramvol::scenario {
 namespace {
 
-// Of many clients only one injects the fault, so only that one can afford the shorter interval.
+// Of many clients only one injects the fault, so only that one uses the shorter interval.
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kInjectorPollInterval = 20ms;
 constexpr Duration kMaxRunDuration = 100h;  // Within the range of Sample::Ticks.
 // The root's records follow the groups by one report.
 constexpr int kMaxAuditAttemptCount = 5;
 constexpr Duration kAuditRetryDelay = 1s;
-constexpr std::array kAlwaysBannedCounts = {"error_count",   "wrong_read_count",
-                                            "expiry_count",  "overflow_count",
-                                            "restart_count", "disagreement_count"};
+constexpr std::array kCommonRequiredZeroCounts = {"error_count",   "wrong_read_count",
+                                                  "expiry_count",  "overflow_count",
+                                                  "restart_count", "disagreement_count"};
 
 Result<void> validate_options(const ScenarioOptions& options) {
   using bench::check_range;
@@ -43,9 +43,10 @@ Result<void> validate_options(const ScenarioOptions& options) {
 
 void add_verdict(Json& result, const ScenarioDefinition& definition,
                  std::vector<std::string> failures) {
-  std::vector<std::string> banned_counts(kAlwaysBannedCounts.begin(), kAlwaysBannedCounts.end());
-  std::ranges::copy(definition.banned_counts, std::back_inserter(banned_counts));
-  for (const std::string& name : banned_counts) {
+  std::vector<std::string> required_zero_counts(kCommonRequiredZeroCounts.begin(),
+                                                kCommonRequiredZeroCounts.end());
+  std::ranges::copy(definition.required_zero_counts, std::back_inserter(required_zero_counts));
+  for (const std::string& name : required_zero_counts) {
     if (const std::uint64_t count = result["counts"].at(name); count != 0) {
       failures.push_back(fmt::format("{}={}, and must be 0", name, count));
     }

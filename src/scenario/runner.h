@@ -11,7 +11,7 @@ class Runner;
 struct ScenarioDefinition {
   std::string name;
   // The counts that must be 0 in this scenario, besides those that must be 0 in every scenario.
-  std::vector<std::string> banned_counts;
+  std::vector<std::string> required_zero_counts;
   std::uint64_t expected_restart_count = 0;  // Of each daemon.
   // Optional. Runs before the volumes are attached, and may measure a phase.
   std::function<Result<void>(Runner&)> prepare;

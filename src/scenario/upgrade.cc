@@ -53,8 +53,8 @@ Result<Json> run_upgrade(const ScenarioEnvironment& environment, const ScenarioO
   };
   return Runner::run_scenario(environment, options,
                               {.name = "upgrade",
-                               .banned_counts = {"election_count", "root_election_count",
-                                                 "rebuild_count", "root_rebuild_count"},
+                               .required_zero_counts = {"election_count", "root_election_count",
+                                                        "rebuild_count", "root_rebuild_count"},
                                .expected_restart_count = 1,
                                .run_phases = run_phases,
                                .add_details = add_upgrade_details});

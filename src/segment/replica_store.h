@@ -26,8 +26,8 @@ struct HardState {
   // The leader of `term`, if known. A replica that finds its own id here resumes the term.
   ReplicaId leader_id{};
   Duration time_offset{};  // Group time minus local time. Only ever increases.
-  // On a leader: when it last heard from a majority. On a follower: from such a leader. It is kept
-  // so that repeated restarts cannot postpone an election forever.
+  // On a leader: when it last received from a majority. On a follower: from such a leader. It is
+  // kept so that repeated restarts cannot postpone an election forever.
   Time last_contact_time{};
 };
 

@@ -44,7 +44,7 @@ struct ReplicaStatus {
   ReplicaId replica_id{};
   RaftTerm raft_term{};
   ReplicaId leader_id{};    // None while no leader is known.
-  bool is_serving = false;  // Leads, has committed its no-op, and hears from a majority.
+  bool is_serving = false;  // Leads, has committed its no-op, and receives from a majority.
   bool is_whole = false;    // False until copy passes and the replay after them are complete.
   bool is_corrupt = false;  // Has bad metadata and takes no part in its group. Replace it.
   bool is_sealed = false;

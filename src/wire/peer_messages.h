@@ -54,7 +54,7 @@ struct RaftMessage {
   static constexpr std::uint16_t kIsTransfer = 1 << 1;  // A vote request that the leader asked for.
   static constexpr std::uint16_t kHasEntry = 1 << 2;
   static constexpr std::uint16_t kHasCopySource = 1 << 3;  // Start copy passes on a mismatch.
-  static constexpr std::uint16_t kHasQuorum = 1 << 4;      // The leader hears from a majority.
+  static constexpr std::uint16_t kHasQuorum = 1 << 4;      // The leader receives from a majority.
   static constexpr std::uint16_t kIsCopying = 1 << 5;
   static constexpr std::uint16_t kIsWhole = 1 << 6;
   static constexpr std::uint16_t kCannotStore = 1 << 7;  // No free page, or a bad payload checksum.

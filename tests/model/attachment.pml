@@ -9,7 +9,7 @@
  *  - Time advances in ticks, and an attachment lasts DURATION ticks.
  *
  * Each BUG_* macro plants one protocol bug. CMakeLists.txt names the assertion that it violates.
- * Each WITNESS_* macro asserts that a legal behaviour never occurs, to show that the model has it.
+ * Each WITNESS_* macro asserts that a legal behavior never occurs, to show that the model has it.
  */
 #ifndef MAX_TIME
 #define MAX_TIME 3

@@ -11,7 +11,7 @@
  *  - Membership is fixed: a lost anchor is not replaced.
  *
  * Each BUG_* macro plants one protocol bug. CMakeLists.txt names the assertion that it violates.
- * Each WITNESS_* macro asserts that a legal behaviour never occurs, to show that the model has it.
+ * Each WITNESS_* macro asserts that a legal behavior never occurs, to show that the model has it.
  */
 #ifndef MAX_TERM
 #define MAX_TERM 2

@@ -1,4 +1,4 @@
-"""POSIX behaviour of a writable mount that a random sequence of operations does not cover."""
+"""POSIX behavior of a writable mount that a random sequence of operations does not cover."""
 
 import errno
 import fcntl

@@ -74,8 +74,8 @@ def test_jobs_continue_while_root_majority_is_paused(start_cluster, outage_secon
 def test_volume_with_two_empty_anchors_is_lost_and_returns_no_data(start_cluster, interface):
     cluster = start_cluster(7, "512MiB")
     cluster.create_volume("v", kind=get_volume_kind(interface))
-    victims = cluster.get_replica_nodes("v")[:2]
-    other_volume = create_volume_where(cluster, "block", lambda nodes: not nodes >= set(victims))
+    lost_nodes = cluster.get_replica_nodes("v")[:2]
+    other_volume = create_volume_where(cluster, "block", lambda nodes: not nodes >= set(lost_nodes))
 
     with (
         run_checked_load(cluster, [other_volume]),
@@ -85,10 +85,10 @@ def test_volume_with_two_empty_anchors_is_lost_and_returns_no_data(start_cluster
         writer.write_bytes(0, b"data")
         assert reader.read_bytes(0, 4) == b"data"
         assert_replicas_agree(cluster, ["v"])  # So the last replica has the data to salvage.
-        cluster.kill_anchors(*victims)
-        cluster.start_node(victims[0])
+        cluster.kill_anchors(*lost_nodes)
+        cluster.start_node(lost_nodes[0])
         with assert_duration_below(FAILOVER_SECONDS, "reporting the loss"):
-            cluster.start_node(victims[1])
+            cluster.start_node(lost_nodes[1])
             cluster.wait_for_volume_state("v", "lost")
 
         for client, offset in [(reader, 0), (reader, MIB), (writer, 0)]:

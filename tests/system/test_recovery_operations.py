@@ -12,7 +12,7 @@ from harness.waiting import repeat_in_background, wait_until
 PAGE_SIZE = 4096
 
 
-def test_volume_without_room_is_degraded_until_node_is_added(start_cluster):
+def test_volume_without_space_is_degraded_until_node_is_added(start_cluster):
     cluster = start_cluster(3, "256MiB")
     volume = cluster.create_volume("job", kind="block", size="8MiB")
     with run_checked_load(cluster, [volume]):
@@ -89,11 +89,11 @@ def test_recover_root_restores_volumes_from_node_reports(start_cluster):
     cluster = start_cluster(9, "256MiB")
     stored_data = StoredData(cluster, MIB)
     stored_data.add_volumes(20)
-    victims = set(cluster.get_root_voters()[:3])
+    lost_nodes = set(cluster.get_root_voters()[:3])
     lost_names = [
         name
         for name in stored_data.volume_names
-        if len(victims & set(cluster.get_replica_nodes(name))) >= 2
+        if len(lost_nodes & set(cluster.get_replica_nodes(name))) >= 2
     ]
     for name in lost_names:
         cluster.run("volume", "delete", name)
@@ -102,7 +102,7 @@ def test_recover_root_restores_volumes_from_node_reports(start_cluster):
     cluster.write_volume(volume, bytes(MIB))
 
     with run_checked_load(cluster, [volume]):
-        cluster.kill_anchors(*victims)
+        cluster.kill_anchors(*lost_nodes)
         cluster.run("cluster", "recover-root")
         expected_names = {volume, *stored_data.volume_names}
         wait_until(

@@ -174,13 +174,13 @@ def test_anchor_loss_with_survivors_85_percent_full(start_cluster, is_full_size)
         (34, "2304MiB", 16 * MIB, 16, 100) if is_full_size else (12, "256MiB", 4 * MIB, 4, 25)
     )
     cluster = start_cluster(node_count, segment_size)
-    victim = "node-1"
+    lost_node = "node-1"
     hot_volumes = [
-        cluster.create_volume(f"hot-{index}", "--near", victim, kind="block", size=volume_bytes)
+        cluster.create_volume(f"hot-{index}", "--near", lost_node, kind="block", size=volume_bytes)
         for index in range(hot_count)
     ]
     for name in hot_volumes:
-        assert victim in cluster.get_replica_nodes(name)
+        assert lost_node in cluster.get_replica_nodes(name)
         cluster.write_volume(name, bytes(volume_bytes))
     load_options = ("--slot-size", volume_bytes // SLOT_COUNT, "--rate", 100)
 
@@ -189,7 +189,7 @@ def test_anchor_loss_with_survivors_85_percent_full(start_cluster, is_full_size)
     ), ThreadPoolExecutor() as executor:
         pending_result = executor.submit(
             cluster.run, "scenario", "anchor-loss", *SHORT_RUN, "--baseline", "1s", "--fill", 85,
-            "--volume-size", volume_bytes, "--node", victim, "--json", timeout=1500,
+            "--volume-size", volume_bytes, "--node", lost_node, "--json", timeout=1500,
         )
         wait_until(
             lambda: get_total_bytes(cluster, "used_bytes")
@@ -201,14 +201,14 @@ def test_anchor_loss_with_survivors_85_percent_full(start_cluster, is_full_size)
         result = json.loads(pending_result.result().stdout)
 
     assert min(node["replica_count"] for node in initial_nodes.values()) >= minimum_replica_count
-    for name in set(initial_nodes) - {victim}:  # An overflow would have restarted the daemon.
+    for name in set(initial_nodes) - {lost_node}:  # An overflow would have restarted the daemon.
         assert cluster.get_daemon(name).pid == initial_nodes[name]["daemon_pid"]
     assert cluster.is_settled()
     assert_within_capacity(cluster)
     assert_replicas_agree(cluster, hot_volumes)
     volume_count = result["volumes"]["fleet"]["volume_count"]
     affected_count = result["volumes"]["affected"]["volume_count"]
-    assert result["passed"] and result["fault_nodes"] == [victim]
+    assert result["passed"] and result["fault_nodes"] == [lost_node]
     assert result["counts"]["verified_volume_count"] == volume_count
     assert result["counts"]["compared_record_count"] == volume_count + hot_count
     assert result["counts"]["rebuild_count"] == affected_count > 0

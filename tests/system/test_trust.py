@@ -107,7 +107,7 @@ def test_node_with_another_secret_does_not_join(cluster):
     secret_path.touch(mode=0o600)
     secret_path.write_text("ab" * 32)
     _, log_path = cluster.spawn(
-        *("--name", "stranger", "--listen", "127.0.0.1:0", "--segment-size", "64MiB"),
+        *("--name", "foreign-node", "--listen", "127.0.0.1:0", "--segment-size", "64MiB"),
         *("--secret-file", secret_path, "--seed", cluster.list_nodes()[0]["address"]),
         program=RAMVOL_ANCHOR,
     )

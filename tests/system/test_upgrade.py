@@ -22,11 +22,11 @@ def get_raft_terms(cluster, volume_names):
 
 def test_upgrade_during_churn_and_rebuild_changes_no_term(start_cluster, is_full_size):
     cluster = start_cluster(*((34, "1GiB") if is_full_size else (7, "512MiB")))
-    victim = "node-6"
+    lost_node = "node-6"
     stored_data = StoredData(cluster, 16 * MIB)
     stored_data.add_volumes(100 if is_full_size else 4)
-    stored_data.add_volume("rebuilt", "--near", victim)
-    volumes = [cluster.create_volume(kind, "--near", victim, kind=kind) for kind in VOLUME_KINDS]
+    stored_data.add_volume("rebuilt", "--near", lost_node)
+    volumes = [cluster.create_volume(kind, "--near", lost_node, kind=kind) for kind in VOLUME_KINDS]
     all_volumes = volumes + stored_data.volume_names
     new_daemon = shutil.copy(RAMVOLD, cluster.make_path("ramvold"))
     churn_numbers = itertools.count()
@@ -39,16 +39,17 @@ def test_upgrade_during_churn_and_rebuild_changes_no_term(start_cluster, is_full
 
     with run_checked_load(cluster, volumes):
         # The elections that this causes precede the upgrade. The rebuild runs during it.
-        cluster.kill_anchors(victim)
+        cluster.kill_anchors(lost_node)
         wait_until(
             lambda: [node["name"] for node in cluster.list_nodes() if node["state"] != "up"]
-            == [victim],
-            f"only {victim} was suspected",
+            == [lost_node],
+            f"only {lost_node} was suspected",
         )
         for name in all_volumes:
-            wait_until(lambda: cluster.get_leader(name) != victim, f"{name} had failed over")
+            wait_until(lambda: cluster.get_leader(name) != lost_node, f"{name} had failed over")
         initial_terms = get_raft_terms(cluster, all_volumes)
-        survivors = {node["name"]: node for node in cluster.list_nodes() if node["name"] != victim}
+        survivors = {node["name"]: node for node in cluster.list_nodes()}
+        del survivors[lost_node]
 
         with repeat_in_background(create_and_delete_volume, interval=0.02):
             upgrade, log_path = cluster.spawn(
@@ -59,7 +60,7 @@ def test_upgrade_during_churn_and_rebuild_changes_no_term(start_cluster, is_full
                 "the upgrade had started",
             )
             assert cluster.get_volume_info("rebuilt")["state"] == "degraded"
-            cluster.start_node(victim)
+            cluster.start_node(lost_node)
             assert upgrade.wait(timeout=200) == 0, log_path.read_text()
         cluster.wait_until_settled()
 

@@ -92,7 +92,7 @@ void Fleet::mark_affected_jobs(const Nodes& nodes) {
                  : count <= kReplicaCount / 2 ? Impact::kMinority
                                               : Impact::kInterrupted;
   }
-  load.focus_load();
+  load.start_hot_load();
 }
 
 Duration Fleet::wait_for_status(const std::function<bool(const control::ClusterStatus&)>& condition,

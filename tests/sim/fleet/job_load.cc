@@ -8,9 +8,9 @@
 namespace ramvol::sim {
 namespace {
 
-constexpr Duration kWriteInterval = 10s;              // Of one volume.
-constexpr Duration kMinFocusedWriteInterval = 100ms;  // Of one volume.
-constexpr Duration kCreationInterval = 5s;            // For one node.
+constexpr Duration kWriteInterval = 10s;          // Of one volume.
+constexpr Duration kMinHotWriteInterval = 100ms;  // Of one volume.
+constexpr Duration kCreationInterval = 5s;        // For one node.
 constexpr Duration kTemporaryVolumeLifetime = 1s;
 constexpr Duration kBusyTimeout = 30s;
 
@@ -86,16 +86,16 @@ void JobLoad::create_jobs(std::size_t job_count) {
   }
 }
 
-void JobLoad::focus_load() {
+void JobLoad::start_hot_load() {
   for (const Job& job : jobs_) {
     if (job.impact == Impact::kMinority) {
-      focused_jobs_.push_back(&job);
+      hot_jobs_.push_back(&job);
     }
   }
-  if (!focused_jobs_.empty()) {
-    repeat_action(std::max<Duration>(kWriteInterval / jobs_.size(),
-                                     kMinFocusedWriteInterval / focused_jobs_.size()),
-                  [this] { start_write_and_read(*random_.draw_element(focused_jobs_)); });
+  if (!hot_jobs_.empty()) {
+    repeat_action(
+        std::max<Duration>(kWriteInterval / jobs_.size(), kMinHotWriteInterval / hot_jobs_.size()),
+        [this] { start_write_and_read(*random_.draw_element(hot_jobs_)); });
   }
 }
 

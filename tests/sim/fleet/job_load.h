@@ -47,7 +47,7 @@ class JobLoad {
   }
 
   // Directs the additional load to the jobs whose impact is kMinority.
-  void focus_load();
+  void start_hot_load();
 
   // Attaches the reader's client as the job's writer once the volume is free, and writes.
   void start_takeover(Job& job);
@@ -80,7 +80,7 @@ class JobLoad {
   std::vector<SimulatedClient*> clients_;
   SimulatedClient& creating_client_;
   std::deque<Job> jobs_;
-  std::vector<const Job*> focused_jobs_;
+  std::vector<const Job*> hot_jobs_;
   std::vector<Attachment> former_writers_;
   std::size_t open_operation_count_ = 0;
   std::size_t temporary_volume_count_ = 0;

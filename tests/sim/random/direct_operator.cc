@@ -108,7 +108,7 @@ class DirectOperator : public Operator {
     }
   }
 
-  // Gives up the move of a voter, in favor of replacing `member` by it.
+  // Cancels the move of a voter, in favor of replacing `member` by it.
   void keep_voter(const ReplicaStatus& status, Intent& intent, Member& member) {
     const Member* voter =
         cluster_.get_configuration(status.volume_id).find_member(status.replica_id);

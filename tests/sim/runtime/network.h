@@ -143,7 +143,7 @@ class Network {
   std::shared_ptr<Socket> connect_socket(Host& source, const Address& address,
                                          const Principal& principal);
   void accept_socket(const std::shared_ptr<Socket>& socket);
-  // Moves queued packets into the socket buffer while it has room.
+  // Moves queued packets into the socket buffer while it has space.
   void transmit_packets(const std::shared_ptr<Socket>& socket);
   // Returns whether either end is in the middle of sending a packet that can arrive.
   [[nodiscard]] bool is_transferring(const Socket& socket) const;

@@ -29,7 +29,7 @@ class FullFollower : public testing::Test {
     cluster.advance_time(1s);
   }
 
-  // No leader of the groups from first_index on hears from a follower, so they commit nothing.
+  // No leader of the groups from first_index on receives from a follower, so they commit nothing.
   void drop_responses(std::size_t first_index) {
     cluster.get_network().set_frame_filter(
         [=, this](const Host& source, const Host&, const Frame& frame) {
@@ -82,7 +82,7 @@ TEST_F(FullFollower, CatchesUpOnceItsEntriesCommit) {
 }
 
 // Discards have no payload, so their records may take the pages that are kept for the index.
-TEST_F(FullFollower, AppliesABatchOfManyExtentsOnceTheIndexHasRoom) {
+TEST_F(FullFollower, AppliesABatchOfManyExtentsOnceTheIndexHasSpace) {
   other_follower.stop_daemon();
   drop_responses(0);
   WriteBatch scattered_batch;

@@ -78,7 +78,7 @@ TEST(Overload, AReplicaFreesItsOldLogBeforeItCopies) {
   EXPECT_TRUE(cluster.poll_until([&] { return cluster.is_converged(scenario.volume_id); }, 10s));
 }
 
-TEST(Overload, TwoLeadersOnFullNodesLeaveRoomForEachOthersEntries) {
+TEST(Overload, TwoLeadersOnFullNodesLeaveSpaceForEachOthersEntries) {
   constexpr std::uint64_t kVolumeBytes = 4400 * kKiB;  // Three fill the smallest segment.
   SimulatedCluster cluster({});
   Random random(1);

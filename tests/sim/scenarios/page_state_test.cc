@@ -208,7 +208,7 @@ TEST_F(PageState, KeepsAFreedPageUntilItsSendIsFlushed) {
 }
 
 // Each insertion at the front of a leaf saves the leaf in the undo log, so the batch needs several
-// transactions. The follower hears nothing after its restart, so only recovery can complete it.
+// transactions. The follower receives nothing after its restart, so only recovery can complete it.
 TEST(InterruptedApply, IsCompletedByRecovery) {
   constexpr std::uint64_t kPageCount = 200;
   std::size_t completed_count = 0;

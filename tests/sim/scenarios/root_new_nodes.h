@@ -1,5 +1,5 @@
 // Daemons without seeds, which belong to no cluster until a test creates one. Their replicas are
-// not checked after every step, so a fleet of any size is affordable.
+// not checked after every step, so a fleet of any size is fast enough.
 #pragma once
 
 #include <deque>

@@ -112,7 +112,7 @@ TEST(RootRebuild, ATransferSurvivesTheFailureOfEachParticipant) {
     scenario.start_load(1, 4 * kMiB);
     const VolumeId volume_id = scenario.volumes[0].volume_id;
     const std::vector<SimulatedNode*> voters = scenario.get_voters(volume_id);
-    // A drain keeps three voters, so that the group can afford the loss of one.
+    // A drain keeps three voters, so that the group tolerates the loss of one.
     ASSERT_OK(scenario.call_root(&RootClient::drain_node, voters[2]->get_name(), true));
     SimulatedNode* learner = &wait_for_learner(scenario.cluster, volume_id);
     scenario.cluster.advance_time(300ms);
@@ -142,20 +142,20 @@ TEST_F(RootTest, ReplacesALearnerThatItsLeaderCannotReach) {
   EXPECT_TRUE(check_load());
 }
 
-TEST(RootRebuild, StaysDegradedWithoutRoomAndHealsWhenANodeIsAdded) {
+TEST(RootRebuild, StaysDegradedWithoutSpaceAndHealsWhenANodeIsAdded) {
   RootScenario scenario({.node_count = 3});
   scenario.start_load(3);
   scenario.cluster.get_node(2).kill_anchor();
   scenario.cluster.advance_time(25s);
   EXPECT_EQ(scenario.get_volume("loaded-0").state(), control::VOLUME_DEGRADED);
-  EXPECT_THAT(scenario.get_volume("loaded-0").reason(), HasSubstr("no room"));
+  EXPECT_THAT(scenario.get_volume("loaded-0").reason(), HasSubstr("no space"));
   EXPECT_EQ(scenario.get_status().rebuild().blocked_count(), 4);  // With the root group.
   scenario.cluster.add_node();
   EXPECT_TRUE(scenario.wait_until_settled(3s));
   EXPECT_TRUE(scenario.check_load());
 }
 
-TEST(RootRebuild, ReplacesACorruptReplicaEvenIfOnlyItsOwnNodeHasRoom) {
+TEST(RootRebuild, ReplacesACorruptReplicaEvenIfOnlyItsOwnNodeHasSpace) {
   for (const std::size_t node_count : {3, 6}) {
     RootScenario scenario({.node_count = node_count});
     scenario.start_load(1);

@@ -1,4 +1,4 @@
-// A token holder that does not follow the protocol cannot disturb other attachments or volumes.
+// A token holder that does not follow the protocol cannot affect other attachments or volumes.
 #include "sim/cluster/raw_connection.h"
 #include "sim/scenarios/group_scenario.h"
 

@@ -1,4 +1,4 @@
-"""Helpers for tests of file system behaviour."""
+"""Helpers for tests of file system behavior."""
 
 import contextlib
 import errno

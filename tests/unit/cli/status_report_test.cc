@@ -68,11 +68,11 @@ TEST(StatusReport, DoesNotPromiseHealingWhileRebuildIsBlocked) {
   control::ClusterStatus status = make_fleet_status();
   status.set_degraded_volume_count(2);
   status.mutable_rebuild()->set_blocked_count(2);
-  status.mutable_rebuild()->set_blocked_reason("no node has room");
+  status.mutable_rebuild()->set_blocked_reason("no node has space");
 
   EXPECT_THAT(
       describe_problems(status, {}),
-      ElementsAre("2 volumes degraded: usable", "rebuild of 2 volumes blocked: no node has room"));
+      ElementsAre("2 volumes degraded: usable", "rebuild of 2 volumes blocked: no node has space"));
 }
 
 }  // namespace

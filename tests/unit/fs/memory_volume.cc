@@ -37,7 +37,7 @@ class MemoryVolume::Attachment : public VolumeIo {
     volume_.applied_writes_.emplace_back([callback = std::move(callback)] { callback({}); });
   }
 
-  // Like a writer whose clock stood still, so that only the volume's verdicts stop it.
+  // Like a writer whose clock was frozen, so that only the volume's verdicts stop it.
   Result<void> check_attachment() override { return {}; }
 
   std::chrono::nanoseconds estimate_volume_time() override { return volume_.volume_time; }

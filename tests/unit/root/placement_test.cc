@@ -44,7 +44,7 @@ class PlacementTest : public testing::Test {
     return moved_count;
   }
 
-  Placement place(PlacementRequest request = {.node_count = 3, .domain_count = 3}) {
+  Placement place_volume(PlacementRequest request = {.node_count = 3, .domain_count = 3}) {
     request.reservation_bytes = 2 * kGiB;
     request.random_seed = random();
     Placement placement = choose_nodes(topology, request);
@@ -85,7 +85,7 @@ TEST_F(PlacementTest, AFullFleetIsLevelAndCanRebuildANodeWithinItsCell) {
   std::vector<std::vector<Node*>> volumes;
   std::map<const Node*, std::set<const Node*>> peers;
   for (int count = 0; count < 30'000; ++count) {
-    const std::vector<Node*>& members = volumes.emplace_back(place().nodes);
+    const std::vector<Node*>& members = volumes.emplace_back(place_volume().nodes);
     ASSERT_EQ(count_domains(members), 3);
     for (const Node* member : members) {
       ASSERT_EQ(member->record.cell(), members.front()->record.cell());
@@ -102,10 +102,10 @@ TEST_F(PlacementTest, AFullFleetIsLevelAndCanRebuildANodeWithinItsCell) {
   std::set<const Node*> targets;
   for (std::vector<Node*>& members : volumes) {
     if (std::erase(members, &dead_node) > 0) {
-      const Placement placement = place({.node_count = 1,
-                                         .space_limit = SpaceLimit::kRebuild,
-                                         .domain_count = 3,
-                                         .kept_nodes = members});
+      const Placement placement = place_volume({.node_count = 1,
+                                                .space_limit = SpaceLimit::kRebuild,
+                                                .domain_count = 3,
+                                                .kept_nodes = members});
       ASSERT_EQ(placement.nodes.size(), 1);
       EXPECT_EQ(placement.nodes.front()->record.cell(), dead_node.record.cell());
       targets.insert(placement.nodes.front());
@@ -120,18 +120,18 @@ TEST_F(PlacementTest, AnEmptyNodeGetsNoMoreCopiesAtOnceThanTheOthers) {
     node.reserved_bytes = &node == &nodes.back() ? 0 : 200 * kGiB;
   }
   for (int count = 0; count < 30; ++count) {
-    ++place({.node_count = 1, .kept_nodes = {&nodes[0], &nodes[1]}}).nodes.at(0)->copy_count;
+    ++place_volume({.node_count = 1, .kept_nodes = {&nodes[0], &nodes[1]}}).nodes.at(0)->copy_count;
   }
   EXPECT_EQ(nodes.back().copy_count, 3);
 }
 
 TEST_F(PlacementTest, NewVolumesStopAtNinetyPercentAndRebuildsAtTheCapacity) {
   add_nodes(3, 3);
-  while (!place().nodes.empty()) {
+  while (!place_volume().nodes.empty()) {
   }
   EXPECT_EQ(nodes.front().reserved_bytes, 238 * kGiB);
-  EXPECT_FALSE(place().should_wait);
-  while (!place({.node_count = 3, .space_limit = SpaceLimit::kRebuild}).nodes.empty()) {
+  EXPECT_FALSE(place_volume().should_wait);
+  while (!place_volume({.node_count = 3, .space_limit = SpaceLimit::kRebuild}).nodes.empty()) {
   }
   EXPECT_EQ(nodes.front().reserved_bytes, 260 * kGiB);
 }
@@ -141,27 +141,27 @@ TEST_F(PlacementTest, TheNearNodeComesFirstUnlessItIsFull) {
   Node& near_node = nodes[17];
   const PlacementRequest request{.node_count = 3, .domain_count = 3, .near_node = &near_node};
   for (int count = 0; count < 119; ++count) {
-    ASSERT_EQ(place(request).nodes.at(0), &near_node);
+    ASSERT_EQ(place_volume(request).nodes.at(0), &near_node);
   }
-  EXPECT_THAT(place(request).nodes,
+  EXPECT_THAT(place_volume(request).nodes,
               testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(&near_node))));
 }
 
 TEST_F(PlacementTest, UsesBothDomainsIfThereAreOnlyTwo) {
   add_nodes(6, 2);
   for (int count = 0; count < 50; ++count) {
-    EXPECT_EQ(count_domains(place({.node_count = 3, .domain_count = 2}).nodes), 2);
+    EXPECT_EQ(count_domains(place_volume({.node_count = 3, .domain_count = 2}).nodes), 2);
   }
-  EXPECT_THAT(place().nodes, testing::IsEmpty());
+  EXPECT_THAT(place_volume().nodes, testing::IsEmpty());
 }
 
 TEST_F(PlacementTest, WaitsForAReconnectingNodeButNotForASuspectOne) {
   add_nodes(3, 3);
   nodes.front().liveness = Liveness::kReconnecting;
-  EXPECT_TRUE(place().should_wait);
+  EXPECT_TRUE(place_volume().should_wait);
   nodes.front().liveness = Liveness::kSuspect;
-  EXPECT_FALSE(place().should_wait);
-  EXPECT_THAT(place().nodes, testing::IsEmpty());
+  EXPECT_FALSE(place_volume().should_wait);
+  EXPECT_THAT(place_volume().nodes, testing::IsEmpty());
 }
 
 }  // namespace

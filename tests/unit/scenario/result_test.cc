@@ -78,7 +78,7 @@ TEST_F(ResultTest, AttributesSamplesToPhasesAndVolumeSets) {
   EXPECT_NEAR(phases[1]["affected"]["longest_stall_ms"], 1000, 1);
 }
 
-TEST_F(ResultTest, ExcusesErrorsOnlyWithoutAMajority) {
+TEST_F(ResultTest, IgnoresErrorsOnlyWithoutAMajority) {
   add_expiry(2);
   EXPECT_EQ(summarize_run()["counts"]["error_count"], 0);
   EXPECT_EQ(summarize_run()["counts"]["expiry_count"], 0);
