@@ -33,7 +33,9 @@ writes/s, and the target is 258,000.
 So `ramvol nbd` now speaks the protocol itself: fixed newstyle negotiation and simple replies, in about 800
 lines. A payload is sent from where it was received. The plugin remains, for nbdkit's TCP, TLS and filters. The
 two share the chunking, the error mapping and the signals. The price is that `ramvol nbd` no longer offers
-structured replies, and so no block status, which had only ever reported "all data".
+structured replies, and so no block status, which had only ever reported "all data". A true answer needs a new
+confirmed request for the page index's ranges, in the wire format, the replica, the client and the public API, so it is not built.
+Copying a 2 GiB volume with 1 MiB of data took `nbdcopy` 6.3 / 6.6 / 8.8 s on a VM at a load of about 80.
 
 fio with 4 jobs at depth 32, on 16 CPUs of an idle VM, three alternating runs of 1 s, in thousand requests/s:
 

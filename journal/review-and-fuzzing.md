@@ -23,6 +23,16 @@ first whenever it exceeds its quota. That needs no change of any format.
 For the queues, a fixed share per replica would still let a few volumes fill the node. Instead a queue
 may not exceed what remains free, so n full queues leave 1/(n + 1) of the limit.
 
+## Contracts of the kernel and of libraries
+
+The code was also read against what prctl(2), memfd seals, TLS 1.3, the NBD protocol, nbdkit and systemd require.
+
+| Mismatch | Consequence | Fix and test |
+|---|---|---|
+| The kernel clears the parent-death signal when credentials change, as with `setcap cap_ipc_lock` on `ramvold` or a wrapper that changes the user | The daemon outlived its anchor, and kept its sockets. Reproduced with `setpriv --pdeathsig clear` | The daemon sets the signal again before it reports `loaded`. `test_daemon_dies_with_its_anchor_after_a_wrapper_...` |
+| `ramvol run` set that signal without checking that its parent still ran | A command could start after its mounts had died | It compares `getppid()`. The race has no test |
+| TLS 1.3 allows 2^24.5 records under one AES-GCM key, and OpenSSL 3.0 leaves the count to its caller | A connection between nodes exceeded the limit after at most 389 GB | A KeyUpdate every 65,536 records. `TlsChannelTest.UpdatesItsKeyAfterTheRecordLimit` |
+
 ## Known and not fixed
 
 - **The undo log has no checksum.** `segment_fuzzer` changed the offset of one record, the rollback put
