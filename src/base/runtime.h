@@ -106,6 +106,10 @@ class Runtime {
   // Sets the handler of accepted connections. Until then none is accepted.
   virtual void set_accept_handler(ConnectionHandler& handler) = 0;
 
+  // Connections wait in the listener's backlog until set_accept_handler(). While accepted ones are
+  // in their handshakes, returns a fixed time shortly after that call, and otherwise Time{}.
+  virtual Time get_backlog_deadline() = 0;
+
   // `observer` may be null.
   virtual void set_payload_observer(PayloadObserver* observer) = 0;
 

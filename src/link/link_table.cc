@@ -232,6 +232,11 @@ Time LinkTable::poll(Time now) {
     scan_links();
   }
   if (now >= connect_time_) {
+    // The peers of a restarted daemon have already connected to it, but are named only after their
+    // handshakes. Connecting meanwhile would double the handshakes (journal/restart-handshakes.md).
+    if (const Time deadline = runtime_.get_backlog_deadline(); now < deadline) {
+      return std::min(scan_time_, deadline);
+    }
     connect_time_ = kNever;
     for (auto& [node, link] : links_) {
       if (!should_connect(link)) {

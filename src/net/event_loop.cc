@@ -163,6 +163,8 @@ void EventLoop::set_accept_handler(ConnectionHandler& handler) {
   transport_->set_accept_handler(handler);
 }
 
+Time EventLoop::get_backlog_deadline() { return transport_->get_backlog_deadline(); }
+
 void EventLoop::set_payload_observer(PayloadObserver* observer) {
   transport_->set_payload_observer(observer);
 }

@@ -16,6 +16,7 @@ constexpr int kMaxAcceptsPerEvent = 64;
 constexpr std::size_t kBackgroundBatchSize = 16;
 constexpr Duration kMaxBackgroundDuration = 5ms;  // In one iteration. Checked after each batch.
 constexpr std::size_t kMinBulkOutputBytes = 256 * kKiB;
+constexpr Duration kBacklogTimeout = 50ms;
 constexpr Duration kTrimInterval = 2s;
 constexpr Duration kWarningInterval = 1s;
 
@@ -194,6 +195,7 @@ void Transport::handle_background_events() {
 
 void Transport::set_accept_handler(ConnectionHandler& handler) {
   accept_handler_ = &handler;
+  backlog_deadline_ = read_boot_clock() + kBacklogTimeout;
   set_accepting(true);
 }
 

@@ -20,6 +20,9 @@ class Transport {
 
   void add_listener(FileDescriptor listener, const Address& node_address);
   void set_accept_handler(ConnectionHandler& handler);
+  [[nodiscard]] Time get_backlog_deadline() const {
+    return admission_.has_pending_handshake() ? backlog_deadline_ : Time{};
+  }
   void set_payload_observer(PayloadObserver* observer) { context_.payload_observer = observer; }
 
   ConnectionId connect(const Address& address, ConnectionHandler& handler);
@@ -82,6 +85,7 @@ class Transport {
   // get a bounded time in each iteration, because a root leader has one for every node and client.
   std::optional<Epoll> background_epoll_;
   ConnectionHandler* accept_handler_ = nullptr;
+  Time backlog_deadline_{};
   bool is_accept_paused_ = false;
   Admission admission_;
   OutputBudget output_budget_;

@@ -45,6 +45,7 @@ class IsolatedRuntime final : public Runtime {
   bool check_transfer_progress(ConnectionId /*connection_id*/) override { return false; }
   std::size_t get_queued_bytes(ConnectionId /*connection_id*/) override { return 0; }
   void close(ConnectionId /*connection_id*/) override {}
+  Time get_backlog_deadline() override { return {}; }
   bool is_local_address(const Address& /*address*/) override { return false; }
 
  private:

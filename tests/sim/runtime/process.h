@@ -52,6 +52,7 @@ class Process : public Runtime {
   void remove_poller(Poller& poller) override;
   void request_poll() override;
   void set_accept_handler(ConnectionHandler& handler) override;
+  Time get_backlog_deadline() override { return {}; }  // A handshake takes no step.
   void set_payload_observer(PayloadObserver* observer) override { payload_observer_ = observer; }
   ConnectionId connect(const Address& address, ConnectionHandler& handler) override;
   void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,

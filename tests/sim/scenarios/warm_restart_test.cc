@@ -1,4 +1,5 @@
 // Daemon crashes. The segment survives, so nothing may be lost and no term may change.
+#include "link/link_table.h"
 #include "segment/layout.h"
 #include "sim/check/payload_pool.h"
 #include "sim/scenarios/group_scenario.h"
@@ -18,6 +19,40 @@ TEST_F(WarmRestart, KeepsAnAcknowledgedWriteWhenAllDaemonsCrash) {
   EXPECT_EQ(read_text(12), "acknowledged");
   EXPECT_OK(writer.write_bytes(0, "next"));
   EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+}
+
+struct ProcessWithBacklog final : Process, LinkListener {
+  using Process::Process;
+
+  Time get_backlog_deadline() override { return backlog_deadline; }
+  ConnectionId connect(const Address& address, ConnectionHandler& handler) override {
+    addresses.push_back(address);
+    return Process::connect(address, handler);
+  }
+  void handle_link_frame(Incarnation /*node*/, const Frame& /*frame*/) override {}
+  void handle_link_event(Incarnation /*node*/, LinkEvent /*event*/) override {}
+
+  Time backlog_deadline;
+  std::vector<Address> addresses;
+};
+
+TEST_F(WarmRestart, ConnectsOnlyToThePeersThatWereNotInTheBacklog) {
+  Host host(cluster.get_network(), "restarted");
+  ProcessWithBacklog process(host, {});
+  LinkTable links(process, process, {.role = Hello::Role::kPeer});
+  const auto acquire_connection = [&](const SimulatedNode& node) {
+    links.acquire_connection(
+        {.incarnation = node.get_incarnation(), .address = node.get_address()});
+  };
+  acquire_connection(cluster.get_node(0));
+  acquire_connection(cluster.get_node(1));
+  process.backlog_deadline = process.get_time() + 50ms;
+
+  EXPECT_EQ(links.poll(process.get_time()), process.backlog_deadline);
+  links.adopt_connection(ConnectionId{1000}, cluster.get_node(0).get_incarnation());
+  links.poll(process.backlog_deadline);
+
+  EXPECT_EQ(process.addresses, std::vector{cluster.get_node(1).get_address()});
 }
 
 // Crashes one node at store 1, 1 + stride and so on of an unaligned write, and again at one of the

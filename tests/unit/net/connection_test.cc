@@ -82,6 +82,15 @@ TEST(ControlConnections, TakeTurnsAndDoNotDelayADataConnection) {
   EXPECT_TRUE(run_until({&server}, [&] { return served_ids.size() == control_ids.size() + 1; }));
 }
 
+TEST_P(ConnectionTest, HasABacklogDeadlineOnlyDuringAHandshake) {
+  client_.connect(address_);
+  ASSERT_TRUE(
+      run_until({&server_}, [&] { return server_.loop->get_backlog_deadline() != Time{}; }));
+  EXPECT_LE(server_.loop->get_backlog_deadline(), server_.loop->get_time() + 50ms);
+  ASSERT_TRUE(run_until({&client_, &server_}, [&] { return !server_.accepted.empty(); }));
+  EXPECT_EQ(server_.loop->get_backlog_deadline(), Time{});
+}
+
 TEST_P(ConnectionTest, DeliversFramesSentBeforeHandshakeAndReplies) {
   server_.frame_observer = [&](ConnectionId id) {
     EXPECT_TRUE(server_.accepted.at(id).has_cluster_secret());
