@@ -117,10 +117,11 @@ bool FileTree::apply_record(RecordType type, Bytes body, std::uint64_t version) 
           body, [&](InodeId inode_id, auto) { return delete_inode(inode_id); });
     case RecordType::kAddEntry:
       return decode_and_apply<EntryRecord>(
-          body, [&](const auto& record, auto name) { return add_entry(record, name); });
+          body, [&](const auto& record, auto name) { return add_entry(record, name, version); });
     case RecordType::kRemoveEntry:
-      return decode_and_apply<InodeId>(
-          body, [&](InodeId parent_id, auto name) { return remove_entry(parent_id, name); });
+      return decode_and_apply<InodeId>(body, [&](InodeId parent_id, auto name) {
+        return remove_entry(parent_id, name, version);
+      });
     case RecordType::kAddPages:
     case RecordType::kRemovePages:
       return decode_and_apply<PageRecord>(body, [&](const auto& record, auto) {
@@ -183,7 +184,7 @@ bool FileTree::delete_inode(InodeId inode_id) {
   return true;
 }
 
-bool FileTree::add_entry(const EntryRecord& record, std::string_view name) {
+bool FileTree::add_entry(const EntryRecord& record, std::string_view name, std::uint64_t version) {
   Inode* parent = find_mutable_inode(record.parent_id);
   Inode* inode = find_mutable_inode(record.inode_id);
   if (parent == nullptr || !parent->directory || inode == nullptr || !is_valid_name(name) ||
@@ -200,14 +201,17 @@ bool FileTree::add_entry(const EntryRecord& record, std::string_view name) {
     return false;
   }
   directory.next_cookie = std::max(directory.next_cookie, record.cookie + 1);
-  directory.subdirectory_count += inode->directory ? 1 : 0;
+  if (inode->directory) {
+    ++directory.subdirectory_count;
+    directory.subdirectory_version = version;
+  }
   inode->parent_ids.push_back(record.parent_id);
   orphan_ids_.erase(record.inode_id);
   metadata_bytes_ += get_record_size<EntryRecord>(name.size());
   return true;
 }
 
-bool FileTree::remove_entry(InodeId parent_id, std::string_view name) {
+bool FileTree::remove_entry(InodeId parent_id, std::string_view name, std::uint64_t version) {
   Inode* parent = find_mutable_inode(parent_id);
   if (parent == nullptr || !parent->directory) {
     return false;
@@ -220,7 +224,10 @@ bool FileTree::remove_entry(InodeId parent_id, std::string_view name) {
   Inode& inode = *find_mutable_inode(iterator->second.inode_id);
   directory.names_by_cookie.erase(iterator->second.cookie);
   directory.entries.erase(iterator);
-  directory.subdirectory_count -= inode.directory ? 1 : 0;
+  if (inode.directory) {
+    --directory.subdirectory_count;
+    directory.subdirectory_version = version;
+  }
   inode.parent_ids.erase(std::ranges::find(inode.parent_ids, parent_id));
   if (inode.is_orphan()) {
     orphan_ids_.insert(inode.get_id());

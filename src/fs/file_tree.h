@@ -36,6 +36,7 @@ struct Directory {
   absl::btree_map<std::uint64_t, std::string> names_by_cookie;
   std::uint64_t next_cookie = kFirstEntryCookie;
   std::uint64_t subdirectory_count = 0;
+  std::uint64_t subdirectory_version = 0;  // Of the last record that added or removed one.
 };
 
 struct Inode {
@@ -87,8 +88,8 @@ class FileTree {
                     std::uint64_t version);
   bool update_inode(const InodeAttributes& attributes, std::uint64_t version);
   bool delete_inode(InodeId inode_id);
-  bool add_entry(const EntryRecord& record, std::string_view name);
-  bool remove_entry(InodeId parent_id, std::string_view name);
+  bool add_entry(const EntryRecord& record, std::string_view name, std::uint64_t version);
+  bool remove_entry(InodeId parent_id, std::string_view name, std::uint64_t version);
   bool change_pages(const PageRecord& record, bool is_addition);
   bool set_unlink_time(const UnlinkTimeRecord& record);
   Inode* find_mutable_inode(InodeId inode_id);

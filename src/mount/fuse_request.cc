@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kDeadlineMargin = 500ms;
 // stdio and Python size their buffers by this.
 constexpr std::size_t kPreferredTransferBytes = 64 * kKiB;
-constexpr Duration kSealedCacheTimeout = 24h * 365;
+constexpr Duration kUnlimitedCacheTimeout = 24h * 365;
 
 timespec to_timespec(const Timestamp& time) { return {time.seconds, time.nanoseconds}; }
 
@@ -63,7 +63,7 @@ Caller FuseRequest::get_caller(bool defers_acknowledgement) const {
 double FuseRequest::get_cache_timeout() const {
   const MountState& mount = get_mount();
   if (mount.cache == KernelCache::kAllForever) {
-    return to_seconds(kSealedCacheTimeout);
+    return to_seconds(kUnlimitedCacheTimeout);
   }
   return mount.cache == KernelCache::kNothing
              ? 0
@@ -89,8 +89,11 @@ void FuseRequest::reply_entry(const FileStatus& status) const {
   send_entry(status);
 }
 
-void FuseRequest::send_entry(const FileStatus& status) const {
-  const fuse_entry_param entry = make_entry(status);
+void FuseRequest::send_entry(const FileStatus& status, bool keeps_name) const {
+  fuse_entry_param entry = make_entry(status);
+  if (keeps_name) {
+    entry.entry_timeout = to_seconds(kUnlimitedCacheTimeout);
+  }
   fuse_reply_entry(request_, &entry);
 }
 

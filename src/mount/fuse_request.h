@@ -82,8 +82,9 @@ class FuseRequest {
   void reply_success(const FileStatus& /*status*/) const { reply_error(0); }
   void reply_status(const FileStatus& status) const;
   void reply_entry(const FileStatus& status) const;
-  // Like reply_entry(), for a caller that counts the reference itself.
-  void send_entry(const FileStatus& status) const;
+  // Like reply_entry(), for a caller that counts the reference itself. With `keeps_name` the kernel
+  // does not look up the name again.
+  void send_entry(const FileStatus& status, bool keeps_name = false) const;
   void reply_data(Bytes data) const;
   void reply_missing_entry() const;
   void reply_created_file(const FileStatus& status, int open_flags) const;

@@ -10,6 +10,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/error.h"
+
 namespace ramvol {
 namespace {
 
@@ -63,7 +65,7 @@ class InodeProbe::Descriptor {
 };
 
 // The name is too long for any entry of the volume.
-InodePath InodeProbe::make_file_path(InodeId inode_id) {
+InodePath InodeProbe::make_private_path(InodeId inode_id) {
   return {{std::string(kMaxNameBytes + 1, '-'), inode_id}};
 }
 
@@ -78,32 +80,47 @@ int InodeProbe::locate_mount(const std::filesystem::path& directory) {
   return 0;
 }
 
+FileResult<InodeProbe::Descriptor> InodeProbe::open_component(int parent,
+                                                              const PathComponent& component,
+                                                              int flags) {
+  lookup_target_ = component.inode_id;
+  needs_restart_ = true;
+  Descriptor descriptor(open_entry(parent, component.name, flags, RESOLVE_NO_XDEV));
+  if (descriptor.get() < 0) {
+    // ELOOP: another thread has just moved the directory above its new parent.
+    return tl::unexpected(errno == ELOOP ? ESTALE : errno);
+  }
+  return descriptor;
+}
+
 FileResult<InodeProbe::Descriptor> InodeProbe::open_path(const InodePath& path, int flags) {
   Descriptor descriptor(open_entry(parent_descriptor_, directory_name_, O_PATH));
   if (get_device(read_status(descriptor.get())) != device_) {
     return tl::unexpected(ENOTCONN);
   }
   for (const PathComponent& component : path) {
-    lookup_target_ = component.inode_id;
-    const int number = open_entry(descriptor.get(), component.name,
-                                  &component == &path.back() ? flags : O_PATH, RESOLVE_NO_XDEV);
-    if (number < 0) {
-      return tl::unexpected(errno == ELOOP ? ESTALE : errno);
-    }
-    descriptor = Descriptor(number);
+    FileResult<Descriptor> child =
+        open_component(descriptor.get(), component, &component == &path.back() ? flags : O_PATH);
+    RAMVOL_RETURN_IF_ERROR(child);
+    descriptor = std::move(*child);
   }
   return descriptor;
 }
 
 // The mount never sets FOPEN_KEEP_CACHE on a reader.
 int InodeProbe::drop_pages(InodeId inode_id) {
-  const FileResult<Descriptor> file = open_path(make_file_path(inode_id), O_RDONLY | O_NONBLOCK);
+  const FileResult<Descriptor> file = open_path(make_private_path(inode_id), O_RDONLY | O_NONBLOCK);
   return file ? 0 : file.error();
 }
 
-int InodeProbe::look_up_path(const InodePath& path) {
-  const FileResult<Descriptor> inode = open_path(path, O_PATH);
-  return inode ? 0 : inode.error();
+int InodeProbe::revalidate_entry(const InodePath& path, const std::string& name) {
+  const FileResult<Descriptor> directory = open_path(path, O_PATH);
+  if (!directory) {
+    return directory.error();
+  }
+  const FileResult<Descriptor> child = open_component(directory->get(), {name}, O_PATH);
+  const int error = child ? 0 : child.error();
+  return error == ENOENT || error == ENAMETOOLONG || error == EXDEV ? 0 : error;
 }
 
 int InodeProbe::apply_status(const InodePath& path, const FileStatus& status) {

@@ -14,15 +14,10 @@ using Certainty = KernelView::Certainty;
 
 // How often a reader looks for changes while a file is open.
 constexpr Duration kRefreshInterval = 250ms;
-// An attempt fails if another thread moves a directory or reads past the end at the same moment.
+// An attempt fails if another thread makes the kernel change the inode at the same moment.
 constexpr int kMaxAttemptCount = 1000;
 // A lookup that waits for an update can hold a lock of the root directory that the update needs.
 constexpr Duration kMaxLookupDelay = 10ms;
-
-FileResult<const Inode*> find_inode(const FileResult<const FileTree*>& tree, InodeId inode_id) {
-  RAMVOL_RETURN_IF_ERROR(tree);
-  return access_inode(**tree, {}, inode_id);
-}
 
 }  // namespace
 
@@ -95,6 +90,17 @@ void InodeUpdater::resume_lookups() {
   }
 }
 
+// A removed directory cannot be updated, so the kernel must not use it if it knows a subdirectory.
+FileResult<const Inode*> InodeUpdater::find_inode(const FileResult<const FileTree*>& tree,
+                                                  InodeId inode_id) const {
+  RAMVOL_RETURN_IF_ERROR(tree);
+  const FileResult<const Inode*> inode = access_inode(**tree, {}, inode_id);
+  if (inode && (*inode)->is_orphan() && view_.has_subdirectories(inode_id)) {
+    return tl::unexpected(ENOENT);
+  }
+  return inode;
+}
+
 // A request never joins the active update, which may be older than its confirmation.
 InodeUpdater::Request& InodeUpdater::queue_request(InodeId inode_id) {
   const auto [iterator, is_new] = queued_requests_.try_emplace(inode_id);
@@ -144,8 +150,9 @@ void InodeUpdater::apply_statuses() {
 
 // Runs on the helper thread.
 int InodeUpdater::run_steps() {
-  for (const InodePath& path : update_.old_paths) {
-    if (const int error = probe_.look_up_path(path); error == ESTALE) {
+  for (const InodeUpdate::StaleEntry& stale : update_.stale_entries) {
+    if (const int error = probe_.revalidate_entry(stale.parent_path, stale.entry.name);
+        error != 0) {
       return error;
     }
   }
@@ -161,9 +168,9 @@ void InodeUpdater::end_update(int error) {
   view_.end_update(update_, /*has_succeeded=*/error == 0);
   resume_lookups();
   if (error == 0) {
-    complete_request(update_.get_status());
+    complete_request(update_.status);
   } else if (error == ESTALE && ++active_request_->attempt_count < kMaxAttemptCount) {
-    Request& retry = queue_request(update_.get_status().inode_id);
+    Request& retry = queue_request(update_.status.inode_id);
     retry.attempt_count = active_request_->attempt_count;
     std::ranges::move(std::exchange(active_request_, {})->callbacks,
                       std::back_inserter(retry.callbacks));

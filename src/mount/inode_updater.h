@@ -1,5 +1,5 @@
 // Keeps a reader's kernel current. It holds back a reply with attributes until the kernel has the
-// same size, mode, owner and path, and it looks for changes of the open files on a timer. See
+// same size, mode, owner and names, and it looks for changes of the open files on a timer. See
 // journal/kernel-caches.md.
 #pragma once
 
@@ -34,11 +34,11 @@ class InodeUpdater {
   // Calls `callback` with the status for the reply to a lookup, and counts that reference. Does not
   // confirm the tree.
   void look_up_entry(const EntryName& entry, const FileCallback<FileStatus>& callback,
-                     bool may_wait = true);
+                     bool may_wait);
 
-  // The requests of this thread must be answered from the view alone.
+  // The requests of this thread must not wait for an update.
   [[nodiscard]] pid_t get_probe_thread_id() const { return thread_->get_thread_id(); }
-  [[nodiscard]] InodeId get_probe_target() const { return probe_.get_lookup_target(); }
+  [[nodiscard]] InodeProbe& get_probe() { return probe_; }
   [[nodiscard]] KernelView& get_view() { return view_; }
 
  private:
@@ -47,6 +47,8 @@ class InodeUpdater {
     int attempt_count = 0;
   };
 
+  [[nodiscard]] FileResult<const Inode*> find_inode(const FileResult<const FileTree*>& tree,
+                                                    InodeId inode_id) const;
   Request& queue_request(InodeId inode_id);
   void start_next_update();
   void start_update(InodeId inode_id, const FileResult<const FileTree*>& tree);

@@ -17,6 +17,11 @@ const Inode& get_parent(const FileTree& tree, const Inode& directory) {
   return tree.get_inode(directory.parent_ids.front());
 }
 
+bool has_entry(const Inode& parent, std::string_view name, InodeId child_id) {
+  const Directory::Entry* entry = parent.directory->find_entry(name);
+  return entry != nullptr && entry->inode_id == child_id;
+}
+
 const std::string& find_name(const Inode& parent, InodeId child_id) {
   return std::ranges::find(parent.directory->entries, child_id,
                            [](const auto& pair) { return pair.second.inode_id; })
@@ -30,8 +35,18 @@ const FileStatus& KernelView::record_lookup(const EntryName& entry, const FileSt
   ++record.reference_count;
   if (S_ISDIR(status.mode)) {
     add_entry(record.entries, entry);
+    record_subdirectory(entry, status.inode_id);
   }
   return record.status;
+}
+
+void KernelView::record_subdirectory(const EntryName& entry, InodeId inode_id) {
+  records_.at(entry.parent_id).subdirectories.emplace(entry.name, inode_id);
+}
+
+bool KernelView::has_subdirectories(InodeId inode_id) const {
+  const auto iterator = records_.find(inode_id);
+  return iterator != records_.end() && !iterator->second.subdirectories.empty();
 }
 
 const FileStatus& KernelView::record_probe_lookup(InodeId inode_id) {
@@ -94,9 +109,21 @@ bool KernelView::has_location(const FileTree& tree, const Inode& directory) cons
   }
   const EntryName& recorded = iterator->second.entries.front();
   const Inode& parent = get_parent(tree, directory);
-  const Directory::Entry* entry = parent.directory->find_entry(recorded.name);
-  return parent.get_id() == recorded.parent_id && entry != nullptr &&
-         entry->inode_id == directory.get_id();
+  return parent.get_id() == recorded.parent_id &&
+         has_entry(parent, recorded.name, directory.get_id());
+}
+
+bool KernelView::has_stale_subdirectories(const Inode& directory) const {
+  const Record& record = records_.at(directory.get_id());
+  const std::uint64_t version = directory.directory->subdirectory_version;
+  if ((version == 0 || version != record.checked_version) &&
+      !std::ranges::all_of(record.subdirectories, [&](const auto& subdirectory) {
+        return has_entry(directory, subdirectory.first, subdirectory.second);
+      })) {
+    return true;
+  }
+  record.checked_version = version;
+  return false;
 }
 
 bool KernelView::has_stale_pages(const Inode& inode) const {
@@ -105,7 +132,6 @@ bool KernelView::has_stale_pages(const Inode& inode) const {
          iterator->second.page_version.value_or(inode.version) != inode.version;
 }
 
-// A removed directory has no path by which it could be updated.
 bool KernelView::is_current(const FileTree& tree, const Inode& inode) const {
   if (!inode.directory) {
     return has_attributes(inode);
@@ -117,7 +143,8 @@ bool KernelView::is_current(const FileTree& tree, const Inode& inode) const {
   while (ancestor->get_id() != kRootInodeId && has_location(tree, *ancestor)) {
     ancestor = &get_parent(tree, *ancestor);
   }
-  return ancestor->get_id() == kRootInodeId && has_attributes(inode);
+  return ancestor->get_id() == kRootInodeId && has_attributes(inode) &&
+         !has_stale_subdirectories(inode);
 }
 
 bool KernelView::accept_status(const FileTree& tree, const Inode& inode) {
@@ -147,72 +174,95 @@ std::vector<InodeId> KernelView::list_changed_files(const FileTree& tree) const 
   return inode_ids;
 }
 
-std::optional<InodePath> KernelView::find_recorded_path(EntryName entry, InodeId inode_id) const {
-  InodePath path = {{entry.name, inode_id}};
-  while (entry.parent_id != kRootInodeId) {
-    const auto parent = records_.find(entry.parent_id);
-    if (parent == records_.end() || path.size() > records_.size()) {
-      return std::nullopt;
-    }
-    entry = parent->second.entries.front();
-    path.push_back({entry.name, parent->first});
-  }
-  std::ranges::reverse(path);
-  return path;
+KernelView::Record& KernelView::add_update_reference(const FileStatus& status,
+                                                     InodeUpdate& update) {
+  Record& record = records_.try_emplace(status.inode_id, Record{status}).first->second;
+  ++record.reference_count;
+  update.referenced_ids.push_back(status.inode_id);
+  return record;
 }
 
-void KernelView::plan_directory_steps(const FileTree& tree, const Inode& target,
-                                      InodeUpdate& update) const {
-  std::vector<const Inode*> directories = {&target};
-  while (directories.back()->get_id() != kRootInodeId) {
-    directories.push_back(&get_parent(tree, *directories.back()));
+void KernelView::plan_step(const Inode& inode, const InodePath& path, InodeUpdate& update) {
+  Record& record = records_.at(inode.get_id());
+  record.certainty = Certainty::kUpdating;
+  record.next_size = inode.attributes.size;
+  update.steps.push_back({path, inode.get_status(), std::exchange(record.entries, {})});
+  if (inode.directory && !path.empty()) {
+    record.entries = {{inode.parent_ids.front(), path.back().name}};
+  }
+  absl::erase_if(record.subdirectories, [&](const auto& subdirectory) {
+    const auto& [name, child_id] = subdirectory;
+    if (has_entry(inode, name, child_id)) {
+      return false;
+    }
+    update.stale_entries.push_back({path, {inode.get_id(), name}, child_id});
+    // The kernel will take the child for removed, even if it returns to this name.
+    if (const auto child = records_.find(child_id);
+        child != records_.end() && child->second.certainty == Certainty::kKnown &&
+        child->second.entries == std::vector{update.stale_entries.back().entry}) {
+      child->second.certainty = Certainty::kUnknown;
+    }
+    return true;
+  });
+}
+
+void KernelView::plan_directory(const FileTree& tree, const Inode& directory, InodeUpdate& update) {
+  std::vector<const Inode*> ancestors = {&directory};
+  while (ancestors.back()->get_id() != kRootInodeId) {
+    ancestors.push_back(&get_parent(tree, *ancestors.back()));
   }
   InodePath path;
-  for (const Inode* directory : directories | std::views::reverse) {
-    const InodeId inode_id = directory->get_id();
-    const auto record = records_.find(inode_id);
-    const bool has_moved = !has_location(tree, *directory);
+  for (const Inode* ancestor : ancestors | std::views::reverse) {
+    const InodeId inode_id = ancestor->get_id();
+    const Record& record = add_update_reference(ancestor->get_status(), update);
+    const bool is_planned = record.certainty == Certainty::kUpdating;
+    const bool has_moved = !is_planned && !has_location(tree, *ancestor);
     if (inode_id != kRootInodeId) {
-      path.push_back({has_moved ? find_name(get_parent(tree, *directory), inode_id)
-                                : record->second.entries.front().name,
+      path.push_back({has_moved ? find_name(get_parent(tree, *ancestor), inode_id)
+                                : record.entries.front().name,
                       inode_id});
+      record_subdirectory({ancestor->parent_ids.front(), path.back().name}, inode_id);
     }
-    if (!has_moved && has_attributes(*directory) && directory != &target) {
-      continue;
-    }
-    InodeUpdate::Step& step = update.steps.emplace_back(path, directory->get_status());
-    if (has_moved && record != records_.end()) {
-      step.old_entries = record->second.entries;
-    }
-    for (const EntryName& entry : step.old_entries) {
-      if (std::optional<InodePath> old_path = find_recorded_path(entry, inode_id)) {
-        update.old_paths.push_back(std::move(*old_path));
-      }
+    if (!is_planned &&
+        (has_moved || !has_attributes(*ancestor) || has_stale_subdirectories(*ancestor))) {
+      plan_step(*ancestor, path, update);
     }
   }
+}
+
+// A lookup in a former parent may have been answered and not applied, and would move the directory
+// back. A removed parent is reached by the private path, which is then dropped again.
+void KernelView::plan_old_parent(const FileTree& tree, const EntryName& old_entry,
+                                 InodeUpdate& update) {
+  if (!has_subdirectories(old_entry.parent_id)) {
+    return;
+  }
+  if (const Inode* parent = tree.find_inode(old_entry.parent_id);
+      parent != nullptr && !parent->is_orphan()) {
+    plan_directory(tree, *parent, update);
+    return;
+  }
+  add_update_reference(FileStatus(get_status(old_entry.parent_id)), update);
+  const InodePath path = InodeProbe::make_private_path(old_entry.parent_id);
+  update.stale_entries.push_back({path, old_entry});
+  update.stale_entries.push_back({{}, {kRootInodeId, path.front().name}});
 }
 
 InodeUpdate KernelView::begin_update(const FileTree& tree, const Inode& inode) {
-  InodeUpdate update;
+  InodeUpdate update{.status = inode.get_status()};
   if (inode.directory) {
-    plan_directory_steps(tree, inode, update);
+    plan_directory(tree, inode, update);
   } else {
-    update.steps.push_back({InodeProbe::make_file_path(inode.get_id()), inode.get_status()});
+    add_update_reference(update.status, update);
+    plan_step(inode, InodeProbe::make_private_path(inode.get_id()), update);
+  }
+  for (std::size_t index = 0; index < update.steps.size(); ++index) {  // This adds steps.
+    for (const EntryName& entry : std::vector(update.steps[index].old_entries)) {
+      plan_old_parent(tree, entry, update);
+    }
   }
   if (const auto file = open_files_.find(inode.get_id()); file != open_files_.end()) {
     update.drops_pages = std::exchange(file->second.page_version, std::nullopt).has_value();
-  }
-  for (const auto& [path, status, old_entries] : update.steps) {
-    Record& record = records_.try_emplace(status.inode_id, Record{status}).first->second;
-    record.certainty = Certainty::kUpdating;
-    record.next_size = status.size;
-    if (S_ISDIR(status.mode) && !path.empty()) {
-      record.entries = {
-          {path.size() > 1 ? path[path.size() - 2].inode_id : kRootInodeId, path.back().name}};
-    }
-  }
-  for (const InodeId inode_id : update.list_inode_ids()) {
-    ++records_.at(inode_id).reference_count;
   }
   return update;
 }
@@ -224,34 +274,35 @@ void KernelView::record_statuses(const InodeUpdate& update) {
 }
 
 void KernelView::end_update(const InodeUpdate& update, bool has_succeeded) {
+  if (!has_succeeded) {
+    restore_records(update);
+  }
   for (const InodeUpdate::Step& step : update.steps) {
-    Record& record = records_.at(step.status.inode_id);
-    if (!has_succeeded) {
-      record.certainty = Certainty::kUnknown;
-      for (const EntryName& entry : step.old_entries) {
-        add_entry(record.entries, entry);
-      }
-    } else if (record.certainty == Certainty::kUpdating) {
-      record.certainty = Certainty::kKnown;
-    }
+    Certainty& certainty = records_.at(step.status.inode_id).certainty;
+    certainty = has_succeeded && certainty == Certainty::kUpdating ? Certainty::kKnown
+                                                                   : Certainty::kUnknown;
   }
-  if (const auto file = open_files_.find(update.get_status().inode_id);
-      !has_succeeded && update.drops_pages && file != open_files_.end()) {
-    file->second.page_version = 0;
-  }
-  for (const InodeId inode_id : update.list_inode_ids()) {
+  for (const InodeId inode_id : update.referenced_ids) {
     remove_references(inode_id, 1);
   }
 }
 
-std::vector<InodeId> InodeUpdate::list_inode_ids() const {
-  std::vector<InodeId> inode_ids;
-  const auto add_path = [&](const InodePath& path) {
-    std::ranges::transform(path, std::back_inserter(inode_ids), &PathComponent::inode_id);
-  };
-  std::ranges::for_each(old_paths, add_path);
-  add_path(steps.back().path);
-  return inode_ids;
+void KernelView::restore_records(const InodeUpdate& update) {
+  for (const InodeUpdate::Step& step : update.steps) {
+    for (const EntryName& entry : step.old_entries) {
+      add_entry(records_.at(step.status.inode_id).entries, entry);
+    }
+  }
+  for (const InodeUpdate::StaleEntry& stale : update.stale_entries) {
+    if (stale.inode_id != 0) {
+      record_subdirectory(stale.entry, stale.inode_id);
+      records_.at(stale.entry.parent_id).checked_version = 0;
+    }
+  }
+  if (const auto file = open_files_.find(update.status.inode_id);
+      update.drops_pages && file != open_files_.end()) {
+    file->second.page_version = 0;
+  }
 }
 
 }  // namespace ramvol

@@ -1,5 +1,5 @@
 // What a reader's kernel uses of each inode without asking: its size, mode, owner, cached pages
-// and, for a directory, its parent.
+// and, for a directory, its parent and subdirectories.
 //
 // The kernel discards the attributes of a reply if it has accepted others since the request, and it
 // applies replies in any order. So all replies for an inode carry the same recorded values, and
@@ -8,6 +8,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 #include <vector>
@@ -21,18 +22,21 @@ struct InodeUpdate {
   struct Step {
     InodePath path;
     FileStatus status;
-    std::vector<EntryName> old_entries;  // Of a directory that has moved.
+    std::vector<EntryName> old_entries;  // The names that a directory had before.
   };
 
-  [[nodiscard]] const FileStatus& get_status() const { return steps.back().status; }
-  // Returns the inodes that occur in a path.
-  [[nodiscard]] std::vector<InodeId> list_inode_ids() const;
+  // A name by which the kernel still knows a directory, or will once it has applied a reply.
+  struct StaleEntry {
+    InodePath parent_path;
+    EntryName entry;
+    InodeId inode_id = 0;  // 0 if the name is not to be recorded again after a failure.
+  };
 
-  // Where a lookup that the kernel has not applied yet could still move a directory.
-  std::vector<InodePath> old_paths;
-  // The moved or changed ancestors of a directory from the root down, and then the inode itself.
-  std::vector<Step> steps;
+  FileStatus status;  // Of the inode that was asked for.
   bool drops_pages = false;
+  std::vector<StaleEntry> stale_entries;
+  std::vector<Step> steps;  // For that inode, and for the directories that it depends on.
+  std::vector<InodeId> referenced_ids;  // Their records stay until the update ends.
 };
 
 class KernelView {
@@ -47,6 +51,7 @@ class KernelView {
   void remove_references(InodeId inode_id, std::uint64_t count);
   [[nodiscard]] const FileStatus& get_status(InodeId inode_id) const;
   [[nodiscard]] Certainty get_certainty(InodeId inode_id) const;
+  [[nodiscard]] bool has_subdirectories(InodeId inode_id) const;
 
   void record_open(InodeId inode_id) { ++open_files_[inode_id].open_count; }
   void record_release(InodeId inode_id);
@@ -73,6 +78,9 @@ class KernelView {
     FileStatus status;
     // Of a directory: each name that a reply has given it since its last update.
     std::vector<EntryName> entries;
+    // Each subdirectory that a reply has given it, until an update has found that name stale.
+    absl::flat_hash_set<std::pair<std::string, InodeId>> subdirectories;
+    mutable std::uint64_t checked_version = 0;  // A subdirectory_version at which none was stale.
     std::uint64_t reference_count = 0;
     std::uint64_t next_size = 0;  // Of the latest update.
     Certainty certainty = Certainty::kKnown;
@@ -85,12 +93,17 @@ class KernelView {
 
   [[nodiscard]] bool has_attributes(const Inode& inode) const;
   [[nodiscard]] bool has_location(const FileTree& tree, const Inode& directory) const;
+  [[nodiscard]] bool has_stale_subdirectories(const Inode& directory) const;
   [[nodiscard]] bool has_stale_pages(const Inode& inode) const;
   [[nodiscard]] bool is_current(const FileTree& tree, const Inode& inode) const;
-  // Returns nullopt if the kernel has dropped a directory of that path.
-  [[nodiscard]] std::optional<InodePath> find_recorded_path(EntryName entry,
-                                                            InodeId inode_id) const;
-  void plan_directory_steps(const FileTree& tree, const Inode& target, InodeUpdate& update) const;
+  void record_subdirectory(const EntryName& entry, InodeId inode_id);
+
+  // Adds the steps for `directory` and its ancestors.
+  void plan_directory(const FileTree& tree, const Inode& directory, InodeUpdate& update);
+  void plan_old_parent(const FileTree& tree, const EntryName& old_entry, InodeUpdate& update);
+  void plan_step(const Inode& inode, const InodePath& path, InodeUpdate& update);
+  void restore_records(const InodeUpdate& update);
+  Record& add_update_reference(const FileStatus& status, InodeUpdate& update);
 
   absl::flat_hash_map<InodeId, Record> records_;
   absl::flat_hash_map<InodeId, OpenFile> open_files_;

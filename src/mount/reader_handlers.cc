@@ -2,7 +2,8 @@
 //
 // The kernel checks permissions itself, with attributes that it never caches. So it sends
 // FUSE_GETATTR for a directory before it follows any name in it, ".." included, and for an inode
-// before it opens it. That request confirms the tree, for the rest of the same system call too.
+// before it opens it. That request confirms the tree, for the rest of the same system call too, and
+// is answered only once the subdirectories that the kernel knows are current. So it may keep those.
 #include <fcntl.h>
 #include <poll.h>
 
@@ -23,13 +24,18 @@ bool is_from_probe(const FuseRequest& request) {
 
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
-  if (is_from_probe(request)) {
-    request.send_entry(
-        get_view(request).record_probe_lookup(get_updater(request).get_probe_target()));
+  InodeUpdater& updater = get_updater(request);
+  const bool is_probe = is_from_probe(request);
+  if (const InodeId target_id = updater.get_probe().get_lookup_target();
+      is_probe && target_id != 0) {
+    request.send_entry(get_view(request).record_probe_lookup(target_id));
     return;
   }
-  get_updater(request).look_up_entry({parent_id, name},
-                                     request.make_callback(&FuseRequest::send_entry));
+  updater.look_up_entry({parent_id, name},
+                        request.make_callback([](FuseRequest request, const FileStatus& status) {
+                          request.send_entry(status, /*keeps_name=*/S_ISDIR(status.mode));
+                        }),
+                        /*may_wait=*/!is_probe);
 }
 
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {
@@ -39,11 +45,13 @@ void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) 
 
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
-  if (is_from_probe(request)) {
-    request.reply_status(get_view(request).get_status(inode_id));
+  InodeUpdater& updater = get_updater(request);
+  if (!is_from_probe(request)) {
+    updater.synchronize_inode(inode_id, request.make_callback(&FuseRequest::reply_status));
+  } else if (updater.get_probe().take_restart()) {
+    request.reply_error(ESTALE);
   } else {
-    get_updater(request).synchronize_inode(inode_id,
-                                           request.make_callback(&FuseRequest::reply_status));
+    request.reply_status(updater.get_view().get_status(inode_id));
   }
 }
 

@@ -95,6 +95,46 @@ def test_parent_is_current_while_other_threads_look_up_the_directory(writer, rea
                     assert os.stat("..", dir_fd=work).st_ino == parent_inodes[target]
 
 
+def test_cached_directory_names_follow_changes(writer, reader):
+    def get_inode(path):
+        try:
+            with open_descriptor(path, os.O_PATH) as descriptor:
+                return os.fstat(descriptor).st_ino
+        except FileNotFoundError:
+            return None
+
+    generator = random.Random(1)
+    paths = ["/".join(names) for depth in (1, 2) for names in itertools.product("abc", repeat=depth)]
+
+    def look_up_path():
+        with contextlib.suppress(FileNotFoundError):
+            os.close(os.open(reader.path / random.choice(paths), os.O_PATH))
+
+    with repeat_in_threads(look_up_path, look_up_path):
+        for _ in range(400):
+            source, target = (writer.path / path for path in generator.sample(paths, 2))
+            with contextlib.suppress(OSError):
+                generator.choice([source.mkdir, source.rmdir, lambda: source.rename(target)])()
+            for path in generator.sample(paths, 6):
+                assert get_inode(reader.path / path) == get_inode(writer.path / path)
+
+
+def test_removed_directory_has_no_subdirectories(writer, reader):
+    (writer.path / "parent/child").mkdir(parents=True)
+    with (
+        open_descriptor(reader.path / "parent") as parent,
+        open_descriptor(reader.path / "parent/child") as child,
+    ):
+        (writer.path / "parent/child").rename(writer.path / "child")
+        (writer.path / "parent").rmdir()
+        (writer.path / "parent").mkdir()
+        with contextlib.chdir(reader.path / "parent"):
+            with assert_errno(errno.ENOENT):
+                os.open("child", os.O_PATH, dir_fd=parent)
+            assert os.path.samestat(os.stat("..", dir_fd=child), reader.path.stat())
+            assert os.getcwd() == str(reader.path / "parent")
+
+
 def test_size_and_mode_are_current_while_other_threads_ask_for_them(writer, reader):
     path = reader.path / "file"
     with open(writer.path / "file", "wb") as output, open_descriptor(path) as descriptor:
