@@ -20,9 +20,6 @@ void handle_init(void* user_data, fuse_conn_info* connection) {
   if (mount.cache == KernelCache::kAllForever) {
     capabilities |= FUSE_CAP_READDIRPLUS | FUSE_CAP_CACHE_SYMLINKS;
   }
-  if (mount.inode_updater) {
-    capabilities |= FUSE_CAP_READDIRPLUS;
-  }
   connection->want = connection->capable & capabilities;
   connection->max_write = kMaxTransferBytes;
   // FUSE_RELEASE is a background request. Below this limit it stays in order with later requests.

@@ -145,8 +145,7 @@ void FuseRequest::reply_listing(std::span<const DirectoryEntry> entries, std::si
   const auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
   std::size_t length = 0;
   for (const auto& [name, status, cookie] : entries) {
-    fuse_entry_param entry = make_entry(status);
-    entry.entry_timeout = to_seconds(kUnlimitedCacheTimeout);
+    const fuse_entry_param entry = make_entry(status);
     const auto offset = static_cast<off_t>(cookie);
     char* const output = buffer.get() + length;
     const std::size_t free_bytes = capacity - length;
@@ -159,11 +158,7 @@ void FuseRequest::reply_listing(std::span<const DirectoryEntry> entries, std::si
     }
     length += entry_length;
     if (has_attributes && cookie >= kFirstEntryCookie) {
-      if (const auto& updater = get_mount().inode_updater) {
-        updater->get_view().record_lookup({entries.front().status.inode_id, name}, status);
-      } else {
-        get_mount().kernel_inodes.add_reference(status.inode_id);
-      }
+      get_mount().kernel_inodes.add_reference(status.inode_id);
     }
   }
   fuse_reply_buf(request_, buffer.get(), length);
