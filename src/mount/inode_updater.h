@@ -41,12 +41,6 @@ class InodeUpdater {
   [[nodiscard]] InodeProbe& get_probe() { return probe_; }
   [[nodiscard]] KernelView& get_view() { return view_; }
 
-  struct Prefetch {
-    std::uint64_t version = 0;
-    std::vector<std::byte> data;
-  };
-  absl::flat_hash_map<InodeId, Prefetch> prefetches;  // The whole contents of small open files.
-
  private:
   struct Request {
     std::vector<FileCallback<FileStatus>> callbacks;

@@ -73,22 +73,12 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
     return;
   }
   get_view(request).record_open(inode_id);
-  MountState& mount = request.get_mount();
-  constexpr std::size_t kPrefetchBytes = 256 * kKiB;
-  mount.file_system->read_file(
-      inode_id, 0, kPrefetchBytes, [&mount, inode_id](const FileResult<Bytes>& data) {
-        if (data && data->size() < kPrefetchBytes) {
-          mount.inode_updater->prefetches[inode_id] = {
-              mount.file_system->get_known_version(inode_id), {data->begin(), data->end()}};
-        }
-      });
   request.reply_open_file(inode_id, file_info->flags);
 }
 
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
   get_view(request).record_release(inode_id);
-  get_updater(request).prefetches.erase(inode_id);
   request.reply_error(0);
 }
 
@@ -96,20 +86,6 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
                  fuse_file_info* file_info) {
   const FuseRequest request(handle);
   const bool fills_page_cache = file_info->lock_owner == 0;  // Only a direct read has an owner.
-  if (!fills_page_cache && get_updater(request).prefetches.contains(inode_id)) {
-    request.get_file_system().confirm_tree(
-        request.make_callback([=](FuseRequest request, const FileTree* /*tree*/) {
-          const auto& [version, data] = get_updater(request).prefetches[inode_id];
-          if (version != request.get_file_system().get_known_version(inode_id)) {
-            request.get_file_system().read_file(inode_id, offset, length,
-                                                request.make_callback(&FuseRequest::reply_data));
-            return;
-          }
-          const Bytes rest = Bytes(data).subspan(std::min<std::size_t>(offset, data.size()));
-          request.reply_data(rest.first(std::min(length, rest.size())));
-        }));
-    return;
-  }
   request.get_file_system().read_file(
       inode_id, offset, length, request.make_callback([=](FuseRequest request, Bytes data) {
         if (fills_page_cache) {
