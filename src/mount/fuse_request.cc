@@ -122,7 +122,6 @@ fuse_file_info FuseRequest::open_file(InodeId inode_id, int open_flags) const {
   fuse_file_info file_info{};
   file_info.direct_io = !mount.file_system->is_writer() ||
                         (mount.session->can_map_direct_files() && !(is_write_back && is_read_only));
-  file_info.direct_io = file_info.direct_io && !mount.inode_updater;
   file_info.keep_cache = is_write_back;
   file_info.noflush = is_read_only && (open_flags & (O_CREAT | O_TRUNC)) == 0;
   return file_info;
