@@ -104,7 +104,7 @@ def test_cached_directory_names_follow_changes(writer, reader):
             return None
 
     generator = random.Random(1)
-    paths = ["/".join(names) for depth in (1, 2) for names in itertools.product("abc", repeat=depth)]
+    paths = [*"abc", *map("/".join, itertools.product("abc", repeat=2))]
 
     def look_up_path():
         with contextlib.suppress(FileNotFoundError):
