@@ -8,9 +8,8 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kForegroundIdleTime = 100ms;
-constexpr Duration kMaxChunkInterval = 20ms;
-constexpr Duration kMemoryRetryInterval = 1ms;
-constexpr std::uint64_t kPreparedChunkCount = 16;  // For all chunks in flight.
+// After this much output, the connections of clients and peers get their turn.
+constexpr std::size_t kServeBudgetBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -26,54 +25,32 @@ void CopyScheduler::add_request(ConnectionId connection_id, const CopyRequest& r
 }
 
 void CopyScheduler::handle_chunk(Bytes body, Bytes payload) {
-  const Time start_time = context_.raft.runtime.get_time();
   const auto chunk = decode_copy_chunk(body, payload);
   if (Replica* replica = chunk ? replicas_.activate_replica(chunk->response.volume_id) : nullptr) {
-    window_.complete_request(chunk->response.volume_id, start_time);
+    window_.complete_request(chunk->response.volume_id, context_.raft.runtime.get_time());
     replica->get_copy_target().handle_chunk(*chunk, payload);
-    chunk_page_count_ = payload.size() / kPageSize;
   }
-  receive_cost_ = context_.raft.runtime.get_time() - start_time;
 }
 
 Time CopyScheduler::poll(Time now) {
-  const Time request_time = request_chunk(now);
-  return std::min(request_time, serve_request(now));
+  const Time request_time = request_chunks(now);
+  return serve_requests() ? now : request_time;
 }
 
-Time CopyScheduler::request_chunk(Time now) {
+Time CopyScheduler::request_chunks(Time now) {
   std::deque<VolumeId>& targets = context_.waiting_copy_targets;
   if (targets.empty()) {
     return kNever;
   }
-  if (now < request_time_) {
-    return request_time_;
+  while (!targets.empty() && (now >= window_.get_open_time() || !has_active_clients(now))) {
+    if (Replica* replica = replicas_.find_replica(targets.front()); replica != nullptr) {
+      replica->get_copy_target().send_request();
+      window_.add_request(targets.front(), now);
+    }
+    targets.pop_front();
   }
-  if (now < window_.get_open_time() && has_active_clients(now)) {
-    return window_.get_open_time();
-  }
-  if (!prepare_memory()) {
-    return now + kMemoryRetryInterval;
-  }
-  if (Replica* replica = replicas_.find_replica(targets.front()); replica != nullptr) {
-    replica->get_copy_target().send_request();
-    window_.add_request(targets.front(), now);
-    context_.raft.runtime.flush();
-  }
-  targets.pop_front();
-  request_time_ = now + get_chunk_interval(now, receive_cost_);
-  return targets.empty() ? kNever : request_time_;
-}
-
-// A first touch of memory can stop the event loop for milliseconds. Freed pages are used first.
-// The amount follows the chunks, since many nodes of one host may each copy a few small volumes.
-bool CopyScheduler::prepare_memory() const {
-  const Segment& segment = context_.allocator.get_segment();
-  const AllocatorState& allocator = segment.get_header().allocator;
-  const std::uint64_t freed_count = allocator.free_tail - allocator.free_head;
-  const std::uint64_t needed_count = kPreparedChunkCount * chunk_page_count_;
-  return !prepare_memory_ || freed_count >= needed_count ||
-         prepare_memory_((allocator.first_unused_page + needed_count - freed_count) * kPageSize);
+  context_.raft.runtime.flush();
+  return targets.empty() ? kNever : window_.get_open_time();
 }
 
 bool CopyScheduler::has_active_clients(Time now) {
@@ -82,38 +59,28 @@ bool CopyScheduler::has_active_clients(Time now) {
   return now - foreground_time_ < kForegroundIdleTime;
 }
 
-Duration CopyScheduler::get_chunk_interval(Time now, Duration cost) {
-  if (!has_active_clients(now)) {
-    return {};
-  }
-  const auto interval = cost / context_.raft.tuning.copy_time_share;
-  return std::min(std::chrono::duration_cast<Duration>(interval), kMaxChunkInterval);
-}
-
-Time CopyScheduler::serve_request(Time now) {
+bool CopyScheduler::serve_requests() {
   if (requests_.empty()) {
-    return kNever;
+    return false;
   }
   Runtime& runtime = context_.raft.runtime;
-  const auto request = std::ranges::find_if(requests_, [&](const QueuedRequest& queued) {
-    return runtime.get_queued_bytes(queued.connection_id) <
-           context_.raft.tuning.max_peer_queue_bytes;
-  });
-  if (request == requests_.end()) {
-    return kNever;
+  std::size_t sent_bytes = 0;
+  for (auto request = requests_.begin();
+       request != requests_.end() && sent_bytes < kServeBudgetBytes;) {
+    if (runtime.get_queued_bytes(request->connection_id) <
+        context_.raft.tuning.max_peer_queue_bytes) {
+      // A chunk with few pages may have scanned many index entries.
+      sent_bytes += std::max(send_chunk(*request), kServeBudgetBytes / 4);
+      request = requests_.erase(request);
+    } else {
+      ++request;
+    }
   }
-  if (request->request.is_urgent == 0 && now < serve_time_) {
-    return serve_time_;
-  }
-  const Time start_time = runtime.get_time();
-  send_chunk(*request);
-  requests_.erase(request);
   runtime.flush();
-  serve_time_ = start_time + get_chunk_interval(now, runtime.get_time() - start_time);
-  return requests_.empty() ? kNever : now;
+  return sent_bytes > 0 && !requests_.empty();
 }
 
-void CopyScheduler::send_chunk(const QueuedRequest& queued_request) {
+std::size_t CopyScheduler::send_chunk(const QueuedRequest& queued_request) {
   const CopyRequest& request = queued_request.request;
   std::vector<Bytes>& parts = context_.raft.payload_parts;
   parts.clear();
@@ -126,6 +93,7 @@ void CopyScheduler::send_chunk(const QueuedRequest& queued_request) {
   }
   context_.raft.runtime.send(queued_request.connection_id, FrameType::kCopyResponse,
                              {encode_copy_chunk(chunk)}, parts);
+  return parts.size() * kPageSize;
 }
 
 }  // namespace ramvol

@@ -1,13 +1,11 @@
-// Keeps copy passes below foreground traffic, at both of their ends. In each poll this node serves
-// at most one chunk and requests at most one. While clients are active, each direction takes only a
-// share of the event loop's time, and a CopyWindow limits the requests. A copy that a quorum may be
-// waiting for is not paced.
+// Keeps copy passes below foreground traffic, at both of their ends. Each poll serves a bounded
+// amount, after the replicas have run. While clients are active, a CopyWindow limits the requests.
+// A copy that a quorum may be waiting for is served first, and bypasses the window.
 #pragma once
 
 #include <deque>
 
 #include "daemon/copy_window.h"
-#include "daemon/data_plane.h"
 #include "daemon/replica_set.h"
 
 namespace ramvol {
@@ -16,9 +14,6 @@ class CopyScheduler {
  public:
   CopyScheduler(VolumeContext& context, ReplicaSet& replicas)
       : context_(context), replicas_(replicas) {}
-
-  // See DataPlane::set_memory_preparer().
-  void set_memory_preparer(MemoryPreparer preparer) { prepare_memory_ = std::move(preparer); }
 
   void add_request(ConnectionId connection_id, const CopyRequest& request);
   void handle_chunk(Bytes body, Bytes payload);
@@ -32,23 +27,18 @@ class CopyScheduler {
     CopyRequest request;
   };
 
-  Time serve_request(Time now);
-  void send_chunk(const QueuedRequest& queued_request);
-  Time request_chunk(Time now);
-  [[nodiscard]] bool prepare_memory() const;
+  // Returns when the window admits the next request, or kNever if none is waiting.
+  Time request_chunks(Time now);
   bool has_active_clients(Time now);
-  // Returns the time from the start of a chunk that takes `cost` to the start of the next one.
-  Duration get_chunk_interval(Time now, Duration cost);
+  // Returns whether another poll should follow at once.
+  bool serve_requests();
+  // Returns the bytes of the payload.
+  std::size_t send_chunk(const QueuedRequest& queued_request);
 
   VolumeContext& context_;
   ReplicaSet& replicas_;
-  MemoryPreparer prepare_memory_;
   std::deque<QueuedRequest> requests_;  // The urgent ones first.
   CopyWindow window_;
-  Time serve_time_{};
-  Time request_time_{};
-  Duration receive_cost_{};  // These two are of the latest received chunk.
-  std::uint64_t chunk_page_count_ = 0;
   std::uint64_t foreground_count_ = 0;
   Time foreground_time_{};
 };

@@ -64,10 +64,6 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     return segment_->get_header().allocator.first_unused_page * kPageSize;
   }
 
-  void set_memory_preparer(MemoryPreparer preparer) override {
-    copy_scheduler_.set_memory_preparer(std::move(preparer));
-  }
-
   std::optional<ReplicaInspection> inspect_replica(VolumeId volume_id) override {
     Replica* replica = replicas_.find_replica(volume_id);
     if (replica == nullptr) {

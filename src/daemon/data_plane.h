@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 
 #include "base/runtime.h"
@@ -12,9 +11,6 @@
 #include "volume/replica_host.h"
 
 namespace ramvol {
-
-// Starts populating the segment below `end_offset`. Returns whether that is complete.
-using MemoryPreparer = std::function<bool(std::size_t end_offset)>;
 
 struct DataPlaneOptions {
   Incarnation incarnation;
@@ -43,9 +39,6 @@ class DataPlane : public ReplicaHost, public ConnectionHandler {
   // Data pages are first used in address order. Returns the offset of the first one never used, so
   // that the memory after it can be populated ahead of need.
   [[nodiscard]] virtual std::size_t get_unused_offset() const = 0;
-
-  // A paced copy waits until `preparer` has populated the memory for its next chunks.
-  virtual void set_memory_preparer(MemoryPreparer preparer) = 0;
 
   // Both take time in proportion to the stored pages.
   [[nodiscard]] virtual std::optional<ReplicaInspection> inspect_replica(VolumeId volume_id) = 0;
