@@ -39,7 +39,7 @@ struct Tuning {
   std::size_t max_connection_write_bytes = 64 * kMiB;
   std::size_t max_connection_blocked_reads = 1024;
 
-  std::uint32_t copy_chunk_pages = 32;          // A foreground write can wait for one chunk.
+  std::uint32_t copy_chunk_pages = 64;          // Paced chunks are smaller beside small writes.
   std::uint64_t scrub_pages_per_second = 2048;  // On one node: 225 GB in 7.5 hours.
 };
 

@@ -13,10 +13,11 @@ constexpr std::size_t kServeBudgetBytes = 128 * kKiB;
 
 }  // namespace
 
-// A target has one request outstanding for each replica, so a newer one replaces the older.
+// A request that skips no chunk replaces the target's earlier ones for that replica.
 void CopyScheduler::add_request(ConnectionId connection_id, const CopyRequest& request) {
   std::erase_if(requests_, [&](const QueuedRequest& queued) {
-    return queued.connection_id == connection_id && queued.request.volume_id == request.volume_id;
+    return request.skipped_page_count == 0 && queued.connection_id == connection_id &&
+           queued.request.volume_id == request.volume_id;
   });
   const auto position = std::ranges::find_if(requests_, [&](const QueuedRequest& queued) {
     return queued.request.is_urgent < request.is_urgent;
@@ -27,7 +28,7 @@ void CopyScheduler::add_request(ConnectionId connection_id, const CopyRequest& r
 void CopyScheduler::handle_chunk(Bytes body, Bytes payload) {
   const auto chunk = decode_copy_chunk(body, payload);
   if (Replica* replica = chunk ? replicas_.activate_replica(chunk->response.volume_id) : nullptr) {
-    window_.complete_request(chunk->response.volume_id, context_.raft.runtime.get_time());
+    window_.complete_request(chunk->response.request_id, context_.raft.runtime.get_time());
     replica->get_copy_target().handle_chunk(*chunk, payload);
   }
 }
@@ -44,8 +45,9 @@ Time CopyScheduler::request_chunks(Time now) {
   }
   while (!targets.empty() && (now >= window_.get_open_time() || !has_active_clients(now))) {
     if (Replica* replica = replicas_.find_replica(targets.front()); replica != nullptr) {
-      replica->get_copy_target().send_request();
-      window_.add_request(targets.front(), now);
+      if (const auto request_id = replica->get_copy_target().send_request()) {
+        window_.add_request(*request_id, now);
+      }
     }
     targets.pop_front();
   }

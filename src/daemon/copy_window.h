@@ -3,9 +3,9 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <vector>
 
-#include "base/ids.h"
 #include "base/time.h"
 
 namespace ramvol {
@@ -18,16 +18,15 @@ class CopyWindow {
                                     : requests_[requests_.size() - size_].send_time + kTimeout;
   }
 
-  void add_request(VolumeId volume_id, Time now) {
-    std::erase_if(requests_, [&](const Request& request) {
-      return request.volume_id == volume_id || now >= request.send_time + kTimeout;
-    });
-    requests_.push_back({volume_id, now});
+  void add_request(std::uint64_t request_id, Time now) {
+    std::erase_if(requests_,
+                  [&](const Request& request) { return now >= request.send_time + kTimeout; });
+    requests_.push_back({request_id, now});
   }
 
   // Grows the window by one after a chunk within kTargetLatency, and otherwise shrinks it by one.
-  void complete_request(VolumeId volume_id, Time now) {
-    const auto request = std::ranges::find(requests_, volume_id, &Request::volume_id);
+  void complete_request(std::uint64_t request_id, Time now) {
+    const auto request = std::ranges::find(requests_, request_id, &Request::request_id);
     if (request != requests_.end()) {
       size_ = now - request->send_time <= kTargetLatency ? std::min(size_ + 1, kMaxSize)
                                                          : std::max<std::size_t>(size_ - 1, 1);
@@ -42,7 +41,7 @@ class CopyWindow {
   static constexpr std::size_t kMaxSize = 16;
 
   struct Request {
-    VolumeId volume_id;
+    std::uint64_t request_id;
     Time send_time;
   };
 

@@ -1,9 +1,30 @@
 #include "volume/copy_source.h"
 
+#include <algorithm>
+
 namespace ramvol {
 namespace {
 
 constexpr std::size_t kMaxScannedEntries = 8192;
+
+// Visits the entries of the chunk that starts at `first_key`, while `visitor` returns true. Returns
+// the key at which that chunk ends.
+template <typename Visitor>
+PageKey scan_chunk_entries(PageIndex& index, PageKey first_key, LogIndex base_index,
+                           std::size_t max_page_count, const Visitor& visitor) {
+  PageKey end_key = kEndPageKey;
+  std::size_t scanned_count = 0;
+  std::size_t page_count = 0;
+  index.scan_entries(first_key, [&](const IndexEntry& entry) {
+    if (page_count >= max_page_count || ++scanned_count > kMaxScannedEntries) {
+      end_key = entry.get_key();
+      return false;
+    }
+    page_count += entry.write_index > base_index ? 1 : 0;
+    return visitor(entry);
+  });
+  return end_key;
+}
 
 }  // namespace
 
@@ -15,6 +36,7 @@ CopyChunk build_copy_chunk(const RaftState& raft_state, PageGuard& page_guard,
                    .request_id = request.request_id,
                    .term = raft_state.get_term(),
                    .group_time = raft_state.get_group_time(),
+                   .first_key = request.first_key,
                    .end_key = kEndPageKey}};
   payload_parts.clear();
   if (!store.is_whole() || store.get_applied_index() < request.floor_index) {
@@ -23,14 +45,16 @@ CopyChunk build_copy_chunk(const RaftState& raft_state, PageGuard& page_guard,
   }
   chunk.snapshot = {store.get_volume_state(), *store.configuration,
                     context.runtime.get_time() - store.apply_state->renewal_time};
-  std::size_t scanned_count = 0;
-  store.index.scan_entries(request.first_key, [&](const IndexEntry& entry) {
+  const auto scan_chunk = [&](std::uint32_t max_page_count, const auto& visitor) {
+    return scan_chunk_entries(store.index, chunk.response.first_key, request.base_index,
+                              std::min(max_page_count, context.tuning.copy_chunk_pages), visitor);
+  };
+  if (request.skipped_page_count > 0) {
+    chunk.response.first_key =
+        scan_chunk(request.skipped_page_count, [](const IndexEntry& /*entry*/) { return true; });
+  }
+  chunk.response.end_key = scan_chunk(request.max_page_count, [&](const IndexEntry& entry) {
     const PageKey key = entry.get_key();
-    if (chunk.versions.size() >= context.tuning.copy_chunk_pages ||
-        ++scanned_count > kMaxScannedEntries) {
-      chunk.response.end_key = key;
-      return false;
-    }
     if (chunk.runs.empty() ||
         chunk.runs.back().first_key.advance(chunk.runs.back().page_count) != key) {
       chunk.runs.push_back({key});

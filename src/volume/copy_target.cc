@@ -8,27 +8,40 @@
 #include "volume/apply.h"
 
 namespace ramvol {
+namespace {
+
+// With its metadata, such a chunk fits into one segmentation offload packet of 64 KiB.
+constexpr std::uint32_t kMinChunkPages = 14;
+
+}  // namespace
 
 // Only the configuration that the first chunk brought is certain to have the leader's address.
-const Member& CopyTarget::get_source(const Follower& follower) const {
+const Member& CopyTarget::get_source() const {
+  const Follower& follower = *raft_.get_follower();
   const Member* leader =
-      selector_.is_leader_selected()
+      is_source_leader_
           ? store_.copy_state->pending_configuration.find_member(follower.get_leader().replica_id)
           : nullptr;
   return leader != nullptr ? *leader : *follower.get_copy_source();
 }
 
-const Member* CopyTarget::find_source_to_ask() const {
+bool CopyTarget::is_restart_due() const {
+  // On a slow link a chunk may be on its way, and a restart would discard it.
+  const bool is_chunk_arriving = !requests_.empty() && retry_time_ != Duration::zero() &&
+                                 context_.copy_links.is_transferring(source_node_);
+  return get_source().incarnation != source_node_ ||
+         (context_.raft.get_running_time() >= retry_time_ && !is_chunk_arriving);
+}
+
+// The first chunk of a pass is requested alone, since it is often the only one.
+bool CopyTarget::is_request_due() const {
   const Follower* follower = raft_.get_follower();
   if (!store_.is_copying() || follower == nullptr || !follower->get_copy_source()) {
-    return nullptr;
+    return false;
   }
-  const Member& source = get_source(*follower);
-  // On a slow link the chunk may be on its way, and a new request would discard it.
-  const bool is_chunk_arriving = request_id_ != 0 && retry_time_ != Duration::zero() &&
-                                 context_.copy_links.is_transferring(source_node_);
-  const bool is_early = context_.raft.get_running_time() < retry_time_ || is_chunk_arriving;
-  return is_early && source.incarnation == source_node_ ? nullptr : &source;
+  return is_restart_due() ||
+         (requests_.size() == 1 && !sweep_key_ && get_first_key() != kFirstPageKey &&
+          is_source_leader_ == selector_.is_leader_selected());
 }
 
 bool CopyTarget::is_urgent() const {
@@ -36,8 +49,16 @@ bool CopyTarget::is_urgent() const {
   return own_member != nullptr && own_member->is_voter();
 }
 
+// Large chunks cost less CPU, but a write waits behind a few of them. If they are about as large as
+// the node's writes, they add about as much latency as those have.
+std::uint32_t CopyTarget::get_chunk_page_count() const {
+  const std::uint32_t max_count = context_.raft.tuning.copy_chunk_pages;
+  const auto count = static_cast<std::uint32_t>(2 * context_.mean_write_pages);
+  return is_urgent() ? max_count : std::min(std::max(count, kMinChunkPages), max_count);
+}
+
 void CopyTarget::request_chunk() {
-  if (find_source_to_ask() == nullptr) {
+  if (!is_request_due()) {
     return;
   }
   if (is_urgent()) {
@@ -47,31 +68,41 @@ void CopyTarget::request_chunk() {
   }
 }
 
-void CopyTarget::send_request() {
+void CopyTarget::restart_pipeline(Time now) {
+  if (!requests_.empty() && retry_time_ != Duration::zero()) {
+    selector_.record_failure(now - requests_.front().send_time);
+  }
+  requests_.clear();
+  is_source_leader_ = selector_.is_leader_selected();
+  source_node_ = get_source().incarnation;
+}
+
+std::optional<std::uint64_t> CopyTarget::send_request() {
   is_waiting_ = false;
-  const Member* source = find_source_to_ask();
-  if (source == nullptr) {
-    return;
+  if (!is_request_due()) {
+    return std::nullopt;
   }
   RaftContext& raft_context = context_.raft;
   const Time now = raft_context.runtime.get_time();
-  if (request_id_ != 0 && retry_time_ != Duration::zero()) {
-    selector_.record_failure(now - request_time_);
-    source = &get_source(*raft_.get_follower());
+  if (is_restart_due()) {
+    restart_pipeline(now);
   }
-  request_time_ = now;
-  source_node_ = source->incarnation;
   retry_time_ = raft_context.get_running_time() + 2 * raft_context.tuning.election_timeout;
-  request_id_ = raft_context.get_generation_base() + ++context_.copy_request_count;
-  const CopyRequest request{.volume_id = store_.identity->volume_id,
-                            .source_id = source->replica_id,
-                            .is_urgent = is_urgent() ? 1U : 0U,
-                            .request_id = request_id_,
-                            .base_index = sweep_key_ ? UINT64_MAX : store_.get_applied_index(),
-                            .floor_index = store_.copy_state->floor_index,
-                            .first_key = get_first_key()};
-  raft_context.runtime.send(context_.copy_links.acquire_connection(*source),
+  const CopyRequest request{
+      .volume_id = store_.identity->volume_id,
+      .source_id = get_source().replica_id,
+      .is_urgent = is_urgent() ? 1U : 0U,
+      .max_page_count = get_chunk_page_count(),
+      .skipped_page_count = requests_.empty() ? 0 : requests_.front().max_page_count,
+      .request_id = raft_context.get_generation_base() + ++context_.copy_request_count,
+      .base_index = sweep_key_ ? UINT64_MAX : store_.get_applied_index(),
+      .floor_index = store_.copy_state->floor_index,
+      .first_key = get_first_key()};
+  raft_context.runtime.send(context_.copy_links.acquire_connection(get_source()),
                             FrameType::kCopyRequest, {get_record_bytes(request)}, {});
+  requests_.push_back({request.request_id, request.max_page_count, now});
+  request_chunk();
+  return request.request_id;
 }
 
 void CopyTarget::handle_link_event(Incarnation node) {
@@ -81,20 +112,38 @@ void CopyTarget::handle_link_event(Incarnation node) {
 }
 
 void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
-  if (request_id_ == 0 || chunk.response.request_id != request_id_) {
+  const auto request =
+      std::ranges::find(requests_, chunk.response.request_id, &PendingRequest::request_id);
+  if (request == requests_.end()) {
     return;
   }
-  request_id_ = 0;
-  retry_time_ = context_.raft.get_running_time() + context_.raft.tuning.tick_interval;
-  const Duration latency = context_.raft.runtime.get_time() - request_time_;
-  const VolumeState& source_state = chunk.snapshot.state;
+  const Duration latency = context_.raft.runtime.get_time() - request->send_time;
+  requests_.erase(requests_.begin(), request + 1);
+  Duration retry_delay = context_.raft.tuning.tick_interval;
   if (chunk.response.is_refused != 0 ||
-      source_state.applied_index < store_.copy_state->floor_index) {
+      chunk.snapshot.state.applied_index < store_.copy_state->floor_index) {
     mark_rare_branch("volume.copy_refused");
     selector_.record_failure(latency);
-    return;
+  } else if (chunk.response.first_key != get_first_key()) {
+    // The source's pages have changed between two requests, or a chunk was lost.
+    mark_rare_branch("volume.copy_chunk_misaligned");
+    retry_delay = {};
+  } else {
+    selector_.record_chunk(latency);
+    if (store_chunk(chunk, payload)) {
+      if (!requests_.empty() && store_.is_copying() && !sweep_key_) {
+        return;
+      }
+      retry_delay = {};
+    }
   }
-  selector_.record_chunk(latency);
+  requests_.clear();
+  is_source_leader_ = selector_.is_leader_selected();
+  retry_time_ = context_.raft.get_running_time() + retry_delay;
+}
+
+bool CopyTarget::store_chunk(const CopyChunk& chunk, Bytes payload) {
+  const VolumeState& source_state = chunk.snapshot.state;
   // With the source's term, this replica follows only leaders that hold the entry at the new floor.
   raft_.observe_peer(chunk.response.term, chunk.response.group_time);
   store_.copy_state.update([&](CopyState& copy) {
@@ -111,10 +160,9 @@ void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
   if (!chunk.versions.empty() && !store_.log.has_space(chunk.versions.size())) {
     mark_rare_branch("volume.copy_target_full");
     start_sweep_if_over_quota();
-    return;
+    return false;
   }
   store_pages(chunk, payload);
-  retry_time_ = {};
   if (Follower* follower = raft_.get_follower(); follower != nullptr) {
     follower->add_copied_pages(std::max<std::uint32_t>(chunk.response.page_count, 1));
   }
@@ -128,6 +176,7 @@ void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
     store_.commit();
     start_sweep_if_over_quota();
   }
+  return true;
 }
 
 // The root group has no quota.

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "raft/raft_node.h"
 #include "volume/copy_source_selector.h"
@@ -25,22 +26,33 @@ class CopyTarget {
   CopyTarget(VolumeContext& context, RaftNode& raft)
       : context_(context), raft_(raft), store_(raft.get_state().store) {}
 
-  // Requests the next chunk if a pass is running and none is outstanding. A learner only joins the
-  // context's waiting_copy_targets, whose consumer calls send_request().
+  // Requests the next chunk if a pass is running and its pipeline has room. A learner only joins
+  // the context's waiting_copy_targets, whose consumer calls send_request().
   void request_chunk();
-  void send_request();
+  // Returns the id of the request, or nothing if none is due any more.
+  std::optional<std::uint64_t> send_request();
 
   void handle_chunk(const CopyChunk& chunk, Bytes payload);
   void handle_link_event(Incarnation node);
 
  private:
+  struct PendingRequest {
+    std::uint64_t request_id;
+    std::uint32_t max_page_count;
+    Time send_time;
+  };
   [[nodiscard]] PageKey get_first_key() const {
     return sweep_key_.value_or(store_.copy_state->next_key);
   }
-  [[nodiscard]] const Member& get_source(const Follower& follower) const;
-  // Returns null unless a request is due.
-  [[nodiscard]] const Member* find_source_to_ask() const;
+  [[nodiscard]] const Member& get_source() const;
+  // Returns whether the next request replaces the pending ones.
+  [[nodiscard]] bool is_restart_due() const;
+  [[nodiscard]] bool is_request_due() const;
+  void restart_pipeline(Time now);
+  // Returns false if the chunk was not stored.
+  bool store_chunk(const CopyChunk& chunk, Bytes payload);
   [[nodiscard]] bool is_urgent() const;
+  [[nodiscard]] std::uint32_t get_chunk_page_count() const;
   void start_sweep_if_over_quota();
   void erase_absent_pages(const CopyChunk& chunk);
   void store_pages(const CopyChunk& chunk, Bytes payload);
@@ -49,12 +61,12 @@ class CopyTarget {
   VolumeContext& context_;
   RaftNode& raft_;
   ReplicaStore& store_;
-  std::uint64_t request_id_ = 0;      // The outstanding request, or 0.
-  std::optional<PageKey> sweep_key_;  // Where the running sweep continues.
-  bool is_waiting_ = false;           // In waiting_copy_targets.
+  std::vector<PendingRequest> requests_;  // At most two, for consecutive chunks from source_node_.
+  std::optional<PageKey> sweep_key_;      // Where the running sweep continues.
+  bool is_waiting_ = false;               // In waiting_copy_targets.
   CopySourceSelector selector_;
+  bool is_source_leader_ = false;  // Follows selector_ once no request is pending.
   Incarnation source_node_;
-  Time request_time_{};
   Duration retry_time_{};  // In running time.
 };
 

@@ -183,7 +183,9 @@ bool Replica::apply_committed_entries() {
       return true;
     }
     const Verdict verdict = apply_next_entry(store_, page_guard_);
-    context_.applied_write_count += entry.header.kind == EntryKind::kWrite ? 1 : 0;
+    if (entry.header.kind == EntryKind::kWrite) {
+      context_.record_applied_write(entry.page_ids.size());
+    }
     if (entry.header.kind == EntryKind::kVerify && store_.is_whole()) {
       page_guard_.start_verification();
     }

@@ -35,9 +35,16 @@ struct VolumeContext {
   std::uint64_t copy_request_count = 0;
   std::deque<VolumeId> waiting_copy_targets;  // Each waits for its turn to request a chunk.
   std::uint64_t applied_write_count = 0;
+  double mean_write_pages = 0;  // A moving average over the applied writes.
 
   DataPlaneCounters counters;
   std::vector<std::pair<CallTag, Verdict>> local_results;
+
+  void record_applied_write(std::size_t page_count) {
+    constexpr double kSampleWeight = 1.0 / 64;
+    ++applied_write_count;
+    mean_write_pages += (static_cast<double>(page_count) - mean_write_pages) * kSampleWeight;
+  }
 
   // Then logs keep only min_retained_pages, and what a responsive member has yet to store.
   [[nodiscard]] bool is_memory_short() const {

@@ -99,7 +99,10 @@ struct RelayTarget {
 struct CopyRequest {
   VolumeId volume_id{};
   ReplicaId source_id{};
-  std::uint32_t is_urgent = 0;  // The target is a voter, so the chunk is not paced.
+  std::uint32_t is_urgent = 0;                // The target is a voter, so the chunk is not paced.
+  std::uint32_t max_page_count = UINT32_MAX;  // The source applies its own limit too.
+  // The max_page_count of a pending request from first_key, or 0. The chunk follows that one's.
+  std::uint32_t skipped_page_count = 0;
   std::uint64_t request_id = 0;
   LogIndex base_index = 0;   // Pages that were last written at or before it are not sent.
   LogIndex floor_index = 0;  // A source that has applied less refuses.
@@ -120,13 +123,14 @@ struct PageVersion {
   std::uint32_t reserved = 0;
 };
 
-// Describes the keys from the request's first_key up to end_key. Unless refused, it is followed by
-// a Snapshot, the PageRuns and the PageVersions. A key outside every run is absent.
+// Describes the keys from first_key up to end_key. Unless refused, it is followed by a Snapshot,
+// the PageRuns and the PageVersions. A key outside every run is absent.
 struct CopyResponse {
   VolumeId volume_id{};
   std::uint64_t request_id = 0;
   RaftTerm term{};
   GroupTime group_time{};
+  PageKey first_key;
   PageKey end_key;
   std::uint32_t run_count = 0;
   std::uint16_t page_count = 0;

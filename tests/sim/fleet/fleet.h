@@ -53,7 +53,7 @@ class Fleet {
 
   const FleetOptions options;
   Random random{options.seed};
-  UnstoredPages unstored_pages{Tuning{}.copy_chunk_pages};
+  UnstoredPages unstored_pages;
   SimulatedCluster cluster;
   JobLoad load{cluster, options};
   FleetReport report;

@@ -8,7 +8,7 @@ void UnstoredPages::edit_packet(const Host& source, const Host& destination, Pac
   if (packet.frame_type == FrameType::kCopyRequest) {
     const auto request = load_record<CopyRequest>(packet.get_frame().body);
     if (request.base_index == 0 && !is_root_volume(request.volume_id)) {
-      first_keys_[{&source, request.request_id}] = request.first_key;
+      requests_[{&source, request.request_id}] = request;
     }
   } else if (packet.frame_type == FrameType::kCopyResponse) {
     edit_response(destination, packet);
@@ -20,15 +20,21 @@ void UnstoredPages::edit_packet(const Host& source, const Host& destination, Pac
 void UnstoredPages::edit_response(const Host& target, Packet& packet) {
   const Frame frame = packet.get_frame();
   CopyChunk chunk = decode_copy_chunk(frame.body, frame.payload).value();
-  const auto request = first_keys_.extract({&target, chunk.response.request_id});
-  if (!request || chunk.versions.empty()) {
+  const auto request = requests_.extract({&target, chunk.response.request_id});
+  if (!request || chunk.response.is_refused != 0) {
     return;
   }
-  const PageKey first_key = request.mapped();
+  PageKey& stored_key = stored_keys_[chunk.response.volume_id];
+  if (!chunk.versions.empty()) {
+    stored_key = chunk.versions.front().key;
+  }
+  const PageKey first_key = request.mapped().first_key.advance(request.mapped().skipped_page_count);
+  const std::uint64_t max_page_count = request.mapped().max_page_count;
   const std::uint64_t page_count =
-      std::min(chunk.versions.front().key.page_number - first_key.page_number, chunk_page_count_);
+      std::min(std::max(stored_key, first_key).page_number - first_key.page_number, max_page_count);
   packet.unstored_bytes = page_count * (kPageSize + sizeof(PageVersion));
-  if (page_count == chunk_page_count_) {
+  if (page_count == max_page_count) {
+    chunk.response.first_key = first_key;
     chunk.response.end_key = first_key.advance(page_count);
     const BodyBuffer body = encode_copy_chunk({chunk.response, chunk.snapshot});
     packet.content = to_string_view(body);

@@ -1,6 +1,7 @@
 // Makes a volume that stores only its last page as slow to copy as a full one.
 //
-// The source answers each request of a first copy pass with that page. The network replaces the
+// The source answers each request of a first copy pass with that page, or with none if
+// the request skips a chunk. The network replaces the
 // answer with the chunk that a full volume would have given, without its pages, and charges the
 // links for them. So the production code makes as many round trips as for a full volume, with its
 // own scheduling, timeouts and changes of source.
@@ -16,8 +17,6 @@ namespace ramvol::sim {
 
 class UnstoredPages {
  public:
-  explicit UnstoredPages(std::uint64_t chunk_page_count) : chunk_page_count_(chunk_page_count) {}
-
   // A PacketEditor.
   void edit_packet(const Host& source, const Host& destination, Packet& packet);
 
@@ -28,8 +27,8 @@ class UnstoredPages {
  private:
   void edit_response(const Host& target, Packet& packet);
 
-  std::uint64_t chunk_page_count_;
-  std::map<std::pair<const Host*, std::uint64_t>, PageKey> first_keys_;  // By target and request.
+  std::map<std::pair<const Host*, std::uint64_t>, CopyRequest> requests_;  // By target and id.
+  std::map<VolumeId, PageKey> stored_keys_;
 };
 
 }  // namespace ramvol::sim

@@ -7,19 +7,19 @@ namespace {
 
 constexpr Time kStartTime = Time{} + 1h;
 
-// Sends requests for new volumes until the window closes, and returns their count.
+// Sends requests until the window closes, and returns their count.
 std::uint64_t fill_window(CopyWindow window, Time now) {
   std::uint64_t count = 0;
   while (window.get_open_time() <= now) {
-    window.add_request(VolumeId{++count}, now);
+    window.add_request(++count, now);
   }
   return count;
 }
 
 void complete_chunks(CopyWindow& window, int count, Duration latency) {
   for (int index = 0; index < count; ++index) {
-    window.add_request(VolumeId{1}, kStartTime);
-    window.complete_request(VolumeId{1}, kStartTime + latency);
+    window.add_request(1, kStartTime);
+    window.complete_request(1, kStartTime + latency);
   }
 }
 
@@ -33,7 +33,7 @@ TEST(CopyWindow, GrowsOnFastLinksAndShrinksToOneRequestOnSlowOnes) {
 
 TEST(CopyWindow, OpensAgainIfARequestGetsNoChunk) {
   CopyWindow window;
-  window.add_request(VolumeId{100}, kStartTime);
+  window.add_request(100, kStartTime);
   EXPECT_EQ(fill_window(window, kStartTime + 10ms), 0);
   EXPECT_EQ(fill_window(window, kStartTime + 100ms), 1);
 }
