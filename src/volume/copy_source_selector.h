@@ -25,7 +25,7 @@ class CopySourceSelector {
       return;
     }
     other_time_ -= other_time_ / kDecayDivisor;
-    if (other_time_ < running_time_ * 3 / 4) {
+    if (other_time_ < running_time_ * 85 / 100) {
       switch_source();
     }
     start_batch();
@@ -42,7 +42,7 @@ class CopySourceSelector {
   }
 
  private:
-  static constexpr int kDecayDivisor = 64;
+  static constexpr int kDecayDivisor = 256;
 
   void switch_source() {
     mark_rare_branch("volume.switch_copy_source");

@@ -5,11 +5,11 @@
 namespace ramvol {
 namespace {
 
-// Returns how many of 100 batches come from the leader.
+// Returns how many of 200 batches come from the leader.
 int count_leader_batches(CopySourceSelector& selector, Duration named_latency,
                          Duration leader_latency) {
   int leader_count = 0;
-  for (int index = 0; index < 100 * CopySourceSelector::kBatchChunkCount; ++index) {
+  for (int index = 0; index < 200 * CopySourceSelector::kBatchChunkCount; ++index) {
     leader_count += selector.is_leader_selected() ? 1 : 0;
     selector.record_chunk(selector.is_leader_selected() ? leader_latency : named_latency);
   }
@@ -20,14 +20,14 @@ TEST(CopySourceSelector, FollowsTheFasterSourceWhenTheLoadChanges) {
   CopySourceSelector selector;
   EXPECT_FALSE(selector.is_leader_selected());
   EXPECT_LE(count_leader_batches(selector, 1ms, 4ms), 2);
-  EXPECT_GE(count_leader_batches(selector, 4ms, 1ms), 95);
+  EXPECT_GE(count_leader_batches(selector, 4ms, 1ms), 195);
   EXPECT_LE(count_leader_batches(selector, 1ms, 4ms), 5);
 }
 
 TEST(CopySourceSelector, SwitchesRarelyBetweenEqualSources) {
   CopySourceSelector selector;
   int switch_count = 0;
-  for (int index = 0; index < 100 * CopySourceSelector::kBatchChunkCount; ++index) {
+  for (int index = 0; index < 200 * CopySourceSelector::kBatchChunkCount; ++index) {
     const bool was_leader_selected = selector.is_leader_selected();
     selector.record_chunk(1ms);
     switch_count += selector.is_leader_selected() != was_leader_selected ? 1 : 0;
