@@ -17,6 +17,14 @@ bool is_settled(const ReplicaStatus& status) {
   return status.is_serving && std::ranges::all_of(status.members, &MemberStatus::is_current);
 }
 
+// The volume is degraded until the root knows that the learner has become a voter.
+bool has_copying_learner(const ReplicaStatus& status) {
+  return std::ranges::any_of(status.members, [&](const MemberStatus& member_status) {
+    const Member* member = status.configuration.find_member(member_status.replica_id);
+    return member_status.is_responsive && member != nullptr && !member->is_voter();
+  });
+}
+
 control::ReplicaReport encode_status(const ReplicaStatus& status) {
   control::ReplicaReport report;
   report.set_volume_id(get_value(status.volume_id));
@@ -75,7 +83,9 @@ ReplicaReporter::Reports ReplicaReporter::collect_changes(Time now, bool include
 ReplicaReporter::Reports ReplicaReporter::collect_watched_changes(Time now) {
   Reports reports;
   collect_forced(now, reports);
-  std::erase_if(watch_deadlines_, [&](const auto& entry) { return entry.second <= now; });
+  std::erase_if(watch_deadlines_, [&](const auto& entry) {
+    return entry.second <= now && !has_copying_learner(reported_statuses_[entry.first]);
+  });
   for (auto entry = watch_deadlines_.begin(); entry != watch_deadlines_.end();) {
     collect_volume((entry++)->first, now, false, reports);
   }
