@@ -24,7 +24,7 @@ class ReplicaReporter {
 
   // The same for the watched replicas only. A replica is watched for a short time after it was seen
   // without a leader or with a member that is not current, since that usually ends within a round
-  // trip.
+  // trip, and while it leads a responsive learner.
   Reports collect_watched_changes(Time now);
   [[nodiscard]] bool has_watched_replicas() const { return !watch_deadlines_.empty(); }
 

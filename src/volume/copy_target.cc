@@ -98,11 +98,12 @@ std::optional<std::uint64_t> CopyTarget::send_request() {
       .base_index = sweep_key_ ? UINT64_MAX : store_.get_applied_index(),
       .floor_index = store_.copy_state->floor_index,
       .first_key = get_first_key()};
-  raft_context.runtime.send(context_.copy_links.acquire_connection(get_source()),
-                            FrameType::kCopyRequest, {get_record_bytes(request)}, {});
+  const ConnectionId connection_id = context_.copy_links.acquire_connection(get_source());
+  raft_context.runtime.send(connection_id, FrameType::kCopyRequest, {get_record_bytes(request)},
+                            {});
   requests_.push_back({request.request_id, request.max_page_count, now});
   request_chunk();
-  return request.request_id;
+  return connection_id != kNoConnection ? std::optional(request.request_id) : std::nullopt;
 }
 
 void CopyTarget::handle_link_event(Incarnation node) {

@@ -29,7 +29,7 @@ class CopyTarget {
   // Requests the next chunk if a pass is running and its pipeline has room. A learner only joins
   // the context's waiting_copy_targets, whose consumer calls send_request().
   void request_chunk();
-  // Returns the id of the request, or nothing if none is due any more.
+  // Returns the id of the request, or nothing if none is due or its link is not yet open.
   std::optional<std::uint64_t> send_request();
 
   void handle_chunk(const CopyChunk& chunk, Bytes payload);
