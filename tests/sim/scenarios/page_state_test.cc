@@ -65,10 +65,11 @@ TEST_F(PageState, IsNotWholeUntilTheLogIsReplayedOverTheCopy) {
   make_replica_need_copy(node_c);
   int request_count = 0;
   filter_frames(FrameAction::kHold, [&](const Host&, const Host&, const Frame& frame) {
-    return frame.type == FrameType::kCopyRequest && ++request_count == 2;
+    // The two requests that follow the first chunk are sent together.
+    return frame.type == FrameType::kCopyRequest && ++request_count >= 2 && request_count <= 3;
   });
   node_c.start_daemon();
-  ASSERT_TRUE(cluster.wait_until([&] { return request_count == 2; }));
+  ASSERT_TRUE(cluster.wait_until([&] { return request_count == 3; }));
   const LogIndex write_index = writer.write_bytes(0, kNewPage + kNewPage).value().log_index;
   cluster.advance_time(300ms);  // The source applies it.
 
