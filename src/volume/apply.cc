@@ -8,6 +8,8 @@
 namespace ramvol {
 namespace {
 
+constexpr std::size_t kPrefetchedExtentCount = 16;
+
 // Completes the new page with the old page's other bytes, and returns its checksum. If either input
 // is corrupt, returns a checksum that does not match, so that the page is never served but
 // repaired.
@@ -116,16 +118,20 @@ bool can_apply_entry(const ReplicaStore& store, const LogEntry& entry) {
 }
 
 LogIndex prefetch_entries(const ReplicaStore& store, LogIndex last_index) {
-  std::array<const IndexEntry*, 16> index_entries{};
-  const LogIndex first_index = store.get_applied_index() + 1;
-  const std::size_t count =
-      std::min<std::size_t>(index_entries.size(), last_index - first_index + 1);
-  for (std::size_t offset = 0; offset < count && count > 1; ++offset) {
-    if (const LogEntry& entry = store.log.get_entry(first_index + offset);
-        !entry.page_ids.empty()) {
-      const Extent extent = entry.get_batch().get_operation(0).extent;
-      index_entries[offset] =
-          store.index.prefetch_entry({extent.stream_id, extent.offset / kPageSize});
+  LogIndex index = store.get_applied_index() + 1;
+  if (index == last_index && store.log.get_entry(index).header.operation_count <= 1) {
+    return index;
+  }
+  absl::InlinedVector<const IndexEntry*, 4 * kPrefetchedExtentCount> index_entries;
+  for (; index <= last_index && index_entries.size() < kPrefetchedExtentCount; ++index) {
+    const LogEntry& entry = store.log.get_entry(index);
+    const BatchView batch = entry.get_batch();
+    for (std::size_t operation = 0; operation < batch.get_operation_count(); ++operation) {
+      const Extent extent = batch.get_operation(operation).extent;
+      index_entries.push_back(
+          store.index.prefetch_entry({extent.stream_id, extent.offset / kPageSize}));
+    }
+    if (!entry.page_ids.empty()) {
       store.pages.prefetch_descriptor(entry.page_ids.front());
     }
   }
@@ -134,7 +140,7 @@ LogIndex prefetch_entries(const ReplicaStore& store, LogIndex last_index) {
       store.pages.prefetch_descriptor(index_entry->page_id);
     }
   }
-  return first_index + count - 1;
+  return index - 1;
 }
 
 Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
