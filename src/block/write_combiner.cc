@@ -6,11 +6,11 @@ namespace ramvol {
 namespace {
 
 // A batch of this size is submitted at once. Larger ones would not overlap their stages.
-constexpr std::size_t kFullBatchBytes = 128 * kKiB;
+constexpr std::size_t kFullBatchBytes = 64 * kKiB;
 // A discard takes up to three extents.
 constexpr std::size_t kFullBatchExtents = kMaxBatchExtents - 2;
 // Up to this depth, no write waits for another.
-constexpr std::size_t kMaxPartialBatches = 4;
+constexpr std::size_t kMaxPartialBatches = 16;
 
 }  // namespace
 

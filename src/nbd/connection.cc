@@ -13,6 +13,8 @@ namespace {
 // Beyond these, further requests wait in the socket. Unsent replies count as open bytes.
 constexpr std::size_t kMaxOpenRequests = 1024;
 constexpr std::size_t kMaxOpenBytes = 4 * kMiB;
+// While a receive returns this much on average, the next one runs on the connection's thread.
+constexpr std::size_t kMinThreadReceiveBytes = 8 * kKiB;
 constexpr std::size_t kMaxRetainedOutputBytes = 16 * kMiB;
 
 }  // namespace
@@ -26,15 +28,17 @@ bool Connection::has_capacity() const {
 }
 
 void Connection::poll() {
+  finish_receive_on_thread();
   send_output();
   handle_input();
+  start_receive_on_thread();
   send_output();
   update_events();
 }
 
 void Connection::update_events() {
   const std::uint32_t events =
-      (has_capacity() ? EPOLLIN : 0U) | (is_output_blocked_ ? EPOLLOUT : 0U);
+      (needs_input() ? EPOLLIN : 0U) | (is_output_blocked_ ? EPOLLOUT : 0U);
   if (std::exchange(watched_events_, events) == events) {
     return;
   }
@@ -53,18 +57,46 @@ void Connection::update_events() {
   }
 }
 
+bool Connection::needs_input() const {
+  return has_capacity() && input_.get_input().size() < message_bytes_ && !is_receiving_on_thread();
+}
+
 void Connection::receive_input() {
-  if (!has_capacity() || input_.get_input().size() >= message_bytes_) {
-    return;  // poll() handles the input that is already here.
+  if (!needs_input()) {
+    return;
   }
   const MutableBytes space = input_.get_space(message_bytes_);
   const ssize_t byte_count = recv(socket_.get(), space.data(), space.size(), 0);
   if (byte_count > 0) {
-    input_.commit_space(static_cast<std::size_t>(byte_count));
+    commit_input(static_cast<std::size_t>(byte_count));
     handle_input();
   } else if (byte_count == 0 || errno != EAGAIN) {
     has_input_ended_ = true;
   }
+}
+
+// A client that waits for each reply would only pay for two more wake-ups.
+void Connection::start_receive_on_thread() {
+  if (mean_receive_bytes_ < kMinThreadReceiveBytes || open_request_count_ < 2 || !needs_input()) {
+    return;
+  }
+  if (!receive_thread_) {
+    receive_thread_.emplace(export_.loop, socket_.get());
+  }
+  const std::size_t missing_bytes = message_bytes_ - input_.get_input().size();
+  receive_thread_->start_receive(input_.get_space(message_bytes_), missing_bytes);
+}
+
+void Connection::finish_receive_on_thread() {
+  if (const auto byte_count = receive_thread_ ? receive_thread_->finish_receive() : std::nullopt) {
+    commit_input(*byte_count);
+    has_input_ended_ |= input_.get_input().size() < message_bytes_;
+  }
+}
+
+void Connection::commit_input(std::size_t byte_count) {
+  input_.commit_space(byte_count);
+  mean_receive_bytes_ = (3 * mean_receive_bytes_ + std::min(byte_count, 128 * kKiB)) / 4;
 }
 
 void Connection::handle_input() {
@@ -242,6 +274,7 @@ void Connection::send_output() {
 
 void Connection::close_socket() {
   export_.loop.unwatch_descriptor(socket_.get());
+  receive_thread_.reset();
   socket_.reset();
   has_input_ended_ = true;
   is_output_blocked_ = false;

@@ -7,6 +7,7 @@
 #include "nbd/error_reporter.h"
 #include "nbd/input_buffer.h"
 #include "nbd/negotiation.h"
+#include "nbd/receive_thread.h"
 #include "net/event_loop.h"
 
 namespace ramvol::nbd {
@@ -47,7 +48,11 @@ class Connection {
   };
 
   [[nodiscard]] bool has_capacity() const;
+  [[nodiscard]] bool needs_input() const;
   void receive_input();
+  void start_receive_on_thread();
+  void finish_receive_on_thread();
+  void commit_input(std::size_t byte_count);
   void handle_input();
   // Handles the next message if it is complete. Returns its size, or else a lower bound of that.
   Result<std::size_t> handle_message(Bytes input);
@@ -60,6 +65,9 @@ class Connection {
   void complete_request(std::uint64_t cookie, std::size_t byte_count, const Result<Bytes>& result);
   void append_reply(std::uint64_t cookie, int error_number, Bytes data = {});
   void send_output();
+  [[nodiscard]] bool is_receiving_on_thread() const {
+    return receive_thread_ && !receive_thread_->is_idle();
+  }
   void update_events();
   void close_socket();
 
@@ -76,6 +84,8 @@ class Connection {
   std::size_t message_bytes_ = 1;  // Needed in input_ for the next step.
   std::optional<RefusedWrite> refused_write_;
   bool has_input_ended_ = false;
+  std::size_t mean_receive_bytes_ = 0;
+  std::optional<ReceiveThread> receive_thread_;  // Writes to input_, so it is destroyed first.
 
   std::size_t open_request_count_ = 0;
   std::size_t open_request_bytes_ = 0;

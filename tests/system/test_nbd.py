@@ -225,6 +225,30 @@ def test_pipelined_requests_complete_before_a_disconnect(cluster):
         assert export.stop() == 0
 
 
+def test_receive_thread_drops_a_truncated_write_and_does_not_block_the_exit(cluster):
+    write_bytes, request_count = 16384, 256
+    cluster.create_volume("v", kind="block", size=64 * MIB)
+    data = os.urandom(write_bytes * request_count)
+    offsets = range(0, len(data), write_bytes)
+    requests = b"".join(
+        encode_request(WRITE, offset, offset, write_bytes) + data[offset:offset + write_bytes]
+        for offset in offsets
+    ) + encode_request(WRITE, 1, 0, write_bytes) + bytes(write_bytes - 1)
+    with export_volume(cluster, "v") as export:
+        idle_thread_count = export.process.num_threads()
+        with connect_socket(export) as open_connection, connect_socket(export) as ended_connection:
+            for connection in (open_connection, ended_connection):
+                select_export(connection)
+                connection.sendall(requests)
+                replies = [receive_reply(connection) for _ in range(request_count)]
+                assert sorted(replies) == [(0, offset) for offset in offsets]
+            assert export.process.num_threads() == idle_thread_count + 2
+            ended_connection.shutdown(socket.SHUT_WR)
+            assert ended_connection.recv(1) == b""
+            assert export.connect_nbd().pread(len(data), 0) == data
+            assert export.stop() == 0
+
+
 def test_failed_start_gives_its_exit_code_and_leaves_no_socket(cluster):
     for name in ["attached", "sealed", "free"]:
         cluster.create_volume(name, kind="block")
