@@ -98,14 +98,6 @@ Result<std::size_t> SharedRings::write_parts(std::span<const iovec> parts) {
     output_.origin.store(write_origin_, std::memory_order_relaxed);
   }
   for (const iovec& part : parts) {
-    // Each read is a header and a page, so this is the page of the read after the next.
-    if (const std::size_t index = &part - parts.data() + 4; index < parts.size()) {
-      const Bytes bytes = get_part_bytes(parts[index]);
-      for (std::size_t offset = 0; offset < std::min<std::size_t>(bytes.size(), 256);
-           offset += 64) {
-        __builtin_prefetch(&bytes[offset]);
-      }
-    }
     const Result<std::size_t> byte_count = write_bytes(get_part_bytes(part));
     RAMVOL_RETURN_IF_ERROR(byte_count);
     if (*byte_count < part.iov_len) {
