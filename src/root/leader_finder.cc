@@ -208,6 +208,10 @@ Error LeaderFinder::describe_failure() const {
                         "`ramvol cluster init`",
                         counts.answered_count)};
   }
+  return describe_missing_leader();
+}
+
+Error LeaderFinder::describe_missing_leader() const {
   const auto is_replaced = [this](const Member& member) {
     const Candidate* candidate = find_result(member.address);
     return candidate != nullptr && !candidate->failure && candidate->incarnation != Incarnation{} &&

@@ -6,6 +6,29 @@
 #include "root/state_names.h"
 
 namespace ramvol::sim {
+namespace {
+
+std::string find_node_disagreement(const SimulatedNode& node,
+                                   const std::vector<control::NodeSummary>& summaries,
+                                   const std::set<VolumeId>& expected_ids, VolumeId root_id) {
+  const auto summary = std::ranges::find(summaries, node.get_name(), &control::NodeSummary::name);
+  if (node.get_data_plane() == nullptr || summary == summaries.end()) {
+    return node.get_name() + " is not running or not listed";
+  }
+  const std::vector<VolumeId> volume_ids = node.get_data_plane()->list_volumes();
+  const std::uint64_t root_bytes = expected_ids.contains(root_id) ? get_reservation_bytes(0) : 0;
+  if (std::set(volume_ids.begin(), volume_ids.end()) != expected_ids ||
+      summary->replica_count() != expected_ids.size() ||
+      summary->reserved_bytes() + root_bytes !=
+          node.get_data_plane()->get_segment_usage().reserved_bytes) {
+    return fmt::format("{} has {} replicas, but {} are members and {} are recorded",
+                       node.get_name(), volume_ids.size(), expected_ids.size(),
+                       summary->replica_count());
+  }
+  return {};
+}
+
+}  // namespace
 
 std::string find_root_disagreement(SimulatedCluster& cluster) {
   SimulatedClient& client = cluster.get_operator_client();
@@ -41,21 +64,10 @@ std::string find_root_disagreement(SimulatedCluster& cluster) {
     if (!node.has_anchor() || node.is_paused()) {
       continue;
     }
-    const auto summary = std::ranges::find(*nodes, node.get_name(), &control::NodeSummary::name);
-    if (node.get_data_plane() == nullptr || summary == nodes->end()) {
-      return node.get_name() + " is not running or not listed";
-    }
-    const std::vector<VolumeId> volume_ids = node.get_data_plane()->list_volumes();
-    const std::set<VolumeId>& expected_ids = volume_ids_by_node[node.get_name()];
-    const std::uint64_t root_bytes =
-        expected_ids.contains(VolumeId{status->root().volume_id()}) ? get_reservation_bytes(0) : 0;
-    if (std::set(volume_ids.begin(), volume_ids.end()) != expected_ids ||
-        summary->replica_count() != expected_ids.size() ||
-        summary->reserved_bytes() + root_bytes !=
-            node.get_data_plane()->get_segment_usage().reserved_bytes) {
-      return fmt::format("{} has {} replicas, but {} are members and {} are recorded",
-                         node.get_name(), volume_ids.size(), expected_ids.size(),
-                         summary->replica_count());
+    std::string disagreement = find_node_disagreement(
+        node, *nodes, volume_ids_by_node[node.get_name()], VolumeId{status->root().volume_id()});
+    if (!disagreement.empty()) {
+      return disagreement;
     }
   }
   return {};
