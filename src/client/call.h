@@ -47,4 +47,17 @@ inline std::size_t get_transfer_bytes(const Call& call) {
   return total_bytes;
 }
 
+// Returns whether the call is still sent once its attachment has ended. Only the group knows the
+// outcome of a write that was sent, and a release lets a successor attach sooner.
+inline bool outlives_attachment(const Call& call) {
+  return call.request.type == RequestType::kRelease ||
+         (call.request.type == RequestType::kWrite && call.first_send_time);
+}
+
+// Returns whether the response comes from a replica that does not lead, or from a node without one.
+bool is_misdirected(const ClientResponse& response);
+
+// Returns whether `reply` asks for a retry, or has data that fails its checksums.
+bool needs_retry(const Call& call, const Reply& reply);
+
 }  // namespace ramvol

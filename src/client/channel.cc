@@ -1,43 +1,20 @@
 #include "client/channel.h"
 
 #include <algorithm>
-#include <vector>
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "client/outage.h"
 
 namespace ramvol {
 namespace {
 
-constexpr Duration kMinRetryDelay = 1ms;
-constexpr Duration kMaxRetryDelay = 25ms;
 constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;  // On one connection, over all channels.
-
 constexpr Duration kRenewalCheckInterval = 100ms;
-constexpr Duration kMaxLeaderAnswerAge = 2s;
+constexpr Duration kMinOutageTime = 1s;
 
 bool is_renewal(const Call& call) {
   return call.request.type == RequestType::kRenew || call.request.type == RequestType::kRenewReader;
-}
-
-// Checks the data of a read against the checksums that the replica has stored or computed.
-bool is_reply_intact(const Call& call, const Reply& reply) {
-  if (call.request.type != RequestType::kRead || reply.response.verdict != Verdict::kOk ||
-      reply.response.has_flag(ClientResponse::kIsUnchanged)) {
-    return true;
-  }
-  Bytes checksums = reply.trailer;
-  Bytes data = reply.payload;
-  bool is_intact = true;
-  for (std::size_t index = 0; index < call.request.extent_count; ++index) {
-    visit_pieces(load_record<Extent>(call.trailer, index), [&](const Piece& piece) {
-      is_intact =
-          is_intact && data.size() >= piece.length &&
-          consume_record<std::uint32_t>(checksums) == compute_crc32c(data.first(piece.length));
-      data = data.subspan(std::min(piece.length, data.size()));
-    });
-  }
-  return is_intact && data.empty();
 }
 
 }  // namespace
@@ -46,76 +23,86 @@ Channel::Channel(Dispatcher& dispatcher, VolumeRoute route, ReplicaId pinned_id)
     : dispatcher_(dispatcher),
       id_(dispatcher.add_channel(*this)),
       route_(std::move(route)),
-      is_pinned_(pinned_id != kNoReplica),
-      selector_(dispatcher.get_runtime(), dispatcher.get_links(), route_.configuration),
-      target_id_(is_pinned_ ? pinned_id : route_.leader_hint),
-      is_target_lost_(route_.configuration.find_member(target_id_) == nullptr) {}
+      progress_(dispatcher.get_options().operation_timeout),
+      target_(dispatcher, route_, sender_, progress_, pinned_id) {}
 
 Channel::~Channel() { dispatcher_.remove_channel(id_, route_.volume_id); }
-
-GroupTime Channel::estimate_group_time(Time now) const {
-  return GroupTime(now.time_since_epoch() + group_time_offset_.value());
-}
 
 void Channel::submit_call(Call call) {
   const Duration now = dispatcher_.get_running_time();
   if (is_idle()) {
-    progress_time_ = now;
-    is_probe_due_ = is_target_lost_;
+    progress_.record_first_call(now);
+    target_.request_probes_if_lost();
   }
   call.deadline = now + dispatcher_.get_options().operation_timeout;
   call.priority_time = now + kPriorityDelay;
-  calls_.push_back(std::move(call));
-  dispatcher_.activate_channel(id_);
+  calls_.add_call(std::move(call));
+  sender_.request_send();
 }
 
-Call* Channel::find_call(std::uint64_t call_id) {
-  const std::uint64_t index = call_id - first_call_id_;
-  return index < calls_.size() && calls_[index].callback ? &calls_[index] : nullptr;
-}
-
-void Channel::send_call(ConnectionId connection_id, const Member& member, CallTag tag,
-                        const Call& call, std::uint8_t flags) {
-  ClientRequest request = call.request;
-  request.flags |= flags;
-  request.tag = tag;
-  request.volume_id = route_.volume_id;
-  request.replica_id = member.replica_id;
-  request.configuration_version = route_.configuration.version;
-  absl::InlinedVector<Bytes, 8> payload;
-  for (const auto& [extent, data] : call.batch.get_operations()) {
-    if (data != nullptr) {
-      payload.emplace_back(data, extent.length);
+bool Channel::send_calls(Time now) {
+  LinkTable& links = dispatcher_.get_links();
+  const Member* target = target_.find_target();
+  if (target != nullptr && !target_.is_lost() && !target_.is_pinned() &&
+      links.has_failed(target->incarnation)) {
+    lose_target();
+  }
+  target_.send_due_probes();
+  target = target_.find_usable_target();
+  // Acquiring the connection makes the link expect an answer, so it waits for the first use.
+  ConnectionId connection_id = kNoConnection;
+  const auto acquire_connection = [&] {
+    if (target != nullptr && connection_id == kNoConnection) {
+      connection_id = links.acquire_connection(*target);
+    }
+    return connection_id != kNoConnection;
+  };
+  for (auto& ids = reads_.get_resent_ids(); !ids.empty() && acquire_connection(); ids.pop_front()) {
+    if (!send_to_target(connection_id, *target, ids.front(), now)) {
+      return false;
     }
   }
-  dispatcher_.get_runtime().send(connection_id, FrameType::kClientRequest,
-                                 {get_record_bytes(request), call.trailer}, payload);
-}
-
-const Member* Channel::find_usable_target() const {
-  return is_target_lost_ || is_retry_pending_ ? nullptr
-                                              : route_.configuration.find_member(target_id_);
-}
-
-bool Channel::start_transfer(const Member& member, Call& call) {
-  auto transfer = dispatcher_.get_window(member.incarnation)
-                      .start_transfer(window_sender_, get_transfer_bytes(call));
-  if (transfer) {
-    call.transfer = std::move(*transfer);
+  while (calls_.get_next_unsent_id() < calls_.get_end_id()) {
+    if (const Member* server = is_holding_calls_ ? nullptr : reads_.select_server(now)) {
+      if (!reads_.send_batch(*server, now)) {
+        return false;
+      }
+    } else if (!acquire_connection()) {
+      break;
+    } else if (send_to_target(connection_id, *target, calls_.get_next_unsent_id(), now)) {
+      calls_.advance_unsent_id();
+    } else {
+      return false;
+    }
   }
-  return transfer.has_value();
+  return true;
+}
+
+bool Channel::send_to_target(ConnectionId connection_id, const Member& target,
+                             std::uint64_t call_id, Time now) {
+  Call* call = calls_.find_call(call_id);
+  if (call == nullptr || (is_holding_calls_ && !outlives_attachment(*call))) {
+    return true;
+  }
+  if ((call->batch.get_payload_bytes() > 0 &&
+       dispatcher_.get_runtime().get_queued_bytes(connection_id) >= kMaxQueuedBytes) ||
+      !sender_.admit_call(target, *call)) {
+    return false;
+  }
+  sender_.send_call(connection_id, target, call_id, calls_.get_attempt(), *call);
+  call->first_send_time = call->first_send_time.value_or(now);
+  return true;
 }
 
 // A renewal may pass the writes before it, and applies once however often it arrives.
 void Channel::send_late_renewals(Duration now) {
-  const Member* target = find_usable_target();
+  const Member* target = target_.find_usable_target();
   if (now < renewal_check_time_ || target == nullptr || is_holding_calls_) {
     return;
   }
   renewal_check_time_ = now + kRenewalCheckInterval;
-  for (std::uint64_t call_id = first_call_id_; call_id < first_call_id_ + calls_.size();
-       ++call_id) {
-    Call* call = find_call(call_id);
+  for (std::uint64_t call_id = calls_.get_first_id(); call_id < calls_.get_end_id(); ++call_id) {
+    Call* call = calls_.find_call(call_id);
     if (call == nullptr || !is_renewal(*call) || now < call->priority_time) {
       continue;
     }
@@ -123,104 +110,9 @@ void Channel::send_late_renewals(Duration now) {
     if (connection_id != kNoConnection) {
       mark_rare_branch("client.priority_renewal");
       call->priority_time = now + kPriorityDelay;
-      call->first_send_time = call->first_send_time.value_or(dispatcher_.get_runtime().get_time());
-      send_call(connection_id, *target, {id_, call_id, attempt_}, *call);
+      send_to_target(connection_id, *target, call_id, dispatcher_.get_runtime().get_time());
     }
   }
-}
-
-bool Channel::send_to_target(ConnectionId connection_id, const Member& target,
-                             std::uint64_t call_id, Time now) {
-  Call* call = find_call(call_id);
-  if (call == nullptr || (is_holding_calls_ &&
-                          (call->request.type != RequestType::kWrite || !call->first_send_time))) {
-    return true;
-  }
-  if ((call->batch.get_payload_bytes() > 0 &&
-       dispatcher_.get_runtime().get_queued_bytes(connection_id) >= kMaxQueuedBytes) ||
-      !start_transfer(target, *call)) {
-    return false;
-  }
-  send_call(connection_id, target, {id_, call_id, attempt_}, *call);
-  call->first_send_time = call->first_send_time.value_or(now);
-  return true;
-}
-
-bool Channel::send_calls(Time now) {
-  const Member* target = route_.configuration.find_member(target_id_);
-  if (target != nullptr && !is_target_lost_ && !is_pinned_ &&
-      dispatcher_.get_links().has_failed(target->incarnation)) {
-    lose_target();
-  }
-  if (std::exchange(is_probe_due_, false) && !is_pinned_) {
-    send_probes();
-  }
-  next_unsent_id_ = std::max(next_unsent_id_, first_call_id_);
-  target = find_usable_target();
-  // Acquiring the connection makes the link expect an answer, so it waits for the first use.
-  ConnectionId connection_id = kNoConnection;
-  const auto acquire_connection = [&] {
-    if (target != nullptr && connection_id == kNoConnection) {
-      connection_id = dispatcher_.get_links().acquire_connection(*target);
-    }
-    return connection_id != kNoConnection;
-  };
-  if (!resent_read_ids_.empty() && acquire_connection()) {
-    for (; !resent_read_ids_.empty(); resent_read_ids_.pop_front()) {
-      if (!send_to_target(connection_id, *target, resent_read_ids_.front(), now)) {
-        return false;
-      }
-    }
-  }
-  while (next_unsent_id_ < first_call_id_ + calls_.size()) {
-    if (is_new_read(find_call(next_unsent_id_))) {
-      if (selector_.check_survey(now)) {
-        send_probes();
-      }
-      if (const Member* server = select_server(); server != nullptr) {
-        if (!send_read_batch(*server, now)) {
-          return false;
-        }
-        continue;
-      }
-    }
-    if (!acquire_connection()) {
-      break;
-    }
-    if (!send_to_target(connection_id, *target, next_unsent_id_, now)) {
-      return false;
-    }
-    ++next_unsent_id_;
-  }
-  return true;
-}
-
-void Channel::finish_call(std::uint64_t call_id, const Result<Reply>& reply) {
-  Call& stored_call = calls_[call_id - first_call_id_];
-  remove_from_batch(stored_call);
-  stored_call.transfer = {};
-  const auto callback = std::exchange(stored_call.callback, nullptr);
-  Call call = std::move(stored_call);
-  while (!calls_.empty() && !calls_.front().callback) {
-    calls_.pop_front();
-    ++first_call_id_;
-  }
-  callback(call, reply);
-}
-
-void Channel::fail_calls(const Error& error, const std::function<bool(const Call&)>& predicate) {
-  const auto self = shared_from_this();
-  const std::uint64_t end_id = first_call_id_ + calls_.size();
-  for (std::uint64_t call_id = first_call_id_; call_id < end_id; ++call_id) {
-    if (const Call* call = find_call(call_id); call != nullptr && predicate(*call)) {
-      finish_call(call_id, tl::unexpected(error));
-    }
-  }
-}
-
-void Channel::drop_calls() {
-  const auto self = shared_from_this();
-  std::exchange(calls_, {});
 }
 
 void Channel::handle_response(Reply reply) {
@@ -234,140 +126,238 @@ void Channel::handle_response(Reply reply) {
     update_route(*configuration);
   }
   if (response.raft_term != RaftTerm{}) {  // It comes from a replica, not only from its node.
-    const Duration offset = response.group_time.time_since_epoch() -
-                            dispatcher_.get_runtime().get_time().time_since_epoch();
-    group_time_offset_ = std::max(group_time_offset_.value_or(offset), offset);
+    group_clock_.record_response(response.group_time, dispatcher_.get_runtime().get_time());
   }
-  if (response.replica_id == target_id_) {
-    is_leader_congested_ = response.has_flag(ClientResponse::kIsCongested);
+  if (response.replica_id == target_.get_target_id()) {
+    is_target_congested_ = response.has_flag(ClientResponse::kIsCongested);
   }
-  if (is_batch_tag(response.tag)) {
-    handle_batch_response(reply);
-    return;
-  }
-  if (response.tag.call_id == kProbeCallId) {
+  if (ReadBatcher::is_batch_tag(response.tag)) {
+    handle_batch_reply(reply);
+  } else if (response.tag.call_id == kProbeCallId) {
     handle_probe_response(response);
+  } else {
+    handle_call_reply(reply);
+  }
+}
+
+void Channel::handle_batch_reply(const Reply& reply) {
+  if (reply.response.tag.call_id == kProbeCallId) {
+    for (const HeldReply& held_reply : reads_.handle_witness_response(reply.response)) {
+      handle_batch_reply(held_reply.get_reply());
+    }
     return;
   }
-  const Call* call = find_call(response.tag.call_id);
+  const ReadBatcher::ReplyAction action = reads_.handle_server_reply(reply);
+  if (action == ReadBatcher::ReplyAction::kAccept) {
+    accept_reply(reply);
+  } else if (action == ReadBatcher::ReplyAction::kLoseTarget) {
+    lose_target();
+  }
+}
+
+void Channel::handle_probe_response(const ClientResponse& response) {
+  if (response.verdict == Verdict::kDenied) {
+    fail_all_calls({ErrorCode::kPermissionDenied,
+                    fmt::format("the token does not give access to volume \"{}\"", route_.name)});
+    return;
+  }
+  if (response.verdict == Verdict::kOk) {
+    reads_.get_selector().record_round_trip(response.replica_id,
+                                            target_.get_round_trip_time(response));
+  }
+  if (target_.handle_probe_response(response)) {
+    rewind_calls();
+  }
+}
+
+void Channel::handle_call_reply(const Reply& reply) {
+  const ClientResponse& response = reply.response;
+  const Call* call = calls_.find_call(response.tag.call_id);
   if (call == nullptr) {
     return;
   }
-  // The reply is later than the submission. A larger offset comes from a fast local clock, and
-  // would let a delayed renewal count from its arrival.
   if (call->request.type == RequestType::kRenew && response.verdict == Verdict::kOk) {
-    group_time_offset_ =
-        std::min(group_time_offset_, std::optional(response.group_time.time_since_epoch() -
-                                                   call->submit_time.time_since_epoch()));
+    group_clock_.record_renewal(response.group_time, call->submit_time);
   }
-  if (is_final(*call, reply)) {
-    accept_reply(*call, reply);
-  } else if (response.tag.attempt == attempt_) {
+  const bool has_wrong_target = !target_.is_pinned() && is_misdirected(response);
+  if (!has_wrong_target && !needs_retry(*call, reply)) {
+    accept_reply(reply);
+  } else if (response.tag.attempt == calls_.get_attempt()) {
     mark_rare_branch("client.retry");
     rewind_calls();
-    is_target_lost_ |= is_misdirected(response);
+    if (has_wrong_target) {
+      target_.mark_lost();
+    }
     schedule_retry();
   }
 }
 
-bool Channel::is_misdirected(const ClientResponse& response) const {
-  return !is_pinned_ &&
-         (response.verdict == Verdict::kNotLeader || response.verdict == Verdict::kNoReplica);
-}
-
-bool Channel::is_final(const Call& call, const Reply& reply) const {
-  return !is_misdirected(reply.response) && reply.response.verdict != Verdict::kRetry &&
-         is_reply_intact(call, reply);
-}
-
 // Answers of other replicas must not hide that the target is silent.
-void Channel::accept_reply(const Call& call, const Reply& reply) {
+void Channel::accept_reply(const Reply& reply) {
   const ClientResponse& response = reply.response;
-  const bool is_oldest = &call == &calls_.front();
-  if (is_oldest || response.replica_id == target_id_) {
-    progress_time_ = leader_answer_time_ = dispatcher_.get_running_time();
-    retry_delay_ = {};
+  const Call& call = *calls_.find_call(response.tag.call_id);
+  const Duration now = dispatcher_.get_running_time();
+  const bool is_oldest = response.tag.call_id == calls_.get_first_id();
+  if (is_oldest || response.replica_id == target_.get_target_id()) {
+    progress_.record_verdict(now);
+    target_.reset_retry_delay();
   }
   if (is_oldest && call.request.type == RequestType::kWrite &&
       (response.verdict == Verdict::kOk || response.verdict == Verdict::kNoSpace)) {
-    write_verdict_time_ = progress_time_;
+    progress_.record_write_verdict(now);
   }
   call.transfer.record_acknowledgement();
   finish_call(response.tag.call_id, reply);
 }
 
-void Channel::rewind_calls() {
-  resend_batches([](const ReadBatch&) { return true; });
-  resent_read_ids_.clear();
-  for (Call& call : calls_) {
-    call.transfer = {};
-  }
-  ++attempt_;
-  next_unsent_id_ = first_call_id_;
-  dispatcher_.activate_channel(id_);
+void Channel::finish_call(std::uint64_t call_id, const Result<Reply>& reply) {
+  reads_.remove_from_batch(*calls_.find_call(call_id));
+  Call call = calls_.remove_call(call_id);
+  std::exchange(call.callback, nullptr)(call, reply);
 }
 
-// Resends, or probes until a leader answers, after a delay that grows while nothing completes.
-void Channel::schedule_retry() {
-  if (std::exchange(is_retry_pending_, true)) {
+void Channel::fail_calls(const Error& error, const std::function<bool(const Call&)>& predicate) {
+  const auto self = shared_from_this();
+  const std::uint64_t end_id = calls_.get_end_id();
+  for (std::uint64_t call_id = calls_.get_first_id(); call_id < end_id; ++call_id) {
+    if (const Call* call = calls_.find_call(call_id); call != nullptr && predicate(*call)) {
+      finish_call(call_id, tl::unexpected(error));
+    }
+  }
+}
+
+void Channel::fail_all_calls(const Error& error) {
+  fail_calls(error, [](const Call&) { return true; });
+}
+
+void Channel::drop_calls() {
+  const auto self = shared_from_this();
+  calls_.drop_calls();
+}
+
+void Channel::update_route(const Configuration& configuration) {
+  if (configuration.version > route_.configuration.version && !target_.is_pinned()) {
+    route_.configuration = configuration;
+    reads_.get_selector().load_members();
+    if (target_.find_target() == nullptr) {
+      lose_target();
+    }
+  }
+}
+
+void Channel::handle_link_event(Incarnation node, LinkEvent event) {
+  const auto members = route_.configuration.get_members();
+  if (is_idle() || std::ranges::find(members, node, &Member::incarnation) == members.end()) {
     return;
   }
-  const Time time = dispatcher_.get_runtime().get_time() + retry_delay_;
-  retry_delay_ = std::clamp(retry_delay_ * 2, kMinRetryDelay, kMaxRetryDelay);
+  // A node has two members while a corrupt replica is being replaced on it.
+  const Member* target = target_.find_target();
+  const bool is_target = target != nullptr && target->incarnation == node;
+  if (event == LinkEvent::kOpened) {
+    target_.handle_link_opened();
+    sender_.request_send();
+  } else if (is_target && event == LinkEvent::kDenied) {
+    fail_all_calls({ErrorCode::kPermissionDenied,
+                    fmt::format("the node at {} rejects the credential for volume \"{}\"; check "
+                                "the secret or token in the configuration",
+                                target->address, route_.name)});
+  } else if (is_target) {
+    lose_target();
+  } else {
+    for (const Member& member : members) {
+      if (member.incarnation == node) {
+        reads_.resend_batches_of(member.replica_id);
+      }
+    }
+  }
+}
+
+void Channel::lose_target() {
+  target_.mark_lost();
+  target_.request_probes();
+  rewind_calls();
+  schedule_retry();
+}
+
+void Channel::rewind_calls() {
+  reads_.cancel_batches();
+  calls_.rewind_calls();
+  sender_.request_send();
+}
+
+// Resends after the delay, or probes until a leader answers.
+void Channel::schedule_retry() {
+  const std::optional<Duration> delay = target_.start_retry_delay();
+  if (!delay) {
+    return;
+  }
+  const Time time = dispatcher_.get_runtime().get_time() + *delay;
   dispatcher_.start_timer(time, [weak_self = weak_from_this()] {
     const auto self = weak_self.lock();
-    if (self && std::exchange(self->is_retry_pending_, false) && !self->is_idle()) {
-      self->is_probe_due_ |= self->is_target_lost_;
-      self->dispatcher_.activate_channel(self->id_);
-      if (self->is_target_lost_ && self->retry_delay_ < kMaxRetryDelay) {
+    if (self && self->target_.end_retry_delay() && !self->is_idle()) {
+      self->target_.request_probes_if_lost();
+      self->sender_.request_send();
+      if (self->target_.needs_another_retry()) {
         self->schedule_retry();
       }
     }
   });
 }
 
-// A leader without a quorum steps down, so its answers show that the group is available.
-bool Channel::has_backpressure(Duration now) const {
-  const auto is_congested = [&](const Member& member) {
-    return (window_sender_.is_waiting() &&
-            dispatcher_.get_window(member.incarnation).is_congested()) ||
-           dispatcher_.get_links().is_congested(member.incarnation);
-  };
-  return !is_holding_calls_ && !is_target_lost_ &&
-         now - leader_answer_time_ < kMaxLeaderAnswerAge &&
-         (is_leader_congested_ ||
-          std::ranges::any_of(route_.configuration.get_members(), is_congested));
+void Channel::look_up_route() {
+  dispatcher_.get_locator().locate_volume(
+      route_.volume_id, [weak_self = weak_from_this()](const Result<VolumeRoute>& route) {
+        const auto self = weak_self.lock();
+        if (!self) {
+          return;
+        }
+        self->target_.end_route_lookup();
+        self->is_root_lost_ = !route && route.error().code == ErrorCode::kLost;
+        if (route) {
+          self->update_route(route->configuration);
+          self->route_.is_lost = route->is_lost;
+          if (route->is_lost) {
+            self->fail_all_calls(self->describe_outage());
+          }
+        } else if (route.error().code == ErrorCode::kNotFound) {
+          self->fail_all_calls(
+              {ErrorCode::kNotFound, fmt::format("volume \"{}\" was deleted", self->route_.name)});
+        }
+      });
 }
 
 void Channel::tick() {
   const auto self = shared_from_this();
   const Duration now = dispatcher_.get_running_time();
-  const Duration stall_time = now - progress_time_;
-  if (has_backpressure(now)) {
-    backpressure_end_time_ = now + dispatcher_.get_options().operation_timeout * 3 / 4;
+  if (!is_holding_calls_ && !target_.is_lost() &&
+      (is_target_congested_ || sender_.is_path_congested())) {
+    progress_.record_congestion(now);
   }
-  if (std::max(calls_.front().deadline, backpressure_end_time_) <= now) {
-    // A write does not time out while the writes before it are getting their verdicts.
-    const bool is_advancing =
-        now - write_verdict_time_ < dispatcher_.get_options().operation_timeout;
-    fail_calls(describe_outage(), [&](const Call& call) {
-      return call.deadline <= now && !(is_advancing && call.request.type == RequestType::kWrite);
-    });
+  if (progress_.is_past_deadline(*calls_.find_call(calls_.get_first_id()), now)) {
+    fail_calls(describe_outage(),
+               [&](const Call& call) { return progress_.has_timed_out(call, now); });
     if (is_idle()) {
       return;
     }
   }
-  if (is_target_lost_ || (stall_time >= kStallTime && now >= probe_time_)) {
-    probe_time_ = now + kMaxProbeInterval;  // An answer shortens it.
-    is_probe_due_ = is_probe_unanswered_ = true;
-    dispatcher_.activate_channel(id_);
-  }
-  check_batch_timeouts(now);
+  target_.check_probe_timer(now);
+  reads_.check_timeouts(now);
   send_late_renewals(now);
-  if (stall_time >= (is_target_lost_ ? kStallTime : kMaxProbeInterval) && now >= locate_time_ &&
-      !is_pinned_) {
-    locate_volume();
+  if (target_.start_route_lookup(now)) {
+    look_up_route();
   }
+}
+
+bool Channel::has_outage() const {
+  return !is_idle() && progress_.get_stall_time(dispatcher_.get_running_time()) >= kMinOutageTime;
+}
+
+Error Channel::describe_outage() const {
+  return ramvol::describe_outage(
+      route_, dispatcher_.get_links(),
+      {.is_root_lost = is_root_lost_,
+       .root_configuration = dispatcher_.get_locator().get_root_configuration(),
+       .has_member_answered = progress_.has_member_answered()});
 }
 
 }  // namespace ramvol

@@ -55,7 +55,8 @@ Result<void> Session::check_attachment() {
 
 Duration Session::estimate_volume_time() {
   const Time now = dispatcher_.get_runtime().get_time();
-  return is_writer() ? channel_->estimate_group_time(now).time_since_epoch() : Duration::zero();
+  return is_writer() ? channel_->get_group_clock().estimate_time(now).time_since_epoch()
+                     : Duration::zero();
 }
 
 Duration Session::get_remaining_time() {
@@ -73,14 +74,13 @@ Result<void> Session::check_usable() {
   return check_attachment().map_error(convert_to_refusal);
 }
 
-// Writes that were sent stay in the channel, because only the group knows their outcome.
 void Session::end_attachment(const Error& error) {
   if (end_error_) {
     return;
   }
   end_error_ = error;
   dispatcher_.cancel_timer(timer_id_);
-  channel_->hold_unsent_calls();
+  channel_->hold_calls();
   dispatcher_.post_task([self = shared_from_this()] {
     const Error refusal = convert_to_refusal(*self->end_error_);
     for (PendingWrite& write : self->writes_) {
@@ -89,9 +89,8 @@ void Session::end_attachment(const Error& error) {
         write.result = tl::unexpected(refusal);
       }
     }
-    self->channel_->fail_calls(refusal, [](const Call& call) {
-      return call.request.type != RequestType::kWrite || !call.first_send_time;
-    });
+    self->channel_->fail_calls(refusal,
+                               [](const Call& call) { return !outlives_attachment(call); });
     self->deliver_results();
   });
 }
@@ -134,7 +133,8 @@ void Session::handle_timer() {
 void Session::submit_renewal(Time now) {
   Call call{create_request(is_writer() ? RequestType::kRenew : RequestType::kRenewReader)};
   if (is_writer()) {
-    call.request.argument = channel_->estimate_group_time(now).time_since_epoch().count();
+    call.request.argument =
+        channel_->get_group_clock().estimate_time(now).time_since_epoch().count();
     append_bytes(call.trailer, get_record_bytes(now - grant_.send_time));
   }
   call.callback = [weak_self = weak_from_this()](const Call& renewal, const Result<Reply>& reply) {
@@ -349,12 +349,10 @@ void Session::release_async(Callback<void> callback) {
   post_delivery();
 }
 
-// The group may count from a grant or renewal that arrived late, and keep a successor waiting. The
-// session's own channel sends nothing more.
+// The group may count from a grant or renewal that arrived late, and keep a successor waiting.
 void Session::send_late_release() {
-  const auto channel = std::make_shared<Channel>(dispatcher_, channel_->get_route());
-  channel->submit_call({.request = create_request(RequestType::kRelease),
-                        .callback = [channel](const Call&, const Result<Reply>&) {}});
+  channel_->submit_call({.request = create_request(RequestType::kRelease),
+                         .callback = [channel = channel_](const Call&, const Result<Reply>&) {}});
 }
 
 // The release of an attachment that has already ended does not wait: its group may be unreachable.

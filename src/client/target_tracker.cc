@@ -1,0 +1,111 @@
+#include "client/target_tracker.h"
+
+#include <algorithm>
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kMinRetryDelay = 1ms;
+constexpr Duration kMaxRetryDelay = 25ms;
+constexpr Duration kLookupInterval = 500ms;
+// Under overload every channel stalls, so probes must slow down with the members that answer them.
+constexpr Duration kMinProbeInterval = 50ms;
+constexpr Duration kMaxProbeInterval = 1s;
+constexpr int kRoundTripsPerProbe = 4;
+
+}  // namespace
+
+TargetTracker::TargetTracker(Dispatcher& dispatcher, VolumeRoute& route,
+                             const RequestSender& sender, ProgressMonitor& progress,
+                             ReplicaId pinned_id)
+    : dispatcher_(dispatcher),
+      route_(route),
+      sender_(sender),
+      progress_(progress),
+      is_pinned_(pinned_id != kNoReplica),
+      target_id_(is_pinned_ ? pinned_id : route.leader_hint),
+      is_lost_(find_target() == nullptr) {}
+
+void TargetTracker::check_probe_timer(Duration now) {
+  if (is_lost_ || (progress_.get_stall_time(now) >= kStallTime && now >= probe_time_)) {
+    probe_time_ = now + kMaxProbeInterval;  // An answer shortens it.
+    is_probe_due_ = is_probe_unanswered_ = true;
+    sender_.request_send();
+  }
+}
+
+void TargetTracker::send_due_probes() {
+  if (std::exchange(is_probe_due_, false) && !is_pinned_) {
+    send_probes();
+  }
+}
+
+// The attempt of such a probe is its send time, so the answer gives the round-trip time.
+void TargetTracker::send_probes() const {
+  const auto attempt =
+      static_cast<std::uint64_t>(dispatcher_.get_runtime().get_time().time_since_epoch().count());
+  const bool is_late = progress_.get_stall_time(dispatcher_.get_running_time()) >= kPriorityDelay;
+  for (const Member& member : route_.configuration.get_members()) {
+    sender_.send_probe(dispatcher_.get_links().acquire_connection(member), member, attempt);
+    if (is_late) {
+      sender_.send_probe(dispatcher_.get_priority_links().acquire_connection(member), member,
+                         attempt);
+    }
+  }
+}
+
+Duration TargetTracker::get_round_trip_time(const ClientResponse& response) const {
+  const Time send_time{Duration(static_cast<Duration::rep>(response.tag.attempt))};
+  return dispatcher_.get_runtime().get_time() - send_time;
+}
+
+// The stale leader of an older term may still claim to lead, and must not take the target back.
+bool TargetTracker::handle_probe_response(const ClientResponse& response) {
+  const Duration now = dispatcher_.get_running_time();
+  if (response.verdict == Verdict::kOk) {
+    progress_.record_member_answer(now);
+    if (std::exchange(is_probe_unanswered_, false)) {
+      const Duration interval = kRoundTripsPerProbe * get_round_trip_time(response);
+      probe_time_ = std::min(probe_time_, now + std::max(kMinProbeInterval, interval));
+    }
+  }
+  if (!response.has_flag(ClientResponse::kIsLeader) || response.raft_term < leader_term_) {
+    return false;
+  }
+  leader_term_ = response.raft_term;
+  route_.leader_hint = response.replica_id;
+  if (is_lost_ || target_id_ != response.replica_id) {
+    target_id_ = response.replica_id;
+    is_lost_ = is_retry_pending_ = false;
+    return true;
+  }
+  // It is alive, only slow. If it loses its quorum, it steps down and refuses the calls.
+  progress_.record_leader_answer(now);
+  probe_time_ = now + std::clamp(progress_.get_stall_time(now), kStallTime, kMaxProbeInterval);
+  lookup_time_ = probe_time_ + kLookupInterval;
+  return false;
+}
+
+std::optional<Duration> TargetTracker::start_retry_delay() {
+  if (std::exchange(is_retry_pending_, true)) {
+    return std::nullopt;
+  }
+  return std::exchange(retry_delay_, std::clamp(retry_delay_ * 2, kMinRetryDelay, kMaxRetryDelay));
+}
+
+// At the longest delay, check_probe_timer() takes over.
+bool TargetTracker::needs_another_retry() const {
+  return is_lost_ && retry_delay_ < kMaxRetryDelay;
+}
+
+bool TargetTracker::start_route_lookup(Duration now) {
+  return progress_.get_stall_time(now) >= (is_lost_ ? kStallTime : kMaxProbeInterval) &&
+         now >= lookup_time_ && !is_pinned_ && !std::exchange(is_lookup_pending_, true);
+}
+
+void TargetTracker::end_route_lookup() {
+  is_lookup_pending_ = false;
+  lookup_time_ = dispatcher_.get_running_time() + kLookupInterval;
+}
+
+}  // namespace ramvol
