@@ -41,19 +41,16 @@ void Channel::submit_call(Call call) {
 }
 
 bool Channel::send_calls(Time now) {
-  LinkTable& links = dispatcher_.get_links();
-  const Member* target = target_.find_target();
-  if (target != nullptr && !target_.is_lost() && !target_.is_pinned() &&
-      links.has_failed(target->incarnation)) {
+  if (target_.is_unreachable()) {
     lose_target();
   }
   target_.send_due_probes();
-  target = target_.find_usable_target();
+  const Member* target = target_.find_usable_target();
   // Acquiring the connection makes the link expect an answer, so it waits for the first use.
   ConnectionId connection_id = kNoConnection;
   const auto acquire_connection = [&] {
     if (target != nullptr && connection_id == kNoConnection) {
-      connection_id = links.acquire_connection(*target);
+      connection_id = dispatcher_.get_links().acquire_connection(*target);
     }
     return connection_id != kNoConnection;
   };

@@ -26,6 +26,14 @@ TargetTracker::TargetTracker(Dispatcher& dispatcher, VolumeRoute& route,
       target_id_(is_pinned_ ? pinned_id : route.leader_hint),
       is_lost_(find_target() == nullptr) {}
 
+// A target that answers on the priority link would be found and lost again in every round trip.
+bool TargetTracker::is_unreachable() const {
+  const Member* target = find_target();
+  return target != nullptr && !is_lost_ && !is_pinned_ &&
+         dispatcher_.get_links().has_failed(target->incarnation) &&
+         dispatcher_.get_priority_links().find_connection(target->incarnation) == kNoConnection;
+}
+
 void TargetTracker::check_probe_timer(Duration now) {
   if (is_lost_ || (progress_.get_stall_time(now) >= kStallTime && now >= probe_time_)) {
     probe_time_ = now + kMaxProbeInterval;  // An answer shortens it.

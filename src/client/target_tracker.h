@@ -27,6 +27,9 @@ class TargetTracker {
     return is_lost_ || is_retry_pending_ ? nullptr : find_target();
   }
 
+  // Returns whether the target should count as lost, because no link to it is open or expected.
+  [[nodiscard]] bool is_unreachable() const;
+
   // Nothing is sent to the target until a probe names a leader.
   void mark_lost() { is_lost_ = !is_pinned_; }
 
