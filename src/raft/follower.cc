@@ -42,6 +42,16 @@ void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes pa
   idle_response_count_ = 2;
 }
 
+// Append responses can wait behind this node's own entries for the leader's node, so the response
+// to a keepalive acknowledges too.
+void Follower::handle_keepalive(const RaftMessage& message) {
+  leader_round_ = std::max(leader_round_, message.read_round);
+  RaftMessage response = create_response();
+  response.type = RaftMessageType::kKeepaliveResponse;
+  response.index = state_.store.is_copying() ? 0 : matched_index_;
+  state_.send_urgent_message(leader_, response);
+}
+
 // One append permits two responses, so that drift between the two timers leaves no gap.
 void Follower::handle_heartbeat_tick() {
   is_read_retry_due_ = true;

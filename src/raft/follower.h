@@ -19,6 +19,7 @@ class Follower {
   void handle_append(const RaftMessage& message, Bytes trailer, Bytes payload);
   // Passes entries on to another follower, or refuses. See leader_relay.cc.
   void handle_relay_request(const RaftMessage& request, Bytes trailer) const;
+  void handle_keepalive(const RaftMessage& message);
   void handle_read_index(const RaftMessage& message);
 
   // Tells the leader about the progress of a copy pass.

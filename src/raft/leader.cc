@@ -133,6 +133,11 @@ void Leader::handle_keepalive_response(const RaftMessage& message) {
   if (Progress* progress = find_progress(message.sender_id); progress != nullptr) {
     progress->has_responded = true;
     progress->response_time = state_.context.get_running_time();
+    progress->acknowledged_round = std::max(progress->acknowledged_round, message.read_round);
+    if (progress->mode == Progress::Mode::kStream && message.index > progress->match_index) {
+      mark_rare_branch("raft.keepalive_acknowledges");
+      handle_match(*progress, message.index);
+    }
   }
 }
 

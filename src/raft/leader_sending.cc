@@ -133,7 +133,8 @@ void Leader::send_keepalive(Progress& progress) {
   if (connection_id != kNoConnection) {
     mark_rare_branch("raft.send_keepalive");
     progress.keepalive_time = now + interval / 2;
-    const RaftMessage message = create_leader_message(RaftMessageType::kKeepalive, progress.member);
+    RaftMessage message = create_leader_message(RaftMessageType::kKeepalive, progress.member);
+    message.read_round = state_.read_rounds.get_started_round();
     context.runtime.send(connection_id, FrameType::kRaftMessage, {get_record_bytes(message)}, {});
   }
 }

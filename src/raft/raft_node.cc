@@ -261,8 +261,7 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
     leader_->handle_append_response(message);
   } else if (type == RaftMessageType::kKeepalive) {
     follow_leader(sender, message);
-    state_.send_urgent_message(sender,
-                               state_.create_message(RaftMessageType::kKeepaliveResponse, sender));
+    follower_->handle_keepalive(message);
   } else if (type == RaftMessageType::kKeepaliveResponse && leader_) {
     leader_->handle_keepalive_response(message);
   } else if (type == RaftMessageType::kRelayRequest && follower_) {

@@ -1,8 +1,7 @@
 // Many attachments offer more than the link of their leader carries. They are slowed down, with no
 // expiry, election or error.
 #include "sim/check/payload_pool.h"
-#include "sim/cluster/simulated_cluster.h"
-#include "sim/scenarios/assertions.h"
+#include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
 namespace {
@@ -64,6 +63,22 @@ TEST_P(SaturatedLink, SlowsDownReads) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ClientCounts, SaturatedLink, testing::Values(1, kVolumeCount));
+
+// Append responses share their connection with the entries of the groups that the followers lead.
+TEST_F(GroupTest, CommitsAndRenewsWhileAppendResponsesAreQueued) {
+  ASSERT_OK(writer.write_bytes(0, "first"));
+  filter_frames(FrameAction::kHold, [](const Host&, const Host&, const Frame& frame) {
+    return is_raft_message(frame, RaftMessageType::kAppendResponse);
+  });
+
+  cluster.advance_time(12s);
+
+  EXPECT_OK(writer.write_bytes(0, "later"));
+  EXPECT_EQ(read_text(5), "later");
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+  clear_frame_filter();
+  network.release_held_frames();
+}
 
 }  // namespace
 }  // namespace ramvol::sim
