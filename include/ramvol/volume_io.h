@@ -120,10 +120,6 @@ class VolumeIo {
 
   // Returns a lower bound of the time until a write attachment lapses, on the local clock.
   [[nodiscard]] virtual std::chrono::nanoseconds get_remaining_time() { return {}; }
-
-  // Returns a write attachment's estimate of the volume's own clock, which has an arbitrary origin,
-  // is the same for all writers, and does not follow the steps of any wall clock.
-  [[nodiscard]] virtual std::chrono::nanoseconds estimate_volume_time() { return {}; }
 };
 
 }  // namespace ramvol

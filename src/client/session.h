@@ -7,12 +7,12 @@
 #include <vector>
 
 #include "client/channel.h"
-#include "ramvol/volume_io.h"
+#include "wire/clocked_volume_io.h"
 
 namespace ramvol {
 
 // Create it with std::make_shared. Calls in flight keep it alive; its timer does not.
-class Session final : public VolumeIo, public std::enable_shared_from_this<Session> {
+class Session final : public ClockedVolumeIo, public std::enable_shared_from_this<Session> {
  public:
   struct Grant {
     WriterTerm writer_term{};  // 0 for a read attachment.

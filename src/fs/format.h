@@ -71,7 +71,7 @@ struct PageRecord {
 // When an inode lost its last name. It is smaller than an entry, so an unlink needs no space.
 struct UnlinkTimeRecord {
   InodeId inode_id;
-  std::int64_t volume_time_ns;  // See VolumeIo::estimate_volume_time().
+  std::int64_t volume_time_ns;  // See ClockedVolumeIo::estimate_volume_time().
 };
 
 template <Record Body>

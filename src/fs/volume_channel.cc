@@ -1,9 +1,15 @@
 #include "fs/volume_channel.h"
 
+#include "base/check.h"
+
 namespace ramvol {
 
 VolumeChannel::VolumeChannel(std::shared_ptr<VolumeIo> volume, std::function<Time()> get_time)
-    : volume_(std::move(volume)), info_(volume_->get_info()), get_time_(std::move(get_time)) {}
+    : volume_(std::dynamic_pointer_cast<ClockedVolumeIo>(std::move(volume))),
+      get_time_(std::move(get_time)) {
+  RAMVOL_CHECK(volume_ != nullptr, "volume is not a ClockedVolumeIo");
+  info_ = volume_->get_info();
+}
 
 void VolumeChannel::write_batch(WriteBatch batch, Callback<WriteResult> callback) {
   volume_->write_async(std::move(batch),

@@ -6,12 +6,13 @@
 #include <optional>
 
 #include "base/read_backoff.h"
-#include "ramvol/volume_io.h"
+#include "wire/clocked_volume_io.h"
 
 namespace ramvol {
 
 class VolumeChannel {
  public:
+  // `volume` must be a ClockedVolumeIo, as every attachment of a DataClient is.
   VolumeChannel(std::shared_ptr<VolumeIo> volume, std::function<Time()> get_time);
 
   void write_batch(WriteBatch batch, Callback<WriteResult> callback);
@@ -24,12 +25,12 @@ class VolumeChannel {
   void record_error(const Error& error) { last_error_ = error; }
 
   [[nodiscard]] const std::optional<Error>& get_last_error() const { return last_error_; }
-  [[nodiscard]] VolumeIo& get_volume() const { return *volume_; }
+  [[nodiscard]] ClockedVolumeIo& get_volume() const { return *volume_; }
   [[nodiscard]] const AttachmentInfo& get_info() const { return info_; }
   [[nodiscard]] Time get_time() const { return get_time_(); }
 
  private:
-  std::shared_ptr<VolumeIo> volume_;
+  std::shared_ptr<ClockedVolumeIo> volume_;
   AttachmentInfo info_;
   std::function<Time()> get_time_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

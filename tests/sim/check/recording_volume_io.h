@@ -6,10 +6,11 @@
 
 #include "sim/check/history.h"
 #include "sim/runtime/host.h"
+#include "wire/clocked_volume_io.h"
 
 namespace ramvol::sim {
 
-class RecordingVolumeIo : public VolumeIo {
+class RecordingVolumeIo : public ClockedVolumeIo {
  public:
   // `attachment` is an element of history.attachments.
   RecordingVolumeIo(Host& host, std::shared_ptr<VolumeIo> volume_io, VolumeHistory& history,
@@ -31,7 +32,8 @@ class RecordingVolumeIo : public VolumeIo {
     return volume_io_ ? volume_io_->get_remaining_time() : Duration::zero();
   }
   [[nodiscard]] Duration estimate_volume_time() override {
-    return volume_io_ ? volume_io_->estimate_volume_time() : Duration::zero();
+    return volume_io_ ? dynamic_cast<ClockedVolumeIo&>(*volume_io_).estimate_volume_time()
+                      : Duration::zero();
   }
 
  private:

@@ -5,10 +5,11 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "wire/clocked_volume_io.h"
 
 namespace ramvol {
 
-class MemoryVolume::Attachment : public VolumeIo {
+class MemoryVolume::Attachment : public ClockedVolumeIo {
  public:
   Attachment(MemoryVolume& volume, std::uint64_t writer_term)
       : volume_(volume), writer_term_(writer_term) {}

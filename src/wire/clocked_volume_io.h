@@ -1,0 +1,16 @@
+// What the client's attachments offer to the file system, beyond the public VolumeIo.
+#pragma once
+
+#include "base/time.h"
+#include "ramvol/volume_io.h"
+
+namespace ramvol {
+
+class ClockedVolumeIo : public VolumeIo {
+ public:
+  // Returns a write attachment's estimate of the volume's own clock, which has an arbitrary origin,
+  // is the same for all writers, and does not follow the steps of any wall clock.
+  [[nodiscard]] virtual Duration estimate_volume_time() = 0;
+};
+
+}  // namespace ramvol
