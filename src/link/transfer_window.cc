@@ -7,10 +7,11 @@
 namespace ramvol {
 namespace {
 
-constexpr Duration kTargetLatency = 200ms;
-constexpr std::size_t kMinLimitBytes = 64 * kKiB;
-// A sender may always have this much in flight, so a small write does not wait for a turn.
-constexpr std::size_t kExemptBytes = 16 * kKiB;
+// With a longer queue, a saturated link overflows its buffer, and TCP backs off for seconds.
+constexpr Duration kTargetQueueTime = 80ms;
+constexpr std::size_t kMinLimitBytes = 16 * kKiB;
+// A sender may always have one transfer of this size in flight, so a small write needs no turn.
+constexpr std::size_t kMaxExemptBytes = 16 * kKiB;
 // An older transfer no longer occupies the window, and its sender waits for it instead. A group
 // that cannot commit therefore does not stop the others.
 constexpr Duration kOverdueTime = 2s;
@@ -27,9 +28,11 @@ void TransferWindow::Transfer::record_acknowledgement() const {
     window.congestion_end_time_ = now + kOverdueTime;
   }
   const Duration latency = now - state_.start_time;
+  window.base_latency_ = std::min(window.base_latency_, latency);
+  const Duration target_latency = window.base_latency_ + kTargetQueueTime;
   const std::size_t limit_bytes =
-      latency < kTargetLatency / 2 ? std::max(window.limit_bytes_, 2 * state_.queued_bytes)
-                                   : state_.queued_bytes * kTargetLatency.count() / latency.count();
+      latency < target_latency / 2 ? std::max(window.limit_bytes_, 2 * state_.queued_bytes)
+                                   : state_.queued_bytes * target_latency.count() / latency.count();
   window.limit_bytes_ = std::clamp(limit_bytes, kMinLimitBytes, window.max_bytes_);
   window.latency_ = std::min(latency, kOverdueTime);
 }
@@ -92,7 +95,7 @@ bool TransferWindow::admit_sender(Sender& sender) {
 
 std::optional<TransferWindow::Transfer> TransferWindow::start_transfer(Sender& sender,
                                                                        std::size_t bytes) {
-  if (bytes == 0 || sender.in_flight_bytes + bytes <= kExemptBytes) {
+  if (bytes == 0 || (sender.in_flight_bytes == 0 && bytes <= kMaxExemptBytes)) {
     return Transfer({&sender, bytes});
   }
   remove_ended_and_overdue_entries();

@@ -1,7 +1,8 @@
 // Bounds by time the payload that many senders have in flight on one path (journal/overload.md).
 //
-// The limit is the bytes that the path acknowledges in kTargetLatency. Senders beyond it wait, and
-// are admitted in the order in which they began to wait. No promise about safety depends on it.
+// The limit is the bytes that the path acknowledges in its shortest latency plus 80 ms. Senders
+// beyond it wait, and are admitted in the order in which they began to wait. No promise about
+// safety depends on it.
 #pragma once
 
 #include <cstdint>
@@ -97,6 +98,7 @@ class TransferWindow {
   std::uint64_t first_entry_id_ = 0;
   Duration congestion_end_time_{};
   Duration latency_{};
+  Duration base_latency_ = 200ms;    // The shortest so far, and at most this.
   bool has_refused_sender_ = false;  // Since the latest acknowledgement.
 
   // The earliest wait_start_time of the senders that were refused in the previous and this poll.
