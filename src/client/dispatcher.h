@@ -37,7 +37,7 @@ class Dispatcher final : private Poller, private LinkListener {
   TransferWindow& get_window(Incarnation node);
   ReadCache& get_read_cache() { return read_cache_; }
 
-  // Timeouts use this time, so that a client that was paused reads its sockets before it gives up.
+  // Timeouts use this time, so that a client that was paused reads its sockets before it times out.
   [[nodiscard]] Duration get_running_time() const { return running_clock_.get_elapsed(); }
 
   // Runs `task` in the next poll.

@@ -36,7 +36,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
 
  private:
   struct PendingWrite {
-    std::optional<Call> call;  // Until the pipeline has room for it.
+    std::optional<Call> call;  // Until the pipeline has space for it.
     Callback<WriteResult> callback;
     std::optional<Result<WriteResult>> result;
   };

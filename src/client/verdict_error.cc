@@ -28,7 +28,7 @@ Result<Reply> check_verdict(const VolumeRoute& route, const Result<Reply>& reply
           route.name, response.writer_term);
     case Verdict::kNoSpace:
       return make_error(ErrorCode::kNoSpace,
-                        "volume \"{}\" with size_bytes={} and used_bytes={} has no room for the "
+                        "volume \"{}\" with size_bytes={} and used_bytes={} has no space for the "
                         "write, or for one that it depends on; discard data or use a larger volume",
                         route.name, route.parameters.size_bytes, response.used_bytes);
     case Verdict::kUnknownOutcome:

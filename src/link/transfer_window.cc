@@ -73,7 +73,7 @@ void TransferWindow::remove_ended_and_overdue_entries() {
   }
 }
 
-// The sender that has waited longest takes all the room that there is in one poll.
+// The sender that has waited longest takes all the space that there is in one poll.
 bool TransferWindow::admit_sender(Sender& sender) {
   if (std::exchange(step_, clock_.get_step_count()) != clock_.get_step_count()) {
     previous_wait_start_time_ = std::exchange(wait_start_time_, Duration::max());
