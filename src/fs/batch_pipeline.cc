@@ -118,7 +118,7 @@ void BatchPipeline::handle_write_result(const Result<WriteResult>& result) {
     fail_pipeline(result.error());
     return;
   }
-  ++acknowledged_sequence_; last_time=channel_.get_time();
+  ++acknowledged_sequence_;
   send_batches();
   while (!callbacks_by_sequence_.empty() &&
          callbacks_by_sequence_.begin()->first <= acknowledged_sequence_) {

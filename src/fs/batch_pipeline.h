@@ -42,8 +42,6 @@ class BatchPipeline {
     return sent_sequence_ + unsent_batches_.size();
   }
 
-  Time last_time{};
-  bool is_idle() const { return sent_sequence_ == acknowledged_sequence_; }
  private:
   struct Batch {
     struct Operation {

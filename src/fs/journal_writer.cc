@@ -1,16 +1,13 @@
 #include "fs/journal_writer.h"
 
-#include "base/trial.h"
 #include <algorithm>
 #include <cerrno>
-#include <utility>
 
 #include "base/check.h"
 #include "base/coverage.h"
 #include "base/error.h"
 
 namespace ramvol {
-extern std::uint64_t g_version;
 namespace {
 
 // Orphans that expire within this interval are deleted in one batch.
@@ -201,7 +198,6 @@ void JournalWriter::await_changes(Callback<void> callback) {
 }
 
 void JournalWriter::await_inode(const Inode& inode, Callback<void> callback) {
-  deferred_count_=0;
   pipeline_.await_batch(inode.version, std::move(callback));
 }
 
@@ -209,13 +205,6 @@ void JournalWriter::defer_changes(Callback<void> callback) {
   if (send_time_ == kNever) {
     send_time_ = channel_.get_time() + kMaxDeferral;
   }
-  const int mode = KNOB("EARLY",0);
-  if (mode==1 && channel_.get_time() > pipeline_.last_time + 150us && pipeline_.is_idle() && deferred_count_==0) pipeline_.send_all_batches();
-  if (mode==2 && pipeline_.is_idle()) pipeline_.send_all_batches();
-  if (mode==3 && deferred_count_<2) pipeline_.send_all_batches();
-  if (mode==4 && deferred_count_==0) channel_.read_extents({}, [](const auto&){});
-  if (mode==5 && deferred_count_==1) pipeline_.send_all_batches();
-  ++deferred_count_;
   const std::uint64_t sequence = pipeline_.get_last_sequence();
   pipeline_.await_batch(sequence - std::min(sequence, kMaxDeferredBatches), std::move(callback));
 }
@@ -230,7 +219,7 @@ Time JournalWriter::poll() {
 
 void JournalWriter::confirm_tree(Callback<void> callback) {
   channel_.read_extents({},
-                        [this, sequence = std::min(std::exchange(g_version,UINT64_MAX),pipeline_.get_last_sequence()),
+                        [this, sequence = pipeline_.get_last_sequence(),
                          callback = std::move(callback)](const Result<ReadResult>& result) mutable {
                           if (result) {
                             pipeline_.await_batch(sequence, std::move(callback));

@@ -68,7 +68,6 @@ class JournalWriter {
   std::deque<Orphan> orphans_;  // Ordered by expiry_time.
   absl::flat_hash_map<InodeId, std::size_t> active_read_counts_;
   std::optional<Error> failure_;
-  int deferred_count_=0;
   Time send_time_ = kNever;  // Of the deferred changes.
 };
 

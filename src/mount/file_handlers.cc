@@ -1,6 +1,5 @@
 // The FUSE requests that concern the attributes and data of one inode. Without handlers for locks,
 // the kernel implements them per mount.
-#include "base/trial.h"
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -21,8 +20,6 @@ void handle_init(void* user_data, fuse_conn_info* connection) {
   if (mount.cache == KernelCache::kAllForever) {
     capabilities |= FUSE_CAP_READDIRPLUS | FUSE_CAP_CACHE_SYMLINKS;
   }
-  if (KNOB("RDP",0)) capabilities |= FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS;
-  if (KNOB("PC",0)) capabilities &= ~FUSE_CAP_AUTO_INVAL_DATA;
   connection->want = connection->capable & capabilities;
   connection->max_write = kMaxTransferBytes;
   // FUSE_RELEASE is a background request. Below this limit it stays in order with later requests.

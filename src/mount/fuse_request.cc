@@ -1,6 +1,5 @@
 #include "mount/fuse_request.h"
 
-#include "base/trial.h"
 #include <fcntl.h>
 
 #include <algorithm>
@@ -28,7 +27,7 @@ struct stat to_stat(const FileStatus& status) {
   result.st_gid = status.gid;
   result.st_rdev = status.device_number;
   result.st_size = static_cast<off_t>(status.size);
-  result.st_blksize = KNOB("BLK",64)*1024;
+  result.st_blksize = kPreferredTransferBytes;
   result.st_blocks = static_cast<blkcnt_t>(status.page_count * (kPageSize / kStatBlockBytes));
   result.st_atim = to_timespec(status.access_time);
   result.st_mtim = to_timespec(status.modification_time);
@@ -122,7 +121,7 @@ fuse_file_info FuseRequest::open_file(InodeId inode_id, int open_flags) const {
   }
   fuse_file_info file_info{};
   file_info.direct_io = !mount.file_system->is_writer() ||
-                        (mount.session->can_map_direct_files() && !(is_write_back && (is_read_only || (KNOB("PC",0) && (open_flags & O_ACCMODE) == O_RDWR))));
+                        (mount.session->can_map_direct_files() && !(is_write_back && is_read_only));
   file_info.keep_cache = is_write_back;
   file_info.noflush = is_read_only && (open_flags & (O_CREAT | O_TRUNC)) == 0;
   return file_info;

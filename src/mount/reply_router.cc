@@ -1,19 +1,17 @@
 #include "mount/reply_router.h"
 
-#include "base/trial.h"
 #include <sched.h>
 
 #include <algorithm>
 #include <functional>
 #include <numeric>
 #include <system_error>
-#include <utility>
 
 namespace ramvol {
 namespace {
 
 // A worker polls for this long after a request. Requests at shorter intervals form a burst.
-const Duration kPollDuration = KNOB("POLL",300)*1us;
+constexpr Duration kPollDuration = 300us;
 // Starting a worker costs about as much as it saves on this many requests.
 constexpr int kMinBurstLength = 4;
 // The longest delay of a reply whose worker is preempted just after it has taken the reply.
@@ -37,11 +35,9 @@ ReplyRouter::ReplyRouter(int descriptor, std::size_t max_worker_count)
 
 int ReplyRouter::update_burst_length(pid_t thread_id, Time now) {
   RecentCaller& caller = recent_callers_[thread_id % recent_callers_.size()];
-  if (caller.thread_id != thread_id) {
-    caller = {thread_id};
-  }
-  const bool is_in_burst = now < std::exchange(caller.request_time, now) + kPollDuration;
-  caller.burst_length = std::clamp(caller.burst_length + (is_in_burst ? 1 : -KNOB("DEC",2)), 1, 2*kMinBurstLength);
+  const bool is_in_burst =
+      caller.thread_id == thread_id && now < caller.request_time + kPollDuration;
+  caller = {thread_id, is_in_burst ? std::min(caller.burst_length + 1, kMinBurstLength) : 1, now};
   return caller.burst_length;
 }
 
@@ -50,9 +46,8 @@ ReplyRouter::Assignment* ReplyRouter::find_assignment(pid_t thread_id, Time now)
   if (assignment == assignments_.end()) {
     assignment = std::ranges::min_element(assignments_, {}, &Assignment::deadline);
   }
-  const Duration retention = assignments_.size() < max_worker_count_ ? KNOB("KEEP",20)*1ms : 0ms;
   if (assignment != assignments_.end() &&
-      (assignment->thread_id == thread_id || assignment->deadline + retention <= now)) {
+      (assignment->thread_id == thread_id || assignment->deadline <= now)) {
     return &*assignment;
   }
   if (assignments_.size() >= max_worker_count_) {
@@ -67,7 +62,6 @@ ReplyRouter::Assignment* ReplyRouter::find_assignment(pid_t thread_id, Time now)
 }
 
 void ReplyRouter::record_request(std::uint64_t request_id, pid_t thread_id, Time now) {
-  ++open_count_;
   // The id is 0 for a thread outside the pid namespace of this process.
   if (thread_id == 0 || now < resume_time_ ||
       update_burst_length(thread_id, now) < kMinBurstLength) {
@@ -85,14 +79,7 @@ void ReplyRouter::record_request(std::uint64_t request_id, pid_t thread_id, Time
 }
 
 bool ReplyRouter::route_reply(std::uint64_t request_id, std::span<const iovec> parts, Time now) {
-  auto assignment = std::ranges::find(assignments_, request_id, &Assignment::request_id);
-  open_count_ = std::max(open_count_-1,0);
-  bool is_foreign=false;
-  if (KNOB("POOL",0)>=2 && (assignment == assignments_.end() || !assignment->worker->is_polling())) {
-    is_foreign=true;
-    assignment = std::ranges::find_if(assignments_, [&](const Assignment& a){ return a.worker->poll_time_.load() + 2us > now; });
-  }
-  if (assignment != assignments_.end()) assignment->worker->is_foreign_=is_foreign;
+  const auto assignment = std::ranges::find(assignments_, request_id, &Assignment::request_id);
   if (assignment == assignments_.end() || now < resume_time_ || !assignment->worker->is_polling() ||
       std::transform_reduce(parts.begin(), parts.end(), std::size_t{0}, std::plus(),
                             std::mem_fn(&iovec::iov_len)) > ReplyWorker::kMaxReplyBytes) {
@@ -108,7 +95,7 @@ bool ReplyRouter::route_reply(std::uint64_t request_id, std::span<const iovec> p
 }
 
 void ReplyRouter::record_failure(Time now) {
-  failure_score_ += KNOB("FAIL",kScorePerFailure);
+  failure_score_ += kScorePerFailure;
   if (failure_score_ >= kMaxFailureScore) {
     failure_score_ = 0;
     resume_time_ = now + kSuspension;

@@ -50,7 +50,6 @@ class ReplyRouter {
   std::size_t max_worker_count_;
   std::vector<Assignment> assignments_;
   std::array<RecentCaller, 64> recent_callers_{};  // Indexed by the low bits of the thread id.
-  int open_count_=0;
   int failure_score_ = 0;
   Time resume_time_{};
   Time repeat_time_ = kNever;

@@ -1,6 +1,5 @@
 #include "mount/reply_worker.h"
 
-#include "base/trial.h"
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <pthread.h>
@@ -86,9 +85,7 @@ bool ReplyWorker::submit_reply(std::span<const iovec> parts) {
   while (slot->state == SlotState::kSubmitted && read_boot_clock() < deadline) {
   }
   SlotState expected_state = SlotState::kSubmitted;
-  const bool ok = !slot->state.compare_exchange_strong(expected_state, SlotState::kFree);
-  if (!ok && KNOB("FAIL",4)==0) is_stalled_=true;
-  return ok;
+  return !slot->state.compare_exchange_strong(expected_state, SlotState::kFree);
 }
 
 void ReplyWorker::repeat_replies() {
@@ -123,18 +120,11 @@ void ReplyWorker::write_slot(const Slot& slot) const {
 void ReplyWorker::run_thread() {
   const sched_param parameters{};
   const bool is_idle_class = sched_setscheduler(0, SCHED_IDLE, &parameters) == 0;
-  pid_t located_thread_id = 0;
   while (is_idle_class && !is_stop_requested_) {
     const pid_t thread_id = thread_id_;
-    if (read_boot_clock() < deadline_.load()) {
-      const bool is_hit =
-          ((KNOB("LOC",0) && thread_id == located_thread_id) || move_to_cpu(read_last_cpu(thread_id))) &&
-          poll_for_caller(thread_id);
-      located_thread_id = is_hit ? thread_id : 0;
-      if (is_hit || (KNOB("POOL",0) && was_miss_)) {
-        was_miss_=false;
-        continue;
-      }
+    if (read_boot_clock() < deadline_.load() && move_to_cpu(read_last_cpu(thread_id)) &&
+        poll_for_caller(thread_id)) {
+      continue;
     }
     is_awake_ = 0;
     if (!is_stop_requested_) {
@@ -151,16 +141,13 @@ bool ReplyWorker::poll_for_caller(pid_t thread_id) {
   while (!is_miss && thread_id_ == thread_id && read_boot_clock() < deadline_.load()) {
     if (write_submitted_reply()) {
       const long previous_count = std::exchange(preemption_count, count_preemptions());
-      is_miss = preemption_count == previous_count && !is_foreign_;
-      if (is_miss && KNOB("POOL",0)) { sched_yield(); preemption_count = count_preemptions(); is_miss = preemption_count == previous_count; }
+      is_miss = preemption_count == previous_count;
     } else {
-      if (is_stalled_.load(std::memory_order_relaxed)) is_stalled_=false;
-      poll_time_.store(read_boot_clock(), std::memory_order_relaxed);
       sched_yield();  // SCHED_IDLE does not give way to a thread of another cgroup or session.
     }
   }
   polled_thread_id_ = 0;
-  has_missed_ = is_miss && !KNOB("POOL",0); was_miss_=is_miss;
+  has_missed_ = is_miss;
   return !is_miss;
 }
 

@@ -31,7 +31,7 @@ class ReplyWorker {
   // Makes the thread poll on the CPU of `thread_id` until `deadline`.
   void extend_polling(pid_t thread_id, Time deadline);
   // Returns whether the thread has reached that CPU. It may have been preempted there.
-  [[nodiscard]] bool is_polling() const { return polled_thread_id_ == thread_id_ && !is_stalled_; }
+  [[nodiscard]] bool is_polling() const { return polled_thread_id_ == thread_id_; }
   // Returns whether, since the previous call, a caller did not preempt the thread after its reply.
   // The caller was then woken on another CPU, or it is in another scheduling group.
   bool take_miss() { return has_missed_.exchange(false); }
@@ -46,8 +46,6 @@ class ReplyWorker {
   void request_stop();
   [[nodiscard]] bool has_stopped() const { return has_stopped_; }
 
-  std::atomic<Time> poll_time_{}; std::atomic<bool> is_foreign_=false; bool was_miss_=false;
-  std::atomic<bool> is_stalled_=false;
  private:
   enum class SlotState : std::uint8_t { kFree, kSubmitted, kTaken };
 

@@ -1,6 +1,5 @@
 #include "net/epoll.h"
 
-#include "base/trial.h"
 #include <sched.h>
 
 #include <bit>
@@ -75,7 +74,7 @@ std::span<const epoll_event> Epoll::spin_for_events(Time deadline) {
     longest_yield = std::max(longest_yield, read_boot_clock() - now);
     events = collect_events(Duration::zero());
   }
-  if (longest_yield > Duration::zero() && (!KNOB("NOBACK",0) || (KNOB("NOBACK",0)==2 && longest_yield > 500us))) {
+  if (longest_yield > Duration::zero()) {
     spin_policy_.record_yield(now + longest_yield, longest_yield);
   }
   return events;

@@ -1,8 +1,6 @@
 #include "net/event_loop.h"
 
-#include "base/trial.h"
 #include <sys/eventfd.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -21,14 +19,13 @@ using net::EventSource;
 using net::Transport;
 
 Result<std::unique_ptr<EventLoop>> EventLoop::create(TransportOptions options) {
-  if (KNOB("SLICE",0)) { struct {uint32_t size=48,policy=0; uint64_t flags=1; int32_t nice=0; uint32_t prio=0; uint64_t runtime=KNOB("SLICE",0)*1000,d=0,p=0;} a; if (syscall(314,0,&a,0)) abort(); }
   FileDescriptor epoll_descriptor(epoll_create1(EPOLL_CLOEXEC));
   FileDescriptor wake_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!epoll_descriptor.is_valid() || !wake_event.is_valid()) {
     return make_system_error("cannot create an event loop");
   }
   const int wake_descriptor = wake_event.get();
-  auto epoll = std::make_unique<Epoll>(std::move(epoll_descriptor), KNOB("SPIN",200)*1us);
+  auto epoll = std::make_unique<Epoll>(std::move(epoll_descriptor), options.max_spin);
   std::unique_ptr<EventLoop> loop(
       new EventLoop(std::move(options), std::move(epoll), std::move(wake_event)));
   RAMVOL_RETURN_IF_ERROR(loop->watch_descriptor(wake_descriptor, [wake_descriptor] {
