@@ -12,14 +12,16 @@ namespace {
 
 // A worker polls for this long after a request. Requests at shorter intervals form a burst.
 constexpr Duration kPollDuration = 300us;
-// Starting a worker costs about as much as it saves on this many requests.
-constexpr int kMinBurstLength = 4;
+// A thread's burst score rises by 1 with each request within a burst, and falls with each pause. So
+// a thread whose system calls each send several requests keeps its worker across those calls.
+constexpr int kMinBurstScore = 4;  // Starting a worker costs what it saves on this many requests.
+constexpr int kMaxBurstScore = 8;
+constexpr int kPausePenalty = 2;
+// Moving to another CPU takes longer than a short burst. So while more workers may be started, one
+// stays with its caller for this long after it has stopped polling.
+constexpr Duration kRetentionTime = 20ms;
 // The longest delay of a reply whose worker is preempted just after it has taken the reply.
 constexpr Duration kRepeatInterval = 1ms;
-// Without idle CPUs the workers only cost time. Each reply that one takes lowers the score by 1.
-constexpr int kScorePerFailure = 4;
-constexpr int kMaxFailureScore = 64;
-constexpr Duration kSuspension = 20ms;
 
 // The event loop needs one CPU for itself.
 std::size_t count_spare_cpus() {
@@ -33,12 +35,12 @@ std::size_t count_spare_cpus() {
 ReplyRouter::ReplyRouter(int descriptor, std::size_t max_worker_count)
     : descriptor_(descriptor), max_worker_count_(std::min(max_worker_count, count_spare_cpus())) {}
 
-int ReplyRouter::update_burst_length(pid_t thread_id, Time now) {
+int ReplyRouter::update_burst_score(pid_t thread_id, Time now) {
   RecentCaller& caller = recent_callers_[thread_id % recent_callers_.size()];
-  const bool is_in_burst =
-      caller.thread_id == thread_id && now < caller.request_time + kPollDuration;
-  caller = {thread_id, is_in_burst ? std::min(caller.burst_length + 1, kMinBurstLength) : 1, now};
-  return caller.burst_length;
+  const int previous_score = caller.thread_id == thread_id ? caller.burst_score : 0;
+  const int score_change = now < caller.request_time + kPollDuration ? 1 : -kPausePenalty;
+  caller = {thread_id, std::clamp(previous_score + score_change, 1, kMaxBurstScore), now};
+  return caller.burst_score;
 }
 
 ReplyRouter::Assignment* ReplyRouter::find_assignment(pid_t thread_id, Time now) {
@@ -46,11 +48,13 @@ ReplyRouter::Assignment* ReplyRouter::find_assignment(pid_t thread_id, Time now)
   if (assignment == assignments_.end()) {
     assignment = std::ranges::min_element(assignments_, {}, &Assignment::deadline);
   }
+  const bool can_add_worker = assignments_.size() < max_worker_count_;
   if (assignment != assignments_.end() &&
-      (assignment->thread_id == thread_id || assignment->deadline <= now)) {
+      (assignment->thread_id == thread_id ||
+       assignment->deadline + (can_add_worker ? kRetentionTime : Duration::zero()) <= now)) {
     return &*assignment;
   }
-  if (assignments_.size() >= max_worker_count_) {
+  if (!can_add_worker) {
     return nullptr;
   }
   try {
@@ -63,14 +67,10 @@ ReplyRouter::Assignment* ReplyRouter::find_assignment(pid_t thread_id, Time now)
 
 void ReplyRouter::record_request(std::uint64_t request_id, pid_t thread_id, Time now) {
   // The id is 0 for a thread outside the pid namespace of this process.
-  if (thread_id == 0 || now < resume_time_ ||
-      update_burst_length(thread_id, now) < kMinBurstLength) {
+  if (thread_id == 0 || is_stopping_ || update_burst_score(thread_id, now) < kMinBurstScore) {
     return;
   }
   if (Assignment* assignment = find_assignment(thread_id, now)) {
-    if (assignment->worker->take_miss()) {
-      record_failure(now);
-    }
     assignment->thread_id = thread_id;
     assignment->request_id = request_id;
     assignment->deadline = now + kPollDuration;
@@ -80,26 +80,14 @@ void ReplyRouter::record_request(std::uint64_t request_id, pid_t thread_id, Time
 
 bool ReplyRouter::route_reply(std::uint64_t request_id, std::span<const iovec> parts, Time now) {
   const auto assignment = std::ranges::find(assignments_, request_id, &Assignment::request_id);
-  if (assignment == assignments_.end() || now < resume_time_ || !assignment->worker->is_polling() ||
+  if (assignment == assignments_.end() || is_stopping_ || !assignment->worker->is_polling() ||
       std::transform_reduce(parts.begin(), parts.end(), std::size_t{0}, std::plus(),
-                            std::mem_fn(&iovec::iov_len)) > ReplyWorker::kMaxReplyBytes) {
+                            std::mem_fn(&iovec::iov_len)) > ReplyWorker::kMaxReplyBytes ||
+      !assignment->worker->submit_reply(parts)) {
     return false;
   }
-  if (assignment->worker->submit_reply(parts)) {
-    failure_score_ = std::max(failure_score_ - 1, 0);
-    repeat_time_ = std::min(repeat_time_, now + kRepeatInterval);
-    return true;
-  }
-  record_failure(now);
-  return false;
-}
-
-void ReplyRouter::record_failure(Time now) {
-  failure_score_ += kScorePerFailure;
-  if (failure_score_ >= kMaxFailureScore) {
-    failure_score_ = 0;
-    resume_time_ = now + kSuspension;
-  }
+  repeat_time_ = std::min(repeat_time_, now + kRepeatInterval);
+  return true;
 }
 
 void ReplyRouter::repeat_replies() {
@@ -117,7 +105,7 @@ Time ReplyRouter::poll(Time now) {
 }
 
 bool ReplyRouter::stop_workers() {
-  resume_time_ = kNever;
+  is_stopping_ = true;
   repeat_replies();
   bool has_stopped = true;
   for (const Assignment& assignment : assignments_) {

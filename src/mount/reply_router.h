@@ -37,21 +37,19 @@ class ReplyRouter {
 
   struct RecentCaller {
     pid_t thread_id = 0;
-    int burst_length = 0;
+    int burst_score = 0;
     Time request_time{};
   };
 
-  [[nodiscard]] int update_burst_length(pid_t thread_id, Time now);
+  [[nodiscard]] int update_burst_score(pid_t thread_id, Time now);
   Assignment* find_assignment(pid_t thread_id, Time now);
-  void record_failure(Time now);
   void repeat_replies();
 
   int descriptor_;
   std::size_t max_worker_count_;
   std::vector<Assignment> assignments_;
   std::array<RecentCaller, 64> recent_callers_{};  // Indexed by the low bits of the thread id.
-  int failure_score_ = 0;
-  Time resume_time_{};
+  bool is_stopping_ = false;
   Time repeat_time_ = kNever;
 };
 

@@ -55,6 +55,18 @@ long count_preemptions() {
   return usage.ru_nivcsw;
 }
 
+// Call it after waking a caller. Returns whether another thread has run on this CPU since
+// `preemption_count` was read, and updates that count. A caller in another cgroup or session does
+// not preempt this thread, and runs only after a yield.
+bool yield_to_caller(long& preemption_count) {
+  const long previous_count = std::exchange(preemption_count, count_preemptions());
+  if (preemption_count == previous_count) {
+    sched_yield();
+    preemption_count = count_preemptions();
+  }
+  return preemption_count != previous_count;
+}
+
 }  // namespace
 
 ReplyWorker::ReplyWorker(int descriptor)
@@ -85,7 +97,11 @@ bool ReplyWorker::submit_reply(std::span<const iovec> parts) {
   while (slot->state == SlotState::kSubmitted && read_boot_clock() < deadline) {
   }
   SlotState expected_state = SlotState::kSubmitted;
-  return !slot->state.compare_exchange_strong(expected_state, SlotState::kFree);
+  if (slot->state.compare_exchange_strong(expected_state, SlotState::kFree)) {
+    polled_thread_id_ = 0;
+    return false;
+  }
+  return true;
 }
 
 void ReplyWorker::repeat_replies() {
@@ -115,15 +131,14 @@ void ReplyWorker::write_slot(const Slot& slot) const {
   std::ignore = write(descriptor_, slot.data.data(), slot.length);
 }
 
-// After a miss the thread sleeps until the next request, in case the caller is waiting for its CPU.
 // A request that arrives just as it goes to sleep is answered by the owner.
 void ReplyWorker::run_thread() {
   const sched_param parameters{};
   const bool is_idle_class = sched_setscheduler(0, SCHED_IDLE, &parameters) == 0;
   while (is_idle_class && !is_stop_requested_) {
     const pid_t thread_id = thread_id_;
-    if (read_boot_clock() < deadline_.load() && move_to_cpu(read_last_cpu(thread_id)) &&
-        poll_for_caller(thread_id)) {
+    if (read_boot_clock() < deadline_.load() && move_to_cpu(read_last_cpu(thread_id))) {
+      poll_for_caller(thread_id);
       continue;
     }
     is_awake_ = 0;
@@ -134,21 +149,20 @@ void ReplyWorker::run_thread() {
   has_stopped_ = true;
 }
 
-bool ReplyWorker::poll_for_caller(pid_t thread_id) {
-  polled_thread_id_ = thread_id;
-  bool is_miss = false;
+void ReplyWorker::poll_for_caller(pid_t thread_id) {
+  bool is_caller_local = true;
   long preemption_count = count_preemptions();
-  while (!is_miss && thread_id_ == thread_id && read_boot_clock() < deadline_.load()) {
+  while (is_caller_local && thread_id_ == thread_id && read_boot_clock() < deadline_.load()) {
     if (write_submitted_reply()) {
-      const long previous_count = std::exchange(preemption_count, count_preemptions());
-      is_miss = preemption_count == previous_count;
-    } else {
-      sched_yield();  // SCHED_IDLE does not give way to a thread of another cgroup or session.
+      is_caller_local = yield_to_caller(preemption_count);
+      continue;
     }
+    if (polled_thread_id_ != thread_id) {
+      polled_thread_id_ = thread_id;
+    }
+    sched_yield();  // SCHED_IDLE does not give way to a thread of another cgroup or session.
   }
   polled_thread_id_ = 0;
-  has_missed_ = is_miss;
-  return !is_miss;
 }
 
 bool ReplyWorker::write_submitted_reply() {

@@ -30,11 +30,9 @@ class ReplyWorker {
 
   // Makes the thread poll on the CPU of `thread_id` until `deadline`.
   void extend_polling(pid_t thread_id, Time deadline);
-  // Returns whether the thread has reached that CPU. It may have been preempted there.
+  // Returns whether the thread has reached that CPU, and has run since submit_reply() last timed
+  // out. It may have been preempted there.
   [[nodiscard]] bool is_polling() const { return polled_thread_id_ == thread_id_; }
-  // Returns whether, since the previous call, a caller did not preempt the thread after its reply.
-  // The caller was then woken on another CPU, or it is in another scheduling group.
-  bool take_miss() { return has_missed_.exchange(false); }
 
   // Copies the reply, and waits some microseconds for the thread to take it. If that fails, returns
   // false, and the caller must write the reply.
@@ -58,8 +56,8 @@ class ReplyWorker {
   };
 
   void run_thread();
-  // Returns false after a miss.
-  bool poll_for_caller(pid_t thread_id);
+  // Returns at the deadline, or once this CPU is no longer that of the caller.
+  void poll_for_caller(pid_t thread_id);
   bool write_submitted_reply();
   void write_slot(const Slot& slot) const;
 
@@ -68,7 +66,6 @@ class ReplyWorker {
   std::atomic<Time> deadline_{};
   std::atomic<pid_t> polled_thread_id_ = 0;
   std::atomic<int> is_awake_ = 0;  // An int, so that waiting for it is a plain futex.
-  std::atomic<bool> has_missed_ = false;
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<bool> has_stopped_ = false;
   // The woken caller preempts the thread before it frees the slot, so the next reply needs another.
