@@ -292,9 +292,16 @@ void FileSystem::change_attributes(const Caller& caller, InodeId inode_id,
 
 void FileSystem::write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset,
                             Bytes data, ChangeCallback callback) {
+  const Inode* inode = get_tree().find_inode(inode_id);
+  const bool is_first_write = inode != nullptr && inode->attributes.size == 0;
   run_change(
       caller, [&](const Planner& planner) { return planner.plan_write(inode_id, offset, data); },
       std::move(callback));
+  // A small file is closed next, so this starts the round trip for which close would wait. After a
+  // larger file's first write, the daemons are awake for its close (journal/write-back.md).
+  if (is_first_write && writer_) {
+    writer_->send_changes();
+  }
 }
 
 void FileSystem::allocate_range(const Caller& caller, InodeId inode_id, std::uint64_t offset,

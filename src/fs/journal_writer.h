@@ -32,6 +32,8 @@ class JournalWriter {
   // Calls `callback` once the unacknowledged transactions are few, which is normally at once.
   // poll() sends the rest after a short delay.
   void defer_changes(Callback<void> callback);
+  // Sends all transactions so far, without waiting for them.
+  void send_changes() { pipeline_.send_all_batches(); }
   // Like await_changes(), and also confirms that the attachment was current after this call began,
   // so that no successor has changed the volume.
   void confirm_tree(Callback<void> callback);

@@ -227,14 +227,17 @@ TEST(WriteBack, MergesDeferredChangesAndBoundsThem) {
   const std::uint64_t log_index = volume.get_log_index();
   writer.caller.defers_acknowledgement = true;
   const InodeId inode_id = writer.create("file").value().inode_id;
-  for (std::uint64_t offset = 0; offset < 5000; ++offset) {
+  ASSERT_TRUE(writer.write(inode_id, 0, "x"));
+  volume.run_until_idle();
+  EXPECT_EQ(volume.get_log_index(), log_index + 1);  // The first write is sent at once.
+  for (std::uint64_t offset = 1; offset < 5000; ++offset) {
     ASSERT_TRUE(writer.write(inode_id, offset, "x"));
   }
   EXPECT_EQ(writer.read(inode_id).value(), std::string(5000, 'x'));
   EXPECT_FALSE(volume.run_step());
   writer.advance_time(1s);
   volume.run_until_idle();
-  EXPECT_EQ(volume.get_log_index(), log_index + 1);
+  EXPECT_EQ(volume.get_log_index(), log_index + 2);
 
   int completed_count = 0;
   const std::string data(kMiB, 'y');
