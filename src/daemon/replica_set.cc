@@ -200,9 +200,7 @@ void ReplicaSet::tick_replicas(Time now, bool is_heartbeat_due) {
     }
     ++slot_index;
   }
-  const bool is_quiet =
-      std::ranges::all_of(slots_, [](const Slot& slot) { return !slot.replica || slot.is_quiet; });
-  tick_time_ = now + (is_quiet ? tuning.tick_interval * 9 / 5 : tuning.tick_interval);
+  tick_time_ = now + tuning.tick_interval;
 }
 
 void ReplicaSet::scrub_pages(Duration elapsed) {

@@ -200,7 +200,7 @@ bool LinkTable::check_silence(Link& link) {
     return false;
   }
   ++link.awaiting_scan_count;
-  if (link.silent_scan_count > 0 && runtime_.check_transfer_progress(link.connection_id)) {
+  if (runtime_.check_transfer_progress(link.connection_id)) {
     link.transfer_scan_count = kMaxSilentScans;
     link.silent_scan_count = 0;
   }

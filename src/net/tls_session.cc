@@ -39,7 +39,7 @@ struct TlsSession::Callbacks {
     RAMVOL_CHECK(context != nullptr &&
                      SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
-                     SSL_CTX_set1_groups_list(context, "P-256") == 1,
+                     SSL_CTX_set1_groups_list(context, "X25519") == 1,
                  "cannot configure TLS: {}", take_openssl_error());
     SSL_CTX_set_num_tickets(context, 0);
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

@@ -74,7 +74,6 @@ Result<void> run_daemon(AnchorClient& anchor) {
   const auto daemon = Daemon::open(
       **loop, (*mapping)->get_memory(),
       {.node = node,
-       .tuning = {.heartbeat_interval = 500ms, .election_timeout = 2s},
        .request_upgrade = std::bind_front(&AnchorClient::request_upgrade, std::cref(anchor))});
   RAMVOL_RETURN_IF_ERROR(daemon);
 

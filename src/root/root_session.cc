@@ -288,8 +288,7 @@ void RootSession::run_scan() {
     report.set_is_heartbeat(true);
     *report.mutable_counters() = encode_counters(host_.get_counters());
   }
-  auto replicas = report.is_heartbeat() ? reporter_.collect_changes(now, true)
-                                        : reporter_.collect_watched_changes(now);
+  auto replicas = reporter_.collect_changes(now, report.is_heartbeat());
   send_reports(std::move(replicas), std::move(report));
 }
 
