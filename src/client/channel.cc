@@ -184,6 +184,8 @@ void Channel::handle_call_reply(const Reply& reply) {
     rewind_calls();
     if (has_wrong_target) {
       target_.mark_lost();
+    } else {
+      progress_.record_refusal();
     }
     schedule_retry();
   }

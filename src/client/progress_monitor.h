@@ -2,6 +2,9 @@
 // times out. All times are in running time.
 #pragma once
 
+#include <algorithm>
+#include <utility>
+
 #include "client/call.h"
 
 namespace ramvol {
@@ -25,13 +28,24 @@ class ProgressMonitor {
   void record_member_answer(Duration now) { member_answer_time_ = now; }
   void record_leader_answer(Duration now) { leader_answer_time_ = now; }
 
-  // Call it while the calls wait behind load that is moving. That defers their timeouts if the
-  // leader answers, because a leader without a quorum steps down.
+  // Call it in each tick in which the calls wait behind load that is moving. That counts while the
+  // leader answers, because a leader without a quorum steps down. Timeouts are deferred only once
+  // it has lasted for most of one: the backlog that any fault leaves does not explain a timeout.
   void record_congestion(Duration now) {
-    if (now - leader_answer_time_ < kMaxLeaderAnswerAge) {
-      deferral_end_time_ = now + timeout_ * 3 / 4;
+    if (now - leader_answer_time_ >= kMaxLeaderAnswerAge) {
+      return;
+    }
+    const Duration gap = now - std::exchange(congestion_time_, now);
+    const Duration deferral = timeout_ * 3 / 4;
+    congested_duration_ =
+        gap < deferral ? congested_duration_ + std::min(gap, kMaxTickGap) : Duration::zero();
+    if (congested_duration_ >= timeout_ * 5 / 8) {
+      deferral_end_time_ = now + deferral;
     }
   }
+
+  // The target has asked for a retry, so the load may be calls that are repeated in vain.
+  void record_refusal() { congested_duration_ = {}; }
 
   [[nodiscard]] bool is_past_deadline(const Call& call, Duration now) const {
     return now >= std::max(call.deadline, deferral_end_time_);
@@ -45,12 +59,15 @@ class ProgressMonitor {
 
  private:
   static constexpr Duration kMaxLeaderAnswerAge = 2s;
+  static constexpr Duration kMaxTickGap = 100ms;
 
   Duration timeout_;
   Duration progress_time_{};
   Duration write_verdict_time_{};
   Duration member_answer_time_{};
   Duration leader_answer_time_{};
+  Duration congestion_time_{};
+  Duration congested_duration_{};  // Since the latest long gap or refusal.
   Duration deferral_end_time_{};
 };
 
