@@ -9,7 +9,9 @@ namespace {
 
 constexpr Duration kTickInterval = 25ms;
 constexpr Duration kMaxRunningStep = 250ms;
-constexpr std::size_t kMaxWindowBytes = 16 * kMiB;
+// A small write of another volume waits behind this queue. A write waits here at no cost, whereas a
+// leader would have to copy it.
+constexpr TransferWindow::Options kWindowOptions{.max_bytes = 16 * kMiB, .bulk_queue_time = 15ms};
 
 }  // namespace
 
@@ -39,7 +41,7 @@ Dispatcher::~Dispatcher() {
 }
 
 TransferWindow& Dispatcher::get_window(Incarnation node) {
-  return windows_.try_emplace(node, runtime_, running_clock_, kMaxWindowBytes).first->second;
+  return windows_.try_emplace(node, runtime_, running_clock_, kWindowOptions).first->second;
 }
 
 void Dispatcher::post_task(std::function<void()> task) {

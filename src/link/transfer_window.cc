@@ -7,8 +7,6 @@
 namespace ramvol {
 namespace {
 
-// With a longer queue, a saturated link overflows its buffer, and TCP backs off for seconds.
-constexpr Duration kTargetQueueTime = 80ms;
 constexpr std::size_t kMinLimitBytes = 16 * kKiB;
 // A sender may always have one transfer of this size in flight, so a small write needs no turn.
 constexpr std::size_t kMaxExemptBytes = 16 * kKiB;
@@ -27,14 +25,21 @@ void TransferWindow::Transfer::record_acknowledgement() const {
   if (std::exchange(window.has_refused_sender_, false)) {
     window.congestion_end_time_ = now + kOverdueTime;
   }
-  const Duration latency = now - state_.start_time;
-  window.base_latency_ = std::min(window.base_latency_, latency);
-  const Duration target_latency = window.base_latency_ + kTargetQueueTime;
-  const std::size_t limit_bytes =
-      latency < target_latency / 2 ? std::max(window.limit_bytes_, 2 * state_.queued_bytes)
-                                   : state_.queued_bytes * target_latency.count() / latency.count();
-  window.limit_bytes_ = std::clamp(limit_bytes, kMinLimitBytes, window.max_bytes_);
-  window.latency_ = std::min(latency, kOverdueTime);
+  window.adapt_limit(state_.queued_bytes, now - state_.start_time);
+}
+
+// All of `queued_bytes` were acknowledged within `latency`.
+void TransferWindow::adapt_limit(std::size_t queued_bytes, Duration latency) {
+  latency_ = std::min(latency, kOverdueTime);
+  base_latency_ = std::min(base_latency_, latency);
+  const auto compute_limit = [&](Duration queue_time) -> std::size_t {
+    const Duration target_latency = base_latency_ + queue_time;
+    return latency < target_latency / 2 ? std::max(limit_bytes_, 2 * queued_bytes)
+                                        : queued_bytes * target_latency.count() / latency.count();
+  };
+  const std::size_t bulk_limit = std::max(compute_limit(options_.bulk_queue_time), kInitialBytes);
+  limit_bytes_ = std::clamp(std::min(compute_limit(kMaxQueueTime), bulk_limit), kMinLimitBytes,
+                            options_.max_bytes);
 }
 
 void TransferWindow::Transfer::release_bytes() const {

@@ -15,6 +15,10 @@ namespace ramvol {
 
 class TransferWindow {
  public:
+  // With a longer queue, a saturated link overflows its buffer, and TCP backs off for seconds.
+  static constexpr Duration kMaxQueueTime = 80ms;
+  static constexpr std::size_t kInitialBytes = 2 * kMiB;
+
   // The state of one sender, which may use several windows. It must outlive its transfers.
   struct Sender {
     std::size_t in_flight_bytes = 0;
@@ -63,9 +67,15 @@ class TransferWindow {
     State state_;
   };
 
+  struct Options {
+    std::size_t max_bytes = 0;
+    // Beyond its initial size, the window grows only while its queue stays this short.
+    Duration bulk_queue_time = kMaxQueueTime;
+  };
+
   // `clock` must advance once in each poll.
-  TransferWindow(Runtime& runtime, const RunningClock& clock, std::size_t max_bytes)
-      : runtime_(runtime), clock_(clock), max_bytes_(max_bytes) {}
+  TransferWindow(Runtime& runtime, const RunningClock& clock, const Options& options)
+      : runtime_(runtime), clock_(clock), options_(options) {}
   TransferWindow(const TransferWindow&) = delete;
   TransferWindow& operator=(const TransferWindow&) = delete;
 
@@ -85,14 +95,15 @@ class TransferWindow {
     Duration start_time;
   };
 
+  void adapt_limit(std::size_t queued_bytes, Duration latency);
   [[nodiscard]] bool has_waiting_sender() const;
   bool admit_sender(Sender& sender);
   void remove_ended_and_overdue_entries();
 
   Runtime& runtime_;
   const RunningClock& clock_;
-  std::size_t max_bytes_;
-  std::size_t limit_bytes_ = 2 * kMiB;
+  Options options_;
+  std::size_t limit_bytes_ = kInitialBytes;
   std::size_t in_flight_bytes_ = 0;
   std::deque<Entry> entries_;
   std::uint64_t first_entry_id_ = 0;

@@ -21,7 +21,7 @@ struct RaftContext {
   std::uint64_t generation;
   RunningClock running_clock;
   // The uncommitted writes of all groups that this node leads.
-  TransferWindow write_window{runtime, running_clock, 32 * kMiB};
+  TransferWindow write_window{runtime, running_clock, {.max_bytes = 32 * kMiB}};
 
   std::uint64_t election_count = 0;
   std::uint64_t leadership_count = 0;
