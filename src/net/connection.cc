@@ -269,9 +269,6 @@ void Connection::flush_output() {
   if (!staged_parts_.empty()) {
     if (!close_reason_) {
       send_staged_parts();
-      if (!rings_ && !close_reason_) {
-        pacer_.update_rate(socket_.get(), staged_bytes_);
-      }
     }
     staged_bytes_ = 0;
     staged_parts_.clear();

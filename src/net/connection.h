@@ -9,7 +9,7 @@
 #include "net/channel.h"
 #include "net/epoll.h"
 #include "net/frame_codec.h"
-#include "net/loss_pacer.h"
+#include "net/tcp_counters.h"
 
 namespace ramvol::net {
 
@@ -107,7 +107,6 @@ class Connection {
   std::vector<iovec> staged_parts_;
   std::size_t staged_bytes_ = 0;
   TcpCounters checked_counters_;
-  LossPacer pacer_;
   std::optional<CloseReason> close_reason_;
   bool is_flush_scheduled_ = false;
   bool is_blocked_ = false;  // The output is full, and EPOLLOUT or a signal is requested.

@@ -11,8 +11,7 @@ TcpCounters read_tcp_counters(int descriptor) {
   tcp_info info{};
   socklen_t length = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length);
-  return {info.tcpi_bytes_received, info.tcpi_bytes_acked, info.tcpi_notsent_bytes > 0,
-          info.tcpi_bytes_sent, info.tcpi_bytes_retrans};
+  return {info.tcpi_bytes_received, info.tcpi_bytes_acked, info.tcpi_notsent_bytes > 0};
 }
 
 }  // namespace ramvol::net

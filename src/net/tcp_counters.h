@@ -9,8 +9,6 @@ struct TcpCounters {
   std::uint64_t received_bytes = 0;
   std::uint64_t acknowledged_bytes = 0;
   bool has_backlog = false;  // The socket holds bytes that it could not send yet.
-  std::uint64_t sent_bytes = 0;  // With retransmissions.
-  std::uint64_t retransmitted_bytes = 0;
 };
 
 // Returns zeros for a Unix socket.
