@@ -173,6 +173,7 @@ def test_asynchronous_reads_follow_a_growing_file(writer, reader, flags):
         open_descriptor(reader.path / "file", flags) as descriptor,
         contextlib.closing(AioContext()) as context,
     ):
+        (writer.path / "file").unlink()  # The update needs no name.
         for offset in range(0, 12, 4):
             output.write(b"data")
             with assert_duration_below(2, "the update of the size"):

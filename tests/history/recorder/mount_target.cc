@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <filesystem>
 #include <future>
 #include <mutex>
 #include <optional>
@@ -29,9 +30,11 @@ enum class SlotKind : std::uint8_t {
   kModificationTime,  // utimensat and stat. The time is the tag.
   kDirectoryEntry,    // rename and readdir. The name of the only entry is the tag.
   kSymbolicLink,      // Published by rename, read by readlink. The target is the tag.
+  kAppendedFile,      // write, and lseek to the end of an open descriptor, where the tag is.
+  kMovedDirectory,    // rename, and stat of ".." from an open descriptor. Its atime is the tag.
 };
 
-SlotKind get_slot_kind(std::size_t slot) { return static_cast<SlotKind>(slot % 5); }
+SlotKind get_slot_kind(std::size_t slot) { return static_cast<SlotKind>(slot % 7); }
 
 // Returns the result of a system call, or throws its errno.
 template <typename T>
@@ -46,6 +49,8 @@ T check_call(T result) {
 bool check_existence(ssize_t result) {
   return (result >= 0 || errno != ENOENT) && check_call(result) >= 0;
 }
+
+Timestamp to_tag(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec; }
 
 class MountTarget : public Target {
  public:
@@ -100,13 +105,19 @@ class MountTarget : public Target {
       case SlotKind::kOverwrittenFile: {
         const int descriptor = check_call(open_once(slot, O_CREAT));
         write_content(descriptor, slot, tag);
-        // The error of fsync may belong to a later change, so it does not refuse this write.
-        if (options_.is_write_back && fsync(descriptor) != 0) {
-          throw std::system_error(EIO, std::generic_category(),
-                                  fmt::format("fsync errno={}", errno));
-        }
+        await_acknowledgement(descriptor);
         break;
       }
+      case SlotKind::kAppendedFile: {
+        const int descriptor = check_call(open_once(slot, O_CREAT));
+        const off_t size = check_call(lseek(descriptor, 0, SEEK_END));
+        check_call(pwrite(descriptor, &tag, sizeof(tag), size));
+        await_acknowledgement(descriptor);
+        break;
+      }
+      case SlotKind::kMovedDirectory:
+        move_directory(slot, tag);
+        break;
       case SlotKind::kReplacedFile:
         if (tag == kZeroTag) {
           return check_existence(unlink(path.c_str()));
@@ -114,7 +125,7 @@ class MountTarget : public Target {
         publish_file(slot, tag);
         break;
       case SlotKind::kModificationTime:
-        if (!set_modification_time(path, tag)) {
+        if (!set_times(path, tag)) {
           publish_file(slot, tag);
         }
         break;
@@ -145,10 +156,12 @@ class MountTarget : public Target {
       }
       case SlotKind::kModificationTime: {
         struct stat status{};
-        return check_existence(stat(path.c_str(), &status))
-                   ? status.st_mtim.tv_sec * kSecond + status.st_mtim.tv_nsec
-                   : kZeroTag;
+        return check_existence(stat(path.c_str(), &status)) ? to_tag(status.st_mtim) : kZeroTag;
       }
+      case SlotKind::kAppendedFile:
+        return read_last_tag(slot);
+      case SlotKind::kMovedDirectory:
+        return read_parent_time(slot);
       case SlotKind::kDirectoryEntry:
         return read_entry_name(path).value_or(kZeroTag);
       case SlotKind::kSymbolicLink: {
@@ -167,7 +180,9 @@ class MountTarget : public Target {
       return files_[slot].get();
     }
     FileDescriptor file(
-        open(get_path(slot).c_str(), flags | (options_.is_writer ? O_RDWR : O_RDONLY), 0644));
+        get_slot_kind(slot) == SlotKind::kMovedDirectory
+            ? open_moved_directory(slot)
+            : open(get_path(slot).c_str(), flags | (options_.is_writer ? O_RDWR : O_RDONLY), 0644));
     if (!file.is_valid()) {
       return -1;
     }
@@ -176,6 +191,75 @@ class MountTarget : public Target {
       files_[slot] = std::move(file);
     }
     return files_[slot].get();
+  }
+
+  // The error of fsync may belong to a later change, so it does not refuse this write.
+  void await_acknowledgement(int descriptor) const {
+    if (options_.is_write_back && fsync(descriptor) != 0) {
+      throw std::system_error(EIO, std::generic_category(), fmt::format("fsync errno={}", errno));
+    }
+  }
+
+  Timestamp read_last_tag(std::size_t slot) {
+    const int descriptor = open_once(slot);
+    const off_t size = check_existence(descriptor) ? check_call(lseek(descriptor, 0, SEEK_END)) : 0;
+    Timestamp tag = size == 0 ? kZeroTag : kCorruptTag;
+    if (size > 0) {
+      check_call(pread(descriptor, &tag, sizeof(tag), size - off_t{sizeof(tag)}));
+    }
+    return tag;
+  }
+
+  // The slot holds one directory for each recent write, and exactly one of those holds "moved".
+  void move_directory(std::size_t slot, Timestamp tag) const {
+    const bool is_new = !check_existence(access(get_path(slot).c_str(), F_OK));
+    const std::string root =
+        is_new ? fmt::format("{}/new-{}", options_.location, read_clock()) : get_path(slot);
+    std::string old_path;
+    if (is_new) {
+      check_call(mkdir(root.c_str(), 0755));
+    }
+    for (const std::filesystem::path& parent : std::filesystem::directory_iterator(root)) {
+      if (check_existence(access((parent / "moved").c_str(), F_OK))) {
+        old_path = parent / "moved";
+      } else {
+        check_call(rmdir(parent.c_str()));
+      }
+    }
+    const std::string parent = fmt::format("{}/{}", root, read_clock());
+    check_call(mkdir(parent.c_str(), 0755));
+    set_times(parent, tag);
+    if (is_new) {
+      check_call(mkdir((parent + "/moved").c_str(), 0755));
+      check_call(rename(root.c_str(), get_path(slot).c_str()));
+    } else {
+      check_call(rename(old_path.c_str(), (parent + "/moved").c_str()));
+    }
+  }
+
+  [[nodiscard]] int open_moved_directory(std::size_t slot) const {
+    while (access(get_path(slot).c_str(), F_OK) == 0) {
+      for (const std::filesystem::path& parent :
+           std::filesystem::directory_iterator(get_path(slot))) {
+        if (const int descriptor = open((parent / "moved").c_str(), O_PATH);
+            check_existence(descriptor)) {
+          return descriptor;
+        }
+      }
+    }
+    return -1;
+  }
+
+  // The parent can be removed between the two steps of one call.
+  Timestamp read_parent_time(std::size_t slot) {
+    const int descriptor = open_once(slot);
+    struct stat status{};
+    if (!check_existence(descriptor)) {
+      return kZeroTag;
+    }
+    while (!check_existence(fstatat(descriptor, "..", &status, 0))) {
+    }
+    return to_tag(status.st_atim);
   }
 
   void write_content(int descriptor, std::size_t slot, Timestamp tag) const {
@@ -209,7 +293,7 @@ class MountTarget : public Target {
     return read_content(copy.get(), slot);
   }
 
-  static bool set_modification_time(const std::string& path, Timestamp tag) {
+  static bool set_times(const std::string& path, Timestamp tag) {
     const timespec time{tag / kSecond, tag % kSecond};
     const std::array times{time, time};
     return check_existence(utimensat(AT_FDCWD, path.c_str(), times.data(), 0));
@@ -224,7 +308,7 @@ class MountTarget : public Target {
     }  // Like a build tool, this ignores the result of close: the rename must not overtake the
        // data.
     if (get_slot_kind(slot) == SlotKind::kModificationTime) {
-      set_modification_time(temporary_path, tag);
+      set_times(temporary_path, tag);
     }
     check_call(rename(temporary_path.c_str(), get_path(slot).c_str()));
   }
