@@ -122,7 +122,6 @@ The same review looked for rules and paths that passing runs did not exercise.
   served before its late renewal reached the log. Its data was current.
 - By trying 24 system calls on each kind of mount, without a majority and after a lapse: none returned stale
   data. On a healthy reader the kernel answers two things alone: `..` from a directory that the writer has
-  moved, and the size that `sendfile` uses after an `open` of `/proc/self/fd/N`. The second is [fixed](kernel-caches.md). FUSE sends no
-  request that could correct the first, so it is documented.
-- By reading that fix: it stored one byte into the page cache, so that `sendfile` of a page that was being
-  overwritten could mix two versions. Testing it showed two more [limits](kernel-caches.md) of the kernel's size.
+  moved, and the size that `sendfile` uses after an `open` of `/proc/self/fd/N`. Both are [fixed](reader-kernel-state.md).
+- By reading the first fix of that size: it stored one byte into the page cache, so that `sendfile` of a page that was being
+  overwritten could mix two versions. Testing it showed two more uses of the kernel's size, `lseek` and `io_submit`.

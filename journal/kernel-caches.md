@@ -32,10 +32,11 @@ It cannot see a walk through cached names, so it checks the file's ancestors in 
 alternatives were worse. Invalidating the children after a `chmod` needs the directory's lock, which the
 `chmod` still holds. Failing with `ESTALE` to force a fresh walk would leak that error to `fstat`.
 
-## A reader keeps nothing
+## A reader needs a request for each component
 
 A reader's cached name can be wrong while all is healthy, and the last request does not say which path
-led to it. Two schemes were worked out and rejected without being built:
+led to it. So each component costs a request, which is now a `GETATTR` of its directory
+([reader-kernel-state.md](reader-kernel-state.md)). Two schemes were worked out and rejected without being built:
 
 - Answer intermediate lookups from memory, and fail the last request with `ESTALE` if the path has
   changed, which makes the kernel walk again. `O_PATH` and `realpath` would then be stale on a healthy
@@ -92,10 +93,6 @@ call is one request and one atomic operation.
 3.14 does not know that flag, so a hook adds it to the `INIT` reply. On older kernels the writer uses the
 page cache, which is coherent for it, and a reader gives up `MAP_SHARED`.
 
-Invalidating mapped pages waits for their pending `READ`s, so it runs on a second thread. It is sent from
-a timer, not when a request learns of the change: it would race with that request's reply, the kernel
-would discard the new size, and a mapping of that size would get `SIGBUS`.
-
 ## What each change gains
 
 FUSE requests are exact counts from the tracepoint `fuse_request_send`, for a tree of 4,000 files. Times
@@ -110,36 +107,12 @@ are the median and range of five alternating runs with all processes on one core
 | Change | Work | Without | With |
 |---|---|---|---|
 | `--entry-cache` | tar | 4.09 s (3.59-4.29) | 3.08 s (2.90-3.21) |
-| Root's `OPEN` is not confirmed: its `LOOKUP` was, and the mode cannot matter | Read the tree on a reader | 2.88 s (2.66-2.94) | 2.47 s (2.18-2.61) |
+| Root's `OPEN` is not confirmed: its `LOOKUP` was, and the mode cannot matter. Now only on the writer | Read the tree on a reader | 2.88 s (2.66-2.94) | 2.47 s (2.18-2.61) |
 | `st_blksize` of 64 KiB, so that stdio uses larger buffers | C++ build | 11,615 requests | 9,660 requests; no measurable time |
 | A sealed volume is opened and cached by the kernel alone | Read the tree again (16 cores, 3 runs) | 1.69 s (1.34-3.27), not sealed | 0.083 s (0.069-0.086); tmpfs 0.091 s |
 
 On one core a FUSE request costs 10 µs and a round trip 65-85 µs, and the `ramvol` binary's own code was 3%
 of a profile of `tar`. So the default mount is bound by the requests and round trips that its promise requires.
-
-## The size that `sendfile` uses
-
-On a reader, `sendfile` could silently copy less than was acknowledged before the `open`, for two reasons.
-An `open` of `/proc/PID/fd/N` or `/dev/stdin` has no `LOOKUP`. And the kernel discards the attributes of a
-reply if anything has updated or invalidated the inode since the request. The first was found by trying system
-calls, and at first only documented. A test for its fix, with four threads that copy a growing file, showed the
-second in five runs of five, with ordinary opens.
-
-| Attempt | Result |
-|---|---|
-| An empty `FUSE_NOTIFY_STORE` at the end of the file, which needs no read and no page lock | No effect |
-| Store the last byte, if the file has changed since the last attributes that we sent | Still short, since those may have been discarded. It also exposed the zeros at the end of a cached page |
-| Drop the pages, store the last byte and drop them again, once for each version. Before an `OPEN`, and before attributes if the file has cached pages | The test passes 20 of 20 runs |
-| The same, but before attributes only if the file has grown | Needed, because the update makes the kernel discard a smaller size, which `lseek` then missed |
-| **The same, but only if the file is longer than a lower bound of the kernel's size** | Needed, because the stored byte could land in a page that another thread had just read at a newer version. For a page that was being overwritten, 180 of 13,178 copies mixed two versions. That remains possible only if a file grows and its last byte is overwritten at once |
-
-A reader therefore confirms every `OPEN`, which gives up the gain in the table above. A file that has not
-grown since its first lookup needs no update. The writer's kernel always knows the size.
-
-Two uses of the kernel's size remain, and are documented. `io_submit` returned 0 at the old end of a file that
-had grown since the `open`, without sending a request. And while three threads called `stat` on a changing file,
-208 of 2,184 calls of `lseek(SEEK_END)` returned an earlier size, because the kernel had discarded the reply.
-`fstat` and `pread` use the reply itself, and were right in all 3,986 calls.
 
 ## The 10 s bound
 

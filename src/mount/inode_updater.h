@@ -1,6 +1,6 @@
 // Keeps a reader's kernel current. It holds back a reply with attributes until the kernel has the
 // same size, mode, owner and names, and it looks for changes of the open files on a timer. See
-// journal/kernel-caches.md.
+// journal/reader-kernel-state.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -56,7 +56,12 @@ const FileStatus& KernelView::record_probe_lookup(InodeId inode_id) {
 }
 
 void KernelView::remove_references(InodeId inode_id, std::uint64_t count) {
-  if (inode_id != kRootInodeId && (records_.at(inode_id).reference_count -= count) == 0) {
+  if (inode_id == kRootInodeId) {
+    return;
+  }
+  Record& record = records_.at(inode_id);
+  record.reference_count -= count;
+  if (record.reference_count == 0) {
     records_.erase(inode_id);
   }
 }

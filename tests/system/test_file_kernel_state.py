@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.async_reads import AioContext, read_with_io_uring
-from harness.files import MIB, assert_errno
+from harness.files import MIB, assert_errno, get_kernel_version
 from harness.front_ends import mount_volume
 from harness.processes import kill_processes
 from harness.programs import run_command
@@ -178,6 +178,8 @@ def test_asynchronous_reads_follow_a_growing_file(writer, reader, flags):
             output.write(b"data")
             with assert_duration_below(2, "the update of the size"):
                 wait_until(lambda: context.read_range(descriptor, 4, offset) == b"data", "it grew")
+        if flags == os.O_DIRECT and get_kernel_version() < (6, 12):
+            pytest.skip("this kernel's io_uring may read without a poll")
         for offset in range(12, 100, 4):
             output.write(b"more")
             assert read_with_io_uring(descriptor, 4, offset) == b"more"

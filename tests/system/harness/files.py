@@ -16,9 +16,13 @@ MIB = 1 << 20
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="switches between users")
 
 
+def get_kernel_version() -> tuple[int, ...]:
+    return tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
+
+
 def supports_shared_mappings() -> bool:
     """Return whether the kernel allows MAP_SHARED on a read-only mount."""
-    return tuple(map(int, re.findall(r"\d+", platform.release())[:2])) >= (6, 6)
+    return get_kernel_version() >= (6, 6)
 
 
 @contextlib.contextmanager
