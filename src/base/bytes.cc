@@ -9,20 +9,17 @@
 namespace ramvol {
 namespace {
 
-// ISA-L's fixed cost is that of this many bytes with the crc32 instruction. Most inputs are
-// shorter: a small write checksums about 10 metadata records on each replica.
-constexpr std::size_t kMinLibraryBytes = 256;
-
 std::uint32_t extend_with_library(Bytes bytes, std::uint32_t state) {
   auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
   return crc32_iscsi(data, static_cast<int>(bytes.size()), state);
 }
 
-}  // namespace
-
-// The dynamic loader selects one of the two versions.
 #if defined(__x86_64__)
-[[gnu::target("sse4.2")]] std::uint32_t extend_with_short_input(Bytes bytes, std::uint32_t state) {
+// ISA-L's fixed cost is that of this many bytes with the crc32 instruction. Most inputs are
+// shorter: a small write checksums about 10 metadata records on each replica.
+constexpr std::size_t kMinLibraryBytes = 256;
+
+[[gnu::target("sse4.2")]] std::uint32_t extend_with_instruction(Bytes bytes, std::uint32_t state) {
   while (const auto word = consume_record<std::uint64_t>(bytes)) {
     state = static_cast<std::uint32_t>(_mm_crc32_u64(state, *word));
   }
@@ -34,16 +31,18 @@ std::uint32_t extend_with_library(Bytes bytes, std::uint32_t state) {
   }
   return state;
 }
-
-[[gnu::target("default")]]
 #endif
-std::uint32_t extend_with_short_input(Bytes bytes, std::uint32_t state) {
-  return extend_with_library(bytes, state);
-}
 
+}  // namespace
+
+// Function multiversioning would crash under ThreadSanitizer, which instruments its resolver.
 std::uint32_t compute_crc32c(Bytes bytes, std::uint32_t previous) {
-  return ~(bytes.size() < kMinLibraryBytes ? extend_with_short_input(bytes, ~previous)
-                                           : extend_with_library(bytes, ~previous));
+#if defined(__x86_64__)
+  if (bytes.size() < kMinLibraryBytes && __builtin_cpu_supports("sse4.2")) {
+    return ~extend_with_instruction(bytes, ~previous);
+  }
+#endif
+  return ~extend_with_library(bytes, ~previous);
 }
 
 }  // namespace ramvol
