@@ -21,7 +21,7 @@ struct Tuning {
   Duration min_hedge_delay = 4ms;
   Duration max_hedge_delay = 100ms;
   // If that voter lacks this many pages, the other follower sends them, and not the leader.
-  std::uint64_t min_relay_pages = 32;
+  std::uint64_t min_relay_pages = 128;
 
   // Log limits of one replica, in pages of payload (an entry counts as at least one).
   std::uint64_t max_uncommitted_pages = 4096;

@@ -6,7 +6,7 @@
 namespace ramvol::sim {
 namespace {
 
-constexpr std::size_t kWriteBytes = 256 * kKiB;
+constexpr std::size_t kWriteBytes = 512 * kKiB;
 
 class Relay : public GroupTest {
  protected:
