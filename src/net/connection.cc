@@ -112,6 +112,9 @@ void Connection::receive_input() {
     }
     total_bytes += byte_count;
   }
+  if (decoder_.get_incomplete_frame()) {
+    context_.epoll.record_partial_frame();
+  }
   decoder_.release_idle_buffer();
 }
 

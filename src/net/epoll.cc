@@ -48,6 +48,7 @@ std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
   const Time start_time = read_boot_clock();
   spin_policy_.record_bulk_connections(
       bulk_connection_mask_.exchange(0, std::memory_order_relaxed));
+  spin_policy_.set_inside_frame(has_partial_frame_.exchange(false, std::memory_order_relaxed));
   const Duration spin_duration = std::min(spin_policy_.get_spin_duration(start_time), timeout);
   std::span<const epoll_event> events;
   Time end_time = start_time;

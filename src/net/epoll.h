@@ -50,6 +50,8 @@ class Epoll {
 
   // Tells the spin policy that a connection has sent or received `byte_count` bytes at once.
   void record_transfer(EventKey key, std::size_t byte_count);
+  // Tells it that a connection's input has ended inside a payload.
+  void record_partial_frame() { has_partial_frame_.store(true, std::memory_order_relaxed); }
 
   static EventKey get_key(const epoll_event& event);
 
@@ -62,6 +64,7 @@ class Epoll {
   SpinPolicy spin_policy_;
   RingPoller ring_poller_;
   std::atomic<std::uint64_t> bulk_connection_mask_ = 0;  // Since the last wait.
+  std::atomic<bool> has_partial_frame_ = false;          // Likewise.
   std::uint32_t wait_count_ = 0;
   std::vector<epoll_event> events_;
 };

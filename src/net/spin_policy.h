@@ -22,16 +22,24 @@ class SpinPolicy {
 
   // Returns how long to poll before sleeping.
   [[nodiscard]] Duration get_spin_duration(Time now) const {
-    return now >= resume_time_ && confidences_[history_] >= kSpinConfidence ? spin_limit_
-                                                                            : Duration::zero();
+    const int confidence = is_inside_frame_ ? frame_confidence_ : confidences_[history_];
+    return now >= resume_time_ && confidence >= kSpinConfidence ? get_spin_limit()
+                                                                : Duration::zero();
   }
+
+  // Call it before every wait, with whether a connection has just received part of a frame. Its
+  // sender is then still writing, and would pay for a wake-up with each packet. Such waits are
+  // predicted by themselves, and bulk load does not shorten their polls.
+  void set_inside_frame(bool is_inside_frame) { is_inside_frame_ = is_inside_frame; }
 
   // Call it after every wait, whether it polled or slept.
   void record_wait(Duration duration) {
-    const bool is_short = duration < spin_limit_;
-    int& confidence = confidences_[history_];
+    const bool is_short = duration < get_spin_limit();
+    int& confidence = is_inside_frame_ ? frame_confidence_ : confidences_[history_];
     confidence = std::clamp(confidence + (is_short ? 1 : -2), 0, kMaxConfidence);
-    history_ = (history_ << 1 | (is_short ? 1 : 0)) % confidences_.size();
+    if (!is_inside_frame_) {
+      history_ = (history_ << 1 | (is_short ? 1 : 0)) % confidences_.size();
+    }
   }
 
   // Call it after a poll, with the longest time for which that yielded its core.
@@ -76,10 +84,16 @@ class SpinPolicy {
   static constexpr int kGroupConnectionCount = 3;  // Of a leader: the writer and two followers.
   static constexpr Duration kWakeUpCost = 25us;
 
+  [[nodiscard]] Duration get_spin_limit() const {
+    return is_inside_frame_ ? max_spin_ : spin_limit_;
+  }
+
   Duration max_spin_;
   Duration spin_limit_ = max_spin_;
   std::size_t history_ = 0;  // One bit for each recent wait, set if it was short.
   std::array<int, 16> confidences_{};
+  bool is_inside_frame_ = false;
+  int frame_confidence_ = 0;
   Time resume_time_{};
   int shared_count_ = 0;  // Of recent polls that shared their core.
   std::uint32_t wait_count_ = 0;

@@ -56,5 +56,19 @@ TEST(SpinPolicy, PollsBrieflyWhileMoreConnectionsThanOneGroupHasMoveBulkData) {
   }
 }
 
+TEST(SpinPolicy, PollsForTheRestOfAFrameUnderBulkLoadUnlessThatIsSlow) {
+  SpinPolicy policy(kMaxSpin);
+  for (const Duration packet_interval : {Duration(60us), Duration(1ms)}) {
+    for (int round = 0; round < 64; ++round) {
+      policy.record_bulk_connections(1U << round % 4);
+      policy.set_inside_frame(round % 2 == 1);
+      policy.record_wait(packet_interval);
+    }
+    EXPECT_EQ(policy.get_spin_duration(kNow), packet_interval < kMaxSpin ? kMaxSpin : 0us);
+    policy.set_inside_frame(false);
+    EXPECT_EQ(policy.get_spin_duration(kNow), Duration::zero());
+  }
+}
+
 }  // namespace
 }  // namespace ramvol::net
