@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/coverage.h"
 #include "volume/copy_source.h"
 
 namespace ramvol {
@@ -10,6 +11,8 @@ namespace {
 constexpr Duration kForegroundIdleTime = 100ms;
 // After this much output, the connections of clients and peers get their turn.
 constexpr std::size_t kServeBudgetBytes = 128 * kKiB;
+// Enough for the largest batch to arrive. The limit lets copies advance on a saturated node.
+constexpr int kMaxDeferredPollCount = 8;
 
 }  // namespace
 
@@ -33,7 +36,14 @@ void CopyScheduler::handle_chunk(Bytes body, Bytes payload) {
   }
 }
 
-Time CopyScheduler::poll(Time now) {
+Time CopyScheduler::poll(Time now, bool is_write_arriving) {
+  const bool has_only_paced_work = requests_.empty() ? !context_.waiting_copy_targets.empty()
+                                                     : requests_.front().request.is_urgent == 0;
+  if (is_write_arriving && has_only_paced_work && ++deferred_poll_count_ <= kMaxDeferredPollCount) {
+    mark_rare_branch("daemon.defer_copy");
+    return now;
+  }
+  deferred_poll_count_ = 0;
   const Time request_time = request_chunks(now);
   return serve_requests() ? now : request_time;
 }

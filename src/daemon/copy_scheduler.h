@@ -18,8 +18,9 @@ class CopyScheduler {
   void add_request(ConnectionId connection_id, const CopyRequest& request);
   void handle_chunk(Bytes body, Bytes payload);
 
-  // Flushes what it sends. Returns when it should be called next.
-  Time poll(Time now);
+  // Flushes what it sends. Returns when it should be called next. A large write arrives over
+  // several polls, so copies wait for a few of those while `is_write_arriving`.
+  Time poll(Time now, bool is_write_arriving);
 
  private:
   struct QueuedRequest {
@@ -39,6 +40,7 @@ class CopyScheduler {
   ReplicaSet& replicas_;
   std::deque<QueuedRequest> requests_;  // The urgent ones first.
   CopyWindow window_;
+  int deferred_poll_count_ = 0;
   std::uint64_t foreground_count_ = 0;
   Time foreground_time_{};
 };

@@ -239,7 +239,8 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     next_time = std::min(next_time, payload_stager_.poll(now));
     next_time = std::min(next_time, priority_peers_.poll(now));
     runtime_.flush();
-    next_time = std::min(next_time, copy_scheduler_.poll(now));
+    next_time =
+        std::min(next_time, copy_scheduler_.poll(now, payload_stager_.take_payload_activity()));
     if (replicas_.reclaim_pages()) {
       runtime_.request_poll();
     }

@@ -71,6 +71,7 @@ void PayloadStager::handle_payload_prefix(ConnectionId connection_id, const Part
   const Target target = frame.type == FrameType::kClientRequest ? find_write_target(frame)
                         : frame.type == FrameType::kRaftMessage ? find_append_target(frame)
                                                                 : Target{};
+  has_received_payload_ |= target.replica != nullptr;
   if (target.replica == nullptr ||
       (std::ranges::find(stagings_, connection_id, &Staging::connection_id) == stagings_.end() &&
        !start_staging(connection_id, target, frame.payload_bytes))) {

@@ -3,6 +3,7 @@
 // A replica stages one frame at a time.
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "daemon/replica_set.h"
@@ -16,6 +17,9 @@ class PayloadStager final : private PayloadObserver {
 
   // Releases the pages of frames that take too long. Returns the next deadline.
   Time poll(Time now);
+
+  // Returns whether part of a large write has arrived since the previous call.
+  bool take_payload_activity() { return std::exchange(has_received_payload_, false); }
 
  private:
   struct Staging {
@@ -42,6 +46,7 @@ class PayloadStager final : private PayloadObserver {
   VolumeContext& context_;
   ReplicaSet& replicas_;
   std::vector<Staging> stagings_;  // Oldest first. At most one for each connection and volume.
+  bool has_received_payload_ = false;
 };
 
 }  // namespace ramvol
