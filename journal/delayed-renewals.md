@@ -32,3 +32,10 @@ A delayed grant starts the chain late, until one renewal arrives on time. And if
 stop while a renewal is delayed, no clock of theirs shows the delay. One seed in 3,000 then waited 10.5 s
 after the faults had ended. The 10 s assume running clocks, so the simulator allows a second 10 s in that
 case only: with retransmission backoff, and a node's clock stopped in the previous 10 s.
+
+**Can that case meet 10 s?** Not safely. A replica whose clock stood still sees the same messages at the same
+local times in two runs: one in which the renewal was delayed and its writer is dead, and one in which the clock stood
+still for a shorter time and the renewal is fresh. In the second, the writer may use its cache for 9.5 s from about the arrival, so
+the successor must wait as long in both. Only the delay itself can shrink. `TCP_USER_TIMEOUT` would have to be under
+0.5 s, which breaks connections on any short stall. Aborting sockets on close covers a dead writer, but not a paused one,
+and can drop a release. Neither was built. The bound is 10 s from the arrival of the last renewal.

@@ -262,8 +262,8 @@ had no violation. The final source ran on other machines, some of them far slowe
 | Second run, during the upgrade | 40 attachments expired, all led by one machine | Its probes moved 31 to 47 MB/s, and its operations took 4.8 s before the upgrade |
 
 The likely cause of the expiries is that a renewal shares its connection with all of a client's attachments. Each of
-300 attachments limits only its own writes in flight, so an open loop above the link's rate queues more than 7 s. A
-window per connection, or a second connection for renewals, is the next step. No answer was wrong.
+300 attachments limits only its own writes in flight, so an open loop above the link's rate queues more than 7 s. No answer was wrong.
+[overload.md](overload.md) has the other queues that a renewal waited in, and the fix.
 
 ### The stall of a restart
 

@@ -96,7 +96,7 @@ using Callback = std::function<void(Result<T>)>;
 
 // Each callback runs exactly once, never inside the call that submitted it, and may submit further
 // operations. Retries, failover and renewal are automatic; an operation that cannot complete fails
-// within 10 s.
+// within 10 s. One that waits behind other load on a saturated link is delayed instead.
 class VolumeIo {
  public:
   virtual ~VolumeIo() = default;

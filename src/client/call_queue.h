@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "client/call.h"
 
@@ -28,8 +29,9 @@ class CallQueue {
   Call remove_call(std::uint64_t call_id) {
     Call& stored_call = calls_[call_id - first_id_];
     stored_call.transfer = {};
+    auto callback = std::exchange(stored_call.callback, nullptr);
     Call call = std::move(stored_call);
-    stored_call.callback = nullptr;
+    call.callback = std::move(callback);
     while (!calls_.empty() && !calls_.front().callback) {
       calls_.pop_front();
       ++first_id_;

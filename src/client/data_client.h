@@ -1,5 +1,5 @@
 // The sans-IO core of the client: routing, retry, failover and renewal for any number of
-// attachments, over one connection per node. Not thread-safe.
+// attachments, over connections that they share. Not thread-safe.
 #pragma once
 
 #include <cstdint>
