@@ -27,6 +27,7 @@ class SaturatedLink : public testing::TestWithParam<std::size_t> {
   template <typename Function>
   void run_load(Function start_operation) {
     std::vector<decltype(start_operation(writers[0]))> operations;
+    operations.reserve(kVolumeCount * kOperationsPerVolume);
     for (std::size_t index = 0; index < kVolumeCount * kOperationsPerVolume; ++index) {
       operations.push_back(start_operation(writers[index % kVolumeCount]));
     }
