@@ -78,12 +78,25 @@ void ReplyRouter::record_request(std::uint64_t request_id, pid_t thread_id, Time
   }
 }
 
+// A worker on another CPU wakes the caller no sooner than the event loop would. But it pays for the
+// interrupt, which would keep the loop from the requests of other callers for about 18 us.
+const ReplyRouter::Assignment* ReplyRouter::select_assignment(std::uint64_t request_id,
+                                                              Time now) const {
+  auto assignment = std::ranges::find(assignments_, request_id, &Assignment::request_id);
+  if (assignment == assignments_.end() || !assignment->worker->is_polling()) {
+    assignment = std::ranges::find_if(
+        assignments_, [&](const Assignment& other) { return other.worker->is_running(now); });
+  }
+  return assignment != assignments_.end() ? &*assignment : nullptr;
+}
+
 bool ReplyRouter::route_reply(std::uint64_t request_id, std::span<const iovec> parts, Time now) {
-  const auto assignment = std::ranges::find(assignments_, request_id, &Assignment::request_id);
-  if (assignment == assignments_.end() || is_stopping_ || !assignment->worker->is_polling() ||
+  const Assignment* assignment = select_assignment(request_id, now);
+  if (assignment == nullptr || is_stopping_ ||
       std::transform_reduce(parts.begin(), parts.end(), std::size_t{0}, std::plus(),
                             std::mem_fn(&iovec::iov_len)) > ReplyWorker::kMaxReplyBytes ||
-      !assignment->worker->submit_reply(parts)) {
+      !assignment->worker->submit_reply(parts,
+                                        /*is_for_caller=*/assignment->request_id == request_id)) {
     return false;
   }
   repeat_time_ = std::min(repeat_time_, now + kRepeatInterval);

@@ -1,6 +1,6 @@
 // Passes the replies for a thread that sends requests in quick succession to a ReplyWorker on that
 // thread's CPU. Waking a thread from another CPU costs several times as much as the rest of a FUSE
-// request (journal/mount-latency.md). Not thread-safe.
+// request (journal/mount-latency.md). Other replies go to any worker that is idle. Not thread-safe.
 #pragma once
 
 #include <array>
@@ -43,6 +43,7 @@ class ReplyRouter {
 
   [[nodiscard]] int update_burst_score(pid_t thread_id, Time now);
   Assignment* find_assignment(pid_t thread_id, Time now);
+  [[nodiscard]] const Assignment* select_assignment(std::uint64_t request_id, Time now) const;
   void repeat_replies();
 
   int descriptor_;

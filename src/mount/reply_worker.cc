@@ -20,6 +20,7 @@ namespace {
 
 // Covers the context switch from the caller, which may still be on its way to sleep.
 constexpr Duration kSubmitTimeout = 10us;
+constexpr Duration kMaxPollInterval = 2us;  // Of a thread that has its CPU to itself.
 
 // Returns the CPU on which `thread_id` last ran, or -1 if it has exited. Can block during its exec.
 int read_last_cpu(pid_t thread_id) {
@@ -80,13 +81,18 @@ void ReplyWorker::extend_polling(pid_t thread_id, Time deadline) {
   }
 }
 
-bool ReplyWorker::submit_reply(std::span<const iovec> parts) {
+bool ReplyWorker::is_running(Time now) const {
+  return is_polling() && now < poll_time_.load(std::memory_order_relaxed) + kMaxPollInterval;
+}
+
+bool ReplyWorker::submit_reply(std::span<const iovec> parts, bool is_for_caller) {
   const auto slot = std::ranges::find_if(
       slots_, [](const Slot& other) { return other.state == SlotState::kFree; });
   if (slot == slots_.end()) {
     return false;
   }
   slot->is_repeated = false;
+  slot->is_for_caller = is_for_caller;
   slot->length = 0;
   for (const iovec& part : parts) {
     std::copy_n(static_cast<const char*>(part.iov_base), part.iov_len, &slot->data[slot->length]);
@@ -153,29 +159,31 @@ void ReplyWorker::poll_for_caller(pid_t thread_id) {
   bool is_caller_local = true;
   long preemption_count = count_preemptions();
   while (is_caller_local && thread_id_ == thread_id && read_boot_clock() < deadline_.load()) {
-    if (write_submitted_reply()) {
-      is_caller_local = yield_to_caller(preemption_count);
+    if (Slot* slot = take_submitted_slot()) {
+      const bool is_for_caller = slot->is_for_caller;
+      write_slot(*slot);
+      slot->state = SlotState::kFree;
+      is_caller_local = !is_for_caller || yield_to_caller(preemption_count);
       continue;
     }
     if (polled_thread_id_ != thread_id) {
       polled_thread_id_ = thread_id;
     }
+    poll_time_.store(read_boot_clock(), std::memory_order_relaxed);
     sched_yield();  // SCHED_IDLE does not give way to a thread of another cgroup or session.
   }
   polled_thread_id_ = 0;
 }
 
-bool ReplyWorker::write_submitted_reply() {
+ReplyWorker::Slot* ReplyWorker::take_submitted_slot() {
   for (Slot& slot : slots_) {
     SlotState state = slot.state;
     if (state == SlotState::kSubmitted &&
         slot.state.compare_exchange_strong(state, SlotState::kTaken)) {
-      write_slot(slot);
-      slot.state = SlotState::kFree;
-      return true;
+      return &slot;
     }
   }
-  return false;
+  return nullptr;
 }
 
 }  // namespace ramvol

@@ -33,10 +33,13 @@ class ReplyWorker {
   // Returns whether the thread has reached that CPU, and has run since submit_reply() last timed
   // out. It may have been preempted there.
   [[nodiscard]] bool is_polling() const { return polled_thread_id_ == thread_id_; }
+  // Returns whether the thread was polling within the last microseconds.
+  [[nodiscard]] bool is_running(Time now) const;
 
   // Copies the reply, and waits some microseconds for the thread to take it. If that fails, returns
-  // false, and the caller must write the reply.
-  bool submit_reply(std::span<const iovec> parts);
+  // false, and the owner must write the reply. `is_for_caller` says that the reply wakes the thread
+  // of extend_polling(), which shows whether that is still on this CPU.
+  bool submit_reply(std::span<const iovec> parts, bool is_for_caller);
   // Writes the submitted replies that the thread may not have written. The kernel never reuses the
   // id of a request, so it accepts one copy of each reply and refuses the other.
   void repeat_replies();
@@ -51,6 +54,7 @@ class ReplyWorker {
   struct alignas(64) Slot {
     std::atomic<SlotState> state = SlotState::kFree;
     bool is_repeated = false;
+    bool is_for_caller = false;
     std::size_t length = 0;
     std::array<char, kMaxReplyBytes> data;
   };
@@ -58,13 +62,14 @@ class ReplyWorker {
   void run_thread();
   // Returns at the deadline, or once this CPU is no longer that of the caller.
   void poll_for_caller(pid_t thread_id);
-  bool write_submitted_reply();
+  Slot* take_submitted_slot();
   void write_slot(const Slot& slot) const;
 
   const int descriptor_;
   std::atomic<pid_t> thread_id_ = -1;
   std::atomic<Time> deadline_{};
   std::atomic<pid_t> polled_thread_id_ = 0;
+  std::atomic<Time> poll_time_{};
   std::atomic<int> is_awake_ = 0;  // An int, so that waiting for it is a plain futex.
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<bool> has_stopped_ = false;

@@ -30,9 +30,11 @@ class ReplyRouterTest : public testing::Test {
     is_finished.notify_one();
   }
 
-  // Returns whether a worker took the reply.
+  // Returns whether a worker took the reply. Every third request has no known caller.
   bool answer_request(ReplyRouter& router, std::string reply) {
-    router.record_request(++request_id, caller_id, read_boot_clock());
+    ++request_id;
+    router.record_request(request_id, request_id % 3 == 0 ? 0 : caller_id.load(),
+                          read_boot_clock());
     const std::array<iovec, 2> parts{{{reply.data(), 1}, {&reply[1], reply.size() - 1}}};
     return router.route_reply(request_id, parts, read_boot_clock());
   }
