@@ -85,13 +85,13 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
   const bool is_growing =
       transaction.added_page_count > 0 ||
       (transaction.added_page_count == 0 && transaction.added_metadata_bytes > 0);
-  if (is_growing && !make_room(transaction)) {
+  if (is_growing && !reclaim_space(transaction)) {
     mark_rare_branch("fs.no_space");
     return tl::unexpected(ENOSPC);
   }
   const std::uint64_t journal_bytes =
       state_.journal_bytes + transaction.encoder.finish_frames().size();
-  if (!get_budget_after(transaction).has_room_for_journal(journal_bytes) ||
+  if (!get_budget_after(transaction).has_space_for_journal(journal_bytes) ||
       state_.journal_bytes >
           2 * get_tree().get_metadata_bytes() + options_.checkpoint_interval_bytes) {
     write_checkpoint();
@@ -101,7 +101,7 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
 }
 
 // Deletes the oldest orphans that are not open, until `transaction` fits.
-bool JournalWriter::make_room(const Transaction& transaction) {
+bool JournalWriter::reclaim_space(const Transaction& transaction) {
   for (std::size_t index = 0; !get_budget_after(transaction).is_within_quota();) {
     if (index == orphans_.size()) {
       return false;

@@ -54,7 +54,7 @@ class JournalWriter {
   };
 
   [[nodiscard]] SpaceBudget get_budget_after(const Transaction& transaction) const;
-  bool make_room(const Transaction& transaction);
+  bool reclaim_space(const Transaction& transaction);
   void apply_transaction(Transaction& transaction);
   void write_checkpoint();
   void adopt_orphans();

@@ -38,7 +38,7 @@ struct SpaceBudget {
   }
 
   // Returns whether the invariant holds for a journal of `journal_bytes`.
-  [[nodiscard]] constexpr bool has_room_for_journal(std::uint64_t journal_bytes) const {
+  [[nodiscard]] constexpr bool has_space_for_journal(std::uint64_t journal_bytes) const {
     constexpr std::uint64_t kSuperblockPages = 1;
     return kSuperblockPages + data_pages + count_pages(journal_bytes) + get_checkpoint_pages() <=
            total_pages;

@@ -16,7 +16,7 @@ namespace {
 // FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of the field flags2.
 constexpr std::uint32_t kDirectIoAllowMmap = 1U << 4;
 
-bool does_sender_wait(std::uint32_t opcode) {
+bool is_synchronous_opcode(std::uint32_t opcode) {
   return opcode != FUSE_RELEASE && opcode != FUSE_RELEASEDIR && opcode != FUSE_FORGET &&
          opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT && opcode != FUSE_INIT;
 }
@@ -79,7 +79,7 @@ bool FuseSession::handle_request() {
     return false;
   }
   if (const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
-      does_sender_wait(header.opcode)) {
+      is_synchronous_opcode(header.opcode)) {
     reply_router_->record_request(header.unique, static_cast<pid_t>(header.pid), read_boot_clock());
   }
   fuse_session_process_buf(session_, &buffer_);
