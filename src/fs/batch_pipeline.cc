@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <utility>
-#include "base/trial.h"
 
 #include "base/coverage.h"
 
@@ -89,7 +88,6 @@ void BatchPipeline::end_read(std::uint64_t read_id) {
 bool BatchPipeline::can_send_next_batch() const {
   return !failure_ && sent_sequence_ < awaited_sequence_ &&
          sent_sequence_ - acknowledged_sequence_ < kMaxBatchesInFlight &&
- (unsent_batches_.size() > 1 || sent_sequence_ - acknowledged_sequence_ < std::uint64_t(KNOB("FLIGHT",8))) &&
          (active_read_ids_.empty() ||
           *active_read_ids_.begin() > unsent_batches_.front().last_preceding_read_id);
 }

@@ -1,13 +1,10 @@
 #include "fs/file_system.h"
 
-#include "base/trial.h"
 #include <cerrno>
-#include <utility>
 
 #include "base/error.h"
 
 namespace ramvol {
-std::uint64_t g_version=UINT64_MAX;
 namespace {
 
 constexpr std::uint64_t kMinVolumeBytes = 64 * kKiB;
@@ -151,7 +148,6 @@ void FileSystem::look_up_entry(Caller caller, EntryName entry, FileCallback<File
        entry = std::move(entry)](const FileTree& tree) -> FileResult<FileStatus> {
         const FileResult<ResolvedEntry> resolved = resolve_entry(tree, caller, entry);
         RAMVOL_RETURN_IF_ERROR(resolved);
-        if (KNOB("VERS",0) && tree.find_inode(1)) g_version = std::max(resolved->parent->version, resolved->inode ? resolved->inode->version : 0);
         if (resolved->inode == nullptr) {
           return tl::unexpected(ENOENT);
         }
@@ -164,7 +160,6 @@ void FileSystem::get_status(Caller caller, InodeId inode_id, int access_mask,
                             FileCallback<FileStatus> callback) {
   run_query<FileStatus>(
       [caller = std::move(caller), inode_id, access_mask](const FileTree& tree) {
-        if (KNOB("VERS",0) && tree.find_inode(inode_id)) g_version = tree.find_inode(inode_id)->version;
         return access_inode(tree, caller, inode_id, access_mask).map(&Inode::get_status);
       },
       std::move(callback));

@@ -2,15 +2,12 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <utility>
-#include "base/trial.h"
 
 #include "base/check.h"
 #include "base/coverage.h"
 #include "base/error.h"
 
 namespace ramvol {
-extern std::uint64_t g_version;
 namespace {
 
 // Orphans that expire within this interval are deleted in one batch.
@@ -222,7 +219,7 @@ Time JournalWriter::poll() {
 
 void JournalWriter::confirm_tree(Callback<void> callback) {
   channel_.read_extents({},
-                        [this, sequence = std::min(std::exchange(g_version,UINT64_MAX),pipeline_.get_last_sequence()),
+                        [this, sequence = pipeline_.get_last_sequence(),
                          callback = std::move(callback)](const Result<ReadResult>& result) mutable {
                           if (result) {
                             pipeline_.await_batch(sequence, std::move(callback));

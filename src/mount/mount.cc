@@ -1,6 +1,5 @@
 #include "mount/mount.h"
 
-#include "base/trial.h"
 #include <unistd.h>
 
 #include <ctime>
@@ -94,7 +93,7 @@ Result<void> Mount::start() {
 }
 
 void Mount::handle_request() {
-  for (int c=0; c<KNOB("DRAIN",1) && state_.session->handle_request(); ++c) {}
+  state_.session->handle_request();
   if (is_unmounted()) {
     loop_.unwatch_descriptor(state_.session->get_descriptor());
   }
