@@ -261,6 +261,17 @@ TEST_F(CheckerTest, CountsReadAndFailedWriteFromSubmission) {
   EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
 }
 
+TEST_F(CheckerTest, CountsFailureFromStartOfOutageOnlyOnSlowLink) {
+  add_write("first", 5, 16, {{0, 5}}, ErrorCode::kUnknownOutcome);
+  add_event(EventKind::kOutage, 8, 20);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+  add_event(EventKind::kSlowLink, 5, 20);
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+  clients_["first"].pop_back();
+  add_write("first", 5, 19, {{0, 5}}, ErrorCode::kUnknownOutcome);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+}
+
 TEST_F(CheckerTest, RejectsReorderedCompletionOnlyFromApi) {
   add_write("first", 5, 8, {{0, 5}});
   add_write("first", 6, 7, {{0, 6}});

@@ -17,7 +17,7 @@ def test_history_under_faults_violates_no_promise(start_cluster, is_full_size, r
         with host.config_path.open("a") as file:
             file.write('read_cache_size = "128KiB"\n')
     history = History(cluster.make_path("history"))
-    workload = Workload(cluster.hosts, history, client_rate=12000 if is_full_size else 100)
+    workload = Workload(cluster.hosts, history, client_rate=24000 if is_full_size else 100)
     injector = FaultInjector(cluster, history)
     workload.create_volumes(cluster)
 

@@ -57,19 +57,29 @@ void check_duration(const ClientHistory& client, const Record& record, Timestamp
 }
 
 // Only on a slow link may a write wait for its predecessors, for as long as they keep succeeding.
+// An operation that is waiting there when an outage begins must fail within 10 s of that.
 Timestamp get_start_time(const ClientHistory& client, const Record& record,
                          Timestamp last_acknowledgement_time, std::span<const Event> events,
                          const CheckOptions& options) {
-  if (record.kind != OperationKind::kWrite || !record.has_succeeded() ||
-      record.completion_time - record.invoke_time <= kFailoverTime) {
+  if (record.completion_time - record.invoke_time <= kFailoverTime) {
     return record.invoke_time;
   }
-  const bool may_be_slow =
-      options.has_unlisted_faults || std::ranges::any_of(events, [&](const Event& event) {
-        return event.kind == EventKind::kSlowLink && event.affects_client(client) &&
-               event.overlaps_interval(record.invoke_time, record.completion_time);
-      });
-  return std::max(record.invoke_time, may_be_slow ? last_acknowledgement_time : 0);
+  bool may_be_slow = options.has_unlisted_faults;
+  Timestamp outage_time = kEndOfTime;
+  for (const Event& event : events) {
+    if (event.affects_client(client) &&
+        event.overlaps_interval(record.invoke_time, record.completion_time)) {
+      may_be_slow = may_be_slow || event.kind == EventKind::kSlowLink;
+      outage_time = is_outage(event) ? std::min(outage_time, event.start_time) : outage_time;
+    }
+  }
+  if (may_be_slow && record.has_failed() && outage_time != kEndOfTime) {
+    return std::max(record.invoke_time, outage_time);
+  }
+  if (may_be_slow && record.has_succeeded() && record.kind == OperationKind::kWrite) {
+    return std::max(record.invoke_time, last_acknowledgement_time);
+  }
+  return record.invoke_time;
 }
 
 // An outage or a pause explains errors until one failover time after its end.

@@ -1,4 +1,4 @@
-"""Injects random node and network faults, one at a time, and records what each one permits."""
+"""Injects random node and network faults, and records what each one permits."""
 
 import collections
 import contextlib
@@ -14,6 +14,7 @@ from harness.programs import RAMVOLD
 LONG_FAULT_SECONDS = 12
 FAULTLESS_SECONDS = 20
 FAULTLESS_PROBABILITY = 0.04
+LINK_BYTES_PER_SECOND = [5_000_000, 20_000_000, 50_000_000]
 
 
 def draw_duration() -> float:
@@ -34,6 +35,7 @@ class FaultInjector:
             self.cut_one_direction: 2,
             self.cut_one_link: 2,
             self.lose_packets: 1,
+            self.limit_link_rates: 2,
             self.replace_anchor: 3,
             self.upgrade_daemons: 1,
             self.split_cluster: 1,
@@ -104,6 +106,17 @@ class FaultInjector:
         links = self._cluster.get_links()
         with self._history.record_event("fault"), self._cluster.drop_packets(links, percent=2):
             time.sleep(draw_duration())
+
+    def limit_link_rates(self) -> None:
+        """Apply backpressure, and inject another fault while the queues are full."""
+        node_names = self._draw_nodes(random.choice([1, 1, len(self._node_names)]))
+        faults = [self.kill_daemons, self.pause_daemon, self.isolate_node, self.remove_every_quorum]
+        with self._history.record_event("slow_link"), contextlib.ExitStack() as exit_stack:
+            for name in node_names:
+                self._cluster.limit_rate(name, random.choice(LINK_BYTES_PER_SECOND))
+                exit_stack.callback(self._cluster.remove_rate_limit, name)
+            time.sleep(random.uniform(1, 7))
+            self._inject_fault(random.choices(faults, [3, 1, 1, 1])[0])
 
     def replace_anchor(self) -> None:
         """A second loss before the rebuild is complete could rightly lose a volume."""

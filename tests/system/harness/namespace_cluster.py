@@ -86,9 +86,11 @@ class NamespaceCluster(Cluster):
 
     def limit_rate(self, node_name: str, bytes_per_second: int) -> None:
         """Limit both directions of a node's link, each with a queue of 50 ms."""
-        shaper = f"root tbf rate {bytes_per_second}bps burst 64kb latency 50ms".split()
-        for host, device in ((self.hosts[node_name], "uplink"), (self, node_name)):
-            run_command(*host.command_prefix, "tc", "qdisc", "replace", "dev", device, *shaper)
+        shaper = f"tbf rate {bytes_per_second}bps burst 64kb latency 50ms".split()
+        self._change_qdiscs(node_name, "replace", *shaper)
+
+    def remove_rate_limit(self, node_name: str) -> None:
+        self._change_qdiscs(node_name, "delete")
 
     def get_links(self) -> list[tuple[str, str]]:
         return [(first, second) for first in self.hosts for second in self.hosts if first != second]
@@ -97,6 +99,10 @@ class NamespaceCluster(Cluster):
         """Return the links, in both directions, between `node_names` and the other nodes."""
         side = set(node_names)
         return [link for link in self.get_links() if (link[0] in side) != (link[1] in side)]
+
+    def _change_qdiscs(self, node_name: str, action: str, *qdisc: str) -> None:
+        for host, device in ((self.hosts[node_name], "uplink"), (self, node_name)):
+            run_command(*host.command_prefix, "tc", "qdisc", action, "dev", device, "root", *qdisc)
 
     def _create_namespace(self) -> psutil.Process:
         """Return a process that keeps a new network namespace alive."""
