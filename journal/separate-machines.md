@@ -253,7 +253,7 @@ reactions that made an overload worse:
 The later runs used `ramvol bench` on every machine, and listed the volumes from one. At `9c47e9a`, every fault of
 `docs/scale.md` ran with no forbidden error, expiry, election or rebuild, and a history of 760,140 operations
 had no violation. The final source ran on other machines, some of them far slower, and showed two weaknesses.
-**Neither is solved.**
+Neither was solved in that version.
 
 | Run on the final source | What happened | Evidence for the cause |
 |---|---|---|
