@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kForegroundIdleTime = 100ms;
 // After this much output, the connections of clients and peers get their turn.
 constexpr std::size_t kServeBudgetBytes = 128 * kKiB;
-// Enough for the largest batch to arrive. The limit lets copies advance on a saturated node.
-constexpr int kMaxDeferredPollCount = 8;
+// Enough for a few large writes that overlap. The limit lets copies advance on a saturated node.
+constexpr int kMaxDeferredPollCount = 16;
 
 }  // namespace
 
@@ -31,7 +31,8 @@ void CopyScheduler::add_request(ConnectionId connection_id, const CopyRequest& r
 void CopyScheduler::handle_chunk(Bytes body, Bytes payload) {
   const auto chunk = decode_copy_chunk(body, payload);
   if (Replica* replica = chunk ? replicas_.activate_replica(chunk->response.volume_id) : nullptr) {
-    window_.complete_request(chunk->response.request_id, context_.raft.runtime.get_time());
+    window_.complete_request(chunk->response.request_id, payload.size(),
+                             context_.raft.runtime.get_time());
     replica->get_copy_target().handle_chunk(*chunk, payload);
   }
 }

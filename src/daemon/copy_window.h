@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/time.h"
 
 namespace ramvol {
@@ -25,10 +26,12 @@ class CopyWindow {
   }
 
   // Grows the window by one after a chunk within kTargetLatency, and otherwise shrinks it by one.
-  void complete_request(std::uint64_t request_id, Time now) {
+  void complete_request(std::uint64_t request_id, std::size_t chunk_bytes, Time now) {
     const auto request = std::ranges::find(requests_, request_id, &Request::request_id);
     if (request != requests_.end()) {
-      size_ = now - request->send_time <= kTargetLatency ? std::min(size_ + 1, kMaxSize)
+      const std::size_t max_size =
+          kMaxBytes / std::clamp(chunk_bytes, kMaxBytes / kMaxSize, kMaxBytes);
+      size_ = now - request->send_time <= kTargetLatency ? std::min(size_ + 1, max_size)
                                                          : std::max<std::size_t>(size_ - 1, 1);
       requests_.erase(request);
     }
@@ -39,6 +42,8 @@ class CopyWindow {
   // An older request does not count, so a silent source does not stop the other copies.
   static constexpr Duration kTimeout = 50ms;
   static constexpr std::size_t kMaxSize = 16;
+  // All requested chunks can arrive in one poll, and a write then waits until they are stored.
+  static constexpr std::size_t kMaxBytes = 1 * kMiB;
 
   struct Request {
     std::uint64_t request_id;

@@ -16,10 +16,11 @@ std::uint64_t fill_window(CopyWindow window, Time now) {
   return count;
 }
 
-void complete_chunks(CopyWindow& window, int count, Duration latency) {
+void complete_chunks(CopyWindow& window, int count, Duration latency,
+                     std::size_t chunk_bytes = 56 * kKiB) {
   for (int index = 0; index < count; ++index) {
     window.add_request(1, kStartTime);
-    window.complete_request(1, kStartTime + latency);
+    window.complete_request(1, chunk_bytes, kStartTime + latency);
   }
 }
 
@@ -29,6 +30,12 @@ TEST(CopyWindow, GrowsOnFastLinksAndShrinksToOneRequestOnSlowOnes) {
   EXPECT_EQ(fill_window(window, kStartTime), 16);
   complete_chunks(window, 100, 20ms);
   EXPECT_EQ(fill_window(window, kStartTime), 1);
+}
+
+TEST(CopyWindow, AdmitsFewerLargeChunks) {
+  CopyWindow window;
+  complete_chunks(window, 100, 1ms, 256 * kKiB);
+  EXPECT_EQ(fill_window(window, kStartTime), 4);
 }
 
 TEST(CopyWindow, OpensAgainIfARequestGetsNoChunk) {
