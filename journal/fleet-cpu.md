@@ -29,6 +29,22 @@ Heartbeats in phase had two costs that we did not foresee:
 - **The p99 on a shared machine.** The bursts of 33 nodes compete for the same cores. At 50,000 and 100,000 writes/s the p99 was
   16 and 41 ms in phase, and 12 and 30 ms out of phase, for 2.0 and 1.3 more cores. So nodes on one machine leave the phase while they get writes.
 
+### Without attachments: missed
+
+One cell with 113 replicas on each node, on a machine with a load of 50. In the profile, sending is 28%, sleeping and waking
+27%, receiving and handling frames 16%, the comparison with the last report 12%, and the replicas' timers 10%. **So about half is the kernel's cost
+of exchanging heartbeats with 32 peers four times a second.** Six such cells ran side by side, for three periods of 6 s.
+
+| Attempt | Share of a core, % | Wake-ups/s | Kept |
+|---|---|---|---|
+| None, in two cells | 0.73 / 0.76 / 0.79; 0.69 / 0.69 / 0.75 | 107; 89 | |
+| Comparing with the last report once a second (`0642aa7`) | 0.64 / 0.61 / 0.69 | 94 | No. It misses too, and the root would learn of a failover 0.8 s later |
+| No `TCP_INFO` in a link's first silent scan (`2da1b76`) | 0.74 / 0.74 / 0.78 | 104 | No gain |
+| Ticks of 90 ms while all replicas are quiet (`5a0941e`) | 0.67 / 0.70 / 0.76 | 91 | No gain |
+| Heartbeats every 500 ms, and elections after 2 s (`ff2bc10`) | 0.45 / 0.47 / 0.48 | 62 | No. It meets the target, but a silent leader would stall writes for over 2 s |
+
+Each was measured by itself.
+
 ## C1: missed
 
 At 250,000 writes/s the daemons' kernel time is 45% of the machine, their own code and libraries 38%, and the clients 10%.
@@ -47,6 +63,8 @@ The budget of 128 µs is reached only when queues form batches, and those queues
 | `SCHED_BATCH` for the nodes: completed of 250,000, with a busy host | 144,200 | 157,200 | No; within the noise |
 | Each cell on one core, against a quarter of the cells on seven: p50 and p99 at 250,000 | 53, 153 ms | 22, 109 ms | No; it starves the root leader |
 
+A later profile of 198 nodes at 30,000 writes/s was as flat: wake-ups and task switches 32%, and no symbol of the daemon above 1.6%.
+
 Shared rings between daemons on one machine would remove TCP. They were not built, because the replicas of a volume are on
 different machines everywhere but in this benchmark.
 
@@ -62,9 +80,9 @@ CPU. But the code also multiplied an overload:
 
 These were not measured one by one. Afterwards, ramps to 600,000 writes/s and both five-minute runs had no election or expiry.
 
-**Not fixed:** with a cell on one saturated core, a daemon gets 3% of it, and the root leader needs 16%. Three runs of three had
-35 to 38 elections, which is one node's leaderships, and one of the root group. The likely cause is that one iteration of its loop, with up to 256 control
-connections, takes longer than the election timeout. A budget for control frames in each iteration should help. One run on 28 shared
+With a cell on one saturated core, a daemon gets 3% of it, and the root leader needs 16%. Three runs of three had
+35 to 38 elections, which is one node's leaderships, and one of the root group. One iteration of its loop took longer than the
+election timeout; [that is fixed](root-overload.md). One run on 28 shared
 cores had 6 elections while the host withheld CPU time; which node stalled is not known.
 
 ## C2: missed

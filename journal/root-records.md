@@ -12,7 +12,7 @@ Figures are from a 32-core EPYC virtual machine that other builds kept at a load
 |---|---|
 | A journal with checkpoints, as in the file system | Not built. Small writes, but a checkpoint is 8 MB of work at once, and a second recovery path. |
 | One fixed slot for each record | Not built. A record grows with each replica that waits for deletion, so slots of 1 KiB or more would take 40 MB. |
-| **Variable records packed into pages, by best fit** | Chosen. 1,000 nodes and 40,000 volumes take 7.9 MB. A change rewrites one page, or two if the record moves. There is no compaction. |
+| **Variable records packed into pages, by best fit** | Chosen. 1,000 nodes and 40,000 volumes take 7.9 MB. A change [rewrites only its record](root-overload.md). There is no compaction. |
 
 ## Memory runs ahead of the log
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Jobs run untrusted code on the nodes. They can connect to every socket, and bind the port or the
-abstract socket name of a dead node. A restarted daemon must nevertheless authenticate about 64
+abstract socket name of a dead node. A restarted daemon must nevertheless authenticate [32 to 64](restart-handshakes.md)
 connections within its 50 ms.
 
 ## Options
