@@ -42,7 +42,9 @@ They were measured together, except for the two mistakes below.
 | Seconds | 5.2 / 5.2 / 5.0 | 5.5 / 6.0 / 5.0 |
 | The leader's CPU seconds | 2.6 / 2.4 / 2.6 | 3.3 / 3.5 / 3.1 |
 | Slowest job, s | 0.93 / 0.70 / 0.98 | 0.56 / 0.92 / 0.28 |
-CELLROWS
+| **Each of 6 cells on one core**; 130,000 writes/s offered, and 200 jobs/s | | |
+| Leaderships lost | 146 / 840 / 100 | 0 / 0 / 0 |
+| Result of `ramvol scenario peak` | Failed three times | Passed three times |
 
 In the third slow run the old leader lost the root group early, to a node with a whole core. A slow leader now keeps it, so
 the same work takes 28 s instead of 8 s. A burst also costs the leader 30% more CPU time, probably because batches are smaller.
