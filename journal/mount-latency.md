@@ -35,7 +35,8 @@ The caller preempts it on the spot. No decision moves to that thread, so the ans
 
 Such a thread can be starved at any instruction. The event loop therefore waits 10 µs for it to take a reply,
 and else writes the reply itself. It also writes a taken reply again within 1 ms. That is harmless, because the
-kernel never reuses a request id, and refuses the second copy. Frequent failures suspend the threads for 20 ms.
+kernel never reuses a request id, and refuses the second copy.
+Frequent failures at first suspended the threads for 20 ms; [concurrent-callers.md](concurrent-callers.md) removed that.
 
 Two things went wrong:
 
