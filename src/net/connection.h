@@ -24,6 +24,7 @@ struct ConnectionContext {
   PayloadObserver* payload_observer = nullptr;
 
   BufferPool pool;
+  std::vector<BufferPool::Buffer> retained_buffers;  // See kMinRetainedPayloadBytes.
   std::vector<ConnectionId> unflushed_ids;
   std::vector<ConnectionId> closed_ids;              // Closed, and not yet destroyed.
   std::vector<std::vector<iovec>> spare_part_lists;  // Keep their capacity between flushes.

@@ -1,6 +1,7 @@
 #include "net/frame_codec.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -9,6 +10,7 @@ namespace ramvol::net {
 namespace {
 
 static_assert(Record<FrameHeader>);
+static_assert(kMinRetainedPayloadBytes >= FrameDecoder::kWindowBytes);
 static_assert(FrameDecoder::kWindowBytes + kMaxFrameBytes + FrameDecoder::kLookaheadBytes <=
               BufferPool::kBufferBytes);
 
@@ -111,6 +113,13 @@ std::optional<FrameDecoder::IncompleteFrame> FrameDecoder::get_incomplete_frame(
   return IncompleteFrame{
       {header.type, content.first(header.body_bytes), content.subspan(header.body_bytes)},
       header.payload_bytes};
+}
+
+BufferPool::Buffer FrameDecoder::detach_buffer() {
+  BufferPool::Buffer previous_buffer = std::exchange(buffer_, pool_.acquire_buffer());
+  end_offset_ -= begin_offset_;
+  std::memcpy(buffer_.get(), &previous_buffer[std::exchange(begin_offset_, 0)], end_offset_);
+  return previous_buffer;
 }
 
 void FrameDecoder::release_idle_buffer() {

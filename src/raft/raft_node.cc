@@ -360,7 +360,9 @@ bool RaftNode::send_messages(bool is_memory_short) {
   if (follower_) {
     follower_->send_messages();
   }
-  return !leader_ || leader_->send_messages(is_memory_short);
+  const bool has_sent_all = !leader_ || leader_->send_messages(is_memory_short);
+  state_.received_payload = {};
+  return has_sent_all;
 }
 
 }  // namespace ramvol

@@ -228,6 +228,7 @@ void Process::run_step() {
     }
     const Time deadline = run_pollers();
     flush();
+    retained_contents_.clear();
     if (deadline != kNever) {
       schedule_step(host_.get_clock().predict_time(deadline));
     }
@@ -302,7 +303,7 @@ void Process::read_socket(const std::shared_ptr<Socket>& socket) {
     if (pause_inside_payload(*socket)) {
       return notify_readable(socket);
     }
-    const Packet packet = network_.read_packet(*socket);
+    Packet packet = network_.read_packet(*socket);
     switch (packet.kind) {
       case Packet::Kind::kAccepted:
         socket->is_established = true;
@@ -314,6 +315,9 @@ void Process::read_socket(const std::shared_ptr<Socket>& socket) {
                                  describe_frame(packet.get_frame()));
         }
         deliver_frame(*socket, packet);
+        if (packet.get_frame().payload.size() >= kMinRetainedPayloadBytes) {
+          retained_contents_.push_back(std::move(packet.content));
+        }
         if (random_.draw_boolean(kShortReadProbability) && !socket->received_packets.empty()) {
           return notify_readable(socket);
         }
