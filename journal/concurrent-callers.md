@@ -61,7 +61,8 @@ D and E cost npm 1 to 2 s of CPU time for no clear gain.
 F was faster than E in all four pairs of runs for npm, by 6 to 18%. The likely cause is that a yield to a reply thread or to
 a woken caller looks like a shared core, so that the loop sleeps for up to 64 ms. It is not applied: the daemons need that rule where
 many share a core. In the mount's loop alone, it took npm with two pool threads from 2.99 (2.26-3.11) to 2.58 s (2.43-2.73) on the shared
-machine, and was not timed on the idle one. That is the next thing to try.
+machine, but a second series did not confirm that (3.59 against 3.63 s). So the gain probably comes from the daemons, which would need
+a way to tell a reply thread from a competitor.
 
 Overlapping and sharing more gained nothing again:
 
