@@ -35,6 +35,9 @@ std::span<iovec> skip_bytes(std::span<iovec> parts, std::size_t byte_count) {
 }  // namespace
 
 void Connection::start_io(FileDescriptor socket, Epoll& epoll) {
+  if (socket_.is_valid()) {
+    std::exchange(epoll_, nullptr)->remove_descriptor(socket_.get());
+  }
   socket_ = std::move(socket);
   if (watch_socket(epoll)) {
     schedule_flush();

@@ -47,6 +47,12 @@ class Connection {
   // type other than kControl arrives, and context.epoll from then on.
   void start_io(FileDescriptor socket, Epoll& epoll);
 
+  // Returns whether the peer's kernel has yet to answer the SYN. Nothing has been sent until then,
+  // so start_io() may be called again with another socket.
+  [[nodiscard]] bool is_connecting() const {
+    return read_tcp_counters(socket_.get()).is_connecting;
+  }
+
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   [[nodiscard]] const std::optional<Principal>& get_principal() const {
     return channel_.get_principal();

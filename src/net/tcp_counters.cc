@@ -8,10 +8,12 @@
 namespace ramvol::net {
 
 TcpCounters read_tcp_counters(int descriptor) {
+  constexpr int kSynSentState = 2;  // TCP_SYN_SENT of glibc.
   tcp_info info{};
   socklen_t length = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length);
-  return {info.tcpi_bytes_received, info.tcpi_bytes_acked, info.tcpi_notsent_bytes > 0};
+  return {info.tcpi_bytes_received, info.tcpi_bytes_acked, info.tcpi_notsent_bytes > 0,
+          info.tcpi_state == kSynSentState};
 }
 
 }  // namespace ramvol::net

@@ -17,6 +17,8 @@ constexpr std::size_t kBackgroundBatchSize = 16;
 constexpr Duration kMaxBackgroundDuration = 5ms;  // In one iteration. Checked after each batch.
 constexpr std::size_t kMinBulkOutputBytes = 256 * kKiB;
 constexpr Duration kBacklogTimeout = 50ms;
+constexpr Duration kConnectRetryInterval = 250ms;
+constexpr int kMaxConnectRetryCount = 2;
 constexpr Duration kTrimInterval = 2s;
 constexpr Duration kWarningInterval = 1s;
 
@@ -75,6 +77,11 @@ ConnectionId Transport::connect(const Address& address, ConnectionHandler& handl
     connection.start_io(std::move(*socket), context_.epoll);
   } else {
     connection.fail_with_errno(socket.error());
+  }
+  if (kind == TransportKind::kTcp || kind == TransportKind::kTls) {
+    const Time retry_time = read_boot_clock() + kConnectRetryInterval;
+    pending_connects_.push_back({connection.get_id(), address, retry_time});
+    maintenance_time_ = std::min(maintenance_time_, retry_time);
   }
   return connection.get_id();
 }
@@ -296,6 +303,28 @@ void Transport::finish_events() {
   destroy_closed_connections();
 }
 
+// The kernel repeats a lost SYN only after 1 s and 3 s, which outlasts the election timeout.
+void Transport::retry_pending_connects(Time now) {
+  for (; !pending_connects_.empty() && pending_connects_.front().retry_time <= now;
+       pending_connects_.pop_front()) {
+    const auto [connection_id, address, retry_time, retry_count] = pending_connects_.front();
+    Connection* connection = find_open_connection(connection_id);
+    if (connection == nullptr || !connection->is_connecting()) {
+      continue;
+    }
+    if (auto socket = connect_socket(to_tcp_socket_address(address), is_local_address(address))) {
+      connection->start_io(std::move(*socket), context_.epoll);
+    }
+    if (retry_count + 1 < kMaxConnectRetryCount) {
+      pending_connects_.push_back(
+          {connection_id, address, now + kConnectRetryInterval, retry_count + 1});
+    }
+  }
+  if (!pending_connects_.empty()) {
+    maintenance_time_ = std::min(maintenance_time_, pending_connects_.front().retry_time);
+  }
+}
+
 void Transport::run_maintenance(Time now) {
   admission_.advance_clock(now);
   while (const std::optional<ConnectionId> connection_id = admission_.take_expired_handshake()) {
@@ -313,6 +342,7 @@ void Transport::run_maintenance(Time now) {
     next_trim_time_ = now + kTrimInterval;
   }
   maintenance_time_ = admission_.has_pending_handshake() ? now + Admission::kClockInterval : kNever;
+  retry_pending_connects(now);
 }
 
 void Transport::destroy_closed_connections() {

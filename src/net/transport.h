@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -55,6 +56,13 @@ class Transport {
     Address node_address;
   };
 
+  struct PendingConnect {
+    ConnectionId connection_id;
+    Address address;
+    Time retry_time;
+    int retry_count = 0;
+  };
+
   Connection* find_open_connection(ConnectionId connection_id);
   template <typename... Arguments>
   Connection& add_connection(const Arguments&... arguments);
@@ -71,6 +79,7 @@ class Transport {
   void admit_connection(Connection& connection);
   void limit_token_output(const Connection& connection);
 
+  void retry_pending_connects(Time now);
   void run_maintenance(Time now);
   void destroy_closed_connections();
   void report_warning(const std::string& message);
@@ -81,6 +90,7 @@ class Transport {
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   ConnectionId last_connection_id_ = kNoConnection;
   LocalAddresses local_addresses_;
+  std::deque<PendingConnect> pending_connects_;  // In the order of retry_time.
 
   std::vector<Listener> listeners_;
   // Watches the accepted connections that are in their handshake or carry only control frames. They

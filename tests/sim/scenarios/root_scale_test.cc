@@ -140,10 +140,11 @@ class RootOverloadTest : public testing::Test {
                                                           std::size_t volume_count) {
     SimulatedClient& client = fleet->add_client(0, 3);
     std::vector<PendingResult<VolumeRoute>> results;
+    results.reserve(volume_count);
     for (std::size_t index = 0; index < volume_count; ++index) {
-      results.push_back(client.call_root(
-          &RootClient::create_volume,
-          CreateVolumeOptions{fmt::format("{}-{}", prefix, index), {1 * kMiB}}));
+      results.push_back(
+          client.call_root(&RootClient::create_volume,
+                           CreateVolumeOptions{fmt::format("{}-{}", prefix, index), {1 * kMiB}}));
     }
     return results;
   }

@@ -1,5 +1,7 @@
 // Delivery, authentication and closing, over each kind of transport.
 #include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/socket.h>
 
 #include <random>
 #include <set>
@@ -89,6 +91,29 @@ TEST_P(ConnectionTest, HasABacklogDeadlineOnlyDuringAHandshake) {
   EXPECT_LE(server_.loop->get_backlog_deadline(), server_.loop->get_time() + 50ms);
   ASSERT_TRUE(run_until({&client_, &server_}, [&] { return !server_.accepted.empty(); }));
   EXPECT_EQ(server_.loop->get_backlog_deadline(), Time{});
+}
+
+// A listener with a full backlog drops the SYN, which the kernel would repeat after 1 s.
+TEST(TcpConnection, RepeatsALostSynWithANewSocket) {
+  const Key secret = generate_key();
+  FileDescriptor listener = bind_tcp_listener(resolve_address("127.0.0.1:0").value()).value();
+  ASSERT_EQ(listen(listener.get(), 0), 0);
+  const Address address = get_bound_address(listener.get()).value();
+  Endpoint client({.credential = {.key = secret}});
+  client.connect(address);
+  client.send_frame(client.connect(address), "second");
+  ASSERT_TRUE(FileDescriptor(accept(listener.get(), nullptr, nullptr)).is_valid());
+
+  std::this_thread::sleep_for(260ms);
+  client.loop->run_once(0s);
+  pollfd readiness{.fd = listener.get(), .events = POLLIN};
+  EXPECT_EQ(poll(&readiness, 1, 400), 1);
+
+  Endpoint server({.credential = {.key = secret}});
+  server.loop->add_listener(std::move(listener), address);
+  server.loop->set_accept_handler(server);
+  ASSERT_TRUE(run_until({&client, &server}, [&] { return !server.frames.empty(); }));
+  EXPECT_EQ(server.frames.front().body, "second");
 }
 
 TEST_P(ConnectionTest, DeliversFramesSentBeforeHandshakeAndReplies) {
