@@ -22,3 +22,10 @@ On 40 machines with 10 nodes each, 20 kills stalled a client for a median of 62 
 before. The slowest operation without a kill took 27 ms.
 
 Not built: session resumption. The handshake already uses a pre-shared key, so its remaining cost is the key exchange that gives forward secrecy.
+
+## Lost SYNs
+
+In a rolling upgrade with one machine capped to 220 Mbit/s, which lost 5 to 10% of its inbound packets, three runs had 4, 2 and 1 elections.
+Most came 1 to 2 s after a restart. The likely cause is that the kernel repeats a lost SYN only after 1 s and 3 s. So the transport
+now replaces a socket whose SYN is unanswered after 250 ms, twice at most. It never replaces an established one, which would add
+handshakes to a daemon that is only slow.
