@@ -14,7 +14,8 @@ from harness.programs import RAMVOLD
 LONG_FAULT_SECONDS = 12
 FAULTLESS_SECONDS = 20
 FAULTLESS_PROBABILITY = 0.04
-LINK_BYTES_PER_SECOND = [5_000_000, 20_000_000, 50_000_000]
+# Four clients with bursts of 16 MiB can share a link, and their reads must end within 10 s.
+LINK_BYTES_PER_SECOND = [10_000_000, 20_000_000, 50_000_000]
 
 
 def draw_duration() -> float:
