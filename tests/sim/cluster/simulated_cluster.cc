@@ -35,7 +35,11 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
   }
 }
 
-SimulatedCluster::~SimulatedCluster() { scheduler_.clear_events(); }
+SimulatedCluster::~SimulatedCluster() {
+  // Closing a connection uses the host at its other end, so the daemons stop while all hosts exist.
+  std::ranges::for_each(nodes_, &SimulatedNode::stop_daemon);
+  scheduler_.clear_events();
+}
 
 void SimulatedCluster::advance_time(Duration duration) {
   scheduler_.run_until([] { return false; }, duration);

@@ -18,7 +18,7 @@ Tuning draw_tuning(Random& random) {
   vary(tuning.max_uncommitted_pages, 2, 128);
   vary(tuning.max_standby_lag_pages, 1, 256);
   vary(tuning.min_relay_pages, 1, 8);
-  tuning.min_hedge_delay = random.draw_duration(0ms, 50ms);
+  tuning.min_hedge_delay = random.draw_duration(1ns, 50ms);
   vary(tuning.max_follower_lag_pages, 2, 128);
   tuning.max_retained_pages = tuning.max_follower_lag_pages * random.draw_log_uniform(1, 8);
   vary(tuning.max_peer_queue_bytes, 1 * kKiB, 256 * kKiB);
