@@ -71,6 +71,24 @@ alone would allow 300,000 small writes/s. [The attempts on the leader](write-thr
 | Non-temporal stores into the leader's ring (`4ebed16`) | At 1 MiB, the leader went from 905 / 890 / 899 to 965 / 1,196 / 820 µs, and the export from 478 / 508 / 572 to 572 / 705 / 540 | Reverted |
 | Several groups for one volume | Not built | A batch would no longer be atomic, and a writer would need a term in each |
 
+## After the leader became faster
+
+With [the relay](write-throughput.md#the-relay), the export's loop was the busiest thread at 4 KiB, with 60 of its 72% in the
+kernel. So the receive thread is back (`nbd/receive_thread.h`). It runs only while a connection has several writes
+open, and receives 8 KiB or more at a time. Thousand 4 KiB writes per second:
+
+| Machine | Without the thread | With it |
+|---|---|---|
+| Shared VM (family 26), batches of 128 KiB, 4 open\* | 154 / 183 / 251 | 209 / 221 / 231 |
+| The same, batches of 64 KiB, 16 open\* | 159 / 202 / 210 | 225 / 278 / 279 |
+| 16 CPUs of an idle VM (family 25), batches of 64 KiB, 16 open | 184 / 174 / 209 | 198 / 205 / 206 |
+
+\* The three of twelve runs in which the host took the least time from the VM, sorted.
+
+The smaller batches stay: each connection waits for all its 32 writes, and they let its stages overlap. At 1 MiB the
+thread changes nothing (1,717 / 1,787 / 1,962 writes/s without, 1,847 / 1,891 / 1,900 with). Receiving straight into
+the ring was not built: a write must be sent again after a failover, so the client needs its own copy.
+
 ## Errors
 
 - A first version answered requests that raced with SIGTERM as `expired`. They now get `ESHUTDOWN`.

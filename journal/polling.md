@@ -62,3 +62,21 @@ That trades 7% of the peak throughput for 14% of the CPU time, which belongs to 
 **The cost at 313 writes/s per node** is now within the noise. One volume on three nodes takes
 280 / 364 / 292 µs of CPU per 4 KiB write with polling, and 365 / 248 / 290 without, over the client and all
 daemons. Either is about 9% of one core.
+
+## The tail of the saturated mix
+
+**Problem.** The mix's p99 had risen above that of the first working commit. The suspect was the limit of 25 µs. A
+profile of a leader had 7 to 10% of its time in waking followers. Probably the packets of one large entry arrive a
+little more than 25 µs apart, so that a follower sleeps between them.
+
+Sixteen CPUs of an idle EPYC (family 25) VM, in turn. The first of five rounds touched new memory, and is left out.
+
+| Mix, saturated | Thousand/s | p99, ms | CPU per write, µs |
+|---|---|---|---|
+| 25 µs under bulk load | 11.4 / 15.6 / 14.4 / 15.3 | 15.7 / 6.5 / 9.2 / 7.5 | 630 / 704 / 674 / 688 |
+| Always 200 µs | 15.8 / 16.6 / 16.1 / 14.2 | 7.0 / 7.1 / 7.8 / 8.5 | 750 / 731 / 722 / 829 |
+| 25 µs, and no standby or relay | 15.6 / 12.6 / 16.1 / 14.1 | 7.2 / 9.6 / 7.4 / 10.2 | 684 / 714 / 599 / 671 |
+| **25 µs, but 200 µs inside a frame** | 15.6 / 15.1 / 16.1 / 14.6 | 6.8 / 6.9 / 6.8 / 7.9 | 658 / 706 / 627 / 690 |
+
+**Decision.** A wait inside a frame has the full limit and its own predictor, so a slow link still sleeps. It has the
+lowest p99 and the CPU time of the short polls, although the ranges overlap.

@@ -84,6 +84,8 @@ the ratio 4 : 3.7 : 2.8 : 1.9.
 | Leave the check of whole pages to the client, which repeats it anyway (`c627538`) | Checksums and copy together: 1,036 / 1,027 / 1,006 ns before, 775 / 739 / 787 after\* | Kept. After a mismatch the client makes the replica check and repair |
 | Interpolate in the inner nodes of the index (`3fe07eb`) | The index: 461 / 443 / 413 ns before, 281 / 286 / 314 after\* | Kept |
 | Non-temporal stores into the ring (`4ebed16`) | The copy: 541 / 639 / 363 ns before, 781 / 410 / 563 after\* | No gain; reverted |
+| Prefetch the start of a later page while copying into the ring (`769273e`) | 1,692 / 2,191 / 2,043 thousand/s without, 1,969 / 2,179 / 2,042 with | No gain; reverted |
+| [Short checksums](write-throughput.md#other-changes-that-were-kept) without the library | 2,301 / 1,585 / 1,771 without, 1,692 / 2,191 / 2,043 with | Within the noise; kept for writes |
 
 \* Samples of `perf` per read, on a VM with a newer CPU at a load of 60-90. The two kept changes took the
 daemon from 2,046 / 1,981 / 1,909 to 1,609 / 1,535 / 1,670 ns there; the first build ran without the prefetch of

@@ -44,3 +44,15 @@ and the other after 8 s.
   far behind, and throttled the writer that it was waiting for. A member that is far behind is no longer deferred.
 - A follower that had answered an entry did not answer on its next heartbeat tick. With deferred entries, that gap would
   have started keepalives. Every append now earns two periodic responses.
+
+**The tail at depth 1.** The p99 of back-to-back 4 KiB writes had risen from 75 to 94 µs. The standby is the cause: every
+16th write follows a send of 64 KiB and a wake-up, on the leader's thread. An idle VM (family 25), in turn:
+
+| 4 KiB, depth 1 | p50, µs | p99, µs | CPU per write, µs |
+|---|---|---|---|
+| Standby | 29.3 / 23.8 / 24.8 | 94 / 71 / 87 | 109 / 90 / 96 |
+| No standby | 28.9 / 25.9 / 26.8 | 64 / 62 / 60 | 123 / 112 / 112 |
+
+On a shared VM (family 26), batches of 4, 8, 160 or 256 pages did not lower the p99 beyond the noise, nor did counting only
+unsent pages. Suspending the standby for writes under 50 µs apart would, but only loopback has those, and a third
+daemon would poll for them. So the standby stays, for 15% less CPU time.

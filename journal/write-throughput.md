@@ -165,8 +165,144 @@ Every one still misses. At depth 1, ramvol now equals the probe (737 µs), which
 the same series the first working commit took 918 / 954 / 1,024 µs at depth 1 against 627 / 684 / 745, and
 598 / 610 / 651 µs of CPU per write of the mix against 635 / 551 / 591 (on 512 MiB; the suite uses 1 GiB).
 
-**Next.** The leader could send once and let the first follower relay, which halves its sends under TLS too.
-Checksums that follow the payload would overlap the client's 60 to 120 µs of CRC with the transfer.
+## Third round
+
+Two machines were used, and environment variables again switched each change in one build. **Idle** is 16 CPUs of
+an idle EPYC (family 25) VM, with runs of 0.5 to 0.8 s in turn. **Shared** is 10 or 12 CPUs of a family 26 VM at a
+load of 50 to 160, with real-time priority. Its throughput varies by 30% between runs, so small changes were judged
+there by their samples in a profile, divided by those of a function that they leave alone.
+
+### Profile
+
+The leader of one volume with 1 MiB writes, on the shared VM, in percent of its thread's time:
+
+| Work | Depth 1 | Through NBD, saturated |
+|---|---|---|
+| The kernel's copies into two sockets | 17 | 23 |
+| Zeroing the sockets' pages | 6 | 6 |
+| Waking the followers, about once per packet | 7 | 10 |
+| The rest of the kernel: TCP for both ends, and at depth 1 about 15 of polling | 47 | 35 |
+| The copy out of the ring | 5 | 7 |
+| The checksum | 5 | 4 |
+| The store into pages | 3 | 4 |
+| Busy | 98 | 95 |
+
+So the two sends are three quarters of the one thread that bounds a volume, and everything on the receiving side
+is a sixth. Even at depth 1 the second send delayed the next write. Saturated 4 KiB writes have a flat profile:
+of the time of all ramvol processes, waking threads is 10%, checksums 8%, the kernel's copies 6%, the other copies
+8%, the allocator 3% and the clock 2%.
+
+### The relay
+
+The leader sends a large backlog only to the follower in its quorum, and asks it to pass the entries on from its own
+log (`raft/leader_relay.cc`). The standby answers the leader as before. A relayed append is the leader's own message,
+delayed, and the relay sends only entries that it knows to match. So no safety argument changes.
+
+| Work | Machine | Without | With |
+|---|---|---|---|
+| 1 MiB, depth 1, p50 µs | Idle | 659 / 664 / 750 | 494 / 668 / 569 |
+| Its p99, µs | Idle | 1,204 / 1,122 / 1,483 | 909 / 1,122 / 991 |
+| Its CPU, µs | Idle | 1,651 / 1,624 / 1,605 | 1,655 / 2,037 / 1,862 |
+| The same p50 | Shared | 659 / 709 / 815 / 827 | 618 / 524 / 459 / 627 |
+| NBD, 1 MiB, per second | Idle | 1,690 / 1,610 / 1,480 | 1,750 / 1,910 / 2,140 |
+| The same | Shared | 1,106 / 1,361 / 1,667 / 1,010 | 1,841 / 1,457 / 2,029 / 1,940 |
+| 1 MiB, 32 volumes, per second | Idle | 2,960 / 2,900 / 2,590 | 3,040 / 2,710 / 2,610 |
+| 4 KiB, 32 volumes, thousand/s | Idle | 631 / 613 / 640 / 688 | 606 / 616 / 629 / 597 |
+
+It moves work and removes none, so it helps one busy volume and not many. At depth 1 the relay probably polls for
+longer, which would explain the CPU time. These runs relayed from a backlog of 128 KiB. Because of the last row the
+threshold is now 512 KiB; the mix was the same with either, and the last row was not repeated.
+
+- The first version kept at most 4 MiB of relayed entries in flight, and gained nothing under saturation. A request
+  waits behind payloads, so the standby fell 32 MiB behind and the leader took over again. The lag limit is now the
+  only window.
+- Entries on two routes overtake each other, and each rejection would send the rest of the log again. So only one
+  route has entries in flight, and a heartbeat names the last acknowledged entry.
+- A link that expects an answer closes after 2 s without one, and the standby never answers the relay. The relay
+  therefore sends without that expectation.
+- If the relay refuses, or the standby is silent for 250 ms or falls far behind, the leader sends the entries itself
+  and does not relay for 1 s.
+
+### Other changes that were kept
+
+| Change | Work | Without | With |
+|---|---|---|---|
+| Send a large entry from the receive buffer (shared) | Samples of the sends' copies, per sample of the page store, at depth 1 | 3.16 / 3.14 / 3.18 | 1.25 / 1.47 / 1.09 |
+| The same | With 24 volumes | 2.67 / 2.85 / 3.11 | 1.95 / 1.86 / 1.89 |
+| The same | NBD, 1 MiB, per second\* | 1,248 / 1,556 / 1,619 | 1,765 / 1,820 / 1,939 |
+| The same | 1 MiB, depth 1, p50 µs\* | 610 / 618 / 700 | 477 / 610 / 639 |
+| [Poll for the rest of a frame](polling.md#the-tail-of-the-saturated-mix) (idle) | 1 MiB, 32 volumes, p99 ms | 5.7 / 7.0 / 6.9 | 5.6 / 6.0 / 5.7 |
+| The `crc32` instruction below 256 bytes (shared) | 4 KiB: samples of all checksums, per sample of the page store | 3.28 / 2.83 / 1.35 | 2.18 / 1.95 / 0.95 |
+| The same (idle) | 4 KiB, thousand/s | 636 / 632 / 684 / 701 | 606 / 616 / 629 / 597 |
+| Prefetch the index for every extent of a batch (shared) | NBD, 4 KiB: samples of the index, per sample of the page store | 2.64 / 3.06 / 3.55 | 2.25 / 1.49 / 2.13 |
+
+\* The three of six runs in which the host took the least time from the VM, sorted.
+
+- **The receive buffer.** Pages are stored past the caches, so the kernel read each payload back from RAM, in 256
+  parts. The transport now keeps a large frame's buffer until the next flush, and the first send uses that. The entry
+  is still published before it is sent.
+- **Short checksums.** With AVX-512, ISA-L needs 21 ns for 4 bytes, against 3 ns. The idle VM shows no gain, and
+  possibly a loss. Its column "With" is the reference that was also the slowest of the five variants in that series,
+  three of which had this change and reached 598 to 688.
+
+All changes together, on the shared VM, six runs in turn:
+
+| Work | Before | After |
+|---|---|---|
+| 1 MiB, depth 1, p50 µs | 795 (737-864) | 602 (541-709) |
+| Its p99, µs | 1,638 (1,409-2,146) | 1,151 (897-2,212) |
+| NBD, 1 MiB, per second | 1,075 (905-1,228) | 1,620 (1,539-1,744) |
+| NBD, 4 KiB, thousand/s | 160 (110-181) | 221 (196-256) |
+| Mix, 24 volumes, thousand/s | 12.3 (9.0-13.4) | 12.6 (10.9-15.2) |
+| Its p99, ms | 8.7 (7.0-13.4) | 8.0 (5.7-9.5) |
+| 1 MiB, 24 volumes, per second | 2,486 (2,427-2,941) | 2,594 (2,173-2,826) |
+
+### Rejected
+
+These changed one or two lines, and have no commit.
+
+| Attempt | Work | Without | With |
+|---|---|---|---|
+| Ordinary stores for large payloads, so that sends find them in the cache (idle) | 1 MiB, depth 1, p50 µs | 494 / 668 / 569 | 791 / 721 / 795 |
+| The same | 1 MiB, 32 volumes, CPU µs | 2,826 / 2,862 / 3,121 | 2,901 / 3,233 / 3,429 |
+| Batches of 64 pages for the standby, counting only unsent ones (shared) | 4 KiB, `sendmsg` per write | 0.15 / 0.19 | 0.18 / 0.14 |
+| No standby (idle) | 4 KiB, 32 volumes, CPU µs | 22.6 / 22.1 / 22.1 / 22.8 | 22.2 / 22.4 / 21.2 / 21.6 |
+
+- **Ordinary stores** had looked 13% better for the mix on the shared VM. Sending from the receive buffer gets the
+  cached source without them.
+- **Copying from the ring straight into the pages** was not built. It could save at most the 7% above, and it needs
+  the buffer gone that halves the cost of the send.
+- **A safe splice** was not built. Holding pages until they are acknowledged is not enough: after a truncation or a
+  daemon's death, an old socket still refers to them. A spliced counter behind the payload would reveal that on
+  loopback, but not after a retransmission. Splicing the private receive buffer would be safe, given an
+  acknowledgement in the transport. But between machines the default is TLS, where it saves nothing.
+
+### Single factors
+
+| Factor | Work | With | Without |
+|---|---|---|---|
+| A leader on the writer's machine, through a ring; otherwise loopback TCP (idle) | 4 KiB, depth 1, p50 µs | 29.3 / 23.8 / 24.8 | 39.2 / 38.9 / 38.1 |
+| The same | 1 MiB, depth 1, p50 µs | 494 / 668 / 569 | 750 / 709 / 750 |
+| The same, [on separate machines](separate-machines.md#the-leader-on-the-writers-machine) | 4 KiB, depth 1, p50 ms | 2.33 / 1.93 / 2.13 | 3.46 / 3.70 / 3.08 |
+| One write per peer for all groups; otherwise a flush after each group (idle) | 4 KiB, 32 volumes, thousand/s | 606 / 616 / 629 / 597 | 598 / 645 / 599 / 640 |
+
+Batching across groups gains nothing with 8 replicas on a node and 11 peers, where two groups rarely share a
+connection. It was not measured with a node's full 113 replicas.
+
+Calls of `malloc` per write, counted by a preloaded library:
+
+| Work | Client | Three daemons |
+|---|---|---|
+| 4 KiB, depth 1 | 4.0 | 1.8 |
+| 4 KiB, depth 256 | 4.1 | 1.8 |
+| 1 MiB | 8.7 | 11.0 |
+
+By the code, the client's are the batch's vector, a callback and the nodes of two deques, and the daemons' are mostly
+the nodes of the log's deque. At 3% of the profile they were left.
+
+**What remains.** With many volumes all CPUs are busy, and the nine copies are unchanged, so S5 and S6 stay missed.
+The next candidate for 4 KiB is to merge consecutive small writes of a block volume in the client, as the NBD export
+does. The work per entry that it would share is about a quarter of the profile.
 
 ## Idle cost
 
