@@ -48,13 +48,16 @@ system calls on itself. A new node id for each version was not built: an open de
 4. **The kernel keeps the names of directories.** The `GETATTR` of the parent also waits until the helper has had
    each stale name looked up again. No clock is involved, and no call is answered without a confirmed request.
 
-Three races shaped the details:
+Four races shaped the details:
 
 - A lookup that was answered before a move can be applied after the update, and would move the directory back. So the
   helper first looks up the former name, which waits for it in `d_alloc_parallel`.
 - The thread that applies a new size calls `truncate_pagecache` later, without a lock. When that was a caller's lookup,
   it zeroed the end of a newer page: 2 of 3 runs of the `splice` test failed. Now a lookup waits for the update, or has its
   attributes voided. With 16 processes that look up one changing file, 3,374 calls of `lseek` were right, in 1 ms at the median.
+- The kernel fills a short page read with zeros, and lowers `i_size` only if it has accepted no attributes since the request. With
+  three threads in `stat`, 145 of 300 calls of `sendfile` after a truncation copied zeros up to the old size. Holding that read would
+  block the update, which needs the page's lock. So a short read that ends below the kernel's size fails with `EINTR` and starts an update.
 - To force a lookup of a cached name, the helper first used `mkdir`. Its exclusive lock made other threads' lookups fail
   with `ESTALE` in `__d_unalias`. Now the mount fails the helper's first `GETATTR` with `ESTALE`, and the kernel retries with `LOOKUP_REVAL`.
 
@@ -91,8 +94,7 @@ size of every open file, every 250 ms. The data of such a read is always current
 
 - `getcwd` sends no request. Any call that uses the directory updates all its ancestors.
 - One `sendfile` is a loop of reads, and can continue in a later version. So it does on tmpfs (51,590 of 59,270 copies).
-- From the source, not observed: a page read beyond the end of a file that has just shrunk lowers `i_size` to that page, which
-  an `lseek` that overlaps the truncation can return. And a lookup that overlaps a move of a directory below its former child can fail with `ELOOP`.
+- From the source, not observed: a lookup that overlaps a move of a directory below its former child can fail with `ELOOP`.
 
 ## Cost, and reading a tree faster
 

@@ -36,6 +36,8 @@ class InodeUpdater {
   void look_up_entry(const EntryName& entry, const FileCallback<FileStatus>& callback,
                      bool may_wait);
 
+  void request_update(InodeId inode_id) { queue_request(inode_id); }
+
   // The requests of this thread must not wait for an update.
   [[nodiscard]] pid_t get_probe_thread_id() const { return thread_->get_thread_id(); }
   [[nodiscard]] InodeProbe& get_probe() { return probe_; }

@@ -82,14 +82,14 @@ void KernelView::record_release(InodeId inode_id) {
   }
 }
 
-void KernelView::record_page_read(InodeId inode_id, std::uint64_t version,
-                                  std::optional<std::uint64_t> end_offset) {
+void KernelView::record_page_read(InodeId inode_id, std::uint64_t version) {
   OpenFile& file = open_files_.at(inode_id);
   file.page_version = file.page_version.value_or(version);
-  Record& record = records_.at(inode_id);
-  if (end_offset && *end_offset < std::max(record.status.size, record.next_size)) {
-    record.certainty = Certainty::kUnknown;
-  }
+}
+
+std::uint64_t KernelView::get_max_size(InodeId inode_id) const {
+  const Record& record = records_.at(inode_id);
+  return std::max(record.status.size, record.max_size);
 }
 
 bool KernelView::has_attributes(const Inode& inode) const {
@@ -190,7 +190,7 @@ KernelView::Record& KernelView::add_update_reference(const FileStatus& status,
 void KernelView::plan_step(const Inode& inode, const InodePath& path, InodeUpdate& update) {
   Record& record = records_.at(inode.get_id());
   record.certainty = Certainty::kUpdating;
-  record.next_size = inode.attributes.size;
+  record.max_size = std::max(get_max_size(inode.get_id()), inode.attributes.size);
   update.steps.push_back({path, inode.get_status(), std::exchange(record.entries, {})});
   if (inode.directory && !path.empty()) {
     record.entries = {{inode.parent_ids.front(), path.back().name}};
@@ -283,9 +283,9 @@ void KernelView::end_update(const InodeUpdate& update, bool has_succeeded) {
     restore_records(update);
   }
   for (const InodeUpdate::Step& step : update.steps) {
-    Certainty& certainty = records_.at(step.status.inode_id).certainty;
-    certainty = has_succeeded && certainty == Certainty::kUpdating ? Certainty::kKnown
-                                                                   : Certainty::kUnknown;
+    Record& record = records_.at(step.status.inode_id);
+    record.certainty = has_succeeded ? Certainty::kKnown : Certainty::kUnknown;
+    record.max_size = has_succeeded ? 0 : record.max_size;
   }
   for (const InodeId inode_id : update.referenced_ids) {
     remove_references(inode_id, 1);

@@ -55,9 +55,9 @@ class KernelView {
 
   void record_open(InodeId inode_id) { ++open_files_[inode_id].open_count; }
   void record_release(InodeId inode_id);
-  // `end_offset` is set if the read was short, which makes the kernel lower its size to that.
-  void record_page_read(InodeId inode_id, std::uint64_t version,
-                        std::optional<std::uint64_t> end_offset);
+  void record_page_read(InodeId inode_id, std::uint64_t version);
+  // Returns an upper bound of the kernel's size, until the next update begins.
+  [[nodiscard]] std::uint64_t get_max_size(InodeId inode_id) const;
   [[nodiscard]] bool has_open_files() const { return !open_files_.empty(); }
 
   // Returns whether a reply may carry the status of `inode`, which is then recorded.
@@ -82,7 +82,7 @@ class KernelView {
     absl::flat_hash_set<std::pair<std::string, InodeId>> subdirectories;
     mutable std::uint64_t checked_version = 0;  // A subdirectory_version at which none was stale.
     std::uint64_t reference_count = 0;
-    std::uint64_t next_size = 0;  // Of the latest update.
+    std::uint64_t max_size = 0;  // Of the sizes that the kernel can have until an update succeeds.
     Certainty certainty = Certainty::kKnown;
   };
 

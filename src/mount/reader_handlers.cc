@@ -88,10 +88,16 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
   const bool fills_page_cache = file_info->lock_owner == 0;  // Only a direct read has an owner.
   request.get_file_system().read_file(
       inode_id, offset, length, request.make_callback([=](FuseRequest request, Bytes data) {
+        KernelView& view = get_view(request);
+        // The kernel would fill the pages with zeros up to its own size. A retry finds it updated.
+        if (fills_page_cache && data.size() < length &&
+            offset + data.size() < view.get_max_size(inode_id)) {
+          get_updater(request).request_update(inode_id);
+          request.reply_error(EINTR);
+          return;
+        }
         if (fills_page_cache) {
-          get_view(request).record_page_read(
-              inode_id, request.get_file_system().get_known_version(inode_id),
-              data.size() < length ? std::optional(offset + data.size()) : std::nullopt);
+          view.record_page_read(inode_id, request.get_file_system().get_known_version(inode_id));
         }
         request.reply_data(data);
       }));

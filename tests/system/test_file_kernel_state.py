@@ -166,6 +166,19 @@ def test_splice_copies_one_version_of_a_page_that_grows_and_is_overwritten(write
                     os.pwrite(output.fileno(), bytes([size % 255 + 1]) * size, 0)
 
 
+def test_sendfile_invents_no_zeros_after_a_truncation(writer, reader):
+    """Python repeats a call that fails with EINTR."""
+    path = reader.path / "file"
+    with open(writer.path / "file", "wb") as output, repeat_in_threads(*[path.stat] * 3):
+        for size in [0, 100, 5000] * 40:
+            os.pwrite(output.fileno(), b"x" * 20_000, 0)
+            with open_descriptor(path) as source, open(os.memfd_create("copy"), "rb") as copy:
+                output.truncate(size)
+                while os.sendfile(copy.fileno(), source, None, MIB):
+                    pass
+                assert os.pread(copy.fileno(), MIB, 0) == b"x" * size
+
+
 @pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_DIRECT], ids=["buffered", "direct"])
 def test_asynchronous_reads_follow_a_growing_file(writer, reader, flags):
     with (
