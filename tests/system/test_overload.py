@@ -1,12 +1,14 @@
-"""An open loop above the rate of one node's link. It is slowed down, and nothing fails."""
+"""An open loop above the rate of one node's link. It is slowed down, and hides no outage."""
 
 import json
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.waiting import wait_until
+from harness.clients import VolumeError, attach_client
+from harness.waiting import FAILOVER_SECONDS, wait_until
 
 DURATION_SECONDS = 20
 MIX_MEAN_BYTES = 184 * 1024
@@ -55,3 +57,45 @@ def test_saturated_link_causes_no_error_or_election(
 
     assert (report["errors"], report["violations"], election_count) == ({}, {}, 0)
     assert report["unsent_count"] > 0, "the load did not saturate the link"
+
+
+def repeat_until_error(operation, *arguments):
+    """Return the time of the first error."""
+    with pytest.raises(VolumeError):
+        while True:
+            operation(*arguments)
+    return time.monotonic()
+
+
+@pytest.mark.parametrize("is_client_local", [False, True])
+def test_loss_of_majority_on_saturated_link_is_reported_within_10_s(
+    start_cluster, is_full_size, is_client_local
+):
+    if not is_full_size:
+        pytest.skip("needs --full-size")
+    cluster = start_cluster(5, "1GiB", uses_namespaces=True)
+    client_host = cluster.hosts["node-0"] if is_client_local else cluster
+    cluster.create_volume("v", "--near", "node-0", kind="block", size="8MiB")
+    followers = set(cluster.get_replica_nodes("v")) - {"node-0"}
+    _, log_path = client_host.spawn(
+        "bench", "--size", "mix", "--rate", 200, "--max-in-flight", 120, "--volumes", 40,
+        "--volume-size", "1MiB", "--zipf", 0, "--near", "node-0", "--read-ratio", 0.5,
+        "--no-read-back", "--duration", "60s",
+    )
+    wait_until(lambda: "Measuring" in log_path.read_text(), "the load had started", timeout=60)
+    with (
+        ThreadPoolExecutor() as executor,
+        attach_client(client_host, "v", "nbd", "write") as writer,
+        attach_client(client_host, "v", "api", "read") as reader,
+    ):
+        cluster.limit_rate("node-0", 3 * 10**6)
+        error_times = [
+            executor.submit(repeat_until_error, writer.write_bytes, 0, b"x" * 2**20),
+            executor.submit(repeat_until_error, reader.read_bytes, 0, 2**18),
+        ]
+        time.sleep(12)  # Longer than a timeout, so the clients are deferring theirs.
+        loss_time = time.monotonic()
+        with cluster.pause_daemons(*followers):
+            delays = [error_time.result(30) - loss_time for error_time in error_times]
+
+    assert all(0 < delay < FAILOVER_SECONDS for delay in delays), delays
