@@ -46,5 +46,12 @@ Old and new alternated, on six cores of a shared machine.
 
 The two `NeedsNoCopyPass…` tests in `log_retention_test.cc` fail without the change, one for each timeout.
 
-**What it costs.** A paused follower can now stall a writer for 1 s instead of 0.3 s, if the writer gets 32 MiB ahead in that time
+On ten separate machines with even links, fills of 6 and 3 GiB then had no copy pass.
+
+**Not solved.** With one machine capped to 300 Mbit/s by a queue that drops 15 to 25% of the bytes, a fill had 5 passes instead of 7, all
+on that machine. TCP's retransmission timeouts reach 3.8 s there, and a follower that is silent for over 1 s cannot be told from a
+paused one. Waiting for it would stall writes for longer than a failover does.
+
+**What it costs.** A volume with a follower on a saturated link can stall for the full 2 s. With two nodes capped to 8 and 10 MB/s we saw
+2.04 s, while that follower's entries waited behind 8 to 14 MiB. A paused follower can now stall a writer for 1 s instead of 0.3 s, if the writer gets 32 MiB ahead in that time
 or the pool is full. A killed one costs nothing, because its connection closes.

@@ -70,8 +70,7 @@ The chunk size trades that against the writes that wait behind chunks, whose p99
 | **128 KiB** | 10.3-10.5 s; 10.6-10.7 s at `57fdbb8` | 1.7-1.8 ms |
 
 So at exactly 1 GB/s no size meets both 10 s and twice the p99. With 128 KiB, batches of 128 chunks did not help
-either (10.5-10.9 s; a lone copy 5.9 s instead of 6.3 s). Two chunks in flight for each copy might shorten it, but a request
-starts at the key where the previous answer ended.
+either (10.5-10.9 s; a lone copy 5.9 s instead of 6.3 s). [Two smaller chunks in flight](copy-speed.md) later met both.
 
 ## Failure domains against availability
 

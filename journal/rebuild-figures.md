@@ -62,6 +62,5 @@ because the [window](separate-machines.md) that helps on slow links uses it.
 First touches do not limit the rate either. With all memory touched beforehand, 12 nodes that were 73% full copied 0.24 to 0.27 GB/s per
 source, against 0.25 to 0.28 on new memory at 86%. Their p99 rose 1.4 to 2.2 times, and 1.4 to 1.9 times on new memory.
 
-**What remains.** 1 GB/s per source is missed: without the fixed 0.45 s, it is about 0.45 GB/s. We have no CPU profile of a
-rebuild yet. The suspects are the single chunk that each copy has in flight, and the half of the loop's time that copies get.
-Thirty-three survivors on 32 cores raise the p99 7 times.
+**What remained.** 1 GB/s per source was missed: without the fixed 0.45 s, it was about 0.45 GB/s. Thirty-three survivors on 32 cores
+raised the p99 7 times. [The speed of copy passes](copy-speed.md) continues with a profile, and corrects the finding on first touches.
