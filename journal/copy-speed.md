@@ -54,19 +54,20 @@ write was waiting, so we tried to yield only to actual writes. These are six run
 | 4, of 128 KiB, with a progress report to the leader only every 2 MiB | 16 | 0.72 (0.54-0.80) | 1.1 (2.2) |
 | 16; nodes of 4 GiB, on three further machines (`fde1912`) | 8 | 0.78 (0.59-0.88) | 2.1 (4.6) |
 
-We chose the bold row, with the window limited to 1 MiB so that it still holds 16 small chunks (`915cd7c`). It meets the p99 and
-**misses the rate**. The rows that reach 1 GB/s do so only in their best run. The table's figures are from a build with these
-values as settings. What remains to the roofline is the cost of each message, the foreground's share of the loop, and the slowest target.
+We chose the bold row, with the window limited to 1 MiB so that it still holds 16 small chunks (`915cd7c`). That table is from a build
+with these values as settings. The committed code did less well on other machines, with nodes of 4 GiB and 3 GB to copy:
 
-The 4 GiB machines also ran these, at `fde1912`:
-
-| Load | Before: GB/s per source; p99 ratio | After |
+| Load | Before: GB/s per source; p99 ratio | After, at `915cd7c` |
 |---|---|---|
-| 20,000 writes of 4 KiB per second | 0.41, 0.47, 0.58; 1.1, 2.4, 1.3 | 0.55, 0.72, 0.94; 1.6, 2.3, 2.3 |
-| The mix, on cold memory | Not run | 0.22, 0.25, 0.24; a p99 of 30 ms, 9 to 20 times |
+| The mix; three runs before, nine after | 0.37-0.58; 1.2-1.5 | 0.71 (0.54-0.92); 1.8 (1.4-3.3), and over 2 in three runs |
+| 20,000 writes of 4 KiB per second; three runs | 0.41-0.58; 1.1-2.4 | 0.69-0.73; 2.6-3.3, from 0.6-1.0 ms |
+| The mix, on cold memory; three runs | 0.18-0.20; 8-10 | 0.22-0.23; 6-7 |
 
-**Not solved.** Copies do not yield to small writes, whose p99 rose by 0.5 to 1.1 ms. On cold memory the hypervisor's faults set the
-rate, and the p99 is missed by far. The old code had 0.17 GB/s and 6 times the p99 there, in one run on the busy machine.
+Only the last row ran both versions on the same machines.
+
+**Not solved.** The rate is half as high again, but **misses 1 GB/s**, and the p99 has paid for part of it. What remains to the roofline is the cost
+of each message, the foreground's share of the loop, and the slowest target. Copies do not yield to small writes, so **their p99 is worse than
+before**; a window in proportion to the mean write is the next thing to try. On cold memory the hypervisor's faults set both figures.
 
 ## The simulator
 
