@@ -25,15 +25,26 @@ RaftNode::RaftNode(RaftContext& context, ReplicaStore& store) : state_(context, 
     fast_campaign_count_ = kMaxFastCampaigns;
   }
   reset_election_timer();
+  const Duration timeout = context.tuning.election_timeout;
   if (const Member* leader = state_.get_configuration().find_member(leader_id)) {
     follower_.emplace(state_, *leader);
-    leader_live_deadline_ = context.get_running_time() + context.tuning.election_timeout;
+    leader_live_deadline_ = context.get_running_time() + timeout;
+    if (context.generation > 1) {
+      extend_timeout();
+    }
   }
   // The silence before the restart counts, except for the time that reconnecting may need.
-  const Duration silence =
-      std::min(state_.get_time_since_contact(), context.tuning.election_timeout / 2);
-  election_deadline_ -= silence;
-  leader_live_deadline_ -= state_.get_time_since_contact();
+  const Duration silence = state_.get_time_since_contact();
+  election_deadline_ -= std::min(silence, has_extended_timeout_ ? timeout * 3 / 2 : timeout / 2);
+  leader_live_deadline_ -= silence;
+}
+
+// A restart has closed the link to the leader. A heartbeat takes one message, a reconnection five.
+void RaftNode::extend_timeout() {
+  mark_rare_branch("raft.extend_timeout_for_restart");
+  has_extended_timeout_ = true;
+  leader_live_deadline_ += state_.context.tuning.election_timeout;
+  election_deadline_ += state_.context.tuning.election_timeout;
 }
 
 ReplicaId RaftNode::get_live_leader_id() const {
@@ -301,11 +312,8 @@ void RaftNode::handle_link_event(Incarnation node, LinkEvent event) {
     follower_->schedule_response();
     follower_->schedule_read_retry();
   } else if (event == LinkEvent::kClosed && get_live_leader_id() != kNoReplica &&
-             !std::exchange(has_extended_timeout_, true)) {
-    // Its daemon is probably restarting. A heartbeat takes one message, and a reconnection five.
-    mark_rare_branch("raft.extend_timeout_for_restart");
-    leader_live_deadline_ += state_.context.tuning.election_timeout;
-    election_deadline_ += state_.context.tuning.election_timeout;
+             !has_extended_timeout_) {
+    extend_timeout();
   } else if (event == LinkEvent::kRefused) {
     // A hint, not evidence: it only starts a pre-vote, which a live leader's followers refuse.
     mark_rare_branch("raft.fast_campaign");

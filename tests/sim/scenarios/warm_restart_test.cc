@@ -121,6 +121,19 @@ TEST_F(WarmRestart, KeepsTheTermWhenARestartExceedsTheElectionTimeout) {
   EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
 }
 
+TEST_F(WarmRestart, KeepsTheTermWhenTheFollowersReturnLongBeforeTheLeader) {
+  for (int restart_count = 0; restart_count < 4; ++restart_count) {
+    ASSERT_OK(writer.write_bytes(0, "data"));
+    node_a.stop_daemon();
+    node_b.crash_daemon();
+    node_c.crash_daemon();
+    cluster.advance_time(1400ms);
+    node_a.start_daemon();
+    cluster.advance_time(1s);
+  }
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+}
+
 TEST_F(WarmRestart, ReplacesALeaderWhoseDaemonDoesNotReturn) {
   ASSERT_OK(writer.write_bytes(0, "before"));
   const SimulatedTime stop_time = cluster.get_time();
