@@ -29,3 +29,10 @@ In a rolling upgrade with one machine capped to 220 Mbit/s, which lost 5 to 10% 
 Most came 1 to 2 s after a restart. The likely cause is that the kernel repeats a lost SYN only after 1 s and 3 s. So the transport
 now replaces a socket whose SYN is unanswered after 250 ms, twice at most. It never replaces an established one, which would add
 handshakes to a daemon that is only slow.
+
+## All daemons at once
+
+A kill of all 1,000 daemons on 100 machines caused 27 elections, for leaders on the slowest machines. The winners had campaigned
+0.72 to 0.86 s after the kill. A follower whose leader's connection closes waits an extra second, but one that had itself
+restarted never saw that event, and counted the silence from its last heartbeat. It now starts with the same extension, which
+still counts from that heartbeat, so a restart loop cannot renew it. `KeepsTheTermWhenTheFollowersReturnLongBeforeTheLeader` fails without it.
