@@ -10,6 +10,7 @@ namespace {
 // The log is not kept for a member that was silent for longer. It catches up by copy passes.
 constexpr Duration kMaxRetentionTime = 15s;
 
+constexpr int kMaxRejectedStreamsPerTick = 3;
 // After one daemon's restart, that of another is likely: a rolling upgrade may be under way.
 constexpr Duration kSettleTime = 3s;
 
@@ -162,7 +163,12 @@ void Leader::handle_rejection(Progress& progress, const RaftMessage& message) {
   if (rejected_index <= progress.match_index || rejected_index > log.get_last_index()) {
     return;
   }
-  progress.mode = Progress::Mode::kProbe;
+  // Each resumed stream sends the rest of the log again, and can cause many more rejections.
+  if (std::exchange(progress.mode, Progress::Mode::kProbe) == Progress::Mode::kStream &&
+      ++progress.rejected_stream_count > kMaxRejectedStreamsPerTick) {
+    mark_rare_branch("raft.pause_after_rejections");
+    progress.is_paused = true;
+  }
   progress.next_index = std::max(message.index, progress.match_index) + 1;
   progress.is_paused |= message.has_flag(RaftMessage::kCannotStore);
   progress.is_heartbeat_due = true;
@@ -235,6 +241,7 @@ void Leader::tick(bool is_heartbeat_due) {
   for (Progress& progress : progresses_) {
     progress.is_heartbeat_due |= is_heartbeat_due;
     progress.is_paused = false;
+    progress.rejected_stream_count = 0;
     send_keepalive(progress);
   }
   if (now >= transfer_deadline_) {

@@ -26,9 +26,10 @@ struct Progress {
   LogIndex match_index = 0;
   LogIndex next_index = 0;
   bool is_heartbeat_due = true;
-  bool is_paused = false;    // Until the next tick, because the member could not store an entry.
-  bool is_standby = false;   // The other members are a quorum, and were faster.
-  bool is_deferred = false;  // It is on standby, and what it lacks waits for a heartbeat.
+  bool is_paused = false;  // Until the next tick: it could not store an entry, or rejects too many.
+  int rejected_stream_count = 0;  // Since the last tick.
+  bool is_standby = false;        // The other members are a quorum, and were faster.
+  bool is_deferred = false;       // It is on standby, and what it lacks waits for a heartbeat.
 
   bool may_use_relay = false;
   LogIndex relayed_index = 0;   // The last entry that another follower was asked to send to it.

@@ -82,7 +82,9 @@ void Workload::check_error(const VolumeWorkload& volume, const Error& error) con
       is_legitimate = options_.fault_profile != FaultProfile::kWarmRestart || volume.may_be_deleted;
       break;
     case ErrorCode::kLost:
-      is_legitimate = cluster_.count_lost_members(volume.volume_id) > 1;
+      // A recovered root finds a deleted volume again on a node that missed the deletion.
+      is_legitimate = cluster_.count_lost_members(volume.volume_id) > 1 ||
+                      (volume.may_be_deleted && cluster_.has_lost_root());
       break;
     case ErrorCode::kNotFound:
       is_legitimate = may_be_missing(volume);
