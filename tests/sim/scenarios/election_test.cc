@@ -73,8 +73,12 @@ bool lose_leader_during_replay(std::uint64_t store_count) {
   cluster.advance_time(500ms);
   std::size_t request_count = 0;
   scenario.filter_frames(FrameAction::kHold, [&](const Host&, const Host&, const Frame& frame) {
+    if (frame.type != FrameType::kCopyRequest) {
+      return false;
+    }
+    ++request_count;
     // The two requests that follow the first chunk are sent together.
-    return frame.type == FrameType::kCopyRequest && ++request_count >= 2 && request_count <= 3;
+    return request_count == 2 || request_count == 3;
   });
   scenario.node_b.start_daemon();
   EXPECT_TRUE(cluster.wait_until([&] { return request_count == 3; }));

@@ -65,8 +65,12 @@ TEST_F(PageState, IsNotWholeUntilTheLogIsReplayedOverTheCopy) {
   make_replica_need_copy(node_c);
   int request_count = 0;
   filter_frames(FrameAction::kHold, [&](const Host&, const Host&, const Frame& frame) {
+    if (frame.type != FrameType::kCopyRequest) {
+      return false;
+    }
+    ++request_count;
     // The two requests that follow the first chunk are sent together.
-    return frame.type == FrameType::kCopyRequest && ++request_count >= 2 && request_count <= 3;
+    return request_count == 2 || request_count == 3;
   });
   node_c.start_daemon();
   ASSERT_TRUE(cluster.wait_until([&] { return request_count == 3; }));
