@@ -31,11 +31,15 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
     request.send_entry(get_view(request).record_probe_lookup(target_id));
     return;
   }
-  updater.look_up_entry({parent_id, name},
-                        request.make_callback([](FuseRequest request, const FileStatus& status) {
-                          request.send_entry(status, /*keeps_name=*/S_ISDIR(status.mode));
-                        }),
-                        /*may_wait=*/!is_probe);
+  const auto reply = [request, is_probe](const FileResult<FileStatus>& status) {
+    if (status) {
+      request.send_entry(*status, /*keeps_name=*/S_ISDIR(status->mode));
+    } else {
+      // A directory that has been reclaimed has no entries. The probe would retry after ESTALE.
+      request.reply_error(is_probe && status.error() == ESTALE ? ENOENT : status.error());
+    }
+  };
+  updater.look_up_entry({parent_id, name}, reply, /*may_wait=*/!is_probe);
 }
 
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {

@@ -75,6 +75,17 @@ def test_parent_of_working_directory_follows_moves(writer, reader):
         assert os.listdir("..") == ["work"]
 
 
+def test_parent_follows_a_move_after_the_old_parent_has_been_reclaimed(writer, reader):
+    (writer.path / "old/work").mkdir(parents=True)
+    with open_descriptor(reader.path / "old/work", os.O_PATH) as directory:
+        (writer.path / "old/work").rename(writer.path / "work")
+        (writer.path / "old").rmdir()
+        # A full volume ends the grace period of the removed directory.
+        with pytest.raises(OSError, match="No space"):
+            (writer.path / "filler").write_bytes(bytes(65 * MIB))
+        assert os.stat("..", dir_fd=directory).st_ino == reader.path.stat().st_ino
+
+
 def test_parent_is_current_while_other_threads_look_up_the_directory(writer, reader):
     parents = [f"parent-{index}" for index in range(3)]
     for parent in parents:
