@@ -166,7 +166,10 @@ class RootOperator : public Operator {
     client_.get_root_client().list_nodes(create_callback<std::vector<control::NodeSummary>>(
         "list nodes", {}, [this](const auto* nodes) {
           for (const control::NodeSummary& node : *nodes) {
-            require(node.reserved_bytes() <= node.capacity_bytes(),
+            // A recovered root knows a silent node only from the configurations of its volumes.
+            const bool is_capacity_unknown =
+                node.name().starts_with("unknown.") && node.capacity_bytes() == 0;
+            require(is_capacity_unknown || node.reserved_bytes() <= node.capacity_bytes(),
                     fmt::format("{} has reserved_bytes={} above capacity_bytes={}", node.name(),
                                 node.reserved_bytes(), node.capacity_bytes()));
           }

@@ -4,6 +4,21 @@
 #include "sim/random/actor.h"
 
 namespace ramvol::sim {
+namespace {
+
+// Counts the members that are lost, or whose running daemon has deleted the replica.
+std::size_t count_missing_replicas(SimulatedCluster& cluster, VolumeId volume_id) {
+  return std::ranges::count_if(
+      cluster.get_configuration(volume_id).get_members(), [&](const Member& member) {
+        if (cluster.is_member_lost(volume_id, member)) {
+          return true;
+        }
+        const SimulatedNode& node = *cluster.find_node(member);
+        return node.get_data_plane() != nullptr && !node.get_status(volume_id);
+      });
+}
+
+}  // namespace
 
 Workload::Workload(SimulatedCluster& cluster, const RunOptions& options, Random random)
     : cluster_(cluster), options_(options), random_(random) {
@@ -84,7 +99,8 @@ void Workload::check_error(const VolumeWorkload& volume, const Error& error) con
     case ErrorCode::kLost:
       // A recovered root finds a deleted volume again on a node that missed the deletion.
       is_legitimate = cluster_.count_lost_members(volume.volume_id) > 1 ||
-                      (volume.may_be_deleted && cluster_.has_lost_root());
+                      (volume.may_be_deleted && cluster_.has_lost_root() &&
+                       count_missing_replicas(cluster_, volume.volume_id) > 1);
       break;
     case ErrorCode::kNotFound:
       is_legitimate = may_be_missing(volume);
