@@ -61,6 +61,10 @@ Four races shaped the details:
 - To force a lookup of a cached name, the helper first used `mkdir`. Its exclusive lock made other threads' lookups fail
   with `ESTALE` in `__d_unalias`. Now the mount fails the helper's first `GETATTR` with `ESTALE`, and the kernel retries with `LOOKUP_REVAL`.
 
+A history on separate machines found one more fault, which the short tests could not reach. Once a removed parent has been reclaimed,
+after 30 s, the lookup of the former name failed with `ESTALE`, and the helper took that for a race. Every use of the moved directory then
+failed. That lookup now gives `ENOENT`, and the test reclaims the parent by filling the volume.
+
 ## The helper thread and SIGKILL
 
 A thread that waits for a request which the mount has read, or for a page that such a request has locked, cannot be killed.

@@ -54,6 +54,13 @@ group or ended an attachment without need.
 | 15 | A successor waited 11.7 s | Its wait counted from the arrival of a renewal that a partition had [delayed](delayed-renewals.md). | Seed 16232, and a real history | `Fencing.AdmitsASuccessorInTimeAlthough*` |
 | 16 | A volume had no writer for 10.5 s | A grant that TCP had delayed reached its client after the client's own deadline. The client neither used nor released it. | 1 of 100,000 seeds | `Fencing.ReleasesAGrantThatArrivedAfterItsClientsDeadline` |
 | 17 | The check of page accounting never ended | A flipped bit closed the list of a log's pages into a cycle. Recovery and truncation stop at such a link, but this walk had no bound. | 1 of 100,000 seeds | `LogStore.FailsTheReplicaIfItsPagesFormACycle` |
+| 18 | A client sent 100,000 probes per second | A leader that answered only on the priority link was found and lost again in each round trip ([overload](overload.md#timeouts)). | 14 of 26,558 seeds | Only its seeds |
+| 19 | A read took up to 20 s | The backlog after a fault counted as congestion, which defers timeouts. | 6 of 26,558 seeds | Only its seeds |
+| 20 | A leader and a follower exchanged a million frames per second | The cause of 12 again: the queue limit bounded the memory, but not the rate. A stream now resumes at most three times per tick. | 1 of about 20,000 seeds | Only its seed |
+
+Two further failures were faults of the checks, both after a recovery of the root. A deleted volume reappeared as `lost`, which is
+documented; that is now accepted if most of its replicas are really gone. And a node that the new root had never heard from has
+reservations but no known capacity.
 
 ## `lost` without a root
 
