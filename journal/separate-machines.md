@@ -240,7 +240,7 @@ The read path has been rewritten since, but reads still have no window: `docs/li
 
 ## 100 machines
 
-`docs/scale.md` has the set-up and the final figures. The first attempt ran `ramvol scenario` on all 100
+`docs/scale.md` has the set-up and the current figures. This section is about the first version that ran there. The first attempt ran `ramvol scenario` on all 100
 machines, and never reached its first phase on 91 of them. Each client listed all 30,000 volumes, which filled
 the root leader's link and delayed its answers by over 2 s. That was the tool's load, but it exposed two
 reactions that made an overload worse:
@@ -252,10 +252,10 @@ reactions that made an overload worse:
 
 The later runs used `ramvol bench` on every machine, and listed the volumes from one. At `9c47e9a`, every fault of
 `docs/scale.md` ran with no forbidden error, expiry, election or rebuild, and a history of 760,140 operations
-had no violation. The final source ran on other machines, some of them far slower, and showed two weaknesses.
+had no violation. Then `93fd794` ran on other machines, some of them far slower, and showed two weaknesses.
 Neither was solved in that version.
 
-| Run on the final source | What happened | Evidence for the cause |
+| Run at `93fd794` | What happened | Evidence for the cause |
 |---|---|---|
 | First start of the peak load | 100 clients created 30,000 volumes at 3,000 per second. The root leader answered nobody in time for about 12 s, and saw 2,500 sessions close. 90 load generators and 89 jobs failed to start, so the faults ran at a tenth of the load | Its machine had lost three times as much CPU time to its host as a normal one, and had 5,642 TCP timeouts. The root has no admission control. The second run started at 1,200 per second |
 | The same run | About 55 attachments expired although their groups had a majority. Two clients had them all, and both used one machine, which was not the destroyed one | Latency there grew from 60 ms to 19 s. A probe then moved 36 MB/s instead of 250 |
@@ -306,3 +306,59 @@ So most of the gap is the hardware: the first ten were faster machines, and ran 
   errors in the last round of the ten clusters.
 - A history was first collected while seven of its eight machines were still recording. The checker reported 61,273
   corrupt reads, of writes that it had not been given. The complete history has no violation.
+
+## 100 machines, after the fixes for overload
+
+Waiting for a slow machine to appear by chance was too costly, so each of the three faults above was first reproduced on ten
+machines, with one link capped. Each run takes one to two minutes. The cap is a queue of 50 ms that then drops packets, as a UDP probe showed.
+
+| Fault | Cap, Mbit/s | At `062ab21` | What `ss -ti` showed | Fix |
+|---|---|---|---|---|
+| Expiries at the peak load, which needs 245 Mbit/s | 220 | 288 expiries, and 297 elections | Send queues of only 9 MB, but 50,000 retransmission timeouts, mostly towards that machine | [overload.md](overload.md) |
+| A silent root | 100 | All 100 clients failed | Only the four connections to the root's followers had a queue | [root-overload.md](root-overload.md) |
+| Copy passes in a fill | 300 | 7 passes, and 2 clients' attachments expired | Timeouts of 0.3 s and more on live connections | [log-retention.md](log-retention.md) |
+
+The guess that renewals only waited in a long queue was wrong: most were lost. The later runs found these:
+
+| Run | Finding | Outcome |
+|---|---|---|
+| Upgrade at 220 Mbit/s, three clusters of ten, `69c52cc` | 4, 2 and 1 elections, most within about 2 s of a restart | A lost SYN is now repeated after 250 ms. The one valid run with that had 1 election |
+| The same on 40 machines, with jobs and a history client on the capped one, `f79c888` | 170 elections, 17 expiries, and 29 failed reads of that client | **Not solved.** The traffic that the machine receives as a follower fills its link |
+| SIGKILL of all 1,000 daemons, `7faa7a3` | 27 elections | Fixed in `d11b35d` ([restart-handshakes.md](restart-handshakes.md)). None at `76258c2`, under 2.5 times the load |
+| History on seven machines, `d11b35d`; 2,914,193 operations | One `unexplained_error`: on a reader, `..` of a directory that had moved 38 s earlier gave `ESTALE` | Its old parent had been reclaimed. Fixed in `fcf877c` |
+| Pause of the root leader at the peak load, `76258c2` | 231 nodes and 8 jobs found the new leader silent for 8.5 s | **Not solved**, and not profiled. It has 1,000 handshakes and inventories to process on a saturated machine, with 5 ms of each iteration for them. At 40% of the load, `93fd794` had no failed job |
+| Saturated mix with no fault, on a trial build of the windows | Once, the writes to both volumes of one node timed out after 8 s | **Not explained.** The logs were not kept. About 2,100 such runs at `76258c2` and `fcf877c` had no failed write. But 304 stalled for 2 to 4 s, many for exactly 2 s, which is both the limit of the throttle and the age at which a transfer leaves its window |
+
+One daemon's restart at 40% of the peak stalled its client for 36 to 141 ms, with a median of 81, on 100 machines at `7faa7a3`. The round
+trip was 4.1 ms, so the target is 83 ms. At the peak the median is 161 ms, against 88 ms for the second before a kill.
+
+`docs/deployment.md` again worked as written on three machines, with the package of `d11b35d` and systemd in containers, as did
+`systemctl reload` and `cluster upgrade`.
+
+### A fair comparison of throughput
+
+In one cluster of ten, single machines wrote from 5,800 to 31,800 times per second, so no ten of them represent the hundred. Now every machine
+is in one cluster of each size, and the sizes take turns. A profile of two saturated machines at `062ab21` had 31 and 36% of the samples in
+the daemons, 4 and 5% in the client, 25 and 26% in the tunnel and its drivers, and 37 and 30% idle. No function of ramvol had 1%.
+
+| 4 KiB writes per machine, thousand/s; mix, MB/s | Clusters of 10, all at once | Clusters of 10, one at a time | One cluster |
+|---|---|---|---|
+| 40 machines, a trial build | 22.1 / 21.6 / 21.4; 128 / 124 / 128 | 21.4; 127 | 21.9 / 21.3 / 21.8; 137 / 136 / 137 |
+| 100 machines, runs of 4 s, `76258c2` | 24.2 / 21.0 / 22.1; 155 / 111 / 158 | 20.3; 115 | Discarded: 24.5 / 24.0 / 27.1; 146 / 171 / 208 |
+| 100 machines, a common window, `fcf877c` | 19.8 / 19.1 / 17.5; 97 / 96 / 95 | Not run | **12.3** / 17.9 / 18.3; **49** / 89 / 96 |
+
+A cluster of ten is no faster while the other machines are idle, so contention for hosts does not explain the earlier gap of 30%. The choice of
+machines does. The discarded figures are too good: those commands used up to twice the CPU time of the others, so they ran longer, and
+their measured periods did not coincide. One machine was also lost in the first round, and five others' scripts then stopped early.
+
+The common window showed why: the clients that start first saturate every machine, the root leader's too, and the others then attach slowly.
+In the first round the median client started after 8 and 10 s, and in the others after 3 to 6 s. A client that has not started counts as 0, so those
+figures are lower bounds. The slow attachments were **not profiled**, and a run that attaches before any load starts is still to be done.
+In each size of cluster, about 70 terms above the second began during these rounds, with no fault.
+
+### Mistakes of these tests
+
+- New anchors again joined the remains of an earlier cluster. That spoiled five of the six runs with the repeated SYN.
+- Four of the 100 machines disappeared within 20 minutes. The others had most of their memory free, so we assume that their hosts took them back.
+  That cost the history of the long upgrade, and a first attempt at the capped one.
+- In a first rebuild of 6 GiB nodes one client started late, so the results could not be merged. All nine passed, in 8.9 s.
