@@ -53,3 +53,11 @@ first working commit. These rows became worse. None was profiled again or bisect
 | Saturated mix, thousand/s | 17.8 (17.6-18.8) | 16.6 (15.2-17.3) | First working commit 16.1, 18.2 |
 | Its p99, ms | 6.7 (6.2-7.1) | 7.9 (7.8-8.1) | First working commit 7.4, 6.6 |
 | Stall of all three daemons with 20 GiB, ms (one run each) | 27 | 53.6 | |
+
+At `4f1a0c0` npm was back at 3.02 s, and the stall with 20 GiB at 14 ms. Three figures were worse than before, and were not bisected:
+
+| Work | Before | After |
+|---|---|---|
+| Saturated mix, CPU per write, µs: `062ab21` and `7faa7a3` alternately on one idle VM, runs of 1 s | 625 / 644 / 648 | 714 / 631 / 723 |
+| RAM beyond 8 GiB of full volumes; at `76258c2` the unused part of the segment is as large with 24 GiB | 1.4% | 3.1% |
+| p99 of the affected volumes in a rebuild on 12 nodes, over that before the loss: `cdb80de` and `76258c2`, which took 1.2 and 0.8 s | 2.3 / 1.8 / 2.6 | 4.8 / 2.2 / 3.2 |
