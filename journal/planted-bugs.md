@@ -20,7 +20,7 @@ a test that merely waited for a third configuration entry.
 
 ## Results
 
-At `cdb80de`, all 48 bugs are caught.
+At `2eaa9b6`, all 49 bugs are caught.
 
 For each bug we first ran the scenarios that need no root group, and seeds 0 to 599 (40 to 100 s on
 one loaded core). The last column is the first failing seed; it changes with every change of the

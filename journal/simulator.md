@@ -21,14 +21,14 @@ shared AMD EPYC virtual machine.
 
 ## Result
 
-With the source of `cdb80de`, seeds 0 to 99,999 pass: 152 million operations in 800 simulated hours, in
-1,089 s with 16 jobs. They reach 59 of the product's 62 marked rare branches. Scenarios reach the other three:
-`root.supersede_node_by_name`, and in `FullFollower.*` `volume.copy_target_full` and `volume.apply_waits`. The
+At `2eaa9b6`, seeds 0 to 99,999 pass: 148 million operations in 800 simulated hours, in 1,195 s with 18 jobs on a busy
+machine. They reach 71 of the product's 75 marked rare branches. Scenarios reach the other four: `root.supersede_node_by_name`,
+and in `FullFollower.*` `raft.follower_full`, `volume.copy_target_full` and `volume.apply_waits`. The
 last needs entries without a payload, such as long lists of discards, because every other append leaves room
 for the index. Both recover once other groups commit.
 
 Three earlier runs of that size failed at 4 of 100,000, 2 of 87,000 and 2 of 100,000 seeds, and gave bugs 10
-to 14, 16 and 17. So we expect that a run ten times as long would find more.
+to 14, 16 and 17; a later one gave 20. So we expect that a run ten times as long would find more.
 
 ## Bugs found
 
