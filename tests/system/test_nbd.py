@@ -235,14 +235,16 @@ def test_receive_thread_drops_a_truncated_write_and_does_not_block_the_exit(clus
         for offset in offsets
     ) + encode_request(WRITE, 1, 0, write_bytes) + bytes(write_bytes - 1)
     with export_volume(cluster, "v") as export:
-        idle_thread_count = export.process.num_threads()
+        thread_counts = [export.process.num_threads()]
         with connect_socket(export) as open_connection, connect_socket(export) as ended_connection:
             for connection in (open_connection, ended_connection):
                 select_export(connection)
                 connection.sendall(requests)
                 replies = [receive_reply(connection) for _ in range(request_count)]
                 assert sorted(replies) == [(0, offset) for offset in offsets]
-            assert export.process.num_threads() == idle_thread_count + 2
+                thread_counts.append(export.process.num_threads())
+            # ThreadSanitizer starts a thread of its own with the first one.
+            assert thread_counts[0] < thread_counts[1] == thread_counts[2] - 1
             ended_connection.shutdown(socket.SHUT_WR)
             assert ended_connection.recv(1) == b""
             assert export.connect_nbd().pread(len(data), 0) == data
