@@ -43,6 +43,16 @@ One 32-core machine that also ran other work, with a load average of 20 to 80.
 | `d456dcd` | 1 h | 75,235,988 | 3,289 | No violation. 126 takeovers, the longest 9.6 s. The longest operation took 3.2 s, or 8.2 s without a quorum. No 800 nodes ran beside it |
 | `e3829a6` | 30 min | 38,575,001 | 1,677 | No violation. 113 takeovers, the longest 9.5 s. The longest operation took 2.7 s, or 8.1 s without a quorum |
 | `cdb80de` | 25 min | 39,265,784 | 1,411 | No violation. 106 takeovers, the longest 9.7 s. The longest operation took 3.1 s, or 8.0 s without a quorum |
+| `69c52cc` | 10 min | 6,261,175 | | No violation |
+| `eb50b6c`, with rate limits as half of the node faults | 4 min | 2,488,190 | | 2 `operation_timeout` after 10.016 s: a false alarm, below |
+| `1b5ad60` and `db642fc`, the same | 5.5 and 7 min | 2,103,825 and 2,896,909 | | No violation. Reads took up to 7.5 s at 5 MB/s, so the lowest limit is now 10 MB/s |
+| `db642fc` and `3afd723` | 7 and 3 min | 3,399,841 and 5,513,833 | | No violation |
+| `4f1a0c0` | 1 h | 86,490,723 | 3,267 | No violation. 111 takeovers, the longest 9.6 s; 109 more with a node fault, 10.1 s. The longest operation took 3.8 s, or 8.7 s in an outage. 26,468 writes were sent after a lapse |
+| `2eaa9b6`, three fixes later | 22 min | 24,647,169 | 1,180 | No violation. 58 takeovers, the longest 9.6 s. The longest operation took 4.0 s, or 9.8 s in an outage |
+
+With the load average above 100, a history reached only 8,000 operations/s. The kernel gives each session one share
+of the CPUs, whatever the priority of its threads. From `3afd723` on, the runs in this table had their session's nice value
+(`/proc/PID/autogroup`) at -10, which gave 27,000.
 
 ### Which paths a history reaches
 
@@ -60,7 +70,21 @@ A run of 400 s at `7407c53` (3,902,646 operations, no violation) used a Clang bu
 | A split vote; a longer timeout for a restart; a change of copy source | 20; 410; 34 |
 
 Most of the other lines handle invalid input, corruption, a full follower, a lost root, idle links or the CLI's
-transfers. The history also has no file that grows by appends, no NBD flush and no NBD read above 1 MiB.
+transfers.
+
+A run of 300 s at `2eaa9b6` (1,783,202 operations, 264 faults, no violation) linked an observer of
+`mark_rare_branch` into the programs, which counted in a shared mapping.
+
+| Path | Times reached |
+|---|---|
+| A relay is requested; refused; suspended; its entries are sent again | 4,191; 27; 62; 90 |
+| An entry is sent from the buffer that received it | 9,055 |
+| A window is full; a transfer is overdue | 91,471; 5 |
+| A renewal on the priority link; a keepalive; one whose response acknowledges entries | 16; 1,879; 169 |
+| A copy pass; a deferred chunk; a chunk that leaves a gap | 50; 578; 1 |
+| A longer timeout for a restart | 639 |
+| The throttle's timeout | 0, and 16 in the run at `eb50b6c` |
+| A stream is paused after rejections | 0: only the simulator reorders frames |
 
 ## False alarms
 
@@ -76,6 +100,10 @@ transfers. The history also has no file that grows by appends, no NBD flush and 
   15.6 s in the same interval. The harness now reads the kernel's list of children.
 - `operation_timeout` on a slow link, for 13 pipelined batches that all succeeded within 12.1 s. The
   promise now says that a pipelined write counts from its predecessor's verdict, and so does the rule.
+- `operation_timeout` for two pipelined NBD writes on a slow link, in the first run that also took the majority away.
+  They failed 10.016 s after they were sent, 8.0 s after their predecessor's acknowledgement and 7.9 s after the loss,
+  as the guarantees say. On a slow link, and only there, a failure now counts from the start of the outage. A second
+  reviewer confirmed this change. In 24 direct trials at 2 and 5 MB/s, every error came within 9.0 s of the loss, and up to 16.6 s after its call.
 - `refused_write_visible` for a `pwrite` and `fsync` on a default mount, recorded as one operation that
   failed with `ESTALE`, once in each of two runs. The record does not say which call failed. In a direct trial
   with a pause and an outage, the `pwrite` succeeded and `fsync` gave `ESTALE`, but only if an orphan's deletion
@@ -97,8 +125,12 @@ A reviewer (a model) who wrote neither the product nor these changes judged each
 | `2bfc64f`: a fixture retries a random placement | Yes: it could delete a volume that its test needs | Yes: no assertion changed |
 | `b4acd54`: the standby's scenario reads twice | Yes: a witness now sends the first read to the leader | Yes: twice the reads must end within the same 10 ms |
 | `f107c57`: two scenarios fix the server and the witness | Yes: with another choice they passed without reaching their rule | Stricter: the same assertions, on the intended path |
+| `26c6ede`: `SaturatedLink` gives an operation 40 s | It is a new scenario, whose load needs 24 s. But the manual still promised 10 s from the call, and now states the exception | Yes: every other scenario and every seed keeps 10 s |
+| `a9919ae`: the test of the bound on mapped small pages is removed | The bound is [replaced](huge-pages.md) | Yes: `test_auxiliary_processes.py` checks that a restart does not wait for the teardown |
+| `76258c2`: the simulator accepts `lost` for a deleted volume after a recovery of the root | Yes: such a volume reappears, as documented | **No.** It also accepted a false `lost` for any volume with a ttl. Since `2eaa9b6` two replicas must be missing |
+| `2eaa9b6`: a node named `unknown.*` with no capacity may have reservations | Yes: the recovered root has never received its capacity | Yes, for every node that has reported |
 
-The same review looked for rules and paths that passing runs did not exercise.
+The first of these reviews looked for rules and paths that passing runs did not exercise.
 
 | Gap | Change |
 |---|---|
@@ -125,3 +157,15 @@ The same review looked for rules and paths that passing runs did not exercise.
   moved, and the size that `sendfile` uses after an `open` of `/proc/self/fd/N`. Both are [fixed](reader-kernel-state.md).
 - By reading the first fix of that size: it stored one byte into the page cache, so that `sendfile` of a page that was being
   overwritten could mix two versions. Testing it showed two more uses of the kernel's size, `lseek` and `io_submit`.
+- By 32 processes that browsed a reader during renames, appends and truncations: one `sendfile` in 145,000 calls of all kinds returned zeros that
+  were never written. With a truncation after the `open` and concurrent `stat` calls, 145 of 300 did. The [fix](reader-kernel-state.md) fails that page read, and none of
+  600 did afterwards. Its cost: a mapping that touches the new last page right after a truncation gets `SIGBUS`, in 56 of 60
+  trials against 0 of 60 before. That is documented, and not fixed.
+- By pausing a leader while **both** followers' daemons were killed every 0.2 or 0.4 s: no election, and `unknown_outcome`
+  after 8 s. At 0.8 s, or with one such follower, the failover took at most 2.5 s. A daemon campaigns only after it has run for 0.5 to 1 s. Not fixed.
+- By ASan and UBSan: a shift by -1 and a use after free, both in the simulator. At `4f1a0c0` all 43 `ctest` programs and 294 system tests then passed under them.
+- TSan reported nothing in the 105 tests of mounts, NBD and `ramvol run` at `2eaa9b6`. One failed because it counted TSan's own thread. It now
+  requires at least one thread for the first connection, and exactly one for the second.
+
+`test_sigterm_under_load_keeps_every_completed_write` failed once on an early version. At `1b5ad60` it passed 400 of 400
+runs at a load average of 110, so that failure is still unexplained.
