@@ -55,30 +55,30 @@ def copy_with_sendfile(path):
 
 
 def test_parent_of_working_directory_follows_moves(writer, reader):
-    for name in ("old", "old/middle/work", "new", "new/deep"):
+    for name in ("old", "old/middle/leaf", "new", "new/deep"):
         (writer.path / name).mkdir(parents=True)
         (writer.path / name / "file").write_text(name)
-    with contextlib.chdir(reader.path / "old/middle/work"):
+    with contextlib.chdir(reader.path / "old/middle/leaf"):
         assert run_command("cat", "../../file").stdout == b"old"
         (writer.path / "old/middle").rename(writer.path / "new/deep/renamed")
         assert run_command("cat", "../../file").stdout == b"new/deep"
-        assert os.getcwd() == str(reader.path / "new/deep/renamed/work")
+        assert os.getcwd() == str(reader.path / "new/deep/renamed/leaf")
 
         # The former ancestors become descendants.
-        (writer.path / "new/deep/renamed/work").rename(writer.path / "old/work")
-        (writer.path / "new").rename(writer.path / "old/work/new")
-        assert sorted(os.listdir("..")) == ["file", "work"]
+        (writer.path / "new/deep/renamed/leaf").rename(writer.path / "old/leaf")
+        (writer.path / "new").rename(writer.path / "old/leaf/new")
+        assert sorted(os.listdir("..")) == ["file", "leaf"]
         assert os.path.samefile("new/deep/renamed/../../../../..", reader.path)
 
-        (writer.path / "old/work").rename(writer.path / "work")
+        (writer.path / "old/leaf").rename(writer.path / "leaf")
         run_command("rm", "-r", writer.path / "old")
-        assert os.listdir("..") == ["work"]
+        assert os.listdir("..") == ["leaf"]
 
 
 def test_parent_follows_a_move_after_the_old_parent_has_been_reclaimed(writer, reader):
-    (writer.path / "old/work").mkdir(parents=True)
-    with open_descriptor(reader.path / "old/work", os.O_PATH) as directory:
-        (writer.path / "old/work").rename(writer.path / "work")
+    (writer.path / "old/leaf").mkdir(parents=True)
+    with open_descriptor(reader.path / "old/leaf", os.O_PATH) as directory:
+        (writer.path / "old/leaf").rename(writer.path / "leaf")
         (writer.path / "old").rmdir()
         # A full volume ends the grace period of the removed directory.
         with pytest.raises(OSError, match="No space"):
