@@ -70,12 +70,9 @@ Result<std::shared_ptr<DaemonBinary>> open_daemon_binary(const std::filesystem::
 
 Result<std::unique_ptr<DaemonProcess>> DaemonProcess::spawn(std::shared_ptr<DaemonBinary> binary,
                                                             Duration now) {
-  std::array<int, 2> sockets{};
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
-    return make_system_error("socketpair");
-  }
-  FileDescriptor anchor_end(sockets[0]);
-  const FileDescriptor daemon_end(sockets[1]);
+  auto sockets = create_socket_pair();
+  RAMVOL_RETURN_IF_ERROR(sockets);
+  auto& [anchor_end, daemon_end] = *sockets;
   const pid_t anchor_pid = getpid();
   const pid_t pid = fork();
   if (pid < 0) {

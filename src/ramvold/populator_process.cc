@@ -5,11 +5,11 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
-#include <array>
-
+#include "anchor/channel.h"
 #include "anchor/logging.h"
 #include "anchor/options.h"
 #include "base/error.h"
+#include "net/boot_clock.h"
 #include "ramvold/page_populator.h"
 
 namespace ramvol {
@@ -41,19 +41,16 @@ ChunkIndex receive_unused_chunk() {
   PagePopulator populator(**mapping, first_unused_chunk);
   while (true) {
     const ChunkIndex chunk = receive_unused_chunk();
-    populator.set_unused_chunk(chunk, Time(std::chrono::steady_clock::now().time_since_epoch()));
+    populator.set_unused_chunk(chunk, read_boot_clock());
   }
 }
 
 }  // namespace
 
 Result<PopulatorProcess> PopulatorProcess::spawn(const FileDescriptor& segment) {
-  std::array<int, 2> sockets{};
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
-    return make_system_error("socketpair");
-  }
-  FileDescriptor daemon_end(sockets[0]);
-  const FileDescriptor populator_end(sockets[1]);
+  auto sockets = create_socket_pair();
+  RAMVOL_RETURN_IF_ERROR(sockets);
+  auto& [daemon_end, populator_end] = *sockets;
   const pid_t pid = fork();
   if (pid < 0) {
     return make_system_error("cannot start the populator");
