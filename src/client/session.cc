@@ -59,6 +59,10 @@ Duration Session::estimate_volume_time() {
                      : Duration::zero();
 }
 
+void Session::watch_writes(std::uint64_t /*log_index*/, std::function<void()> callback) {
+  dispatcher_.start_timer(dispatcher_.get_runtime().get_time() + 250ms, std::move(callback));
+}
+
 Duration Session::get_remaining_time() {
   return is_writer() && !end_error_ && !is_released_
              ? std::max(deadline_ - dispatcher_.get_runtime().get_time(), Duration::zero())

@@ -33,6 +33,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   Result<void> check_attachment() override;
   Duration get_remaining_time() override;
   Duration estimate_volume_time() override;
+  void watch_writes(std::uint64_t log_index, std::function<void()> callback) override;
 
  private:
   struct PendingWrite {

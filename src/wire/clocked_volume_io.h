@@ -11,6 +11,11 @@ class ClockedVolumeIo : public VolumeIo {
   // Returns a write attachment's estimate of the volume's own clock, which has an arbitrary origin,
   // is the same for all writers, and does not follow the steps of any wall clock.
   [[nodiscard]] virtual Duration estimate_volume_time() = 0;
+
+  // Calls `callback` once, and never inside this call, when a write after `log_index` may have been
+  // applied, or else within 1 s. It is a hint: only a read shows whether the volume has changed.
+  // The callback may run after the attachment has ended.
+  virtual void watch_writes(std::uint64_t log_index, std::function<void()> callback) = 0;
 };
 
 }  // namespace ramvol

@@ -35,6 +35,11 @@ class RecordingVolumeIo : public ClockedVolumeIo {
     return volume_io_ ? dynamic_cast<ClockedVolumeIo&>(*volume_io_).estimate_volume_time()
                       : Duration::zero();
   }
+  void watch_writes(std::uint64_t log_index, std::function<void()> callback) override {
+    if (volume_io_) {
+      dynamic_cast<ClockedVolumeIo&>(*volume_io_).watch_writes(log_index, std::move(callback));
+    }
+  }
 
  private:
   // Outlives this object in the callbacks, so that they do not keep the attachment alive.
