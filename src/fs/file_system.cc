@@ -199,18 +199,15 @@ void FileSystem::seek_hole_or_data(InodeId inode_id, std::uint64_t offset, bool 
 void FileSystem::get_usage(FileCallback<FileSystemUsage> callback) {
   run_query<FileSystemUsage>(
       [this](const FileTree& tree) {
-        SpaceBudget budget{channel_.get_info().size_bytes / kPageSize, tree.get_page_count(),
-                           tree.get_metadata_bytes()};
-        std::uint64_t inode_count = tree.get_inode_count();
-        for (const InodeId inode_id : tree.get_orphan_ids()) {
-          if (options_.get_inode_use(inode_id) != InodeUse::kOpen) {
-            const Inode& orphan = tree.get_inode(inode_id);
-            budget.data_pages -= orphan.pages.get_page_count();
-            budget.metadata_bytes -= get_inode_metadata_bytes(orphan);
-            --inode_count;
+        TreeSize size = tree.get_named_size();
+        if (writer_) {
+          for (const InodeId inode_id : writer_->list_open_orphans()) {
+            size.add_inode(tree.get_inode(inode_id));
           }
         }
-        return FileSystemUsage{budget.total_pages, budget.get_free_pages(), inode_count};
+        const SpaceBudget budget{channel_.get_info().size_bytes / kPageSize, size.page_count,
+                                 size.metadata_bytes};
+        return FileSystemUsage{budget.total_pages, budget.get_free_pages(), size.inode_count};
       },
       std::move(callback));
 }

@@ -23,8 +23,9 @@ struct FileSystemOptions {
   // The owner of the root directory of a volume that was never written.
   std::uint32_t root_uid = 0;
   std::uint32_t root_gid = 0;
-  // How long readers can still read an unlinked file, unless its space is needed earlier.
+  // See OrphanQueue.
   Duration orphan_grace_period = 30s;
+  std::size_t max_old_orphan_count = 50'000;
   // A checkpoint starts once the journal exceeds twice the checkpoint's size by this much.
   std::uint64_t checkpoint_interval_bytes = 1 * kMiB;
 };

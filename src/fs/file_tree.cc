@@ -24,6 +24,13 @@ bool decode_and_apply(Bytes bytes, Apply apply) {
   return body && apply(*body, to_string_view(bytes));
 }
 
+// Returns the size of the checkpoint records of `inode`, without its names and entries.
+std::uint64_t get_inode_metadata_bytes(const Inode& inode) {
+  return get_record_size<InodeAttributes>(inode.link_target.size()) +
+         inode.pages.get_ranges().size() * get_record_size<PageRecord>() +
+         (inode.unlink_time == kNoUnlinkTime ? 0 : get_record_size<UnlinkTimeRecord>());
+}
+
 }  // namespace
 
 bool is_valid_name(std::string_view name) {
@@ -37,10 +44,16 @@ bool are_attributes_valid(const InodeAttributes& attributes) {
          is_valid_time(attributes.change_time);
 }
 
-std::uint64_t get_inode_metadata_bytes(const Inode& inode) {
-  return get_record_size<InodeAttributes>(inode.link_target.size()) +
-         inode.pages.get_ranges().size() * get_record_size<PageRecord>() +
-         (inode.unlink_time == kNoUnlinkTime ? 0 : get_record_size<UnlinkTimeRecord>());
+void TreeSize::add_inode(const Inode& inode) {
+  ++inode_count;
+  page_count += inode.pages.get_page_count();
+  metadata_bytes += get_inode_metadata_bytes(inode);
+}
+
+void TreeSize::subtract_inode(const Inode& inode) {
+  --inode_count;
+  page_count -= inode.pages.get_page_count();
+  metadata_bytes -= get_inode_metadata_bytes(inode);
 }
 
 const Directory::Entry* Directory::find_entry(std::string_view name) const {
@@ -61,11 +74,11 @@ std::uint64_t Inode::clamp_length(std::uint64_t offset, std::uint64_t length) co
   return offset < attributes.size ? std::min(length, attributes.size - offset) : 0;
 }
 
-FileTree::FileTree()
-    : metadata_bytes_(get_record_size<InodeAttributes>() + get_record_size<InodeId>()) {
+FileTree::FileTree() : named_size_{.metadata_bytes = get_record_size<InodeId>()} {
   Inode& root = inodes_[kRootInodeId];
   root.attributes = {.inode_id = kRootInodeId, .mode = S_IFDIR | 0755};
   root.directory = std::make_unique<Directory>();
+  named_size_.add_inode(root);
 }
 
 const Inode* FileTree::find_inode(InodeId inode_id) const {
@@ -156,7 +169,7 @@ bool FileTree::create_inode(const InodeAttributes& attributes, std::string_view 
   }
   orphan_ids_.insert(inode_id);
   next_inode_id_ = std::max(next_inode_id_, inode_id + 1);
-  metadata_bytes_ += get_inode_metadata_bytes(inode);
+  orphan_size_.add_inode(inode);
   return true;
 }
 
@@ -177,8 +190,7 @@ bool FileTree::delete_inode(InodeId inode_id) {
       (inode->directory && !inode->directory->entries.empty())) {
     return false;
   }
-  page_count_ -= inode->pages.get_page_count();
-  metadata_bytes_ -= get_inode_metadata_bytes(*inode);
+  orphan_size_.subtract_inode(*inode);
   orphan_ids_.erase(inode_id);
   inodes_.erase(inode_id);
   return true;
@@ -203,11 +215,15 @@ bool FileTree::add_entry(const EntryRecord& record, std::string_view name, std::
   directory.next_cookie = std::max(directory.next_cookie, record.cookie + 1);
   if (inode->directory) {
     ++directory.subdirectory_count;
-    directory.subdirectory_version = version;
+    directory.subdirectory_version = subdirectory_version_ = version;
+  }
+  if (inode->is_orphan()) {
+    orphan_ids_.erase(record.inode_id);
+    orphan_size_.subtract_inode(*inode);
+    named_size_.add_inode(*inode);
   }
   inode->parent_ids.push_back(record.parent_id);
-  orphan_ids_.erase(record.inode_id);
-  metadata_bytes_ += get_record_size<EntryRecord>(name.size());
+  named_size_.metadata_bytes += get_record_size<EntryRecord>(name.size());
   return true;
 }
 
@@ -226,13 +242,15 @@ bool FileTree::remove_entry(InodeId parent_id, std::string_view name, std::uint6
   directory.entries.erase(iterator);
   if (inode.directory) {
     --directory.subdirectory_count;
-    directory.subdirectory_version = version;
+    directory.subdirectory_version = subdirectory_version_ = version;
   }
   inode.parent_ids.erase(std::ranges::find(inode.parent_ids, parent_id));
   if (inode.is_orphan()) {
     orphan_ids_.insert(inode.get_id());
+    named_size_.subtract_inode(inode);
+    orphan_size_.add_inode(inode);
   }
-  metadata_bytes_ -= get_record_size<EntryRecord>(name.size());
+  named_size_.metadata_bytes -= get_record_size<EntryRecord>(name.size());
   return true;
 }
 
@@ -242,15 +260,13 @@ bool FileTree::change_pages(const PageRecord& record, bool is_addition) {
       record.end_page > count_pages(kMaxFileBytes)) {
     return false;
   }
-  page_count_ -= inode->pages.get_page_count();
-  metadata_bytes_ -= get_inode_metadata_bytes(*inode);
+  select_size(*inode).subtract_inode(*inode);
   if (is_addition) {
     inode->pages.add_range({record.first_page, record.end_page});
   } else {
     inode->pages.remove_range({record.first_page, record.end_page});
   }
-  page_count_ += inode->pages.get_page_count();
-  metadata_bytes_ += get_inode_metadata_bytes(*inode);
+  select_size(*inode).add_inode(*inode);
   return true;
 }
 
@@ -259,9 +275,9 @@ bool FileTree::set_unlink_time(const UnlinkTimeRecord& record) {
   if (inode == nullptr || !inode->is_orphan()) {
     return false;
   }
-  metadata_bytes_ -= get_inode_metadata_bytes(*inode);
+  orphan_size_.subtract_inode(*inode);
   inode->unlink_time = Duration(record.volume_time_ns);
-  metadata_bytes_ += get_inode_metadata_bytes(*inode);
+  orphan_size_.add_inode(*inode);
   return true;
 }
 

@@ -57,6 +57,16 @@ struct Inode {
   Duration unlink_time = kNoUnlinkTime;  // Of an orphan, on the volume's clock.
 };
 
+// A sum over inodes.
+struct TreeSize {
+  void add_inode(const Inode& inode);
+  void subtract_inode(const Inode& inode);
+
+  std::uint64_t inode_count = 0;
+  std::uint64_t page_count = 0;
+  std::uint64_t metadata_bytes = 0;  // Of the checkpoint records.
+};
+
 class FileTree {
  public:
   // Creates a tree with an empty root directory.
@@ -76,10 +86,17 @@ class FileTree {
   [[nodiscard]] bool is_within(const Inode& directory, InodeId ancestor_id) const;
 
   [[nodiscard]] InodeId get_next_inode_id() const { return next_inode_id_; }
-  [[nodiscard]] std::size_t get_inode_count() const { return inodes_.size(); }
-  [[nodiscard]] std::uint64_t get_page_count() const { return page_count_; }
-  // Returns the size of the records that encode_checkpoint() would add.
-  [[nodiscard]] std::uint64_t get_metadata_bytes() const { return metadata_bytes_; }
+  [[nodiscard]] std::uint64_t get_page_count() const {
+    return named_size_.page_count + orphan_size_.page_count;
+  }
+  // Returns the size of the records of a checkpoint.
+  [[nodiscard]] std::uint64_t get_metadata_bytes() const {
+    return named_size_.metadata_bytes + orphan_size_.metadata_bytes;
+  }
+  // Returns the highest Directory::subdirectory_version so far.
+  [[nodiscard]] std::uint64_t get_subdirectory_version() const { return subdirectory_version_; }
+  // Returns the size of the tree without its orphans.
+  [[nodiscard]] const TreeSize& get_named_size() const { return named_size_; }
   [[nodiscard]] const absl::flat_hash_set<InodeId>& get_orphan_ids() const { return orphan_ids_; }
 
  private:
@@ -93,16 +110,17 @@ class FileTree {
   bool change_pages(const PageRecord& record, bool is_addition);
   bool set_unlink_time(const UnlinkTimeRecord& record);
   Inode* find_mutable_inode(InodeId inode_id);
+  TreeSize& select_size(const Inode& inode) {
+    return inode.is_orphan() ? orphan_size_ : named_size_;
+  }
 
   absl::node_hash_map<InodeId, Inode> inodes_;
   absl::flat_hash_set<InodeId> orphan_ids_;
   InodeId next_inode_id_ = kFirstInodeId;
-  std::uint64_t page_count_ = 0;
-  std::uint64_t metadata_bytes_;
+  std::uint64_t subdirectory_version_ = 0;
+  TreeSize named_size_;
+  TreeSize orphan_size_;
 };
-
-// Returns the size of the checkpoint records of `inode`, without its names and entries.
-std::uint64_t get_inode_metadata_bytes(const Inode& inode);
 
 // Returns whether `name` can be the name of a directory entry.
 bool is_valid_name(std::string_view name);

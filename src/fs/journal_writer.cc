@@ -10,8 +10,9 @@
 namespace ramvol {
 namespace {
 
-// Orphans that expire within this interval are deleted in one batch.
+// Orphans that become excess within this interval are deleted in one batch.
 constexpr Duration kOrphanDeletionInterval = 250ms;
+constexpr std::size_t kMaxOrphansPerPoll = 250;
 constexpr Duration kMaxDeferral = 20ms;
 constexpr std::uint64_t kMaxDeferredBatches = 6;
 
@@ -23,7 +24,8 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
       options_(options),
       state_(std::move(state)),
       pipeline_(channel, state_.log_index),
-      contents_cache_(options.is_write_back ? options.write_back_cache_bytes : 0) {
+      contents_cache_(options.is_write_back ? options.write_back_cache_bytes : 0),
+      orphans_(state_.tree, options, channel.get_volume().estimate_volume_time()) {
   if (state_.superblock.version == 0) {
     state_.superblock = make_superblock(/*epoch=*/0, /*checkpoint_bytes=*/0);
     InodeAttributes root = get_tree().get_inode(kRootInodeId).attributes;
@@ -41,22 +43,6 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
                                                {0, count_pages(channel_.get_info().size_bytes)})}});
   }
   pipeline_.send_all_batches();
-  adopt_orphans();
-}
-
-// The grace period continues from the unlink, or a series of short jobs would never end it. It is
-// measured on the volume's clock, because the wall clocks of two writers may differ by any amount.
-void JournalWriter::adopt_orphans() {
-  const Duration volume_time = channel_.get_volume().estimate_volume_time();
-  const Duration grace_period = options_.orphan_grace_period;
-  const Time now = channel_.get_time();
-  for (const InodeId inode_id : get_tree().get_orphan_ids()) {
-    const Duration age =
-        volume_time - std::clamp(get_tree().get_inode(inode_id).unlink_time,
-                                 volume_time - grace_period - kOrphanDeletionInterval, volume_time);
-    orphans_.push_back({now + grace_period - age, inode_id});
-  }
-  std::ranges::sort(orphans_);
 }
 
 Result<void> JournalWriter::check_failure() {
@@ -102,18 +88,13 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
 
 // Deletes the oldest orphans that are not open, until `transaction` fits.
 bool JournalWriter::reclaim_space(const Transaction& transaction) {
-  for (std::size_t index = 0; !get_budget_after(transaction).is_within_quota();) {
-    if (index == orphans_.size()) {
+  while (!get_budget_after(transaction).is_within_quota()) {
+    const std::optional<InodeId> inode_id = orphans_.take_oldest_orphan(transaction.inode_id);
+    if (!inode_id) {
       return false;
     }
-    const InodeId inode_id = orphans_[index].inode_id;
-    if (inode_id == transaction.inode_id || options_.get_inode_use(inode_id) == InodeUse::kOpen) {
-      ++index;
-    } else {
-      mark_rare_branch("fs.orphan_deleted_for_space");
-      orphans_.erase(orphans_.begin() + static_cast<std::ptrdiff_t>(index));
-      delete_orphan(inode_id);
-    }
+    mark_rare_branch("fs.orphan_deleted_for_space");
+    delete_orphan(*inode_id);
   }
   return true;
 }
@@ -135,7 +116,7 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
       "inode_id={}", transaction.inode_id);
   contents_cache_.apply_transaction(transaction, get_tree());
   if (transaction.orphaned_id) {
-    add_orphan(*transaction.orphaned_id);
+    orphans_.add_orphan(*transaction.orphaned_id);
   }
 }
 
@@ -159,10 +140,6 @@ void JournalWriter::write_checkpoint() {
   state_.journal_bytes = frames.size();
 }
 
-void JournalWriter::add_orphan(InodeId inode_id) {
-  orphans_.push_back({channel_.get_time() + options_.orphan_grace_period, inode_id});
-}
-
 void JournalWriter::delete_orphan(InodeId inode_id) {
   const Inode& inode = get_tree().get_inode(inode_id);
   if (inode.directory && !inode.directory->entries.empty()) {
@@ -173,24 +150,23 @@ void JournalWriter::delete_orphan(InodeId inode_id) {
   RAMVOL_CHECK(commit_transaction(transaction).has_value(), "inode_id={}", inode_id);
 }
 
-Time JournalWriter::delete_expired_orphans() {
-  if (orphans_.empty() || failure_) {
+Time JournalWriter::delete_excess_orphans() {
+  if (orphans_.get_excess_time() == kNever || failure_) {
     return kNever;
   }
   const Time now = channel_.get_time();
-  if (now >= orphans_.front().expiry_time + kOrphanDeletionInterval) {
-    while (!orphans_.empty() && orphans_.front().expiry_time < now) {
-      const InodeId inode_id = orphans_.front().inode_id;
-      orphans_.pop_front();
-      if (options_.get_inode_use(inode_id) == InodeUse::kUnused) {
-        delete_orphan(inode_id);
-      } else {
-        add_orphan(inode_id);
-      }
-    }
-    pipeline_.send_all_batches();
+  if (now < orphans_.get_excess_time() + kOrphanDeletionInterval) {
+    return orphans_.get_excess_time() + kOrphanDeletionInterval;
   }
-  return orphans_.empty() ? kNever : orphans_.front().expiry_time + kOrphanDeletionInterval;
+  for (std::size_t count = 0; count < kMaxOrphansPerPoll && orphans_.get_excess_time() <= now;
+       ++count) {
+    if (const std::optional<InodeId> inode_id = orphans_.take_excess_orphan()) {
+      mark_rare_branch("fs.excess_orphan_deleted");
+      delete_orphan(*inode_id);
+    }
+  }
+  pipeline_.send_all_batches();
+  return now;
 }
 
 void JournalWriter::await_changes(Callback<void> callback) {
@@ -214,7 +190,7 @@ Time JournalWriter::poll() {
     send_time_ = kNever;
     pipeline_.send_all_batches();
   }
-  return std::min(send_time_, delete_expired_orphans());
+  return std::min(send_time_, delete_excess_orphans());
 }
 
 void JournalWriter::confirm_tree(Callback<void> callback) {

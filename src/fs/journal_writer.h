@@ -3,12 +3,11 @@
 // it may be shown to a caller only after confirm_tree() or await_changes().
 #pragma once
 
-#include <deque>
-
 #include "fs/batch_pipeline.h"
 #include "fs/contents_cache.h"
 #include "fs/file_system_options.h"
 #include "fs/journal_reader.h"
+#include "fs/orphan_queue.h"
 #include "fs/space_budget.h"
 
 namespace ramvol {
@@ -40,34 +39,26 @@ class JournalWriter {
   // Reads a non-empty range within `inode`, as it is in the tree now.
   void read_data(const Inode& inode, Extent range, Callback<Bytes> callback);
 
-  // Sends deferred changes and deletes expired orphans. Returns when to call again.
+  // Sends deferred changes and deletes excess orphans. Returns when to call again.
   Time poll();
 
   [[nodiscard]] const FileTree& get_tree() const { return state_.tree; }
+  const absl::btree_set<InodeId>& list_open_orphans() { return orphans_.update_open_ids(); }
 
  private:
-  struct Orphan {
-    Time expiry_time;
-    InodeId inode_id;
-
-    auto operator<=>(const Orphan&) const = default;
-  };
-
   [[nodiscard]] SpaceBudget get_budget_after(const Transaction& transaction) const;
   bool reclaim_space(const Transaction& transaction);
   void apply_transaction(Transaction& transaction);
   void write_checkpoint();
-  void adopt_orphans();
-  void add_orphan(InodeId inode_id);
   void delete_orphan(InodeId inode_id);
-  Time delete_expired_orphans();
+  Time delete_excess_orphans();
 
   VolumeChannel& channel_;
   const FileSystemOptions& options_;
   JournalState state_;
   BatchPipeline pipeline_;
   ContentsCache contents_cache_;
-  std::deque<Orphan> orphans_;  // Ordered by expiry_time.
+  OrphanQueue orphans_;
   absl::flat_hash_map<InodeId, std::size_t> active_read_counts_;
   std::optional<Error> failure_;
   Time send_time_ = kNever;  // Of the deferred changes.

@@ -99,9 +99,10 @@ FileResult<std::vector<DirectoryEntry>> list_entries(const FileTree& tree, Inode
     entries.push_back({"..", parent.get_status(), 2});
   }
   const auto& names = inode->directory->names_by_cookie;
-  for (auto iterator = names.upper_bound(cookie);
-       iterator != names.end() && entries.size() < max_count; ++iterator) {
-    const auto& [entry_cookie, name] = *iterator;
+  // A new name gets the highest cookie, so a listing in descending order never reaches it.
+  for (auto iterator = cookie < kFirstEntryCookie ? names.end() : names.lower_bound(cookie);
+       iterator != names.begin() && entries.size() < max_count;) {
+    const auto& [entry_cookie, name] = *--iterator;
     const InodeId child_id = inode->directory->find_entry(name)->inode_id;
     entries.push_back({name, tree.get_inode(child_id).get_status(), entry_cookie});
   }

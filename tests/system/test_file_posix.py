@@ -84,9 +84,9 @@ def test_listing_survives_concurrent_changes(directory):
     listed_names = []
     with os.scandir(directory) as entries:
         for entry in entries:
-            if entry.name.startswith("file-"):
-                listed_names.append(entry.name)
-                os.rename(entry.path, directory / f"moved-{len(listed_names)}")
+            listed_names.append(entry.name)
+            assert len(listed_names) <= len(names)
+            os.rename(entry.path, directory / f"moved-{len(listed_names)}")
     assert sorted(listed_names) == names
 
 

@@ -91,7 +91,7 @@ def test_remote_descriptor_is_stale_once_its_space_is_reused(cluster, writer):
                 file.read(1)
 
 
-def test_deleted_file_returns_memory_to_nodes(cluster):
+def test_truncated_file_returns_memory_to_nodes(cluster):
     def get_used_bytes():
         return sum(node["used_bytes"] for node in cluster.list_nodes())
 
@@ -101,5 +101,5 @@ def test_deleted_file_returns_memory_to_nodes(cluster):
         wait_until(
             lambda: get_used_bytes() > initial_bytes + 90 * MIB, "three replicas had the file"
         )
-        (mount.path / "file").unlink()
+        os.truncate(mount.path / "file", 0)
         wait_until(lambda: get_used_bytes() < initial_bytes + 9 * MIB, "memory returned", 60, 1)

@@ -96,6 +96,7 @@ class FileActor : public Actor, private Poller {
                           .get_wall_time = [] { return Timestamp{}; },
                           .is_write_back = is_write_back_,
                           .orphan_grace_period = random_.draw_duration(1ms, 30s),
+                          .max_old_orphan_count = random_.draw_index(4),
                           .checkpoint_interval_bytes = random_.draw_log_uniform(1, 64 * kKiB)});
     runtime.add_poller(*this);
     file_system_->load_metadata([this](const Result<void>& result) {

@@ -84,33 +84,37 @@ TEST_F(FileSystemTest, RecoversFromFailedRead) {
   }
 }
 
-TEST_F(FileSystemTest, KeepsOrphanForGracePeriodAndNeverReusesItsId) {
+TEST_F(FileSystemTest, KeepsOrphanUntilItsSpaceIsNeededAndNeverReusesItsId) {
+  const InodeId filler_id = create_file("filler", "");
   const InodeId inode_id = create_file("file", std::string(kMiB, 'x'));
   ASSERT_TRUE(writer.unlink("file"));
-  writer.advance_time(29s);
+  writer.advance_time(24h);
   volume.run_until_idle();
-  EXPECT_EQ(reader.read(inode_id).value().size(), kMiB);
+  EXPECT_EQ(reader.read(inode_id), std::string(kMiB, 'x'));
 
-  writer.advance_time(2s);
-  volume.run_until_idle();
+  fill_volume(filler_id);
   EXPECT_EQ(get_error(reader.read(inode_id)), ESTALE);
-  EXPECT_EQ(volume.get_page_count(), 2);
+  ASSERT_TRUE(writer.unlink("filler"));
 
   TestMount checkpointer(volume, true, {.checkpoint_interval_bytes = 0});
   ASSERT_TRUE(checkpointer.call(&FileSystem::change_attributes, kRootInodeId, AttributeChange{}));
   EXPECT_GT(TestMount(volume, true).create("file").value().inode_id, inode_id);
 }
 
-TEST_F(FileSystemTest, SuccessorDeletesOrphansOfCrashedWriter) {
-  const InodeId inode_id = create_file("file", std::string(kMiB, 'x'));
-  inode_uses[inode_id] = InodeUse::kOpen;
-  ASSERT_TRUE(writer.unlink("file"));
+TEST_F(FileSystemTest, KeepsLargestOrphansAfterGracePeriod) {
+  const InodeId large_id = create_file("large", std::string(kMiB, 'x'));
+  const InodeId small_id = create_file("small", "x");
+  inode_uses[small_id] = InodeUse::kOpen;
+  ASSERT_TRUE(writer.unlink("large"));
+  ASSERT_TRUE(writer.unlink("small"));
   for (const Duration age : {20s, 40s}) {
     volume.volume_time = age;
-    TestMount successor(volume, true, {}, Time(age));
+    TestMount successor(volume, true, {.max_old_orphan_count = 1}, Time(age));
     successor.advance_time(0s);
     volume.run_until_idle();
-    EXPECT_EQ(volume.get_page_count(), age == 20s ? 2 + kMiB / kPageSize : 2);
+    EXPECT_EQ(volume.get_page_count(), 2 + kMiB / kPageSize + (age == 20s ? 1 : 0));
+    EXPECT_EQ(get_error(reader.read(small_id)), age == 20s ? 0 : ESTALE);
+    EXPECT_EQ(get_error(reader.read(large_id)), 0);
   }
 }
 
@@ -120,7 +124,8 @@ TEST_F(FileSystemTest, GracePeriodSurvivesCheckpointsAndIgnoresWallClocks) {
   ASSERT_TRUE(writer.unlink("file"));
   const auto read_after_takeover = [&](Duration volume_time, Duration wall_time) {
     volume.volume_time = volume_time;
-    TestMount successor(volume, true, {.checkpoint_interval_bytes = 0}, Time(wall_time));
+    TestMount successor(volume, true, {.max_old_orphan_count = 0, .checkpoint_interval_bytes = 0},
+                        Time(wall_time));
     for (int index = 0; index < 20; ++index) {  // Enough for a checkpoint.
       successor.advance_time(1ms);
       EXPECT_TRUE(successor.call(&FileSystem::change_attributes, kRootInodeId,
@@ -218,6 +223,26 @@ TEST_F(FileSystemTest, ResumesListingAcrossChangesAndCheckpoints) {
   }
   EXPECT_EQ(names.size(), 52);
   EXPECT_EQ(std::set(names.begin(), names.end()).size(), 52);
+}
+
+TEST_F(FileSystemTest, EndsListingWhileNamesAreCreatedAndRenamed) {
+  for (TestMount* mount : {&writer, &reader}) {
+    const InodeId parent_id = writer.create(mount == &writer ? "a" : "b", S_IFDIR)->inode_id;
+    for (int index = 0; index < 20; ++index) {
+      ASSERT_TRUE(writer.create(std::to_string(index), S_IFREG, parent_id));
+    }
+    std::set<std::string> names;
+    for (auto entries = mount->list(parent_id, kFirstEntryCookie - 1, 1); !entries.empty();
+         entries = mount->list(parent_id, entries[0].cookie, 1)) {
+      const std::string& name = entries[0].name;
+      ASSERT_TRUE(names.insert(name).second) << name;
+      ASSERT_LE(names.size(), 20);
+      ASSERT_TRUE(writer.create(name + "-created", S_IFREG, parent_id));
+      ASSERT_TRUE(writer.call(&FileSystem::rename_entry, EntryName{parent_id, name},
+                              EntryName{parent_id, name + "-renamed"}, RenameMode::kReplace));
+    }
+    EXPECT_EQ(names.size(), 20);
+  }
 }
 
 TEST(WriteBack, MergesDeferredChangesAndBoundsThem) {

@@ -58,8 +58,9 @@ class ModelRun {
   // includes all that were acknowledged or observed.
   void start_writer() {
     writer_.reset();
-    writer_ = std::make_unique<TestMount>(volume_, true,
-                                          FileSystemOptions{.checkpoint_interval_bytes = 4000});
+    writer_ = std::make_unique<TestMount>(
+        volume_, true,
+        FileSystemOptions{.max_old_orphan_count = 2, .checkpoint_interval_bytes = 4000});
     volume_.run_until_idle();
     const TreeContents contents = writer_->read_tree();
     while (history_.size() > visible_index_ + 1 && !is_state_on_volume(history_.back(), contents)) {

@@ -1,0 +1,81 @@
+#include "fs/orphan_queue.h"
+
+#include <algorithm>
+
+namespace ramvol {
+
+// The age continues from the unlink, or a series of short jobs would never end a grace period. It
+// is measured on the volume's clock, because the wall clocks of two writers may differ.
+OrphanQueue::OrphanQueue(const FileTree& tree, const FileSystemOptions& options,
+                         Duration volume_time)
+    : tree_(tree), options_(options) {
+  constexpr Duration kMaxAge = std::chrono::years(10);
+  const Time grace_end_time = options_.get_time() + options_.orphan_grace_period;
+  for (const InodeId inode_id : tree_.get_orphan_ids()) {
+    const Duration unlink_time =
+        std::clamp(tree_.get_inode(inode_id).unlink_time, volume_time - kMaxAge, volume_time);
+    recent_orphans_.emplace(grace_end_time - (volume_time - unlink_time), inode_id);
+  }
+}
+
+void OrphanQueue::add_orphan(InodeId inode_id) {
+  recent_orphans_.emplace(options_.get_time() + options_.orphan_grace_period, inode_id);
+  if (options_.get_inode_use(inode_id) == InodeUse::kOpen) {
+    open_ids_.insert(inode_id);
+  }
+}
+
+std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id) {
+  std::optional<InodeId> inode_id;
+  const auto old = std::ranges::find_if(
+      old_page_counts_, [&](const auto& entry) { return entry.first.second != excluded_id; });
+  if (old != old_page_counts_.end()) {
+    inode_id = old->first.second;
+    old_orphans_by_size_.erase({old->second, old->first});
+    old_page_counts_.erase(old);
+    return inode_id;
+  }
+  const auto recent = std::ranges::find_if(recent_orphans_, [&](const AgeKey& key) {
+    return key.second != excluded_id && options_.get_inode_use(key.second) != InodeUse::kOpen;
+  });
+  if (recent != recent_orphans_.end()) {
+    inode_id = recent->second;
+    recent_orphans_.erase(recent);
+    open_ids_.erase(*inode_id);
+  }
+  return inode_id;
+}
+
+Time OrphanQueue::get_excess_time() const {
+  return old_page_counts_.size() + recent_orphans_.size() > options_.max_old_orphan_count
+             ? recent_orphans_.begin()->first
+             : kNever;
+}
+
+std::optional<InodeId> OrphanQueue::take_excess_orphan() {
+  const AgeKey key = *recent_orphans_.begin();
+  recent_orphans_.erase(recent_orphans_.begin());
+  if (options_.get_inode_use(key.second) != InodeUse::kUnused) {
+    add_orphan(key.second);
+    return std::nullopt;
+  }
+  open_ids_.erase(key.second);
+  const std::uint64_t page_count = tree_.get_inode(key.second).pages.get_page_count();
+  old_page_counts_.emplace(key, page_count);
+  old_orphans_by_size_.emplace(page_count, key);
+  if (old_page_counts_.size() <= options_.max_old_orphan_count) {
+    return std::nullopt;
+  }
+  const AgeKey smallest = old_orphans_by_size_.begin()->second;
+  old_orphans_by_size_.erase(old_orphans_by_size_.begin());
+  old_page_counts_.erase(smallest);
+  return smallest.second;
+}
+
+const absl::btree_set<InodeId>& OrphanQueue::update_open_ids() {
+  absl::erase_if(open_ids_,
+                 [&](InodeId id) { return options_.get_inode_use(id) != InodeUse::kOpen; });
+  return open_ids_;
+}
+
+}  // namespace ramvol

@@ -1,0 +1,51 @@
+// Chooses which orphans a writer deletes. It cannot know which files its readers have open, so an
+// orphan stays until its space is needed.
+//
+// Every mount loads the metadata of all orphans, so their number is bounded too: of those that are
+// older than the grace period, only the largest max_old_orphan_count stay. Programs and libraries,
+// which stay mapped for longest, are larger than most files.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <optional>
+
+#include "fs/file_system_options.h"
+#include "fs/file_tree.h"
+
+namespace ramvol {
+
+class OrphanQueue {
+ public:
+  // Adopts the orphans of `tree`. `volume_time` is the present time on the volume's clock.
+  OrphanQueue(const FileTree& tree, const FileSystemOptions& options, Duration volume_time);
+
+  void add_orphan(InodeId inode_id);
+
+  // Each of these removes an orphan from the queue, and the caller must delete it.
+
+  // Returns the oldest orphan that is neither open nor `excluded_id`.
+  std::optional<InodeId> take_oldest_orphan(InodeId excluded_id);
+  // Returns an orphan beyond max_old_orphan_count. Call it only once get_excess_time() has passed.
+  // It examines one orphan, which may leave none to delete.
+  std::optional<InodeId> take_excess_orphan();
+
+  // Returns when take_excess_orphan() has work to do.
+  [[nodiscard]] Time get_excess_time() const;
+  // Returns the orphans that have been open since their unlink.
+  const absl::btree_set<InodeId>& update_open_ids();
+
+ private:
+  using AgeKey = std::pair<Time, InodeId>;           // The time is the end of the grace period.
+  using SizeKey = std::pair<std::uint64_t, AgeKey>;  // Starts with the page count.
+
+  const FileTree& tree_;
+  const FileSystemOptions& options_;
+  absl::btree_set<AgeKey> recent_orphans_;
+  absl::btree_map<AgeKey, std::uint64_t> old_page_counts_;  // The kernel does not use these.
+  absl::btree_set<SizeKey> old_orphans_by_size_;
+  absl::btree_set<InodeId> open_ids_;  // May include orphans that were closed since.
+};
+
+}  // namespace ramvol
