@@ -1,6 +1,8 @@
 # make         Builds $(BUILD)/bin/{ramvol,ramvol-anchor,ramvold}.
 # make demo    Runs a CI job on a local cluster through crashes.
 # make test    Runs the unit tests, the simulator and the system tests.
+# make test-kernels  Runs the mount's tests, or pytest with PYTEST_OPTIONS, on Debian 12's kernels
+#              in QEMU. GUEST_OPTIONS go to tests/kernels/run_in_guests.py.
 # make bench   Compares ramvol with its peers, as root. BENCH_OPTIONS go to bench/compare.py.
 # make package Builds $(BUILD)/ramvol_VERSION_ARCH.deb.
 # make lint    Runs clang-format, clang-tidy, flake8, mypy and shellcheck.
@@ -23,7 +25,7 @@ get_minimum = $(shell echo $$(( $(1) < $(2) ? $(1) : $(2) )))
 JOBS ?= $(call get_minimum,$(core_count),$(memory_gib) * 2 / 3 + 1)
 TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
 
-.PHONY: all demo test package bench bench-programs lint fuzz fleet-sim planted-bugs clean
+.PHONY: all demo test test-kernels package bench bench-programs lint fuzz fleet-sim planted-bugs clean
 .NOTPARALLEL:
 
 all:
@@ -42,6 +44,13 @@ test: all
 	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
 	RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" $(PYTHON) -m pytest -n $(TEST_JOBS) tests/system
+
+PYTEST_OPTIONS ?= $(wildcard $(addprefix tests/system/test_,file_*.py guest_*.py mount*.py run*.py))
+run_in_guests = $(PYTHON) tests/kernels/run_in_guests.py --build $(BUILD) $(GUEST_OPTIONS)
+test-kernels: all
+	@scripts/install-packages demo test test-kernels
+	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
+	$(run_in_guests) $(PYTHON) -m pytest -n 3 $(PYTEST_OPTIONS)
 
 package: all
 	@scripts/install-packages package

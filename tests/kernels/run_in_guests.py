@@ -1,0 +1,131 @@
+#!/usr/bin/python3
+"""Runs a command as root in one QEMU guest for each of Debian 12's kernels, in parallel.
+
+A guest sees the host's files and working directory, keeps its changes in RAM, and has no network
+device. Exits with 1 if the command fails, times out or triggers a kernel warning in any guest.
+"""
+
+import argparse
+import os
+import re
+import shlex
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from kernel_image import (
+    META_PACKAGES, SOURCE_DIRECTORY, KernelImage, build_initramfs, unpack_kernel
+)
+
+# Tests that would damage a real machine look for ramvol.guest in /proc/cmdline.
+# With randomized addresses, QEMU would translate the code of each new process again.
+KERNEL_COMMAND_LINE = (
+    "console=ttyS0 panic=-1 mitigations=off init_on_alloc=0 tsc=reliable norandmaps ramvol.guest"
+)
+KERNEL_FAILURE_PATTERN = r"\] (BUG: |Oops|WARNING: CPU|kernel BUG|Kernel panic).*"
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "--build", type=Path, default=SOURCE_DIRECTORY.parents[1] / "build",
+        help="build directory: holds the kernels and is the default of RAMVOL_BUILD_DIRECTORY",
+    )
+    parser.add_argument(
+        "--kernel", action="append", choices=META_PACKAGES, help="repeatable; default: all"
+    )
+    parser.add_argument(
+        "--cgroup-version", choices=("1", "2"), default="2",
+        help="of the memory controller at /sys/fs/cgroup; only 6.1 has version 1",
+    )
+    parser.add_argument("--cpus", type=int, default=min(4, len(os.sched_getaffinity(0))))
+    parser.add_argument("--memory", default="8G")
+    parser.add_argument("--timeout", type=int, default=7200, help="in seconds")
+    parser.add_argument("command", nargs=argparse.REMAINDER)
+    arguments = parser.parse_args()
+    if not arguments.command:
+        parser.error("a command is required")
+    return arguments
+
+
+def select_accelerator() -> list[str]:
+    # Without these CPU flags /dev/kvm may still exist (PVM), but it cannot boot a stock kernel.
+    has_virtualization = re.search(r"\b(vmx|svm)\b", Path("/proc/cpuinfo").read_text())
+    if has_virtualization and os.access("/dev/kvm", os.R_OK | os.W_OK):
+        return ["-accel", "kvm", "-cpu", "host"]
+    return ["-accel", "tcg", "-cpu", "Westmere"]  # Emulated AVX is slower than emulated SSE.
+
+
+def write_parameters(path: Path, image: KernelImage, arguments: argparse.Namespace) -> None:
+    environment = {
+        "HOME": "/var/tmp",
+        "TMPDIR": "/var/tmp",
+        "LANG": "C.UTF-8",
+        "RAMVOL_BUILD_DIRECTORY": str(arguments.build.resolve()),
+        **{name: value for name, value in os.environ.items() if name.startswith("RAMVOL_")},
+    }
+    assignments = [f"{name}={value}" for name, value in environment.items()]
+    parameters = {
+        "MODULE_DIRECTORY": str(image.get_module_directory()),
+        "CGROUP_VERSION": arguments.cgroup_version,
+        "COMMAND": shlex.join(["env", f"--chdir={Path.cwd()}", *assignments, *arguments.command]),
+    }
+    path.write_text("".join(f"{name}={shlex.quote(text)}\n" for name, text in parameters.items()))
+
+
+def run_guest(series: str, arguments: argparse.Namespace) -> bool:
+    """Return whether the command succeeded. If not, the guest's /run/shared is kept."""
+    image = unpack_kernel(series, arguments.build.resolve() / "kernels")
+    directory = Path(tempfile.mkdtemp(prefix=f"ramvol-guest-{series}-"))
+    build_initramfs(image, directory / "initramfs")
+    shutil.copy(SOURCE_DIRECTORY / "start", directory)
+    write_parameters(directory / "parameters", image, arguments)
+    share_options = "security_model=none,multidevs=remap"
+    command = [
+        "timeout", "--foreground", str(arguments.timeout), "qemu-system-x86_64",
+        *select_accelerator(), "-smp", str(arguments.cpus), "-m", arguments.memory,
+        "-nodefaults", "-display", "none", "-nic", "none", "-no-reboot",
+        "-kernel", str(image.get_kernel_path()), "-initrd", "initramfs",
+        "-append", KERNEL_COMMAND_LINE, "-serial", "file:console.log",
+        "-virtfs", f"local,path=/,mount_tag=host,readonly=on,{share_options}",
+        "-virtfs", f"local,path=.,mount_tag=shared,{share_options}",
+        "-chardev", "file,id=output,path=/dev/stdout", "-device", "virtio-serial",
+        "-device", "virtserialport,chardev=output", "-device", "virtio-rng",
+    ]
+    with subprocess.Popen(
+        command, cwd=directory, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, errors="replace"
+    ) as qemu:
+        assert qemu.stdout
+        for line in qemu.stdout:
+            print(f"[{series}] {line.rstrip()}\n", end="", flush=True)
+
+    if failure := find_failure(directory, qemu.returncode):
+        print(f"[{series}] FAILED: {failure}; the kernel's log is {directory}/console.log")
+        return False
+    shutil.rmtree(directory)
+    return True
+
+
+def find_failure(directory: Path, qemu_exit_code: int) -> str | None:
+    if qemu_exit_code != 0:
+        return "timed out" if qemu_exit_code == 124 else f"QEMU exited with code {qemu_exit_code}"
+    console_log = (directory / "console.log").read_text(errors="replace")
+    if match := re.search(KERNEL_FAILURE_PATTERN, console_log):
+        return f"the kernel reported {match[0][2:].strip()!r}"
+    exit_code = int((directory / "exit-code").read_text())
+    return f"the command exited with code {exit_code}" if exit_code != 0 else None
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    with ThreadPoolExecutor(len(META_PACKAGES)) as executor:
+        series_list = arguments.kernel or META_PACKAGES
+        results = list(executor.map(lambda series: run_guest(series, arguments), series_list))
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
