@@ -30,6 +30,7 @@ void FrameRouter::handle_accept(ConnectionId connection_id, const Principal& pri
 
 void FrameRouter::handle_close(ConnectionId connection_id, CloseReason reason) {
   connections_.erase(connection_id);
+  proxy_.handle_close(connection_id, reason);
   context_.raft.peers.handle_close(connection_id, reason);
   context_.raft.priority_peers.handle_close(connection_id, reason);
 }
@@ -43,9 +44,13 @@ void FrameRouter::handle_frame(ConnectionId connection_id, const Frame& frame) {
     return;
   }
   AcceptedConnection& connection = found_connection->second;
-  if (!connection.has_sent_hello) {
+  if (proxy_.is_forwarding(connection_id)) {
+    forward_frame(connection_id, connection.principal, frame);
+  } else if (!connection.has_sent_hello) {
     if (frame.type == FrameType::kHello) {
       handle_hello(connection_id, connection, frame.body);
+    } else if (frame.type == FrameType::kProxyRequest) {
+      handle_proxy_request(connection_id, connection.principal, frame.body);
     }
   } else if (frame.type == FrameType::kClientRequest) {
     handle_client_request(connection_id, connection.principal, frame);
@@ -71,6 +76,42 @@ void FrameRouter::handle_hello(ConnectionId connection_id, AcceptedConnection& c
     LinkTable& links =
         hello->role == Hello::Role::kPeer ? context_.raft.peers : context_.raft.priority_peers;
     links.adopt_connection(connection_id, hello->sender);
+  }
+}
+
+// A token holder reaches only the members of its own volume.
+void FrameRouter::handle_proxy_request(ConnectionId connection_id, const Principal& principal,
+                                       Bytes body) {
+  const auto address = consume_record<Address>(body);
+  const auto is_member_address = [&](VolumeId volume_id) {
+    Replica* replica = replicas_.find_replica(volume_id);
+    return replica != nullptr &&
+           std::ranges::count(replica->get_raft().get_state().get_configuration().get_members(),
+                              *address, &Member::address) > 0;
+  };
+  if (address &&
+      (principal.has_cluster_secret() || is_member_address(*principal.token_volume_id))) {
+    proxy_.start_forwarding(connection_id, *address);
+  }
+}
+
+// A frame is forwarded once, and only if this node would take it from the same initiator.
+void FrameRouter::forward_frame(ConnectionId connection_id, const Principal& principal,
+                                const Frame& frame) {
+  Bytes body = frame.body;
+  bool is_frame_allowed = principal.has_cluster_secret() && frame.type != FrameType::kProxyRequest;
+  if (frame.type == FrameType::kHello) {
+    const auto hello = consume_record<Hello>(body);
+    is_frame_allowed |= hello && hello->role == Hello::Role::kClient;
+  } else if (frame.type == FrameType::kClientRequest) {
+    const auto request = consume_record<ClientRequest>(body);
+    if (!request || !is_allowed(principal, *request)) {
+      return handle_client_request(connection_id, principal, frame);  // Denies it.
+    }
+    is_frame_allowed = true;
+  }
+  if (is_frame_allowed) {
+    proxy_.handle_frame(connection_id, frame);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "daemon/copy_scheduler.h"
+#include "daemon/frame_proxy.h"
 #include "daemon/replica_set.h"
 #include "link/link_table.h"
 
@@ -36,6 +37,8 @@ class FrameRouter {
   };
 
   void handle_hello(ConnectionId connection_id, AcceptedConnection& connection, Bytes body);
+  void handle_proxy_request(ConnectionId connection_id, const Principal& principal, Bytes body);
+  void forward_frame(ConnectionId connection_id, const Principal& principal, const Frame& frame);
   void handle_client_request(ConnectionId connection_id, const Principal& principal,
                              const Frame& frame);
   void handle_replica_request(ConnectionId connection_id, const Frame& frame);
@@ -46,6 +49,7 @@ class FrameRouter {
   CopyScheduler& copy_scheduler_;
   // A peer's connection leaves this map when the link table adopts it.
   absl::flat_hash_map<ConnectionId, AcceptedConnection> connections_;
+  FrameProxy proxy_{context_.raft.runtime, [this](ConnectionId id) { connections_.erase(id); }};
 };
 
 }  // namespace ramvol

@@ -42,7 +42,11 @@ PayloadStager::Target PayloadStager::find_append_target(const PartialFrame& fram
       !frame.principal.has_cluster_secret() || message->has_flag(RaftMessage::kHasCopySource)) {
     return {};
   }
-  return {replicas_.find_replica(message->volume_id), body, entry->header.operation_count};
+  Replica* replica = replicas_.find_replica(message->volume_id);
+  if (replica == nullptr || replica->get_store().identity->replica_id != message->receiver_id) {
+    return {};
+  }
+  return {replica, body, entry->header.operation_count};
 }
 
 bool PayloadStager::start_staging(ConnectionId connection_id, const Target& target,

@@ -1,7 +1,8 @@
 #include "link/link_table.h"
 
 #include <algorithm>
-#include <vector>
+
+#include "base/coverage.h"
 
 namespace ramvol {
 namespace {
@@ -12,6 +13,12 @@ constexpr Duration kScanInterval = 250ms;
 constexpr int kMaxSilentScans = 8;
 constexpr int kMaxReconnectScans = 4;  // A link that was unused for longer stops reconnecting.
 constexpr int kMaxIdleScans = 1200;
+// A silent node is probed on the direct path, and 0.5 s later through proxies. Two of those include
+// one that a single broken path does not affect. Both repeat every kMaxSilentScans.
+constexpr int kSuspectScans = 3;
+constexpr int kOutageScans = 5;
+constexpr std::size_t kProbedProxyCount = 2;
+constexpr Duration kDirectProbeInterval = 5s;  // Of a link that uses a proxy.
 constexpr Duration kMinBackoff = 1ms;
 constexpr Duration kMaxBackoff = 250ms;
 
@@ -48,7 +55,7 @@ void LinkTable::erase_unused_link(Link& link) {
 ConnectionId LinkTable::acquire_connection(const Member& member) {
   Link& link = find_or_add_link(member.incarnation);
   if (member.address.port != 0) {
-    link.address = member.address;
+    link.path.node_address = member.address;
   }
   link.idle_scan_count = 0;
   link.is_awaiting_frame = true;
@@ -90,25 +97,24 @@ bool LinkTable::has_failed(Incarnation node) const {
 }
 
 bool LinkTable::should_connect(const Link& link) {
-  return link.connection_id == kNoConnection && !link.is_gone && link.address.port != 0 &&
+  return link.connection_id == kNoConnection && !link.is_gone && link.path.node_address.port != 0 &&
          link.idle_scan_count <= kMaxReconnectScans;
 }
 
 void LinkTable::connect_link(Link& link) {
-  link.connection_id = runtime_.connect(link.address, *this);
+  Hello hello = own_hello_;
+  hello.receiver = link.node;
+  link.connection_id = connect_path(runtime_, link.path, hello, *this);
   link.is_inbound = false;
   link.is_awaiting_frame = true;
   link.silent_scan_count = 0;
   connection_links_[link.connection_id] = &link;
-  Hello hello = own_hello_;
-  hello.receiver = link.node;
-  runtime_.send(link.connection_id, FrameType::kHello, {get_record_bytes(hello)}, {});
 }
 
 void LinkTable::open_link(Link& link) {
   link.is_open = true;
   link.is_refused = false;
-  link.silent_scan_count = 0;
+  link.silent_scan_count = link.outage_scan_count = 0;
   link.backoff = {};
   listener_.handle_link_event(link.node, LinkEvent::kOpened);
 }
@@ -118,6 +124,9 @@ void LinkTable::close_link(Link& link) {
   runtime_.close(link.connection_id);
   connection_links_.erase(link.connection_id);
   link.connection_id = kNoConnection;
+  if (!link.is_open) {
+    link.path.proxy_address.reset();
+  }
   link.connect_time = runtime_.get_time() + link.backoff;
   link.backoff = std::clamp(link.backoff * 2, kMinBackoff, kMaxBackoff);
   connect_time_ = std::min(connect_time_, link.connect_time);
@@ -136,7 +145,8 @@ void LinkTable::report_refusal(Link& link) {
 void LinkTable::adopt_connection(ConnectionId connection_id, Incarnation node) {
   Link& link = find_or_add_link(node);
   connection_links_[connection_id] = &link;
-  if (link.connection_id != kNoConnection && !link.is_inbound && own_hello_.sender < node) {
+  if (link.connection_id != kNoConnection && !link.is_inbound && own_hello_.sender < node &&
+      link.outage_scan_count < kOutageScans) {
     return;
   }
   runtime_.close(link.connection_id);
@@ -153,6 +163,9 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
     return;
   }
   Link& link = *found_link->second;
+  if (link.connection_id != connection_id && link.outage_scan_count >= kOutageScans) {
+    adopt_connection(connection_id, link.node);  // The node has found a path that works.
+  }
   if (link.connection_id == connection_id) {
     link.is_awaiting_frame = false;
     link.silent_scan_count = link.awaiting_scan_count = 0;
@@ -160,6 +173,7 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
       handle_hello(link, frame);
       return;
     }
+    link.outage_scan_count = 0;
   }
   listener_.handle_link_frame(link.node, frame);
 }
@@ -174,9 +188,11 @@ void LinkTable::handle_hello(Link& link, const Frame& frame) {
     open_link(link);
     return;
   }
-  link.is_gone = true;
+  link.is_gone = !link.path.proxy_address;  // The proxy may have answered in the node's place.
   close_link(link);
-  report_refusal(link);
+  if (link.is_gone) {
+    report_refusal(link);
+  }
 }
 
 void LinkTable::handle_close(ConnectionId connection_id, CloseReason reason) {
@@ -185,10 +201,11 @@ void LinkTable::handle_close(ConnectionId connection_id, CloseReason reason) {
     return;
   }
   Link& link = *entry.mapped();
+  const bool is_direct = !link.path.proxy_address;
   close_link(link);
-  if (reason == CloseReason::kRefused) {
+  if (reason == CloseReason::kRefused && is_direct) {
     report_refusal(link);
-  } else if (reason == CloseReason::kUnauthenticated) {
+  } else if (reason == CloseReason::kUnauthenticated && is_direct) {
     listener_.handle_link_event(link.node, LinkEvent::kDenied);
   }
 }
@@ -202,9 +219,67 @@ bool LinkTable::check_silence(Link& link) {
   ++link.awaiting_scan_count;
   if (runtime_.check_transfer_progress(link.connection_id)) {
     link.transfer_scan_count = kMaxSilentScans;
-    link.silent_scan_count = 0;
+    link.silent_scan_count = link.outage_scan_count = 0;
   }
   return ++link.silent_scan_count > kMaxSilentScans;
+}
+
+// A node on this machine or on that of the link's node has the same path.
+std::vector<Address> LinkTable::select_proxies(const Link& link) const {
+  std::vector<Address> addresses;
+  for (const auto& [node, other] : links_) {
+    const Address& address = other.path.node_address;
+    if (other.is_open && other.outage_scan_count < kOutageScans && !other.path.proxy_address &&
+        address.port != 0 && address.ip != link.path.node_address.ip &&
+        !runtime_.is_local_address(address)) {
+      addresses.push_back(address);
+      std::swap(addresses.back(), addresses[runtime_.generate_random() % addresses.size()]);
+    }
+  }
+  addresses.resize(std::min(addresses.size(), kProbedProxyCount));
+  return addresses;
+}
+
+void LinkTable::probe_paths(Link& link) {
+  const Address& address = link.path.node_address;
+  if (link.idle_scan_count > kMaxReconnectScans || link.is_gone || address.port == 0) {
+    return;
+  }
+  const Time now = runtime_.get_time();
+  const Time deadline = now + kMaxSilentScans * kScanInterval;
+  link.outage_scan_count += link.is_awaiting_frame && !runtime_.is_local_address(address) ? 1 : 0;
+  const int phase = link.outage_scan_count % kMaxSilentScans;
+  // An attempt to connect is itself a probe of its path.
+  if ((phase == kSuspectScans && link.is_open) ||
+      (link.path.proxy_address && now >= link.direct_probe_time)) {
+    link.direct_probe_time = now + kDirectProbeInterval;
+    prober_.start_probe(link.node, {address}, deadline);
+  }
+  if (phase == kOutageScans) {
+    for (const Address& proxy_address : select_proxies(link)) {
+      prober_.start_probe(link.node, {address, proxy_address}, deadline);
+    }
+  }
+}
+
+// A connection that the node has opened is replaced only if it is silent.
+void LinkTable::change_path(Incarnation node, const Path& path) {
+  Link* link = find_link(node);
+  if (link == nullptr) {
+    return;
+  }
+  const bool has_outage = std::exchange(link->outage_scan_count, 0) >= kOutageScans;
+  if (path.proxy_address ? !has_outage : !link->path.proxy_address) {
+    return;
+  }
+  mark_rare_branch(path.proxy_address ? "link.use_proxy" : "link.leave_proxy");
+  if (has_outage || !link->is_inbound) {
+    link->backoff = {};
+    link->idle_scan_count = 0;
+    close_link(*link);
+  }
+  link->path = path;
+  link->direct_probe_time = runtime_.get_time() + kDirectProbeInterval;
 }
 
 void LinkTable::scan_links() {
@@ -218,11 +293,13 @@ void LinkTable::scan_links() {
     if (is_connected && (link.idle_scan_count > kMaxIdleScans || check_silence(link))) {
       close_link(link);
     }
+    probe_paths(link);
     has_active_link |= is_connected ? link.is_awaiting_frame : should_connect(link);
   }
   for (Link* link : idle_links) {
     erase_unused_link(*link);
   }
+  has_active_link |= prober_.expire_probes(runtime_.get_time());
   scan_time_ = has_active_link ? runtime_.get_time() + kScanInterval : scan_time_;
 }
 

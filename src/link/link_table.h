@@ -1,13 +1,16 @@
 // One data connection to each node that the owner sends to, shared by all groups or attachments.
 // A link names the node by incarnation, so it never reaches a successor at the same address. It
-// reconnects by itself while it is in use.
+// reconnects by itself while it is in use. If the node is silent, the link probes paths through
+// other nodes, and uses the first that works until the direct path works again.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <vector>
 
 #include "base/runtime.h"
+#include "link/path_prober.h"
 #include "wire/configuration.h"
 #include "wire/peer_messages.h"
 
@@ -67,7 +70,7 @@ class LinkTable final : public ConnectionHandler {
  private:
   struct Link {
     Incarnation node;
-    Address address;
+    Path path;  // Of the connections that this side opens.
     ConnectionId connection_id{};
     bool is_open = false;
     bool is_inbound = false;
@@ -78,9 +81,11 @@ class LinkTable final : public ConnectionHandler {
     int silent_scan_count = 0;
     int awaiting_scan_count = 0;
     int idle_scan_count = 0;
+    int outage_scan_count = 0;    // Like silent_scan_count, over all attempts to connect.
     int transfer_scan_count = 0;  // Left until is_transferring() ends.
     Duration backoff{};
-    Time connect_time{};  // The earliest next attempt.
+    Time connect_time{};       // The earliest next attempt.
+    Time direct_probe_time{};  // Of the next probe, while the path has a proxy.
   };
 
   [[nodiscard]] Link* find_link(Incarnation node) const;
@@ -95,6 +100,9 @@ class LinkTable final : public ConnectionHandler {
   void handle_hello(Link& link, const Frame& frame);
   bool check_silence(Link& link);
   void scan_links();
+  [[nodiscard]] std::vector<Address> select_proxies(const Link& link) const;
+  void probe_paths(Link& link);
+  void change_path(Incarnation node, const Path& path);
 
   Runtime& runtime_;
   LinkListener& listener_;
@@ -104,6 +112,7 @@ class LinkTable final : public ConnectionHandler {
   absl::flat_hash_map<Incarnation, Link*> node_links_;
   // Includes inbound connections that a link receives on but does not send on.
   absl::flat_hash_map<ConnectionId, Link*> connection_links_;
+  PathProber prober_{runtime_, std::bind_front(&LinkTable::change_path, this)};
   Time scan_time_ = kNever;
   Time connect_time_ = kNever;
 };

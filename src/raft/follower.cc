@@ -22,6 +22,7 @@ void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes pa
   leader_round_ = std::max(leader_round_, message.read_round);
   if (message.has_flag(RaftMessage::kHasCopySource)) {
     copy_source_ = consume_record<Member>(trailer);
+    leader_.address = consume_record<Address>(trailer).value_or(leader_.address);
   }
   if (state_.store.is_copying()) {
     is_response_due_ = true;

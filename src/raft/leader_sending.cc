@@ -99,11 +99,12 @@ void Leader::send_heartbeat(Progress& progress) {
     progress.next_index = base_index + 1;
   }
   RaftMessage message = create_append(progress);
-  Bytes trailer;
+  BodyBuffer trailer;
   if (message.index == base_index &&
       (progress.match_index < base_index || progress.mode == Progress::Mode::kCopy)) {
     message.flags |= RaftMessage::kHasCopySource;
-    trailer = get_record_bytes(select_copy_source(progress));
+    append_bytes(trailer, get_record_bytes(select_copy_source(progress)));
+    append_bytes(trailer, get_record_bytes(own_member_.address));
   } else if (progress.is_current(state_) && progress.mode == Progress::Mode::kStream &&
              progress.match_index == state_.store.log.get_last_index() &&
              !state_.read_rounds.has_unconfirmed_round()) {

@@ -15,7 +15,7 @@ class CopySourceSelector {
  public:
   static constexpr int kBatchChunkCount = 32;
 
-  // False during the first batch, so a small copy never involves the leader.
+  // False at first, so a small copy involves the leader only if the named source is silent.
   [[nodiscard]] bool is_leader_selected() const { return is_leader_selected_; }
 
   // `latency` is the time from the request to the chunk.
@@ -31,14 +31,20 @@ class CopySourceSelector {
     start_batch();
   }
 
-  // For a refusal or a timeout. Only the named source is asked repeatedly: a follower refuses until
-  // it has applied as much as the leader had.
-  void record_failure(Duration latency) {
-    running_time_ += latency;
+  // Only the named source is asked repeatedly: a follower refuses until it has applied as much as
+  // the leader had.
+  void record_refusal(Duration latency) {
     if (is_leader_selected_) {
-      switch_source();
-      start_batch();
+      record_timeout(latency);
+    } else {
+      running_time_ += latency;
     }
+  }
+
+  void record_timeout(Duration latency) {
+    running_time_ += latency;
+    switch_source();
+    start_batch();
   }
 
  private:

@@ -15,14 +15,11 @@ constexpr std::uint32_t kMinChunkPages = 14;
 
 }  // namespace
 
-// Only the configuration that the first chunk brought is certain to have the leader's address.
+// A learner has no configuration yet, and so may not know the leader's address.
 const Member& CopyTarget::get_source() const {
   const Follower& follower = *raft_.get_follower();
-  const Member* leader =
-      is_source_leader_
-          ? store_.copy_state->pending_configuration.find_member(follower.get_leader().replica_id)
-          : nullptr;
-  return leader != nullptr ? *leader : *follower.get_copy_source();
+  return is_source_leader_ && follower.get_leader().address.port != 0 ? follower.get_leader()
+                                                                      : *follower.get_copy_source();
 }
 
 bool CopyTarget::is_restart_due() const {
@@ -69,8 +66,9 @@ void CopyTarget::request_chunk() {
 }
 
 void CopyTarget::restart_pipeline(Time now) {
-  if (!requests_.empty() && retry_time_ != Duration::zero()) {
-    selector_.record_failure(now - requests_.front().send_time);
+  if (!requests_.empty() && retry_time_ != Duration::zero() &&
+      get_source().incarnation == source_node_) {
+    selector_.record_timeout(now - requests_.front().send_time);
   }
   requests_.clear();
   is_source_leader_ = selector_.is_leader_selected();
@@ -124,7 +122,7 @@ void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
   if (chunk.response.is_refused != 0 ||
       chunk.snapshot.state.applied_index < store_.copy_state->floor_index) {
     mark_rare_branch("volume.copy_refused");
-    selector_.record_failure(latency);
+    selector_.record_refusal(latency);
   } else if (chunk.response.first_key != get_first_key()) {
     // The source's pages have changed between two requests, or a chunk was lost.
     mark_rare_branch("volume.copy_chunk_misaligned");

@@ -12,6 +12,9 @@ inline constexpr std::uint32_t kWireVersion = 1;
 // A receiver ignores a frame whose type it does not know.
 enum class FrameType : std::uint16_t {
   kHello = 1,  // The first frame in each direction of a data connection.
+  // May precede kHello. The body is the Address of another node, with which the receiver then
+  // exchanges all further frames of the connection on the sender's behalf.
+  kProxyRequest = 2,
 
   // Between replicas.
   kRaftMessage = 10,

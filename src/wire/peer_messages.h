@@ -31,7 +31,8 @@ enum class RaftMessageType : std::uint16_t {
   kVoteRequest = 3,
   kVoteResponse = 4,
   // index, index_term: the entry before the first one. second_index: the start of the leader's log.
-  // Followed by AppendedEntries (kHasEntry), or by a Member (kHasCopySource).
+  // Followed by AppendedEntries (kHasEntry), or by a Member (kHasCopySource) and optionally the
+  // leader's Address.
   kAppend = 5,
   // index: the last entry known to match, or the next one to probe if kIsRejected.
   // commit_index: the follower's copy floor. second_index: the rejected index, or the base of the

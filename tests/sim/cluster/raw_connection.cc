@@ -4,8 +4,14 @@
 
 namespace ramvol::sim {
 
-RawConnection::RawConnection(SimulatedClient& client, const SimulatedNode& node)
-    : client_(client), connection_id_(client.get_runtime().connect(node.get_address(), *this)) {
+RawConnection::RawConnection(SimulatedClient& client, const SimulatedNode& node, const Host* proxy)
+    : client_(client),
+      connection_id_(
+          client.get_runtime().connect((proxy != nullptr ? *proxy : node).get_address(), *this)) {
+  if (proxy != nullptr) {
+    send_frame(FrameType::kProxyRequest,
+               std::string(to_string_view(get_record_bytes(node.get_address()))));
+  }
   const Hello hello{.receiver = node.get_incarnation()};
   send_frame(FrameType::kHello, std::string(to_string_view(get_record_bytes(hello))));
 }

@@ -15,8 +15,8 @@ namespace ramvol::sim {
 // Destroy it before the cluster.
 class RawConnection final : private ConnectionHandler {
  public:
-  // Connects with the principal of `client`, and sends the Hello.
-  RawConnection(SimulatedClient& client, const SimulatedNode& node);
+  // Connects with the principal of `client`, through `proxy` if that is given, and sends the Hello.
+  RawConnection(SimulatedClient& client, const SimulatedNode& node, const Host* proxy = nullptr);
   ~RawConnection() override;
 
   // Both send in the client's next step.

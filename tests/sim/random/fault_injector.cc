@@ -10,6 +10,7 @@ namespace {
 
 // A client that has been silent this long has certainly lost its attachments: the failover term.
 constexpr Duration kLapseSilence = 10s;
+constexpr Duration kUnlimited = 1000h;
 
 }  // namespace
 
@@ -77,7 +78,6 @@ void FaultInjector::stop_faults() {
 
 void FaultInjector::disable_node() {
   SimulatedNode& node = options_.has_faulty_memory ? cluster_.get_node(0) : draw_node();
-  constexpr Duration kUnlimited = 1000h;
   // A leader with corrupt pages must not keep one follower while it cannot reach the other.
   const std::size_t variant = random_.draw_index(options_.has_faulty_memory ? 4 : 5);
   if (variant == 0) {
@@ -97,6 +97,23 @@ void FaultInjector::disable_node() {
     if (variant == 3 || is_cut) {
       block_link(node, other, kUnlimited);
     }
+  }
+}
+
+void FaultInjector::break_path() {
+  const Host* source = &draw_node();
+  std::vector<Host*> hosts = list_hosts();
+  std::erase_if(hosts, [&](const Host* host) {
+    const auto* client = dynamic_cast<const SimulatedClient*>(host);
+    return host == source || (client != nullptr && client->get_options().colocated_node == source);
+  });
+  const Host* destination = random_.draw_element(hosts);
+  if (random_.draw_boolean(0.5)) {
+    std::swap(source, destination);
+  }
+  block_link(*source, *destination, kUnlimited);
+  if (random_.draw_boolean(0.5)) {
+    block_link(*destination, *source, kUnlimited);
   }
 }
 

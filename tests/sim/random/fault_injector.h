@@ -25,6 +25,8 @@ class FaultInjector {
 
   // Makes one node useless in a random way, until stop_faults().
   void disable_node();
+  // Blocks one or both directions between a node and another host, until stop_faults().
+  void break_path();
 
   // Counts the rare branches that were followed by a fault, and the crashes at a store.
   [[nodiscard]] std::uint64_t get_rare_event_count() const { return rare_event_count_; }

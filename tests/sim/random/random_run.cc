@@ -23,8 +23,12 @@ class RandomRun {
     get_scheduler().trace_event("run", "{}", format_run_options(options_));
     create_volumes();
     for (std::size_t round = 0; round < options_.round_count; ++round) {
-      run_fault_period();
-      check_progress();
+      if (options_.fault_profile == FaultProfile::kBrokenPath) {
+        run_broken_path_period();
+      } else {
+        run_fault_period();
+        check_progress();
+      }
     }
     stop_workload();
     if (options_.has_faulty_memory) {
@@ -41,10 +45,6 @@ class RandomRun {
 
  private:
   Scheduler& get_scheduler() { return cluster_.get_scheduler(); }
-
-  [[nodiscard]] bool is_warm_restart() const {
-    return options_.fault_profile == FaultProfile::kWarmRestart;
-  }
 
   template <typename T>
   T require_success(Result<T> result, std::string_view action) {
@@ -72,7 +72,7 @@ class RandomRun {
   }
 
   void run_fault_period() {
-    const bool can_act = options_.cluster.has_root || !is_warm_restart();
+    const bool can_act = options_.cluster.has_root || !options_.forbids_errors();
     const double action_probability = can_act ? random_.draw_choice({0.0, 0.1, 0.4}) : 0;
     workload_.set_cooperative(false);
     faults_.start_faults();
@@ -99,6 +99,37 @@ class RandomRun {
     operator_->restore_root();
   }
 
+  // The partition outlasts an attachment, and the time for which a leader retains its log.
+  void run_broken_path_period() {
+    workload_.set_cooperative(false);
+    cluster_.advance_time(random_.draw_duration(1ms, 8s));
+    faults_.break_path();
+    cluster_.advance_time(random_.draw_duration(12s, 20s));
+    for (const VolumeWorkload& volume : workload_.get_volumes()) {
+      check_catch_up(volume.volume_id);
+    }
+    check_progress();
+    cluster_.advance_time(1s);  // Two paths must not be broken within one failure detection.
+  }
+
+  // Every follower must soon apply what its leader has applied now.
+  void check_catch_up(VolumeId volume_id) {
+    const auto inspect_replica = [&](const SimulatedNode& node) {
+      return *node.get_data_plane()->inspect_replica(volume_id);
+    };
+    const LogIndex index = inspect_replica(cluster_.get_leader(volume_id)).applied_index;
+    for (const SimulatedNode* follower : cluster_.get_followers(volume_id)) {
+      const auto has_caught_up = [&] {
+        const ReplicaInspection replica = inspect_replica(*follower);
+        return replica.is_whole && replica.applied_index >= index;
+      };
+      if (!cluster_.poll_until(has_caught_up, kFailoverBound)) {
+        get_scheduler().report_violation("{} does not reach applied_index={} of volume_id={}",
+                                         follower->get_name(), index, volume_id);
+      }
+    }
+  }
+
   void start_volume_action(VolumeWorkload& volume) {
     SimulatedClient& client = *random_.draw_element(workload_.get_clients());
     if (&volume != &workload_.get_volumes().front() && random_.draw_boolean(0.5)) {
@@ -113,9 +144,13 @@ class RandomRun {
   // failover bound. A writer gets as long again, because an attachment may have to lapse first.
   void check_progress() {
     // A client with an outdated route needs the root.
-    const bool has_disabled_node =
-        !is_warm_restart() && cluster_.count_lost_root_members() == 0 && random_.draw_boolean(0.5);
-    if (has_disabled_node) {
+    const bool has_disabled_node = !options_.forbids_errors() &&
+                                   cluster_.count_lost_root_members() == 0 &&
+                                   random_.draw_boolean(0.5);
+    if (has_disabled_node && !options_.cluster.has_root && !options_.has_faulty_memory &&
+        random_.draw_boolean(0.3)) {
+      faults_.break_path();
+    } else if (has_disabled_node) {
       faults_.disable_node();
     }
     workload_.set_cooperative(true);
@@ -213,8 +248,8 @@ class RandomRun {
         verify_volume(volume.volume_id);
       }
       if (const RaftTerm term = cluster_.get_raft_term(volume.volume_id);
-          is_warm_restart() && term != RaftTerm{1}) {
-        get_scheduler().report_violation("volume_id={} has raft_term={} after warm restarts only",
+          options_.forbids_errors() && term != RaftTerm{1}) {
+        get_scheduler().report_violation("volume_id={} has raft_term={}, expected 1",
                                          volume.volume_id, term);
       }
     }

@@ -80,6 +80,9 @@ RunOptions draw_run_options(std::uint64_t seed) {
   ClusterOptions& cluster = options.cluster;
   cluster.seed = seed;
   cluster.has_root = seed % 2 == 1;
+  if (!cluster.has_root && profile_fraction >= 0.8 && profile_fraction < 0.95) {
+    options.fault_profile = FaultProfile::kBrokenPath;
+  }
   cluster.node_count = random.draw_integer(3, cluster.has_root ? 7 : 5);
   cluster.tuning = draw_tuning(random);
   cluster.control_tuning = draw_control_tuning(random);
@@ -87,7 +90,7 @@ RunOptions draw_run_options(std::uint64_t seed) {
   cluster.network = draw_network_options(random);
   cluster.restart_delay = random.draw_duration(100us, 30ms);
   cluster.max_clock_rate_error = random.draw_choice({0.0, 0.001, 0.001, 0.001, 0.2});
-  if (options.fault_profile == FaultProfile::kWarmRestart) {
+  if (options.forbids_errors()) {
     cluster.tuning.election_timeout = Tuning{}.election_timeout;
     cluster.tuning.heartbeat_interval = Tuning{}.heartbeat_interval;
     cluster.network.max_latency = std::min<Duration>(cluster.network.max_latency, 2ms);
@@ -99,15 +102,15 @@ RunOptions draw_run_options(std::uint64_t seed) {
   options.volume_count = random.draw_choice({1, 1, 2, 3});
   options.has_faulty_memory =
       options.fault_profile == FaultProfile::kMinorityLoss && random.draw_boolean(0.15);
-  options.is_heavy = !cluster.has_root && random.draw_boolean(0.01);
+  options.is_heavy = !cluster.has_root && random.draw_boolean(0.01) &&
+                     options.fault_profile != FaultProfile::kBrokenPath;
   if (options.is_heavy) {
     options.volume_count = 3;
     options.fault_period /= 2;
     cluster.tuning = {.scrub_pages_per_second = 200};
     cluster.network.bytes_per_second = std::max(cluster.network.bytes_per_second, 200e6);
   }
-  if (!options.is_heavy && options.fault_profile != FaultProfile::kWarmRestart &&
-      random.draw_boolean(0.4)) {
+  if (!options.is_heavy && !options.forbids_errors() && random.draw_boolean(0.4)) {
     compress_time(options, random);
   }
   return options;

@@ -16,6 +16,10 @@ enum class FaultProfile : std::uint8_t {
   // Also the loss of a majority. Such a volume need not make progress, but must stay correct. A
   // lost root group is recovered.
   kMajorityLoss,
+  // Only a lasting partition of one pair of hosts at a time. No operation may fail or take over 3
+  // s,
+  // no term may change, and every follower must catch up during the partition.
+  kBrokenPath,
 };
 
 struct RunOptions {
@@ -34,6 +38,12 @@ struct RunOptions {
   // Bits flip in the segment of node 0. No other node loses its anchor, as that would be a second
   // loss in the same group.
   bool has_faulty_memory = false;
+
+  // Returns whether every operation must succeed, and every group stay in its first term.
+  [[nodiscard]] bool forbids_errors() const {
+    return fault_profile == FaultProfile::kWarmRestart ||
+           fault_profile == FaultProfile::kBrokenPath;
+  }
 
   [[nodiscard]] Duration scale_duration(Duration duration) const {
     return std::chrono::duration_cast<Duration>(duration * time_scale);

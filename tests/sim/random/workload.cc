@@ -24,12 +24,14 @@ Workload::Workload(SimulatedCluster& cluster, const RunOptions& options, Random 
     : cluster_(cluster), options_(options), random_(random) {
   while (clients_.size() < options.client_count) {
     // Leadership follows a colocated writer, which would change the term.
-    const bool is_colocated =
-        options_.fault_profile != FaultProfile::kWarmRestart && random_.draw_boolean(0.4);
+    const bool is_colocated = !options_.forbids_errors() && random_.draw_boolean(0.4);
     clients_.push_back(&cluster.add_client(
         {.data_client = {.skips_deadline_check = random_.draw_boolean(0.5)},
          .uses_initial_routes = random_.draw_boolean(0.3),
-         .colocated_node = is_colocated ? &random_.draw_element(cluster.get_nodes()) : nullptr}));
+         .colocated_node = is_colocated ? &random_.draw_element(cluster.get_nodes()) : nullptr,
+         .max_operation_duration = options_.fault_profile == FaultProfile::kBrokenPath
+                                       ? 3s
+                                       : ClientOptions().max_operation_duration}));
   }
 }
 
@@ -94,7 +96,7 @@ void Workload::check_error(const VolumeWorkload& volume, const Error& error) con
     case ErrorCode::kExpired:
     case ErrorCode::kNoQuorum:
     case ErrorCode::kUnknownOutcome:
-      is_legitimate = options_.fault_profile != FaultProfile::kWarmRestart || volume.may_be_deleted;
+      is_legitimate = !options_.forbids_errors() || volume.may_be_deleted;
       break;
     case ErrorCode::kLost:
       // A recovered root finds a deleted volume again on a node that missed the deletion.

@@ -41,15 +41,21 @@ TEST(CopySourceSelector, AvoidsALeaderThatTimedOut) {
   while (!selector.is_leader_selected()) {
     selector.record_chunk(1ms);
   }
-  selector.record_failure(20s);
+  selector.record_timeout(20s);
   EXPECT_FALSE(selector.is_leader_selected());
   EXPECT_EQ(count_leader_batches(selector, 1ms, 1ms), 0);
 }
 
 TEST(CopySourceSelector, KeepsAskingANamedSourceThatRefuses) {
   CopySourceSelector selector;
-  selector.record_failure(1ms);
+  selector.record_refusal(1ms);
   EXPECT_FALSE(selector.is_leader_selected());
+}
+
+TEST(CopySourceSelector, AsksTheLeaderAfterATimeoutOfTheNamedSource) {
+  CopySourceSelector selector;
+  selector.record_timeout(2s);
+  EXPECT_TRUE(selector.is_leader_selected());
 }
 
 }  // namespace

@@ -1,0 +1,45 @@
+# One broken path between two machines
+
+**Problem.** Two faults, both found with one network namespace for each machine and a firewall rule for one pair:
+
+- A client that reached both followers but not the leader got `EIO` and a false `no_quorum` after 8 s. The followers
+  kept their leader, so no election moved it.
+- A follower that was behind the log and could not reach the other follower never caught up. The leader always names
+  that follower as the source of the copy, and a timeout only asked it again.
+
+The same kind has more members: cuts in one direction, attaching and renewing during the cut, reports of `volume verify`,
+and a leader that cannot reach one follower, whose volume then stays `degraded`.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A follower forwards single requests to the leader, and another mechanism relays Raft messages | Not built. It needs a table of open requests, an order between forwarded and direct writes, a signal for lost ones, and a change in the leader for the client's authority. Each request type and each Raft message is a case of its own |
+| Move the leadership to a replica that the client reaches | Not built. Two clients with different cuts would move it back and forth, and R9 forbids repeated elections |
+| **A third node proxies the whole connection** | Chosen. `LinkTable` already hides reconnections from clients and replicas, so one change covers both. Order and loss are those of a connection. The far end needs no change, and may be of version 0.1.0 |
+
+The proxy's connection to the far end carries the cluster secret. Passing the client's principal on would be
+simpler to reason about, but a daemon of 0.1.0 would ignore it, and give a token holder every right. So the proxy applies
+`is_allowed()` itself.
+
+The copy needs no proxy: after a timeout it asks the leader. A learner has no configuration, so the message that names the
+source now also has the leader's address. Letting the leader alternate the source was rejected, since only the target can tell a slow
+chunk from a lost one.
+
+## What failed on the way
+
+- Racing several connections with a peer's `Hello` is unsafe for progress: the two ends can each keep another one. Probes
+  are therefore separate connections with a client's `Hello`, and the link reconnects afterwards. That costs one more handshake.
+- The first version probed only the proxies, after 1 s of silence. Two scenarios on slow links failed: a client that waits for
+  a slow commit probes only once a second, so its link looked silent, moved to a proxy, and dropped a large write each time. The direct path is now
+  probed first, and its answer ends the search.
+- Counting scans until the next probe of the direct path took 10 s instead of 5, since a link that gets answers is not scanned.
+
+## Results
+
+With real processes in network namespaces, one run: the longest stall of a mount that was cut from its leader was 1.27 s, and a follower
+that lacked 400 MiB was healthy 3.7 s after it reached the leader. 4,000 seeds passed, of which about 300 have only
+lasting cuts of single pairs, with a bound of 3 s on every operation.
+
+A proxy of version 0.1.0 answers the probe itself, which counts as a failure. The root group's clients and the nodes' reports do not use
+`LinkTable`, so they do not have this mechanism.

@@ -1,0 +1,39 @@
+// Forwards the frames of accepted connections whose initiators cannot reach another node.
+//
+// Each such connection gets one of its own to that node, and the two close together. So both ends
+// see one ordered stream, as on a direct path. The node sees this daemon's cluster secret, so the
+// caller must authorize each frame of the initiator.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/runtime.h"
+
+namespace ramvol {
+
+class FrameProxy final : public ConnectionHandler {
+ public:
+  // `handle_abort` gets each connection that this class has closed.
+  FrameProxy(Runtime& runtime, std::function<void(ConnectionId)> handle_abort)
+      : runtime_(runtime), handle_abort_(std::move(handle_abort)) {}
+  ~FrameProxy() override;
+
+  void start_forwarding(ConnectionId accepted_id, const Address& node_address);
+  [[nodiscard]] bool is_forwarding(ConnectionId connection_id) const {
+    return partner_ids_.contains(connection_id);
+  }
+
+  // For both connections of a pair. handle_close() ignores any other.
+  void handle_frame(ConnectionId connection_id, const Frame& frame) override;
+  void handle_close(ConnectionId connection_id, CloseReason reason) override;
+
+ private:
+  void limit_queues();
+
+  Runtime& runtime_;
+  std::function<void(ConnectionId)> handle_abort_;
+  std::map<ConnectionId, ConnectionId> partner_ids_;  // Has both directions of each pair.
+};
+
+}  // namespace ramvol

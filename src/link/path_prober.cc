@@ -1,0 +1,56 @@
+#include "link/path_prober.h"
+
+namespace ramvol {
+
+ConnectionId connect_path(Runtime& runtime, const Path& path, const Hello& hello,
+                          ConnectionHandler& handler) {
+  const ConnectionId connection_id =
+      runtime.connect(path.proxy_address.value_or(path.node_address), handler);
+  if (path.proxy_address) {
+    runtime.send(connection_id, FrameType::kProxyRequest, {get_record_bytes(path.node_address)},
+                 {});
+  }
+  runtime.send(connection_id, FrameType::kHello, {get_record_bytes(hello)}, {});
+  return connection_id;
+}
+
+PathProber::~PathProber() {
+  cancel_probes([](const Probe&) { return true; });
+}
+
+void PathProber::start_probe(Incarnation node, const Path& path, Time deadline) {
+  probes_[connect_path(runtime_, path, {.receiver = node}, *this)] = {node, path, deadline};
+}
+
+bool PathProber::expire_probes(Time now) {
+  cancel_probes([&](const Probe& probe) { return probe.deadline <= now; });
+  return !probes_.empty();
+}
+
+void PathProber::cancel_probes(const std::function<bool(const Probe&)>& predicate) {
+  std::erase_if(probes_, [&](const auto& entry) {
+    const bool is_cancelled = predicate(entry.second);
+    if (is_cancelled) {
+      runtime_.close(entry.first);
+    }
+    return is_cancelled;
+  });
+}
+
+// A daemon that does not know kProxyRequest answers the Hello itself.
+void PathProber::handle_frame(ConnectionId connection_id, const Frame& frame) {
+  const Probe probe = probes_.extract(connection_id).mapped();
+  runtime_.close(connection_id);
+  Bytes body = frame.body;
+  const auto hello = consume_record<Hello>(body);
+  if (frame.type == FrameType::kHello && hello && hello->sender == probe.node) {
+    cancel_probes([&](const Probe& other) { return other.node == probe.node; });
+    handle_success_(probe.node, probe.path);
+  }
+}
+
+void PathProber::handle_close(ConnectionId connection_id, CloseReason /*reason*/) {
+  probes_.erase(connection_id);
+}
+
+}  // namespace ramvol
