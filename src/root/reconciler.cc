@@ -7,12 +7,24 @@
 
 #include "root/state_names.h"
 #include "root/volume_health.h"
+#include "wire/volume_state.h"
 
 namespace ramvol {
 namespace {
 
 constexpr std::size_t kMaxVolumesPerStep = 512;
 constexpr Duration kRevisitInterval = 250ms;
+
+// A lost group cannot commit the end of its ttl, so the root ends it. Its last attachment has
+// lapsed at most kAttachmentDuration after the loss.
+Duration get_retention_after_loss(const Volume& volume) {
+  return kAttachmentDuration + volume.parameters.ttl;
+}
+
+bool has_outlived_loss(const Volume& volume, Time now) {
+  return volume.lost_time && now - *volume.lost_time >= get_retention_after_loss(volume) &&
+         assess_volume(volume, now) == control::VOLUME_LOST;
+}
 
 }  // namespace
 
@@ -34,7 +46,8 @@ void Reconciler::reconcile_volume(Volume& volume) {
     creator_.advance_creation(std::string(volume.get_name()));
     return;
   }
-  if (volume.is_retired && volume.phase == control::PHASE_ACTIVE) {
+  if (volume.phase == control::PHASE_ACTIVE &&
+      (volume.is_retired || has_outlived_loss(volume, context_.runtime.get_time()))) {
     spdlog::info("volume={} is deleted: its ttl has ended", volume.get_name());
     context_.delete_volume(volume);
   }
@@ -92,6 +105,13 @@ void Reconciler::update_state(Volume& volume) {
   }
   const control::VolumeState state = assess_volume(volume, now);
   set_counted_state(volume, state);
+  if (state != control::VOLUME_LOST) {
+    volume.lost_time.reset();
+  } else if (!volume.lost_time && volume.parameters.ttl > Duration::zero()) {
+    volume.lost_time = now;
+    context_.timers.schedule(get_retention_after_loss(volume),
+                             [this, volume_id = volume.volume_id] { mark_dirty(volume_id); });
+  }
 
   // The log leaves out the short gaps of daemon restarts and root failovers.
   const bool is_failing = state >= control::VOLUME_UNAVAILABLE;
@@ -155,13 +175,16 @@ void Reconciler::schedule_revisit() {
   }
 }
 
+void Reconciler::mark_dirty(VolumeId volume_id) {
+  if (Volume* volume = state_.find_volume(volume_id)) {
+    state_.mark_dirty(*volume);
+  }
+}
+
 void Reconciler::revisit_volumes() {
-  const auto mark_dirty = [this](VolumeId volume_id) {
-    if (Volume* volume = state_.find_volume(volume_id)) {
-      state_.mark_dirty(*volume);
-    }
-  };
-  std::ranges::for_each(std::exchange(revisited_ids_, {}), mark_dirty);
+  for (const VolumeId volume_id : std::exchange(revisited_ids_, {})) {
+    mark_dirty(volume_id);
+  }
   const Time now = context_.runtime.get_time();
   for (; !grace_deadlines_.empty() && grace_deadlines_.front().first <= now;
        grace_deadlines_.pop_front()) {

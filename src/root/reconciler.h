@@ -32,6 +32,7 @@ class Reconciler {
   void set_counted_state(Volume& volume, std::optional<control::VolumeState> state);
   void drive_intent(Volume& volume);
   void schedule_revisit();
+  void mark_dirty(VolumeId volume_id);
   void revisit_volumes();
 
   ControllerContext& context_;

@@ -86,6 +86,7 @@ struct Volume {
   control::VolumeState logged_state = control::VOLUME_HEALTHY;
   std::optional<Time> leaderless_time;     // Since when no replica is known to serve.
   std::optional<Time> learner_stall_time;  // Since when a learner does not answer its leader.
+  std::optional<Time> lost_time;           // Since when this controller knows that it is lost.
   Time last_command_time{};
 
   [[nodiscard]] const std::string& get_name() const { return label.name(); }

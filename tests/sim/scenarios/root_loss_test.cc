@@ -61,6 +61,22 @@ TEST_F(RootTest, TwoReplacedAnchorsMakeAVolumeLost) {
   EXPECT_TRUE(wait_until_settled(2s));
 }
 
+TEST_F(RootTest, TheTtlOfALostVolumeEndsAndFreesItsName) {
+  const CreateVolumeOptions options{.name = "volume", .parameters = {1 * kMiB, /*ttl=*/20s}};
+  const VolumeId volume_id = call_root(&RootClient::create_volume, options)->volume_id;
+  const std::vector<SimulatedNode*> voters = get_voters(volume_id);
+  voters[1]->replace_anchor();
+  voters[2]->replace_anchor();
+  ASSERT_TRUE(wait_for_state("volume", control::VOLUME_LOST));
+
+  cluster.advance_time(20s);
+  EXPECT_EQ(get_volume("volume").state(), control::VOLUME_LOST);
+  cluster.advance_time(20s);
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "volume"), ErrorCode::kNotFound);
+  EXPECT_FALSE(voters[0]->get_status(volume_id));
+  EXPECT_OK(create_volume("volume"));
+}
+
 TEST_F(RootTest, RemovingTwoSilentNodesMakesAVolumeLost) {
   const std::vector<SimulatedNode*> voters = get_voters(create_volume("volume")->volume_id);
   voters[0]->kill_anchor();
