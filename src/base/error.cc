@@ -47,6 +47,13 @@ ErrorTraits get_traits(ErrorCode code) {
 
 std::string_view get_error_name(ErrorCode code) { return get_traits(code).name; }
 
+Result<void> combine_results(const Result<void>& first, const Result<void>& second) {
+  const auto is_unknown = [](const Result<void>& result) {
+    return !result && result.error().code == ErrorCode::kUnknownOutcome;
+  };
+  return first || (is_unknown(second) && !is_unknown(first)) ? second : first;
+}
+
 int get_exit_code(ErrorCode code) { return get_traits(code).exit_code; }
 
 int get_errno(ErrorCode code) { return get_traits(code).errno_value; }

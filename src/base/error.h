@@ -19,6 +19,10 @@ template <typename... Arguments>
 // Returns kSystem with the message "<operation>: <strerror(errno)>".
 [[nodiscard]] tl::unexpected<Error> make_system_error(std::string_view operation);
 
+// Sums up two results. kUnknownOutcome outranks every other error, since a refusal would claim that
+// nothing was applied. Otherwise the first error stands.
+[[nodiscard]] Result<void> combine_results(const Result<void>& first, const Result<void>& second);
+
 // Returns the process exit code that stands for `code`.
 int get_exit_code(ErrorCode code);
 

@@ -78,8 +78,11 @@ Result<void> Session::check_usable() {
   return check_attachment().map_error(convert_to_refusal);
 }
 
+// A write that was in flight at the lapse can end without a verdict later, which replaces the
+// cause.
 void Session::end_attachment(const Error& error) {
   if (end_error_) {
+    end_error_ = combine_results(tl::unexpected(*end_error_), tl::unexpected(error)).error();
     return;
   }
   end_error_ = error;

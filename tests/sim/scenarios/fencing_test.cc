@@ -34,6 +34,32 @@ TEST_F(Fencing, DoesNotExtendAnAttachmentAcrossLeaderChanges) {
   EXPECT_OK(successor.write_bytes(0, "current"));
 }
 
+// docs/files.md states this bound for a retried job.
+TEST_F(Fencing, DelaysASuccessorByOneElectionIfTheLeaderFailsNearTheExpiry) {
+  const SimulatedTime pause_time = cluster.get_time();
+  writer.get_client().pause_host(ClockMode::kFrozen);
+  cluster.advance_time(kAttachmentDuration - 100ms);
+  node_a.pause_host();
+
+  const Attachment successor = cluster.attach_writer(volume_id, 20s).value();
+
+  EXPECT_OK(successor.write_bytes(0, "current"));
+  EXPECT_LT(cluster.get_time() - pause_time, 12s);
+}
+
+TEST_F(Fencing, ReportsAnUnknownOutcomeForAWriteThatWasInFlightAtTheLapse) {
+  writer.get_client().pause_host();
+  cluster.advance_time(4s);  // The attachment now lapses before the write's timeout.
+  node_b.pause_host();
+  node_c.pause_host();
+  writer.get_client().resume_host();
+
+  EXPECT_ERROR(writer.write_bytes(0, "in flight"), ErrorCode::kUnknownOutcome);
+  EXPECT_ERROR(writer.release_attachment(), ErrorCode::kUnknownOutcome);
+  node_b.resume_host();
+  node_c.resume_host();
+}
+
 TEST_F(Fencing, AdmitsASuccessorInTimeAlthoughTheLastRenewalWasDelayed) {
   HostClock& client_clock = writer.get_client().get_clock();
   client_clock.reset_time(client_clock.read_time() +
