@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <climits>
 
+#include "api/cancellable_attach.h"
 #include "base/error.h"
 #include "root/root_client.h"
 
@@ -122,6 +123,15 @@ void ClientStack::attach(const std::string& volume_name, const AttachOptions& op
                                      .busy_timeout = options.busy_timeout},
                                     callback);
              });
+}
+
+Result<std::shared_ptr<VolumeIo>> ClientStack::wait_for_attachment(
+    AttachRequest request, const std::function<bool()>& is_cancelled) {
+  return attach_until_cancelled(request.busy_timeout, is_cancelled, [&](Duration busy_timeout) {
+    request.busy_timeout = busy_timeout;
+    return wait_for_result<std::shared_ptr<VolumeIo>>(
+        [&](const auto& callback) { data_client_->attach(request, callback); });
+  });
 }
 
 Result<std::string> ClientStack::create_token(const VolumeRoute& route, bool is_read_only) const {

@@ -57,6 +57,10 @@ class ClientStack {
     return std::move(*result);
   }
 
+  // Runs the loop until the attach has a result. is_cancelled() ends the wait for another writer.
+  Result<std::shared_ptr<VolumeIo>> wait_for_attachment(AttachRequest request,
+                                                        const std::function<bool()>& is_cancelled);
+
   // Appends the cause of a recent failed handshake to an error that it may explain.
   void add_connection_warning(Error& error);
 

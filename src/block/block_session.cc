@@ -5,9 +5,16 @@
 
 #include <array>
 
+#include "api/cancellable_attach.h"
 #include "base/error.h"
 
 namespace ramvol {
+namespace {
+
+// How long a signal waits for an attach in flight, in order to release it. It covers an election.
+constexpr Duration kMaxAttachDelay = 2500ms;
+
+}  // namespace
 
 Result<std::unique_ptr<BlockSession>> BlockSession::open(const std::string& config_path,
                                                          const std::string& volume_name,
@@ -17,11 +24,20 @@ Result<std::unique_ptr<BlockSession>> BlockSession::open(const std::string& conf
   RAMVOL_RETURN_IF_ERROR(session->start_signal_thread());
   const auto client = Client::open({.config_path = config_path});
   RAMVOL_RETURN_IF_ERROR(client);
-  auto device = BlockDevice::attach(**client, volume_name, options);
-  RAMVOL_RETURN_IF_ERROR(device);
-  const std::scoped_lock lock(session->device_mutex_);
-  session->device_ = std::move(*device);
+  RAMVOL_RETURN_IF_ERROR(session->attach_device(**client, volume_name, options));
   return session;
+}
+
+Result<void> BlockSession::attach_device(Client& client, const std::string& volume_name,
+                                         AttachOptions options) {
+  const std::scoped_lock lock(device_mutex_);
+  return attach_until_cancelled(
+             options.busy_timeout, [this] { return has_signal_.load(); },
+             [&](Duration busy_timeout) {
+               options.busy_timeout = busy_timeout;
+               return BlockDevice::attach(client, volume_name, options);
+             })
+      .map([this](BlockDevice device) { device_ = std::move(device); });
 }
 
 BlockSession::~BlockSession() {
@@ -57,8 +73,9 @@ void BlockSession::wait_for_signal() {
     return;
   }
   const auto signal_number = static_cast<int>(signal->ssi_signo);
-  const std::scoped_lock lock(device_mutex_);
-  if (!device_) {
+  has_signal_ = true;
+  const std::unique_lock lock(device_mutex_, std::chrono::system_clock::now() + kMaxAttachDelay);
+  if (!lock.owns_lock() || !device_) {
     exit_by_signal(signal_number);
   }
   handler_(signal_number, device_->get_attachment());

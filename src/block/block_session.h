@@ -2,6 +2,7 @@
 // or SIGHUP) releases it, whatever the other threads are blocked on.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -33,6 +34,7 @@ class BlockSession {
  private:
   explicit BlockSession(TerminationHandler handler) : handler_(std::move(handler)) {}
 
+  Result<void> attach_device(Client& client, const std::string& volume_name, AttachOptions options);
   Result<void> start_signal_thread();
   void wait_for_signal();
 
@@ -40,7 +42,8 @@ class BlockSession {
   FileDescriptor signal_descriptor_;
   FileDescriptor stop_event_;
   std::thread signal_thread_;
-  std::mutex device_mutex_;  // Orders the assignment of device_ with the signal thread.
+  std::atomic<bool> has_signal_ = false;
+  std::timed_mutex device_mutex_;  // Held while the volume is being attached.
   std::optional<BlockDevice> device_;
 };
 

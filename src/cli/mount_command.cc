@@ -7,16 +7,13 @@ namespace ramvol {
 namespace {
 
 Result<void> run_mount(CommandContext& context, const MountRequest& arguments) {
-  const Result<std::filesystem::path> directory =
-      resolve_mount_directory(arguments.options.directory);
-  RAMVOL_RETURN_IF_ERROR(directory);
   MountRequest request = arguments;
-  request.options.directory = *directory;
+  RAMVOL_RETURN_IF_ERROR(
+      request.open_directory(arguments.options.directory, /*creates_missing=*/false));
 
   bool is_stop_requested = false;
-  const auto volumes = MountedVolumes::create(context, [&](const signalfd_siginfo& signal) {
-    is_stop_requested |= signal.ssi_signo != SIGCHLD;
-  });
+  const auto volumes =
+      MountedVolumes::create(context, [&](const signalfd_siginfo&) { is_stop_requested = true; });
   RAMVOL_RETURN_IF_ERROR(volumes);
   const Result<void> mount_result =
       (*volumes)->mount_volume(request, [&] { return is_stop_requested; });
@@ -24,8 +21,7 @@ Result<void> run_mount(CommandContext& context, const MountRequest& arguments) {
     (*volumes)->serve_until(
         [&] { return is_stop_requested || (*volumes)->get_mounts().front()->is_unmounted(); });
   }
-  const Result<void> unmount_result = (*volumes)->unmount_all();
-  return mount_result ? unmount_result : mount_result;
+  return combine_results(mount_result, (*volumes)->unmount_all());
 }
 
 }  // namespace

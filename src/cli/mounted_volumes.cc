@@ -1,8 +1,5 @@
 #include "cli/mounted_volumes.h"
 
-#include <sys/mount.h>
-#include <sys/stat.h>
-
 #include "base/error.h"
 #include "net/socket.h"
 #include "root/root_client.h"
@@ -22,22 +19,12 @@ void add_mount_options(CLI::App& command, MountRequest& request) {
       ->capture_default_str();
 }
 
-Result<std::filesystem::path> resolve_mount_directory(const std::filesystem::path& directory) {
-  struct stat status{};
-  if (stat(directory.c_str(), &status) != 0 && errno == ENOTCONN &&
-      umount2(directory.c_str(), MNT_DETACH) != 0) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "directory={} has a mount whose process has died; remove it with "
-                      "`fusermount3 -u`",
-                      directory.string());
-  }
-  std::error_code error;
-  std::filesystem::path path = std::filesystem::canonical(directory, error);
-  if (error || !std::filesystem::is_directory(path, error)) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot mount on directory={}: {}",
-                      directory.string(), error ? error.message() : "Not a directory");
-  }
-  return path;
+Result<void> MountRequest::open_directory(const std::filesystem::path& path, bool creates_missing) {
+  return MountDirectory::open(path, creates_missing).map([this](MountDirectory opened_directory) {
+    options.directory = opened_directory.get_canonical_path();
+    options.mount_target = opened_directory.get_mount_target();
+    directory = std::make_shared<MountDirectory>(std::move(opened_directory));
+  });
 }
 
 Result<std::unique_ptr<MountedVolumes>> MountedVolumes::create(const CommandContext& context,
@@ -53,11 +40,10 @@ Result<std::unique_ptr<MountedVolumes>> MountedVolumes::create(const CommandCont
 }
 
 Result<void> MountedVolumes::receive_signals(SignalHandler signal_handler) {
-  std::vector<int> signal_numbers = {SIGTERM, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGCHLD};
+  std::vector<int> signal_numbers = {SIGTERM, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2};
   if (!is_signal_ignored(SIGHUP)) {
     signal_numbers.push_back(SIGHUP);
   }
-  pthread_sigmask(SIG_SETMASK, nullptr, &original_signal_mask_);
   set_signal_blocked(SIGPIPE, true);  // A closed stderr must not end the mounts.
   Result<FileDescriptor> descriptor = open_signal_descriptor(signal_numbers);
   RAMVOL_RETURN_IF_ERROR(descriptor);
@@ -70,18 +56,7 @@ Result<void> MountedVolumes::receive_signals(SignalHandler signal_handler) {
       });
 }
 
-void MountedVolumes::start_attach(const MountRequest& request,
-                                  const Callback<std::shared_ptr<VolumeIo>>& callback) {
-  const auto attach = [this, request, callback](Result<VolumeRoute> route) {
-    if (route) {
-      stack_->get_data_client().attach({.route = std::move(*route),
-                                        .is_writer = !request.is_read_only,
-                                        .busy_timeout = request.busy_timeout},
-                                       callback);
-    } else {
-      callback(tl::unexpected(route.error()));
-    }
-  };
+void MountedVolumes::find_route(const MountRequest& request, Callback<VolumeRoute> callback) {
   const ClientConfig& config = stack_->get_config();
   if (request.creation && config.token.empty()) {
     const VolumeOptions& options = *request.creation;
@@ -91,27 +66,39 @@ void MountedVolumes::start_attach(const MountRequest& request,
          .near_node = options.near_node.empty() ? config.local_node : options.near_node,
          .accepts_existing = true,
          .near_addresses = net::list_interface_addresses()},
-        attach);
+        std::move(callback));
   } else {
-    stack_->find_route(request.volume_name, attach);
+    stack_->find_route(request.volume_name, std::move(callback));
   }
 }
 
 // The ttl of an existing volume can end between its lookup and the attachment. It is then created
 // again.
-std::optional<MountedVolumes::Attachment> MountedVolumes::attach_volume(
+Result<std::shared_ptr<VolumeIo>> MountedVolumes::attach_volume(
     const MountRequest& request, const std::function<bool()>& is_cancelled) {
   constexpr int kMaxAttemptCount = 3;
   constexpr Duration kRetryDelay = 250ms;
   EventLoop& loop = stack_->get_loop();
   for (int attempt_count = 1;; ++attempt_count) {
-    const auto attachment = std::make_shared<std::optional<Attachment>>();
-    start_attach(request, [attachment](Attachment result) { *attachment = std::move(result); });
-    serve_until([&] { return attachment->has_value() || is_cancelled(); });
-    const std::optional<Attachment>& result = *attachment;
-    if (!result || *result || result->error().code != ErrorCode::kNotFound || !request.creation ||
+    const auto route = std::make_shared<std::optional<Result<VolumeRoute>>>();
+    find_route(request, [route](Result<VolumeRoute> result) { *route = std::move(result); });
+    serve_until([&] { return route->has_value() || is_cancelled(); });
+    if (is_cancelled()) {
+      return nullptr;
+    }
+    if (!**route) {
+      stack_->add_connection_warning((*route)->error());
+    }
+    auto volume = (*route)->and_then([&](const VolumeRoute& found_route) {
+      return stack_->wait_for_attachment({found_route, !request.is_read_only, request.busy_timeout},
+                                         is_cancelled);
+    });
+    if (!volume && is_cancelled()) {
+      return nullptr;
+    }
+    if (volume || volume.error().code != ErrorCode::kNotFound || !request.creation ||
         attempt_count == kMaxAttemptCount) {
-      return std::move(*attachment);
+      return volume;
     }
     for (const Time end_time = loop.get_time() + kRetryDelay; loop.get_time() < end_time;) {
       loop.run_once(end_time - loop.get_time());
@@ -121,14 +108,10 @@ std::optional<MountedVolumes::Attachment> MountedVolumes::attach_volume(
 
 Result<void> MountedVolumes::mount_volume(const MountRequest& request,
                                           const std::function<bool()>& is_cancelled) {
-  std::optional<Attachment> attachment = attach_volume(request, is_cancelled);
-  if (!attachment) {
+  Result<std::shared_ptr<VolumeIo>> volume = attach_volume(request, is_cancelled);
+  RAMVOL_RETURN_IF_ERROR(volume);
+  if (*volume == nullptr) {
     return {};
-  }
-  Attachment& volume = *attachment;
-  if (!volume) {
-    stack_->add_connection_warning(volume.error());
-    return tl::unexpected(volume.error());
   }
   mounts_.push_back(std::make_unique<Mount>(stack_->get_loop(), std::move(*volume), request.options,
                                             report_error));
@@ -143,12 +126,11 @@ void MountedVolumes::serve_until(const std::function<bool()>& condition) {
 }
 
 Result<void> MountedVolumes::unmount_all() {
-  Result<void> first_result;
+  Result<void> result;
   for (const std::unique_ptr<Mount>& mount : mounts_) {
-    const Result<void> result = mount->stop();
-    first_result = first_result ? result : first_result;
+    result = combine_results(result, mount->stop());
   }
-  return first_result;
+  return result;
 }
 
 }  // namespace ramvol

@@ -10,57 +10,55 @@
 #include "api/client_stack.h"
 #include "base/signals.h"
 #include "cli/command_line.h"
+#include "cli/mount_directory.h"
 #include "mount/mount.h"
 
 namespace ramvol {
 
 struct MountRequest {
+  // Sets `directory`, and the paths in `options`. See MountDirectory::open().
+  Result<void> open_directory(const std::filesystem::path& path, bool creates_missing);
+
   std::string volume_name;
   bool is_read_only = false;
   Duration busy_timeout{};
   MountOptions options;
-  std::optional<VolumeOptions> creation;  // If set, a missing volume is created.
+  std::shared_ptr<MountDirectory> directory;  // Must outlive the mount.
+  std::optional<VolumeOptions> creation;      // If set, a missing volume is created.
 };
 
 // Adds the options that both commands have.
 void add_mount_options(CLI::App& command, MountRequest& request);
 
-// Returns the canonical path of an existing directory. Removes a mount on it whose process has
-// died.
-Result<std::filesystem::path> resolve_mount_directory(const std::filesystem::path& directory);
-
 class MountedVolumes {
  public:
   using SignalHandler = std::function<void(const signalfd_siginfo&)>;
 
-  // From now on SIGCHLD and the signals that ask for termination are blocked, and go to
+  // From now on the signals that ask for termination are blocked, and go to
   // `signal_handler` while the event loop runs.
   static Result<std::unique_ptr<MountedVolumes>> create(const CommandContext& context,
                                                         SignalHandler signal_handler);
 
-  // Attaches and mounts a volume. Returns early, with no mount, once is_cancelled() is true.
+  // Attaches and mounts a volume. May return early, with no mount, once is_cancelled() is true.
   Result<void> mount_volume(const MountRequest& request, const std::function<bool()>& is_cancelled);
 
   // Serves all mounts until `condition` holds.
   void serve_until(const std::function<bool()>& condition);
 
-  // Unmounts and releases every volume, and returns the first error. Must be called before the
+  // Unmounts and releases every volume, and returns the combined result. Must be called before the
   // object is destroyed.
   Result<void> unmount_all();
 
   [[nodiscard]] const std::vector<std::unique_ptr<Mount>>& get_mounts() const { return mounts_; }
-  [[nodiscard]] const sigset_t& get_original_signal_mask() const { return original_signal_mask_; }
+  EventLoop& get_loop() { return stack_->get_loop(); }
 
  private:
-  using Attachment = Result<std::shared_ptr<VolumeIo>>;
-
   Result<void> receive_signals(SignalHandler signal_handler);
-  std::optional<Attachment> attach_volume(const MountRequest& request,
-                                          const std::function<bool()>& is_cancelled);
-  void start_attach(const MountRequest& request,
-                    const Callback<std::shared_ptr<VolumeIo>>& callback);
+  // Returns null if it was cancelled, and holds no attachment.
+  Result<std::shared_ptr<VolumeIo>> attach_volume(const MountRequest& request,
+                                                  const std::function<bool()>& is_cancelled);
+  void find_route(const MountRequest& request, Callback<VolumeRoute> callback);
 
-  sigset_t original_signal_mask_{};
   FileDescriptor signal_descriptor_;
   std::unique_ptr<ClientStack> stack_;
   std::vector<std::unique_ptr<Mount>> mounts_;

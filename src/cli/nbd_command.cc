@@ -21,7 +21,7 @@ struct NbdOptions {
 };
 
 Result<void> serve_volume(ClientStack& stack, VolumeIo& volume, const std::string& socket_path,
-                          const bool& is_stop_requested) {
+                          const int& stop_signal) {
   auto socket_file =
       check_block_kind(volume.get_info()).and_then([&] { return SocketFile::create(socket_path); });
   if (!socket_file) {
@@ -30,7 +30,7 @@ Result<void> serve_volume(ClientStack& stack, VolumeIo& volume, const std::strin
     return tl::unexpected(socket_file.error());
   }
   nbd::Server server(stack.get_loop(), volume, std::move(socket_file->listener));
-  while (!is_stop_requested) {
+  while (stop_signal == 0) {
     stack.get_loop().run_once();
   }
   Result<void> result = stack.wait_for_result<void>([&](const auto& done) { server.stop(done); });
@@ -47,24 +47,26 @@ Result<void> run_nbd(CommandContext& context, const NbdOptions& options) {
   RAMVOL_RETURN_IF_ERROR(client);
   ClientStack& stack = client->get_stack();
 
-  bool is_attached = false;
-  bool is_stop_requested = false;
+  bool may_be_attached = false;
+  int stop_signal = 0;
   RAMVOL_RETURN_IF_ERROR(stack.get_loop().watch_descriptor(signals->get(), [&] {
     if (const auto signal = receive_signal(*signals)) {
-      if (!is_attached) {
-        exit_by_signal(static_cast<int>(signal->ssi_signo));
+      stop_signal = static_cast<int>(signal->ssi_signo);
+      if (!may_be_attached) {
+        exit_by_signal(stop_signal);
       }
-      is_stop_requested = true;
     }
   }));
-  const AttachOptions attach_options{
-      .mode = options.is_read_only ? AttachMode::kRead : AttachMode::kWrite,
-      .busy_timeout = options.busy_timeout};
-  const auto volume = stack.wait_for_result<std::shared_ptr<VolumeIo>>(
-      [&](const auto& done) { stack.attach(options.volume_name, attach_options, done); });
+  const Result<VolumeRoute> route = client->find_route(options.volume_name);
+  RAMVOL_RETURN_IF_ERROR(route);
+  may_be_attached = true;
+  const auto volume = stack.wait_for_attachment(
+      {*route, !options.is_read_only, options.busy_timeout}, [&] { return stop_signal != 0; });
+  if (!volume && stop_signal != 0) {
+    exit_by_signal(stop_signal);
+  }
   RAMVOL_RETURN_IF_ERROR(volume);
-  is_attached = true;
-  return serve_volume(stack, **volume, options.socket_path, is_stop_requested);
+  return serve_volume(stack, **volume, options.socket_path, stop_signal);
 }
 
 }  // namespace

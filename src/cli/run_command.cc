@@ -1,12 +1,9 @@
 // `ramvol run`: creates and mounts volumes, runs a command on them, and releases them.
-#include <sys/prctl.h>
-#include <sys/wait.h>
-
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/job_process.h"
 #include "cli/mounted_volumes.h"
 #include "root/limits.h"
 
@@ -14,8 +11,6 @@ namespace ramvol {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr int kSignalExitCodeBase = 128;
 
 struct RunOptions {
   std::vector<std::string> volume_arguments;
@@ -46,15 +41,7 @@ Result<MountRequest> parse_volume_argument(std::string_view argument, const RunO
   } else {
     request.creation = options.creation;
   }
-  std::error_code error;  // A dead mount gives an error here, and is removed in the next step.
-  fs::create_directories(directory, error);
-  const Result<fs::path> path = resolve_mount_directory(directory);
-  if (!path && error && error != std::errc::not_connected) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot create directory={}: {}", directory,
-                      error.message());
-  }
-  RAMVOL_RETURN_IF_ERROR(path);
-  request.options.directory = *path;
+  RAMVOL_RETURN_IF_ERROR(request.open_directory(directory, /*creates_missing=*/true));
   return request;
 }
 
@@ -89,83 +76,72 @@ std::optional<fs::path> find_covered_working_directory(const std::vector<MountRe
   return is_covered ? std::optional(path) : std::nullopt;
 }
 
-// Runs in the child process. The exit codes are those of a shell.
-[[noreturn]] void execute_command(std::vector<std::string> command,
-                                  const std::optional<fs::path>& working_directory,
-                                  const sigset_t& signal_mask, pid_t parent_pid) {
-  // The mounts end with the parent, which may have died before the prctl().
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent_pid) {
-    _exit(126);
-  }
-  sigprocmask(SIG_SETMASK, &signal_mask, nullptr);
-  unsetenv(kConfigVariable);
-  if (working_directory && chdir(working_directory->c_str()) != 0) {
-    report_error(make_system_error("enter " + working_directory->string()).value());
-    _exit(126);
-  }
-  std::vector<char*> arguments;
-  arguments.reserve(command.size() + 1);
-  for (std::string& argument : command) {
-    arguments.push_back(argument.data());
-  }
-  arguments.push_back(nullptr);
-  execvp(arguments[0], arguments.data());
-  const int exit_code = errno == ENOENT ? 127 : 126;
-  report_error(make_system_error("execute " + command[0]).value());
-  _exit(exit_code);
-}
+class JobRun {
+ public:
+  explicit JobRun(JobProcess process) : process_(std::move(process)) {}
 
-struct CommandProcess {
   void handle_signal(const signalfd_siginfo& signal) {
     const auto signal_number = static_cast<int>(signal.ssi_signo);
-    int status = 0;
-    if (exit_code) {
-      return;
-    }
-    if (signal_number == SIGCHLD) {
-      if (pid > 0 && waitpid(pid, &status, WNOHANG) == pid) {
-        exit_code =
-            WIFEXITED(status) ? WEXITSTATUS(status) : kSignalExitCodeBase + WTERMSIG(status);
-      }
-    } else if (pid <= 0) {
-      exit_code = kSignalExitCodeBase + signal_number;
+    if (!is_started_) {
+      exit_code_ = exit_code_.value_or(kSignalExitCodeBase + signal_number);
     } else if (signal.ssi_code != SI_KERNEL || signal_number == SIGHUP) {
-      kill(pid, signal_number);  // A terminal sends its keyboard signals to the command itself.
+      // A terminal sends its keyboard signals to the command itself.
+      process_.forward_signal(signal_number);
     }
   }
 
-  pid_t pid = 0;
-  std::optional<int> exit_code;
+  Result<void> mount_and_execute(const std::vector<MountRequest>& requests,
+                                 MountedVolumes& volumes) {
+    for (const MountRequest& request : requests) {
+      RAMVOL_RETURN_IF_ERROR(volumes.mount_volume(request, [this] { return has_ended(); }));
+      if (has_ended()) {
+        return {};
+      }
+    }
+    return execute_command(requests, volumes);
+  }
+
+  [[nodiscard]] int get_exit_code() const { return exit_code_.value_or(0); }
+
+ private:
+  [[nodiscard]] bool has_ended() const { return exit_code_.has_value(); }
+
+  Result<void> execute_command(const std::vector<MountRequest>& requests, MountedVolumes& volumes) {
+    EventLoop& loop = volumes.get_loop();
+    RAMVOL_RETURN_IF_ERROR(loop.watch_descriptor(process_.get_descriptor(), [this, &loop] {
+      exit_code_ = process_.wait_for_exit_code();
+      loop.unwatch_descriptor(process_.get_descriptor());
+    }));
+    is_started_ = true;
+    process_.start_command();
+
+    const std::vector<std::unique_ptr<Mount>>& mounts = volumes.get_mounts();
+    auto unmounted = mounts.end();
+    volumes.serve_until([&] {
+      unmounted = std::ranges::find_if(mounts, &Mount::is_unmounted);
+      return has_ended() || unmounted != mounts.end();
+    });
+    if (unmounted != mounts.end()) {
+      process_.forward_signal(SIGKILL);
+      volumes.serve_until([this] { return has_ended(); });
+      return make_error(ErrorCode::kSystem,
+                        "directory={} was unmounted while the command ran, so later writes did not "
+                        "reach the volume",
+                        requests[unmounted - mounts.begin()].options.directory);
+    }
+    Result<void> result;
+    for (const std::unique_ptr<Mount>& mount : mounts) {
+      if (mount->get_last_error()) {
+        result = combine_results(result, tl::unexpected(*mount->get_last_error()));
+      }
+    }
+    return result;
+  }
+
+  JobProcess process_;
+  bool is_started_ = false;
+  std::optional<int> exit_code_;
 };
-
-Result<void> mount_and_execute(const std::vector<std::string>& command,
-                               const std::vector<MountRequest>& requests, MountedVolumes& volumes,
-                               CommandProcess& process) {
-  const std::optional<fs::path> working_directory = find_covered_working_directory(requests);
-  const auto has_ended = [&] { return process.exit_code.has_value(); };
-  for (const MountRequest& request : requests) {
-    RAMVOL_RETURN_IF_ERROR(volumes.mount_volume(request, has_ended));
-    if (has_ended()) {
-      return {};
-    }
-  }
-  const pid_t parent_pid = getpid();
-  // posix_spawn would block this thread until the exec, which may need the mounts.
-  process.pid = fork();
-  if (process.pid < 0) {
-    return make_system_error("fork");
-  }
-  if (process.pid == 0) {
-    execute_command(command, working_directory, volumes.get_original_signal_mask(), parent_pid);
-  }
-  volumes.serve_until(has_ended);
-  for (const std::unique_ptr<Mount>& mount : volumes.get_mounts()) {
-    if (mount->get_last_error()) {
-      return tl::unexpected(*mount->get_last_error());
-    }
-  }
-  return {};
-}
 
 Result<void> run_job(CommandContext& context, const RunOptions& options) {
   if (context.trailing_arguments.empty() ||
@@ -174,15 +150,16 @@ Result<void> run_job(CommandContext& context, const RunOptions& options) {
   }
   const Result<std::vector<MountRequest>> requests = parse_volume_arguments(options);
   RAMVOL_RETURN_IF_ERROR(requests);
-  CommandProcess process;
+  Result<JobProcess> process =
+      JobProcess::create({context.trailing_arguments, find_covered_working_directory(*requests)});
+  RAMVOL_RETURN_IF_ERROR(process);
+  JobRun job(std::move(*process));
   const auto volumes = MountedVolumes::create(
-      context, [&](const signalfd_siginfo& signal) { process.handle_signal(signal); });
+      context, [&](const signalfd_siginfo& signal) { job.handle_signal(signal); });
   RAMVOL_RETURN_IF_ERROR(volumes);
-  const Result<void> run_result =
-      mount_and_execute(context.trailing_arguments, *requests, **volumes, process);
-  const Result<void> unmount_result = (*volumes)->unmount_all();
-  context.exit_code = process.exit_code.value_or(0);
-  return run_result ? unmount_result : run_result;
+  const Result<void> run_result = job.mount_and_execute(*requests, **volumes);
+  context.exit_code = job.get_exit_code();
+  return combine_results(run_result, (*volumes)->unmount_all());
 }
 
 }  // namespace

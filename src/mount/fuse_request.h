@@ -15,6 +15,7 @@ namespace ramvol {
 
 struct MountOptions {
   std::string directory;
+  std::string mount_target;  // Names `directory` for the system calls that mount and unmount.
   // On a writable mount, lets the kernel resolve known names until the attachment's deadline, which
   // saves one round trip per path component. Off by default because O_PATH, realpath and ENOTDIR
   // then rely on the local clock, and the rule for search permission changes. For jobs with deep

@@ -51,7 +51,7 @@ Result<std::unique_ptr<FuseSession>> FuseSession::mount(const Options& options,
   std::unique_ptr<FuseSession> self(new FuseSession(context));
   self->session_ = create_session(options, operations, self.get());
   if (self->session_ == nullptr ||
-      fuse_session_mount(self->session_, options.directory.c_str()) != 0) {
+      fuse_session_mount(self->session_, options.mount_target.c_str()) != 0) {
     return make_error(ErrorCode::kSystem,
                       "cannot mount volume {} on directory={}; this needs access to /dev/fuse, and "
                       "either root or fusermount3 and write permission on the directory",

@@ -16,6 +16,7 @@ class FuseSession {
  public:
   struct Options {
     std::string directory;
+    std::string mount_target;
     std::string volume_name;
     bool is_read_only = false;
     bool has_kernel_permission_checks = false;

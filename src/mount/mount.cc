@@ -73,6 +73,7 @@ Result<void> Mount::start() {
   }
   Result<std::unique_ptr<FuseSession>> session = FuseSession::mount(
       {.directory = state_.options.directory,
+       .mount_target = state_.options.mount_target,
        .volume_name = state_.volume->get_info().volume_name,
        .is_read_only = !state_.file_system->is_writer(),
        .has_kernel_permission_checks = needs_updater || state_.is_everything_cached(),

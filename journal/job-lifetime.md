@@ -1,0 +1,43 @@
+# The processes, the directory and the exit code of a job
+
+## Descendants
+
+After SIGTERM, `ramvol run` unmounted as soon as its command had exited. A background child then created its files in the
+directory beneath the mount point, and succeeded. The same happened after a normal exit. After SIGKILL the dead mount
+protected the directory, but only until a retry had removed it; the old job's children then wrote into the retry's volume.
+
+| Option | Why not, or why |
+|---|---|
+| Signal the process group | `setsid` escapes it, and a terminal needs the command in its foreground group |
+| A mount namespace for the job | Needs root or a user namespace, and hides the mount from other processes and from containers |
+| A PID namespace or a cgroup | Needs privileges, and changes what the job sees |
+| Keep the mount until the last descendant exits | A compiler server would hold the attachment for hours |
+| `ramvol run` as the subreaper | Does nothing after its own SIGKILL, and confuses the job's processes with the mount's |
+| **A supervisor process as the subreaper** | Works without privileges, and sees its parent's death as the end of a socket |
+
+The supervisor is forked before any connection exists, so it holds no `/dev/fuse` descriptor that would keep a dead mount
+blocking. It signals only its direct children, so no reused id is hit. A descendant gets 0.5 s before SIGTERM, because
+`command > >(tee log)` finishes just after its shell; a job without descendants waits for nothing.
+
+## Symbolic links
+
+The rule of `fs.protected_symlinks`, to trust a link that root owns, does not help: a checkout or `tar -x` by a runner
+that is root creates such links from untrusted input. So root follows only the links directly in `/` and `/var`. The directory is
+mounted and unmounted through its descriptor. With the path, a job could rename a parent, put a link in its place, and
+have root unmount any other mount; a test shows that with the first release.
+
+## Summed errors
+
+Four places reported a refusal for a write that might be applied. The session kept the lapse as its cause although a write in
+flight later ended without a verdict. `ramvol run` took the first mount's error. A write of several chunks took the first
+chunk's error, and reported `expired` even if another chunk was applied. `combine_results` now states the rule once.
+
+## A signal during the attach
+
+The grant was abandoned in flight, committed, and held the volume for 9.5 s. Sending a release blindly would need the
+`writer_term`, which only the reply has. So the wait for another writer is cut into attempts of 0.5 s, and an attempt always runs to its verdict.
+
+## The TTL of a lost volume
+
+The root counts it in memory, from when its current leader finds the volume lost. A stored time would need a new root record, which the
+first release drops. A failover of the root only makes the deletion later.

@@ -1,0 +1,29 @@
+// The directory on which `ramvol mount` or `ramvol run` mounts a volume.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "ramvol/error.h"
+
+namespace ramvol {
+
+class MountDirectory {
+ public:
+  // Removes a mount on `path` whose process has died. With `creates_missing`, creates the directory
+  // and its parents. For root, a symbolic link in `path` is an error unless it is part of the
+  // system's layout: a job may have left it there, to have its target covered.
+  static Result<MountDirectory> open(const std::filesystem::path& path, bool creates_missing);
+
+  [[nodiscard]] const std::filesystem::path& get_canonical_path() const { return canonical_path_; }
+  // Returns the path to mount on and to unmount. For root it names this directory as long as this
+  // object exists, whatever replaces a component of its path.
+  [[nodiscard]] std::string get_mount_target() const;
+
+ private:
+  FileDescriptor descriptor_;
+  std::filesystem::path canonical_path_;
+};
+
+}  // namespace ramvol
