@@ -8,8 +8,8 @@ namespace ramvol {
 
 void add_mount_options(CLI::App& command, MountRequest& request) {
   add_wait_option(command, request.busy_timeout);
-  command.add_flag("--entry-cache", request.options.caches_entries,
-                   "Let the kernel keep the names of a writable mount until its deadline");
+  command.add_flag("--entry-cache")
+      ->description("No effect: the kernel always keeps the names of a writable mount");
   command.add_flag("--write-back", request.options.is_write_back,
                    "Acknowledge changes through a descriptor only at close or fsync");
   command

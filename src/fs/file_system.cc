@@ -1,6 +1,7 @@
 #include "fs/file_system.h"
 
 #include <cerrno>
+#include <cstring>
 
 #include "base/error.h"
 
@@ -81,6 +82,10 @@ std::uint64_t FileSystem::get_known_version(InodeId inode_id) const {
   return inode == nullptr ? 0 : inode->version;
 }
 
+FileResult<FileStatus> FileSystem::get_known_status(InodeId inode_id) const {
+  return access_inode(get_tree(), inode_id).map(&Inode::get_status);
+}
+
 template <typename T>
 void FileSystem::reply_when_confirmed(FileResult<T> result, FileCallback<T> callback) {
   if (const Result<void> state = check_failure(); !state) {
@@ -105,30 +110,58 @@ void FileSystem::run_query(Evaluate evaluate, FileCallback<T> callback) {
   });
 }
 
+template <typename T, typename Evaluate>
+void FileSystem::run_inode_query(const Caller& caller, InodeId inode_id, Evaluate evaluate,
+                                 FileCallback<T> callback) {
+  if (writer_ && caller.has_confirmed && !options_.is_write_back) {
+    await_inode(inode_id, bind_result<T>(evaluate(get_tree()), std::move(callback)));
+  } else {
+    run_query<T>(std::move(evaluate), std::move(callback));
+  }
+}
+
 template <typename Plan>
-void FileSystem::run_change(const Caller& caller, Plan plan, ChangeCallback callback) {
+FileResult<FileSystem::Commit> FileSystem::commit_change(const Caller& caller, Plan plan) {
   if (const Result<void> state = check_failure(); !state || !writer_) {
-    callback(state ? tl::unexpected(EROFS) : to_file_error(state.error()));
-    return;
+    return state ? tl::unexpected(EROFS) : to_file_error(state.error());
   }
   FileResult<Transaction> transaction = plan(Planner(get_tree(), caller, options_.get_wall_time()));
-  const FileResult<FileStatus> status = [&]() -> FileResult<FileStatus> {
-    RAMVOL_RETURN_IF_ERROR(transaction);
-    RAMVOL_RETURN_IF_ERROR(writer_->commit_transaction(*transaction));
-    return get_tree().get_inode(transaction->inode_id).get_status();
-  }();
-  if (!status || transaction->encoder.finish_frames().empty()) {
+  RAMVOL_RETURN_IF_ERROR(transaction);
+  RAMVOL_RETURN_IF_ERROR(writer_->commit_transaction(*transaction));
+  return Commit{get_tree().get_inode(transaction->inode_id).get_status(),
+                transaction->encoder.finish_frames().empty()};
+}
+
+void FileSystem::complete_change(const Caller& caller, const FileResult<Commit>& commit,
+                                 ChangeCallback callback) {
+  const FileResult<FileStatus> status =
+      commit.map([](const Commit& value) { return value.status; });
+  if (!writer_) {
+    callback(status);
+  } else if (!commit || commit->is_empty) {
     reply_when_confirmed(status, std::move(callback));
-  } else if (options_.is_write_back && caller.defers_acknowledgement) {
+  } else if (caller.is_page_write_back ||
+             (options_.is_write_back && caller.defers_acknowledgement)) {
     writer_->defer_changes(bind_result(status, std::move(callback)));
   } else {
     writer_->await_changes(bind_result(status, std::move(callback)));
   }
 }
 
+template <typename Plan>
+void FileSystem::run_change(const Caller& caller, Plan plan, ChangeCallback callback) {
+  complete_change(caller, commit_change(caller, plan), std::move(callback));
+}
+
+Callback<void> FileSystem::add_failure_check(Callback<void> callback) {
+  return [this, callback = std::move(callback)](const Result<void>& result) {
+    callback(result ? check_failure() : result);
+  };
+}
+
 void FileSystem::await_changes(Callback<void> callback) {
   if (writer_) {
-    writer_->await_changes(std::move(callback));
+    writer_->await_changes(add_failure_check(std::move(callback)));
   } else {
     callback({});
   }
@@ -136,17 +169,18 @@ void FileSystem::await_changes(Callback<void> callback) {
 
 void FileSystem::await_inode(InodeId inode_id, Callback<void> callback) {
   if (const Inode* inode = get_tree().find_inode(inode_id); writer_ && inode != nullptr) {
-    writer_->await_inode(*inode, std::move(callback));
+    writer_->await_inode(*inode, add_failure_check(std::move(callback)));
   } else {
     await_changes(std::move(callback));
   }
 }
 
 void FileSystem::look_up_entry(Caller caller, EntryName entry, FileCallback<FileStatus> callback) {
-  run_query<FileStatus>(
-      [caller = std::move(caller),
-       entry = std::move(entry)](const FileTree& tree) -> FileResult<FileStatus> {
-        const FileResult<ResolvedEntry> resolved = resolve_entry(tree, caller, entry);
+  const InodeId parent_id = entry.parent_id;
+  run_inode_query<FileStatus>(
+      caller, parent_id,
+      [entry = std::move(entry)](const FileTree& tree) -> FileResult<FileStatus> {
+        const FileResult<ResolvedEntry> resolved = resolve_entry(tree, entry);
         RAMVOL_RETURN_IF_ERROR(resolved);
         if (resolved->inode == nullptr) {
           return tl::unexpected(ENOENT);
@@ -156,19 +190,20 @@ void FileSystem::look_up_entry(Caller caller, EntryName entry, FileCallback<File
       std::move(callback));
 }
 
-void FileSystem::get_status(Caller caller, InodeId inode_id, int access_mask,
-                            FileCallback<FileStatus> callback) {
-  run_query<FileStatus>(
-      [caller = std::move(caller), inode_id, access_mask](const FileTree& tree) {
-        return access_inode(tree, caller, inode_id, access_mask).map(&Inode::get_status);
+void FileSystem::get_status(Caller caller, InodeId inode_id, FileCallback<FileStatus> callback) {
+  run_inode_query<FileStatus>(
+      caller, inode_id,
+      [inode_id](const FileTree& tree) {
+        return access_inode(tree, inode_id).map(&Inode::get_status);
       },
       std::move(callback));
 }
 
 void FileSystem::read_link(Caller caller, InodeId inode_id, FileCallback<std::string> callback) {
-  run_query<std::string>(
-      [caller = std::move(caller), inode_id](const FileTree& tree) -> FileResult<std::string> {
-        const FileResult<const Inode*> inode = access_inode(tree, caller, inode_id);
+  run_inode_query<std::string>(
+      caller, inode_id,
+      [inode_id](const FileTree& tree) -> FileResult<std::string> {
+        const FileResult<const Inode*> inode = access_inode(tree, inode_id);
         RAMVOL_RETURN_IF_ERROR(inode);
         if ((*inode)->link_target.empty()) {
           return tl::unexpected(EINVAL);
@@ -189,7 +224,7 @@ void FileSystem::seek_hole_or_data(InodeId inode_id, std::uint64_t offset, bool 
                                    FileCallback<std::uint64_t> callback) {
   run_query<std::uint64_t>(
       [=](const FileTree& tree) {
-        return access_inode(tree, {}, inode_id).and_then([&](const Inode* inode) {
+        return access_inode(tree, inode_id).and_then([&](const Inode* inode) {
           return find_hole_or_data(*inode, offset, is_hole);
         });
       },
@@ -290,13 +325,30 @@ void FileSystem::change_attributes(const Caller& caller, InodeId inode_id,
 void FileSystem::write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset,
                             Bytes data, ChangeCallback callback) {
   const Inode* inode = get_tree().find_inode(inode_id);
-  const bool is_first_write = inode != nullptr && inode->attributes.size == 0;
-  run_change(
-      caller, [&](const Planner& planner) { return planner.plan_write(inode_id, offset, data); },
-      std::move(callback));
+  const std::uint64_t old_size = inode == nullptr ? 0 : inode->attributes.size;
+  const auto commit_write = [&](Bytes part) {
+    return commit_change(
+        caller, [&](const Planner& planner) { return planner.plan_write(inode_id, offset, part); });
+  };
+  FileResult<Commit> commit = commit_write(data);
+  if (const std::uint64_t end = count_pages(old_size) * kPageSize;
+      !commit && caller.is_file_mapped && offset < end && writer_) {
+    const int error = commit.error();
+    commit = commit_write(data.first(std::min(data.size(), end - offset)));
+    if (!commit) {
+      writer_->fail_writer(
+          make_error(error == ENOSPC ? ErrorCode::kNoSpace : ErrorCode::kSystem,
+                     "volume {} cannot save the pages at offset={} of inode_id={}, which can hold "
+                     "mapped stores: {}; the mount has failed, and its size_bytes={}",
+                     channel_.get_info().volume_name, offset, inode_id, std::strerror(error),
+                     channel_.get_info().size_bytes)
+              .value());
+    }
+  }
+  complete_change(caller, commit, std::move(callback));
   // A small file is closed next, so this starts the round trip for which close would wait. After a
   // larger file's first write, the daemons are awake for its close (journal/write-back.md).
-  if (is_first_write && writer_) {
+  if (old_size == 0 && writer_) {
     writer_->send_changes();
   }
 }

@@ -36,9 +36,7 @@ class FileSystem {
   Time poll();
 
   void look_up_entry(Caller caller, EntryName entry, FileCallback<FileStatus> callback);
-  // Fails with EACCES unless `caller` has the permissions in `access_mask` (R_OK, W_OK, X_OK).
-  void get_status(Caller caller, InodeId inode_id, int access_mask,
-                  FileCallback<FileStatus> callback);
+  void get_status(Caller caller, InodeId inode_id, FileCallback<FileStatus> callback);
   void read_link(Caller caller, InodeId inode_id, FileCallback<std::string> callback);
   void list_directory(InodeId inode_id, std::uint64_t cookie, std::size_t max_count,
                       FileCallback<std::vector<DirectoryEntry>> callback);
@@ -67,13 +65,15 @@ class FileSystem {
                     RenameMode mode, ChangeCallback callback);
   void change_attributes(const Caller& caller, InodeId inode_id, const AttributeChange& change,
                          ChangeCallback callback);
-  // Copies `data`, which has at most kMaxTransferBytes.
+  // Copies `data`, which has at most kMaxTransferBytes. Of a mapped file, only the pages beyond its
+  // end can be refused, by a write that stops there; any other refusal ends the writer for good.
   void write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
                   ChangeCallback callback);
   void allocate_range(const Caller& caller, InodeId inode_id, std::uint64_t offset,
                       std::uint64_t length, AllocateMode mode, ChangeCallback callback);
 
-  // Completes once all changes so far are acknowledged.
+  // Completes once all changes so far are acknowledged. This and await_inode() fail if the writer
+  // has ended.
   void await_changes(Callback<void> callback);
   // Completes once all changes up to the last one of this inode are acknowledged.
   void await_inode(InodeId inode_id, Callback<void> callback);
@@ -90,14 +90,29 @@ class FileSystem {
   // Returns a number that differs after a change of the inode, or 0 if the inode is not known.
   // Performs no I/O.
   [[nodiscard]] std::uint64_t get_known_version(InodeId inode_id) const;
+  // Returns the status after all changes so far, acknowledged or not. Performs no I/O.
+  [[nodiscard]] FileResult<FileStatus> get_known_status(InodeId inode_id) const;
 
  private:
   template <typename T, typename Evaluate>
   void run_query(Evaluate evaluate, FileCallback<T> callback);
+  // `evaluate` must depend only on the inode `inode_id`.
+  template <typename T, typename Evaluate>
+  void run_inode_query(const Caller& caller, InodeId inode_id, Evaluate evaluate,
+                       FileCallback<T> callback);
+  struct Commit {
+    FileStatus status;
+    bool is_empty = false;
+  };
+  template <typename Plan>
+  FileResult<Commit> commit_change(const Caller& caller, Plan plan);
+  void complete_change(const Caller& caller, const FileResult<Commit>& commit,
+                       ChangeCallback callback);
   template <typename Plan>
   void run_change(const Caller& caller, Plan plan, ChangeCallback callback);
   template <typename T>
   void reply_when_confirmed(FileResult<T> result, FileCallback<T> callback);
+  Callback<void> add_failure_check(Callback<void> callback);
   [[nodiscard]] const FileTree& get_tree() const;
 
   FileSystemOptions options_;

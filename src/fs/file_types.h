@@ -58,17 +58,20 @@ struct FileStatus : InodeAttributes {
   std::uint64_t page_count = 0;
 };
 
-// The process that made a system call.
+// The system call that an operation belongs to. The kernel has already checked its permissions.
 struct Caller {
-  std::uint32_t uid = 0;  // 0 passes every permission check.
+  std::uint32_t uid = 0;  // With `gid`, the owner of a new inode.
   std::uint32_t gid = 0;
-  // Called only if the result decides a permission check. Empty means no supplementary group.
-  std::function<bool(std::uint32_t gid)> has_supplementary_group;
-  // The kernel may have resolved the path from its entry cache without a permission check, so the
-  // caller needs search permission on every ancestor of the inode.
-  bool needs_path_check = false;
+  // An earlier operation of the same system call has confirmed the write attachment, so a query
+  // needs no round trip.
+  bool has_confirmed = false;
   // The change completes before it is acknowledged. Only for a write-back file system.
   bool defers_acknowledgement = false;
+  // The pages of the file can hold mapped stores, which the kernel discards if their write fails.
+  bool is_file_mapped = false;
+  // The change is the kernel's write-back of mapped stores. It completes before it is acknowledged.
+  bool is_page_write_back = false;
+  bool keeps_modification_time = false;
 };
 
 // A name in a directory.
@@ -105,7 +108,6 @@ struct AttributeChange {
   std::optional<std::uint64_t> size;
   TimeChange access_time;
   TimeChange modification_time;
-  int access_mask = 0;  // Further permissions that the caller needs, such as W_OK for truncate.
 };
 
 enum class RenameMode : std::uint8_t { kReplace, kNoReplace, kExchange };

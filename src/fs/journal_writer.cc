@@ -46,16 +46,23 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
 }
 
 Result<void> JournalWriter::check_failure() {
-  if (!failure_) {
-    if (pipeline_.get_failure()) {
-      failure_ = pipeline_.get_failure();
-    } else if (Result<void> result = channel_.get_volume().check_attachment(); !result) {
-      failure_ = std::move(result.error());
-    } else {
+  if (const std::optional<Error>& error = pipeline_.get_failure();
+      error && (!failure_ || error->code == ErrorCode::kUnknownOutcome)) {
+    failure_ = error;
+  } else if (!failure_) {
+    Result<void> result = channel_.get_volume().check_attachment();
+    if (result) {
       return {};
     }
+    failure_ = std::move(result.error());
   }
   return tl::unexpected(*failure_);
+}
+
+void JournalWriter::fail_writer(Error error) {
+  if (check_failure()) {
+    failure_ = std::move(error);
+  }
 }
 
 SpaceBudget JournalWriter::get_budget_after(const Transaction& transaction) const {

@@ -18,8 +18,10 @@ class JournalWriter {
   JournalWriter(VolumeChannel& channel, const FileSystemOptions& options, JournalState state);
 
   // Returns the error that ended the attachment or the pipeline. Performs no I/O. An error is
-  // permanent.
+  // permanent, except that kUnknownOutcome replaces any other.
   Result<void> check_failure();
+  // Ends the writer unless it has ended already. The transactions so far are still sent.
+  void fail_writer(Error error);
 
   // Fails with ENOSPC, and then applies nothing of `transaction`.
   FileResult<void> commit_transaction(Transaction& transaction);

@@ -1,6 +1,4 @@
 // The system calls that add, remove and move directory entries.
-#include <unistd.h>
-
 #include <cerrno>
 
 #include "base/error.h"
@@ -20,6 +18,10 @@ FileResult<void> check_removable_type(const Inode& inode, bool expects_directory
   return {};
 }
 
+FileResult<void> check_insertion(const Inode& parent) {
+  return parent.is_orphan() ? tl::unexpected(ENOENT) : FileResult<void>();
+}
+
 // Only a journal that another program wrote can exhaust the inode ids or a directory's cookies.
 FileResult<void> check_counter(std::uint64_t value) {
   return value < kMaxCounterValue ? FileResult<void>() : tl::unexpected(ENOSPC);
@@ -31,30 +33,8 @@ std::optional<InodeId> get_id_if_last_name(const Inode& inode) {
 
 }  // namespace
 
-FileResult<void> Planner::check_insertion(const Inode& parent) const {
-  if (parent.is_orphan()) {
-    return tl::unexpected(ENOENT);
-  }
-  if (!has_permission(parent, caller_, W_OK)) {
-    return tl::unexpected(EACCES);
-  }
-  return {};
-}
-
-FileResult<void> Planner::check_removal(const ResolvedEntry& entry) const {
-  if (entry.inode == nullptr) {
-    return tl::unexpected(ENOENT);
-  }
-  RAMVOL_RETURN_IF_ERROR(check_insertion(*entry.parent));
-  if ((entry.parent->attributes.mode & S_ISVTX) != 0 && !is_owner_or_root(*entry.parent, caller_) &&
-      !is_owner_or_root(*entry.inode, caller_)) {
-    return tl::unexpected(EPERM);
-  }
-  return {};
-}
-
 FileResult<ResolvedEntry> Planner::resolve_new_entry(const EntryName& entry) const {
-  FileResult<ResolvedEntry> resolved = resolve_entry(tree_, caller_, entry);
+  FileResult<ResolvedEntry> resolved = resolve_entry(tree_, entry);
   RAMVOL_RETURN_IF_ERROR(resolved);
   if (resolved->inode != nullptr) {
     return tl::unexpected(EEXIST);
@@ -97,7 +77,7 @@ FileResult<Transaction> Planner::plan_create(const EntryName& entry,
 }
 
 FileResult<Transaction> Planner::plan_link(InodeId inode_id, const EntryName& entry) const {
-  const FileResult<const Inode*> inode = access_inode(tree_, caller_, inode_id);
+  const FileResult<const Inode*> inode = access_inode(tree_, inode_id);
   RAMVOL_RETURN_IF_ERROR(inode);
   const FileResult<ResolvedEntry> resolved = resolve_new_entry(entry);
   RAMVOL_RETURN_IF_ERROR(resolved);
@@ -115,9 +95,11 @@ FileResult<Transaction> Planner::plan_link(InodeId inode_id, const EntryName& en
 }
 
 FileResult<Transaction> Planner::plan_remove(const EntryName& entry, bool is_directory) const {
-  const FileResult<ResolvedEntry> resolved = resolve_entry(tree_, caller_, entry);
+  const FileResult<ResolvedEntry> resolved = resolve_entry(tree_, entry);
   RAMVOL_RETURN_IF_ERROR(resolved);
-  RAMVOL_RETURN_IF_ERROR(check_removal(*resolved));
+  if (resolved->inode == nullptr) {
+    return tl::unexpected(ENOENT);
+  }
   const Inode& inode = *resolved->inode;
   RAMVOL_RETURN_IF_ERROR(check_removable_type(inode, is_directory));
   Transaction transaction{.inode_id = inode.get_id(), .orphaned_id = get_id_if_last_name(inode)};
@@ -136,17 +118,7 @@ FileResult<void> Planner::check_rename(const ResolvedEntry& source, const Resolv
   if (target.inode != nullptr && tree_.is_within(*source.parent, target.inode->get_id())) {
     return tl::unexpected(is_exchange ? EINVAL : ENOTEMPTY);
   }
-  RAMVOL_RETURN_IF_ERROR(check_removal(source));
-  RAMVOL_RETURN_IF_ERROR(target.inode == nullptr ? check_insertion(*target.parent)
-                                                 : check_removal(target));
-  // Moving a directory to another parent changes its entry "..".
-  const auto can_move = [&](const Inode& inode) {
-    return source.parent == target.parent || !inode.directory ||
-           has_permission(inode, caller_, W_OK);
-  };
-  if (!can_move(*source.inode) || (is_exchange && !can_move(*target.inode))) {
-    return tl::unexpected(EACCES);
-  }
+  RAMVOL_RETURN_IF_ERROR(check_insertion(*target.parent));
   if (target.inode != nullptr && !is_exchange) {
     return check_removable_type(*target.inode, source.inode->directory != nullptr);
   }
@@ -155,9 +127,9 @@ FileResult<void> Planner::check_rename(const ResolvedEntry& source, const Resolv
 
 FileResult<Transaction> Planner::plan_rename(const EntryName& source, const EntryName& target,
                                              RenameMode mode) const {
-  const FileResult<ResolvedEntry> from = resolve_entry(tree_, caller_, source);
+  const FileResult<ResolvedEntry> from = resolve_entry(tree_, source);
   RAMVOL_RETURN_IF_ERROR(from);
-  const FileResult<ResolvedEntry> to = resolve_entry(tree_, caller_, target);
+  const FileResult<ResolvedEntry> to = resolve_entry(tree_, target);
   RAMVOL_RETURN_IF_ERROR(to);
   if (from->inode == nullptr || (mode == RenameMode::kExchange && to->inode == nullptr)) {
     return tl::unexpected(ENOENT);

@@ -1,6 +1,4 @@
 // The system calls that change the attributes and data of one inode.
-#include <unistd.h>
-
 #include <algorithm>
 #include <cerrno>
 
@@ -10,17 +8,17 @@
 namespace ramvol {
 namespace {
 
-bool may_set_group_id_bit(const Caller& caller, std::uint32_t gid) {
-  return caller.uid == 0 || is_in_group(caller, gid);
-}
-
-// As on Linux, S_ISGID without S_IXGRP stays if the caller could have set it.
-void remove_privilege_bits(const Caller& caller, InodeAttributes& attributes) {
-  attributes.mode &= ~S_ISUID;
-  if ((attributes.mode & S_ISGID) != 0 &&
-      ((attributes.mode & S_IXGRP) != 0 || !may_set_group_id_bit(caller, attributes.gid))) {
-    attributes.mode &= ~S_ISGID;
+// Changes within one tick of the clock have the same time, but a reader detects a new owner in its
+// kernel by the change time. So that advances by a nanosecond, which the later changes of the tick
+// keep.
+Timestamp get_next_change_time(Timestamp previous, Timestamp now, bool changes_owner) {
+  constexpr std::int64_t kMaxAdvanceNanoseconds = 1'000'000;
+  const std::int64_t advance = previous.nanoseconds - now.nanoseconds;
+  if (previous.seconds != now.seconds || advance < 0 || advance >= kMaxAdvanceNanoseconds) {
+    return now;
   }
+  return {now.seconds,
+          std::min<std::int64_t>(previous.nanoseconds + (changes_owner ? 1 : 0), 999'999'999)};
 }
 
 void apply_time_change(const TimeChange& change, Timestamp now, Timestamp& time) {
@@ -33,15 +31,15 @@ void apply_time_change(const TimeChange& change, Timestamp now, Timestamp& time)
 
 InodeAttributes Planner::mark_changed(const Inode& inode) const {
   InodeAttributes attributes = inode.attributes;
-  attributes.change_time = now_;
+  attributes.change_time =
+      get_next_change_time(attributes.change_time, now_, /*changes_owner=*/false);
   return attributes;
 }
 
 InodeAttributes Planner::mark_modified(const Inode& inode) const {
   InodeAttributes attributes = mark_changed(inode);
-  attributes.modification_time = now_;
-  if (inode.is_regular_file() && caller_.uid != 0) {
-    remove_privilege_bits(caller_, attributes);
+  if (!caller_.keeps_modification_time) {
+    attributes.modification_time = now_;
   }
   return attributes;
 }
@@ -61,42 +59,12 @@ FileResult<const Inode*> Planner::find_regular_file(InodeId inode_id, std::uint6
   return inode;
 }
 
-FileResult<void> Planner::check_attribute_change(const Inode& inode,
-                                                 const AttributeChange& change) const {
-  using Kind = TimeChange::Kind;
-  if (change.size) {
-    RAMVOL_RETURN_IF_ERROR(find_regular_file(inode.get_id(), *change.size, 0));
-  }
-  if (caller_.uid == 0) {
-    return {};
-  }
-  const InodeAttributes& attributes = inode.attributes;
-  if (caller_.uid == attributes.uid) {
-    const bool is_allowed = change.uid.value_or(attributes.uid) == attributes.uid &&
-                            (change.gid.value_or(attributes.gid) == attributes.gid ||
-                             is_in_group(caller_, *change.gid));
-    return is_allowed ? FileResult<void>() : tl::unexpected(EPERM);
-  }
-  if (change.mode || change.uid || change.gid) {
-    return tl::unexpected(EPERM);
-  }
-  const Kind access_kind = change.access_time.kind;
-  const Kind modification_kind = change.modification_time.kind;
-  if (change.size || (access_kind == Kind::kKeep && modification_kind == Kind::kKeep)) {
-    return {};
-  }
-  if (access_kind != Kind::kNow || modification_kind != Kind::kNow) {
-    return tl::unexpected(EPERM);
-  }
-  return has_permission(inode, caller_, W_OK) ? FileResult<void>() : tl::unexpected(EACCES);
-}
-
 FileResult<Transaction> Planner::plan_attribute_change(InodeId inode_id,
                                                        const AttributeChange& change) const {
-  const FileResult<const Inode*> found = access_inode(tree_, caller_, inode_id, change.access_mask);
+  const FileResult<const Inode*> found =
+      change.size ? find_regular_file(inode_id, *change.size, 0) : access_inode(tree_, inode_id);
   RAMVOL_RETURN_IF_ERROR(found);
   const Inode& inode = **found;
-  RAMVOL_RETURN_IF_ERROR(check_attribute_change(inode, change));
 
   Transaction transaction{.inode_id = inode_id};
   InodeAttributes attributes = change.size ? mark_modified(inode) : mark_changed(inode);
@@ -104,16 +72,14 @@ FileResult<Transaction> Planner::plan_attribute_change(InodeId inode_id,
     transaction.zero_data(inode, *change.size, kMaxFileBytes);
   }
   attributes.size = change.size.value_or(attributes.size);
-  if ((change.uid || change.gid) && !inode.directory) {
-    remove_privilege_bits(caller_, attributes);
-  }
   attributes.uid = change.uid.value_or(attributes.uid);
   attributes.gid = change.gid.value_or(attributes.gid);
+  if (attributes.uid != inode.attributes.uid || attributes.gid != inode.attributes.gid) {
+    attributes.change_time =
+        get_next_change_time(inode.attributes.change_time, now_, /*changes_owner=*/true);
+  }
   if (change.mode) {
     attributes.mode = (attributes.mode & S_IFMT) | (*change.mode & ALLPERMS);
-    if ((attributes.mode & S_ISGID) != 0 && !may_set_group_id_bit(caller_, attributes.gid)) {
-      attributes.mode &= ~S_ISGID;
-    }
   }
   apply_time_change(change.access_time, now_, attributes.access_time);
   apply_time_change(change.modification_time, now_, attributes.modification_time);

@@ -1,5 +1,5 @@
 // Turns a mutating system call into a Transaction, or into the errno value that POSIX requires.
-// Changes nothing and performs no I/O.
+// Checks no permission, changes nothing and performs no I/O.
 #pragma once
 
 #include "fs/queries.h"
@@ -21,8 +21,7 @@ class Planner {
   [[nodiscard]] FileResult<Transaction> plan_rename(const EntryName& source,
                                                     const EntryName& target, RenameMode mode) const;
 
-  // Defined in plan_inodes.cc. Writing and allocating need an open descriptor, so they check no
-  // permission.
+  // Defined in plan_inodes.cc.
   [[nodiscard]] FileResult<Transaction> plan_attribute_change(InodeId inode_id,
                                                               const AttributeChange& change) const;
   [[nodiscard]] FileResult<Transaction> plan_write(InodeId inode_id, std::uint64_t offset,
@@ -33,12 +32,8 @@ class Planner {
 
  private:
   [[nodiscard]] FileResult<ResolvedEntry> resolve_new_entry(const EntryName& entry) const;
-  [[nodiscard]] FileResult<void> check_insertion(const Inode& parent) const;
-  [[nodiscard]] FileResult<void> check_removal(const ResolvedEntry& entry) const;
   [[nodiscard]] FileResult<void> check_rename(const ResolvedEntry& source,
                                               const ResolvedEntry& target, RenameMode mode) const;
-  [[nodiscard]] FileResult<void> check_attribute_change(const Inode& inode,
-                                                        const AttributeChange& change) const;
   [[nodiscard]] FileResult<const Inode*> find_regular_file(InodeId inode_id, std::uint64_t offset,
                                                            std::uint64_t length) const;
 

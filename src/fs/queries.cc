@@ -1,72 +1,19 @@
 #include "fs/queries.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <cerrno>
 
 #include "base/error.h"
 
 namespace ramvol {
-namespace {
 
-bool can_search_all_ancestors(const FileTree& tree, const Caller& caller, InodeId directory_id) {
-  const Inode* directory = &tree.get_inode(directory_id);
-  while (has_permission(*directory, caller, X_OK)) {
-    if (directory->parent_ids.empty()) {
-      return true;
-    }
-    directory = &tree.get_inode(directory->parent_ids.front());
-  }
-  return false;
-}
-
-bool is_reachable(const FileTree& tree, const Caller& caller, const Inode& inode) {
-  return !caller.needs_path_check || caller.uid == 0 || inode.parent_ids.empty() ||
-         std::ranges::any_of(inode.parent_ids, [&](InodeId parent_id) {
-           return can_search_all_ancestors(tree, caller, parent_id);
-         });
-}
-
-}  // namespace
-
-bool is_in_group(const Caller& caller, std::uint32_t gid) {
-  return caller.gid == gid ||
-         (caller.has_supplementary_group && caller.has_supplementary_group(gid));
-}
-
-bool is_owner_or_root(const Inode& inode, const Caller& caller) {
-  return caller.uid == 0 || caller.uid == inode.attributes.uid;
-}
-
-bool has_permission(const Inode& inode, const Caller& caller, int access_mask) {
-  const std::uint32_t mode = inode.attributes.mode;
-  if (caller.uid == 0) {
-    return (access_mask & X_OK) == 0 || S_ISDIR(mode) || (mode & 0111) != 0;
-  }
-  const auto allows = [&](int shift) { return (access_mask & ~(mode >> shift) & 7) == 0; };
-  if (caller.uid == inode.attributes.uid) {
-    return allows(6);
-  }
-  return allows(3) != allows(0) && is_in_group(caller, inode.attributes.gid) ? allows(3)
-                                                                             : allows(0);
-}
-
-FileResult<const Inode*> access_inode(const FileTree& tree, const Caller& caller, InodeId inode_id,
-                                      int access_mask) {
+FileResult<const Inode*> access_inode(const FileTree& tree, InodeId inode_id) {
   const Inode* inode = tree.find_inode(inode_id);
-  if (inode == nullptr) {
-    return tl::unexpected(ESTALE);
-  }
-  if (!is_reachable(tree, caller, *inode) || !has_permission(*inode, caller, access_mask)) {
-    return tl::unexpected(EACCES);
-  }
-  return inode;
+  return inode != nullptr ? FileResult<const Inode*>(inode) : tl::unexpected(ESTALE);
 }
 
-FileResult<ResolvedEntry> resolve_entry(const FileTree& tree, const Caller& caller,
-                                        const EntryName& entry) {
-  const FileResult<const Inode*> parent = access_inode(tree, caller, entry.parent_id, X_OK);
+FileResult<ResolvedEntry> resolve_entry(const FileTree& tree, const EntryName& entry) {
+  const FileResult<const Inode*> parent = access_inode(tree, entry.parent_id);
   RAMVOL_RETURN_IF_ERROR(parent);
   const Directory* directory = (*parent)->directory.get();
   if (directory == nullptr) {

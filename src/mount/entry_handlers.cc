@@ -9,9 +9,10 @@
 namespace ramvol {
 namespace {
 
+// The kernel checks the search permission on the parent first, which confirms the attachment.
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
-  request.get_file_system().look_up_entry(request.get_caller(), {parent_id, name},
+  request.get_file_system().look_up_entry({.has_confirmed = true}, {parent_id, name},
                                           [request](const FileResult<FileStatus>& status) {
                                             if (status) {
                                               request.reply_entry(*status);

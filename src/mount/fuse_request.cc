@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <vector>
 
 namespace ramvol {
 namespace {
@@ -17,7 +16,15 @@ constexpr Duration kUnlimitedCacheTimeout = 24h * 365;
 
 timespec to_timespec(const Timestamp& time) { return {time.seconds, time.nanoseconds}; }
 
-struct stat to_stat(const FileStatus& status) {
+}  // namespace
+
+std::uint64_t FuseRequest::count_reported_pages(const FileStatus& status) const {
+  return get_mount().kernel_inodes.find_inode(status.inode_id).is_mapped()
+             ? std::max(status.page_count, count_pages(status.size))
+             : status.page_count;
+}
+
+struct stat FuseRequest::make_stat(const FileStatus& status) const {
   constexpr std::size_t kStatBlockBytes = 512;
   struct stat result{};
   result.st_ino = status.inode_id;
@@ -28,64 +35,67 @@ struct stat to_stat(const FileStatus& status) {
   result.st_rdev = status.device_number;
   result.st_size = static_cast<off_t>(status.size);
   result.st_blksize = kPreferredTransferBytes;
-  result.st_blocks = static_cast<blkcnt_t>(status.page_count * (kPageSize / kStatBlockBytes));
+  result.st_blocks =
+      static_cast<blkcnt_t>(count_reported_pages(status) * (kPageSize / kStatBlockBytes));
   result.st_atim = to_timespec(status.access_time);
   result.st_mtim = to_timespec(status.modification_time);
   result.st_ctim = to_timespec(status.change_time);
   return result;
 }
 
-// Reads /proc, because a request carries only the primary group.
-bool has_supplementary_group(fuse_req_t request, gid_t gid) {
-  constexpr std::size_t kTypicalGroupCount = 64;
-  std::vector<gid_t> groups(kTypicalGroupCount);
-  int count = fuse_req_getgroups(request, static_cast<int>(groups.size()), groups.data());
-  if (count > static_cast<int>(groups.size())) {
-    groups.resize(count);
-    count = std::min(count, fuse_req_getgroups(request, count, groups.data()));
-  }
-  groups.resize(std::max(count, 0));
-  return std::ranges::find(groups, gid) != groups.end();
-}
-
-}  // namespace
-
 Caller FuseRequest::get_caller(bool defers_acknowledgement) const {
   const fuse_ctx& context = *fuse_req_ctx(request_);
-  return {.uid = context.uid,
-          .gid = context.gid,
-          .has_supplementary_group =
-              [request = request_](gid_t gid) { return has_supplementary_group(request, gid); },
-          .needs_path_check = get_mount().cache == KernelCache::kEntries,
-          .defers_acknowledgement = defers_acknowledgement};
+  return {.uid = context.uid, .gid = context.gid, .defers_acknowledgement = defers_acknowledgement};
 }
 
-double FuseRequest::get_cache_timeout() const {
+// A name needs no deadline: the kernel uses it only with valid attributes of its directory.
+double FuseRequest::get_entry_timeout() const {
+  return get_mount().cache == KernelCache::kNothing ? 0 : to_seconds(kUnlimitedCacheTimeout);
+}
+
+double FuseRequest::get_attribute_timeout(const FileStatus& status) const {
   const MountState& mount = get_mount();
   if (mount.cache == KernelCache::kAllForever) {
     return to_seconds(kUnlimitedCacheTimeout);
   }
-  return mount.cache == KernelCache::kNothing
-             ? 0
-             : std::max(0.0, to_seconds(mount.volume->get_remaining_time() - kDeadlineMargin));
+  return mount.cache == KernelCache::kAllUntilDeadline &&
+                 count_reported_pages(status) == status.page_count
+             ? std::max(0.0, to_seconds(mount.volume->get_remaining_time() - kDeadlineMargin))
+             : 0;
+}
+
+// When a reply changes the modification time, the kernel drops the file's pages without holding the
+// inode's lock. That includes a page that a write() has filled and not sent yet, which another
+// thread could then fetch again without that write. So the kernel must discard such a reply, unless
+// it is to cache the attributes and no descriptor can write. stat() gets the values either way.
+void FuseRequest::protect_cached_pages(InodeId inode_id) const {
+  const MountState& mount = get_mount();
+  const KernelInode inode = mount.kernel_inodes.find_inode(inode_id);
+  if (inode.is_modified && (inode.writable_count > 0 || !mount.is_everything_cached())) {
+    mount.session->invalidate_attributes(inode_id);
+  }
 }
 
 void FuseRequest::reply_status(const FileStatus& status) const {
-  const struct stat attributes = to_stat(status);
-  fuse_reply_attr(request_, &attributes,
-                  get_mount().is_everything_cached() ? get_cache_timeout() : 0);
+  protect_cached_pages(status.inode_id);
+  reply_changed_status(status);
+}
+
+void FuseRequest::reply_changed_status(const FileStatus& status) const {
+  const struct stat attributes = make_stat(status);
+  fuse_reply_attr(request_, &attributes, get_attribute_timeout(status));
 }
 
 fuse_entry_param FuseRequest::make_entry(const FileStatus& status) const {
-  const double timeout = get_cache_timeout();
   return {.ino = status.inode_id,
-          .attr = to_stat(status),
-          .attr_timeout = get_mount().is_everything_cached() ? timeout : 0,
-          .entry_timeout = timeout};
+          .attr = make_stat(status),
+          .attr_timeout = get_attribute_timeout(status),
+          .entry_timeout = get_entry_timeout()};
 }
 
 void FuseRequest::reply_entry(const FileStatus& status) const {
   get_mount().kernel_inodes.add_reference(status.inode_id);
+  protect_cached_pages(status.inode_id);
   send_entry(status);
 }
 
@@ -102,41 +112,35 @@ void FuseRequest::reply_data(Bytes data) const {
 }
 
 void FuseRequest::reply_missing_entry() const {
-  if (get_mount().is_everything_cached()) {
-    const fuse_entry_param entry{.ino = 0, .entry_timeout = get_cache_timeout()};
-    fuse_reply_entry(request_, &entry);
-  } else {
-    reply_error(ENOENT);
-  }
+  const fuse_entry_param entry{.ino = 0, .entry_timeout = get_entry_timeout()};
+  fuse_reply_entry(request_, &entry);
 }
 
-// With direct_io each read or write is exactly one request. Where that excludes shared mappings, a
-// writer uses the page cache: all changes pass through it, and each read still needs attributes.
-fuse_file_info FuseRequest::open_file(InodeId inode_id, int open_flags) const {
-  MountState& mount = get_mount();
-  const bool is_write_back = mount.options.is_write_back;
-  const bool is_read_only = (open_flags & O_ACCMODE) == O_RDONLY;
-  if (is_write_back && !is_read_only) {
-    mount.kernel_inodes.writing_thread_ids[inode_id] = get_thread_id();
-  }
+// With direct_io each read of a reader is exactly one request. On the writer it would make a second
+// copy of a page beside a mapping.
+fuse_file_info FuseRequest::open_file(int open_flags) const {
+  const bool is_writer = get_file_system().is_writer();
   fuse_file_info file_info{};
-  file_info.direct_io = !mount.file_system->is_writer() ||
-                        (mount.session->can_map_direct_files() && !(is_write_back && is_read_only));
-  file_info.keep_cache = is_write_back;
-  file_info.noflush = is_read_only && (open_flags & (O_CREAT | O_TRUNC)) == 0;
+  file_info.direct_io = !is_writer;
+  file_info.keep_cache = is_writer;
+  file_info.noflush = (open_flags & O_ACCMODE) == O_RDONLY && (open_flags & O_CREAT) == 0;
   return file_info;
 }
 
 void FuseRequest::reply_created_file(const FileStatus& status, int open_flags) const {
-  get_mount().kernel_inodes.add_reference(status.inode_id);
-  get_mount().kernel_inodes.add_open_file(status.inode_id);
+  MountState& mount = get_mount();
+  mount.kernel_inodes.add_reference(status.inode_id);
+  mount.kernel_inodes.add_open_file(status.inode_id, open_flags, get_thread_id());
+  if (!mount.is_everything_cached()) {
+    mount.kernel_inodes.get_inode(status.inode_id).creating_thread_id = get_thread_id();
+  }
   const fuse_entry_param entry = make_entry(status);
-  const fuse_file_info file_info = open_file(status.inode_id, open_flags | O_CREAT);
+  const fuse_file_info file_info = open_file(open_flags | O_CREAT);
   fuse_reply_create(request_, &entry, &file_info);
 }
 
-void FuseRequest::reply_open_file(InodeId inode_id, int open_flags) const {
-  const fuse_file_info file_info = open_file(inode_id, open_flags);
+void FuseRequest::reply_open_file(InodeId /*inode_id*/, int open_flags) const {
+  const fuse_file_info file_info = open_file(open_flags);
   fuse_reply_open(request_, &file_info);
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "fs/file_system.h"
+#include "mount/file_clock.h"
 #include "mount/fuse_session.h"
 #include "mount/inode_updater.h"
 #include "mount/kernel_inodes.h"
@@ -16,11 +17,6 @@ namespace ramvol {
 struct MountOptions {
   std::string directory;
   std::string mount_target;  // Names `directory` for the system calls that mount and unmount.
-  // On a writable mount, lets the kernel resolve known names until the attachment's deadline, which
-  // saves one round trip per path component. Off by default because O_PATH, realpath and ENOTDIR
-  // then rely on the local clock, and the rule for search permission changes. For jobs with deep
-  // trees on hosts whose clock counts pauses; see journal/kernel-caches.md.
-  bool caches_entries = false;
   // Saves the round trip of every query and of every change through an open descriptor. Off by
   // default because a write then returns before it is saved, and because queries rely on the local
   // clock. For tools that make many small writes; see journal/write-back.md.
@@ -31,8 +27,9 @@ struct MountOptions {
 // What the kernel may answer without a request. It is fixed when the directory is mounted.
 enum class KernelCache : std::uint8_t {
   kNothing,
-  // Existing names, until the attachment's deadline. Attributes and missing names are not cached,
-  // so a system call still ends with a request, and that request confirms the attachment.
+  // Names and pages, since every change passes through the writer's kernel. It never caches
+  // attributes, and asks for them to check a permission, so before it uses any name or page. That
+  // request confirms the attachment.
   kEntries,
   kAllUntilDeadline,  // Write-back.
   kAllForever,        // A sealed volume.
@@ -46,6 +43,7 @@ struct MountState {
   MountOptions options;
   KernelCache cache = KernelCache::kNothing;
   std::shared_ptr<VolumeIo> volume;
+  std::optional<FileClock> clock;
   KernelInodes kernel_inodes;
   std::unique_ptr<FuseSession> session;
   std::unique_ptr<InodeUpdater> inode_updater;  // Only on a reader that caches nothing.
@@ -62,9 +60,15 @@ class FuseRequest {
     return FuseSession::get_context<MountState>(fuse_req_userdata(request_));
   }
   [[nodiscard]] FileSystem& get_file_system() const { return *get_mount().file_system; }
-  // The result must not be used after the reply.
   [[nodiscard]] Caller get_caller(bool defers_acknowledgement = false) const;
+  // Returns 0 for a thread outside the pid namespace of this process.
   [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(request_)->pid; }
+  [[nodiscard]] bool is_from_thread(pid_t thread_id) const {
+    return thread_id != 0 && thread_id == get_thread_id();
+  }
+  [[nodiscard]] struct stat make_stat(const FileStatus& status) const;
+  // Returns the pages that st_blocks counts. Tools skip the holes that it implies.
+  [[nodiscard]] std::uint64_t count_reported_pages(const FileStatus& status) const;
 
   // Returns a callback that replies with the error of its argument, or else calls
   // reply(request, value).
@@ -82,6 +86,7 @@ class FuseRequest {
   void reply_error(int error) const { fuse_reply_err(request_, error); }
   void reply_success(const FileStatus& /*status*/) const { reply_error(0); }
   void reply_status(const FileStatus& status) const;
+  void reply_changed_status(const FileStatus& status) const;  // For FUSE_SETATTR.
   void reply_entry(const FileStatus& status) const;
   // Like reply_entry(), for a caller that counts the reference itself. With `keeps_name` the kernel
   // does not look up the name again.
@@ -95,10 +100,12 @@ class FuseRequest {
                      bool has_attributes) const;
 
  private:
-  // Returns the timeout of whatever the kernel may cache, in seconds.
-  [[nodiscard]] double get_cache_timeout() const;
+  // These return seconds.
+  [[nodiscard]] double get_entry_timeout() const;
+  [[nodiscard]] double get_attribute_timeout(const FileStatus& status) const;
+  void protect_cached_pages(InodeId inode_id) const;
   [[nodiscard]] fuse_entry_param make_entry(const FileStatus& status) const;
-  [[nodiscard]] fuse_file_info open_file(InodeId inode_id, int open_flags) const;
+  [[nodiscard]] fuse_file_info open_file(int open_flags) const;
 
   fuse_req_t request_;
 };
@@ -106,6 +113,7 @@ class FuseRequest {
 // Each sets the handlers that one source file defines.
 void add_entry_handlers(fuse_lowlevel_ops& operations);
 void add_file_handlers(fuse_lowlevel_ops& operations, const MountState& mount);
+void add_write_handlers(fuse_lowlevel_ops& operations, const MountState& mount);
 // Replaces some of those, for a mount with an InodeUpdater.
 void add_reader_handlers(fuse_lowlevel_ops& operations);
 

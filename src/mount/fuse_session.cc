@@ -24,12 +24,9 @@ bool is_synchronous_opcode(std::uint32_t opcode) {
 fuse_session* create_session(const FuseSession::Options& options,
                              const fuse_lowlevel_ops& operations, void* user_data) {
   char* mount_options = nullptr;
-  fuse_opt_add_opt(&mount_options, "subtype=ramvol,noatime");
+  fuse_opt_add_opt(&mount_options, "subtype=ramvol,noatime,default_permissions");
   fuse_opt_add_opt_escaped(&mount_options, ("fsname=" + options.volume_name).c_str());
   fuse_opt_add_opt(&mount_options, options.is_read_only ? "ro" : "rw");
-  if (options.has_kernel_permission_checks) {
-    fuse_opt_add_opt(&mount_options, "default_permissions");
-  }
   if (geteuid() == 0) {
     fuse_opt_add_opt(&mount_options, "allow_other");
   }
@@ -91,7 +88,7 @@ void FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
   fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/-1, /*len=*/0);
 }
 
-// libfuse 3.14 cannot request two capabilities, so these two hooks add them to its FUSE_INIT reply.
+// libfuse 3.14 cannot request this capability, so these two hooks add it to its FUSE_INIT reply.
 ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size, void* session) {
   const ssize_t length = read(descriptor, buffer, size);
   const auto* header = static_cast<const fuse_in_header*>(buffer);
@@ -116,7 +113,6 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   if (self.is_init_pending_ && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     self.is_init_pending_ = false;
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    reply.flags |= FUSE_HANDLE_KILLPRIV;  // Saves a FUSE_GETATTR before each chown.
     if (self.can_map_direct_files_) {
       reply.flags |= FUSE_INIT_EXT;
       reply.flags2 |= kDirectIoAllowMmap;

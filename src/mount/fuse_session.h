@@ -19,7 +19,6 @@ class FuseSession {
     std::string mount_target;
     std::string volume_name;
     bool is_read_only = false;
-    bool has_kernel_permission_checks = false;
     std::size_t max_reply_thread_count = 0;
   };
 

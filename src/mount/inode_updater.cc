@@ -63,7 +63,7 @@ void InodeUpdater::look_up_entry(const EntryName& entry, const FileCallback<File
                                  bool may_wait) {
   file_system_.get_known_tree([=, this](const FileResult<const FileTree*>& tree) {
     const FileResult<ResolvedEntry> resolved =
-        tree.and_then([&](const FileTree* known) { return resolve_entry(*known, {}, entry); });
+        tree.and_then([&](const FileTree* known) { return resolve_entry(*known, entry); });
     if (!resolved || resolved->inode == nullptr) {
       callback(tl::unexpected(resolved ? ENOENT : resolved.error()));
       return;
@@ -94,7 +94,7 @@ void InodeUpdater::resume_lookups() {
 FileResult<const Inode*> InodeUpdater::find_inode(const FileResult<const FileTree*>& tree,
                                                   InodeId inode_id) const {
   RAMVOL_RETURN_IF_ERROR(tree);
-  const FileResult<const Inode*> inode = access_inode(**tree, {}, inode_id);
+  const FileResult<const Inode*> inode = access_inode(**tree, inode_id);
   if (inode && (*inode)->is_orphan() && view_.has_subdirectories(inode_id)) {
     return tl::unexpected(ENOENT);
   }

@@ -1,30 +1,57 @@
 #include "mount/kernel_inodes.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 namespace ramvol {
 
 void KernelInodes::remove_references(InodeId inode_id, std::uint64_t count) {
-  State& state = states_[inode_id];
-  state.reference_count -= std::min(count, state.reference_count);
-  erase_if_unused(inode_id, state);
+  KernelInode& inode = inodes_[inode_id];
+  inode.reference_count -= std::min(count, inode.reference_count);
+  erase_if_unused(inode_id, inode);
 }
 
-void KernelInodes::remove_open_file(InodeId inode_id) {
-  State& state = states_[inode_id];
-  --state.open_count;
-  erase_if_unused(inode_id, state);
-}
-
-void KernelInodes::erase_if_unused(InodeId inode_id, const State& state) {
-  if (state.reference_count == 0 && state.open_count == 0) {
-    states_.erase(inode_id);
+void KernelInodes::add_open_file(InodeId inode_id, int open_flags, pid_t thread_id) {
+  KernelInode& inode = inodes_[inode_id];
+  ++inode.open_count;
+  if ((open_flags & O_ACCMODE) != O_RDONLY) {
+    ++inode.writable_count;
+    inode.writing_thread_id = thread_id;
+  }
+  if ((open_flags & O_ACCMODE) == O_RDWR && inode.read_write_count++ == 0) {
+    ++mapped_inode_count_;
   }
 }
 
+void KernelInodes::remove_open_file(InodeId inode_id, int open_flags) {
+  KernelInode& inode = inodes_[inode_id];
+  --inode.open_count;
+  if ((open_flags & O_ACCMODE) != O_RDONLY) {
+    --inode.writable_count;
+    inode.writing_thread_id = 0;
+  }
+  if ((open_flags & O_ACCMODE) == O_RDWR && --inode.read_write_count == 0) {
+    --mapped_inode_count_;
+    inode.has_explicit_time = false;
+  }
+  erase_if_unused(inode_id, inode);
+}
+
+void KernelInodes::erase_if_unused(InodeId inode_id, const KernelInode& inode) {
+  if (inode.reference_count == 0 && inode.open_count == 0) {
+    inodes_.erase(inode_id);
+  }
+}
+
+KernelInode KernelInodes::find_inode(InodeId inode_id) const {
+  const auto iterator = inodes_.find(inode_id);
+  return iterator == inodes_.end() ? KernelInode() : iterator->second;
+}
+
 InodeUse KernelInodes::get_use(InodeId inode_id) const {
-  const auto iterator = states_.find(inode_id);
-  if (iterator == states_.end()) {
+  const auto iterator = inodes_.find(inode_id);
+  if (iterator == inodes_.end()) {
     return InodeUse::kUnused;
   }
   return iterator->second.open_count > 0 ? InodeUse::kOpen : InodeUse::kReferenced;
@@ -32,7 +59,7 @@ InodeUse KernelInodes::get_use(InodeId inode_id) const {
 
 std::vector<InodeId> KernelInodes::list_inode_ids() const {
   std::vector<InodeId> inode_ids = {kRootInodeId};
-  for (const auto& [inode_id, state] : states_) {
+  for (const auto& [inode_id, inode] : inodes_) {
     inode_ids.push_back(inode_id);
   }
   return inode_ids;

@@ -2,30 +2,23 @@
 
 #include <unistd.h>
 
-#include <ctime>
-
 #include "base/check.h"
 #include "base/error.h"
+#include "mount/page_write_back.h"
 
 namespace ramvol {
 namespace {
 
-constexpr int kMaxRequestsBeforeUnmount = 256;
-
-Timestamp get_wall_time() {
-  timespec now{};
-  clock_gettime(CLOCK_REALTIME, &now);
-  return {now.tv_sec, now.tv_nsec};
-}
+// Exceeds the kernel's limit of background requests.
+constexpr int kMaxRequestsPerDrain = 1 << 17;
+// A reply can release a later write-back of the same page, and that one the release of its file.
+constexpr int kDrainCount = 3;
 
 KernelCache select_kernel_cache(const MountOptions& options, const FileSystem& file_system) {
   if (!file_system.is_writer()) {
     return file_system.is_sealed() ? KernelCache::kAllForever : KernelCache::kNothing;
   }
-  if (options.is_write_back) {
-    return KernelCache::kAllUntilDeadline;
-  }
-  return options.caches_entries ? KernelCache::kEntries : KernelCache::kNothing;
+  return options.is_write_back ? KernelCache::kAllUntilDeadline : KernelCache::kEntries;
 }
 
 }  // namespace
@@ -39,7 +32,7 @@ Mount::Mount(EventLoop& loop, std::shared_ptr<VolumeIo> volume, MountOptions opt
       state_.volume,
       FileSystemOptions{
           .get_time = [this] { return loop_.get_time(); },
-          .get_wall_time = get_wall_time,
+          .get_wall_time = [this] { return state_.clock->get_time(); },
           .is_write_back = state_.options.is_write_back,
           .get_inode_use = [this](InodeId id) { return state_.kernel_inodes.get_use(id); },
           .root_uid = geteuid(),
@@ -60,6 +53,9 @@ Result<void> Mount::run_until_complete(const std::function<void(Callback<void>)>
 }
 
 Result<void> Mount::start() {
+  Result<FileClock> clock = FileClock::create();
+  RAMVOL_RETURN_IF_ERROR(clock);
+  state_.clock = std::move(*clock);
   RAMVOL_RETURN_IF_ERROR(run_until_complete(
       [this](Callback<void> callback) { state_.file_system->load_metadata(std::move(callback)); }));
 
@@ -67,20 +63,23 @@ Result<void> Mount::start() {
   fuse_lowlevel_ops operations{};
   add_entry_handlers(operations);
   add_file_handlers(operations, state_);
+  add_write_handlers(operations, state_);
   const bool needs_updater = !state_.file_system->is_writer() && !state_.is_everything_cached();
   if (needs_updater) {
     add_reader_handlers(operations);
   }
-  Result<std::unique_ptr<FuseSession>> session = FuseSession::mount(
-      {.directory = state_.options.directory,
-       .mount_target = state_.options.mount_target,
-       .volume_name = state_.volume->get_info().volume_name,
-       .is_read_only = !state_.file_system->is_writer(),
-       .has_kernel_permission_checks = needs_updater || state_.is_everything_cached(),
-       .max_reply_thread_count = state_.options.max_reply_thread_count},
-      operations, &state_);
+  Result<std::unique_ptr<FuseSession>> session =
+      FuseSession::mount({.directory = state_.options.directory,
+                          .mount_target = state_.options.mount_target,
+                          .volume_name = state_.volume->get_info().volume_name,
+                          .is_read_only = !state_.file_system->is_writer(),
+                          .max_reply_thread_count = state_.options.max_reply_thread_count},
+                         operations, &state_);
   RAMVOL_RETURN_IF_ERROR(session);
   state_.session = std::move(*session);
+  const Result<dev_t> device_number = read_device_number(state_.options.directory);
+  RAMVOL_RETURN_IF_ERROR(device_number);
+  device_number_ = *device_number;
   if (needs_updater) {
     state_.inode_updater =
         std::make_unique<InodeUpdater>(loop_, *state_.file_system, *state_.session);
@@ -126,23 +125,52 @@ void Mount::report_errors() {
   }
 }
 
+Result<void> Mount::drain_requests() {
+  Result<void> result;
+  for (int drain_count = 0; drain_count < kDrainCount; ++drain_count) {
+    for (int count = 0; count < kMaxRequestsPerDrain && state_.session->handle_request();) {
+      ++count;
+    }
+    result = run_until_complete([this](Callback<void> callback) {
+      state_.file_system->await_changes(std::move(callback));
+    });
+  }
+  return result;
+}
+
+Result<void> Mount::save_mapped_stores() {
+  const std::size_t file_count = state_.kernel_inodes.get_mapped_inode_count();
+  if (file_count == 0 || !state_.file_system->check_failure()) {
+    return {};
+  }
+  const Result<void> result =
+      is_unmounted() ? make_error(ErrorCode::kSystem, "it was unmounted first")
+                     : write_back_pages(loop_, state_.options.directory, device_number_);
+  if (result) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnknownOutcome,
+      "volume {} may lack the mapped stores to file_count={} files that were open for "
+      "reading and writing in directory={}: {}",
+      state_.volume->get_info().volume_name, file_count, state_.options.directory,
+      result.error().message);
+}
+
 Result<void> Mount::unmount_directory() {
   is_serving_ = false;
   while (!state_.session->get_reply_router().stop_workers() ||
          (state_.inode_updater && !state_.inode_updater->stop())) {
     loop_.run_once(1ms);
   }
+  const Result<void> mapping_result = save_mapped_stores();
   if (!is_unmounted()) {
     loop_.unwatch_descriptor(state_.session->get_descriptor());
   }
-  // The kernel may have queued the dirty pages of a process that has just exited.
-  for (int count = 0; count < kMaxRequestsBeforeUnmount && state_.session->handle_request();) {
-    ++count;
-  }
-  const Result<void> result = run_until_complete(
-      [this](Callback<void> callback) { state_.file_system->await_changes(std::move(callback)); });
+  const Result<void> result = drain_requests();
   loop_.remove_poller(*this);
-  return result ? state_.file_system->check_failure() : result;
+  // A failed write-back has its own cause, and a released file has no dirty page.
+  return !result || state_.kernel_inodes.get_mapped_inode_count() == 0 ? result : mapping_result;
 }
 
 Result<void> Mount::stop() {

@@ -25,8 +25,8 @@ class Mount : private Poller {
 
   // Reads the metadata and mounts the directory.
   Result<void> start();
-  // Completes the changes in flight, unmounts and releases the attachment. Must be called once,
-  // also if start() failed. Returns the error that ended a write attachment.
+  // Saves the mapped stores and the changes in flight, unmounts and releases the attachment. Must
+  // be called once, also if start() failed. Returns the gravest error that ended a writer.
   Result<void> stop();
 
   // Returns whether another process has unmounted the directory.
@@ -39,12 +39,17 @@ class Mount : private Poller {
   void handle_request();
   void report_errors();
   Result<void> unmount_directory();
+  // Makes the kernel queue its dirty pages.
+  Result<void> save_mapped_stores();
+  // Handles the queued requests, and waits until their changes are acknowledged.
+  Result<void> drain_requests();
   Result<void> run_until_complete(const std::function<void(Callback<void>)>& start_operation);
 
   EventLoop& loop_;
   ErrorHandler error_handler_;
   MountState state_;
   std::optional<Error> last_error_;
+  dev_t device_number_ = 0;
   bool is_serving_ = false;
 };
 

@@ -150,20 +150,23 @@ def test_readers_see_whole_artifacts_in_order(writer, reader):
         assert all(future.result() > 10 for future in futures)
 
 
-def test_reader_never_sees_part_of_a_write(writer, reader):
-    length = MIB // 2
+@pytest.mark.parametrize("offset", [0, 100])
+def test_reader_never_sees_part_of_a_write(writer, reader, offset):
+    """The kernel may send the unaligned first page of a write before the other pages."""
+    length, head_length = MIB // 2, -offset % 4096
     with open(writer.path / "file", "wb", buffering=0) as output, ThreadPoolExecutor(1) as executor:
 
         def overwrite_range():
             for value in range(256):
-                os.pwrite(output.fileno(), bytes([value]) * length, 100)
+                os.pwrite(output.fileno(), bytes([value]) * length, offset)
 
-        os.pwrite(output.fileno(), bytes(length), 100)
+        os.pwrite(output.fileno(), b"\0" * length, offset)
         future = executor.submit(overwrite_range)
         with open(reader.path / "file", "rb") as file:
             while not future.done():
-                data = os.pread(file.fileno(), length, 100)
-                assert data == data[:1] * length
+                data = os.pread(file.fileno(), length, offset)
+                assert data == data[:1] * head_length + data[-1:] * (length - head_length)
+                assert data[0] - data[-1] in (0, 1)
         future.result()
 
 
@@ -183,7 +186,7 @@ def test_mapping_is_current_at_open_and_follows_changes(writer, reader):
                 assert second_mapping[:] == b"third"
 
 
-@pytest.mark.parametrize("mount_options", [(), ("--entry-cache",), ("--write-back",)])
+@pytest.mark.parametrize("mount_options", [(), ("--write-back",)])
 def test_lapsed_mount_answers_nothing_and_stays_failed(cluster, writer, tmp_path):
     (writer.path / "directory").mkdir()
     path = writer.path / "directory/file"
@@ -211,6 +214,10 @@ def test_lapsed_mount_answers_nothing_and_stays_failed(cluster, writer, tmp_path
         for call in [future.result for future in futures] + calls:
             with assert_errno(errno.ESTALE):
                 call()
+        with assert_errno(errno.ESTALE):
+            os.close(os.dup(file.fileno()))
+        with assert_errno(errno.ESTALE):
+            file.close()
     assert writer.stop() == 5
     assert "expired:" in writer.log_path.read_text()
     with mount_volume(cluster, "files") as successor:
@@ -231,7 +238,7 @@ def test_reader_fails_within_bound_and_resumes_with_majority(cluster, writer, re
 
 @pytest.mark.parametrize("mount_name", ["writer", "reader"])
 def test_no_name_is_revealed_without_majority(cluster, writer, reader, mount_name):
-    """The last request of each of these calls is the lookup of a directory."""
+    """The kernel ends each of these calls once it knows that the directory exists."""
     (writer.path / "parent/child").mkdir(parents=True)
     root = {"writer": writer, "reader": reader}[mount_name].path
     child = root / "parent/child"
@@ -256,6 +263,21 @@ def test_no_name_is_revealed_without_majority(cluster, writer, reader, mount_nam
             assert not wait(futures, timeout=0.3).done, "answered without a majority"
         assert get_errnos(futures) == expected_errnos
     os.close(parent_descriptor)
+
+
+def test_no_open_file_is_read_without_majority(cluster, writer):
+    """Not even by the thread that has just created it, or from the kernel's pages."""
+    with ThreadPoolExecutor(1) as executor:
+        for name, call in (("empty", os.fstat), ("full", lambda number: os.pread(number, 1, 0))):
+            flags = os.O_RDWR | os.O_CREAT
+            descriptor = executor.submit(os.open, writer.path / name, flags).result()
+            if name == "full":
+                os.write(descriptor, bytes(4096))
+            with cluster.pause_daemons(*cluster.get_replica_nodes("files")[:2]):
+                future = executor.submit(call, descriptor)
+                assert not wait([future], timeout=0.3).done, "answered without a majority"
+            future.result()
+            os.close(descriptor)
 
 
 def test_replies_are_intact_while_callers_move_and_mount_pauses(writer, reader):

@@ -30,12 +30,13 @@ def test_large_file_and_sparse_file(directory):
 
     with open(directory / "sparse", "w+b", buffering=0) as file:
         os.pwrite(file.fileno(), b"end", 1 << 40)
+        with assert_errno(errno.EFBIG):
+            os.pwrite(file.fileno(), b"x", 1 << 43)
+    with open(directory / "sparse", "rb", buffering=0) as file:
         status = os.fstat(file.fileno())
         assert (status.st_size, status.st_blocks) == ((1 << 40) + 3, 8)
         assert os.pread(file.fileno(), 10, (1 << 40) - 2) == b"\0\0end"
         assert os.lseek(file.fileno(), 0, os.SEEK_DATA) == 1 << 40
-        with assert_errno(errno.EFBIG):
-            os.pwrite(file.fileno(), b"x", 1 << 43)
 
 
 def test_name_limits(directory):
@@ -49,7 +50,7 @@ def test_name_limits(directory):
     assert os.readlink(directory / "link") == "t" * 4095
 
 
-def test_times(directory):
+def test_times(directory, tmp_path):
     path = directory / "file"
     path.touch()
     for time_ns in (-1_500_000_001, 1_234_567_890_123_456_789, 20_000_000_000 * 10**9):
@@ -57,12 +58,25 @@ def test_times(directory):
         assert (path.stat().st_atime_ns, path.stat().st_mtime_ns) == (time_ns, time_ns + 1)
 
     os.utime(directory, (1, 1))
-    start_time = time.time_ns()
+    (tmp_path / "start").touch()
+    start_time = (tmp_path / "start").stat().st_mtime_ns
     path.write_text("data")
     assert start_time <= path.stat().st_mtime_ns == path.stat().st_ctime_ns <= time.time_ns()
     assert directory.stat().st_mtime == 1
     path.rename(directory / "renamed")
     assert directory.stat().st_mtime_ns >= start_time
+
+
+def test_times_are_ordered_with_those_of_local_files(directory, tmp_path):
+    """Since Linux 6.13, a local file that is written after its fstat gets a fine-grained time."""
+    times = []
+    for index in range(100):
+        for parent in (directory, tmp_path, tmp_path, directory, tmp_path):
+            with open(parent / str(len(times)), "wb", buffering=0) as file:
+                if index % 2 == 0:
+                    file.write(b"x")
+                times.append(os.fstat(file.fileno()).st_mtime_ns)
+    assert times == sorted(times)
 
 
 def test_concurrent_appends_are_whole(directory):
@@ -152,7 +166,7 @@ def test_fifo_and_socket(directory):
 
 
 @requires_root
-@pytest.mark.parametrize("mount_options", [(), ("--entry-cache",), ("--write-back",)])
+@pytest.mark.parametrize("mount_options", [(), ("--write-back",)])
 def test_search_permission_applies_to_cached_names(directory):
     (directory / "private/inner").mkdir(parents=True)
     (directory / "private/inner/file").write_text("secret")

@@ -72,6 +72,8 @@ class OperationRunner:
     def choose_mode(self):
         # No sticky bit: see fs.protected_regular and test_sticky_directory.
         random_mode = self.random.randrange(0o10000) & ~0o1000
+        # FUSE keeps S_ISGID without S_IXGRP where tmpfs clears it.
+        random_mode &= ~0 if random_mode & 0o010 else ~0o2000
         return self.random.choice([0o777, 0o2777, 0o6755, random_mode]) | self.directory_mode_mask
 
     def call_open(self):

@@ -1,0 +1,68 @@
+# One copy of each file on the writer
+
+## Problem
+
+The writer opened files with `direct_io`, so that each `read` or `write` was one atomic request. Mappings use the
+page cache regardless, so a mapped file had two copies. An independent check lost data with no fault injected:
+
+| Loss | Cause |
+|---|---|
+| An acknowledged `pwrite` | Another process had faulted the old page in, and its write-back came later |
+| Mapped stores on a full volume, with exit code 0; mold linked a corrupt program | The kernel reports a failed write-back once, and after `munmap` to nobody |
+| `cp` and `tar -S` copied zeros | `SEEK_DATA` and `st_blocks` came from the mount, which had not seen the stores |
+| An explicit mtime | The write-back set a new one |
+
+The statements about the kernel are from `fs/fuse` of Linux 6.1 and 6.12.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The page cache, written through | Chosen. `write` and stores meet in the same page, as on ext4 |
+| `writeback_cache` | Writes files back in any order, so a rename overtakes data |
+| `direct_io` unless the inode is open with `O_RDWR` | The flag is fixed at `open`, and the `O_RDWR` open can come later |
+| `direct_io`, with each write laid over the write-backs that follow it until an invalidation ends | Seems correct, but it is a second coherence protocol, with a blocking notification in each write. Not built |
+
+The price is atomicity. The kernel ends a request at a partly written page that it does not have, so an unaligned
+`write` can be two changes and two round trips, and a `read` on the same mount can see part of a `write`. Linux 7.3 also
+split a `write` from a fresh `calloc` buffer, which is not resident.
+
+## What one copy does not solve
+
+The kernel never reports a mapping, so an inode with an unreleased `O_RDWR` file counts as mapped.
+
+| The kernel | So the mount |
+|---|---|
+| Marks the pages of a failed `write` as not current, even if they hold stores | Refuses only the pages beyond the end of a mapped file, by a short write. Any other refusal fails the mount |
+| Cleans a page whose write-back failed | Fails for good, and answers every `FLUSH` and `FSYNC` with that error |
+| Does not flush for `SEEK_DATA` or `stat` | Reports no holes in a mapped file, and does not let the kernel cache that `st_blocks` |
+| Writes pages back at any later time | Keeps an mtime that was set while the file was mapped |
+| Holds write-backs beyond `max_background`, while a rename passes | Sets that to 65,535 |
+| Writes single pages, and waits for each, when it invalidates | Answers a write-back before it is acknowledged. `FLUSH` and `FSYNC` wait |
+| Keeps dirty pages when the mount process exits | Has them written back before it stops. If it cannot, the result is `unknown_outcome` |
+
+### `AUTO_INVAL_DATA` can lose a write
+
+A cached `read` asks for the attributes, and so confirms the attachment, only with `FUSE_AUTO_INVAL_DATA`. With that flag, any
+reply with a new mtime makes the kernel drop the file's pages, without the inode's lock. `fuse_fill_write_pages` unlocks each
+full page before the request is sent. So a `stat` can drop a page that a `write` has just filled, a mapping can fetch the old
+page again, and its write-back then overwrites the `write`: the first loss again, with one copy. This was found by reading the source, and
+`test_write_survives_concurrent_store_to_its_page` reproduces it with a `write` whose second page blocks.
+
+The kernel discards the attributes of a reply if a notification has invalidated them since the request, and `stat` still returns
+the reply's values. So the mount sends that notification before each reply for a modified file. In the default mode, which caches
+no attributes, it always does; the pages then also survive a change of the mtime. A mode that caches attributes does so while
+a descriptor can write, and lets the first reply after that drop the pages. What remains there is a thread that is still dropping
+pages while another opens the file and fills a page, and a third fetches that page before the request is queued. The kernel
+does not say when it has applied a reply, so the mount cannot exclude it.
+
+## Timestamps
+
+`CLOCK_REALTIME` is up to a tick ahead of the times of local files, so `make` rebuilt local targets of sources on a volume.
+The first guess was `CLOCK_REALTIME_COARSE`. But since Linux 6.13 a file that changes after its `stat` gets a fine-grained time,
+which becomes the floor for all later ones. The coarse clock was behind such a local file in 2,000 of 2,000 trials, which is the same
+fault in the other direction. `futimens` and `fstat` on a pipe return the kernel's own value: 0 of 2,000 in either direction, for
+two system calls per change.
+
+Changes can now share a time. A reader of 0.1.0 takes the ctime as evidence that its kernel has a new owner, and then kept the old one. So a
+`chown` advances the ctime by a nanosecond within a tick.

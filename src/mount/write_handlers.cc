@@ -1,0 +1,125 @@
+// The FUSE requests that change the attributes or data of one inode, or acknowledge such changes.
+//
+// The kernel's page cache is the only copy of a file on the writer. A write() is copied into it and
+// sent at once; mapped stores arrive at any later time. journal/one-copy.md has the kernel's rules.
+#include <fcntl.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/error.h"
+#include "mount/fuse_request.h"
+
+namespace ramvol {
+namespace {
+
+AttributeChange decode_attribute_change(const struct stat& values, int fields) {
+  const auto decode_field = [&](int field, auto value) {
+    return (fields & field) != 0 ? std::optional(value) : std::nullopt;
+  };
+  const auto decode_time = [&](int field, int now_field, const timespec& value) -> TimeChange {
+    using Kind = TimeChange::Kind;
+    const Kind kind = (fields & now_field) != 0 ? Kind::kNow : Kind::kExplicit;
+    return {(fields & field) != 0 ? kind : Kind::kKeep, {value.tv_sec, value.tv_nsec}};
+  };
+  return {.mode = decode_field(FUSE_SET_ATTR_MODE, values.st_mode),
+          .uid = decode_field(FUSE_SET_ATTR_UID, values.st_uid),
+          .gid = decode_field(FUSE_SET_ATTR_GID, values.st_gid),
+          .size = decode_field(FUSE_SET_ATTR_SIZE, static_cast<std::uint64_t>(values.st_size)),
+          .access_time = decode_time(FUSE_SET_ATTR_ATIME, FUSE_SET_ATTR_ATIME_NOW, values.st_atim),
+          .modification_time =
+              decode_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim)};
+}
+
+void record_modification(const FuseRequest& request, InodeId inode_id, bool sets_time = false) {
+  KernelInode& inode = request.get_mount().kernel_inodes.get_inode(inode_id);
+  inode.is_modified = true;
+  inode.has_explicit_time = sets_time && inode.is_mapped();
+}
+
+void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values, int fields,
+                    fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  const AttributeChange change = decode_attribute_change(*values, fields);
+  const bool sets_time = change.modification_time.kind != TimeChange::Kind::kKeep;
+  if (change.size || sets_time) {
+    record_modification(request, inode_id, sets_time);
+  }
+  // fchmod, fchown, futimens and O_TRUNC come without their descriptor, so the thread identifies
+  // them.
+  const bool is_through_descriptor =
+      file_info != nullptr ||
+      (change.size.value_or(0) == 0 &&
+       request.is_from_thread(
+           request.get_mount().kernel_inodes.find_inode(inode_id).writing_thread_id));
+  request.get_file_system().change_attributes(
+      request.get_caller(/*defers_acknowledgement=*/is_through_descriptor), inode_id, change,
+      request.make_callback(&FuseRequest::reply_changed_status));
+}
+
+void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std::size_t length,
+                  off_t offset, fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  const KernelInode inode = request.get_mount().kernel_inodes.find_inode(inode_id);
+  // The kernel follows a write under O_SYNC or O_DSYNC with FUSE_FSYNC.
+  Caller caller = request.get_caller(/*defers_acknowledgement=*/true);
+  caller.is_file_mapped = inode.is_mapped();
+  caller.is_page_write_back = file_info->writepage != 0;
+  caller.keeps_modification_time = caller.is_page_write_back && inode.has_explicit_time;
+  if (!caller.keeps_modification_time) {
+    record_modification(request, inode_id);
+  }
+  request.get_file_system().write_file(
+      caller, inode_id, offset, to_bytes({data, length}),
+      request.make_callback([length, offset](FuseRequest request, const FileStatus& status) {
+        fuse_reply_write(request.get_handle(), std::min(length, status.size - offset));
+      }));
+}
+
+void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t offset, off_t length,
+                      fuse_file_info* /*file_info*/) {
+  const FuseRequest request(handle);
+  if ((flags & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE)) != 0) {
+    request.reply_error(EOPNOTSUPP);
+    return;
+  }
+  const AllocateMode mode = (flags & FALLOC_FL_PUNCH_HOLE) != 0  ? AllocateMode::kPunchHole
+                            : (flags & FALLOC_FL_KEEP_SIZE) != 0 ? AllocateMode::kKeepSize
+                                                                 : AllocateMode::kExtendSize;
+  record_modification(request, inode_id);
+  request.get_file_system().allocate_range(request.get_caller(/*defers_acknowledgement=*/true),
+                                           inode_id, offset, length, mode,
+                                           request.make_callback(&FuseRequest::reply_success));
+}
+
+Callback<void> make_acknowledgement_callback(FuseRequest request) {
+  return [request](const Result<void>& result) {
+    request.reply_error(result ? 0 : get_file_errno(result.error()));
+  };
+}
+
+void handle_fsync(fuse_req_t handle, fuse_ino_t /*inode_id*/, int /*is_data_only*/,
+                  fuse_file_info* /*file_info*/) {
+  const FuseRequest request(handle);
+  request.get_file_system().await_changes(make_acknowledgement_callback(request));
+}
+
+// The kernel reports a failed write-back only to the first process that closes the file. This
+// reports it to every one.
+void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
+  const FuseRequest request(handle);
+  request.get_file_system().await_inode(inode_id, make_acknowledgement_callback(request));
+}
+
+}  // namespace
+
+void add_write_handlers(fuse_lowlevel_ops& operations, const MountState& mount) {
+  operations.setattr = handle_setattr;
+  operations.write = handle_write;
+  operations.fallocate = handle_fallocate;
+  operations.fsync = operations.fsyncdir = handle_fsync;
+  // Without a handler the kernel stops sending FUSE_FLUSH.
+  operations.flush = mount.file_system->is_writer() ? handle_flush : nullptr;
+}
+
+}  // namespace ramvol
