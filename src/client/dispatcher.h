@@ -18,6 +18,7 @@
 namespace ramvol {
 
 class Channel;
+class WriteWatcher;
 
 class Dispatcher final : private Poller, private LinkListener {
  public:
@@ -36,6 +37,7 @@ class Dispatcher final : private Poller, private LinkListener {
   // Returns the window that the reads and writes of all channels share on the way to `node`.
   TransferWindow& get_window(Incarnation node);
   ReadCache& get_read_cache() { return read_cache_; }
+  WriteWatcher& get_write_watcher() { return *write_watcher_; }
 
   // Timeouts use this time, so that a client that was paused reads its sockets before it times out.
   [[nodiscard]] Duration get_running_time() const { return running_clock_.get_elapsed(); }
@@ -86,6 +88,7 @@ class Dispatcher final : private Poller, private LinkListener {
   RunningClock running_clock_;
   absl::node_hash_map<Incarnation, TransferWindow> windows_;
   ReadCache read_cache_;
+  std::unique_ptr<WriteWatcher> write_watcher_;
 
   absl::flat_hash_map<std::uint64_t, Channel*> channels_;
   absl::flat_hash_map<VolumeId, std::weak_ptr<Channel>> reader_channels_;

@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "base/error.h"
 #include "client/verdict_error.h"
+#include "client/write_watcher.h"
 #include "wire/volume_state.h"
 
 namespace ramvol {
@@ -59,8 +60,9 @@ Duration Session::estimate_volume_time() {
                      : Duration::zero();
 }
 
-void Session::watch_writes(std::uint64_t /*log_index*/, std::function<void()> callback) {
-  dispatcher_.start_timer(dispatcher_.get_runtime().get_time() + 250ms, std::move(callback));
+void Session::watch_writes(std::uint64_t log_index, std::function<void()> callback) {
+  dispatcher_.get_write_watcher().watch_writes(channel_->get_route(), log_index,
+                                               std::move(callback));
 }
 
 Duration Session::get_remaining_time() {

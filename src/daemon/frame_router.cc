@@ -13,6 +13,7 @@ bool is_allowed(const Principal& principal, const ClientRequest& request) {
     case RequestType::kProbe:
     case RequestType::kRead:
     case RequestType::kRenewReader:
+    case RequestType::kWatch:
       return principal.token_volume_id == request.volume_id;
     case RequestType::kWrite:
     case RequestType::kGrant:

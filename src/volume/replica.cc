@@ -47,6 +47,8 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
           get_record_bytes(page_guard_.get_verify_report(request.argument)));
     case RequestType::kSalvage:
       return handle_salvage(requester, trailer);
+    case RequestType::kWatch:
+      return watch_list_.add_watch(requester, request.argument);
   }
   responder_.send_response(requester, Verdict::kInvalid);
 }
@@ -148,6 +150,7 @@ void Replica::tick(bool is_heartbeat_due) {
   if (is_heartbeat_due) {
     page_guard_.request_repairs();
     proposer_.propose_retirement();
+    watch_list_.expire_watches();
   }
 }
 
@@ -161,6 +164,7 @@ bool Replica::process() {
   is_blocked |= proposer_.append_waiting_writes();
   is_blocked |= !raft_.send_messages(context_.is_memory_short());
   is_blocked |= read_queue_.serve_reads();
+  is_blocked |= watch_list_.send_notices();
   copy_target_.request_chunk();
   if (page_guard_.advance_verification()) {
     context_.raft.runtime.request_poll();
@@ -228,6 +232,7 @@ void Replica::release_log() {
 void Replica::abort_requests() {
   proposer_.abort_requests(Verdict::kNoReplica);
   read_queue_.abort_reads(Verdict::kNoReplica);
+  watch_list_.abort_watches();
 }
 
 ReplicaStatus Replica::get_status() const {

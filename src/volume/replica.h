@@ -9,6 +9,7 @@
 #include "volume/proposer.h"
 #include "volume/read_queue.h"
 #include "volume/replica_host.h"
+#include "volume/watch_list.h"
 
 namespace ramvol {
 
@@ -63,6 +64,7 @@ class Replica {
   PageGuard page_guard_;
   Proposer proposer_;
   ReadQueue read_queue_;
+  WatchList watch_list_{context_, raft_, responder_};
   CopyTarget copy_target_;
 };
 

@@ -25,7 +25,14 @@ enum class RequestType : std::uint8_t {
   kVerify = 8,
   kGetVerifyReport = 9,  // Argument: the index of the kVerify entry. Response: a VerifyReport.
   kSalvage = 10,         // Followed by a PageKey. Response: the copy chunk from that key.
+  // Argument: a log index. Any replica answers with kIsUnchanged that it holds the watch, and
+  // without that flag once it has applied a later write. This notice is followed by the Duration
+  // that the client should wait before its next watch. Release 0.1.0 refuses the request.
+  kWatch = 11,
 };
+
+inline constexpr Duration kMaxWatchTime = 1s;      // How long a client waits for a notice.
+inline constexpr Duration kMaxWatchDelay = 250ms;  // The limit of the Duration in a notice.
 
 // Echoed in the response.
 struct CallTag {

@@ -88,7 +88,7 @@ class TokenHolderRun {
         .writer_term = WriterTerm{reader_.read_number({1})},
         .attachment_id = {.low = reader_.read_number({1})},
         .replica_id = ReplicaId{static_cast<std::uint32_t>(node_index + 1)},
-        .type = static_cast<RequestType>(reader_.read_byte() % 12),
+        .type = static_cast<RequestType>(reader_.read_byte() % 13),
         .flags = reader_.read_byte(),
         .extent_count = static_cast<std::uint16_t>(reader_.read_number({0, kMaxBatchExtents}))};
     const bool is_write = request.type == RequestType::kWrite;

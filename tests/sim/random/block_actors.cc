@@ -96,11 +96,7 @@ class BlockReader : public Actor {
 
   void notify_write() override {
     if (!workload_.is_stopping() && random_.draw_boolean(0.15)) {
-      client_.post_task([this] {
-        if (volume_io_) {
-          submit_read([](bool /*is_success*/) {});
-        }
-      });
+      client_.post_task([this] { submit_extra_read(); });
     }
   }
 
@@ -110,8 +106,17 @@ class BlockReader : public Actor {
       if (random_.draw_boolean(is_success ? 0.02 : 0.5)) {
         return end_attachment();
       }
+      if (random_.draw_boolean(0.1)) {
+        volume_io_->watch_writes(last_log_index_.value_or(0), [this] { submit_extra_read(); });
+      }
       schedule_step([this] { start_work(); });
     });
+  }
+
+  void submit_extra_read() {
+    if (volume_io_) {
+      submit_read([](bool /*is_success*/) {});
+    }
   }
 
   void submit_read(const std::function<void(bool is_success)>& callback) {

@@ -1,0 +1,271 @@
+// Replicas tell readers of writes promptly, through faults, and at a bounded cost.
+#include "sim/cluster/raw_connection.h"
+#include "sim/scenarios/group_scenario.h"
+#include "volume/watch_list.h"
+
+namespace ramvol::sim {
+namespace {
+
+constexpr Duration kPromptLag = 5ms;  // The simulated round trip is below 1 ms.
+
+// Alternates between a confirmation and a watch, as a reader's mount does.
+class WatchingReader {
+ public:
+  explicit WatchingReader(Attachment attachment) : attachment_(std::move(attachment)) {
+    get_client().post_task([this] { confirm_index(); });
+  }
+
+  [[nodiscard]] SimulatedClient& get_client() const { return attachment_.get_client(); }
+
+  LogIndex log_index = 0;
+  int completion_count = 0;
+
+ private:
+  void confirm_index() {
+    attachment_.get_volume_io()->read_async({}, [this](const Result<ReadResult>& result) {
+      log_index = result ? result->log_index : log_index;
+      attachment_.get_volume_io()->watch_writes(log_index, [this] {
+        ++completion_count;
+        confirm_index();
+      });
+    });
+  }
+
+  Attachment attachment_;
+};
+
+// `readers` outlives the cluster, which runs callbacks in its final check.
+struct WatchingReaders {
+  std::deque<WatchingReader> readers;
+};
+
+class Watch : public testing::Test, protected WatchingReaders, protected GroupScenario {
+ protected:
+  WatchingReader& add_reader(SimulatedClient* client = nullptr) {
+    client = client != nullptr ? client : &add_token_holder(volume_id);
+    return readers.emplace_back(
+        client->start_attach(volume_id, /*is_writer=*/false).wait_for_result().value());
+  }
+
+  SimulatedClient& add_token_holder(VolumeId token_volume_id) {
+    return cluster.add_client({.principal = {token_volume_id, /*is_read_only=*/true}});
+  }
+
+  // Returns the time from the acknowledgement of one write until every reader has confirmed it.
+  Duration measure_lag() {
+    const LogIndex index = writer.write_bytes(0, "data").value().log_index;
+    const SimulatedTime start_time = cluster.get_time();
+    EXPECT_TRUE(cluster.wait_until([&] {
+      return std::ranges::all_of(readers, [&](auto& reader) { return reader.log_index >= index; });
+    }));
+    return cluster.get_time() - start_time;
+  }
+
+  // The writes have all phases relative to heartbeats and timeouts.
+  Duration measure_max_lag(int write_count = 20) {
+    Duration max_lag{};
+    for (int write_index = 0; write_index < write_count; ++write_index) {
+      cluster.advance_time(20ms + write_index * 67ms);
+      max_lag = std::max(max_lag, measure_lag());
+    }
+    return max_lag;
+  }
+
+  void count_watch_requests(int& request_count) {
+    filter_frames(FrameAction::kDeliver, [&](const Host&, const Host&, const Frame& frame) {
+      const auto request = parse_client_request(frame);
+      request_count += request && request->type == RequestType::kWatch ? 1 : 0;
+      return false;
+    });
+  }
+
+  [[nodiscard]] ClientRequest create_watch_request(LogIndex log_index) const {
+    return {.volume_id = volume_id,
+            .argument = log_index,
+            .replica_id = ReplicaId{1},
+            .type = RequestType::kWatch};
+  }
+};
+
+TEST_F(Watch, ReportsEachWritePromptly) {
+  add_reader();
+  add_reader(&cluster.add_client({.colocated_node = &node_b}));
+  add_reader(&cluster.add_client({.colocated_node = &node_c}));
+
+  EXPECT_LT(measure_max_lag(), kPromptLag);
+}
+
+TEST_F(Watch, CompletesOncePerSecondWithoutWrites) {
+  const WatchingReader& reader = add_reader();
+
+  cluster.advance_time(10'500ms);  // The writer's renewals are entries, but not writes.
+
+  EXPECT_EQ(reader.completion_count, 10);
+}
+
+TEST_F(Watch, IsSharedByTheAttachmentsOfAClient) {
+  SimulatedClient& client = add_token_holder(volume_id);
+  for (int reader_index = 0; reader_index < 10; ++reader_index) {
+    add_reader(&client);
+  }
+  cluster.advance_time(100ms);
+  int request_count = 0;
+  count_watch_requests(request_count);
+
+  EXPECT_LT(measure_lag(), kPromptLag);
+  cluster.advance_time(100ms);
+  clear_frame_filter();
+
+  EXPECT_EQ(request_count, 1);
+}
+
+TEST_F(Watch, ContinuesAfterARestartOfTheLeader) {
+  add_reader();
+  cluster.advance_time(100ms);
+
+  node_a.crash_daemon();
+  cluster.advance_time(50ms);
+
+  EXPECT_LT(measure_max_lag(), kPromptLag);
+}
+
+TEST_F(Watch, FollowsATransferOfTheLeadership) {
+  add_reader();
+  cluster.advance_time(100ms);
+
+  transfer_leadership();
+  cluster.advance_time(50ms);
+
+  ASSERT_NE(&cluster.get_leader(volume_id), &node_a);
+  EXPECT_LT(measure_max_lag(), kPromptLag);
+}
+
+TEST_F(Watch, LeavesASilentLeader) {
+  add_reader();
+  cluster.advance_time(100ms);
+
+  node_a.pause_host();
+  ASSERT_TRUE(write_within_failover("first"));
+  cluster.advance_time(1s);
+
+  EXPECT_LT(measure_max_lag(), kPromptLag);
+  node_a.resume_host();
+}
+
+// One of the followers is on standby, and neither gets a commit index without asking.
+TEST_F(Watch, IsPromptThroughFollowersIfTheLeaderGetsNoWatch) {
+  add_reader();
+  filter_frames(FrameAction::kDrop, [&](const Host&, const Host& receiver, const Frame& frame) {
+    const auto request = parse_client_request(frame);
+    return &receiver == &node_a && request && request->type == RequestType::kWatch;
+  });
+  cluster.advance_time(2s);
+
+  EXPECT_LT(measure_max_lag(), kPromptLag);
+  clear_frame_filter();
+}
+
+// Release 0.1.0 answers an unknown type with kDenied for a token, and with kInvalid otherwise.
+TEST_F(Watch, CompletesPeriodicallyIfDaemonsDoNotKnowTheRequest) {
+  int request_count = 0;
+  network.set_packet_editor([&](const Host&, const Host&, Packet& packet) {
+    const auto request = parse_client_request(packet.get_frame());
+    if (request && request->type == RequestType::kWatch) {
+      packet.content[offsetof(ClientRequest, type)] = '\xff';
+      ++request_count;
+    }
+  });
+  const WatchingReader& reader = add_reader();
+  add_reader(&cluster.add_client());
+  cluster.advance_time(100ms);
+  request_count = 0;
+
+  cluster.advance_time(2s);
+
+  EXPECT_EQ(reader.completion_count, 8);
+  EXPECT_EQ(request_count, 2 * 8 * 3);
+  EXPECT_LT(measure_max_lag(), kMaxWatchDelay + kPromptLag);
+  network.set_packet_editor({});
+}
+
+TEST_F(Watch, HasABoundedRateWithManyReadersOfABusyWriter) {
+  constexpr int kReaderCount = 256;
+  for (int reader_index = 0; reader_index < kReaderCount; ++reader_index) {
+    add_reader();
+  }
+  cluster.advance_time(1s);
+  EXPECT_LT(measure_lag(), kPromptLag);
+  const auto write_for = [&](Duration duration) {
+    for (const SimulatedTime end = cluster.get_time() + duration; cluster.get_time() < end;) {
+      ASSERT_OK(writer.write_bytes(0, "data"));
+    }
+  };
+  write_for(250ms);
+  int request_count = 0;
+  count_watch_requests(request_count);
+
+  write_for(500ms);
+  clear_frame_filter();
+
+  EXPECT_NEAR(request_count, 1000, 20);
+  EXPECT_LT(measure_lag(), kReaderCount * 500us + kPromptLag);
+}
+
+TEST_F(Watch, IsDeniedWithTheTokenOfAnotherVolume) {
+  RawConnection connection(add_token_holder(cluster.create_volume().value()), node_a);
+  std::vector<Verdict> verdicts;
+  connection.response_observer = [&](const ClientResponse& response, Bytes /*payload*/) {
+    verdicts.push_back(response.verdict);
+  };
+
+  connection.send_request(create_watch_request(/*log_index=*/0));
+  cluster.advance_time(10ms);
+  ASSERT_OK(writer.write_bytes(0, "data"));
+  cluster.advance_time(10ms);
+
+  EXPECT_EQ(verdicts, std::vector{Verdict::kDenied});
+}
+
+TEST_F(Watch, GetsOneNoticePerConnection) {
+  RawConnection connection(add_token_holder(volume_id), node_a);
+  int notice_count = 0;
+  connection.response_observer = [&](const ClientResponse& response, Bytes /*payload*/) {
+    notice_count += response.has_flag(ClientResponse::kIsUnchanged) ? 0 : 1;
+  };
+  for (std::size_t index = 0; index < 2 * WatchList::kMaxWatchCount; ++index) {
+    connection.send_request(create_watch_request(/*log_index=*/0));
+  }
+  cluster.advance_time(100ms);
+
+  ASSERT_OK(writer.write_bytes(0, "first"));
+  ASSERT_OK(writer.write_bytes(0, "second"));
+  cluster.advance_time(10ms);
+
+  EXPECT_EQ(notice_count, 1);
+}
+
+TEST_F(Watch, IsLimitedInCountAndExpires) {
+  SimulatedClient& client = add_token_holder(volume_id);
+  int refusal_count = 0;
+  const auto add_watches = [&](std::size_t watch_count) {
+    std::deque<RawConnection> connections;
+    for (std::size_t index = 0; index < watch_count; ++index) {
+      RawConnection& connection = connections.emplace_back(client, node_a);
+      connection.response_observer = [&](const ClientResponse& response, Bytes /*payload*/) {
+        refusal_count += response.verdict == Verdict::kRetry ? 1 : 0;
+      };
+      connection.send_request(create_watch_request(UINT64_MAX));
+    }
+    cluster.advance_time(100ms);
+  };
+
+  add_watches(WatchList::kMaxWatchCount + 7);
+  EXPECT_EQ(refusal_count, 7);
+
+  cluster.advance_time(3s);
+  add_watches(WatchList::kMaxWatchCount);
+  EXPECT_EQ(refusal_count, 7);
+}
+
+}  // namespace
+}  // namespace ramvol::sim
