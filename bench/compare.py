@@ -1,16 +1,17 @@
 #!/usr/bin/python3
-"""Runs ramvol, its peers and the hardware limits alternately, and prints a table of ratios.
+"""Compares block volumes and faults with the peers and the hardware limits, in a table of ratios.
 
 Needs root. docs/benchmarks.md describes the rows and the method.
 """
 
 import argparse
-import json
+import functools
 import os
 import sys
 import time
 from pathlib import Path
 
+from suite.arguments import parse_count, parse_cpu_list, parse_names
 from suite.cases import CASES
 from suite.environment import BenchmarkError, Settings, enter_namespaces
 from suite.rows import LINES, ROW_NAMES
@@ -19,46 +20,20 @@ from suite.table import format_table
 from suite.valkey import install_valkey
 
 DEFAULT_CPU_COUNT = 16
-OPTIONAL_PEERS = ("ceph", "glusterfs")
-
-
-def parse_names(text: str, valid_names: tuple[str, ...]) -> frozenset[str]:
-    canonical_names = {name.lower(): name for name in valid_names}
-    try:
-        return frozenset(canonical_names[name.strip().lower()] for name in text.split(","))
-    except KeyError as error:
-        raise argparse.ArgumentTypeError(f"{error} is not one of {', '.join(valid_names)}")
-
-
-def parse_cpu_list(text: str) -> list[int]:
-    ranges = [[int(bound) for bound in part.split("-", 1)] for part in text.split(",")]
-    cpus = sorted({cpu for bounds in ranges for cpu in range(bounds[0], bounds[-1] + 1)})
-    if not cpus or not set(cpus) <= os.sched_getaffinity(0):
-        raise argparse.ArgumentTypeError(f"{text} is not a subset of the available CPUs")
-    return cpus
-
-
-def parse_count(text: str) -> int:
-    if int(text) < 1:
-        raise argparse.ArgumentTypeError(f"{text} is less than 1")
-    return int(text)
+OPTIONAL_PEERS = ("ceph",)
 
 
 def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--rows", type=lambda text: parse_names(text, ROW_NAMES), default=frozenset(ROW_NAMES),
-        help="rows to run, such as S1,S4,R1 (default: all)")
+        help="rows to run, such as S4,R1 (default: all)")
     add("--quick", action="store_true", help="one short run at a tenth of the size")
     add("--runs", type=parse_count, help="runs of each system (default: 3)")
     add("--seconds", type=parse_count, help="measured period of each load (default: 2)")
-    add("--files", type=parse_count, help="files in the source tree (default: 10000)")
-    add("--flat", action="store_true", help="put half of the files in one directory")
-    add("--round-trip-us", type=parse_count, default=0,
-        help="in S1 to S3, put ramvol's nodes this far apart (default: loopback)")
     add("--resident-mib", type=parse_count, help="data on each node in R1 (default: 1024)")
     add("--with", dest="optional_peers", type=lambda text: parse_names(text, OPTIONAL_PEERS),
-        default=frozenset(), help="slow peers to add: ceph, glusterfs")
+        default=frozenset(), help="slow peers to add: ceph")
     add("--no-peers", action="store_true", help="run only ramvol")
     add("--cpus", type=parse_cpu_list, default=sorted(os.sched_getaffinity(0))[:DEFAULT_CPU_COUNT],
         help=f"CPUs of all processes, such as 0-7,16 (default: the first {DEFAULT_CPU_COUNT})")
@@ -76,9 +51,6 @@ def create_settings(arguments: argparse.Namespace) -> Settings:
         cpus=arguments.cpus,
         run_count=arguments.runs or (1 if is_quick else 3),
         seconds=arguments.seconds or (1 if is_quick else 2),
-        file_count=arguments.files or (1000 if is_quick else 10000),
-        is_flat=arguments.flat,
-        round_trip_us=arguments.round_trip_us,
         working_set_mib=128 if is_quick else 1024,
         resident_mib=arguments.resident_mib or (128 if is_quick else 1024),
         has_peers=not arguments.no_peers,
@@ -91,17 +63,15 @@ def run_benchmarks(arguments: argparse.Namespace) -> int:
     lines = [line for line in LINES if line.row in settings.rows]
     if settings.has_peers and any(line.peer == "valkey" for line in lines):
         install_valkey(settings)
-    enter_namespaces(settings)
+    enter_namespaces(settings.cpus)
 
     start_time = time.monotonic()
-    recorder = Recorder(settings)
+    recorder = Recorder(settings.run_count, arguments.json)
     for case_name in dict.fromkeys(line.case for line in lines):
-        recorder.run_case(case_name, CASES[case_name])
+        recorder.run_case(case_name, functools.partial(CASES[case_name], settings))
     results, failures = recorder.results, recorder.failures
-    if arguments.json:
-        arguments.json.write_text(json.dumps({"results": results, "failures": failures}) + "\n")
     print(format_table(lines, results))
-    print(f"\n{len(settings.cpus)} CPUs, {settings.run_count} runs, {settings.file_count} files, "
+    print(f"\n{len(settings.cpus)} CPUs, {settings.run_count} runs, "
           f"{time.monotonic() - start_time:.0f} s, {len(failures)} failures")
     return 1 if failures else 0
 

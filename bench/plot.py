@@ -28,7 +28,7 @@ def main() -> None:
     if not arguments.redraw:
         arguments.directory.mkdir(parents=True, exist_ok=True)
         install_valkey(settings)
-        enter_namespaces(settings)
+        enter_namespaces(settings.cpus)
         data_path.write_text(json.dumps(measure_curves(settings), separators=(",", ":")) + "\n")
     data = json.loads(data_path.read_text())
     draw_load_plot(data["load"], arguments.directory / "load-latency.png")

@@ -5,9 +5,10 @@ import json
 from pathlib import Path
 from typing import Any
 
-from suite.ceph import start_ceph
+from suite.ceph import Ceph
 from suite.cluster import Cluster
 from suite.environment import Settings, create_directory, run_command, start_server
+from suite.network import REPLICA_COUNT, create_loopback_network
 from suite.samples import Sample, Systems
 
 JOB_COUNT = 4
@@ -55,7 +56,9 @@ def prepare_block_case(settings: Settings, stack: contextlib.ExitStack) -> Syste
                      f"size={settings.working_set_mib}M", "allocator=malloc")
         devices["nbdkit"] = open_export(settings, socket_path)
     if "ceph" in settings.optional_peers:
+        ceph = Ceph(stack, create_loopback_network(REPLICA_COUNT, settings.cpus))
+        ceph.create_image(settings.working_set_mib)
         devices["ceph"] = FioDevice(
             settings, "--ioengine=rbd", "--clientname=admin", "--pool=rbd", "--rbdname=volume",
-            env=start_ceph(stack, settings.working_set_mib))
+            env=ceph.environment)
     return {name: device.sample_writes for name, device in devices.items()}

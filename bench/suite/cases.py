@@ -2,12 +2,11 @@
 
 from functools import partial
 
-from suite import api_cases, block_cases, fault_cases, file_cases
+from suite import api_cases, block_cases, fault_cases, start_cases
 from suite.samples import Case
 
 CASES: dict[str, Case] = {
-    "files": file_cases.prepare_file_case,
-    "job start": file_cases.prepare_start_case,
+    "job start": start_cases.prepare_start_case,
     "reads": api_cases.prepare_read_case,
     "nbd": block_cases.prepare_block_case,
     **{f"{size} depth 1": partial(api_cases.prepare_latency_case, size)

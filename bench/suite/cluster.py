@@ -1,27 +1,19 @@
-"""A local ramvol cluster, controlled through the command line."""
+"""Controls a ramvol cluster through the command line."""
 
 import contextlib
 import itertools
 import json
+from pathlib import Path
 from typing import Any
 
-from suite.environment import Mount, Settings, create_directory, run_command, start_mount
+from suite.environment import Settings, create_directory, run_command
 
 
-class Cluster:
-    def __init__(self, settings: Settings, stack: contextlib.ExitStack, node_count: int) -> None:
-        """Start the cluster. It stops when `stack` closes."""
-        self._program = settings.get_program("bin/ramvol")
+class Client:
+    def __init__(self, program: Path, config_path: Path) -> None:
+        self._program = program
+        self._config_path = config_path
         self._volume_numbers = itertools.count()
-        self._config_path = create_directory(stack) / "client.toml"
-        self._start_nodes(settings, stack, node_count)
-
-    def _start_nodes(self, settings: Settings, stack: contextlib.ExitStack, count: int) -> None:
-        directory = self._config_path.parent
-        # Segments are sparse, so only stored pages take memory.
-        run_command(self._program, "cluster", "up", "--dir", directory, "--nodes", count,
-                    "--segment-size", "64GiB")
-        stack.callback(run_command, self._program, "cluster", "down", "--dir", directory)
 
     def build_command(self, *arguments: object) -> list[str]:
         return [str(part) for part in (self._program, "--config", self._config_path, *arguments)]
@@ -40,5 +32,14 @@ class Cluster:
         self.run_ramvol("volume", "create", name, "--kind", kind, "--size", f"{size_mib}MiB")
         return name
 
-    def mount_volume(self, stack: contextlib.ExitStack, name: str, *options: str) -> Mount:
-        return start_mount(stack, *self.build_command("mount", *options, name))
+
+class Cluster(Client):
+    def __init__(self, settings: Settings, stack: contextlib.ExitStack, node_count: int) -> None:
+        """Start a cluster on loopback. It stops when `stack` closes."""
+        program = settings.get_program("bin/ramvol")
+        directory = create_directory(stack)
+        super().__init__(program, directory / "client.toml")
+        # Segments are sparse, so only stored pages take memory.
+        run_command(program, "cluster", "up", "--dir", directory, "--nodes", node_count,
+                    "--segment-size", "64GiB")
+        stack.callback(run_command, program, "cluster", "down", "--dir", directory)

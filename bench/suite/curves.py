@@ -32,8 +32,8 @@ def prepare_load_case(settings: Settings, stack: contextlib.ExitStack) -> System
 
 def measure_load_curves(settings: Settings) -> dict[str, list[Any]]:
     """Return, per system, [offered k/s, lowest achieved k/s, p99 in us of each run] per rate."""
-    recorder = Recorder(settings)
-    recorder.run_case("load", prepare_load_case)
+    recorder = Recorder(settings.run_count)
+    recorder.run_case("load", functools.partial(prepare_load_case, settings))
     if recorder.failures:
         raise BenchmarkError(recorder.failures[0])
     curves: dict[str, list[Any]] = {}

@@ -17,6 +17,8 @@ WORK_DIRECTORY = Path("/run/bench")  # On a tmpfs that only the benchmark's name
 COMMAND_TIMEOUT_SECONDS = 1800
 START_TIMEOUT_SECONDS = 60
 STOP_TIMEOUT_SECONDS = 20
+JOB_USER_ID = 65534
+SERVICE_USER_ID = 65533
 
 
 class BenchmarkError(Exception):
@@ -30,51 +32,72 @@ class Settings:
     cpus: list[int]
     run_count: int
     seconds: int
-    file_count: int
-    is_flat: bool
-    round_trip_us: int
     working_set_mib: int
     resident_mib: int
     has_peers: bool
     optional_peers: frozenset[str]
 
     def get_program(self, relative_path: str) -> Path:
-        path = self.build_directory / relative_path
-        if not path.exists():
-            raise BenchmarkError(f"{path} does not exist; run `make bench-programs`")
-        return path
+        return get_program(self.build_directory, relative_path)
 
 
 @dataclass(frozen=True)
 class Mount:
     path: Path
-    pid: int
+    process: subprocess.Popen[bytes]
 
-    def get_peak_memory_mib(self) -> float:
-        status = Path(f"/proc/{self.pid}/status").read_text()
-        return int(status.partition("VmHWM:")[2].split()[0]) / 1024
+    def unmount(self) -> None:
+        run_command("umount", self.path)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.process.wait(STOP_TIMEOUT_SECONDS)
+
+
+def get_program(build_directory: Path, relative_path: str) -> Path:
+    path = build_directory / relative_path
+    if not path.exists():
+        raise BenchmarkError(f"{path} does not exist; run `make bench-programs`")
+    return path
+
+
+def install_conda_package(package: str, directory: Path) -> None:
+    if not (directory / "bin").exists():
+        report_progress(f"installing {package} from conda-forge in {directory}")
+        run_command("micromamba", "create", "-y", "-q", "-p", directory, "-c", "conda-forge",
+                    package)
+
+
+def build_user_prefix(user_id: int) -> list[str]:
+    """Return the prefix that runs a command as that user."""
+    if user_id == 0:
+        return []
+    return ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups"]
 
 
 def report_progress(message: str) -> None:
     print(message, file=sys.stderr, flush=True)
 
 
-def enter_namespaces(settings: Settings) -> None:
-    """Restart this program in its own network, mount and pid namespaces, on settings.cpus.
+def enter_namespaces(cpus: Sequence[int], has_private_network: bool = True) -> None:
+    """Restart this program in its own mount and pid namespaces, on `cpus`.
 
-    Only loopback is reachable, and no process, mount or file outlives the benchmark.
+    No process, mount or file outlives the benchmark. A private network has only loopback.
     """
     if NAMESPACE_VARIABLE not in os.environ:
         if os.geteuid() != 0:
             raise BenchmarkError("the benchmark creates namespaces and mounts; run it as root")
         os.environ[NAMESPACE_VARIABLE] = "1"
         # The shell is pid 1, and reaps the servers that detach from their parents.
-        os.execvp("unshare", ["unshare", "--net", "--mount-proc", "--pid", "--kill-child",
-                              "bash", "-c", '"$@"; exit', "bash", sys.executable, *sys.argv])
-    os.sched_setaffinity(0, settings.cpus)
-    run_command("ip", "link", "set", "lo", "up")
+        os.execvp("unshare", ["unshare", *["--net"] * has_private_network, "--mount-proc", "--pid",
+                              "--kill-child", "bash", "-c", '"$@"; exit', "bash", sys.executable,
+                              *sys.argv])
+    os.sched_setaffinity(0, cpus)
+    if has_private_network:
+        run_command("ip", "link", "set", "lo", "up")
     run_command("mount", "-t", "tmpfs", "tmpfs", WORK_DIRECTORY.parent)
     WORK_DIRECTORY.mkdir()
+    # In this namespace, /dev/fuse gets the mode that udev gives it on Debian.
+    run_command("mknod", "--mode=666", WORK_DIRECTORY / "fuse", "c", 10, 229)
+    run_command("mount", "--bind", WORK_DIRECTORY / "fuse", "/dev/fuse")
 
 
 @contextlib.contextmanager
@@ -104,10 +127,6 @@ def run_command(*arguments: object, **options: Any) -> str:
         raise BenchmarkError(f"`{shlex.join(command)}` exited with code {result.returncode}: "
                              f"{result.stderr[-2000:]}")
     return str(result.stdout)
-
-
-def run_shell(script: str, directory: Path) -> str:
-    return run_command("bash", "-e", "-o", "pipefail", "-c", script, cwd=directory)
 
 
 def wait_until(is_done: Callable[[], bool], description: str) -> None:
@@ -147,8 +166,8 @@ def start_server(
     return process
 
 
-def start_mount(stack: contextlib.ExitStack, *arguments: object) -> Mount:
+def start_mount(stack: contextlib.ExitStack, *arguments: object, **options: Any) -> Mount:
     """Start a foreground FUSE server, with a new mount point as its last argument."""
     mount_point = Path(tempfile.mkdtemp(dir=WORK_DIRECTORY))
-    process = start_server(stack, mount_point.is_mount, *arguments, mount_point)
-    return Mount(mount_point, process.pid)
+    process = start_server(stack, mount_point.is_mount, *arguments, mount_point, **options)
+    return Mount(mount_point, process)

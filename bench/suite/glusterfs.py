@@ -1,14 +1,16 @@
 """GlusterFS replica 3 with bricks on tmpfs, started from volume files without glusterd."""
 
 import contextlib
-import functools
 import os
 import uuid
 from pathlib import Path
 
-from suite.environment import create_directory, run_command, start_mount, start_server
+from suite.environment import WORK_DIRECTORY, Mount, create_directory, start_mount
+from suite.network import Host, Network
+from suite.storage import SharedFileSystem
 
-BRICK_PORTS = (24100, 24101, 24102)
+PORT = 7380
+CACHE_SECONDS = 600
 TRANSPORT = {"transport-type": "tcp", "transport.address-family": "inet", "event-threads": 4}
 CACHE_INVALIDATION = {"cache-invalidation": "on"}
 
@@ -29,57 +31,75 @@ def format_chain(translators: list[Translator], subvolumes: list[str]) -> str:
     return "".join(map(format_translator, translators, inputs))
 
 
-def is_listening(port: int) -> bool:
-    return bool(run_command("ss", "-Hltn", f"sport = :{port}"))
+def get_brick_path(host: Host) -> Path:
+    return WORK_DIRECTORY / f"brick{host.index}"
 
 
-def start_brick(stack: contextlib.ExitStack, brick: Path, port: int, volume_id: uuid.UUID) -> None:
+def create_brick(host: Host, volume_id: uuid.UUID) -> Path:
+    """Return the path of the brick's volume file."""
+    brick = get_brick_path(host)
     (brick / ".glusterfs" / "indices").mkdir(parents=True)
     os.setxattr(brick, "trusted.glusterfs.volume-id", volume_id.bytes)
     volume_file = brick.with_suffix(".vol")
     volume_file.write_text(format_chain([
         ("posix", "storage/posix", {"directory": brick, "volume-id": volume_id}),
         ("locks", "features/locks", {}),
-        ("upcall", "features/upcall", {**CACHE_INVALIDATION, "cache-invalidation-timeout": 600}),
+        ("upcall", "features/upcall", {**CACHE_INVALIDATION,
+                                       "cache-invalidation-timeout": CACHE_SECONDS}),
         ("threads", "performance/io-threads", {}),
         ("index", "features/index", {"index-base": brick / ".glusterfs" / "indices",
                                      "xattrop-dirty-watchlist": "trusted.afr.dirty",
                                      "xattrop-pending-watchlist": "trusted.afr.client"}),
         (str(brick), "debug/io-stats", {}),
-        ("server", "protocol/server", {**TRANSPORT, "transport.socket.bind-address": "127.0.0.1",
-                                       "transport.socket.listen-port": port, "auth-path": brick,
-                                       f"auth.addr.{brick}.allow": "127.0.0.1"}),
+        ("server", "protocol/server", {**TRANSPORT, "transport.socket.bind-address": host.address,
+                                       "transport.socket.listen-port": PORT, "auth-path": brick,
+                                       f"auth.addr.{brick}.allow": "*"}),
     ], []))
-    start_server(stack, functools.partial(is_listening, port), "glusterfsd", "-N", "-f",
-                 volume_file, "-l", brick.with_suffix(".log"), "-L", "WARNING")
+    return volume_file
 
 
-def mount_glusterfs(stack: contextlib.ExitStack) -> tuple[Path, Path]:
-    """Return two mounts of a new volume."""
-    Path("/run/gluster").mkdir(exist_ok=True)
-    directory = create_directory(stack)
-    volume_id = uuid.uuid4()
-    clients: list[Translator] = []
-    for index, port in enumerate(BRICK_PORTS):
-        brick = directory / f"brick{index}"
-        start_brick(stack, brick, port, volume_id)
-        clients.append((f"client{index}", "protocol/client", {
-            **TRANSPORT, "remote-host": "127.0.0.1", "remote-port": port,
-            "remote-subvolume": brick}))
-    client_names = [name for name, _, _ in clients]
-    volume_file = directory / "client.vol"
-    volume_file.write_text("".join(format_translator(client, []) for client in clients))
-    with volume_file.open("a") as output:
-        output.write(format_chain([
-            ("replicate", "cluster/replicate", {"quorum-type": "auto", "volume-id": volume_id,
-                                                "afr-pending-xattr": ",".join(client_names)}),
-            ("write-behind", "performance/write-behind", {}),
-            ("readdir-ahead", "performance/readdir-ahead", {}),
-            ("open-behind", "performance/open-behind", {}),
-            ("quick-read", "performance/quick-read", {}),
-            ("md-cache", "performance/md-cache", {**CACHE_INVALIDATION, "md-cache-timeout": 600}),
-            ("statistics", "debug/io-stats", {}),
-        ], client_names))
-    log_path = directory / "client.log"
-    command = ("glusterfs", "-N", "-f", volume_file, "-l", log_path, "-L", "WARNING")
-    return start_mount(stack, *command).path, start_mount(stack, *command).path
+def format_client(hosts: list[Host], volume_id: uuid.UUID) -> str:
+    clients: list[Translator] = [
+        (f"client{host.index}", "protocol/client", {
+            **TRANSPORT, "remote-host": host.address, "remote-port": PORT,
+            "remote-subvolume": get_brick_path(host)})
+        for host in hosts]
+    names = [name for name, _, _ in clients]
+    return "".join(format_translator(client, []) for client in clients) + format_chain([
+        ("replicate", "cluster/replicate", {
+            "quorum-type": "auto", "volume-id": volume_id, "afr-pending-xattr": ",".join(names),
+            "read-subvolume-index": 0}),
+        ("write-behind", "performance/write-behind", {"cache-size": "64MB"}),
+        ("readdir-ahead", "performance/readdir-ahead", {}),
+        ("open-behind", "performance/open-behind", {}),
+        ("quick-read", "performance/quick-read", {"cache-timeout": 60}),
+        ("nl-cache", "performance/nl-cache", {"nl-cache-timeout": CACHE_SECONDS,
+                                              "nl-cache-positive-entry": "on"}),
+        ("md-cache", "performance/md-cache", {
+            **CACHE_INVALIDATION, "md-cache-timeout": CACHE_SECONDS,
+            "cache-capability-xattrs": "on", "cache-ima-xattrs": "on"}),
+        ("statistics", "debug/io-stats", {}),
+    ], names)
+
+
+class GlusterFs(SharedFileSystem):
+    def __init__(self, stack: contextlib.ExitStack, network: Network) -> None:
+        super().__init__()
+        Path("/run/gluster").mkdir(exist_ok=True)
+        volume_id = network.derive_id()
+        for host in network.get_local_servers():
+            path = create_brick(host, volume_id)
+            self._start_server(stack, host, PORT, "glusterfsd", "-N", "-f", path,
+                               "-l", path.with_suffix(".log"), "-L", "WARNING")
+        self._volume_file = create_directory(stack) / "client.vol"
+        self._volume_file.write_text(format_client(network.get_servers(), volume_id))
+        if network.is_job_machine():
+            for host in network.get_servers():
+                host.wait_for_port(PORT)
+
+    def mount(self, stack: contextlib.ExitStack, options: list[str]) -> Mount:
+        return start_mount(
+            stack, "glusterfs", "-N", "-f", self._volume_file,
+            "-l", self._volume_file.with_suffix(".log"), "-L", "WARNING", "--fopen-keep-cache",
+            *(f"--{kind}-timeout={CACHE_SECONDS}" for kind in ("entry", "negative", "attribute")),
+            *(f"--{option}" for option in options))

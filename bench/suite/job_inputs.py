@@ -1,52 +1,68 @@
-"""Generates the inputs of the file job from a fixed seed, so that no run needs the network."""
+"""Generates the inputs of the whole jobs from a fixed seed, so that no run needs the network."""
 
 import io
 import json
 import math
 import random
 import tarfile
+import zipfile
+import zlib
 from pathlib import Path
 
 from suite.environment import run_command
 
+Files = dict[str, bytes]  # Contents by relative path.
+
 FILES_PER_DIRECTORY = 10
-FILES_PER_PACKAGE = 25
-C_FILE_COUNT = 100
-CXX_FILE_COUNT = 16
 # Log-normal file sizes with a mean of 14 KB, like those of /usr/include.
 MEDIAN_FILE_BYTES = 5000
 FILE_SIZE_SIGMA = 1.44
 MAX_FILE_BYTES = 2_000_000
+MEDIAN_MODULE_BYTES = 1200  # Of JavaScript and Python modules.
+MODULES_PER_PACKAGE = 20
 
-MAKEFILE = """\
-objects := $(patsubst $(SOURCE)/%.{suffix},%.o,$(wildcard $(SOURCE)/*.{suffix}))
-program: $(objects) ; {linker} -o $@ $^
-%.o: $(SOURCE)/%.{suffix} ; {compiler} -g -MD -c $< -o $@
+CMAKE_PROJECT = """\
+cmake_minimum_required(VERSION 3.20)
+project(program CXX)
+file(GLOB sources src/*.cc)
+add_executable(program ${sources})
+target_include_directories(program PRIVATE include ${CMAKE_SOURCE_DIR}/../dependencies)
 """
-C_FUNCTION = """\
-#include <stdio.h>
-#include <string.h>
-int compute_{index}(void) {{
-  char text[32];
-  snprintf(text, sizeof text, "%d", {index});
-  return strlen(text) > 0 ? {index} : 0;
-}}
-"""
-CXX_FUNCTION = """\
-#include <algorithm>
-#include <map>
-#include <sstream>
+CXX_UNIT = """\
 #include <string>
-#include <unordered_map>
 #include <vector>
+{includes}
 int compute_{index}() {{
-  std::map<std::string, std::vector<int>> groups{{{{"key", {{{index}, 0}}}}}};
-  std::unordered_map<std::string, std::vector<int>> copy(groups.begin(), groups.end());
-  std::sort(copy["key"].begin(), copy["key"].end());
-  std::ostringstream text;
-  text << copy["key"].back();
-  return std::stoi(text.str());
+  std::vector<std::string> terms{{{terms}}};
+  int total = 0;
+  for (const std::string& term : terms) total += std::stoi(term);
+  return total;
 }}
+"""
+NODE_BUNDLER = """\
+const fs = require("fs"), path = require("path"), crypto = require("crypto");
+fs.mkdirSync(".cache", {recursive: true});
+fs.mkdirSync("dist", {recursive: true});
+const bundle = ["let total = 0;"];
+for (const name of Object.keys(require("./package.json").dependencies)) {
+  for (const module of require(name)) {
+    const source = fs.readFileSync(require.resolve(path.join(name, module)), "utf8");
+    const cached = path.join(".cache", crypto.createHash("sha256").update(source).digest("hex"));
+    if (!fs.existsSync(cached)) {
+      fs.writeFileSync(cached + ".tmp", source.replace("module.exports =", "total +="));
+      fs.renameSync(cached + ".tmp", cached);
+    }
+    bundle.push(fs.readFileSync(cached, "utf8"));
+  }
+}
+fs.writeFileSync("dist/bundle.js", bundle.join("\\n") + "console.log(total);");
+"""
+PYTHON_TEST = """\
+import importlib, unittest, zlib
+class ModuleTest(unittest.TestCase):
+    def test_modules(self):
+        modules = [importlib.import_module(name) for name in {names}]
+        print(sum(zlib.crc32(module.TEXT.encode()) for module in modules))
 """
 
 
@@ -54,67 +70,118 @@ class TextGenerator:
     """Produces distinct, compressible files."""
 
     def __init__(self) -> None:
-        self._random = random.Random(1)
-        words = [self._random.randbytes(self._random.randint(1, 6)).hex() for _ in range(2000)]
-        self._corpus = " ".join(self._random.choices(words, k=MAX_FILE_BYTES)).encode()
+        self.random = random.Random(1)
+        words = [self.random.randbytes(self.random.randint(1, 6)).hex() for _ in range(2000)]
+        self._corpus = " ".join(self.random.choices(words, k=MAX_FILE_BYTES // 4))
 
-    def generate_file(self) -> bytes:
-        size = self._random.lognormvariate(math.log(MEDIAN_FILE_BYTES), FILE_SIZE_SIGMA)
+    def generate_text(self, median_bytes: int = MEDIAN_FILE_BYTES) -> str:
+        size = self.random.lognormvariate(math.log(median_bytes), FILE_SIZE_SIGMA)
         length = min(math.ceil(size), MAX_FILE_BYTES)
-        offset = self._random.randrange(len(self._corpus) - length)
+        offset = self.random.randrange(len(self._corpus) - length)
         return self._corpus[offset:offset + length]
 
+    def generate_tree(self, directory: str, file_count: int) -> Files:
+        return {f"{directory}/{get_tree_path(index)}": self.generate_text().encode()
+                for index in range(file_count)}
 
-def write_file(path: Path, contents: bytes) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_bytes(contents)
 
-
-def create_tree(directory: Path, generator: TextGenerator, file_count: int, is_flat: bool) -> None:
+def get_tree_path(index: int) -> str:
     """Each decimal digit of a directory's number is one level of the path."""
-    for index in range(file_count):
-        levels = "flat" if is_flat and index % 2 else "/".join(str(index // FILES_PER_DIRECTORY))
-        write_file(directory / levels / f"file_{index}.h", generator.generate_file())
+    return f"{'/'.join(str(index // FILES_PER_DIRECTORY))}/file_{index}.h"
 
 
-def create_repository(directory: Path, generator: TextGenerator, file_count: int) -> None:
-    create_tree(directory / "source", generator, file_count, is_flat=False)
+def add_prefix(directory: str, files: Files) -> Files:
+    return {f"{directory}/{path}": contents for path, contents in files.items()}
+
+
+def write_archive(path: Path, files: Files) -> None:
+    with tarfile.open(path, "w:gz", compresslevel=1) as archive:
+        for name, contents in files.items():
+            member = tarfile.TarInfo(name)
+            member.size, member.mtime = len(contents), 1_700_000_000
+            archive.addfile(member, io.BytesIO(contents))
+
+
+def write_git_bundle(path: Path, files: Files) -> None:
+    directory = path.with_suffix("")
+    for name, contents in files.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_bytes(contents)
     git = ("git", "-C", directory, "-c", "user.name=bench", "-c", "user.email=bench@example.org",
            "-c", "gc.auto=0")
-    for arguments in (["init"], ["add", "."], ["commit", "-m", "Add sources"], ["repack", "-ad"]):
+    for arguments in (["init"], ["add", "."], ["commit", "-m", "Add sources"],
+                      ["bundle", "create", str(path), "--all"]):
         run_command(*git, *arguments)
 
 
-def create_npm_project(directory: Path, generator: TextGenerator, file_count: int) -> None:
-    """Write package.json, the tarballs of its dependencies, and their files under expected/."""
-    dependencies = {}
-    for package_index in range(max(file_count // FILES_PER_PACKAGE, 1)):
+def generate_cxx_project(generator: TextGenerator, unit_count: int, header_count: int,
+                         includes_per_unit: int) -> tuple[Files, Files, int]:
+    """Return the sources, the headers that they depend on, and the program's output."""
+    headers = {
+        f"library/{get_tree_path(index)}": (
+            f"#pragma once\n// {generator.generate_text()}\n"
+            f"inline int get_{index}() {{ return {index}; }}\n").encode()
+        for index in range(header_count)}
+    sources = {"CMakeLists.txt": CMAKE_PROJECT}
+    total = 0
+    for unit_index in range(unit_count):
+        indexes = generator.random.sample(range(header_count), includes_per_unit)
+        total += sum(indexes)
+        sources[f"src/unit_{unit_index}.cc"] = CXX_UNIT.format(
+            index=unit_index,
+            includes="\n".join(f'#include "library/{get_tree_path(index)}"' for index in indexes),
+            terms=", ".join(f"std::to_string(get_{index}())" for index in indexes))
+    sources["include/units.h"] = "".join(f"int compute_{index}();\n" for index in range(unit_count))
+    calls = " + ".join(f"compute_{index}()" for index in range(unit_count))
+    sources["src/main.cc"] = (
+        f'#include <cstdio>\n#include "units.h"\nint main() {{ std::printf("%d\\n", {calls}); }}\n')
+    return {path: text.encode() for path, text in sources.items()}, headers, total
+
+
+def create_node_project(directory: Path, generator: TextGenerator,
+                        package_count: int) -> tuple[Files, Files, int]:
+    """Write the packages' tarballs. Return the sources, node_modules, and the bundle's output."""
+    installed_files: Files = {}
+    dependencies, total = {}, 0
+    for package_index in range(package_count):
         name = f"package-{package_index}"
-        files = {f"lib/{index % 3}/{index}.js": generator.generate_file()
-                 for index in range(FILES_PER_PACKAGE - 1)}
+        texts = {f"lib/{index % 3}/{index}.js": generator.generate_text(MEDIAN_MODULE_BYTES)
+                 for index in range(MODULES_PER_PACKAGE)}
+        total += sum(map(len, texts.values()))
+        files = {path: f'module.exports = "{text}".length;\n'.encode()
+                 for path, text in texts.items()}
+        files["index.js"] = f"module.exports = {list(texts)};\n".encode()
         files["package.json"] = json.dumps({"name": name, "version": "1.0.0"}).encode()
-        for path, contents in files.items():
-            write_file(directory / "expected" / name / path, contents)
-        with tarfile.open(directory / f"{name}.tgz", "w:gz", compresslevel=1) as archive:
-            for path, contents in files.items():
-                member = tarfile.TarInfo(f"package/{path}")
-                member.size = len(contents)
-                archive.addfile(member, io.BytesIO(contents))
+        write_archive(directory / f"{name}.tgz", add_prefix("package", files))
+        installed_files |= add_prefix(name, files)
         dependencies[name] = f"file:{directory / name}.tgz"
-    (directory / "package.json").write_text(json.dumps({"dependencies": dependencies}))
+    manifest = {"dependencies": dependencies,
+                "scripts": {"build": "node bundle.js", "test": "node dist/bundle.js"}}
+    sources = {"package.json": json.dumps(manifest).encode(), "bundle.js": NODE_BUNDLER.encode()}
+    return sources, installed_files, total
 
 
-def create_program(directory: Path, is_cxx: bool) -> str:
-    """Write sources and a Makefile. Return the output of the program."""
-    suffix, function, count = (
-        ("cc", CXX_FUNCTION, CXX_FILE_COUNT) if is_cxx else ("c", C_FUNCTION, C_FILE_COUNT))
-    for index in range(count):
-        write_file(directory / f"unit_{index}.{suffix}", function.format(index=index).encode())
-    declarations = "".join(f"int compute_{index}(void);\n" for index in range(count))
-    total = " + ".join(f"compute_{index}()" for index in range(count))
-    (directory / f"main.{suffix}").write_text(
-        f'#include <stdio.h>\n{declarations}int main(void) {{ printf("%d", {total}); }}\n')
-    compiler, linker = ("g++", "g++") if is_cxx else ("ccache gcc", "gcc")
-    (directory / "Makefile").write_text(
-        MAKEFILE.format(suffix=suffix, compiler=compiler, linker=linker))
-    return str(sum(range(count)))
+def create_python_project(directory: Path, generator: TextGenerator,
+                          package_count: int) -> tuple[Files, Files, int]:
+    """Write the packages' wheels. Return the sources, site-packages, and the test's output."""
+    installed_files: Files = {}
+    module_names, total = [], 0
+    for package_index in range(package_count):
+        name = f"package_{package_index}"
+        files = {f"{name}/__init__.py": b""}
+        for index in range(MODULES_PER_PACKAGE):
+            text = generator.generate_text(MEDIAN_MODULE_BYTES)
+            total += zlib.crc32(text.encode())
+            files[f"{name}/module_{index}.py"] = f'TEXT = "{text}"\n'.encode()
+            module_names.append(f"{name}.module_{index}")
+        installed_files |= files
+        files |= add_prefix(f"{name}-1.0.dist-info", {
+            "METADATA": f"Metadata-Version: 2.1\nName: {name}\nVersion: 1.0\n".encode(),
+            "WHEEL": b"Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n",
+            "RECORD": b""})
+        with zipfile.ZipFile(directory / f"{name}-1.0-py3-none-any.whl", "w") as wheel:
+            for path, contents in files.items():
+                wheel.writestr(path, contents, zipfile.ZIP_DEFLATED)
+    sources = {"requirements.txt": "".join(f"package_{index}\n" for index in range(package_count)),
+               "test_modules.py": PYTHON_TEST.format(names=module_names)}
+    return {path: text.encode() for path, text in sources.items()}, installed_files, total

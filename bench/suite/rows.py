@@ -2,8 +2,6 @@
 
 from dataclasses import dataclass
 
-from suite.file_cases import TOOL_STEPS
-
 
 @dataclass(frozen=True)
 class Line:
@@ -17,7 +15,6 @@ class Line:
     maximum: float | None = None  # Or a bound that the worst run must keep.
     subject: str = "ramvol"
     selection_metric: str = ""  # Selects the best configuration of a family. Default: `metric`.
-    compares_overhead: bool = False  # The ratio is of the excesses over the limit.
     zero_metrics: tuple[str, ...] = ()  # Each must be 0 in every run.
 
 
@@ -27,20 +24,8 @@ THROUGHPUT_METRICS = {
     "1MiB": ("gigabytes_per_second", "GB/s"),
 }
 RESTARTS = ("kill leader daemon", "kill follower daemon", "kill all daemons")
-WRITE_BACK = "ramvol write-back"
 
 LINES = [
-    *(Line("S1", f"{step}, s", "files", f"{step}_s", "bindfs", "tmpfs", 1) for step in TOOL_STEPS),
-    Line("S1", "tar, s", "files", "tar_s", "glusterfs", "tmpfs", 10),
-    *(Line("S2", f"{step}, s", "files", f"{step}_s", "bindfs", "tmpfs", 2, subject=WRITE_BACK,
-           compares_overhead=True) for step in (*TOOL_STEPS, "build")),
-    Line("S2", "build, s", "files", "build_s", "tmpfs", "", 0.8, subject=WRITE_BACK),
-    Line("S3", "read, s", "files", "read_s", "bindfs", "tmpfs"),
-    Line("S3", "read, s", "files", "read_s", "glusterfs", "tmpfs", 10),
-    Line("S3", "sealed, warm, s", "files", "warm_read_s", "tmpfs", "", 0.5),
-    Line("S3", "new reader's mount, ms", "files", "mount_ms", maximum=200),
-    Line("S3", "new reader's memory, MiB", "files", "reader_mib"),
-    Line("S3", "writer's memory, MiB", "files", "writer_mib"),
     *(Line("S4", f"{size} {quantile}, us", f"{size} depth 1", f"{quantile}_us", "valkey", "probe",
            2, selection_metric="p50_us")
       for size in ("4KiB", "1MiB") for quantile in ("p50", "p99")),

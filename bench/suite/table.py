@@ -2,13 +2,13 @@
 
 import math
 import statistics
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from suite.rows import Line
 from suite.samples import CaseResults, Results, Sample
 
 HEADER = ("Row", "Work", "ramvol", "Peer", "Limit", "Ratio", "Target", "Met")
-OPTIONAL_LINE_PEERS = ("glusterfs",)  # Their lines repeat another line, so they need the peer.
 
 
 @dataclass(frozen=True)
@@ -44,17 +44,16 @@ def format_number(value: float) -> str:
     return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
 
 
-def format_range(figure: Figure) -> str:
-    median = format_number(figure.get_median())
-    if len(figure.values) == 1:
+def format_range(values: list[float]) -> str:
+    median = format_number(statistics.median(values))
+    if len(values) == 1:
         return median
-    return f"{median} ({format_number(min(figure.values))}-{format_number(max(figure.values))})"
+    return f"{median} ({format_number(min(values))}-{format_number(max(values))})"
 
 
-def compute_ratio(line: Line, subject: Figure, peer: Figure, limit: Figure | None) -> float:
+def compute_ratio(line: Line, subject: Figure, peer: Figure) -> float:
     """Return how many times better the subject is than the peer."""
-    offset = limit.get_median() if line.compares_overhead and limit else 0
-    numerator, denominator = peer.get_median() - offset, subject.get_median() - offset
+    numerator, denominator = peer.get_median(), subject.get_median()
     if is_higher_better(line.metric):
         numerator, denominator = denominator, numerator
     return numerator / denominator if denominator > 0 else math.inf
@@ -77,20 +76,18 @@ def format_target(line: Line) -> str:
     return f">={line.min_ratio:.2g}x" if line.min_ratio else ""
 
 
-def format_cells(line: Line, results: CaseResults) -> tuple[str, ...] | None:
+def format_cells(line: Line, results: CaseResults) -> tuple[str, ...]:
     subject, peer, limit = (select_figure(results, family, line)
                             for family in (line.subject, line.peer, line.limit))
-    if not peer and line.peer in OPTIONAL_LINE_PEERS:
-        return None
     if not subject:
         return (line.row, line.label, "failed", "", "", "", format_target(line), "no")
-    ratio = compute_ratio(line, subject, peer, limit) if peer else None
+    ratio = compute_ratio(line, subject, peer) if peer else None
     configuration = subject.system_name.partition("/")[2]
     return (
         line.row,
         line.label,
-        f"{configuration} {format_range(subject)}".strip(),
-        f"{peer.system_name} {format_range(peer)}" if peer else "",
+        f"{configuration} {format_range(subject.values)}".strip(),
+        f"{peer.system_name} {format_range(peer.values)}" if peer else "",
         f"{limit.system_name} {format_number(limit.get_median())}" if limit else "",
         "" if ratio is None else f"{ratio:.2f}x",
         format_target(line),
@@ -98,7 +95,13 @@ def format_cells(line: Line, results: CaseResults) -> tuple[str, ...] | None:
     )
 
 
+def format_markdown(header: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
+    """Pad the cells, so that the table is also readable as text."""
+    table = [header, ("---",) * len(header), *rows]
+    widths = [max(map(len, column)) for column in zip(*table)]
+    return "\n".join(f"| {' | '.join(map(str.ljust, cells, widths))} |" for cells in table)
+
+
 def format_table(lines: list[Line], results: Results) -> str:
-    body = (format_cells(line, results.get(line.case, {})) for line in lines)
-    table = [HEADER, ("---",) * len(HEADER), *filter(None, body)]
-    return "\n".join(f"|{'|'.join(cells)}|" for cells in table)
+    return format_markdown(HEADER,
+                           (format_cells(line, results.get(line.case, {})) for line in lines))

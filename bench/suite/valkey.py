@@ -7,7 +7,7 @@ import os
 from pathlib import Path
 from typing import Any
 
-from suite.environment import (Settings, create_directory, report_progress, run_command,
+from suite.environment import (Settings, create_directory, install_conda_package, run_command,
                                start_server, wait_until)
 
 PACKAGE = "valkey-server=9.1"
@@ -20,11 +20,7 @@ def get_valkey_directory(settings: Settings) -> Path:
 
 
 def install_valkey(settings: Settings) -> None:
-    directory = get_valkey_directory(settings)
-    if not (directory / "bin" / "valkey-server").exists():
-        report_progress(f"installing {PACKAGE} from conda-forge in {directory}")
-        run_command("micromamba", "create", "-y", "-q", "-p", directory, "-c", "conda-forge",
-                    PACKAGE)
+    install_conda_package(PACKAGE, get_valkey_directory(settings))
 
 
 class Valkey:

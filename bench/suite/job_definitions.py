@@ -1,0 +1,156 @@
+"""The whole jobs and the transfers: their steps, and how their results are checked."""
+
+import functools
+import io
+import os
+import sys
+import tarfile
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from suite import job_inputs
+from suite.environment import BenchmarkError, run_command
+from suite.job_inputs import Files, TextGenerator, add_prefix
+
+LARGE_FILE_BYTES = 500_000_000
+READ_TREE_SCRIPT = "find . -type f -exec cksum {} +"
+ARCHIVE_SCRIPT = "tar -I 'gzip -1' -cf artifact.tmp {}; mv artifact.tmp artifact.tar.gz"
+
+
+@dataclass(frozen=True)
+class Job:
+    """Every script runs in the volume's root, and finds its inputs in $INPUTS."""
+
+    steps: dict[str, str]  # Timed. They run in one shell, and what they print is the job's output.
+    check_output: Callable[[bytes], None]
+    # If set, the steps only read, through a new mount, what this untimed script wrote.
+    setup_script: str = ""
+    is_sealed: bool = False
+    # If set, this untimed script prints the job's output instead, through a new mount.
+    output_script: str = ""
+    transferred_bytes: int = 0  # For the plain TCP reference.
+
+
+def check_archive(expected_files: Files, output: bytes) -> None:
+    files = {}
+    try:
+        with tarfile.open(fileobj=io.BytesIO(output)) as archive:
+            for member in archive:
+                if member.isfile() and (contents := archive.extractfile(member)):
+                    files[member.name] = contents.read()
+    except (tarfile.TarError, EOFError) as error:
+        raise BenchmarkError(f"the artifact is corrupt: {error}") from error
+    for path, expected in expected_files.items():
+        if files.get(path) != expected:
+            raise BenchmarkError(f"{path} in the artifact is {files.get(path)!r:.80}, "
+                                 f"expected {expected!r:.80}")
+
+
+def check_lines(expected_text: str, output: bytes) -> None:
+    if difference := set(expected_text.splitlines()) ^ set(output.decode().splitlines()):
+        raise BenchmarkError(f"the output differs from that of the source in {len(difference)} "
+                             f"lines, such as {min(difference)!r}")
+
+
+def create_whole_job(inputs: Path, sources: Files, steps: dict[str, str], directories: str,
+                     dependencies: Files, result: int) -> Job:
+    """Add the steps that all whole jobs have. One of `steps` must write `result` to ./result."""
+    job_inputs.write_git_bundle(inputs / "source.bundle", sources)
+    expected_files = {**add_prefix("source", sources), **dependencies, "result": b"%d\n" % result}
+    return Job(
+        {"clone": 'git clone -q "$INPUTS/source.bundle" source\n'
+                  'test -z "$(git -C source status -s)"',
+         **steps,
+         "archive": ARCHIVE_SCRIPT.format(f"result {directories}"),
+         "clean": "find . -mindepth 1 -maxdepth 1 ! -name artifact.tar.gz -exec rm -rf {} +"},
+        functools.partial(check_archive, expected_files),
+        output_script='test "$(ls -A)" = artifact.tar.gz; cat artifact.tar.gz')
+
+
+def create_cxx_job(inputs: Path, file_count: int) -> Job:
+    generator = TextGenerator()
+    sources, headers, result = job_inputs.generate_cxx_project(
+        generator, unit_count=20, header_count=1000, includes_per_unit=40)
+    job_inputs.write_archive(inputs / "dependencies.tar.gz", add_prefix("dependencies", headers))
+    steps = {
+        "install": 'tar -xf "$INPUTS/dependencies.tar.gz" --no-same-owner',
+        "configure": "export CCACHE_DIR=$PWD/cache\ncmake -G Ninja -S source -B build "
+                     "-DCMAKE_BUILD_TYPE=Debug -DCMAKE_CXX_COMPILER_LAUNCHER=ccache >&2",
+        "build": "ninja -C build >&2",
+        "rebuild": "ninja -C build clean >&2; ninja -C build >&2",
+        "run": "build/program >result",
+    }
+    return create_whole_job(inputs, sources | generator.generate_tree("docs", 300), steps,
+                            "source dependencies build", add_prefix("dependencies", headers),
+                            result)
+
+
+def create_node_job(inputs: Path, file_count: int) -> Job:
+    generator = TextGenerator()
+    sources, modules, result = job_inputs.create_node_project(inputs, generator, package_count=50)
+    npm = "npm --prefix source --cache npm-cache --offline --no-update-notifier --silent"
+    steps = {
+        "install": f"{npm} install --no-audit --no-fund",
+        "build": f"{npm} run build",
+        "rebuild": f"rm -r source/dist; {npm} run build",
+        "run": f"{npm} test >result",
+    }
+    return create_whole_job(inputs, sources | generator.generate_tree("src", 300), steps,
+                            "--exclude .cache source", add_prefix("source/node_modules", modules),
+                            result)
+
+
+def create_python_job(inputs: Path, file_count: int) -> Job:
+    generator = TextGenerator()
+    sources, modules, result = job_inputs.create_python_project(inputs, generator, package_count=30)
+    steps = {
+        "venv": f"{sys.executable} -m venv venv",
+        "install": "venv/bin/pip install -q --disable-pip-version-check --no-compile --no-index "
+                   '--find-links "$INPUTS" -r source/requirements.txt',
+        "build": "venv/bin/python -m compileall -q -j 0 source venv/lib",
+        "run": "venv/bin/python -m unittest discover -q -s source >result",
+    }
+    site_packages = "venv/lib/python{}.{}/site-packages".format(*sys.version_info)
+    return create_whole_job(inputs, sources | generator.generate_tree("docs", 300), steps,
+                            f"source {site_packages}/package_*", add_prefix(site_packages, modules),
+                            result)
+
+
+def create_tree_read(inputs: Path, file_count: int, is_sealed: bool, stride: int = 1) -> Job:
+    """Read every file, or every `stride`th by its name."""
+    files = TextGenerator().generate_tree("tree", file_count)
+    job_inputs.write_archive(inputs / "tree.tar.gz", files)
+    run_command("tar", "-xf", "tree.tar.gz", "--one-top-level=expected", cwd=inputs)
+    paths = list(files)[::stride]
+    script = READ_TREE_SCRIPT if stride == 1 else f"cksum {' '.join(paths)}"
+    expected = run_command("sh", "-c", script, cwd=inputs / "expected")
+    return Job({"read": script}, functools.partial(check_lines, expected),
+               setup_script='tar -xf "$INPUTS/tree.tar.gz" --no-same-owner', is_sealed=is_sealed,
+               transferred_bytes=sum(len(files[path]) for path in paths))
+
+
+def create_large_transfer(inputs: Path, file_count: int, is_read: bool) -> Job:
+    (inputs / "large").write_bytes(os.urandom(LARGE_FILE_BYTES))
+    write_script = 'dd if="$INPUTS/large" of=large bs=1M conv=fsync status=none'
+    read_script = "dd if=large bs=1M status=none | cksum"
+    check = functools.partial(check_lines, run_command("sh", "-c", read_script, cwd=inputs))
+    if is_read:
+        return Job({"read": read_script}, check, setup_script=write_script,
+                   transferred_bytes=LARGE_FILE_BYTES)
+    return Job({"write": write_script}, check, output_script=read_script,
+               transferred_bytes=LARGE_FILE_BYTES)
+
+
+WHOLE_JOBS = ("cxx", "node", "python")
+# Each generates its inputs in an empty directory. The count of files applies to the tree reads.
+JOBS: dict[str, Callable[[Path, int], Job]] = {
+    "cxx": create_cxx_job,
+    "node": create_node_job,
+    "python": create_python_job,
+    "read-sealed": functools.partial(create_tree_read, is_sealed=True),
+    "read-sparse": functools.partial(create_tree_read, is_sealed=True, stride=100),
+    "read-unsealed": functools.partial(create_tree_read, is_sealed=False),
+    "write-large": functools.partial(create_large_transfer, is_read=False),
+    "read-large": functools.partial(create_large_transfer, is_read=True),
+}

@@ -1,0 +1,152 @@
+"""Runs one job on one storage system, and measures its steps.
+
+A sample's metrics without a slash describe the whole job. The others are STEP/seconds,
+STEP/requests/OPCODE and STEP/round_trips/OPCODE.
+"""
+
+import contextlib
+import os
+import re
+import resource
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from suite import fuse_trace
+from suite.environment import JOB_USER_ID, build_user_prefix, run_command, start_server
+from suite.job_definitions import Job
+from suite.network import Network
+from suite.samples import Sample
+from suite.storage import Access, Storage, Volume, create_public_directory
+
+# The shell's parameters are the volume's directory, and a directory for the records.
+PROLOGUE = """\
+records=$2
+begin_step() { echo "$1 $EPOCHREALTIME" >>"$records/steps"; }
+begin_step mount
+cd "$1"
+exec >"$records/output"
+stat --format=%d . >"$records/device"
+"""
+EPILOGUE = """
+begin_step unmount
+times >"$records/times"
+"""
+
+
+def get_cpu_seconds(pids: Iterable[int]) -> float:
+    """Return the CPU time of the processes and of their running descendants."""
+    roots = [psutil.Process(pid) for pid in pids]
+    return sum(sum(process.cpu_times()[:2])
+               for root in roots for process in (root, *root.children(recursive=True)))
+
+
+@dataclass(frozen=True)
+class Runner:
+    network: Network
+    is_busy: bool
+    has_root: bool
+    is_traced: bool
+
+    def take_sample(self, job: Job, inputs: Path, storage: Storage, options: list[str],
+                    stack: contextlib.ExitStack) -> Sample:
+        volume = storage.create_volume(stack, options)
+        if job.setup_script:
+            self._run_untimed(job.setup_script, inputs, volume, is_read_only=False)
+        if job.is_sealed:
+            volume.seal()
+        records = create_public_directory(stack)
+        round_trip_us = self.network.get_round_trip_us()
+        with contextlib.ExitStack() as run_stack:
+            access = volume.open(run_stack, is_read_only=bool(job.setup_script))
+            if self.is_traced:
+                fuse_trace.start_recording(run_stack, records / "trace")
+            sample, step_times = self._run_timed(job, inputs, storage, access, records)
+        job.check_output(self._run_untimed(job.output_script, inputs, volume, is_read_only=True)
+                         if job.output_script else (records / "output").read_bytes())
+        sample["round_trip_us"] = round_trip_us
+        if self.is_traced:
+            sample |= count_step_requests(records, step_times, round_trip_us)
+        return sample
+
+    def take_tcp_sample(self, job: Job, stack: contextlib.ExitStack) -> Sample:
+        self._start_spinners(stack)
+        sizes = (0, job.transferred_bytes) if job.setup_script else (job.transferred_bytes, 0)
+        return {"total_s": self.network.measure_transfer_seconds(*sizes)}
+
+    def _build_user_prefix(self) -> list[str]:
+        return build_user_prefix(0 if self.has_root else JOB_USER_ID)
+
+    def _run_script(self, script: str, inputs: Path, access: Access, records: Path) -> None:
+        run_command(*(access.command_prefix or self._build_user_prefix()), "env", "-i",
+                    "PATH=/usr/local/bin:/usr/bin:/bin", f"HOME={records}", f"TMPDIR={records}",
+                    f"INPUTS={inputs}", "bash", "-e", "-o", "pipefail", "-c",
+                    PROLOGUE + script + EPILOGUE, "job", access.path, records, cwd=records)
+
+    def _run_untimed(self, script: str, inputs: Path, volume: Volume, is_read_only: bool) -> bytes:
+        with contextlib.ExitStack() as stack:
+            records = create_public_directory(stack)
+            self._run_script(script, inputs, volume.open(stack, is_read_only), records)
+            output = (records / "output").read_bytes()
+        return output
+
+    def _start_spinners(self, stack: contextlib.ExitStack) -> list[int]:
+        """They share the job's session, cgroup, priority and CPUs."""
+        return [start_server(stack, lambda: True, *self._build_user_prefix(), "sh", "-c",
+                             "while :; do :; done").pid
+                for _ in os.sched_getaffinity(0) if self.is_busy]
+
+    def _run_timed(self, job: Job, inputs: Path, storage: Storage, access: Access,
+                   records: Path) -> tuple[Sample, dict[str, tuple[float, float]]]:
+        """Also return the Unix times of each step's start and end."""
+        script = "\n".join(f"begin_step {name}\n{step}" for name, step in job.steps.items())
+        with contextlib.ExitStack() as stack:
+            groups = {
+                "mount": [access.mount_pid] if access.mount_pid else [],
+                "local_server": [server.pid for host, server in storage.servers if not host.index],
+                "other_server": [server.pid for host, server in storage.servers if host.index],
+                "spinner": self._start_spinners(stack),
+            }
+
+            def read_cpu_seconds() -> Sample:
+                return {"command": sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]),
+                        **{name: get_cpu_seconds(pids) for name, pids in groups.items()}}
+
+            initial_cpu = read_cpu_seconds()
+            start_time = time.time()
+            self._run_script(script, inputs, access, records)
+            end_time = time.time()
+            cpu = {name: value - initial_cpu[name] for name, value in read_cpu_seconds().items()}
+        tool_seconds = sum(60 * int(minutes) + float(seconds) for minutes, seconds
+                           in re.findall(r"(\d+)m([\d.]+)s", (records / "times").read_text()))
+        sample = {"total_s": end_time - start_time, "tool_cpu_s": tool_seconds,
+                  "mount_cpu_s": cpu["mount"] + max(cpu["command"] - tool_seconds, 0)}
+        sample |= {f"{name}_cpu_s": cpu[name] for name in ("local_server", "other_server")
+                   if groups[name]}
+        if self.is_busy:
+            sample["spinner_loss_s"] = len(groups["spinner"]) * sample["total_s"] - cpu["spinner"]
+        starts = dict(line.split() for line in (records / "steps").read_text().splitlines())
+        bounds = [start_time, *map(float, list(starts.values())[1:]), end_time]
+        step_times = dict(zip(starts, zip(bounds, bounds[1:])))
+        sample |= {f"{name}/seconds": end - start for name, (start, end) in step_times.items()}
+        return sample, step_times
+
+
+def count_step_requests(records: Path, step_times: dict[str, tuple[float, float]],
+                        round_trip_us: float) -> Sample:
+    requests = fuse_trace.read_requests(records / "trace", int((records / "device").read_text()))
+    sample: Sample = {}
+    for step, (start_time, end_time) in step_times.items():
+        step_requests = [request for request in requests
+                         if start_time <= request.start_time < end_time]
+        counts = {"requests": fuse_trace.count_requests(step_requests)}
+        if round_trip_us:
+            counts["round_trips"] = fuse_trace.count_serial_round_trips(step_requests,
+                                                                        round_trip_us)
+        for kind, counter in counts.items():
+            sample |= {f"{step}/{kind}/{opcode}": count for opcode, count in counter.items()}
+            sample[kind] = sample.get(kind, 0) + counter.total()
+    return sample

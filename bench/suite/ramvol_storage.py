@@ -1,0 +1,84 @@
+"""A ramvol cluster of three nodes for whole jobs. Each command runs under `ramvol run`."""
+
+import contextlib
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+from suite.cluster import Client
+from suite.environment import (JOB_USER_ID, SERVICE_USER_ID, build_user_prefix, create_directory,
+                               get_program, wait_until)
+from suite.network import REPLICA_COUNT, Network
+from suite.storage import Access, Storage, Volume, create_public_directory
+
+FIRST_PORT = 7400
+
+
+def write_secret(path: Path, secret: bytes, user_id: int) -> Path:
+    path.touch(mode=0o600)
+    path.write_text(secret.hex())
+    os.chown(path, user_id, user_id)
+    return path
+
+
+class Ramvol(Storage):
+    def __init__(self, stack: contextlib.ExitStack, network: Network, build_directory: Path,
+                 cluster_index: int, has_root: bool) -> None:
+        """Without root, the nodes and the job run as two unprivileged users."""
+        super().__init__()
+        service_user_id, self._job_user_id = (0, 0) if has_root else (SERVICE_USER_ID, JOB_USER_ID)
+        directory = create_public_directory(stack)
+        port = FIRST_PORT + cluster_index
+        seeds = [f"{host.address}:{port}" for host in network.get_servers()]
+        node_secret = write_secret(directory / "node-secret", network.secret, service_user_id)
+        for host in network.get_local_servers():
+            name = f"node-{host.index}"
+            self._start_server(
+                stack, host, port, *build_user_prefix(service_user_id),
+                get_program(build_directory, "bin/ramvol-anchor"), "--name", name,
+                "--failure-domain", name, "--listen", f"{host.address}:{port}",
+                *(f"--seed={seed}" for seed in seeds), "--secret-file", node_secret,
+                "--segment-size", "6GiB")
+        if not network.is_job_machine():
+            return
+        job_secret = write_secret(directory / "job-secret", network.secret, self._job_user_id)
+        config_path = directory / "client.toml"
+        config_path.write_text(f'seeds = {seeds}\nsecret_file = "{job_secret}"\n'
+                               f'local_node = "node-{network.get_servers()[0].index}"\n')
+        self._client = Client(get_program(build_directory, "bin/ramvol"), config_path)
+        for host in network.get_servers():
+            host.wait_for_port(port)
+        self._client.run_ramvol("cluster", "init")
+        wait_until(lambda: len(self._client.read_report("node", "list")) == REPLICA_COUNT,
+                   "all nodes had joined")
+
+    def create_volume(self, stack: contextlib.ExitStack, options: list[str]) -> Volume:
+        name = self._client.generate_volume_name()
+        stack.callback(self._delete_volume, name)
+        flags = [f"--{option}" for option in options if option != "default"]
+        return RamvolVolume(self._client, name, flags, self._job_user_id)
+
+    def _delete_volume(self, name: str) -> None:
+        if any(volume["name"] == name for volume in self._client.read_report("volume", "list")):
+            self._client.run_ramvol("volume", "delete", name)
+
+
+@dataclass(frozen=True)
+class RamvolVolume(Volume):
+    """The first writable `ramvol run` creates it."""
+
+    client: Client
+    name: str
+    writer_flags: list[str]
+    user_id: int
+
+    def open(self, stack: contextlib.ExitStack, is_read_only: bool) -> Access:
+        path = create_directory(stack)
+        os.chown(path, self.user_id, self.user_id)
+        arguments = ([f"{self.name}:{path}:ro"] if is_read_only
+                     else [f"{self.name}:{path}", *self.writer_flags])
+        return Access(path, [*build_user_prefix(self.user_id),
+                             *self.client.build_command("run", "--volume", *arguments, "--")])
+
+    def seal(self) -> None:
+        self.client.run_ramvol("volume", "seal", self.name)
