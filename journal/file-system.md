@@ -65,7 +65,7 @@ A new reader of 100,000 files spends 130 ms of CPU time on a busy VM, mostly whe
 of inodes and entries. A flat table of pointers and a B-tree, in place of the node-based hash table, changed
 nothing (medians of nine alternating runs: 131 against 134 ms, and 166 against 169 ms), and were dropped.
 
-A checkpoint is encoded in one step, which blocks the mount. Measured against a volume in memory, on a
+A checkpoint was first encoded in one step, which blocked the mount ([checkpoints.md](checkpoints.md) replaces that). Measured against a volume in memory, on a
 loaded machine:
 
 | Files | Checkpoint | A reader's load |
@@ -73,4 +73,4 @@ loaded machine:
 | 100,000 | 0.09 s | 0.06 s |
 | 2,070,000 | 1.9 s | 3.7 s |
 
-A renewal can wait 7 s, which is the reason for the limit of 256 MiB of metadata.
+A renewal can wait 7 s, which was the reason for the limit of 256 MiB of metadata.

@@ -53,9 +53,12 @@ void BatchPipeline::add_change(std::span<const StreamOperation> operations, bool
     send_all_batches();
     unsent_batches_.push_back({.last_preceding_read_id = follows_reads ? last_read_id_ : 0});
   }
+  Batch& batch = unsent_batches_.back();
+  unacknowledged_bytes_ -= batch.payload_bytes;
   for (const StreamOperation& operation : operations) {
-    unsent_batches_.back().add_operation(operation);
+    batch.add_operation(operation);
   }
+  unacknowledged_bytes_ += batch.payload_bytes;
 }
 
 void BatchPipeline::await_batch(std::uint64_t sequence, Callback<void> callback) {
@@ -108,6 +111,7 @@ void BatchPipeline::send_batches() {
     }
     // The callback owns the borrowed data.
     channel_.write_batch(std::move(write_batch), [this, batch](const Result<WriteResult>& result) {
+      unacknowledged_bytes_ -= batch->payload_bytes;
       handle_write_result(result);
     });
   }

@@ -37,6 +37,7 @@ class BatchPipeline {
   void end_read(std::uint64_t read_id);
 
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
+  [[nodiscard]] std::size_t get_unacknowledged_bytes() const { return unacknowledged_bytes_; }
   // Returns the sequence number of the batch that holds the last change.
   [[nodiscard]] std::uint64_t get_last_sequence() const {
     return sent_sequence_ + unsent_batches_.size();
@@ -70,6 +71,7 @@ class BatchPipeline {
   std::uint64_t sent_sequence_;
   std::uint64_t awaited_sequence_;
   std::uint64_t last_read_id_ = 0;
+  std::size_t unacknowledged_bytes_ = 0;
 };
 
 }  // namespace ramvol

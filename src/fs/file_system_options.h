@@ -28,6 +28,7 @@ struct FileSystemOptions {
   std::size_t max_old_orphan_count = 50'000;
   // A checkpoint starts once the journal exceeds twice the checkpoint's size by this much.
   std::uint64_t checkpoint_interval_bytes = 1 * kMiB;
+  std::uint64_t checkpoint_slice_bytes = 64 * kKiB;  // What one poll() encodes.
 };
 
 }  // namespace ramvol

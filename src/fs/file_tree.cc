@@ -75,7 +75,7 @@ std::uint64_t Inode::clamp_length(std::uint64_t offset, std::uint64_t length) co
 }
 
 FileTree::FileTree() : named_size_{.metadata_bytes = get_record_size<InodeId>()} {
-  Inode& root = inodes_[kRootInodeId];
+  Inode& root = *(inodes_[kRootInodeId] = std::make_unique<Inode>());
   root.attributes = {.inode_id = kRootInodeId, .mode = S_IFDIR | 0755};
   root.directory = std::make_unique<Directory>();
   named_size_.add_inode(root);
@@ -83,7 +83,7 @@ FileTree::FileTree() : named_size_{.metadata_bytes = get_record_size<InodeId>()}
 
 const Inode* FileTree::find_inode(InodeId inode_id) const {
   const auto iterator = inodes_.find(inode_id);
-  return iterator == inodes_.end() ? nullptr : &iterator->second;
+  return iterator == inodes_.end() ? nullptr : iterator->second.get();
 }
 
 Inode* FileTree::find_mutable_inode(InodeId inode_id) {
@@ -105,15 +105,12 @@ bool FileTree::is_within(const Inode& directory, InodeId ancestor_id) const {
 }
 
 bool FileTree::apply_records(Bytes records, std::uint64_t version) {
-  while (!records.empty()) {
-    const std::optional<RecordHeader> header = consume_record<RecordHeader>(records);
-    if (!header || header->length > records.size() ||
-        !apply_record(header->type, records.first(header->length), version)) {
+  while (const std::optional<DecodedRecord> record = consume_journal_record(records)) {
+    if (!apply_record(record->type, record->body, version)) {
       return false;
     }
-    records = records.subspan(header->length);
   }
-  return true;
+  return records.empty();
 }
 
 bool FileTree::apply_record(RecordType type, Bytes body, std::uint64_t version) {
@@ -160,7 +157,7 @@ bool FileTree::create_inode(const InodeAttributes& attributes, std::string_view 
       S_ISLNK(attributes.mode) == link_target.empty()) {
     return false;
   }
-  Inode& inode = inodes_[inode_id];
+  Inode& inode = *inodes_.emplace_hint(inodes_.end(), inode_id, std::make_unique<Inode>())->second;
   inode.attributes = attributes;
   inode.link_target = link_target;
   inode.version = version;
@@ -279,38 +276,6 @@ bool FileTree::set_unlink_time(const UnlinkTimeRecord& record) {
   inode->unlink_time = Duration(record.volume_time_ns);
   orphan_size_.add_inode(*inode);
   return true;
-}
-
-// The order does not depend on hash tables, so that a simulation is reproducible.
-void FileTree::encode_checkpoint(FrameEncoder& encoder) const {
-  std::vector<std::pair<InodeId, const Inode*>> sorted_inodes;
-  sorted_inodes.reserve(inodes_.size());
-  for (const auto& [inode_id, inode] : inodes_) {
-    sorted_inodes.emplace_back(inode_id, &inode);
-  }
-  std::ranges::sort(sorted_inodes);
-
-  encoder.add_record(RecordType::kNextInodeId, next_inode_id_);
-  for (const auto& [inode_id, inode] : sorted_inodes) {
-    encoder.add_record(
-        inode_id == kRootInodeId ? RecordType::kUpdateInode : RecordType::kCreateInode,
-        inode->attributes, inode->link_target);
-    for (const auto& [end_page, first_page] : inode->pages.get_ranges()) {
-      encoder.add_record(RecordType::kAddPages, PageRecord{inode_id, first_page, end_page});
-    }
-    if (inode->unlink_time != kNoUnlinkTime) {
-      encoder.add_record(RecordType::kUnlinkTime,
-                         UnlinkTimeRecord{inode_id, inode->unlink_time.count()});
-    }
-  }
-  for (const auto& [inode_id, inode] : sorted_inodes) {
-    if (const Directory* directory = inode->directory.get()) {
-      for (const auto& [cookie, name] : directory->names_by_cookie) {
-        const EntryRecord record{inode_id, directory->find_entry(name)->inode_id, cookie};
-        encoder.add_record(RecordType::kAddEntry, record, name);
-      }
-    }
-  }
 }
 
 }  // namespace ramvol

@@ -1,12 +1,13 @@
 // All metadata of a files volume, in memory. It changes only by applying journal records, so the
 // writer, its successor and every reader compute the same tree.
+//
+// Its tables are B-trees: a checkpoint can resume a scan of them, and no insertion rehashes a
+// table.
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/container/node_hash_map.h>
 #include <sys/stat.h>
 
 #include <memory>
@@ -32,7 +33,7 @@ struct Directory {
 
   [[nodiscard]] const Entry* find_entry(std::string_view name) const;
 
-  absl::flat_hash_map<std::string, Entry> entries;
+  absl::btree_map<std::string, Entry> entries;
   absl::btree_map<std::uint64_t, std::string> names_by_cookie;
   std::uint64_t next_cookie = kFirstEntryCookie;
   std::uint64_t subdirectory_count = 0;
@@ -69,6 +70,8 @@ struct TreeSize {
 
 class FileTree {
  public:
+  using Inodes = absl::btree_map<InodeId, std::unique_ptr<Inode>>;
+
   // Creates a tree with an empty root directory.
   FileTree();
 
@@ -76,15 +79,13 @@ class FileTree {
   // false if a record is malformed or contradicts the tree, which must then be discarded.
   [[nodiscard]] bool apply_records(Bytes records, std::uint64_t version);
 
-  // Adds records that turn an empty tree into this one.
-  void encode_checkpoint(FrameEncoder& encoder) const;
-
   // The result stays valid until that inode is deleted.
   [[nodiscard]] const Inode* find_inode(InodeId inode_id) const;
   [[nodiscard]] const Inode& get_inode(InodeId inode_id) const;
   // Returns whether `directory` is the directory `ancestor_id` or is below it.
   [[nodiscard]] bool is_within(const Inode& directory, InodeId ancestor_id) const;
 
+  [[nodiscard]] const Inodes& get_inodes() const { return inodes_; }
   [[nodiscard]] InodeId get_next_inode_id() const { return next_inode_id_; }
   [[nodiscard]] std::uint64_t get_page_count() const {
     return named_size_.page_count + orphan_size_.page_count;
@@ -97,7 +98,7 @@ class FileTree {
   [[nodiscard]] std::uint64_t get_subdirectory_version() const { return subdirectory_version_; }
   // Returns the size of the tree without its orphans.
   [[nodiscard]] const TreeSize& get_named_size() const { return named_size_; }
-  [[nodiscard]] const absl::flat_hash_set<InodeId>& get_orphan_ids() const { return orphan_ids_; }
+  [[nodiscard]] const absl::btree_set<InodeId>& get_orphan_ids() const { return orphan_ids_; }
 
  private:
   bool apply_record(RecordType type, Bytes body, std::uint64_t version);
@@ -114,8 +115,8 @@ class FileTree {
     return inode.is_orphan() ? orphan_size_ : named_size_;
   }
 
-  absl::node_hash_map<InodeId, Inode> inodes_;
-  absl::flat_hash_set<InodeId> orphan_ids_;
+  Inodes inodes_;
+  absl::btree_set<InodeId> orphan_ids_;
   InodeId next_inode_id_ = kFirstInodeId;
   std::uint64_t subdirectory_version_ = 0;
   TreeSize named_size_;

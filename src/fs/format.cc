@@ -92,4 +92,14 @@ DecodedFrame consume_frame(Bytes& input) {
   return {Status::kComplete, records};
 }
 
+std::optional<DecodedRecord> consume_journal_record(Bytes& records) {
+  Bytes remainder = records;
+  const std::optional<RecordHeader> header = consume_record<RecordHeader>(remainder);
+  if (!header || header->length > remainder.size()) {
+    return std::nullopt;
+  }
+  records = remainder.subspan(header->length);
+  return DecodedRecord{header->type, remainder.first(header->length)};
+}
+
 }  // namespace ramvol

@@ -39,6 +39,16 @@ struct FrameHeader {
 };
 inline constexpr std::size_t kMaxJournalFrameBytes = 64 * kKiB;
 
+// May replace the start of the previous epoch's journal. The frames [first_offset, end_offset) of
+// that stream then lead to the tree of the checkpoint, so a reader that has the earlier ones need
+// not load it. Every writer discards the whole stream before it writes a checkpoint there.
+struct RetiredJournalHeader {
+  FrameHeader zero_header;  // No checkpoint starts with it.
+  std::uint64_t next_epoch = 0;
+  std::uint64_t first_offset = 0;
+  std::uint64_t end_offset = 0;
+};
+
 enum class RecordType : std::uint16_t {
   kCreateInode = 1,  // InodeAttributes, followed by the target of a symbolic link.
   kUpdateInode = 2,  // InodeAttributes.
@@ -87,12 +97,13 @@ class FrameEncoder {
     add_record_bytes(type, get_record_bytes(body), to_bytes(text));
   }
 
+  void add_record_bytes(RecordType type, Bytes body, Bytes text = {});
+
   // Completes the last frame. The result is valid until the next call.
   Bytes finish_frames();
+  [[nodiscard]] std::size_t get_size() const { return bytes_.size(); }
 
  private:
-  void add_record_bytes(RecordType type, Bytes body, Bytes text);
-
   std::vector<std::byte> bytes_;
   std::size_t frame_offset_ = 0;  // Of the incomplete frame; bytes_.size() if there is none.
 };
@@ -105,5 +116,13 @@ struct DecodedFrame {
 
 // Removes one frame from the front of `input` if the status is kComplete.
 DecodedFrame consume_frame(Bytes& input);
+
+struct DecodedRecord {
+  RecordType type;
+  Bytes body;  // With the text.
+};
+
+// Removes one record from the front of `records`, if they start with a whole one.
+std::optional<DecodedRecord> consume_journal_record(Bytes& records);
 
 }  // namespace ramvol

@@ -10,7 +10,8 @@ namespace ramvol {
 namespace {
 
 constexpr std::size_t kMinWindowBytes = 1 * kKiB;
-constexpr std::size_t kMaxWindowBytes = kMaxBatchBytes - kMaxTransferBytes - sizeof(Superblock);
+constexpr std::size_t kMaxWindowBytes =
+    kMaxBatchBytes - kMaxTransferBytes - sizeof(Superblock) - sizeof(RetiredJournalHeader);
 constexpr std::size_t kWindowGrowthFactor = 16;
 constexpr std::size_t kMaxActiveReads = 8;
 
@@ -48,10 +49,15 @@ void JournalReader::start_read() {
   }
   window_bytes_ = std::clamp(window_bytes_, kMinWindowBytes, kMaxWindowBytes);
   const std::uint64_t epoch = state_.superblock.epoch;
-  ActiveRead read{epoch, {get_journal_stream_id(epoch), state_.journal_bytes, window_bytes_}};
-  ReadRequest volume_read{
-      .extents = {{kSuperblockStreamId, 0, sizeof(Superblock)}, read.journal_window}};
-  std::uint64_t free_bytes = kMaxBatchBytes - sizeof(Superblock) - window_bytes_;
+  const std::uint64_t stream_id = get_journal_stream_id(epoch);
+  ActiveRead read{epoch, {stream_id, state_.journal_bytes, window_bytes_}, sizeof(Superblock)};
+  ReadRequest volume_read{.extents = {{kSuperblockStreamId, 0, sizeof(Superblock)}}};
+  if (is_journal_retired_) {
+    volume_read.extents.push_back({stream_id, 0, sizeof(RetiredJournalHeader)});
+    read.header_bytes += sizeof(RetiredJournalHeader);
+  }
+  volume_read.extents.push_back(read.journal_window);
+  std::uint64_t free_bytes = kMaxBatchBytes - read.header_bytes - window_bytes_;
   while (!waiting_requests_.empty() && volume_read.extents.size() < kMaxBatchExtents) {
     Request& request = waiting_requests_.front();
     const Extent& range = request.file_range;
@@ -88,7 +94,7 @@ void JournalReader::handle_read(ActiveRead& read, const Result<ReadResult>& resu
     if (!is_current) {
       is_current.error().message.insert(0, "volume " + channel_.get_info().volume_name + ": ");
       channel_.record_error(is_current.error());
-      state_ = {};
+      start_load({});
       fail_requests(read, is_current.error());
     }
   }
@@ -104,23 +110,74 @@ void JournalReader::handle_read(ActiveRead& read, const Result<ReadResult>& resu
 }
 
 Result<bool> JournalReader::apply_metadata(const ActiveRead& read, const ReadResult& result) {
-  using Status = DecodedFrame::Status;
   const Result<Superblock> superblock = decode_superblock(result.data.first(sizeof(Superblock)));
   RAMVOL_RETURN_IF_ERROR(superblock);
+  if (superblock->epoch == state_.superblock.epoch + 1 && state_.journal_bytes > 0) {
+    return follow_retired_journal(read, result, *superblock);
+  }
   if (superblock->epoch != state_.superblock.epoch) {
-    mark_rare_branch("fs.reader_loads_checkpoint");
-    state_ = {.superblock = *superblock};
-    window_bytes_ = std::min(superblock->checkpoint_bytes, kMaxWindowBytes) + kMaxJournalFrameBytes;
+    start_load(*superblock);
     return false;
   }
   state_.superblock = *superblock;
+  Result<bool> has_ended = apply_window(read, result);
+  if (has_ended.value_or(false) && state_.journal_bytes < superblock->checkpoint_bytes) {
+    return make_corruption_error();
+  }
+  return has_ended;
+}
+
+void JournalReader::start_load(const Superblock& superblock) {
+  mark_rare_branch("fs.reader_loads_checkpoint");
+  state_ = {.superblock = superblock};
+  is_loading_ = true;
+  is_journal_retired_ = false;
+  window_bytes_ = std::min(superblock.checkpoint_bytes, kMaxWindowBytes) + kMaxJournalFrameBytes;
+}
+
+// Only a header in the same read shows that the window still belongs to the old journal.
+Result<bool> JournalReader::follow_retired_journal(const ActiveRead& read, const ReadResult& result,
+                                                   const Superblock& superblock) {
+  is_journal_retired_ = true;
+  Bytes header_bytes = result.data.first(read.header_bytes).subspan(sizeof(Superblock));
+  const auto header = consume_record<RetiredJournalHeader>(header_bytes);
+  if (!header || read.epoch != state_.superblock.epoch) {
+    window_bytes_ = std::max(window_bytes_, kMaxJournalFrameBytes);
+    return false;
+  }
+  if (header->zero_header.length != 0 || header->next_epoch != superblock.epoch ||
+      state_.journal_bytes < header->first_offset) {
+    start_load(superblock);
+    return false;
+  }
+  Result<bool> has_ended = apply_window(read, result);
+  if (!has_ended.value_or(false)) {
+    return has_ended;
+  }
+  if (state_.journal_bytes != header->end_offset) {
+    return make_corruption_error();
+  }
+  mark_rare_branch("fs.reader_skips_checkpoint");
+  state_.superblock = superblock;
+  state_.journal_bytes = superblock.checkpoint_bytes;
+  is_journal_retired_ = false;
+  return false;
+}
+
+tl::unexpected<Error> JournalReader::make_corruption_error() const {
+  return make_error(ErrorCode::kSystem, "the journal of epoch={} is corrupt at offset={}",
+                    state_.superblock.epoch, state_.journal_bytes);
+}
+
+Result<bool> JournalReader::apply_window(const ActiveRead& read, const ReadResult& result) {
+  using Status = DecodedFrame::Status;
   const Extent& window = read.journal_window;
-  if (read.epoch != superblock->epoch || state_.journal_bytes < window.offset ||
+  if (read.epoch != state_.superblock.epoch || state_.journal_bytes < window.offset ||
       state_.journal_bytes > window.offset + window.length) {
     return false;
   }
 
-  Bytes tail = result.data.subspan(sizeof(Superblock), window.length)
+  Bytes tail = result.data.subspan(read.header_bytes, window.length)
                    .subspan(state_.journal_bytes - window.offset);
   DecodedFrame frame = consume_frame(tail);
   for (; frame.status == Status::kComplete; frame = consume_frame(tail)) {
@@ -134,18 +191,19 @@ Result<bool> JournalReader::apply_metadata(const ActiveRead& read, const ReadRes
     window_bytes_ = window.length * kWindowGrowthFactor;
     return false;
   }
-  if (frame.status == Status::kCorrupt || state_.journal_bytes < superblock->checkpoint_bytes) {
-    return make_error(ErrorCode::kSystem, "the journal of epoch={} is corrupt at offset={}",
-                      superblock->epoch, state_.journal_bytes);
+  if (frame.status == Status::kCorrupt) {
+    return make_corruption_error();
   }
-  window_bytes_ = std::max(window.length / 2, 2 * (window.length - tail.size()));
+  window_bytes_ = std::exchange(is_loading_, false)
+                      ? kMinWindowBytes
+                      : std::max(window.length / 2, 2 * (window.length - tail.size()));
   return true;
 }
 
 void JournalReader::complete_requests(ActiveRead& read, const ReadResult& result) {
   Bytes file_data = result.is_unchanged
                         ? Bytes()
-                        : result.data.subspan(sizeof(Superblock) + read.journal_window.length);
+                        : result.data.subspan(read.header_bytes + read.journal_window.length);
   for (Request& request : std::exchange(read.requests, {})) {
     const Bytes data = file_data.first(request.fetched_length);
     file_data = file_data.subspan(request.fetched_length);

@@ -50,6 +50,7 @@ class JournalReader {
   struct ActiveRead {
     std::uint64_t epoch;
     Extent journal_window;
+    std::size_t header_bytes;  // Of the superblock, and of a RetiredJournalHeader after it.
     std::vector<Request> requests;
   };
 
@@ -59,6 +60,12 @@ class JournalReader {
   void handle_read(ActiveRead& read, const Result<ReadResult>& result);
   // Returns whether the tree reached the end of the journal.
   Result<bool> apply_metadata(const ActiveRead& read, const ReadResult& result);
+  Result<bool> follow_retired_journal(const ActiveRead& read, const ReadResult& result,
+                                      const Superblock& superblock);
+  // Returns whether the window reaches the end of its journal.
+  Result<bool> apply_window(const ActiveRead& read, const ReadResult& result);
+  void start_load(const Superblock& superblock);
+  [[nodiscard]] tl::unexpected<Error> make_corruption_error() const;
   // Leaves the requests that need another read in `read`.
   void complete_requests(ActiveRead& read, const ReadResult& result);
   void fail_requests(ActiveRead& read, const Error& error);
@@ -69,6 +76,8 @@ class JournalReader {
   std::size_t window_bytes_ = 0;  // Of the journal tail in the next read.
   std::size_t active_read_count_ = 0;
   bool is_current_ = false;  // The tree reflects the whole journal at state_.log_index.
+  bool is_loading_ = true;   // The size of the last window says nothing about the next change.
+  bool is_journal_retired_ = false;  // The volume is one epoch ahead of state_.
   bool is_sealed_ = false;
 };
 

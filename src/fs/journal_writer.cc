@@ -12,7 +12,7 @@ namespace {
 
 // Orphans that become excess within this interval are deleted in one batch.
 constexpr Duration kOrphanDeletionInterval = 250ms;
-constexpr std::size_t kMaxOrphansPerPoll = 250;
+constexpr std::size_t kMaxOrphansPerCall = 250;
 constexpr Duration kMaxDeferral = 20ms;
 constexpr std::uint64_t kMaxDeferredBatches = 6;
 
@@ -24,6 +24,7 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
       options_(options),
       state_(std::move(state)),
       pipeline_(channel, state_.log_index),
+      checkpointer_(state_, pipeline_, options),
       contents_cache_(options.is_write_back ? options.write_back_cache_bytes : 0),
       orphans_(state_.tree, options, channel.get_volume().estimate_volume_time()) {
   if (state_.superblock.version == 0) {
@@ -38,7 +39,7 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
     transaction.update_inode(root);
     apply_transaction(transaction);
   } else {
-    // The previous writer may have ended during a checkpoint.
+    // The previous writer may have ended during a checkpoint, or left a retired journal.
     pipeline_.add_change({{make_stream_discard(get_journal_stream_id(state_.superblock.epoch + 1),
                                                {0, count_pages(channel_.get_info().size_bytes)})}});
   }
@@ -82,12 +83,11 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
     mark_rare_branch("fs.no_space");
     return tl::unexpected(ENOSPC);
   }
-  const std::uint64_t journal_bytes =
-      state_.journal_bytes + transaction.encoder.finish_frames().size();
-  if (!get_budget_after(transaction).has_space_for_journal(journal_bytes) ||
-      state_.journal_bytes >
-          2 * get_tree().get_metadata_bytes() + options_.checkpoint_interval_bytes) {
-    write_checkpoint();
+  // The journal needs space too, or a volume full of orphans would write checkpoints continually.
+  for (std::size_t count = 0; count < kMaxOrphansPerCall &&
+                              checkpointer_.is_low_on_space(get_budget_after(transaction)) &&
+                              delete_oldest_orphan(transaction.inode_id);) {
+    ++count;
   }
   apply_transaction(transaction);
   return {};
@@ -96,14 +96,20 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
 // Deletes the oldest orphans that are not open, until `transaction` fits.
 bool JournalWriter::reclaim_space(const Transaction& transaction) {
   while (!get_budget_after(transaction).is_within_quota()) {
-    const std::optional<InodeId> inode_id = orphans_.take_oldest_orphan(transaction.inode_id);
-    if (!inode_id) {
+    if (!delete_oldest_orphan(transaction.inode_id)) {
       return false;
     }
+  }
+  return true;
+}
+
+bool JournalWriter::delete_oldest_orphan(InodeId excluded_id) {
+  const std::optional<InodeId> inode_id = orphans_.take_oldest_orphan(excluded_id);
+  if (inode_id) {
     mark_rare_branch("fs.orphan_deleted_for_space");
     delete_orphan(*inode_id);
   }
-  return true;
+  return inode_id.has_value();
 }
 
 void JournalWriter::apply_transaction(Transaction& transaction) {
@@ -111,6 +117,7 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
   if (frames.empty()) {
     return;
   }
+  checkpointer_.prepare_change(get_budget_after(transaction), frames.size());
   // The volume does not order a read with later writes, and the read has already taken the size.
   const bool follows_reads =
       !transaction.is_append && active_read_counts_.contains(transaction.inode_id);
@@ -118,33 +125,14 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
                                                      state_.journal_bytes, frames));
   pipeline_.add_change(transaction.operations, follows_reads);
   state_.journal_bytes += frames.size();
-  RAMVOL_CHECK(
-      state_.tree.apply_records(frames.subspan(sizeof(FrameHeader)), pipeline_.get_last_sequence()),
-      "inode_id={}", transaction.inode_id);
+  const Bytes records = frames.subspan(sizeof(FrameHeader));
+  RAMVOL_CHECK(state_.tree.apply_records(records, pipeline_.get_last_sequence()), "inode_id={}",
+               transaction.inode_id);
+  checkpointer_.finish_change(records);
   contents_cache_.apply_transaction(transaction, get_tree());
   if (transaction.orphaned_id) {
     orphans_.add_orphan(*transaction.orphaned_id);
   }
-}
-
-// Writes the tree to the unused journal stream. Only the last change, which replaces the superblock
-// and discards the previous journal, makes it visible.
-void JournalWriter::write_checkpoint() {
-  mark_rare_branch("fs.checkpoint");
-  FrameEncoder encoder;
-  get_tree().encode_checkpoint(encoder);
-  const Bytes frames = encoder.finish_frames();
-  const std::uint64_t epoch = state_.superblock.epoch + 1;
-  for (std::size_t offset = 0; offset < frames.size(); offset += kMaxTransferBytes) {
-    const Bytes part = frames.subspan(offset, std::min(kMaxTransferBytes, frames.size() - offset));
-    pipeline_.add_change({{make_stream_write(get_journal_stream_id(epoch), offset, part)}});
-  }
-  state_.superblock = make_superblock(epoch, frames.size());
-  pipeline_.add_change({{
-      make_stream_write(kSuperblockStreamId, 0, get_record_bytes(state_.superblock)),
-      make_stream_discard(get_journal_stream_id(epoch - 1), {0, count_pages(state_.journal_bytes)}),
-  }});
-  state_.journal_bytes = frames.size();
 }
 
 void JournalWriter::delete_orphan(InodeId inode_id) {
@@ -154,7 +142,7 @@ void JournalWriter::delete_orphan(InodeId inode_id) {
   }
   Transaction transaction{.inode_id = inode_id};
   transaction.delete_inode(inode);
-  RAMVOL_CHECK(commit_transaction(transaction).has_value(), "inode_id={}", inode_id);
+  apply_transaction(transaction);
 }
 
 Time JournalWriter::delete_excess_orphans() {
@@ -165,7 +153,7 @@ Time JournalWriter::delete_excess_orphans() {
   if (now < orphans_.get_excess_time() + kOrphanDeletionInterval) {
     return orphans_.get_excess_time() + kOrphanDeletionInterval;
   }
-  for (std::size_t count = 0; count < kMaxOrphansPerPoll && orphans_.get_excess_time() <= now;
+  for (std::size_t count = 0; count < kMaxOrphansPerCall && orphans_.get_excess_time() <= now;
        ++count) {
     if (const std::optional<InodeId> inode_id = orphans_.take_excess_orphan()) {
       mark_rare_branch("fs.excess_orphan_deleted");
@@ -197,7 +185,9 @@ Time JournalWriter::poll() {
     send_time_ = kNever;
     pipeline_.send_all_batches();
   }
-  return std::min(send_time_, delete_excess_orphans());
+  const Time deletion_time = delete_excess_orphans();
+  return !failure_ && checkpointer_.poll() ? channel_.get_time()
+                                           : std::min(send_time_, deletion_time);
 }
 
 void JournalWriter::confirm_tree(Callback<void> callback) {

@@ -3,7 +3,10 @@
 // it may be shown to a caller only after confirm_tree() or await_changes().
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "fs/batch_pipeline.h"
+#include "fs/checkpointer.h"
 #include "fs/contents_cache.h"
 #include "fs/file_system_options.h"
 #include "fs/journal_reader.h"
@@ -41,7 +44,8 @@ class JournalWriter {
   // Reads a non-empty range within `inode`, as it is in the tree now.
   void read_data(const Inode& inode, Extent range, Callback<Bytes> callback);
 
-  // Sends deferred changes and deletes excess orphans. Returns when to call again.
+  // Sends deferred changes, continues a checkpoint and deletes excess orphans. Returns when to call
+  // again.
   Time poll();
 
   [[nodiscard]] const FileTree& get_tree() const { return state_.tree; }
@@ -51,7 +55,7 @@ class JournalWriter {
   [[nodiscard]] SpaceBudget get_budget_after(const Transaction& transaction) const;
   bool reclaim_space(const Transaction& transaction);
   void apply_transaction(Transaction& transaction);
-  void write_checkpoint();
+  bool delete_oldest_orphan(InodeId excluded_id);
   void delete_orphan(InodeId inode_id);
   Time delete_excess_orphans();
 
@@ -59,6 +63,7 @@ class JournalWriter {
   const FileSystemOptions& options_;
   JournalState state_;
   BatchPipeline pipeline_;
+  Checkpointer checkpointer_;
   ContentsCache contents_cache_;
   OrphanQueue orphans_;
   absl::flat_hash_map<InodeId, std::size_t> active_read_counts_;

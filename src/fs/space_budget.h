@@ -1,8 +1,6 @@
 // The writer decides ENOSPC itself, from the exact number of pages that the volume will hold once
 // all changes so far have applied. So the volume never refuses a batch for space, and no change
 // has to be undone.
-//
-// Invariant: the data, the journal and one more checkpoint fit into the quota.
 #pragma once
 
 #include <cstdint>
@@ -12,7 +10,7 @@
 
 namespace ramvol {
 
-// Bounds the memory of a mount, and the time for which a checkpoint blocks the renewal.
+// Bounds the memory of a mount.
 inline constexpr std::uint64_t kMaxMetadataBytes = 256 * kMiB;
 
 struct SpaceBudget {
@@ -37,11 +35,11 @@ struct SpaceBudget {
     return get_charged_pages() <= total_pages && metadata_bytes <= kMaxMetadataBytes;
   }
 
-  // Returns whether the invariant holds for a journal of `journal_bytes`.
-  [[nodiscard]] constexpr bool has_space_for_journal(std::uint64_t journal_bytes) const {
+  // Returns the pages that remain beside a journal of `journal_bytes` and one more checkpoint.
+  [[nodiscard]] constexpr std::int64_t count_spare_pages(std::uint64_t journal_bytes) const {
     constexpr std::uint64_t kSuperblockPages = 1;
-    return kSuperblockPages + data_pages + count_pages(journal_bytes) + get_checkpoint_pages() <=
-           total_pages;
+    return static_cast<std::int64_t>(total_pages - kSuperblockPages - data_pages -
+                                     count_pages(journal_bytes) - get_checkpoint_pages());
   }
 
   std::uint64_t total_pages;

@@ -97,7 +97,8 @@ class FileActor : public Actor, private Poller {
                           .is_write_back = is_write_back_,
                           .orphan_grace_period = random_.draw_duration(1ms, 30s),
                           .max_old_orphan_count = random_.draw_index(4),
-                          .checkpoint_interval_bytes = random_.draw_log_uniform(1, 64 * kKiB)});
+                          .checkpoint_interval_bytes = random_.draw_log_uniform(1, 64 * kKiB),
+                          .checkpoint_slice_bytes = random_.draw_log_uniform(1, 4 * kKiB)});
     runtime.add_poller(*this);
     file_system_->load_metadata([this](const Result<void>& result) {
       check_result(result) ? handle_mount() : unmount_volume();

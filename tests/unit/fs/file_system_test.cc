@@ -307,34 +307,5 @@ TEST(WriteBack, ReadsSameDataAsReaderWhileCacheEvicts) {
   EXPECT_LT(cached_read_count, 17'000);
 }
 
-TEST(Checkpoint, IsInvisibleUntilItsLastBatch) {
-  constexpr std::size_t kFileCount = 16'000;  // A checkpoint of 5 MB.
-  MemoryVolume volume(64 * kMiB);
-  {
-    TestMount writer(volume, true, {.checkpoint_interval_bytes = kGiB});
-    for (std::size_t index = 0; index < kFileCount; ++index) {
-      ASSERT_TRUE(writer.create(std::string(200, 'n') + std::to_string(index)));
-    }
-    for (int index = 0; index < 50'000; ++index) {
-      ASSERT_TRUE(writer.call(&FileSystem::change_attributes, kRootInodeId, AttributeChange{}));
-    }
-  }
-  TestMount writer(volume, true, {.checkpoint_interval_bytes = 0});
-  volume.run_until_idle();
-  const std::size_t initial_page_count = volume.get_page_count();
-  writer.file_system.create_inode({}, {kRootInodeId, "last"}, {S_IFREG}, [](const auto&) {});
-
-  int intermediate_state_count = 0;
-  while (volume.run_step()) {
-    const std::unique_ptr<MemoryVolume> crashed = volume.clone_pages();
-    const bool is_intermediate = crashed->get_page_count() > initial_page_count;
-    intermediate_state_count += is_intermediate ? 1 : 0;
-    TestMount successor(*crashed, true);
-    EXPECT_EQ(successor.list(kRootInodeId).size(), kFileCount + (is_intermediate ? 0 : 1));
-    EXPECT_LE(crashed->get_page_count(), initial_page_count);
-  }
-  EXPECT_GE(intermediate_state_count, 2);
-}
-
 }  // namespace
 }  // namespace ramvol

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "fs/checkpoint_encoder.h"
 #include "unit/fs/test_mount.h"
 
 namespace ramvol {
@@ -92,7 +93,7 @@ TEST(Format, KeepsTreeValidForRandomRecords) {
       const Bytes records = encoder.finish_frames().subspan(sizeof(FrameHeader));
       EXPECT_FALSE(tree.apply_records(records.first(1 + random() % (records.size() - 1)), 1));
       FrameEncoder checkpoint;
-      tree.encode_checkpoint(checkpoint);
+      ASSERT_TRUE(CheckpointEncoder(tree, checkpoint).encode_slice(kMiB));
       const Bytes checkpoint_records = checkpoint.finish_frames().subspan(sizeof(FrameHeader));
       ASSERT_EQ(checkpoint_records.size(), tree.get_metadata_bytes());
       if (!tree.apply_records(records, 1)) {

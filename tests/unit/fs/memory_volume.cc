@@ -19,6 +19,7 @@ class MemoryVolume::Attachment : public ClockedVolumeIo {
   }
 
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override {
+    volume_.written_bytes += batch.get_payload_bytes();
     volume_.submitted_writes_.emplace_back(
         [&volume = volume_, term = writer_term_, callback = std::move(callback),
          batch = std::make_shared<WriteBatch>(std::move(batch))] {
@@ -141,6 +142,7 @@ void MemoryVolume::execute_read(const ReadRequest& request, std::uint64_t writer
       length -= part.size();
     }
   }
+  read_bytes += data.size();
   EXPECT_LE(data.size(), kMaxBatchBytes);
   EXPECT_LE(request.extents.size(), kMaxBatchExtents);
   read_steps_.emplace_back([callback, result, data = std::move(data)]() mutable {

@@ -37,6 +37,8 @@ class MemoryVolume {
   bool is_sealed = false;
   std::optional<ErrorCode> read_error;  // Fails every read while set.
   std::size_t read_count = 0;
+  std::size_t read_bytes = 0;
+  std::size_t written_bytes = 0;
 
  private:
   class Attachment;

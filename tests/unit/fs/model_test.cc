@@ -39,6 +39,8 @@ class ModelRun {
         start_change();
       } else if (choice < 70) {
         start_observation(choice % 2 == 0 ? *writer_ : reader_);
+      } else if (choice < 74) {
+        writer_->advance_time(0s);
       } else if (choice < 197) {
         volume_.run_step();
       } else if (choice < 199) {
@@ -58,9 +60,10 @@ class ModelRun {
   // includes all that were acknowledged or observed.
   void start_writer() {
     writer_.reset();
-    writer_ = std::make_unique<TestMount>(
-        volume_, true,
-        FileSystemOptions{.max_old_orphan_count = 2, .checkpoint_interval_bytes = 4000});
+    writer_ = std::make_unique<TestMount>(volume_, true,
+                                          FileSystemOptions{.max_old_orphan_count = 2,
+                                                            .checkpoint_interval_bytes = 4000,
+                                                            .checkpoint_slice_bytes = 200});
     volume_.run_until_idle();
     const TreeContents contents = writer_->read_tree();
     while (history_.size() > visible_index_ + 1 && !is_state_on_volume(history_.back(), contents)) {
