@@ -4,9 +4,10 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <csignal>
 
 #include "net/boot_clock.h"
+
+#include "base/thread.h"
 
 namespace ramvol {
 namespace {
@@ -25,24 +26,20 @@ Result<std::unique_ptr<SharedLoop>> SharedLoop::create(EventLoop& loop) {
   if (!event.is_valid()) {
     return make_system_error("cannot create an eventfd");
   }
-  return std::unique_ptr<SharedLoop>(new SharedLoop(loop, std::move(event)));
+  std::unique_ptr<SharedLoop> self(new SharedLoop(loop, std::move(event)));
+  Result<std::jthread> thread =
+      start_thread("ramvol-client", [self = self.get()] { self->run_background_thread(); });
+  RAMVOL_RETURN_IF_ERROR(thread);
+  self->background_thread_ = std::move(*thread);
+  return self;
 }
 
 SharedLoop::SharedLoop(EventLoop& loop, FileDescriptor background_event)
-    : loop_(loop), background_event_(std::move(background_event)) {
-  // The thread inherits a full mask, so it never receives a signal meant for the application.
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  background_thread_ = std::thread([this] { run_background_thread(); });
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-}
+    : loop_(loop), background_event_(std::move(background_event)) {}
 
 SharedLoop::~SharedLoop() {
   run_locked([this] { is_stopping_ = true; });
   eventfd_write(background_event_.get(), 1);
-  background_thread_.join();
 }
 
 bool SharedLoop::is_in_callback() { return is_thread_in_callback; }

@@ -163,7 +163,7 @@ class SharedLoop {
   Time background_deadline_{};           // Zero while it is awake or has been woken.
   bool is_background_watching_ = false;  // An event on the loop ends its sleep.
   bool is_stopping_ = false;
-  std::thread background_thread_;
+  std::jthread background_thread_;  // Last, so that it is joined first.
 };
 
 }  // namespace ramvol

@@ -35,6 +35,9 @@ Result<std::unique_ptr<MountedVolumes>> MountedVolumes::create(const CommandCont
   RAMVOL_RETURN_IF_ERROR(stack);
   auto volumes = std::make_unique<MountedVolumes>();
   volumes->stack_ = std::move(*stack);
+  Result<std::unique_ptr<RenewalThread>> renewal_thread = RenewalThread::start(*config);
+  RAMVOL_RETURN_IF_ERROR(renewal_thread);
+  volumes->renewal_thread_ = std::move(*renewal_thread);
   RAMVOL_RETURN_IF_ERROR(volumes->receive_signals(std::move(signal_handler)));
   return volumes;
 }
@@ -113,6 +116,7 @@ Result<void> MountedVolumes::mount_volume(const MountRequest& request,
   if (*volume == nullptr) {
     return {};
   }
+  renewal_thread_->add_attachment(**volume);
   mounts_.push_back(std::make_unique<Mount>(stack_->get_loop(), std::move(*volume), request.options,
                                             report_error));
   return mounts_.back()->start();

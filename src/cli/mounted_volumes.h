@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "api/client_stack.h"
+#include "api/renewal_thread.h"
 #include "base/signals.h"
 #include "cli/command_line.h"
 #include "cli/mount_directory.h"
@@ -61,6 +62,7 @@ class MountedVolumes {
 
   FileDescriptor signal_descriptor_;
   std::unique_ptr<ClientStack> stack_;
+  std::unique_ptr<RenewalThread> renewal_thread_;
   std::vector<std::unique_ptr<Mount>> mounts_;
 };
 

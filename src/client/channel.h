@@ -25,6 +25,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   [[nodiscard]] const VolumeRoute& get_route() const { return route_; }
   [[nodiscard]] const GroupClock& get_group_clock() const { return group_clock_; }
+  void set_group_clock(const GroupClock& group_clock) { group_clock_ = group_clock; }
   [[nodiscard]] bool is_idle() const { return calls_.is_empty(); }
 
   // Returns the voter on this machine, or kNoReplica if there is none or more than one.

@@ -37,8 +37,8 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
                            const Call& call, const Result<Reply>& reply) {
     callback(check_verdict(channel->get_route(), reply).map([&](const Reply& ok) {
       const bool is_writer = call.request.type == RequestType::kGrant;
-      const Session::Grant grant{is_writer ? ok.response.writer_term : WriterTerm{},
-                                 call.request.attachment_id, *call.first_send_time};
+      const Grant grant{is_writer ? ok.response.writer_term : WriterTerm{},
+                        call.request.attachment_id, *call.first_send_time};
       auto session = std::make_shared<Session>(dispatcher, channel, grant);
       session->start_renewal();
       return std::shared_ptr<VolumeIo>(std::move(session));
@@ -54,6 +54,10 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
   channel->submit_call(
       {.request = {.type = has_ttl ? RequestType::kRenewReader : RequestType::kRead},
        .callback = std::move(start_session)});
+}
+
+void DataClient::start_standby_renewal(VolumeIo& attachment) {
+  dynamic_cast<Session&>(attachment).start_standby_renewal(*dispatcher_);
 }
 
 void DataClient::seal_volume(VolumeRoute route, Duration busy_timeout, Callback<void> callback) {

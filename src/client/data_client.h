@@ -64,6 +64,10 @@ class DataClient {
   // Operations that are in flight still complete.
   void attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo>> callback);
 
+  // Renews `attachment`, which another DataClient has made, whenever that client is late. Both
+  // clients must be idle during this call; afterwards they may run on different threads.
+  void start_standby_renewal(VolumeIo& attachment);
+
   // Makes the volume immutable. Fails with kBusy if a writer is still attached after busy_timeout.
   void seal_volume(VolumeRoute route, Duration busy_timeout, Callback<void> callback);
 

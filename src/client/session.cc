@@ -23,10 +23,16 @@ Error convert_to_refusal(const Error& end_error) {
 }  // namespace
 
 Session::Session(Dispatcher& dispatcher, std::shared_ptr<Channel> channel, const Grant& grant)
-    : dispatcher_(dispatcher),
-      channel_(std::move(channel)),
-      grant_(grant),
-      deadline_(is_writer() ? grant.send_time + kAttachmentDuration : kNever) {}
+    : dispatcher_(dispatcher), channel_(std::move(channel)), grant_(grant) {
+  renewal_record_->record_renewal(grant.send_time, *channel_);
+  update_deadline();
+}
+
+void Session::update_deadline() {
+  if (is_writer()) {
+    deadline_ = renewal_record_->get_state().submit_time + kAttachmentDuration;
+  }
+}
 
 AttachmentInfo Session::get_info() const {
   const VolumeRoute& route = channel_->get_route();
@@ -39,8 +45,11 @@ ClientRequest Session::create_request(RequestType type) const {
 }
 
 Result<void> Session::check_attachment() {
-  if (!end_error_ && dispatcher_.get_runtime().get_time() >= deadline_ &&
-      !dispatcher_.get_options().skips_deadline_check) {
+  const Time now = dispatcher_.get_runtime().get_time();
+  if (!end_error_ && now >= deadline_) {
+    update_deadline();
+  }
+  if (!end_error_ && now >= deadline_ && !dispatcher_.get_options().skips_deadline_check) {
     mark_rare_branch("client.deadline_passed");
     const std::string cause = channel_->has_outage()
                                   ? "because " + format_error(channel_->describe_outage())
@@ -88,7 +97,7 @@ void Session::end_attachment(const Error& error) {
     return;
   }
   end_error_ = error;
-  dispatcher_.cancel_timer(timer_id_);
+  stop_renewal();
   channel_->hold_calls();
   dispatcher_.post_task([self = shared_from_this()] {
     const Error refusal = convert_to_refusal(*self->end_error_);
@@ -104,10 +113,14 @@ void Session::end_attachment(const Error& error) {
   });
 }
 
+bool Session::needs_renewal() const {
+  return is_writer() || channel_->get_route().parameters.ttl > Duration::zero();
+}
+
 // Attachments that a client began together get random phases, so that they do not renew in one
 // burst.
 void Session::start_renewal() {
-  if (is_writer() || channel_->get_route().parameters.ttl > Duration::zero()) {
+  if (needs_renewal()) {
     renewal_time_ = grant_.send_time + kRenewalInterval;
     if (dispatcher_.get_channel_count() > 1) {
       renewal_time_ -=
@@ -115,6 +128,18 @@ void Session::start_renewal() {
     }
     start_timer(renewal_time_);
   }
+}
+
+void Session::start_standby_renewal(Dispatcher& dispatcher) {
+  if (needs_renewal()) {
+    std::make_shared<StandbyRenewer>(dispatcher, channel_->get_route(), grant_, renewal_record_)
+        ->renew_if_overdue();
+  }
+}
+
+void Session::stop_renewal() {
+  dispatcher_.cancel_timer(timer_id_);
+  renewal_record_->record_end();
 }
 
 void Session::start_timer(Time time) {
@@ -140,30 +165,25 @@ void Session::handle_timer() {
 }
 
 void Session::submit_renewal(Time now) {
-  Call call{create_request(is_writer() ? RequestType::kRenew : RequestType::kRenewReader)};
-  if (is_writer()) {
-    call.request.argument =
-        channel_->get_group_clock().estimate_time(now).time_since_epoch().count();
-    append_bytes(call.trailer, get_record_bytes(now - grant_.send_time));
-  }
+  Call call = create_renewal(grant_, channel_->get_group_clock(), now);
   call.callback = [weak_self = weak_from_this()](const Call& renewal, const Result<Reply>& reply) {
     if (const auto self = weak_self.lock()) {
       self->handle_renewal_reply(renewal, reply);
     }
   };
-  call.submit_time = now;
   channel_->submit_call(std::move(call));
 }
 
 // The group counts the renewal from the estimate that it carries, so the client does too.
 void Session::handle_renewal_reply(const Call& call, const Result<Reply>& reply) {
   const auto checked_reply = check_verdict(channel_->get_route(), reply);
-  if (end_error_ || !is_writer()) {
+  if (end_error_) {
     return;
   }
   if (checked_reply) {
-    deadline_ = std::max(deadline_, call.submit_time + kAttachmentDuration);
-  } else if (checked_reply.error().code != ErrorCode::kNoQuorum) {
+    renewal_record_->record_renewal(call.submit_time, *channel_);
+    update_deadline();
+  } else if (is_writer() && checked_reply.error().code != ErrorCode::kNoQuorum) {
     end_attachment(checked_reply.error());
   }
 }
@@ -369,7 +389,7 @@ void Session::advance_release() {
   if (!std::exchange(has_started_release_, true)) {
     const Result<void> status = check_attachment();
     end_error_ = end_error_.value_or(check_usable().error());
-    dispatcher_.cancel_timer(timer_id_);
+    stop_renewal();
     if (!is_writer() || !status) {
       release_result_ = status;
       if (dispatcher_.get_runtime().get_time() >= deadline_) {

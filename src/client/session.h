@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "client/channel.h"
+#include "client/renewal.h"
 #include "wire/clocked_volume_io.h"
 
 namespace ramvol {
@@ -14,17 +14,13 @@ namespace ramvol {
 // Create it with std::make_shared. Calls in flight keep it alive; its timer does not.
 class Session final : public ClockedVolumeIo, public std::enable_shared_from_this<Session> {
  public:
-  struct Grant {
-    WriterTerm writer_term{};  // 0 for a read attachment.
-    AttachmentId attachment_id;
-    Time send_time{};  // The first transmission of the grant.
-  };
-
   Session(Dispatcher& dispatcher, std::shared_ptr<Channel> channel, const Grant& grant);
-  ~Session() override { dispatcher_.cancel_timer(timer_id_); }
+  ~Session() override { stop_renewal(); }
 
   // Starts the renewals. A reader renews only to keep a volume with a ttl alive.
   void start_renewal();
+  // Adds a StandbyRenewer to `dispatcher`, which may belong to another thread.
+  void start_standby_renewal(Dispatcher& dispatcher);
 
   [[nodiscard]] AttachmentInfo get_info() const override;
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
@@ -42,7 +38,8 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
     std::optional<Result<WriteResult>> result;
   };
 
-  [[nodiscard]] bool is_writer() const { return grant_.writer_term != WriterTerm{}; }
+  [[nodiscard]] bool is_writer() const { return grant_.is_writer(); }
+  [[nodiscard]] bool needs_renewal() const;
   [[nodiscard]] ClientRequest create_request(RequestType type) const;
   [[nodiscard]] Result<void> validate_extent(const Extent& extent) const;
   [[nodiscard]] Result<Call> prepare_write(WriteBatch batch);
@@ -59,6 +56,8 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   void send_late_release();
   void advance_release();
 
+  void stop_renewal();
+  void update_deadline();
   void start_timer(Time time);
   void handle_timer();
   void submit_renewal(Time now);
@@ -69,7 +68,8 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   std::shared_ptr<Channel> channel_;
   Grant grant_;
 
-  Time deadline_;
+  std::shared_ptr<RenewalRecord> renewal_record_ = std::make_shared<RenewalRecord>();
+  Time deadline_ = kNever;  // As of the last update_deadline().
   Dispatcher::TimerId timer_id_;
   Time renewal_time_{};             // Of the next renewal.
   std::optional<Error> end_error_;  // Why the attachment has ended.

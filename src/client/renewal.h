@@ -1,0 +1,58 @@
+// The renewal of an attachment, by its Session or by a standby on another thread.
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "client/channel.h"
+
+namespace ramvol {
+
+struct Grant {
+  [[nodiscard]] bool is_writer() const { return writer_term != WriterTerm{}; }
+
+  WriterTerm writer_term{};  // 0 for a read attachment.
+  AttachmentId attachment_id;
+  Time send_time{};  // The first transmission of the grant.
+};
+
+// Returns a renewal that counts from `now`, without a callback.
+Call create_renewal(const Grant& grant, const GroupClock& group_clock, Time now);
+
+// The latest successful renewal of one attachment. Thread-safe.
+class RenewalRecord {
+ public:
+  struct State {
+    Time submit_time{};  // Of the renewal, or of the grant.
+    GroupClock group_clock;
+    Configuration configuration;
+    bool is_ended = false;  // The attachment must not be renewed again.
+  };
+
+  void record_renewal(Time submit_time, const Channel& channel);
+  void record_end();
+  [[nodiscard]] State get_state() const;
+
+ private:
+  mutable std::mutex mutex_;
+  State state_;
+};
+
+// Renews an attachment whose Session is late, for example because its thread is in a system call.
+// It opens no connection before that. Create it with std::make_shared; its timer keeps it alive
+// until the attachment ends.
+class StandbyRenewer : public std::enable_shared_from_this<StandbyRenewer> {
+ public:
+  StandbyRenewer(Dispatcher& dispatcher, const VolumeRoute& route, const Grant& grant,
+                 std::shared_ptr<RenewalRecord> record);
+
+  void renew_if_overdue();
+
+ private:
+  Dispatcher& dispatcher_;
+  std::shared_ptr<Channel> channel_;
+  Grant grant_;
+  std::shared_ptr<RenewalRecord> record_;
+};
+
+}  // namespace ramvol
