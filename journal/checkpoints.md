@@ -48,6 +48,7 @@ directory of a default mount, and then makes 300,000 one-byte writes, while anot
 | The writes, which cause a checkpoint | 513 ms | 6 ms |
 | `stat` on the reader | 742 ms | 13 ms |
 | Unlinking all files | | 26 ms |
+| `statfs` while 250,000 orphans are deleted | | 12 ms |
 
 A 0.1.0 reader and successor followed the new writer through checkpoints, and the reverse, with 20,000 files.
 
