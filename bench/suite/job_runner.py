@@ -38,10 +38,13 @@ times >"$records/times"
 
 
 def get_cpu_seconds(pids: Iterable[int]) -> float:
-    """Return the CPU time of the processes and of their running descendants."""
-    roots = [psutil.Process(pid) for pid in pids]
-    return sum(sum(process.cpu_times()[:2])
-               for root in roots for process in (root, *root.children(recursive=True)))
+    """Return the CPU time of the processes and of their descendants."""
+    seconds = 0.0
+    for root in map(psutil.Process, pids):
+        for process in (root, *root.children(recursive=True)):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                seconds += sum(process.cpu_times()[:4])  # Includes the children that have ended.
+    return seconds
 
 
 @dataclass(frozen=True)
