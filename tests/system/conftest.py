@@ -37,6 +37,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption(
         "--history-seconds", type=float, default=75, help="duration of the recorded history"
     )
+    parser.addoption("--first-seed", type=int, default=1, help="of test_file_random.py")
+    parser.addoption("--seed-count", type=int, default=1, help="for each mode of the writer")
 
 
 @pytest.hookimpl(hookwrapper=True)
