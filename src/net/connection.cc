@@ -20,6 +20,16 @@ constexpr std::size_t kMinObservedPayloadBytes = 64 * kKiB;
 // The peer decrypts one slice while this side encrypts the next, and both stay in the cache.
 constexpr std::size_t kEncodeSliceBytes = 128 * kKiB;
 
+// The kernel reports a poisoned page of a send only as EFAULT. A load from it raises SIGBUS.
+void touch_pages(std::span<const iovec> parts) {
+  for (const iovec& part : parts) {
+    const auto* bytes = static_cast<const volatile char*>(part.iov_base);
+    for (std::size_t offset = 0; offset < part.iov_len; ++offset) {
+      std::ignore = char{bytes[offset]};
+    }
+  }
+}
+
 // Removes `byte_count` bytes from the front of `parts`.
 std::span<iovec> skip_bytes(std::span<iovec> parts, std::size_t byte_count) {
   while (!parts.empty() && parts.front().iov_len <= byte_count) {
@@ -327,6 +337,9 @@ std::size_t Connection::send_parts(std::span<iovec> parts) {
   } else {
     const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
     const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+    if (result < 0 && errno == EFAULT) {
+      touch_pages(parts);
+    }
     if (result < 0 && errno != EAGAIN) {
       fail_with_errno(errno);
     }

@@ -9,6 +9,7 @@
 #include "net/event_loop.h"
 #include "ramvold/address_space_holder.h"
 #include "ramvold/anchor_client.h"
+#include "ramvold/poisoned_pages.h"
 #include "ramvold/populator_process.h"
 
 namespace ramvol {
@@ -69,6 +70,7 @@ Result<void> run_daemon(AnchorClient& anchor) {
   RAMVOL_RETURN_IF_ERROR(spawn_address_space_holder());
   const auto mapping = SegmentMapping::create(std::move(start->segment), PROT_READ | PROT_WRITE);
   RAMVOL_RETURN_IF_ERROR(mapping);
+  install_poisoned_page_handler(**mapping, getppid());
   const auto loop = create_event_loop(*start);
   RAMVOL_RETURN_IF_ERROR(loop);
   const auto daemon = Daemon::open(

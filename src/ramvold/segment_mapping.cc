@@ -1,5 +1,6 @@
 #include "ramvold/segment_mapping.h"
 
+#include <fcntl.h>
 #include <linux/mman.h>  // MADV_COLLAPSE is absent from glibc 2.36.
 #include <sys/mman.h>
 
@@ -7,6 +8,7 @@
 
 #include "anchor/options.h"
 #include "base/error.h"
+#include "ramvol/volume_io.h"
 
 namespace ramvol {
 
@@ -53,6 +55,14 @@ Result<void> SegmentMapping::collapse_chunks(ChunkRange range) const {
 
 void SegmentMapping::populate_chunks(ChunkRange range) const {
   madvise(get_chunk_address(range.first), range.count * kHugePageBytes, MADV_POPULATE_READ);
+}
+
+bool SegmentMapping::replace_page(std::size_t offset) const {
+  const auto position = static_cast<off_t>(offset);
+  std::byte first_byte{};
+  return fallocate(segment_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, position,
+                   kPageSize) == 0 &&
+         pread(segment_.get(), &first_byte, 1, position) == 1;
 }
 
 std::vector<ChunkRange> SegmentMapping::find_full_chunks(ChunkIndex end,

@@ -1,5 +1,5 @@
-// A mapping of the segment, managed in chunks of one huge page. No method changes the content, so
-// any of them may run while another thread or process uses the memory.
+// A mapping of the segment, managed in chunks of one huge page. No method changes readable
+// content, so any of them may run while another thread or process uses the memory.
 #pragma once
 
 #include <cstddef>
@@ -37,6 +37,10 @@ class SegmentMapping {
   [[nodiscard]] Result<void> collapse_chunks(ChunkRange range) const;
   // Fills the holes of the chunks with small pages, and maps them.
   void populate_chunks(ChunkRange range) const;
+
+  // Replaces the poisoned page at `offset` with zeros. Returns false if it stays unreadable, as in
+  // a huge page that the kernel cannot split. Async-signal-safe.
+  [[nodiscard]] bool replace_page(std::size_t offset) const;
 
   // Returns the chunks below `end` that have no hole, so that collapsing them takes no memory.
   [[nodiscard]] std::vector<ChunkRange> find_full_chunks(ChunkIndex end,

@@ -36,6 +36,14 @@ Result<void> validate_header(const SegmentHeader& header, Incarnation incarnatio
 
 }  // namespace
 
+Segment::Layout Segment::get_layout(std::size_t segment_bytes) {
+  const std::size_t page_count = segment_bytes / kPageSize;
+  const std::size_t free_ring_offset =
+      align_up(sizeof(FixedRegions) + page_count * sizeof(PageDescriptor), kPageSize);
+  return {free_ring_offset,
+          align_up(free_ring_offset + page_count * sizeof(PageId), kPageAlignment) / kPageSize};
+}
+
 Result<std::unique_ptr<Segment>> Segment::open(MutableBytes memory, Incarnation incarnation,
                                                SegmentHooks hooks) {
   if (memory.size() < kMinSegmentBytes || memory.size() > kMaxSegmentBytes) {
@@ -60,11 +68,11 @@ Segment::Segment(MutableBytes memory, SegmentHooks hooks)
       hooks_(std::move(hooks)),
       regions_(reinterpret_cast<FixedRegions*>(memory.data())) {
   const std::size_t page_count = memory.size() / kPageSize;
-  std::size_t offset = sizeof(FixedRegions);
-  descriptors_ = {reinterpret_cast<const PageDescriptor*>(&memory[offset]), page_count};
-  offset = align_up(offset + descriptors_.size_bytes(), kPageSize);
-  free_ring_ = {reinterpret_cast<const PageId*>(&memory[offset]), page_count};
-  first_page_ = align_up(offset + free_ring_.size_bytes(), kPageAlignment) / kPageSize;
+  const Layout layout = get_layout(memory.size());
+  descriptors_ = {reinterpret_cast<const PageDescriptor*>(&memory[sizeof(FixedRegions)]),
+                  page_count};
+  free_ring_ = {reinterpret_cast<const PageId*>(&memory[layout.free_ring_offset]), page_count};
+  first_page_ = layout.first_page;
 }
 
 void Segment::format(Incarnation incarnation) {

@@ -19,6 +19,13 @@ namespace ramvol {
 
 class Segment {
  public:
+  // The positions that depend on the size of a segment.
+  struct Layout {
+    std::size_t free_ring_offset;
+    std::uint64_t first_page;
+  };
+  static Layout get_layout(std::size_t segment_bytes);
+
   // Formats or recovers `memory`, and increments the generation. On failure stores nothing.
   static Result<std::unique_ptr<Segment>> open(MutableBytes memory, Incarnation incarnation,
                                                SegmentHooks hooks);

@@ -1,15 +1,11 @@
 """Repair and recovery beyond a plain rebuild: interrupted copies, corruption and a lost root."""
 
-import mmap
-import os
 import random
-from pathlib import Path
 
 from harness.history import run_checked_load
+from harness.segments import PAGE_SIZE, map_segment
 from harness.stored_data import MIB, StoredData, assert_replicas_agree
 from harness.waiting import repeat_in_background, wait_until
-
-PAGE_SIZE = 4096
 
 
 def test_volume_without_space_is_degraded_until_node_is_added(start_cluster):
@@ -42,14 +38,6 @@ def test_rebuild_completes_while_daemons_are_killed(start_cluster, is_full_size)
             cluster.wait_until_settled()
     stored_data.assert_intact()
     assert_replicas_agree(cluster, [volume])
-
-
-def map_segment(anchor):
-    """Map the segment of a node that this test started."""
-    descriptors = Path(f"/proc/{anchor.pid}/fd").iterdir()
-    segment_path = next(path for path in descriptors if "ramvol-segment" in os.readlink(path))
-    with segment_path.open("r+b") as file:
-        return mmap.mmap(file.fileno(), 0)
 
 
 def corrupt_page(anchor, page):

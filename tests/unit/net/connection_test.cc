@@ -1,8 +1,10 @@
 // Delivery, authentication and closing, over each kind of transport.
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 
+#include <csignal>
 #include <random>
 #include <set>
 #include <thread>
@@ -82,6 +84,20 @@ TEST(ControlConnections, TakeTurnsAndDoNotDelayADataConnection) {
     EXPECT_LE(served_ids.size(), 1 + 16 * (iteration + 1));
   }
   EXPECT_TRUE(run_until({&server}, [&] { return served_ids.size() == control_ids.size() + 1; }));
+}
+
+// A page beyond the end of a file fails like a poisoned one: EFAULT in sendmsg, SIGBUS in a load.
+TEST_P(ConnectionTest, RaisesSigbusIfThePayloadHasAnUnreadablePage) {
+  const ConnectionId connection_id = open_connection();
+  const FileDescriptor empty_file(memfd_create("empty", MFD_CLOEXEC));
+  void* payload = mmap(nullptr, kMiB, PROT_READ, MAP_SHARED, empty_file.get(), 0);
+  const auto send_payload = [&] {
+    std::ignore = std::signal(SIGBUS, [](int /*signal_number*/) { _exit(SIGBUS); });
+    client_.send_frame(connection_id, "body", {static_cast<const char*>(payload), kMiB});
+    std::ignore = run_until({&client_, &server_}, [&] { return !client_.closed.empty(); });
+  };
+  EXPECT_EXIT(send_payload(), ::testing::ExitedWithCode(SIGBUS), "");
+  munmap(payload, kMiB);
 }
 
 TEST_P(ConnectionTest, HasABacklogDeadlineOnlyDuringAHandshake) {
