@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from kernel_image import (
-    META_PACKAGES, SOURCE_DIRECTORY, KernelImage, build_initramfs, unpack_kernel
+    META_PACKAGES, SOURCE_DIRECTORY, KernelImage, build_initramfs, prepare_kernel
 )
 
 # Tests that would damage a real machine look for ramvol.guest in /proc/cmdline.
@@ -35,11 +35,12 @@ def parse_arguments() -> argparse.Namespace:
         help="build directory: holds the kernels and is the default of RAMVOL_BUILD_DIRECTORY",
     )
     parser.add_argument(
-        "--kernel", action="append", choices=META_PACKAGES, help="repeatable; default: all"
+        "--kernel", action="append", choices=[*META_PACKAGES, "latest"],
+        help="repeatable; default: 6.1 and 6.12. latest is compiled from Debian's newest source",
     )
     parser.add_argument(
         "--cgroup-version", choices=("1", "2"), default="2",
-        help="of the memory controller at /sys/fs/cgroup; only 6.1 has version 1",
+        help="of the memory controller at /sys/fs/cgroup; 6.12 lacks version 1",
     )
     parser.add_argument("--cpus", type=int, default=min(4, len(os.sched_getaffinity(0))))
     parser.add_argument("--memory", default="8G")
@@ -78,7 +79,7 @@ def write_parameters(path: Path, image: KernelImage, arguments: argparse.Namespa
 
 def run_guest(series: str, arguments: argparse.Namespace) -> bool:
     """Return whether the command succeeded. If not, the guest's /run/shared is kept."""
-    image = unpack_kernel(series, arguments.build.resolve() / "kernels")
+    image = prepare_kernel(series, arguments.build.resolve() / "kernels")
     directory = Path(tempfile.mkdtemp(prefix=f"ramvol-guest-{series}-"))
     build_initramfs(image, directory / "initramfs")
     shutil.copy(SOURCE_DIRECTORY / "start", directory)
@@ -121,7 +122,7 @@ def find_failure(directory: Path, qemu_exit_code: int) -> str | None:
 
 def main() -> int:
     arguments = parse_arguments()
-    with ThreadPoolExecutor(len(META_PACKAGES)) as executor:
+    with ThreadPoolExecutor() as executor:
         series_list = arguments.kernel or META_PACKAGES
         results = list(executor.map(lambda series: run_guest(series, arguments), series_list))
     return 0 if all(results) else 1
