@@ -19,6 +19,9 @@ The supervisor is forked before any connection exists, so it holds no `/dev/fuse
 blocking. It signals only its direct children, so no reused id is hit. A descendant gets 0.5 s before SIGTERM, because
 `command > >(tee log)` finishes just after its shell; a job without descendants waits for nothing.
 
+The supervisor first left the job's process group with `setpgid`. Eleven tests with paused processes then failed by SIGHUP: the command's
+parent was now in another group of the same session, so its exit made the kernel treat the group as newly orphaned. `setsid` has no such effect.
+
 ## Symbolic links
 
 The rule of `fs.protected_symlinks`, to trust a link that root owns, does not help: a checkout or `tar -x` by a runner

@@ -105,7 +105,9 @@ class JobSupervisor {
     if (command_pid_ == 0) {
       execute_command(command, original_mask, supervisor_pid);
     }
-    setpgid(0, 0);  // Survives a SIGKILL of the job's process group, which some may have left.
+    // Survives a SIGKILL of the job's process group, which some descendants may have left. From
+    // another group of the same session, the command's exit could cause SIGHUP for an orphaned one.
+    setsid();
     while (reap_children()) {
       signal_remaining_children();
       wait_for_event(*child_signals);
