@@ -13,7 +13,8 @@ documented:
 | `splice` and `sendfile` of a page that grows and is overwritten | Two versions in one page | Our own `FUSE_NOTIFY_STORE`, see below |
 | `io_submit` and io_uring at the old end of a grown file | 0 bytes, always | `fuse_direct_IO` returns if `offset >= i_size` |
 
-The statements about the kernel are from Debian's sources of Linux 6.1 and 6.12. The tests ran on 7.3 only.
+The statements about the kernel are from Debian's sources of Linux 6.1 and 6.12. This entry describes the first design.
+[reader-page-cache.md](reader-page-cache.md) has what replaced its way into the mount, its timer, its `EINTR` and its way to drop pages.
 
 ## The earlier attempts
 

@@ -52,6 +52,12 @@ class FileSystem {
   // and normally needs no round trip.
   void confirm_tree(FileCallback<const FileTree*> callback);
   void get_known_tree(FileCallback<const FileTree*> callback);
+  // Returns the log index that a reader's tree reflects.
+  [[nodiscard]] std::uint64_t get_known_log_index() const { return reader_.get_log_index(); }
+  // See ClockedVolumeIo::watch_writes().
+  void watch_writes(std::uint64_t log_index, std::function<void()> callback) {
+    channel_.get_volume().watch_writes(log_index, std::move(callback));
+  }
 
   // A change returns the status of the inode that it created, changed, moved or unlinked.
   using ChangeCallback = FileCallback<FileStatus>;

@@ -33,6 +33,7 @@ class JournalReader {
   [[nodiscard]] const FileTree& get_tree() const { return state_.tree; }
   // Returns whether the tree is whole, and at least as recent as during every callback so far.
   [[nodiscard]] bool is_current() const { return is_current_; }
+  [[nodiscard]] std::uint64_t get_log_index() const { return state_.log_index; }
   // Returns whether the tree is final. fetch() then needs no round trip for an empty range.
   [[nodiscard]] bool is_sealed() const { return is_sealed_; }
 

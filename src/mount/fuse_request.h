@@ -46,6 +46,9 @@ struct MountState {
   std::optional<FileClock> clock;
   KernelInodes kernel_inodes;
   std::unique_ptr<FuseSession> session;
+  std::unique_ptr<ProbePool> probes;            // Null on a sealed volume.
+  fuse_lowlevel_ops caller_operations{};        // For the requests of all other threads.
+  bool refuses_reads = false;                   // The mount ends, so no page may be cached again.
   std::unique_ptr<InodeUpdater> inode_updater;  // Only on a reader that caches nothing.
   std::unique_ptr<FileSystem> file_system;  // Destroyed first: its callbacks reply to the session.
 };
@@ -116,5 +119,7 @@ void add_file_handlers(fuse_lowlevel_ops& operations, const MountState& mount);
 void add_write_handlers(fuse_lowlevel_ops& operations, const MountState& mount);
 // Replaces some of those, for a mount with an InodeUpdater.
 void add_reader_handlers(fuse_lowlevel_ops& operations);
+// Wraps some of all those, for a mount with a ProbePool.
+void add_probe_handlers(fuse_lowlevel_ops& operations, MountState& mount);
 
 }  // namespace ramvol

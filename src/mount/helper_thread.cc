@@ -2,43 +2,67 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <climits>
 #include <system_error>
-#include <utility>
 
 #include "base/check.h"
-#include "base/error.h"
 
 namespace ramvol {
+namespace {
 
-Result<std::unique_ptr<HelperThread>> HelperThread::start(EventLoop& loop, const Task& initialize) {
+// `kept_descriptors` is sorted.
+int unshare_descriptors(const std::vector<int>& kept_descriptors) {
+  int first = STDERR_FILENO + 1;
+  if (close_range(std::max(kept_descriptors.back() + 1, first), UINT_MAX, CLOSE_RANGE_UNSHARE) !=
+      0) {
+    return errno;
+  }
+  for (const int kept : kept_descriptors) {
+    if (kept > first && close_range(first, kept - 1, 0) != 0) {
+      return errno;
+    }
+    first = std::max(first, kept + 1);
+  }
+  return 0;
+}
+
+}  // namespace
+
+FileResult<ThreadDescriptor> ThreadDescriptor::adopt(long result) {
+  if (result < 0) {
+    return tl::unexpected(errno);
+  }
+  return ThreadDescriptor(static_cast<int>(result));
+}
+
+ThreadDescriptor::~ThreadDescriptor() {
+  if (number_ >= 0) {
+    close_range(number_, number_, 0);
+  }
+}
+
+FileResult<std::unique_ptr<HelperThread>> HelperThread::start(EventLoop& loop,
+                                                              std::vector<int> descriptors) {
+  descriptors.push_back(loop.get_wake_descriptor());
+  std::ranges::sort(descriptors);
   std::unique_ptr<HelperThread> self(new HelperThread(loop));
   try {
-    self->thread_ = std::jthread([self = self.get(), initialize](const std::stop_token& token) {
+    self->thread_ = std::jthread([self = self.get(), descriptors](const std::stop_token& token) {
       self->thread_id_ = gettid();
-      const int error = self->close_shared_descriptors();
-      self->result_ = error != 0 ? error : initialize();
+      self->result_ = unshare_descriptors(descriptors);
       self->result_.notify_one();
       self->run_tasks(token);
     });
-    self->result_.wait(kNoResult);
-    errno = self->result_.exchange(kNoResult);
   } catch (const std::system_error& error) {
-    errno = error.code().value();
+    return tl::unexpected(error.code().value());
   }
-  if (errno != 0) {
-    return make_system_error("start the helper thread of a read-only mount");
+  self->result_.wait(kNoResult);
+  if (const int error = self->result_.exchange(kNoResult); error != 0) {
+    return tl::unexpected(error);
   }
   return self;
-}
-
-int HelperThread::close_shared_descriptors() const {
-  const int first = STDERR_FILENO + 1;
-  const int kept = std::max(loop_.get_wake_descriptor(), STDERR_FILENO);
-  const bool is_closed = close_range(kept + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0 &&
-                         (kept <= first || close_range(first, kept - 1, 0) == 0);
-  return is_closed ? 0 : errno;
 }
 
 void HelperThread::submit_task(Task task, Completion completion) {

@@ -13,19 +13,47 @@
 #include <memory>
 #include <mutex>
 #include <thread>
+#include <utility>
+#include <vector>
 
+#include "fs/file_types.h"
 #include "net/event_loop.h"
 
 namespace ramvol {
 
+// Owns a descriptor in the table of a HelperThread. Unlike FileDescriptor it avoids close(),
+// because ThreadSanitizer would take the number for one in the table of the other threads.
+class ThreadDescriptor {
+ public:
+  // `result` is that of a system call. If it is negative, this returns errno.
+  static FileResult<ThreadDescriptor> adopt(long result);
+
+  ThreadDescriptor(ThreadDescriptor&& other) noexcept : number_(other.release()) {}
+  ThreadDescriptor& operator=(ThreadDescriptor&& other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~ThreadDescriptor();
+
+  [[nodiscard]] int get() const { return number_; }
+  int release() { return std::exchange(number_, -1); }
+
+ private:
+  explicit ThreadDescriptor(int number) : number_(number) {}
+
+  int number_;
+};
+
 class HelperThread {
  public:
-  // Returns 0 or an errno value. Can use only the descriptors that tasks have opened, and stderr.
+  // Returns 0 or an errno value.
   using Task = std::function<int()>;
   using Completion = std::function<void(int error)>;
 
-  // Waits until `initialize` has run on the new thread. It must not send a FUSE request.
-  static Result<std::unique_ptr<HelperThread>> start(EventLoop& loop, const Task& initialize);
+  // The thread's table has copies of `descriptors`, of the standard streams, and of what
+  // EventLoop::wake() needs. It is closed when the thread ends.
+  static FileResult<std::unique_ptr<HelperThread>> start(EventLoop& loop,
+                                                         std::vector<int> descriptors);
 
   // The thread must be idle. `completion` is called by poll().
   void submit_task(Task task, Completion completion);
@@ -40,7 +68,6 @@ class HelperThread {
 
   explicit HelperThread(EventLoop& loop) : loop_(loop) {}
 
-  [[nodiscard]] int close_shared_descriptors() const;
   void run_tasks(const std::stop_token& stop_token);
 
   EventLoop& loop_;

@@ -1,137 +1,262 @@
 #include "mount/inode_probe.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
-#include <utility>
 
 #include "base/error.h"
 
 namespace ramvol {
 namespace {
 
-// Never follows a symbolic link of the volume.
-int open_entry(int parent, const std::string& name, int flags, std::uint64_t resolve_flags = 0) {
-  const open_how how{.flags = static_cast<std::uint64_t>(flags | O_NOFOLLOW),
-                     .resolve = resolve_flags};
-  return static_cast<int>(syscall(SYS_openat2, parent, name.c_str(), &how, sizeof(how)));
+// The kernel discards a reply if it has accepted another one for the inode since the request.
+constexpr int kMaxRefreshCount = 1000;
+constexpr mode_t kSearchPermissions = S_IXUSR | S_IXGRP | S_IXOTH;
+constexpr Duration kSizePollInterval = 50us;
+
+// Counts up from about 140 billion years ago, so no file has one of these times.
+std::atomic<std::int64_t> next_unique_seconds = INT64_MIN / 2;
+
+std::string make_private_name(InodeId inode_id) {
+  return fmt::format("{:->{}}", inode_id, kMaxNameBytes + 1);
 }
 
-// Returns zeros after a failure.
-struct statx read_status(int descriptor, int synchronization_flag = AT_STATX_DONT_SYNC) {
+// Returns the kernel's copy without a request, or zeros after a failure.
+struct statx read_kernel_status(int descriptor) {
   struct statx result{};
-  statx(descriptor, "", AT_EMPTY_PATH | synchronization_flag, STATX_BASIC_STATS, &result);
+  statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &result);
   return result;
 }
 
-dev_t get_device(const struct statx& status) {
-  return makedev(status.stx_dev_major, status.stx_dev_minor);
+// Has the kernel ask for the attributes until its copy satisfies `predicate`.
+template <typename Predicate>
+int refresh_until(int descriptor, int max_count, Predicate predicate) {
+  for (int count = 0; !predicate(read_kernel_status(descriptor)); ++count) {
+    if (count == max_count) {
+      return ESTALE;
+    }
+    struct statx reply{};
+    if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &reply) !=
+        0) {
+      return errno;
+    }
+  }
+  return 0;
 }
 
-// The change time stands for the owner and the group, which a user namespace may not map.
-bool has_kernel_status(int descriptor, const FileStatus& expected) {
-  const struct statx actual = read_status(descriptor);
-  return actual.stx_size == expected.size && actual.stx_mode == expected.mode &&
-         Timestamp{actual.stx_ctime.tv_sec, actual.stx_ctime.tv_nsec} == expected.change_time;
+// The change time stands for the owner and the group, which a user namespace may not map. The
+// caller plans again after a failure, because the mount may answer with other values by now.
+int apply_status(int descriptor, const FileStatus& expected) {
+  return refresh_until(descriptor, /*max_count=*/2, [&](const struct statx& actual) {
+    return actual.stx_size == expected.size && actual.stx_mode == expected.mode &&
+           actual.stx_mtime.tv_sec == expected.modification_time.seconds &&
+           Timestamp{actual.stx_ctime.tv_sec, actual.stx_ctime.tv_nsec} == expected.change_time;
+  });
 }
 
 }  // namespace
 
-// Unlike FileDescriptor it avoids close(), because ThreadSanitizer would take the number for one in
-// the descriptor table of the other threads.
-class InodeProbe::Descriptor {
- public:
-  explicit Descriptor(int number) : number_(number) {}
-  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
-    std::swap(number_, other.number_);
-    return *this;
+int InodeProbe::run_task(const std::function<int(InodeProbe&)>& task) {
+  if (!handle_error_) {
+    FileResult<ThreadDescriptor> handle = access_.create_handle(handle_);
+    handle_error_ = handle ? 0 : handle.error();
+    handle_ = handle ? handle->release() : -1;
   }
-  ~Descriptor() {
-    if (number_ >= 0) {
-      close_range(number_, number_, 0);
-    }
+  if (*handle_error_ != 0) {
+    return *handle_error_;
   }
-
-  [[nodiscard]] int get() const { return number_; }
-
- private:
-  int number_;
-};
-
-// The name is too long for any entry of the volume.
-InodePath InodeProbe::make_private_path(InodeId inode_id) {
-  return {{std::string(kMaxNameBytes + 1, '-'), inode_id}};
+  const FileResult<ThreadDescriptor> root = access_.open_root(handle_);
+  if (!root) {
+    return root.error();
+  }
+  root_ = root->get();
+  return task(*this);
 }
 
-int InodeProbe::locate_mount(const std::filesystem::path& directory) {
-  parent_descriptor_ = open_entry(AT_FDCWD, directory.parent_path(), O_PATH);
-  directory_name_ = directory.filename();
-  const Descriptor root(open_entry(parent_descriptor_, directory_name_, O_PATH));
-  if (root.get() < 0) {
-    return errno;
+FileStatus InodeProbe::adjust_status(FileStatus status) const {
+  if (S_ISDIR(status.mode)) {
+    status.mode |= needs_search_permission_ ? kSearchPermissions : 0;
+  } else if (const std::int64_t seconds = modification_seconds_; seconds != 0) {
+    status.modification_time.seconds = seconds;
+    status.size += needs_extra_byte_ ? 1 : 0;
   }
-  device_ = get_device(read_status(root.get()));
+  return status;
+}
+
+// Never follows a symbolic link of the volume. A user other than root may lack the permission to
+// search `parent`, and then the kernel has another mode for the duration of the lookup.
+FileResult<ThreadDescriptor> InodeProbe::open_entry(int parent, const std::string& name,
+                                                    InodeId target_id) {
+  const auto open_once = [&] {
+    const open_how how{.flags = O_PATH | O_NOFOLLOW, .resolve = RESOLVE_NO_XDEV};
+    lookup_target_ = target_id;
+    needs_restart_ = target_id == 0 || !is_private_name(name);
+    return ThreadDescriptor::adopt(syscall(SYS_openat2, parent, name.c_str(), &how, sizeof(how)));
+  };
+  FileResult<ThreadDescriptor> child = open_once();
+  if (!child && child.error() == EACCES) {
+    is_granting_search_ = needs_search_permission_ = true;
+    for (int count = 0; count < kMaxRefreshCount && !child && child.error() == EACCES; ++count) {
+      child = open_once();
+    }
+    needs_search_permission_ = needs_restart_ = false;
+    // This fails only if the real mode has gained those permissions meanwhile.
+    refresh_until(parent, kMaxRefreshCount, [](const struct statx& status) {
+      return (status.stx_mode & kSearchPermissions) != kSearchPermissions;
+    });
+    is_granting_search_ = false;
+  }
+  needs_restart_ = false;
+  // ELOOP: another thread has just moved the directory above its new parent.
+  return std::move(child).map_error([](int error) { return error == ELOOP ? ESTALE : error; });
+}
+
+FileResult<ThreadDescriptor> InodeProbe::open_private_entry(InodeId inode_id) {
+  return open_entry(root_, make_private_name(inode_id), inode_id);
+}
+
+int InodeProbe::write_back_pages() const {
+  const FileResult<ThreadDescriptor> root =
+      ThreadDescriptor::adopt(syscall(SYS_openat, root_, ".", O_RDONLY | O_DIRECTORY));
+  if (!root) {
+    return root.error();
+  }
+  return syncfs(root->get()) == 0 ? 0 : errno;
+}
+
+// With FUSE_AUTO_INVAL_DATA, the thread that applies another modification time drops the pages.
+int InodeProbe::drop_pages(InodeId inode_id) {
+  const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
+  if (!file) {
+    return file.error();
+  }
+  const std::int64_t seconds = modification_seconds_ = next_unique_seconds++;
+  const int error = refresh_until(file->get(), kMaxRefreshCount, [&](const struct statx& status) {
+    return status.stx_mtime.tv_sec == seconds;
+  });
+  modification_seconds_ = 0;
+  return error;
+}
+
+// The pages go first, because a larger size would expose the zeros at the end of the last one.
+int InodeProbe::expire_file(InodeId inode_id) {
+  int error = drop_pages(inode_id);
+  if (error == 0) {
+    needs_extra_byte_ = true;
+    error = drop_pages(inode_id);
+    needs_extra_byte_ = false;
+  }
+  return error;
+}
+
+int InodeProbe::apply_file_status(const FileStatus& status) {
+  const FileResult<ThreadDescriptor> file = open_private_entry(status.inode_id);
+  return file ? apply_status(file->get(), status) : file.error();
+}
+
+int InodeProbe::lower_size(InodeId inode_id, std::uint64_t size) {
+  const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
+  if (!file) {
+    return file.error();
+  }
+  return refresh_until(file->get(), kMaxRefreshCount,
+                       [size](const struct statx& status) { return status.stx_size <= size; });
+}
+
+int InodeProbe::await_size(InodeId inode_id, std::uint64_t size,
+                           const std::atomic<bool>& is_cancelled) {
+  const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
+  if (!file) {
+    return file.error();
+  }
+  while (read_kernel_status(file->get()).stx_size > size) {
+    if (is_cancelled) {
+      return ECANCELED;
+    }
+    std::this_thread::sleep_for(kSizePollInterval);
+  }
   return 0;
 }
 
-FileResult<InodeProbe::Descriptor> InodeProbe::open_component(int parent,
-                                                              const PathComponent& component,
-                                                              int flags) {
-  lookup_target_ = component.inode_id;
-  needs_restart_ = true;
-  Descriptor descriptor(open_entry(parent, component.name, flags, RESOLVE_NO_XDEV));
-  if (descriptor.get() < 0) {
-    // ELOOP: another thread has just moved the directory above its new parent.
-    return tl::unexpected(errno == ELOOP ? ESTALE : errno);
-  }
-  return descriptor;
-}
-
-FileResult<InodeProbe::Descriptor> InodeProbe::open_path(const InodePath& path, int flags) {
-  Descriptor descriptor(open_entry(parent_descriptor_, directory_name_, O_PATH));
-  if (get_device(read_status(descriptor.get())) != device_) {
-    return tl::unexpected(ENOTCONN);
-  }
-  for (const PathComponent& component : path) {
-    FileResult<Descriptor> child =
-        open_component(descriptor.get(), component, &component == &path.back() ? flags : O_PATH);
-    RAMVOL_RETURN_IF_ERROR(child);
-    descriptor = std::move(*child);
-  }
-  return descriptor;
-}
-
-// The mount never sets FOPEN_KEEP_CACHE on a reader.
-int InodeProbe::drop_pages(InodeId inode_id) {
-  const FileResult<Descriptor> file = open_path(make_private_path(inode_id), O_RDONLY | O_NONBLOCK);
-  return file ? 0 : file.error();
-}
-
-int InodeProbe::revalidate_entry(const InodePath& path, const std::string& name) {
-  const FileResult<Descriptor> directory = open_path(path, O_PATH);
-  if (!directory) {
-    return directory.error();
-  }
-  const FileResult<Descriptor> child = open_component(directory->get(), {name}, O_PATH);
+// The kernel looks `name` up again, after any lookup of it that is in progress.
+int InodeProbe::revalidate_entry(int parent, const std::string& name) {
+  const FileResult<ThreadDescriptor> child = open_entry(parent, name, /*target_id=*/0);
   const int error = child ? 0 : child.error();
   return error == ENOENT || error == ENAMETOOLONG || error == EXDEV ? 0 : error;
 }
 
-int InodeProbe::apply_status(const InodePath& path, const FileStatus& status) {
-  const FileResult<Descriptor> inode = open_path(path, O_PATH);
-  if (!inode) {
-    return inode.error();
+// A removed directory is moved to a private name, which is then dropped again.
+int InodeProbe::revalidate_removed_entry(const EntryName& entry) {
+  const FileResult<ThreadDescriptor> parent = open_private_entry(entry.parent_id);
+  if (!parent) {
+    return parent.error();
   }
-  if (!has_kernel_status(inode->get(), status)) {
-    read_status(inode->get(), AT_STATX_FORCE_SYNC);
+  const int error = revalidate_entry(parent->get(), entry.name);
+  return error != 0 ? error : revalidate_entry(root_, make_private_name(entry.parent_id));
+}
+
+// The lookup of a directory moves it to that name. Its descriptor is closed after its last child.
+int InodeProbe::visit_directories(const DirectoryPlan& plan, const DirectoryAction& action) {
+  absl::flat_hash_map<InodeId, std::size_t> child_counts;
+  for (const DirectoryPlan::Directory& directory : plan.directories) {
+    ++child_counts[directory.entry.parent_id];
   }
-  return has_kernel_status(inode->get(), status) ? 0 : ESTALE;
+  absl::flat_hash_map<InodeId, ThreadDescriptor> parents;
+  for (const DirectoryPlan::Directory& directory : plan.directories) {
+    const auto& [parent_id, name] = directory.entry;
+    FileResult<ThreadDescriptor> descriptor =
+        directory.inode_id == kRootInodeId
+            ? ThreadDescriptor::adopt(syscall(SYS_dup, root_))
+            : open_entry(parents.at(parent_id).get(), name, directory.inode_id);
+    if (const int error = descriptor ? action(descriptor->get(), directory) : descriptor.error();
+        error != 0) {
+      return error;
+    }
+    if (--child_counts[parent_id] == 0) {
+      parents.erase(parent_id);
+    }
+    if (child_counts.contains(directory.inode_id)) {
+      parents.emplace(directory.inode_id, std::move(*descriptor));
+    }
+  }
+  return 0;
+}
+
+// Directories are moved before their former names are looked up, because the kernel takes the
+// directory of a failed lookup for removed, and getcwd would fail in it. They are moved again
+// afterwards, because a lookup that was answered before the update can have moved them back.
+int InodeProbe::update_directories(const DirectoryPlan& plan) {
+  using Directory = DirectoryPlan::Directory;
+  int error = 0;
+  if (!plan.removed_entries.empty() ||
+      std::ranges::any_of(plan.directories, [](const Directory& directory) {
+        return !directory.stale_names.empty();
+      })) {
+    error = visit_directories(plan, [](int /*descriptor*/, const Directory&) { return 0; });
+    error = error != 0
+                ? error
+                : visit_directories(plan, [this](int descriptor, const Directory& directory) {
+                    int name_error = 0;
+                    for (const std::string& name : directory.stale_names) {
+                      name_error =
+                          name_error != 0 ? name_error : revalidate_entry(descriptor, name);
+                    }
+                    return name_error;
+                  });
+    for (const EntryName& entry : plan.removed_entries) {
+      error = error != 0 ? error : revalidate_removed_entry(entry);
+    }
+  }
+  return error != 0 ? error
+                    : visit_directories(plan, [](int descriptor, const Directory& directory) {
+                        return directory.status ? apply_status(descriptor, *directory.status) : 0;
+                      });
 }
 
 }  // namespace ramvol

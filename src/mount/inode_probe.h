@@ -1,59 +1,89 @@
-// System calls on the mount itself, which make the kernel update what it keeps of an inode. The
-// mount answers their lookups with get_lookup_target(), whatever the name is on the volume by then.
+// System calls on the mount itself, which make the kernel update what it keeps of an inode. No
+// notification lowers a size or moves a directory, and one that drops pages can block for good.
 //
-// The methods are for the HelperThread, except the last two. They return 0 or an errno
-// value: ENOTCONN if the directory no longer leads to the mount, and ESTALE if another thread
-// interfered. Between calls no descriptor refers to the mount, so it can be unmounted.
+// The mount answers the probe's lookups with get_lookup_target(), whatever the name is on the
+// volume by then. A file is reached by a private name in the root directory, so it needs no entry.
+// The mount voids the attributes of that lookup: applying them can wait for a page, and must not
+// hold the directory's lock meanwhile.
 #pragma once
 
 #include <atomic>
-#include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "fs/file_types.h"
+#include "mount/mount_access.h"
 
 namespace ramvol {
 
-struct PathComponent {
-  std::string name;
-  InodeId inode_id = 0;
-};
+// The directories that an update visits, and what it does in each.
+struct DirectoryPlan {
+  struct Directory {
+    InodeId inode_id = 0;
+    EntryName entry;  // Where the kernel must have it. Unused for the root.
+    std::optional<FileStatus> status;
+    std::vector<std::string> stale_names;  // Of subdirectories that the kernel may still have here.
+  };
 
-// Starts below the root of the mount.
-using InodePath = std::vector<PathComponent>;
+  std::vector<Directory> directories;      // Each after its parent, so the root is first.
+  std::vector<EntryName> removed_entries;  // Stale names in directories that have been removed.
+};
 
 class InodeProbe {
  public:
-  // Returns a path that no name on the volume has. A directory is moved there by its lookup.
-  static InodePath make_private_path(InodeId inode_id);
+  // `descriptor` is the helper thread's copy of MountAccess::get_descriptor().
+  InodeProbe(const MountAccess& access, int descriptor) : access_(access), handle_(descriptor) {}
 
-  // Must be called first. `directory` is absolute; its ancestors may be renamed afterwards.
-  int locate_mount(const std::filesystem::path& directory);
+  // The following methods are for the helper thread, and the others of them only for a task of the
+  // first. They return 0 or an errno value: ENOTCONN if the mount cannot be reached, and ESTALE if
+  // another thread interfered.
+  int run_task(const std::function<int(InodeProbe&)>& task);
 
-  // Waits for the reads of the file's pages, and drops all of them.
+  // Has the kernel queue a FUSE_WRITE for each dirty page.
+  [[nodiscard]] int write_back_pages() const;
+  // Waits for the reads of the file's pages, writes the dirty ones back, and drops all of them.
   int drop_pages(InodeId inode_id);
-  // Has the kernel look up `name` in the directory `path` again, after any lookup in progress.
-  int revalidate_entry(const InodePath& path, const std::string& name);
-  // Moves each directory of `path` there, and gives the last inode `status`.
-  int apply_status(const InodePath& path, const FileStatus& status);
+  // Also adds a byte to the kernel's size, so that finding the end of the file needs a request.
+  int expire_file(InodeId inode_id);
+  // The mount must answer with `status`.
+  int apply_file_status(const FileStatus& status);
+  // The mount must answer with at most `size`. After the kernel has lowered its size, the first
+  // waits for the reads of the file's pages. The second only watches the size, and does not.
+  int lower_size(InodeId inode_id, std::uint64_t size);
+  int await_size(InodeId inode_id, std::uint64_t size, const std::atomic<bool>& is_cancelled);
+  int update_directories(const DirectoryPlan& plan);
 
+  // The remaining methods are for the handlers of the probe's requests.
+
+  static bool is_private_name(std::string_view name) { return name.size() > kMaxNameBytes; }
   // Returns 0 if the lookup is to be answered like any other.
   [[nodiscard]] InodeId get_lookup_target() const { return lookup_target_; }
   // Returns whether FUSE_GETATTR must fail with ESTALE. The kernel then restarts the system call,
   // and looks up the name even if it is cached.
   [[nodiscard]] bool take_restart() { return needs_restart_.exchange(false); }
+  // Returns what the reply to FUSE_GETATTR must carry in place of `status`, with no timeout.
+  [[nodiscard]] FileStatus adjust_status(FileStatus status) const;
+  [[nodiscard]] bool is_granting_search() const { return is_granting_search_; }
 
  private:
-  class Descriptor;
+  using DirectoryAction = std::function<int(int descriptor, const DirectoryPlan::Directory&)>;
 
-  FileResult<Descriptor> open_component(int parent, const PathComponent& component, int flags);
-  FileResult<Descriptor> open_path(const InodePath& path, int flags);
+  FileResult<ThreadDescriptor> open_entry(int parent, const std::string& name, InodeId target_id);
+  FileResult<ThreadDescriptor> open_private_entry(InodeId inode_id);
+  int revalidate_entry(int parent, const std::string& name);
+  int revalidate_removed_entry(const EntryName& entry);
+  int visit_directories(const DirectoryPlan& plan, const DirectoryAction& action);
 
-  int parent_descriptor_ = -1;  // Is closed when the thread ends.
-  std::string directory_name_;
-  dev_t device_ = 0;
+  const MountAccess& access_;
+  int handle_;  // Is closed when the thread ends.
+  std::optional<int> handle_error_;
+  int root_ = -1;  // During a task.
   std::atomic<InodeId> lookup_target_ = 0;
   std::atomic<bool> needs_restart_ = false;
+  std::atomic<bool> is_granting_search_ = false;
+  std::atomic<bool> needs_search_permission_ = false;
+  std::atomic<bool> needs_extra_byte_ = false;
+  std::atomic<std::int64_t> modification_seconds_ = 0;  // Replaces a file's time, unless 0.
 };
 
 }  // namespace ramvol

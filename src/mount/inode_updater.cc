@@ -12,8 +12,6 @@ namespace {
 
 using Certainty = KernelView::Certainty;
 
-// How often a reader looks for changes while a file is open.
-constexpr Duration kRefreshInterval = 250ms;
 // An attempt fails if another thread makes the kernel change the inode at the same moment.
 constexpr int kMaxAttemptCount = 1000;
 // A lookup that waits for an update can hold a lock of the root directory that the update needs.
@@ -21,34 +19,60 @@ constexpr Duration kMaxLookupDelay = 10ms;
 
 }  // namespace
 
-Result<void> InodeUpdater::start(const std::string& directory) {
-  Result<std::unique_ptr<HelperThread>> thread =
-      HelperThread::start(loop_, [&] { return probe_.locate_mount(directory); });
-  RAMVOL_RETURN_IF_ERROR(thread);
-  thread_ = std::move(*thread);
-  return {};
-}
+InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, FuseSession& session,
+                           ProbePool& probes)
+    : loop_(loop),
+      file_system_(file_system),
+      session_(session),
+      probes_(probes),
+      page_reader_(file_system, session, view_, probes,
+                   [this](InodeId inode_id) { queue_request(inode_id); }),
+      watcher_(loop, file_system,
+               {.handle_tree =
+                    [this](const FileTree& tree) {
+                      for (const InodeId inode_id : view_.list_changed_files(tree)) {
+                        queue_request(inode_id);
+                      }
+                    },
+                .handle_timeout =
+                    [this] { page_reader_.expire_files(view_.list_open_files(), [] {}); }}),
+      interceptor_(ReadInterceptor::start(
+          loop, probes.get_access(), std::bind_front(&InodeUpdater::synchronize_pages, this))) {}
 
 bool InodeUpdater::stop() {
-  is_stopping_ = true;
-  return thread_->is_idle();
+  if (!std::exchange(is_stopping_, true)) {
+    if (!file_system_.is_sealed()) {
+      page_reader_.expire_files(view_.list_open_files(), [] {});
+    }
+    page_reader_.stop();
+  }
+  return !interceptor_ || interceptor_->stop();
 }
 
 Time InodeUpdater::poll() {
-  thread_->poll();
+  if (interceptor_) {
+    interceptor_->poll();
+    if (interceptor_->is_ready()) {
+      for (const std::function<void()>& callback : std::exchange(waiting_opens_, {})) {
+        callback();
+      }
+    }
+  }
   if (loop_.get_time() >= lookup_deadline_) {
     resume_lookups();
   }
-  const Time refresh_time = poll_open_files();
+  const Time watch_deadline = watcher_.poll(view_.has_open_files() && !is_stopping_);
   start_next_update();
-  return std::min(refresh_time, lookup_deadline_);
+  return std::min(watch_deadline, lookup_deadline_);
 }
 
+// While a probe has changed the mode of a directory, the kernel could discard the reply and use
+// that.
 void InodeUpdater::synchronize_inode(InodeId inode_id, FileCallback<FileStatus> callback) {
   file_system_.confirm_tree(
       [this, inode_id, callback = std::move(callback)](const FileResult<const FileTree*>& tree) {
         const FileResult<const Inode*> inode = find_inode(tree, inode_id);
-        if (!inode || view_.accept_status(**tree, **inode)) {
+        if (!inode || (view_.accept_status(**tree, **inode) && !probes_.is_granting_search())) {
           callback(inode.map(&Inode::get_status));
         } else {
           queue_request(inode_id).callbacks.push_back(callback);
@@ -56,12 +80,37 @@ void InodeUpdater::synchronize_inode(InodeId inode_id, FileCallback<FileStatus> 
       });
 }
 
+// The call cannot be failed with a useful errno, so after an error it is left to fail in its read.
+void InodeUpdater::synchronize_pages(InodeId inode_id, const std::function<void()>& callback) {
+  const auto complete = [=, this](const FileResult<FileStatus>& status) {
+    status ? callback() : page_reader_.expire_files({inode_id}, callback);
+  };
+  file_system_.confirm_tree([=, this](const FileResult<const FileTree*>& tree) {
+    const FileResult<const Inode*> inode = find_inode(tree, inode_id);
+    if (inode && view_.needs_update(**tree, **inode)) {
+      queue_request(inode_id).callbacks.emplace_back(complete);
+    } else {
+      complete(inode.map(&Inode::get_status));
+    }
+  });
+  loop_.request_poll();
+}
+
 // The thread that applies a new size zeroes the rest of the last page, and could do so after the
 // next update. So only the probe may apply one. Voiding a lookup's attributes also voids the
 // probe's, which is why it waits first.
 void InodeUpdater::look_up_entry(const EntryName& entry, const FileCallback<FileStatus>& callback,
                                  bool may_wait) {
+  // Only an update takes a name from a directory, so that the kernel never takes it for removed.
+  if (const InodeId directory_id = view_.find_subdirectory(entry); directory_id != 0) {
+    callback(view_.add_reference(directory_id));
+    return;
+  }
   file_system_.get_known_tree([=, this](const FileResult<const FileTree*>& tree) {
+    if (view_.find_subdirectory(entry) != 0) {
+      look_up_entry(entry, callback, may_wait);
+      return;
+    }
     const FileResult<ResolvedEntry> resolved =
         tree.and_then([&](const FileTree* known) { return resolve_entry(*known, entry); });
     if (!resolved || resolved->inode == nullptr) {
@@ -90,12 +139,28 @@ void InodeUpdater::resume_lookups() {
   }
 }
 
+// The watcher may have handled a change of the file since the FUSE_GETATTR of this open.
+void InodeUpdater::open_file(InodeId inode_id, std::function<void()> callback) {
+  view_.record_open(inode_id);
+  file_system_.get_known_tree([this, inode_id](const FileResult<const FileTree*>& tree) {
+    if (const FileResult<const Inode*> inode = find_inode(tree, inode_id);
+        inode && view_.needs_update(**tree, **inode)) {
+      queue_request(inode_id);
+    }
+  });
+  if (interceptor_ && !interceptor_->is_ready()) {
+    waiting_opens_.push_back(std::move(callback));
+  } else {
+    callback();
+  }
+}
+
 // A removed directory cannot be updated, so the kernel must not use it if it knows a subdirectory.
 FileResult<const Inode*> InodeUpdater::find_inode(const FileResult<const FileTree*>& tree,
                                                   InodeId inode_id) const {
   RAMVOL_RETURN_IF_ERROR(tree);
   const FileResult<const Inode*> inode = access_inode(**tree, inode_id);
-  if (inode && (*inode)->is_orphan() && view_.has_subdirectories(inode_id)) {
+  if (inode && (*inode)->is_orphan() && view_.has_had_subdirectories(inode_id)) {
     return tl::unexpected(ENOENT);
   }
   return inode;
@@ -106,13 +171,20 @@ InodeUpdater::Request& InodeUpdater::queue_request(InodeId inode_id) {
   const auto [iterator, is_new] = queued_requests_.try_emplace(inode_id);
   if (is_new) {
     queued_ids_.push_back(inode_id);
-    loop_.request_poll();
   }
+  loop_.request_poll();
   return iterator->second;
 }
 
+void InodeUpdater::requeue_request(InodeId inode_id) {
+  Request request = *std::exchange(active_request_, {});
+  Request& retry = queue_request(inode_id);
+  retry.attempt_count = request.attempt_count;
+  std::ranges::move(request.callbacks, std::back_inserter(retry.callbacks));
+}
+
 void InodeUpdater::start_next_update() {
-  while (!active_request_ && !queued_ids_.empty()) {
+  while (!active_request_ && !queued_ids_.empty() && !view_.has_overrides()) {
     const InodeId inode_id = queued_ids_.front();
     queued_ids_.pop_front();
     active_request_ = std::move(queued_requests_.extract(inode_id).mapped());
@@ -123,6 +195,10 @@ void InodeUpdater::start_next_update() {
 }
 
 void InodeUpdater::start_update(InodeId inode_id, const FileResult<const FileTree*>& tree) {
+  if (view_.has_overrides()) {
+    requeue_request(inode_id);
+    return;
+  }
   const FileResult<const Inode*> inode =
       is_stopping_ ? tl::unexpected(ENOTCONN) : find_inode(tree, inode_id);
   if (!inode || !view_.needs_update(**tree, **inode)) {
@@ -134,48 +210,36 @@ void InodeUpdater::start_update(InodeId inode_id, const FileResult<const FileTre
     apply_statuses();
     return;
   }
-  // Without permission to read the file, the pages go when the kernel accepts a new size or time.
-  thread_->submit_task(
-      [this, inode_id] { return probe_.drop_pages(inode_id); },
-      [this](int error) { error == 0 || error == EACCES ? apply_statuses() : end_update(error); });
+  probes_.submit_task([inode_id](InodeProbe& probe) { return probe.drop_pages(inode_id); },
+                      [this](int error) { error == 0 ? apply_statuses() : end_update(error); });
 }
 
 void InodeUpdater::apply_statuses() {
-  view_.record_statuses(update_);
-  for (const InodeUpdate::Step& step : update_.steps) {
-    session_.invalidate_attributes(step.status.inode_id);  // Voids the replies with older values.
+  if (!view_.record_statuses(update_)) {
+    end_update(ESTALE);
+    return;
   }
-  thread_->submit_task([this] { return run_steps(); }, [this](int error) { end_update(error); });
-}
-
-// Runs on the helper thread.
-int InodeUpdater::run_steps() {
-  for (const InodeUpdate::StaleEntry& stale : update_.stale_entries) {
-    if (const int error = probe_.revalidate_entry(stale.parent_path, stale.entry.name);
-        error != 0) {
-      return error;
-    }
+  for (const FileStatus& status : update_.statuses) {
+    session_.invalidate_attributes(status.inode_id);  // Voids the replies with older values.
   }
-  for (const InodeUpdate::Step& step : update_.steps) {
-    if (const int error = probe_.apply_status(step.path, step.status); error != 0) {
-      return error;
-    }
-  }
-  return 0;
+  probes_.submit_task(
+      [this](InodeProbe& probe) {
+        return S_ISDIR(update_.status.mode) ? probe.update_directories(update_.plan)
+                                            : probe.apply_file_status(update_.status);
+      },
+      [this](int error) { end_update(error); });
 }
 
 void InodeUpdater::end_update(int error) {
-  view_.end_update(update_, /*has_succeeded=*/error == 0);
+  const bool has_succeeded = view_.end_update(update_, /*has_succeeded=*/error == 0);
   resume_lookups();
-  if (error == 0) {
+  if (has_succeeded) {
     complete_request(update_.status);
-  } else if (error == ESTALE && ++active_request_->attempt_count < kMaxAttemptCount) {
-    Request& retry = queue_request(update_.status.inode_id);
-    retry.attempt_count = active_request_->attempt_count;
-    std::ranges::move(std::exchange(active_request_, {})->callbacks,
-                      std::back_inserter(retry.callbacks));
+  } else if ((error == 0 || error == ESTALE) &&
+             ++active_request_->attempt_count < kMaxAttemptCount) {
+    requeue_request(update_.status.inode_id);
   } else {
-    complete_request(tl::unexpected(error));
+    complete_request(tl::unexpected(error == 0 ? ESTALE : error));
   }
 }
 
@@ -185,25 +249,6 @@ void InodeUpdater::complete_request(const FileResult<FileStatus>& status) {
     callback(status);
   }
   loop_.request_poll();
-}
-
-// The kernel serves mappings, and finds the end of the file for io_submit, without a request.
-Time InodeUpdater::poll_open_files() {
-  if (!view_.has_open_files()) {
-    return kNever;
-  }
-  if (loop_.get_time() >= next_refresh_time_) {
-    next_refresh_time_ = kNever;
-    file_system_.confirm_tree([this](const FileResult<const FileTree*>& tree) {
-      next_refresh_time_ = loop_.get_time() + kRefreshInterval;
-      for (const InodeId inode_id :
-           tree ? view_.list_changed_files(**tree) : std::vector<InodeId>()) {
-        queue_request(inode_id);
-      }
-    });
-    loop_.request_poll();
-  }
-  return next_refresh_time_;
 }
 
 }  // namespace ramvol

@@ -1,6 +1,6 @@
 // Keeps a reader's kernel current. It holds back a reply with attributes until the kernel has the
-// same size, mode, owner and names, and it looks for changes of the open files on a timer. See
-// journal/reader-kernel-state.md.
+// same size, mode, owner and names, and it updates the open files when a replica reports a write.
+// See journal/reader-kernel-state.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,21 +8,21 @@
 #include <deque>
 
 #include "fs/file_system.h"
+#include "mount/change_watcher.h"
 #include "mount/fuse_session.h"
-#include "mount/helper_thread.h"
-#include "mount/inode_probe.h"
 #include "mount/kernel_view.h"
+#include "mount/page_reader.h"
+#include "mount/probe_pool.h"
+#include "mount/read_interceptor.h"
 
 namespace ramvol {
 
 class InodeUpdater {
  public:
-  InodeUpdater(EventLoop& loop, FileSystem& file_system, FuseSession& session)
-      : loop_(loop), file_system_(file_system), session_(session) {}
+  InodeUpdater(EventLoop& loop, FileSystem& file_system, FuseSession& session, ProbePool& probes);
 
-  // Must succeed before a request is handled.
-  Result<void> start(const std::string& directory);
-  // Starts no further update. Requests must be handled until this returns true.
+  // Drops all cached pages, and starts no further update. Requests must be handled until this
+  // returns true and the probes are idle.
   [[nodiscard]] bool stop();
 
   // Returns when to call again.
@@ -36,12 +36,15 @@ class InodeUpdater {
   void look_up_entry(const EntryName& entry, const FileCallback<FileStatus>& callback,
                      bool may_wait);
 
-  void request_update(InodeId inode_id) { queue_request(inode_id); }
+  // Counts the open file, and calls `callback` when the reply may be sent.
+  void open_file(InodeId inode_id, std::function<void()> callback);
 
-  // The requests of this thread must not wait for an update.
-  [[nodiscard]] pid_t get_probe_thread_id() const { return thread_->get_thread_id(); }
-  [[nodiscard]] InodeProbe& get_probe() { return probe_; }
+  // Returns 0 if there is no ReadInterceptor.
+  [[nodiscard]] pid_t get_interceptor_thread_id() const {
+    return interceptor_ ? interceptor_->get_thread_id() : 0;
+  }
   [[nodiscard]] KernelView& get_view() { return view_; }
+  [[nodiscard]] PageReader& get_page_reader() { return page_reader_; }
 
  private:
   struct Request {
@@ -51,30 +54,32 @@ class InodeUpdater {
 
   [[nodiscard]] FileResult<const Inode*> find_inode(const FileResult<const FileTree*>& tree,
                                                     InodeId inode_id) const;
+  void synchronize_pages(InodeId inode_id, const std::function<void()>& callback);
   Request& queue_request(InodeId inode_id);
+  void requeue_request(InodeId inode_id);
   void start_next_update();
   void start_update(InodeId inode_id, const FileResult<const FileTree*>& tree);
   void apply_statuses();
-  int run_steps();
   void end_update(int error);
   void complete_request(const FileResult<FileStatus>& status);
   void resume_lookups();
-  Time poll_open_files();
 
   EventLoop& loop_;
   FileSystem& file_system_;
   FuseSession& session_;
+  ProbePool& probes_;
   KernelView view_;
-  InodeProbe probe_;
+  PageReader page_reader_;
+  ChangeWatcher watcher_;
+  std::unique_ptr<ReadInterceptor> interceptor_;
   std::deque<InodeId> queued_ids_;  // The keys of queued_requests_, oldest first.
   absl::flat_hash_map<InodeId, Request> queued_requests_;
   std::optional<Request> active_request_;
-  InodeUpdate update_;  // Of the active request. Constant while the thread has a task.
+  InodeUpdate update_;  // Of the active request. Constant while a probe uses it.
   std::vector<std::pair<EntryName, FileCallback<FileStatus>>> waiting_lookups_;
+  std::vector<std::function<void()>> waiting_opens_;  // For the interceptor.
   Time lookup_deadline_ = kNever;
-  Time next_refresh_time_{};
   bool is_stopping_ = false;
-  std::unique_ptr<HelperThread> thread_;
 };
 
 }  // namespace ramvol

@@ -1,55 +1,70 @@
 #include "mount/kernel_view.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
+#include "mount/directory_planner.h"
+
 namespace ramvol {
-namespace {
-
-void add_entry(std::vector<EntryName>& entries, const EntryName& entry) {
-  if (std::ranges::find(entries, entry) == entries.end()) {
-    entries.push_back(entry);
-  }
-}
-
-const Inode& get_parent(const FileTree& tree, const Inode& directory) {
-  return tree.get_inode(directory.parent_ids.front());
-}
 
 bool has_entry(const Inode& parent, std::string_view name, InodeId child_id) {
   const Directory::Entry* entry = parent.directory->find_entry(name);
   return entry != nullptr && entry->inode_id == child_id;
 }
 
-const std::string& find_name(const Inode& parent, InodeId child_id) {
-  return std::ranges::find(parent.directory->entries, child_id,
-                           [](const auto& pair) { return pair.second.inode_id; })
-      ->first;
-}
-
-}  // namespace
-
 const FileStatus& KernelView::record_lookup(const EntryName& entry, const FileStatus& status) {
-  Record& record = records_.try_emplace(status.inode_id, Record{status}).first->second;
-  ++record.reference_count;
+  records_.try_emplace(status.inode_id, Record{status});
   if (S_ISDIR(status.mode)) {
-    add_entry(record.entries, entry);
-    record_subdirectory(entry, status.inode_id);
+    record_entry(entry, status.inode_id);
   }
-  return record.status;
+  return add_reference(status.inode_id);
 }
 
-void KernelView::record_subdirectory(const EntryName& entry, InodeId inode_id) {
-  records_.at(entry.parent_id).subdirectories.emplace(entry.name, inode_id);
+void KernelView::record_entry(const EntryName& entry, InodeId inode_id) {
+  std::vector<EntryName>& entries = records_.at(inode_id).entries;
+  if (std::ranges::find(entries, entry) == entries.end()) {
+    location_generation_ += entries.empty() ? 0 : 1;
+    entries.push_back(entry);
+  }
+  if (const auto parent = records_.find(entry.parent_id); parent != records_.end()) {
+    parent->second.subdirectories[entry.name] = inode_id;
+    parent->second.has_had_subdirectories = true;
+  }
 }
 
-bool KernelView::has_subdirectories(InodeId inode_id) const {
+void KernelView::restore_entry(const EntryName& entry, InodeId inode_id) {
+  const InodeId successor_id = find_subdirectory(entry);
+  record_entry(entry, inode_id);
+  if (const auto parent = records_.find(entry.parent_id); parent != records_.end()) {
+    parent->second.checked_version = 0;
+    if (successor_id != 0 && successor_id != inode_id) {
+      parent->second.subdirectories[entry.name] = successor_id;
+      parent->second.displaced_subdirectories.emplace_back(entry.name, inode_id);
+    }
+  }
+}
+
+void KernelView::erase_subdirectory(const EntryName& entry, InodeId inode_id) {
+  if (find_subdirectory(entry) == inode_id) {
+    records_.at(entry.parent_id).subdirectories.erase(entry.name);
+  }
+}
+
+InodeId KernelView::find_subdirectory(const EntryName& entry) const {
+  const auto parent = records_.find(entry.parent_id);
+  if (parent == records_.end()) {
+    return 0;
+  }
+  const auto child = parent->second.subdirectories.find(entry.name);
+  return child == parent->second.subdirectories.end() ? 0 : child->second;
+}
+
+bool KernelView::has_had_subdirectories(InodeId inode_id) const {
   const auto iterator = records_.find(inode_id);
-  return iterator != records_.end() && !iterator->second.subdirectories.empty();
+  return iterator != records_.end() && iterator->second.has_had_subdirectories;
 }
 
-const FileStatus& KernelView::record_probe_lookup(InodeId inode_id) {
+const FileStatus& KernelView::add_reference(InodeId inode_id) {
   Record& record = records_.at(inode_id);
   ++record.reference_count;
   return record.status;
@@ -62,6 +77,9 @@ void KernelView::remove_references(InodeId inode_id, std::uint64_t count) {
   Record& record = records_.at(inode_id);
   record.reference_count -= count;
   if (record.reference_count == 0) {
+    for (const EntryName& entry : record.entries) {
+      erase_subdirectory(entry, inode_id);
+    }
     records_.erase(inode_id);
   }
 }
@@ -72,7 +90,10 @@ const FileStatus& KernelView::get_status(InodeId inode_id) const {
 
 KernelView::Certainty KernelView::get_certainty(InodeId inode_id) const {
   const auto iterator = records_.find(inode_id);
-  return iterator == records_.end() ? Certainty::kKnown : iterator->second.certainty;
+  if (iterator == records_.end()) {
+    return Certainty::kKnown;
+  }
+  return iterator->second.override_count > 0 ? Certainty::kUpdating : iterator->second.certainty;
 }
 
 // The pages of a closed file do not matter, because the next open drops them.
@@ -85,6 +106,7 @@ void KernelView::record_release(InodeId inode_id) {
 void KernelView::record_page_read(InodeId inode_id, std::uint64_t version) {
   OpenFile& file = open_files_.at(inode_id);
   file.page_version = file.page_version.value_or(version);
+  records_.at(inode_id).is_expired = false;
 }
 
 std::uint64_t KernelView::get_max_size(InodeId inode_id) const {
@@ -112,15 +134,41 @@ bool KernelView::has_location(const FileTree& tree, const Inode& directory) cons
       iterator->second.entries.size() != 1) {
     return false;
   }
-  const EntryName& recorded = iterator->second.entries.front();
-  const Inode& parent = get_parent(tree, directory);
-  return parent.get_id() == recorded.parent_id &&
-         has_entry(parent, recorded.name, directory.get_id());
+  const auto& [parent_id, name] = iterator->second.entries.front();
+  return parent_id == directory.parent_ids.front() &&
+         has_entry(tree.get_inode(parent_id), name, directory.get_id());
 }
 
-bool KernelView::has_stale_subdirectories(const Inode& directory) const {
-  const Record& record = records_.at(directory.get_id());
+// Remembers its result, so that the walk of a path checks each component once.
+bool KernelView::has_path(const FileTree& tree, const Inode& directory) {
+  if (std::exchange(tree_subdirectory_version_, tree.get_subdirectory_version()) !=
+      tree.get_subdirectory_version()) {
+    ++location_generation_;
+  }
+  std::vector<Record*> checked_records;
+  for (const Inode* ancestor = &directory; ancestor->get_id() != kRootInodeId;
+       ancestor = &tree.get_inode(ancestor->parent_ids.front())) {
+    if (!has_location(tree, *ancestor)) {
+      return false;
+    }
+    Record& record = records_.at(ancestor->get_id());
+    if (record.checked_generation == location_generation_) {
+      break;
+    }
+    checked_records.push_back(&record);
+  }
+  for (Record* record : checked_records) {
+    record->checked_generation = location_generation_;
+  }
+  return true;
+}
+
+bool KernelView::has_stale_subdirectories(const Inode& directory) {
+  Record& record = records_.at(directory.get_id());
   const std::uint64_t version = directory.directory->subdirectory_version;
+  if (!record.displaced_subdirectories.empty()) {
+    return true;
+  }
   if ((version == 0 || version != record.checked_version) &&
       !std::ranges::all_of(record.subdirectories, [&](const auto& subdirectory) {
         return has_entry(directory, subdirectory.first, subdirectory.second);
@@ -137,19 +185,12 @@ bool KernelView::has_stale_pages(const Inode& inode) const {
          iterator->second.page_version.value_or(inode.version) != inode.version;
 }
 
-bool KernelView::is_current(const FileTree& tree, const Inode& inode) const {
+bool KernelView::is_current(const FileTree& tree, const Inode& inode) {
   if (!inode.directory) {
     return has_attributes(inode);
   }
-  if (inode.is_orphan()) {
-    return true;
-  }
-  const Inode* ancestor = &inode;
-  while (ancestor->get_id() != kRootInodeId && has_location(tree, *ancestor)) {
-    ancestor = &get_parent(tree, *ancestor);
-  }
-  return ancestor->get_id() == kRootInodeId && has_attributes(inode) &&
-         !has_stale_subdirectories(inode);
+  return inode.is_orphan() ||
+         (has_attributes(inode) && has_path(tree, inode) && !has_stale_subdirectories(inode));
 }
 
 bool KernelView::accept_status(const FileTree& tree, const Inode& inode) {
@@ -163,19 +204,26 @@ bool KernelView::accept_status(const FileTree& tree, const Inode& inode) {
   return true;
 }
 
-bool KernelView::needs_update(const FileTree& tree, const Inode& inode) const {
+bool KernelView::needs_update(const FileTree& tree, const Inode& inode) {
   return records_.contains(inode.get_id()) && (!is_current(tree, inode) || has_stale_pages(inode));
 }
 
-// The pages of a deleted file stay: a running program may still need them.
-std::vector<InodeId> KernelView::list_changed_files(const FileTree& tree) const {
+std::vector<InodeId> KernelView::list_open_files() const {
   std::vector<InodeId> inode_ids;
+  inode_ids.reserve(open_files_.size());
   for (const auto& [inode_id, file] : open_files_) {
-    if (const Inode* inode = tree.find_inode(inode_id);
-        inode != nullptr && needs_update(tree, *inode)) {
-      inode_ids.push_back(inode_id);
-    }
+    inode_ids.push_back(inode_id);
   }
+  return inode_ids;
+}
+
+// The pages of a deleted file stay: a running program may still need them.
+std::vector<InodeId> KernelView::list_changed_files(const FileTree& tree) {
+  std::vector<InodeId> inode_ids = list_open_files();
+  std::erase_if(inode_ids, [&](InodeId inode_id) {
+    const Inode* inode = tree.find_inode(inode_id);
+    return inode == nullptr || !needs_update(tree, *inode);
+  });
   return inode_ids;
 }
 
@@ -187,127 +235,93 @@ KernelView::Record& KernelView::add_update_reference(const FileStatus& status,
   return record;
 }
 
-void KernelView::plan_step(const Inode& inode, const InodePath& path, InodeUpdate& update) {
-  Record& record = records_.at(inode.get_id());
+void KernelView::add_update_status(const FileStatus& status, InodeUpdate& update) {
+  Record& record = records_.at(status.inode_id);
   record.certainty = Certainty::kUpdating;
-  record.max_size = std::max(get_max_size(inode.get_id()), inode.attributes.size);
-  update.steps.push_back({path, inode.get_status(), std::exchange(record.entries, {})});
-  if (inode.directory && !path.empty()) {
-    record.entries = {{inode.parent_ids.front(), path.back().name}};
-  }
-  absl::erase_if(record.subdirectories, [&](const auto& subdirectory) {
-    const auto& [name, child_id] = subdirectory;
-    if (has_entry(inode, name, child_id)) {
-      return false;
-    }
-    update.stale_entries.push_back({path, {inode.get_id(), name}, child_id});
-    // The kernel will take the child for removed, even if it returns to this name.
-    if (const auto child = records_.find(child_id);
-        child != records_.end() && child->second.certainty == Certainty::kKnown &&
-        child->second.entries == std::vector{update.stale_entries.back().entry}) {
-      child->second.certainty = Certainty::kUnknown;
-    }
-    return true;
-  });
-}
-
-void KernelView::plan_directory(const FileTree& tree, const Inode& directory, InodeUpdate& update) {
-  std::vector<const Inode*> ancestors = {&directory};
-  while (ancestors.back()->get_id() != kRootInodeId) {
-    ancestors.push_back(&get_parent(tree, *ancestors.back()));
-  }
-  InodePath path;
-  for (const Inode* ancestor : ancestors | std::views::reverse) {
-    const InodeId inode_id = ancestor->get_id();
-    const Record& record = add_update_reference(ancestor->get_status(), update);
-    const bool is_planned = record.certainty == Certainty::kUpdating;
-    const bool has_moved = !is_planned && !has_location(tree, *ancestor);
-    if (inode_id != kRootInodeId) {
-      path.push_back({has_moved ? find_name(get_parent(tree, *ancestor), inode_id)
-                                : record.entries.front().name,
-                      inode_id});
-      record_subdirectory({ancestor->parent_ids.front(), path.back().name}, inode_id);
-    }
-    if (!is_planned &&
-        (has_moved || !has_attributes(*ancestor) || has_stale_subdirectories(*ancestor))) {
-      plan_step(*ancestor, path, update);
-    }
-  }
-}
-
-// A lookup in a former parent may have been answered and not applied, and would move the directory
-// back. A removed parent is reached by the private path, which is then dropped again.
-void KernelView::plan_old_parent(const FileTree& tree, const EntryName& old_entry,
-                                 InodeUpdate& update) {
-  if (!has_subdirectories(old_entry.parent_id)) {
-    return;
-  }
-  if (const Inode* parent = tree.find_inode(old_entry.parent_id);
-      parent != nullptr && !parent->is_orphan()) {
-    plan_directory(tree, *parent, update);
-    return;
-  }
-  add_update_reference(FileStatus(get_status(old_entry.parent_id)), update);
-  const InodePath path = InodeProbe::make_private_path(old_entry.parent_id);
-  update.stale_entries.push_back({path, old_entry});
-  update.stale_entries.push_back({{}, {kRootInodeId, path.front().name}});
+  record.max_size = std::max(get_max_size(status.inode_id), status.size);
+  record.is_expired = false;
+  update.statuses.push_back(status);
 }
 
 InodeUpdate KernelView::begin_update(const FileTree& tree, const Inode& inode) {
   InodeUpdate update{.status = inode.get_status()};
   if (inode.directory) {
-    plan_directory(tree, inode, update);
-  } else {
-    add_update_reference(update.status, update);
-    plan_step(inode, InodeProbe::make_private_path(inode.get_id()), update);
+    DirectoryPlanner(*this, tree, update).plan_update(inode);
+    ++location_generation_;
+    return update;
   }
-  for (std::size_t index = 0; index < update.steps.size(); ++index) {  // This adds steps.
-    for (const EntryName& entry : std::vector(update.steps[index].old_entries)) {
-      plan_old_parent(tree, entry, update);
-    }
-  }
+  add_update_reference(update.status, update);
+  add_update_status(update.status, update);
   if (const auto file = open_files_.find(inode.get_id()); file != open_files_.end()) {
     update.drops_pages = std::exchange(file->second.page_version, std::nullopt).has_value();
   }
   return update;
 }
 
-void KernelView::record_statuses(const InodeUpdate& update) {
-  for (const InodeUpdate::Step& step : update.steps) {
-    records_.at(step.status.inode_id).status = step.status;
+// An override has made its file unknown.
+bool KernelView::record_statuses(const InodeUpdate& update) {
+  for (const FileStatus& status : update.statuses) {
+    Record& record = records_.at(status.inode_id);
+    if (record.certainty != Certainty::kUpdating) {
+      return false;
+    }
+    record.status = status;
   }
+  return true;
 }
 
-void KernelView::end_update(const InodeUpdate& update, bool has_succeeded) {
-  if (!has_succeeded) {
-    restore_records(update);
-  }
-  for (const InodeUpdate::Step& step : update.steps) {
-    Record& record = records_.at(step.status.inode_id);
+bool KernelView::end_update(const InodeUpdate& update, bool has_succeeded) {
+  for (const FileStatus& status : update.statuses) {
+    Record& record = records_.at(status.inode_id);
+    has_succeeded &= record.certainty == Certainty::kUpdating;
     record.certainty = has_succeeded ? Certainty::kKnown : Certainty::kUnknown;
     record.max_size = has_succeeded ? 0 : record.max_size;
+  }
+  if (!has_succeeded) {
+    for (const auto& [entry, inode_id] : update.old_entries) {
+      restore_entry(entry, inode_id);
+    }
+    if (const auto file = open_files_.find(update.status.inode_id);
+        update.drops_pages && file != open_files_.end()) {
+      file->second.page_version = 0;
+    }
   }
   for (const InodeId inode_id : update.referenced_ids) {
     remove_references(inode_id, 1);
   }
+  return has_succeeded;
 }
 
-void KernelView::restore_records(const InodeUpdate& update) {
-  for (const InodeUpdate::Step& step : update.steps) {
-    for (const EntryName& entry : step.old_entries) {
-      add_entry(records_.at(step.status.inode_id).entries, entry);
-    }
+KernelView::Record& KernelView::begin_override(InodeId inode_id) {
+  Record& record = records_.at(inode_id);
+  record.certainty = Certainty::kUnknown;
+  record.max_size = get_max_size(inode_id);
+  ++record.reference_count;
+  ++record.override_count;
+  ++override_count_;
+  return record;
+}
+
+void KernelView::begin_truncation(InodeId inode_id, std::uint64_t size) {
+  Record& record = begin_override(inode_id);
+  record.status.size = std::min(record.status.size, size);
+}
+
+bool KernelView::begin_expiry(InodeId inode_id) {
+  const auto record = records_.find(inode_id);  // FUSE_FORGET can overtake FUSE_RELEASE.
+  if (record == records_.end() || record->second.is_expired) {
+    return false;
   }
-  for (const InodeUpdate::StaleEntry& stale : update.stale_entries) {
-    if (stale.inode_id != 0) {
-      record_subdirectory(stale.entry, stale.inode_id);
-      records_.at(stale.entry.parent_id).checked_version = 0;
-    }
-  }
-  if (const auto file = open_files_.find(update.status.inode_id);
-      update.drops_pages && file != open_files_.end()) {
-    file->second.page_version = 0;
-  }
+  begin_override(inode_id);
+  record->second.max_size = std::max(record->second.max_size, record->second.status.size + 1);
+  record->second.is_expired = true;
+  return true;
+}
+
+void KernelView::end_override(InodeId inode_id) {
+  --records_.at(inode_id).override_count;
+  --override_count_;
+  remove_references(inode_id, 1);
 }
 
 }  // namespace ramvol

@@ -3,12 +3,11 @@
 //
 // The kernel discards the attributes of a reply if it has accepted others since the request, and it
 // applies replies in any order. So all replies for an inode carry the same recorded values, and
-// only an update, which begin_update() plans and an InodeProbe carries out, changes them. Performs
-// no I/O.
+// only an update or an override, which an InodeProbe carries out, changes them. Performs no I/O.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include <optional>
 #include <vector>
@@ -19,23 +18,17 @@
 namespace ramvol {
 
 struct InodeUpdate {
-  struct Step {
-    InodePath path;
-    FileStatus status;
-    std::vector<EntryName> old_entries;  // The names that a directory had before.
-  };
-
-  // A name by which the kernel still knows a directory, or will once it has applied a reply.
-  struct StaleEntry {
-    InodePath parent_path;
+  // A name by which the kernel knew a directory when the update began.
+  struct OldEntry {
     EntryName entry;
-    InodeId inode_id = 0;  // 0 if the name is not to be recorded again after a failure.
+    InodeId inode_id = 0;
   };
 
   FileStatus status;  // Of the inode that was asked for.
   bool drops_pages = false;
-  std::vector<StaleEntry> stale_entries;
-  std::vector<Step> steps;  // For that inode, and for the directories that it depends on.
+  DirectoryPlan plan;                   // Empty for anything but a directory.
+  std::vector<FileStatus> statuses;     // For that inode, and the directories that it depends on.
+  std::vector<OldEntry> old_entries;    // To be recorded again after a failure.
   std::vector<InodeId> referenced_ids;  // Their records stay until the update ends.
 };
 
@@ -46,12 +39,15 @@ class KernelView {
 
   // Each reply to a lookup adds a reference, and must carry the returned status.
   const FileStatus& record_lookup(const EntryName& entry, const FileStatus& status);
-  // For a lookup by the probe. The inode must be in the current update.
-  const FileStatus& record_probe_lookup(InodeId inode_id);
+  // For an inode that has a record, and keeps its names.
+  const FileStatus& add_reference(InodeId inode_id);
   void remove_references(InodeId inode_id, std::uint64_t count);
   [[nodiscard]] const FileStatus& get_status(InodeId inode_id) const;
   [[nodiscard]] Certainty get_certainty(InodeId inode_id) const;
-  [[nodiscard]] bool has_subdirectories(InodeId inode_id) const;
+  // Returns the directory that the kernel has at this name, or 0.
+  [[nodiscard]] InodeId find_subdirectory(const EntryName& entry) const;
+  // Returns whether the kernel has ever known a subdirectory of the inode.
+  [[nodiscard]] bool has_had_subdirectories(InodeId inode_id) const;
 
   void record_open(InodeId inode_id) { ++open_files_[inode_id].open_count; }
   void record_release(InodeId inode_id);
@@ -63,27 +59,45 @@ class KernelView {
   // Returns whether a reply may carry the status of `inode`, which is then recorded.
   bool accept_status(const FileTree& tree, const Inode& inode);
   // Returns the open files whose size or pages differ from `tree`.
-  [[nodiscard]] std::vector<InodeId> list_changed_files(const FileTree& tree) const;
-  [[nodiscard]] bool needs_update(const FileTree& tree, const Inode& inode) const;
+  [[nodiscard]] std::vector<InodeId> list_changed_files(const FileTree& tree);
+  [[nodiscard]] bool needs_update(const FileTree& tree, const Inode& inode);
 
-  // One update at a time passes through these three, in this order. The pages must be dropped
-  // before record_statuses(), because a larger size would expose the zeros at the end of the last
-  // page.
+  // One update at a time passes through these three, in this order, and none begins during an
+  // override. The pages must be dropped before record_statuses(), because a larger size would
+  // expose the zeros at the end of the last page. The last two return false if the update must be
+  // repeated.
   InodeUpdate begin_update(const FileTree& tree, const Inode& inode);
-  void record_statuses(const InodeUpdate& update);
-  void end_update(const InodeUpdate& update, bool has_succeeded);
+  bool record_statuses(const InodeUpdate& update);
+  bool end_update(const InodeUpdate& update, bool has_succeeded);
+
+  // An override changes a file in the kernel at once, because an update may be waiting for one of
+  // its pages. The file needs an update afterwards. The first lowers the size to at most `size`.
+  // The second is for InodeProbe::expire_file(), and returns false if that would change nothing.
+  void begin_truncation(InodeId inode_id, std::uint64_t size);
+  bool begin_expiry(InodeId inode_id);
+  void end_override(InodeId inode_id);
+  [[nodiscard]] bool has_overrides() const { return override_count_ > 0; }
+  [[nodiscard]] std::vector<InodeId> list_open_files() const;
 
  private:
+  friend class DirectoryPlanner;
+
   struct Record {
     FileStatus status;
     // Of a directory: each name that a reply has given it since its last update.
     std::vector<EntryName> entries;
     // Each subdirectory that a reply has given it, until an update has found that name stale.
-    absl::flat_hash_set<std::pair<std::string, InodeId>> subdirectories;
-    mutable std::uint64_t checked_version = 0;  // A subdirectory_version at which none was stale.
+    absl::flat_hash_map<std::string, InodeId> subdirectories;
+    // What the kernel may have at such a name instead, after a failed update.
+    std::vector<std::pair<std::string, InodeId>> displaced_subdirectories;
+    std::uint64_t checked_version = 0;     // A subdirectory_version at which none was stale.
+    std::uint64_t checked_generation = 0;  // A location_generation_ at which its path was current.
     std::uint64_t reference_count = 0;
     std::uint64_t max_size = 0;  // Of the sizes that the kernel can have until an update succeeds.
+    std::uint32_t override_count = 0;
     Certainty certainty = Certainty::kKnown;
+    bool has_had_subdirectories = false;
+    bool is_expired = false;
   };
 
   struct OpenFile {
@@ -93,20 +107,26 @@ class KernelView {
 
   [[nodiscard]] bool has_attributes(const Inode& inode) const;
   [[nodiscard]] bool has_location(const FileTree& tree, const Inode& directory) const;
-  [[nodiscard]] bool has_stale_subdirectories(const Inode& directory) const;
+  [[nodiscard]] bool has_path(const FileTree& tree, const Inode& directory);
+  [[nodiscard]] bool has_stale_subdirectories(const Inode& directory);
   [[nodiscard]] bool has_stale_pages(const Inode& inode) const;
-  [[nodiscard]] bool is_current(const FileTree& tree, const Inode& inode) const;
-  void record_subdirectory(const EntryName& entry, InodeId inode_id);
-
-  // Adds the steps for `directory` and its ancestors.
-  void plan_directory(const FileTree& tree, const Inode& directory, InodeUpdate& update);
-  void plan_old_parent(const FileTree& tree, const EntryName& old_entry, InodeUpdate& update);
-  void plan_step(const Inode& inode, const InodePath& path, InodeUpdate& update);
-  void restore_records(const InodeUpdate& update);
+  [[nodiscard]] bool is_current(const FileTree& tree, const Inode& inode);
+  void record_entry(const EntryName& entry, InodeId inode_id);
+  void restore_entry(const EntryName& entry, InodeId inode_id);
+  void erase_subdirectory(const EntryName& entry, InodeId inode_id);
   Record& add_update_reference(const FileStatus& status, InodeUpdate& update);
+  void add_update_status(const FileStatus& status, InodeUpdate& update);
+  Record& begin_override(InodeId inode_id);
 
-  absl::flat_hash_map<InodeId, Record> records_;
+  absl::node_hash_map<InodeId, Record> records_;
   absl::flat_hash_map<InodeId, OpenFile> open_files_;
+  std::size_t override_count_ = 0;
+  // Increases whenever a directory may have moved, on the volume or in the kernel.
+  std::uint64_t location_generation_ = 1;
+  std::uint64_t tree_subdirectory_version_ = 0;
 };
+
+// Returns whether the name `name` of the directory `parent` refers to `child_id`.
+bool has_entry(const Inode& parent, std::string_view name, InodeId child_id);
 
 }  // namespace ramvol

@@ -2,9 +2,11 @@
 
 #include <unistd.h>
 
+#include <utility>
+
 #include "base/check.h"
 #include "base/error.h"
-#include "mount/page_write_back.h"
+#include "mount/page_eviction.h"
 
 namespace ramvol {
 namespace {
@@ -68,6 +70,10 @@ Result<void> Mount::start() {
   if (needs_updater) {
     add_reader_handlers(operations);
   }
+  const bool needs_probes = state_.cache != KernelCache::kAllForever;
+  if (needs_probes) {
+    add_probe_handlers(operations, state_);
+  }
   Result<std::unique_ptr<FuseSession>> session =
       FuseSession::mount({.directory = state_.options.directory,
                           .mount_target = state_.options.mount_target,
@@ -77,16 +83,18 @@ Result<void> Mount::start() {
                          operations, &state_);
   RAMVOL_RETURN_IF_ERROR(session);
   state_.session = std::move(*session);
-  const Result<dev_t> device_number = read_device_number(state_.options.directory);
-  RAMVOL_RETURN_IF_ERROR(device_number);
-  device_number_ = *device_number;
-  if (needs_updater) {
-    state_.inode_updater =
-        std::make_unique<InodeUpdater>(loop_, *state_.file_system, *state_.session);
-    RAMVOL_RETURN_IF_ERROR(state_.inode_updater->start(state_.options.directory));
+  if (needs_probes) {
+    Result<std::unique_ptr<MountAccess>> access =
+        MountAccess::create(loop_, state_.session->get_descriptor(), state_.options.directory);
+    RAMVOL_RETURN_IF_ERROR(access);
+    state_.probes = std::make_unique<ProbePool>(loop_, std::move(*access));
   }
   RAMVOL_RETURN_IF_ERROR(
       loop_.watch_descriptor(state_.session->get_descriptor(), [this] { handle_request(); }));
+  if (needs_updater) {
+    state_.inode_updater =
+        std::make_unique<InodeUpdater>(loop_, *state_.file_system, *state_.session, *state_.probes);
+  }
   loop_.add_poller(*this);
   is_serving_ = true;
   return {};
@@ -101,7 +109,7 @@ void Mount::handle_request() {
 
 Time Mount::poll() {
   report_errors();
-  return std::min({state_.file_system->poll(),
+  return std::min({state_.file_system->poll(), state_.probes ? state_.probes->poll() : kNever,
                    state_.inode_updater ? state_.inode_updater->poll() : kNever,
                    state_.session->get_reply_router().poll(loop_.get_time())});
 }
@@ -111,6 +119,9 @@ void Mount::report_errors() {
   const std::optional<Error>& read_error = state_.file_system->get_last_error();
   if (failure && !read_error) {
     return;
+  }
+  if (!failure && !std::exchange(has_evicted_pages_, true)) {
+    evict_open_files(state_);
   }
   const Error& error = failure ? *read_error : failure.error();
   if (!last_error_ || last_error_->code != error.code) {
@@ -143,9 +154,9 @@ Result<void> Mount::save_mapped_stores() {
   if (file_count == 0 || !state_.file_system->check_failure()) {
     return {};
   }
-  const Result<void> result =
-      is_unmounted() ? make_error(ErrorCode::kSystem, "it was unmounted first")
-                     : write_back_pages(loop_, state_.options.directory, device_number_);
+  const Result<void> result = is_unmounted()
+                                  ? make_error(ErrorCode::kSystem, "it was unmounted first")
+                                  : write_back_pages(loop_, state_);
   if (result) {
     return {};
   }
@@ -164,6 +175,14 @@ Result<void> Mount::unmount_directory() {
     loop_.run_once(1ms);
   }
   const Result<void> mapping_result = save_mapped_stores();
+  state_.refuses_reads = true;
+  if (state_.file_system->is_writer() && !is_unmounted() &&
+      !std::exchange(has_evicted_pages_, true)) {
+    evict_open_files(state_);
+  }
+  while (state_.probes && !state_.probes->is_idle()) {
+    loop_.run_once();
+  }
   if (!is_unmounted()) {
     loop_.unwatch_descriptor(state_.session->get_descriptor());
   }
@@ -177,6 +196,7 @@ Result<void> Mount::stop() {
   const Result<void> result = is_serving_ ? unmount_directory() : Result<void>();
   state_.file_system.reset();
   state_.inode_updater.reset();
+  state_.probes.reset();
   state_.session.reset();
   const Result<void> release_result = run_until_complete(
       [this](Callback<void> callback) { state_.volume->release_async(std::move(callback)); });

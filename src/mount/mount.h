@@ -49,8 +49,8 @@ class Mount : private Poller {
   ErrorHandler error_handler_;
   MountState state_;
   std::optional<Error> last_error_;
-  dev_t device_number_ = 0;
   bool is_serving_ = false;
+  bool has_evicted_pages_ = false;
 };
 
 }  // namespace ramvol

@@ -18,19 +18,9 @@ InodeUpdater& get_updater(const FuseRequest& request) { return *request.get_moun
 
 KernelView& get_view(const FuseRequest& request) { return get_updater(request).get_view(); }
 
-bool is_from_probe(const FuseRequest& request) {
-  return request.get_thread_id() == get_updater(request).get_probe_thread_id();
-}
-
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
-  InodeUpdater& updater = get_updater(request);
-  const bool is_probe = is_from_probe(request);
-  if (const InodeId target_id = updater.get_probe().get_lookup_target();
-      is_probe && target_id != 0) {
-    request.send_entry(get_view(request).record_probe_lookup(target_id));
-    return;
-  }
+  const bool is_probe = request.get_mount().probes->find_probe(request.get_thread_id()) != nullptr;
   const auto reply = [request, is_probe](const FileResult<FileStatus>& status) {
     if (status) {
       request.send_entry(*status, /*keeps_name=*/S_ISDIR(status->mode));
@@ -39,7 +29,7 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
       request.reply_error(is_probe && status.error() == ESTALE ? ENOENT : status.error());
     }
   };
-  updater.look_up_entry({parent_id, name}, reply, /*may_wait=*/!is_probe);
+  get_updater(request).look_up_entry({parent_id, name}, reply, /*may_wait=*/!is_probe);
 }
 
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {
@@ -49,14 +39,8 @@ void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) 
 
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
-  InodeUpdater& updater = get_updater(request);
-  if (!is_from_probe(request)) {
-    updater.synchronize_inode(inode_id, request.make_callback(&FuseRequest::reply_status));
-  } else if (updater.get_probe().take_restart()) {
-    request.reply_error(ESTALE);
-  } else {
-    request.reply_status(updater.get_view().get_status(inode_id));
-  }
+  get_updater(request).synchronize_inode(inode_id,
+                                         request.make_callback(&FuseRequest::reply_status));
 }
 
 // io_uring polls a file before it compares the offset of a read with the size.
@@ -76,8 +60,11 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
     request.reply_error(EROFS);
     return;
   }
-  get_view(request).record_open(inode_id);
-  request.reply_open_file(inode_id, file_info->flags);
+  // With direct_io each read is exactly one request.
+  fuse_file_info reply{};
+  reply.direct_io = reply.noflush = 1;
+  reply.keep_cache = request.is_from_thread(get_updater(request).get_interceptor_thread_id());
+  get_updater(request).open_file(inode_id, [handle, reply] { fuse_reply_open(handle, &reply); });
 }
 
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
@@ -89,22 +76,12 @@ void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*fi
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off_t offset,
                  fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  const bool fills_page_cache = file_info->lock_owner == 0;  // Only a direct read has an owner.
-  request.get_file_system().read_file(
-      inode_id, offset, length, request.make_callback([=](FuseRequest request, Bytes data) {
-        KernelView& view = get_view(request);
-        // The kernel would fill the pages with zeros up to its own size. A retry finds it updated.
-        if (fills_page_cache && data.size() < length &&
-            offset + data.size() < view.get_max_size(inode_id)) {
-          get_updater(request).request_update(inode_id);
-          request.reply_error(EINTR);
-          return;
-        }
-        if (fills_page_cache) {
-          view.record_page_read(inode_id, request.get_file_system().get_known_version(inode_id));
-        }
-        request.reply_data(data);
-      }));
+  const auto reply = request.make_callback(&FuseRequest::reply_data);
+  if (file_info->lock_owner == 0) {  // Only a direct read has an owner.
+    get_updater(request).get_page_reader().read_pages(inode_id, offset, length, reply);
+  } else {
+    request.get_file_system().read_file(inode_id, offset, length, reply);
+  }
 }
 
 }  // namespace

@@ -6,9 +6,11 @@ import itertools
 import mmap
 import os
 import random
+import stat
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -73,6 +75,35 @@ def test_parent_of_working_directory_follows_moves(writer, reader):
         (writer.path / "old/leaf").rename(writer.path / "leaf")
         run_command("rm", "-r", writer.path / "old")
         assert os.listdir("..") == ["leaf"]
+
+
+def test_working_directory_keeps_a_path_when_it_is_renamed(writer, reader):
+    """Another directory takes its name, and a thread calls getcwd throughout."""
+    for name in ("current", "next"):
+        (writer.path / name).mkdir()
+    with contextlib.chdir(reader.path / "current"), repeat_in_threads(os.getcwd):
+        (writer.path / "current").rename(writer.path / "version-0")
+        assert not (reader.path / "missing").exists()
+        assert os.getcwd() == str(reader.path / "version-0")
+        for index in range(1, 20):
+            (writer.path / f"version-{index - 1}").rename(writer.path / f"version-{index}")
+            (writer.path / f"version-{index - 1}").mkdir()
+            assert os.listdir(reader.path / f"version-{index - 1}") == []
+            assert os.getcwd() == str(reader.path / f"version-{index}")
+
+
+def test_update_of_a_deep_path_takes_a_linear_number_of_requests(writer, reader):
+    def count_reads(depth):
+        """Return the read calls of the reader, one for each request, when all ancestors change."""
+        leaf = Path(f"depth-{depth}", *["d"] * depth)
+        (writer.path / leaf).mkdir(parents=True)
+        with open_descriptor(reader.path / leaf, os.O_PATH) as descriptor:
+            run_command("chmod", "-R", "700", writer.path / leaf.parts[0])
+            start_count = reader.process.io_counters().read_count
+            assert stat.S_IMODE(os.fstat(descriptor).st_mode) == 0o700
+            return reader.process.io_counters().read_count - start_count
+
+    assert count_reads(80) < 8 * count_reads(20)
 
 
 def test_parent_follows_a_move_after_the_old_parent_has_been_reclaimed(writer, reader):
@@ -178,7 +209,6 @@ def test_splice_copies_one_version_of_a_page_that_grows_and_is_overwritten(write
 
 
 def test_sendfile_invents_no_zeros_after_a_truncation(writer, reader):
-    """Python repeats a call that fails with EINTR."""
     path = reader.path / "file"
     with open(writer.path / "file", "wb") as output, repeat_in_threads(*[path.stat] * 3):
         for size in [0, 100, 5000] * 40:
@@ -218,23 +248,13 @@ def test_reader_can_be_unmounted_right_after_an_update(writer, reader):
     assert reader.process.wait(30) == 0
 
 
-def test_reader_is_updated_until_it_is_detached(cluster, writer, tmp_path):
-    directory = tmp_path / "before/mount"
-    directory.mkdir(parents=True)
+def test_reader_is_updated_after_it_is_detached(writer, reader):
     (writer.path / "file").touch()
-    process, _ = cluster.spawn("mount", "files", directory, "--read-only")
-    wait_until((directory / "file").exists, "the reader was mounted")
-    with open_descriptor(directory / "file") as descriptor:
-        directory.parent.rename(tmp_path / "after")
-        try:
-            os.truncate(writer.path / "file", 1)
-            assert os.lseek(descriptor, 0, os.SEEK_END) == 1
-        finally:
-            run_command("fusermount3", "-u", "-z", tmp_path / "after/mount")
+    with open_descriptor(reader.path / "file") as descriptor:
+        run_command("fusermount3", "-u", "-z", reader.path)
         os.truncate(writer.path / "file", 2)
-        with assert_errno(errno.ENOTCONN):
-            os.lseek(descriptor, 0, os.SEEK_END)
-    assert process.wait(30) == 0
+        assert os.lseek(descriptor, 0, os.SEEK_END) == 2
+    assert reader.process.wait(30) == 0
 
 
 def test_killed_reader_exits_during_updates(cluster, writer):

@@ -1,15 +1,30 @@
 """Who can use a reader's mount, and through which paths."""
 
+import contextlib
+import ctypes
 import errno
+import itertools
+import mmap
 import os
 import random
+import shutil
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
-from harness.files import assert_errno, requires_root, switch_user
-from harness.programs import run_command
+import pytest
+
+from harness.files import PROVIDE_FUSE, read_mapping, requires_root, switch_user
+from harness.front_ends import FrontEnd, run_front_end
+from harness.programs import RAMVOL, run_command
+from harness.waiting import wait_until
 
 pytestmark = requires_root
 
 PATHS = ["outer", "outer/file", "outer/inner", "outer/inner/file"]
+CLONE_NEWNS = 0x20000
+NOBODY = 65534
+container_state = {}  # Of the process that start_container() returns.
 
 
 def get_access_results(root):
@@ -45,25 +60,108 @@ def test_permissions_follow_the_writer(cluster, writer, reader):
     assert seen_results == {True, False, "opened", "EACCES"}
 
 
-def test_bind_mount_follows_the_writer_until_the_reader_is_covered(cluster, writer, reader):
-    (writer.path / "old").mkdir()
-    (writer.path / "old/file").write_text("first")
-    bind_directory = cluster.make_path("bind")
-    bind_directory.mkdir()
-    run_command("mount", "--bind", reader.path / "old", bind_directory)
-    try:
-        assert (bind_directory / "file").read_text() == "first"
-        (writer.path / "old").rename(writer.path / "new")
-        (writer.path / "new/file").write_text("second")
-        assert (bind_directory / "file").read_text() == "second"
+@contextlib.contextmanager
+def mount_private_reader(cluster, uid):
+    """Mount the volume "files" as `uid`, in a mount namespace of its own."""
+    cluster.directory.chmod(0o755)
+    home = cluster.make_path("home")
+    for name in ("mount", "moved", "container"):
+        (home / name).mkdir(parents=True)
+    shutil.copy(RAMVOL, home)
+    shutil.copy(cluster.use_token("files", "--read-only").config_path, home / "reader.toml")
+    run_command("chown", "-R", uid, home)
+    process, log_path = cluster.spawn(
+        *PROVIDE_FUSE, "setpriv", f"--reuid={uid}", f"--regid={uid}", "--clear-groups",
+        "./ramvol", "--config", "reader.toml", "mount", "files", "mount", "--read-only",
+        program=Path("/usr/bin/env"), cwd=home,
+    )
+    mount_table = Path(f"/proc/{process.pid}/mountinfo")
+    front_end = FrontEnd(home / "mount", process, log_path)
+    with run_front_end(front_end, lambda path: f" {path} " in mount_table.read_text()):
+        yield front_end
 
-        run_command("mount", "-t", "tmpfs", "none", reader.path)
-        try:
-            (writer.path / "new/file").write_text("third")
-            with assert_errno(errno.ENOTCONN):
-                (bind_directory / "file").read_text()
-        finally:
-            run_command("umount", reader.path)
-        assert (bind_directory / "file").read_text() == "third"
-    finally:
-        run_command("umount", bind_directory)
+
+def enter_container(reader_pid, original, uid):
+    """Only a bind mount of the reader remains in the new namespace."""
+    libc = ctypes.CDLL(None)
+    with open(f"/proc/{reader_pid}/ns/mnt") as namespace:
+        assert libc.setns(namespace.fileno(), CLONE_NEWNS) == 0 == libc.unshare(CLONE_NEWNS)
+    root = original.with_name("container")
+    run_command("mount", "--no-canonicalize", "--bind", original, root)
+    run_command("umount", "--no-canonicalize", "--lazy", original)
+    os.setgroups([])
+    os.setgid(uid)
+    os.setuid(uid)
+    os.chdir(root / "outer/inner")
+    container_state["file"] = open("file", "rb")
+    with open(root / "mapped", "rb") as file:
+        container_state["mapping"] = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+
+
+def describe_container():
+    assert os.path.isdir(max(os.listdir()))
+    size = os.fstat(container_state["file"].fileno()).st_size
+    return size, Path("file").read_bytes(), sorted(os.listdir())
+
+
+def read_container_mapping():
+    return read_mapping(container_state["mapping"])
+
+
+@contextlib.contextmanager
+def start_container(writer, reader, uid):
+    """Yield a function that changes the volume, and checks what a process in a container sees."""
+    inner = writer.path / "outer/inner"
+    (inner / "version-0").mkdir(parents=True)
+    (inner / "file").touch()
+    (writer.path / "mapped").write_bytes(b"0")
+    versions = itertools.count(1)
+
+    def check_change():
+        version = next(versions)
+        (inner / "file").write_bytes(b"x" * version)
+        (inner / f"version-{version - 1}").rename(inner / f"version-{version}")
+        with open(writer.path / "mapped", "r+b") as file:
+            file.write(b"%d" % version)
+        os.utime(writer.path / "mapped", (0, 0))  # Neither the size nor the time shows the change.
+        expected = (version, b"x" * version, ["file", f"version-{version}"])
+        assert container.submit(describe_container).result() == expected
+        wait_until(
+            lambda: container.submit(read_container_mapping).result() == b"%d" % version,
+            "the mapping was updated",
+            timeout=10,
+        )
+
+    with ProcessPoolExecutor(1) as container:
+        container.submit(enter_container, reader.process.pid, reader.path, uid).result()
+        check_change()
+        yield check_change
+
+
+@pytest.mark.parametrize("uid", [0, NOBODY])
+def test_bind_mount_in_another_namespace_needs_no_original(cluster, writer, uid):
+    with mount_private_reader(cluster, uid) as reader:
+        moved_path = reader.path.with_name("moved")
+        commands = [
+            ("mount", "-t", "tmpfs", "none", reader.path),
+            ("umount", reader.path),
+            ("mount", "--move", reader.path, moved_path),
+            ("umount", moved_path),
+        ]
+        with start_container(writer, reader, uid) as check_change:
+            for program, *arguments in commands:
+                enter_namespace = ("nsenter", "--mount", "--target", reader.process.pid)
+                run_command(*enter_namespace, program, "--no-canonicalize", *arguments)
+                time.sleep(0.2)  # The reader's idle helper threads end.
+                check_change()
+        assert reader.process.wait(30) == 0
+
+
+def test_reader_without_root_needs_no_permission_for_updates(cluster, writer):
+    with (
+        mount_private_reader(cluster, NOBODY) as reader,
+        start_container(writer, reader, NOBODY) as check_change,
+    ):
+        for path in ("outer", ".", "mapped"):
+            (writer.path / path).chmod(0o700)
+            check_change()

@@ -7,6 +7,7 @@ import stat
 
 import pytest
 
+from harness.files import PROVIDE_FUSE
 from harness.front_ends import export_volume
 from harness.programs import RAMVOL, RAMVOL_ANCHOR, RAMVOLD, assert_error, run_command
 from harness.waiting import wait_until
@@ -14,13 +15,6 @@ from harness.waiting import wait_until
 MIB = 1 << 20
 JOB_USER_ID = 65534
 SWITCH_USER = ("setpriv", f"--reuid={JOB_USER_ID}", f"--regid={JOB_USER_ID}", "--clear-groups")
-# In a private mount namespace, gives /dev/fuse the mode that udev gives it on Debian.
-PROVIDE_FUSE = (
-    *("unshare", "--mount", "sh", "-ec"),
-    'mount -t tmpfs none /mnt; mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse;'
-    ' exec "$@"',
-    "sh",
-)
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="switching the user needs root")
 
 

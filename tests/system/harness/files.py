@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import mmap
 import os
 import platform
 import re
@@ -12,6 +13,13 @@ from pathlib import Path
 import pytest
 
 MIB = 1 << 20
+# In a private mount namespace, gives /dev/fuse the mode that udev gives it on Debian.
+PROVIDE_FUSE = (
+    *("unshare", "--mount", "sh", "-ec"),
+    'mount -t tmpfs none /mnt; mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse;'
+    ' exec "$@"',
+    "sh",
+)
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="switches between users")
 
@@ -45,6 +53,12 @@ def switch_user(uid: int, gid: int, groups: Sequence[int] = ()) -> Iterator[None
         os.setresuid(0, 0, 0)
         os.setresgid(0, 0, 0)
         os.setgroups(original_groups)
+
+
+def read_mapping(mapping: mmap.mmap | memoryview) -> bytes:
+    """Copy through a system call, which fails with EFAULT where a load would raise SIGBUS."""
+    with open(os.memfd_create("copy"), "rb") as copy:
+        return os.pread(copy.fileno(), os.write(copy.fileno(), mapping), 0)
 
 
 def describe_status(status: os.stat_result) -> tuple[object, ...]:

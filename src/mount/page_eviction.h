@@ -1,0 +1,17 @@
+// Empties the page cache of a writer whose attachment ends, because the kernel serves a mapping and
+// sendfile from it without a request. Both functions need `mount.probes`.
+#pragma once
+
+#include "mount/fuse_request.h"
+
+namespace ramvol {
+
+// Starts to drop the pages of the open files, after which each access needs a request. Those must
+// fail by now. The requests of the mount must be handled until the probes are idle.
+void evict_open_files(MountState& mount);
+
+// Runs `loop`, which must serve the mount, until the kernel has queued a FUSE_WRITE for each page
+// that was dirty.
+Result<void> write_back_pages(EventLoop& loop, MountState& mount);
+
+}  // namespace ramvol

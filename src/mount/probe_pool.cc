@@ -1,0 +1,69 @@
+#include "mount/probe_pool.h"
+
+#include <algorithm>
+
+namespace ramvol {
+namespace {
+
+// Closing a detached mount waits for an RCU grace period, so consecutive tasks share one.
+constexpr Duration kIdleThreadTimeout = 100ms;
+
+}  // namespace
+
+void ProbePool::submit_task(Task task, HelperThread::Completion completion) {
+  auto worker = std::ranges::find_if(
+      workers_, [](const Worker& candidate) { return candidate.thread->is_idle(); });
+  if (worker == workers_.end()) {
+    const int descriptor = access_->get_descriptor();
+    FileResult<std::unique_ptr<HelperThread>> thread = HelperThread::start(loop_, {descriptor});
+    if (!thread) {
+      completion(thread.error());
+      return;
+    }
+    worker = workers_.insert(
+        workers_.end(), {std::make_unique<InodeProbe>(*access_, descriptor), std::move(*thread)});
+  }
+  worker->exit_time = kNever;
+  worker->thread->submit_task(
+      [task = std::move(task), &probe = *worker->probe] { return probe.run_task(task); },
+      std::move(completion));
+}
+
+Time ProbePool::poll() {
+  // NOLINTNEXTLINE(modernize-loop-convert): a completion can add workers.
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    workers_[index].thread->poll();
+  }
+  Time deadline = access_->poll();
+  if (workers_.empty()) {
+    return deadline;
+  }
+  const Time now = loop_.get_time();
+  std::erase_if(workers_, [now](const Worker& worker) { return now >= worker.exit_time; });
+  for (Worker& worker : workers_) {
+    if (worker.thread->is_idle()) {
+      worker.exit_time = std::min(worker.exit_time, now + kIdleThreadTimeout);
+      deadline = std::min(deadline, worker.exit_time);
+    }
+  }
+  return deadline;
+}
+
+InodeProbe* ProbePool::find_probe(pid_t thread_id) const {
+  const auto worker = std::ranges::find(workers_, thread_id, [](const Worker& candidate) {
+    return candidate.thread->get_thread_id();
+  });
+  return worker == workers_.end() ? nullptr : worker->probe.get();
+}
+
+bool ProbePool::is_granting_search() const {
+  return std::ranges::any_of(
+      workers_, [](const Worker& worker) { return worker.probe->is_granting_search(); });
+}
+
+bool ProbePool::is_idle() const {
+  return std::ranges::all_of(workers_,
+                             [](const Worker& worker) { return worker.thread->is_idle(); });
+}
+
+}  // namespace ramvol

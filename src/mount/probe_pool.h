@@ -1,0 +1,45 @@
+// Runs each task with an InodeProbe on a thread of its own, so that a task can end the wait of
+// another. Threads are started on demand. An idle one soon ends, because it keeps the mount alive.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "mount/inode_probe.h"
+
+namespace ramvol {
+
+class ProbePool {
+ public:
+  // Returns 0 or an errno value.
+  using Task = std::function<int(InodeProbe&)>;
+
+  ProbePool(EventLoop& loop, std::unique_ptr<MountAccess> access)
+      : loop_(loop), access_(std::move(access)) {}
+
+  // `completion` is called by poll(), or inside this call if no thread can be started.
+  void submit_task(Task task, HelperThread::Completion completion);
+  // Returns when to call again.
+  Time poll();
+
+  // Returns null for any other thread. The requests of a probe must not wait for a task.
+  [[nodiscard]] InodeProbe* find_probe(pid_t thread_id) const;
+  // Returns whether the kernel may have a mode that InodeProbe::adjust_status() has changed.
+  [[nodiscard]] bool is_granting_search() const;
+  // Requests must be handled until this returns true; only then may the object be destroyed.
+  [[nodiscard]] bool is_idle() const;
+  [[nodiscard]] const MountAccess& get_access() const { return *access_; }
+
+ private:
+  struct Worker {
+    std::unique_ptr<InodeProbe> probe;
+    std::unique_ptr<HelperThread> thread;
+    Time exit_time = kNever;
+  };
+
+  EventLoop& loop_;
+  std::unique_ptr<MountAccess> access_;
+  std::vector<Worker> workers_;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,154 @@
+"""The kernel serves mappings and sendfile from its page cache, which must follow the volume."""
+
+import contextlib
+import ctypes
+import errno
+import mmap
+import os
+import statistics
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.async_reads import AioContext
+from harness.files import MIB, assert_errno, read_mapping, requires_root
+from harness.front_ends import mount_volume
+from harness.processes import pause_processes
+from harness.waiting import FAILOVER_SECONDS, repeat_in_background, sleep_until, wait_until
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+RELEASED_POLL_INTERVAL_SECONDS = 0.25  # At which mounts used to look for changes.
+
+
+def map_file(file):
+    """The mapping is private, which every kernel allows on a reader."""
+    return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+
+
+def send_file(file, offset=0):
+    """Calls libc, because os.sendfile would hide EINTR."""
+    position = ctypes.c_long(offset)
+    with open(os.memfd_create("copy"), "rb") as copy:
+        while length := LIBC.sendfile(copy.fileno(), file.fileno(), ctypes.byref(position), MIB):
+            if length < 0:
+                raise OSError(ctypes.get_errno(), "sendfile failed")
+        return os.pread(copy.fileno(), MIB, 0)
+
+
+def splice_file(file):
+    pipe_output, pipe_input = os.pipe()
+    with open(pipe_output, "rb") as copy:
+        with open(pipe_input, "wb"):
+            os.splice(file.fileno(), pipe_input, MIB, offset_src=0)
+        return copy.read()
+
+
+def copy_range(file, output):
+    length = os.copy_file_range(file.fileno(), output.fileno(), MIB, 0, 0)
+    return os.pread(output.fileno(), length, 0)
+
+
+@requires_root
+def test_earlier_descriptor_sees_every_acknowledged_write(writer, reader):
+    with (
+        open(writer.path / "file", "wb", buffering=0) as output,
+        open(writer.path / "copy", "w+b") as copy,
+        open(reader.path / "file", "rb") as file,
+        contextlib.closing(AioContext()) as context,
+    ):
+        methods = [send_file, splice_file, lambda file: context.read_range(file.fileno(), MIB, 0)]
+        for size, read_contents in enumerate(methods * 10, 1):
+            for contents in (b"a" * size, b"b" * size):
+                os.pwrite(output.fileno(), contents, 0)
+                assert read_contents(file) == contents
+            os.pwrite(output.fileno(), b"c" * size, 0)
+            assert copy_range(file, copy) == b"c" * size
+
+
+def test_changes_are_pushed_to_what_the_kernel_answers_alone(writer, reader):
+    """Each write follows an update at once, so a reader that polls would lag a whole interval."""
+    (writer.path / "file").write_bytes(b"0")
+    lags = []
+    with (
+        open(writer.path / "file", "r+b", buffering=0) as output,
+        open(writer.path / "copy", "w+b") as copy,
+        open(reader.path / "file", "rb") as file,
+        map_file(file) as mapping,
+    ):
+        checks = [
+            lambda: read_mapping(mapping) == contents[:1],
+            lambda: len(copy_range(file, copy)) == len(contents),
+        ]
+        for index, is_current in enumerate(checks * 10, 2):
+            contents = bytes([index]) * index
+            os.pwrite(output.fileno(), contents, 0)
+            start_time = time.monotonic()
+            wait_until(is_current, "the reader was updated", interval=0.001)
+            lags.append(time.monotonic() - start_time)
+    assert statistics.median(lags) < RELEASED_POLL_INTERVAL_SECONDS / 2
+
+
+@pytest.mark.parametrize("new_sizes", [[10_000], [10_000, 10_100], [200_000, 10_000]])
+def test_bytes_before_the_new_end_survive_a_truncation(writer, reader, new_sizes):
+    """The reader is paused, so the accesses reach it before any notice of the truncation."""
+    contents = bytes(range(1, 256)) * 1000
+    for index in range(5):
+        (writer.path / str(index)).write_bytes(contents)
+        with (
+            open(reader.path / str(index), "rb") as file,
+            map_file(file) as mapping,
+            repeat_in_background(lambda: os.fstat(file.fileno()), interval=0),
+            ThreadPoolExecutor(2) as executor,
+        ):
+            with pause_processes(reader.get_processes()):
+                for size in new_sizes:
+                    os.truncate(writer.path / str(index), size)
+                mapped = executor.submit(lambda: read_mapping(memoryview(mapping)[9000:10_000]))
+                sent = executor.submit(send_file, file, 9000)
+                time.sleep(0.02)
+            assert mapped.result() == contents[9000:10_000]
+            assert sent.result() in (contents[9000:10_000].ljust(size - 9000, b"\0")
+                                     for size in (10_000, new_sizes[-1]))
+
+
+@contextlib.contextmanager
+def cache_file(path):
+    """Yield calls that the kernel can answer alone: two for the data, and one for its end."""
+    with open(path, "rb") as file, map_file(file) as mapping:
+        calls = [lambda: read_mapping(mapping), lambda: send_file(file), lambda: send_file(file, 3)]
+        assert [call() for call in calls] == [b"old", b"old", b""]
+        yield calls
+
+
+def test_cached_pages_end_within_the_bound_without_a_majority(cluster, writer, reader):
+    (writer.path / "file").write_bytes(b"old")
+    with (
+        cache_file(writer.path / "file") as writer_calls,
+        cache_file(reader.path / "file") as reader_calls,
+        ThreadPoolExecutor(6) as executor,
+    ):
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")[:2]):
+            sleep_until(time.monotonic() + FAILOVER_SECONDS)
+            for call in writer_calls:
+                with assert_errno(errno.ESTALE, errno.EIO, errno.EFAULT):
+                    call()
+            futures = [executor.submit(call) for call in reader_calls]
+            time.sleep(0.3)
+            assert all(future.exception() for future in futures if future.done())
+        with mount_volume(cluster, "files", "--wait", "30s") as successor:
+            with open(successor.path / "file", "r+b") as output:
+                output.write(b"newer")
+        wait_until(lambda: os.access(reader.path / "file", os.R_OK), "the reader resumed")
+        wait_until(lambda: reader_calls[0]() == b"new", "the mapping was updated")
+        assert [call() for call in reader_calls[1:]] == [b"newer", b"er"]
+
+
+@pytest.mark.parametrize("mount_name", ["writer", "reader"])
+def test_mapping_fails_after_its_mount_has_ended(writer, reader, mount_name):
+    (writer.path / "file").write_bytes(b"old")
+    mount = {"writer": writer, "reader": reader}[mount_name]
+    with cache_file(mount.path / "file") as (read_mapped_data, *_):
+        assert mount.stop() == 0
+        with assert_errno(errno.EFAULT):
+            read_mapped_data()
