@@ -3,7 +3,7 @@
 **Problem.** With both sides polling, a local request still cost two `sendmsg`, two `recv` and their
 socket buffers.
 
-**Design.** The daemon passes a sealed memfd with its first handshake message, and the connection's two
+**Design.** The daemon passes a sealed memfd [in the handshake](untrusted-local-clients.md), and the connection's two
 byte streams then run through rings in it. Everything above the byte stream is unchanged. The daemon
 copies bytes out before it parses them, so a client that rewrites the ring can do no more than one that
 sends garbage. Three ideas were dropped on the way:

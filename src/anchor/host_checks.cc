@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/error.h"
 #include "base/units.h"
 
 namespace ramvol {
@@ -31,6 +32,18 @@ std::uint64_t read_cgroup_limit(const fs::path& hierarchy, fs::path cgroup, cons
   }
 }
 
+// In version 1, this also covers the ancestors that a container cannot see.
+std::uint64_t read_hierarchical_limit(const fs::path& directory) {
+  std::ifstream statistics(directory / "memory.stat");
+  std::string name;
+  for (std::uint64_t value = 0; statistics >> name >> value;) {
+    if (name == "hierarchical_memory_limit") {
+      return value;
+    }
+  }
+  return UINT64_MAX;
+}
+
 void apply_cgroup_limits(const fs::path& root, HostSettings& settings) {
   const fs::path hierarchy = root / "sys/fs/cgroup";
   std::uint64_t& memory_bytes = settings.memory_limit_bytes;
@@ -42,9 +55,10 @@ void apply_cgroup_limits(const fs::path& root, HostSettings& settings) {
       memory_bytes = std::min(memory_bytes, read_cgroup_limit(hierarchy, cgroup, "memory.max"));
       settings.swap_limit_bytes = std::min(settings.swap_limit_bytes,
                                            read_cgroup_limit(hierarchy, cgroup, "memory.swap.max"));
-    } else if (absl::StrContains(line, ":memory:")) {  // Version 1.
+    } else if (absl::StrContains(fields.at(1), "memory")) {  // Version 1.
       memory_bytes = std::min(
-          memory_bytes, read_cgroup_limit(hierarchy / "memory", cgroup, "memory.limit_in_bytes"));
+          {memory_bytes, read_cgroup_limit(hierarchy / "memory", cgroup, "memory.limit_in_bytes"),
+           read_hierarchical_limit(hierarchy / "memory")});
     }
   }
 }
@@ -69,13 +83,20 @@ HostSettings read_host_settings(const fs::path& root) {
   return settings;
 }
 
+Result<void> check_memory_limit(const HostSettings& settings, std::uint64_t segment_bytes) {
+  if (settings.memory_limit_bytes < segment_bytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "memory_limit={} is below segment_size={}, so the kernel may kill this node "
+                      "as it fills; lower segment_size, or raise the RAM or the cgroup's limit",
+                      format_size(settings.memory_limit_bytes), format_size(segment_bytes));
+  }
+  return {};
+}
+
 std::vector<std::string> check_host(const HostSettings& settings, std::uint64_t segment_bytes) {
   std::vector<std::string> warnings;
-  if (settings.memory_limit_bytes < segment_bytes) {
-    warnings.push_back(fmt::format(
-        "memory_limit={} is below segment_size={}, so the kernel may kill this node as it fills; "
-        "lower segment_size or raise the limit",
-        format_size(settings.memory_limit_bytes), format_size(segment_bytes)));
+  if (const Result<void> result = check_memory_limit(settings, segment_bytes); !result) {
+    warnings.push_back(result.error().message);
   }
   if (settings.swap_limit_bytes > 0 && settings.lock_limit_bytes < segment_bytes) {
     warnings.push_back(fmt::format(

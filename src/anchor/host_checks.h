@@ -1,10 +1,12 @@
-// The anchor's start-up warnings about settings of the host that risk its memory or slow it.
+// The anchor's start-up checks of the settings of the host that risk its memory or slow it.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
+
+#include "ramvol/error.h"
 
 namespace ramvol {
 
@@ -17,6 +19,9 @@ struct HostSettings {
 
 // `root` is the directory that contains proc and sys. A missing cgroup file is no limit.
 HostSettings read_host_settings(const std::filesystem::path& root = "/");
+
+// Fails if the segment could not be filled without the OOM killer ending the node.
+Result<void> check_memory_limit(const HostSettings& settings, std::uint64_t segment_bytes);
 
 // Returns one line for each problem, with its consequence and its remedy.
 std::vector<std::string> check_host(const HostSettings& settings, std::uint64_t segment_bytes);

@@ -39,6 +39,12 @@ Result<void> run_anchor(const AnchorOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   configure_logging("anchor");
 
+  const HostSettings host = read_host_settings();
+  if (const Result<void> result = check_memory_limit(host, options.segment_bytes);
+      !result && !options.allows_overcommit) {
+    return make_error(result.error().code, "{}, or pass --allow-overcommit",
+                      result.error().message);
+  }
   const Result<Key> secret = load_secret_file(options.secret_file);
   RAMVOL_RETURN_IF_ERROR(secret);
   const auto binary = open_daemon_binary(options.daemon_path);
@@ -48,7 +54,7 @@ Result<void> run_anchor(const AnchorOptions& options) {
   spdlog::info("started name={} failure_domain={} address={} incarnation={} segment_size={}",
                options.name, options.failure_domain, resources->address, resources->incarnation,
                format_size(options.segment_bytes));
-  for (const std::string& warning : check_host(read_host_settings(), options.segment_bytes)) {
+  for (const std::string& warning : check_host(host, options.segment_bytes)) {
     spdlog::warn("{}", warning);
   }
 

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "anchor/host_checks.h"
 #include "base/bytes.h"
 #include "base/config_file.h"
 #include "base/error.h"
@@ -36,6 +37,8 @@ Result<std::uint64_t> parse_segment_size(const std::string& text) {
   RAMVOL_RETURN_IF_ERROR(size.and_then(validate_segment_size));
   return *size;
 }
+
+Result<bool> parse_boolean(const std::string& text) { return text == "true"; }
 
 Result<std::string> parse_tls_name(const std::string& text) {
   std::string name = absl::AsciiStrToLower(text);
@@ -95,7 +98,13 @@ std::vector<Setting> create_settings(AnchorOptions& options) {
       {{"segment_size", make_setter(options.segment_bytes, parse_segment_size)},
        "--segment-size",
        "SIZE",
-       "Memory for replicas (default: half of the physical memory)"},
+       "Memory for replicas (default: half of the memory limit)"},
+      {{.name = "allow_overcommit",
+        .set_value = make_setter(options.allows_overcommit, parse_boolean),
+        .is_boolean = true},
+       "--allow-overcommit",
+       "",
+       "Accept a segment above the RAM or the cgroup's memory limit"},
       {{"tls", make_setter(options.tls_policy, parse_tls_name)},
        "--tls",
        "POLICY",
@@ -135,7 +144,8 @@ AnchorOptions get_default_options() {
   return {.name = host_name.data(),
           .failure_domain = host_name.data(),
           .listen_address = resolve_address(kDefaultListenAddress).value(),
-          .segment_bytes = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * getpagesize() / 2),
+          .segment_bytes = std::clamp<std::uint64_t>(read_host_settings().memory_limit_bytes / 2,
+                                                     kMinSegmentBytes, kMaxSegmentBytes),
           .daemon_path = get_sibling_program_path("ramvold")};
 }
 
@@ -187,8 +197,10 @@ Result<std::optional<AnchorOptions>> parse_anchor_options(int argument_count,
   program.add_option("--config", config_path, "A TOML file with any of the options below")
       ->type_name("FILE");
   for (const Setting& setting : settings) {
-    program.add_option(setting.flag)
-        ->description(setting.description)
+    CLI::Option* option = setting.key.is_boolean
+                              ? program.add_flag(setting.flag)->disable_flag_override()
+                              : program.add_option(setting.flag);
+    option->description(setting.description)
         ->type_name(setting.value_name)
         ->multi_option_policy(setting.key.is_list ? CLI::MultiOptionPolicy::TakeAll
                                                   : CLI::MultiOptionPolicy::Throw);

@@ -23,6 +23,7 @@ struct AnchorOptions {
   Address advertised_address;  // Port 0 stands for the port that was bound.
   std::vector<Address> seed_addresses;
   std::uint64_t segment_bytes = 0;  // A multiple of the huge page size.
+  bool allows_overcommit = false;   // The segment may exceed the memory limit.
   std::filesystem::path secret_file;
   std::string tls_policy = "between-hosts";
   std::filesystem::path daemon_path;

@@ -35,6 +35,12 @@ std::string join_key_names(std::span<const ConfigKey> keys) {
 
 Result<void> apply_scalar(const std::filesystem::path& path, const ConfigKey& key,
                           const toml::node& node) {
+  if (key.is_boolean) {
+    return node.is_boolean()
+               ? key.set_value(fmt::to_string(node.as_boolean()->get()))
+               : make_line_error(path, node.source(),
+                                 fmt::format("key={} must be true or false", key.name));
+  }
   if (!node.is_string() && !node.is_integer()) {
     return make_line_error(path, node.source(),
                            fmt::format("key={} must be a string in quotes", key.name));

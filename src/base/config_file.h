@@ -15,8 +15,9 @@ struct ConfigKey {
   std::string_view name;  // In lower case, with underscores.
   // Receives a string as it is, and an integer in decimal.
   std::function<Result<void>(const std::string& value)> set_value;
-  bool is_list = false;  // Also accepts an array, and then set_value receives each element.
-  bool is_path = false;  // A relative path is resolved against the directory of the file.
+  bool is_list = false;     // Also accepts an array, and then set_value receives each element.
+  bool is_path = false;     // A relative path is resolved against the directory of the file.
+  bool is_boolean = false;  // Accepts only a boolean, and set_value receives "true" or "false".
 };
 
 // Passes each value in the file to its key. Key names match in any letter case, and with hyphens

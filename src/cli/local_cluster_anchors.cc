@@ -40,6 +40,7 @@ std::vector<std::string> build_arguments(const LocalClusterDirectory& directory,
                                         "--failure-domain=" + node.failure_domain,
                                         "--listen=" + format_address(node.address),
                                         fmt::format("--segment-size={}", segment_bytes),
+                                        "--allow-overcommit",
                                         "--secret-file=" + directory.get_secret_path().string(),
                                         "--pid-file=" + directory.get_pid_path(node).string()};
   for (const Address& address : seed_addresses) {

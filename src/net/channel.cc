@@ -47,6 +47,7 @@ Result<void> Channel::advance_handshake(Bytes& input) {
   if (!principal_) {
     return {};
   }
+  uses_shared_memory_ = handshake.uses_shared_memory();
   plaintext_handshake_.reset();
   return release_held_frames();
 }

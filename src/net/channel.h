@@ -23,10 +23,11 @@ class Channel {
   // True if frames now pass unchanged, so that the socket can use the caller's memory directly.
   [[nodiscard]] bool is_transparent() const { return principal_ && !tls_session_; }
 
-  // Only while get_principal() is empty. See Handshake::uses_shared_memory().
+  // See Handshake. An acceptor keeps its answer once get_principal() is set.
   [[nodiscard]] bool uses_shared_memory() const {
-    return plaintext_handshake_ && plaintext_handshake_->uses_shared_memory();
+    return plaintext_handshake_ ? plaintext_handshake_->uses_shared_memory() : uses_shared_memory_;
   }
+  void record_rings() { plaintext_handshake_->record_rings(); }
 
   // Consumes the handshake bytes at the front of `input`. Only while get_principal() is empty.
   Result<void> advance_handshake(Bytes& input);
@@ -55,6 +56,7 @@ class Channel {
   std::unique_ptr<TlsSession> tls_session_;
   std::size_t handshake_bytes_ = 0;
   std::optional<Principal> principal_;
+  bool uses_shared_memory_ = false;
 };
 
 }  // namespace ramvol::net

@@ -71,7 +71,7 @@ void Connection::handle_ring_events(std::uint32_t events) {
   bool is_peer_gone = false;
   if (events != Epoll::kRingInput) {
     std::array<std::byte, 64> signals{};
-    const ssize_t signal_count = recv(socket_.get(), signals.data(), signals.size(), 0);
+    const ssize_t signal_count = read_socket(signals);
     is_peer_gone = signal_count == 0 || (signal_count < 0 && errno != EAGAIN);
   }
   context_.epoll.poll_rings(rings_, get_event_key());
@@ -135,14 +135,7 @@ std::size_t Connection::receive_bytes(MutableBytes space) {
   if (rings_) {
     return take_ring_result(rings_->read_bytes(space));
   }
-  // Only an initiator takes a descriptor: closing one from an untrusted client could block.
-  FileDescriptor memory;
-  const ssize_t byte_count = handler_ != nullptr && channel_.uses_shared_memory()
-                                 ? receive_with_descriptor(socket_.get(), space, memory)
-                                 : recv(socket_.get(), space.data(), space.size(), 0);
-  if (memory.is_valid()) {
-    start_rings(memory, SharedRings::Side::kInitiator);
-  }
+  const ssize_t byte_count = read_socket(space);
   if (byte_count > 0) {
     return static_cast<std::size_t>(byte_count);
   }
@@ -161,27 +154,49 @@ std::size_t Connection::take_ring_result(const Result<std::size_t>& byte_count) 
   return byte_count.value_or(0);
 }
 
-void Connection::start_rings(const FileDescriptor& memory, SharedRings::Side side) {
-  if (auto rings = SharedRings::map_memory(memory, side, socket_.get())) {
+ssize_t Connection::read_socket(MutableBytes space) {
+  if (refuses_descriptors_) {
+    return receive_without_descriptors(socket_.get(), space);
+  }
+  if (get_principal() || !channel_.uses_shared_memory()) {
+    return recv(socket_.get(), space.data(), space.size(), 0);
+  }
+  FileDescriptor memory;
+  const ssize_t byte_count = receive_with_descriptor(socket_.get(), space, memory);
+  if (memory.is_valid()) {
+    accept_rings(memory);
+  }
+  return byte_count;
+}
+
+void Connection::accept_rings(const FileDescriptor& memory) {
+  if (auto rings = SharedRings::map_memory(memory, SharedRings::Side::kInitiator, socket_.get())) {
     rings_ = std::move(*rings);
+    channel_.record_rings();
   } else {
     fail_with_error(rings.error());
   }
 }
 
-// The socket is still empty, so it takes the acceptor's first message whole.
+// The output is the last byte of the handshake. If that is not sent here, the next flush sends it
+// without a descriptor, and the connection stays on the socket.
 void Connection::offer_rings() {
   const Result<FileDescriptor> memory = SharedRings::create_memory();
-  if (!memory) {
-    fail_with_error(memory.error());
-    return;
-  }
-  start_rings(*memory, SharedRings::Side::kAcceptor);
+  auto rings = memory.and_then([&](const FileDescriptor& descriptor) {
+    return SharedRings::map_memory(descriptor, SharedRings::Side::kAcceptor, socket_.get(),
+                                   context_.options.ring_reclaimer);
+  });
   const Bytes message = channel_.get_output().get_front();
-  if (rings_ && !send_with_descriptor(socket_.get(), message, *memory)) {
-    fail_with_errno(errno);
+  const Result<void> result = rings.and_then([&](const auto& /*rings*/) {
+    return send_with_descriptor(socket_.get(), message, *memory,
+                                context_.options.max_descriptors_in_flight);
+  });
+  if (result) {
+    rings_ = std::move(*rings);
+    channel_.get_output().consume_front(message.size());
+  } else {
+    context_.report_warning("a local client gets no shared memory: " + result.error().message);
   }
-  channel_.get_output().consume_front(message.size());
 }
 
 void Connection::consume_input(Bytes input) {
@@ -207,16 +222,12 @@ void Connection::consume_input(Bytes input) {
 void Connection::advance_handshake(Bytes& input) {
   if (const Result<void> result = channel_.advance_handshake(input); !result) {
     const Bytes refusal = channel_.get_output().get_front();
-    const iovec part = to_iovec(refusal);
-    if (rings_) {
-      rings_->write_parts({&part, 1});
-    } else {
-      ::send(socket_.get(), refusal.data(), refusal.size(), MSG_NOSIGNAL);
-    }
+    ::send(socket_.get(), refusal.data(), refusal.size(), MSG_NOSIGNAL);
     fail_with_error(result.error());
-  } else if (handler_ == nullptr && !rings_ && channel_.uses_shared_memory()) {
-    offer_rings();
   } else if (get_principal() && handler_ == nullptr) {
+    if (channel_.uses_shared_memory()) {
+      offer_rings();
+    }
     context_.admit_connection(*this);
   }
 }
@@ -384,6 +395,9 @@ void Connection::close_socket(CloseReason reason) {
   }
   if (socket_.is_valid()) {
     epoll_->remove_descriptor(socket_.get());
+    if (refuses_descriptors_) {
+      context_.socket_closer.close_socket(std::move(socket_));
+    }
     socket_.reset();
   }
   context_.closed_ids.push_back(id_);
@@ -398,6 +412,8 @@ void Connection::fail_with_error(const Error& error) {
 void Connection::fail_with_errno(int errno_value) {
   if (errno_value == ECONNREFUSED) {
     close_socket(CloseReason::kRefused);
+  } else if (errno_value == EPROTO && refuses_descriptors_) {
+    fail_with_error({ErrorCode::kInvalidArgument, "the client sent a file descriptor"});
   } else if (errno_value == ECONNRESET || errno_value == EPIPE) {
     close_socket(CloseReason::kBroken);  // Every daemon restart causes these.
   } else {

@@ -10,6 +10,8 @@
 #include "net/epoll.h"
 #include "net/frame_codec.h"
 #include "net/tcp_counters.h"
+#include "net/transport_options.h"
+#include "net/untrusted_socket.h"
 
 namespace ramvol::net {
 
@@ -18,11 +20,13 @@ class Connection;
 // The state that the connections of one loop share.
 struct ConnectionContext {
   Epoll& epoll;
+  const TransportOptions& options;
   // Called when an accepted connection is authenticated. Sets its handler or fails it.
   std::function<void(Connection&)> admit_connection;
   std::function<void(const std::string&)> report_warning;
   PayloadObserver* payload_observer = nullptr;
 
+  SocketCloser socket_closer;
   BufferPool pool;
   std::vector<BufferPool::Buffer> retained_buffers;  // See kMinRetainedPayloadBytes.
   std::vector<ConnectionId> unflushed_ids;
@@ -46,6 +50,8 @@ class Connection {
   // Takes a socket that is connected or connecting. `epoll` watches it until the first frame of a
   // type other than kControl arrives, and context.epoll from then on.
   void start_io(FileDescriptor socket, Epoll& epoll);
+  // Call it before start_io() with an accepted Unix socket.
+  void refuse_descriptors() { refuses_descriptors_ = true; }
 
   // Returns whether the peer's kernel has yet to answer the SYN. Nothing has been sent until then,
   // so start_io() may be called again with another socket.
@@ -88,9 +94,10 @@ class Connection {
   void handle_ring_events(std::uint32_t events);
   void receive_input();
   std::size_t receive_bytes(MutableBytes space);
+  ssize_t read_socket(MutableBytes space);
   std::size_t take_ring_result(const Result<std::size_t>& byte_count);
   void offer_rings();
-  void start_rings(const FileDescriptor& memory, SharedRings::Side side);
+  void accept_rings(const FileDescriptor& memory);
   void consume_input(Bytes input);
   void advance_handshake(Bytes& input);
   void dispatch_frames();
@@ -115,6 +122,7 @@ class Connection {
   std::size_t staged_bytes_ = 0;
   TcpCounters checked_counters_;
   std::optional<CloseReason> close_reason_;
+  bool refuses_descriptors_ = false;
   bool is_flush_scheduled_ = false;
   bool is_blocked_ = false;  // The output is full, and EPOLLOUT or a signal is requested.
   bool is_queue_observed_ = false;

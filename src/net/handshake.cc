@@ -38,11 +38,13 @@ class RecordAssembler {
 struct Proofs {
   Key acceptor;
   Key initiator;
+  Key ring_initiator;
 };
 
 Proofs compute_proofs(const Key& key, const Hello& hello, const Key& nonce) {
   return {compute_hmac(key, "acceptor", {get_record_bytes(hello), nonce}),
-          compute_hmac(key, "initiator", {get_record_bytes(hello), nonce})};
+          compute_hmac(key, "initiator", {get_record_bytes(hello), nonce}),
+          compute_hmac(key, "initiator of rings", {get_record_bytes(hello), nonce})};
 }
 
 Result<void> verify_proof(const Key& proof, const Key& expected_proof) {
@@ -67,29 +69,46 @@ class InitiatorHandshake final : public Handshake {
   }
 
   Result<std::optional<Principal>> advance_handshake(Bytes& input) override {
-    const Challenge* challenge = challenge_.consume_input(input);
-    if (challenge == nullptr) {
+    if (!has_sent_proof_) {
+      const Challenge* challenge = challenge_.consume_input(input);
+      if (challenge == nullptr) {
+        return std::nullopt;
+      }
+      RAMVOL_RETURN_IF_ERROR(answer_challenge(*challenge));
+    }
+    if (requests_rings_ && !consume_record<std::uint8_t>(input)) {
       return std::nullopt;
     }
-    RAMVOL_RETURN_IF_ERROR(check_magic(challenge->magic));
-    if (challenge->verdict != HelloVerdict::kAccepted) {
-      return tl::unexpected(make_verdict_error(challenge->verdict, hello_));
-    }
-    const Proofs proofs = compute_proofs(credential_.key, hello_, challenge->nonce);
-    RAMVOL_RETURN_IF_ERROR(verify_proof(challenge->acceptor_proof, proofs.acceptor));
-    output_.append_bytes(proofs.initiator);
     return credential_.principal;
   }
 
   [[nodiscard]] bool uses_shared_memory() const override {
-    return hello_.transport_kind == TransportKind::kSharedMemory;
+    return hello_.transport_kind == TransportKind::kSharedMemory && !has_rings_;
   }
 
+  void record_rings() override { has_rings_ = true; }
+
  private:
+  Result<void> answer_challenge(const Challenge& challenge) {
+    RAMVOL_RETURN_IF_ERROR(check_magic(challenge.magic));
+    if (challenge.verdict != HelloVerdict::kAccepted) {
+      return tl::unexpected(make_verdict_error(challenge.verdict, hello_));
+    }
+    const Proofs proofs = compute_proofs(credential_.key, hello_, challenge.nonce);
+    RAMVOL_RETURN_IF_ERROR(verify_proof(challenge.acceptor_proof, proofs.acceptor));
+    requests_rings_ = uses_shared_memory();
+    output_.append_bytes(requests_rings_ ? proofs.ring_initiator : proofs.initiator);
+    has_sent_proof_ = true;
+    return {};
+  }
+
   Hello hello_;
   Credential credential_;
   ByteQueue& output_;
   RecordAssembler<Challenge> challenge_;
+  bool has_sent_proof_ = false;
+  bool has_rings_ = false;
+  bool requests_rings_ = false;
 };
 
 class AcceptorHandshake final : public Handshake {
@@ -109,7 +128,12 @@ class AcceptorHandshake final : public Handshake {
     if (proof == nullptr) {
       return std::nullopt;
     }
-    RAMVOL_RETURN_IF_ERROR(verify_proof(*proof, expected_proof_));
+    uses_shared_memory_ = may_request_rings_ && verify_proof(*proof, proofs_.ring_initiator);
+    if (uses_shared_memory_) {
+      output_.append_bytes(get_record_bytes(std::uint8_t{}));
+    } else {
+      RAMVOL_RETURN_IF_ERROR(verify_proof(*proof, proofs_.initiator));
+    }
     return claimed_principal_;
   }
 
@@ -126,12 +150,11 @@ class AcceptorHandshake final : public Handshake {
     }
     const Credential credential = derive_claimed_credential(hello, policy_.secret);
     challenge.nonce = generate_key();
-    const Proofs proofs = compute_proofs(credential.key, hello, challenge.nonce);
-    challenge.acceptor_proof = proofs.acceptor;
+    proofs_ = compute_proofs(credential.key, hello, challenge.nonce);
+    challenge.acceptor_proof = proofs_.acceptor;
     output_.append_bytes(get_record_bytes(challenge));
-    expected_proof_ = proofs.initiator;
     claimed_principal_ = credential.principal;
-    uses_shared_memory_ = hello.transport_kind == TransportKind::kSharedMemory;
+    may_request_rings_ = hello.transport_kind == TransportKind::kSharedMemory;
     return {};
   }
 
@@ -140,7 +163,8 @@ class AcceptorHandshake final : public Handshake {
   RecordAssembler<Hello> hello_;
   RecordAssembler<Key> proof_;
   std::optional<Principal> claimed_principal_;
-  Key expected_proof_{};
+  Proofs proofs_{};
+  bool may_request_rings_ = false;
   bool uses_shared_memory_ = false;
 };
 

@@ -4,6 +4,14 @@
 //   initiator -> acceptor   Hello, with a nonce
 //   acceptor -> initiator   verdict, nonce, HMAC("acceptor", Hello, nonce)
 //   initiator -> acceptor   HMAC("initiator", Hello, nonce), followed by frames
+//
+// If the Hello asks for shared memory, the initiator instead requests the rings with its proof:
+//
+//   initiator -> acceptor   HMAC("initiator of rings", Hello, nonce)
+//   acceptor -> initiator   one byte, with the descriptor of SharedRings unless it has none to give
+//
+// An acceptor of 0.1.0 sends the descriptor with its proof, and gets the first form of the last
+// message through the rings. An initiator of 0.1.0 sends that form, and stays on the socket.
 #pragma once
 
 #include <memory>
@@ -22,8 +30,11 @@ class Handshake {
   // authenticated, and nothing while more input is needed. An initiator starts with empty input.
   virtual Result<std::optional<Principal>> advance_handshake(Bytes& input) = 0;
 
-  // Returns whether the Hello is known, and asks for TransportKind::kSharedMemory.
+  // On an initiator, returns whether input may come with the descriptor of the rings. On an
+  // acceptor, returns whether its last output should.
   [[nodiscard]] virtual bool uses_shared_memory() const { return false; }
+  // Tells an initiator that the next input came with that descriptor.
+  virtual void record_rings() {}
 };
 
 // `output` must outlive the result.

@@ -10,8 +10,8 @@
 
 namespace ramvol::net {
 
-// With kSharedMemory, the acceptor's first message on the Unix socket carries the descriptor of
-// SharedRings, and everything after it passes through them.
+// With kSharedMemory, the handshake on the Unix socket may pass the descriptor of SharedRings, and
+// everything after that passes through them.
 enum class TransportKind : std::uint8_t { kUnix = 1, kTcp = 2, kTls = 3, kSharedMemory = 4 };
 enum class Access : std::uint8_t { kCluster = 1, kReadWriteToken = 2, kReadOnlyToken = 3 };
 

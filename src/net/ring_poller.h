@@ -22,9 +22,11 @@ class RingPoller {
     }
   }
 
-  // Calls visitor(key) for the rings that have input.
+  // Calls visitor(key) for the rings that have input. Forgets closed rings, so that their memory is
+  // freed even if the loop never sleeps.
   template <typename Visitor>
-  void visit_ready_rings(const Visitor& visitor) const {
+  void visit_ready_rings(const Visitor& visitor) {
+    std::erase_if(entries_, [](const Entry& entry) { return entry.rings->is_closed(); });
     for (const Entry& entry : entries_) {
       if (entry.rings->has_input()) {
         visitor(entry.key);

@@ -55,7 +55,8 @@ Result<FileDescriptor> SharedRings::create_memory() {
 }
 
 Result<std::shared_ptr<SharedRings>> SharedRings::map_memory(const FileDescriptor& memory,
-                                                             Side side, int socket) {
+                                                             Side side, int socket,
+                                                             RingReclaimer* reclaimer) {
   static_assert(2 * sizeof(Ring) <= kMemoryBytes);
   struct stat status{};
   const int seals = fcntl(memory.get(), F_GET_SEALS);
@@ -69,19 +70,30 @@ Result<std::shared_ptr<SharedRings>> SharedRings::map_memory(const FileDescripto
   if (address == MAP_FAILED) {
     return make_system_error("cannot map shared rings");
   }
-  return std::shared_ptr<SharedRings>(
-      new SharedRings(static_cast<std::byte*>(address), side, socket));
+  const MutableBytes mapping(static_cast<std::byte*>(address), kMemoryBytes);
+  if (reclaimer != nullptr && !reclaimer->add_mapping(mapping)) {
+    munmap(address, kMemoryBytes);
+    return make_error(ErrorCode::kBusy, "no further shared rings can be reclaimed");
+  }
+  return std::shared_ptr<SharedRings>(new SharedRings(mapping.data(), side, socket, reclaimer));
 }
 
-SharedRings::SharedRings(std::byte* memory, Side side, int socket)
+SharedRings::SharedRings(std::byte* memory, Side side, int socket, RingReclaimer* reclaimer)
     : memory_(memory),
       input_(reinterpret_cast<Ring*>(memory)[static_cast<int>(side)]),
       output_(reinterpret_cast<Ring*>(memory)[1 - static_cast<int>(side)]),
-      socket_(socket) {
+      socket_(socket),
+      reclaimer_(reclaimer) {
   output_.is_space_signal_cancelled.store(1);
 }
 
-SharedRings::~SharedRings() { munmap(memory_, kMemoryBytes); }
+SharedRings::~SharedRings() {
+  if (reclaimer_ != nullptr) {
+    reclaimer_->release_mapping({memory_, kMemoryBytes});
+  } else {
+    munmap(memory_, kMemoryBytes);
+  }
+}
 
 // A full socket already holds a signal, and a broken one is reported by the next read.
 void SharedRings::send_signal_if_requested(std::atomic<std::uint32_t>& request) const {
@@ -148,8 +160,14 @@ void SharedRings::publish_output() {
   }
 }
 
-Result<std::size_t> SharedRings::read_bytes(MutableBytes space) {
+// A reclaimed ring reads as zeros. It has no more input, and the socket reports the close.
+std::uint64_t SharedRings::load_input_end() const {
   const std::uint64_t write_position = input_.write_position.load();
+  return write_position == 0 ? read_position_ : write_position;
+}
+
+Result<std::size_t> SharedRings::read_bytes(MutableBytes space) {
+  const std::uint64_t write_position = load_input_end();
   const std::uint64_t unread_bytes = write_position - read_position_;
   if (unread_bytes > kRingBytes) {
     return make_position_error(read_position_, write_position);
@@ -171,10 +189,7 @@ Result<std::size_t> SharedRings::read_bytes(MutableBytes space) {
   return size;
 }
 
-bool SharedRings::has_input() const {
-  return input_.write_position.load() != read_position_ &&
-         !is_closed_.load(std::memory_order_relaxed);
-}
+bool SharedRings::has_input() const { return load_input_end() != read_position_ && !is_closed(); }
 
 void SharedRings::set_input_signal(bool is_enabled) {
   const std::uint32_t is_cancelled = is_enabled ? 0 : 1;

@@ -15,6 +15,7 @@
 
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
+#include "net/ring_reclaimer.h"
 #include "ramvol/error.h"
 
 namespace ramvol::net {
@@ -29,9 +30,10 @@ class SharedRings {
 
   // The acceptor creates the memory, sealed so that it cannot shrink under either mapping.
   static Result<FileDescriptor> create_memory();
-  // `socket` must stay open until close_rings().
+  // `socket` must stay open until close_rings(). `reclaimer` may be null.
   static Result<std::shared_ptr<SharedRings>> map_memory(const FileDescriptor& memory, Side side,
-                                                         int socket);
+                                                         int socket,
+                                                         RingReclaimer* reclaimer = nullptr);
   ~SharedRings();
 
   // Both return the number of bytes copied, or an error if the other side's position is invalid.
@@ -42,6 +44,7 @@ class SharedRings {
   void close_rings() { is_closed_.store(true, std::memory_order_relaxed); }
 
   // The rest is for the thread that waits for events, which need not hold the loop's lock.
+  [[nodiscard]] bool is_closed() const { return is_closed_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_input() const;
   // Check has_input() after enabling it, and before sleeping. Each signal disables it again.
   void set_input_signal(bool is_enabled);
@@ -49,9 +52,10 @@ class SharedRings {
  private:
   struct Ring;
 
-  SharedRings(std::byte* memory, Side side, int socket);
+  SharedRings(std::byte* memory, Side side, int socket, RingReclaimer* reclaimer);
 
   Result<std::size_t> write_bytes(Bytes bytes);
+  [[nodiscard]] std::uint64_t load_input_end() const;
   void publish_output();
   void send_signal_if_requested(std::atomic<std::uint32_t>& request) const;
 
@@ -59,6 +63,7 @@ class SharedRings {
   Ring& input_;
   Ring& output_;
   int socket_;
+  RingReclaimer* reclaimer_;
   std::uint64_t read_position_ = 0;
   std::uint64_t write_position_ = 0;
   std::uint64_t published_position_ = 0;

@@ -3,11 +3,13 @@
 #include <ifaddrs.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <cerrno>
 
 #include "base/bytes.h"
+#include "base/error.h"
 #include "net/boot_clock.h"
 
 namespace ramvol::net {
@@ -58,6 +60,7 @@ void configure_socket(int descriptor, int family, bool is_peer_local) {
     constexpr int kSendBufferBytes = 4 * kMiB;
     set_socket_option(descriptor, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes);
     set_socket_option(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, kSendBufferBytes);
+    set_socket_option(descriptor, SOL_SOCKET, SO_OOBINLINE, 1);  // See untrusted_socket.h.
     return;
   }
   // TCP sizes its buffers itself, which setting them would disable.
@@ -91,7 +94,10 @@ std::vector<Address> list_interface_addresses() {
   return addresses;
 }
 
-bool send_with_descriptor(int socket, Bytes message, const FileDescriptor& descriptor) {
+// The kernel compares the user's count with the sender's soft limit. Only it knows that count,
+// which includes the descriptors of closed connections and of earlier daemons.
+Result<void> send_with_descriptor(int socket, Bytes message, const FileDescriptor& descriptor,
+                                  std::size_t max_in_flight_count) {
   DescriptorMessage header(const_cast<std::byte*>(message.data()), message.size());
   cmsghdr* control = CMSG_FIRSTHDR(&header.message);
   control->cmsg_len = CMSG_LEN(sizeof(int));
@@ -99,7 +105,20 @@ bool send_with_descriptor(int socket, Bytes message, const FileDescriptor& descr
   control->cmsg_type = SCM_RIGHTS;
   const int value = descriptor.get();
   std::memcpy(CMSG_DATA(control), &value, sizeof(value));
-  return sendmsg(socket, &header.message, MSG_NOSIGNAL) == std::ssize(message);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit lower_limit{std::min<rlim_t>(limit.rlim_cur, max_in_flight_count), limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &lower_limit);
+  const bool is_sent = sendmsg(socket, &header.message, MSG_NOSIGNAL) > 0;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  if (is_sent) {
+    return {};
+  }
+  if (errno == ETOOMANYREFS) {
+    return make_error(ErrorCode::kBusy, "more than max_descriptors_in_flight={} are unread",
+                      lower_limit.rlim_cur);
+  }
+  return make_system_error("cannot send a descriptor");
 }
 
 ssize_t receive_with_descriptor(int socket, MutableBytes space, FileDescriptor& descriptor) {

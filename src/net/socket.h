@@ -19,8 +19,11 @@ void configure_socket(int descriptor, int family, bool is_peer_local);
 // Returns the addresses of this machine's interfaces, except loopback ones.
 std::vector<Address> list_interface_addresses();
 
-// Over a Unix socket. Returns whether all of `message` was sent, and otherwise sets errno.
-bool send_with_descriptor(int socket, Bytes message, const FileDescriptor& descriptor);
+// Sends a short `message` over a Unix socket. Fails if the receivers of all processes of this user
+// have more than `max_in_flight_count` descriptors to read, unless the user is root. Lowers
+// RLIMIT_NOFILE meanwhile, so no other thread should be opening a file.
+Result<void> send_with_descriptor(int socket, Bytes message, const FileDescriptor& descriptor,
+                                  std::size_t max_in_flight_count);
 
 // Like recv(), and sets `descriptor` if one came with the bytes. Fails with EMFILE if it was
 // dropped.

@@ -27,6 +27,7 @@ constexpr Duration kWarningInterval = 1s;
 Transport::Transport(TransportOptions options, Epoll& epoll)
     : options_(std::move(options)),
       context_{.epoll = epoll,
+               .options = options_,
                .admit_connection = [this](Connection& connection) { admit_connection(connection); },
                .report_warning = [this](const std::string& message) { report_warning(message); }},
       encoder_(context_.pool),
@@ -224,6 +225,9 @@ void Transport::accept_connections(const Listener& listener) {
       } else {
         report_warning(fmt::format("refused a connection: max_accepted_connections={} is reached",
                                    options_.max_accepted_connections));
+        if (peer.storage.ss_family == AF_UNIX) {
+          context_.socket_closer.close_socket(std::move(socket));
+        }
       }
     } else if (errno == EAGAIN) {
       break;
@@ -255,6 +259,9 @@ void Transport::start_accepted_connection(FileDescriptor socket, const SocketAdd
   }
   configure_socket(socket.get(), peer.storage.ss_family, is_peer_local);
   Connection& connection = add_connection(peer_name, policy);
+  if (policy.is_unix_socket) {
+    connection.refuse_descriptors();
+  }
   admission_.start_handshake(connection.get_id(), read_boot_clock());
   connection.start_io(std::move(socket), *background_epoll_);
 }
@@ -301,6 +308,7 @@ void Transport::finish_events() {
     }
   }
   destroy_closed_connections();
+  context_.socket_closer.close_deferred_sockets();
 }
 
 // The kernel repeats a lost SYN only after 1 s and 3 s, which outlasts the election timeout.

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "net/credential.h"
+#include "net/ring_reclaimer.h"
 
 namespace ramvol {
 
@@ -27,6 +28,11 @@ struct TransportOptions {
   // Pass the frames of a Unix socket through shared memory, which cuts the latency of small calls
   // by a quarter, for up to 4 MiB per connection (journal/shared-memory.md).
   bool uses_shared_memory = true;
+  // Must outlive the loop. Without it, the rings of accepted connections are only unmapped.
+  net::RingReclaimer* ring_reclaimer = nullptr;
+  // Beyond this many unread descriptors of this user, accepted connections stay on the socket. The
+  // kernel lets no process of the user send one beyond its RLIMIT_NOFILE, not even the anchor.
+  std::size_t max_descriptors_in_flight = 512;
   TlsPolicy tls_policy = TlsPolicy::kBetweenHosts;
 
   // The loop polls for an event that it expects within this time, instead of sleeping. It must span

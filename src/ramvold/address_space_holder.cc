@@ -1,46 +1,107 @@
 #include "ramvold/address_space_holder.h"
 
-#include <poll.h>
-#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
-#include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <atomic>
 #include <csignal>
 
-#include "base/bytes.h"
+#include "anchor/channel.h"
+#include "base/clone_process.h"
 #include "base/error.h"
-
-// clone() under a name that ThreadSanitizer does not intercept. It would treat the call as a fork,
-// and reset its own state in the shared memory.
-extern "C" decltype(clone) clone_process asm("__clone");
 
 namespace ramvol {
 namespace {
 
-// The holder shares the thread-local storage of the daemon's main thread, so it makes only raw
-// system calls that cannot fail and set errno. It has no signal handler, so none is interrupted.
-__attribute__((no_sanitize("address", "thread"))) int wait_for_daemon_exit(void* argument) {
+constexpr std::size_t kMaxRingMappingCount = 4096;
+
+// The daemon moves a slot from kFree to kReleased, and the holder back to kFree.
+struct RingSlot {
+  enum class State : std::uint8_t { kFree, kMapped, kReleased };
+
+  std::atomic<State> state = State::kFree;
+  std::byte* address = nullptr;
+  std::size_t size_bytes = 0;
+};
+
+std::array<RingSlot, kMaxRingMappingCount> ring_slots;
+
+// Reclaims the slots in `min_state` or a later one. Nothing in the holder may be instrumented, so
+// it is all inlined.
+__attribute__((no_sanitize("address", "thread"), flatten)) void reclaim_rings(
+    RingSlot::State min_state) {
+  for (RingSlot& slot : ring_slots) {
+    if (slot.state.load() >= min_state) {
+      syscall(SYS_madvise, slot.address, slot.size_bytes, MADV_REMOVE);
+      syscall(SYS_munmap, slot.address, slot.size_bytes);
+      slot.state.store(RingSlot::State::kFree);
+    }
+  }
+}
+
+// The holder has no signal handler, so no call is interrupted. An exiting daemon closes its socket
+// after it has left the address space.
+__attribute__((no_sanitize("address", "thread"))) int run_holder(void* argument) {
   syscall(SYS_prctl, PR_SET_NAME, "ramvol-unmap");
   syscall(SYS_dup3, *static_cast<const int*>(argument), 0, 0);
   syscall(SYS_close_range, 1, ~0U, 0);
-  pollfd daemon = {.fd = 0, .events = POLLIN};
-  syscall(SYS_ppoll, &daemon, 1, nullptr, nullptr, 0);
+  for (char signal = 0; syscall(SYS_read, 0, &signal, 1) > 0;) {
+    reclaim_rings(RingSlot::State::kReleased);
+  }
+  reclaim_rings(RingSlot::State::kMapped);
   return 0;
 }
 
 }  // namespace
 
-Result<void> spawn_address_space_holder() {
+Result<AddressSpaceHolder> AddressSpaceHolder::spawn() {
+  auto sockets = create_socket_pair();
+  RAMVOL_RETURN_IF_ERROR(sockets);
+  auto& [daemon_end, holder_end] = *sockets;
   // Both outlive this call, because the holder uses them.
   alignas(std::max_align_t) static std::array<std::byte, 64 * kKiB> stack;
-  static int daemon_pidfd = static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0));
-  if (daemon_pidfd < 0 || clone_process(wait_for_daemon_exit, std::to_address(stack.end()),
-                                        CLONE_VM | SIGCHLD, &daemon_pidfd) < 0) {
+  static int holder_socket = holder_end.get();
+  if (clone_process(run_holder, std::to_address(stack.end()), CLONE_VM | SIGCHLD, &holder_socket) <
+      0) {
     return make_system_error("cannot start the holder of the address space");
   }
-  return {};
+  return AddressSpaceHolder(std::move(daemon_end));
+}
+
+bool AddressSpaceHolder::add_mapping(MutableBytes mapping) {
+  auto* slot = std::ranges::find_if(ring_slots, [](const RingSlot& candidate) {
+    return candidate.state == RingSlot::State::kFree;
+  });
+  if (slot == ring_slots.end() || !socket_.is_valid()) {
+    return false;
+  }
+  slot->address = mapping.data();
+  slot->size_bytes = mapping.size();
+  slot->state = RingSlot::State::kMapped;
+  return true;
+}
+
+// A full socket already holds a signal.
+void AddressSpaceHolder::release_mapping(MutableBytes mapping) {
+  RingSlot& slot = *std::ranges::find_if(ring_slots, [&](const RingSlot& candidate) {
+    return candidate.state == RingSlot::State::kMapped && candidate.address == mapping.data();
+  });
+  slot.state = RingSlot::State::kReleased;
+  if (socket_.is_valid() && send(socket_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL) < 0 &&
+      (errno == EPIPE || errno == ECONNRESET)) {
+    spdlog::warn(
+        "the holder of the address space has exited; new local clients get no shared memory until "
+        "the next restart");
+    socket_.reset();
+  }
+  if (!socket_.is_valid()) {
+    munmap(mapping.data(), mapping.size());
+  }
 }
 
 }  // namespace ramvol

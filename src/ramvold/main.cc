@@ -9,6 +9,7 @@
 #include "net/event_loop.h"
 #include "ramvold/address_space_holder.h"
 #include "ramvold/anchor_client.h"
+#include "ramvold/oom_score.h"
 #include "ramvold/poisoned_pages.h"
 #include "ramvold/populator_process.h"
 
@@ -34,6 +35,14 @@ class ProgressPoller final : public Poller {
   AnchorClient& anchor_;
 };
 
+// The anchor must still be able to pass the segment to the next daemon. Call it before
+// raise_soft_limits(), while this process has the anchor's limit.
+std::size_t compute_max_descriptors_in_flight() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<std::size_t>(limit.rlim_cur / 2, TransportOptions().max_descriptors_in_flight);
+}
+
 void raise_soft_limits() {
   for (const auto resource : {RLIMIT_NOFILE, RLIMIT_MEMLOCK}) {
     rlimit limit{};
@@ -43,11 +52,14 @@ void raise_soft_limits() {
   }
 }
 
-Result<std::unique_ptr<EventLoop>> create_event_loop(DaemonStart& start) {
+Result<std::unique_ptr<EventLoop>> create_event_loop(DaemonStart& start, AddressSpaceHolder& holder,
+                                                     std::size_t max_descriptors_in_flight) {
   const Result<TlsPolicy> tls_policy = parse_tls_policy(start.parameters.tls_policy);
   RAMVOL_RETURN_IF_ERROR(tls_policy);
   auto loop = EventLoop::create(
       {.credential = {.key = start.parameters.secret},
+       .ring_reclaimer = &holder,
+       .max_descriptors_in_flight = max_descriptors_in_flight,
        .tls_policy = *tls_policy,
        .warning_handler = [](const std::string& message) { spdlog::warn("{}", message); }});
   RAMVOL_RETURN_IF_ERROR(loop);
@@ -60,18 +72,21 @@ Result<std::unique_ptr<EventLoop>> create_event_loop(DaemonStart& start) {
 Result<void> run_daemon(AnchorClient& anchor) {
   prctl(PR_SET_NAME, "ramvold");  // Linux 6.1 names a process after the descriptor of fexecve().
   configure_logging("daemon");
+  const std::size_t max_descriptors_in_flight = compute_max_descriptors_in_flight();
   raise_soft_limits();
+  raise_oom_score().or_else([](const Error& error) { spdlog::warn("{}", error.message); });
   Result<DaemonStart> start = anchor.wait_for_start();
   RAMVOL_RETURN_IF_ERROR(start);
   const NodeInfo& node = start->parameters.node;
 
   Result<PopulatorProcess> populator = PopulatorProcess::spawn(start->segment);
   RAMVOL_RETURN_IF_ERROR(populator);
-  RAMVOL_RETURN_IF_ERROR(spawn_address_space_holder());
+  Result<AddressSpaceHolder> holder = AddressSpaceHolder::spawn();
+  RAMVOL_RETURN_IF_ERROR(holder);
   const auto mapping = SegmentMapping::create(std::move(start->segment), PROT_READ | PROT_WRITE);
   RAMVOL_RETURN_IF_ERROR(mapping);
   install_poisoned_page_handler(**mapping, getppid());
-  const auto loop = create_event_loop(*start);
+  const auto loop = create_event_loop(*start, *holder, max_descriptors_in_flight);
   RAMVOL_RETURN_IF_ERROR(loop);
   const auto daemon = Daemon::open(
       **loop, (*mapping)->get_memory(),

@@ -299,3 +299,31 @@ def test_address_in_use_is_refused(node):
     address = node.start_anchor()["address"]
     result = run_command(*node.get_command(listen=address), check=False)
     assert address in assert_error(result, "already_exists")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace needs root")
+def test_segment_above_the_memory_limit_of_an_ancestor_cgroup_is_refused(node):
+    limit_script = (
+        "mount -t tmpfs none /sys/fs/cgroup; cd /sys/fs/cgroup; mkdir memory;"
+        ' echo 50331648 | tee memory.max > memory/memory.limit_in_bytes; exec "$@"'
+    )
+    prefix = ("unshare", "--mount", "sh", "-ec", limit_script, "sh")
+    result = run_command(*prefix, *node.get_command(), check=False, timeout=10)
+    message = assert_error(result, "invalid_argument")
+    assert "memory_limit=48 MiB is below segment_size=64 MiB" in message
+    assert "--allow-overcommit" in message
+
+    command = node.get_command()
+    node.get_command = lambda: [*prefix, *command, "--allow-overcommit"]
+    node.start_anchor()
+
+
+def test_oom_killer_prefers_the_daemon_to_its_anchor(node):
+    node.daemon_path = RAMVOLD
+    node.start_anchor()
+    [daemon] = node.anchor.children()
+    anchor_adjustment, daemon_adjustment = (
+        int(Path(f"/proc/{process.pid}/oom_score_adj").read_text())
+        for process in (node.anchor, daemon)
+    )
+    assert daemon_adjustment == min(anchor_adjustment + 1000, 1000)

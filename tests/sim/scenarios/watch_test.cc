@@ -165,6 +165,17 @@ TEST_F(Watch, IsPromptThroughFollowersIfTheLeaderGetsNoWatch) {
   clear_frame_filter();
 }
 
+TEST_F(Watch, IsPromptAfterTheClientsPathToTheLeaderIsCut) {
+  const WatchingReader& reader = add_reader();
+  cluster.advance_time(100ms);
+
+  network.partition_hosts(reader.get_client(), node_a);
+  cluster.advance_time(5s);
+
+  EXPECT_LT(measure_max_lag(), 2 * kPromptLag);
+  network.heal_partitions();
+}
+
 // Release 0.1.0 answers an unknown type with kDenied for a token, and with kInvalid otherwise.
 TEST_F(Watch, CompletesPeriodicallyIfDaemonsDoNotKnowTheRequest) {
   int request_count = 0;

@@ -10,6 +10,8 @@ from harness.cluster import JsonObject
 
 HELLO_FRAME, REQUEST_FRAME = 1, 20
 READ_REQUEST = 1
+UNIX_TRANSPORT, SHARED_MEMORY_TRANSPORT = 1, 4
+SOCKET_PROOF, RING_PROOF = b"initiator", b"initiator of rings"
 OK_VERDICT, INVALID_VERDICT, DENIED_VERDICT = 0, 10, 11
 FRAME_HEADER = struct.Struct("<IH2xII")
 VERDICT_OFFSET = 76  # In a ClientResponse.
@@ -36,9 +38,9 @@ def encode_read(volume_id: int, replica_id: int, lengths: list[int]) -> bytes:
     return encode_frame(REQUEST_FRAME, request + extents)
 
 
-def connect_to_node(node: JsonObject) -> socket.socket:
+def connect_to_node(node: JsonObject, timeout: float = 30) -> socket.socket:
     connection = socket.socket(socket.AF_UNIX)
-    connection.settimeout(30)
+    connection.settimeout(timeout)
     connection.connect(f"\0ramvol/{node['address']}")
     return connection
 
@@ -64,18 +66,36 @@ def request_verdict(connection: socket.socket, frame: bytes) -> int:
     return receive_body(connection)[VERDICT_OFFSET]
 
 
-def open_session(node: JsonObject, read_only_token: str) -> socket.socket:
+class Handshake:
+    """A connection that has sent its hello."""
+
+    def __init__(
+        self, node: JsonObject, read_only_token: str, transport_kind: int, timeout: float = 30
+    ) -> None:
+        token = base64.urlsafe_b64decode(read_only_token.removeprefix("ramvol1_") + "==")
+        self._key, volume_id = token[4:36], token[36:44]
+        host, port = node["address"].split(":")
+        address = socket.inet_pton(socket.AF_INET6, f"::ffff:{host}") + struct.pack("<H", int(port))
+        header = b"rmvl" + struct.pack("<HBB", 1, transport_kind, 3)  # Version 1, read-only token.
+        self._hello = header + volume_id + address + os.urandom(30)
+        self.connection = connect_to_node(node, timeout)
+        self.connection.sendall(self._hello)
+
+    def send_proof(self, challenge: bytes, label: bytes) -> None:
+        message = label + b"\0" + self._hello + challenge[8:40]
+        self.connection.sendall(hmac.digest(self._key, message, "sha256"))
+
+
+def open_session(
+    node: JsonObject,
+    read_only_token: str,
+    transport_kind: int = UNIX_TRANSPORT,
+    timeout: float = 30,
+) -> socket.socket:
     """Return an authenticated connection that accepts requests."""
-    token = base64.urlsafe_b64decode(read_only_token.removeprefix("ramvol1_") + "==")
-    key, volume_id = token[4:36], token[36:44]
-    host, port = node["address"].split(":")
-    address = socket.inet_pton(socket.AF_INET6, f"::ffff:{host}") + struct.pack("<H", int(port))
-    # Version 1, over a Unix socket, with a read-only token.
-    hello = b"rmvl" + struct.pack("<HBB", 1, 1, 3) + volume_id + address + os.urandom(30)
-    connection = connect_to_node(node)
-    connection.sendall(hello)
-    nonce = receive_bytes(connection, 72)[8:40]
-    connection.sendall(hmac.digest(key, b"initiator\0" + hello + nonce, "sha256"))
+    handshake = Handshake(node, read_only_token, transport_kind, timeout)
+    connection = handshake.connection
+    handshake.send_proof(receive_bytes(connection, 72), SOCKET_PROOF)
     incarnation = divmod(int(node["incarnation"], 16), 1 << 64)
     connection.sendall(encode_frame(HELLO_FRAME, struct.pack("<I20xQQ", 1, *incarnation)))
     receive_body(connection)

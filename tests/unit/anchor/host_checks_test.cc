@@ -44,6 +44,14 @@ TEST_F(HostFiles, ReadsAVersion1Cgroup) {
   EXPECT_EQ(read_host_settings(root_).memory_limit_bytes, 4096);
 }
 
+TEST_F(HostFiles, ReadsTheLimitOfVersion1AncestorsOutsideTheContainer) {
+  write_file("proc/self/cgroup", "4:cpu,memory:/pod/container");
+  write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712");
+  write_file("sys/fs/cgroup/memory/memory.stat", "cache 0\nhierarchical_memory_limit 8192");
+
+  EXPECT_EQ(read_host_settings(root_).memory_limit_bytes, 8192);
+}
+
 TEST_F(HostFiles, HasNoHugePagesIfTheyAreAbsentOrDenied) {
   const std::string name = "sys/kernel/mm/transparent_hugepage/shmem_enabled";
   EXPECT_FALSE(read_host_settings(root_).has_huge_pages);

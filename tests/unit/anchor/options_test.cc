@@ -68,6 +68,13 @@ TEST_F(AnchorOptionsTest, FlagsOverrideTheFileAndAddToItsSeeds) {
   EXPECT_EQ(options.seed_addresses.size(), 3);
 }
 
+TEST_F(AnchorOptionsTest, AllowsOvercommitOnlyOnRequest) {
+  EXPECT_FALSE(parse_file("secret_file = '/s'")->allows_overcommit);
+  EXPECT_FALSE(parse_file("secret_file = '/s'\nallow_overcommit = false")->allows_overcommit);
+  EXPECT_TRUE(parse_file("secret_file = '/s'\nallow_overcommit = true")->allows_overcommit);
+  EXPECT_TRUE(parse_file("secret_file = '/s'", {"--allow-overcommit"})->allows_overcommit);
+}
+
 TEST_F(AnchorOptionsTest, NamesTheLineOfABadKey) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"sedes = []", ":2: unknown key=\"sedes\""},
@@ -75,6 +82,7 @@ TEST_F(AnchorOptionsTest, NamesTheLineOfABadKey) {
       {"segment_size = '1 parsec'", ":2: key=segment_size"},
       {"segment_size = -1", ":2: key=segment_size"},
       {"segment_size = 1.5", ":2: key=segment_size must be a string"},
+      {"allow_overcommit = 'no'", ":2: key=allow_overcommit must be true or false"},
       {"listen = ['127.0.0.1:1']", ":2: key=listen must be a string"},
       {"seeds = [\n'127.0.0.1:1',\n'127.0.0.1']", ":4: key=seeds"},
       {"daemon = \"a\\u0000b\"", ":2: key=daemon holds a zero byte"},

@@ -67,6 +67,30 @@ class ChannelTest : public ::testing::TestWithParam<TransportKind> {
   Channel initiator_{pool_, make_hello({}, GetParam(), address_), {.key = policy_.secret}};
 };
 
+// An acceptor of 0.1.0 sends the rings with its challenge, and knows only the plain proof.
+TEST(RingRequest, IsMadeOnlyIfTheChallengeBroughtNoRings) {
+  BufferPool pool;
+  const AcceptPolicy policy{.secret = generate_key(), .is_unix_socket = true};
+  for (const bool has_early_rings : {false, true}) {
+    Channel initiator(pool, make_hello({}, TransportKind::kSharedMemory, {}),
+                      {.key = policy.secret});
+    Channel acceptor(pool, policy);
+    ASSERT_TRUE(deliver_bytes(acceptor, take_output(initiator)));
+    EXPECT_FALSE(acceptor.uses_shared_memory());
+    if (has_early_rings) {
+      initiator.record_rings();
+    }
+
+    ASSERT_TRUE(deliver_bytes(initiator, take_output(acceptor)));
+    EXPECT_EQ(initiator.get_principal().has_value(), has_early_rings);
+    ASSERT_TRUE(deliver_bytes(acceptor, take_output(initiator)));
+    ASSERT_TRUE(deliver_bytes(initiator, take_output(acceptor)));
+
+    EXPECT_TRUE(acceptor.get_principal() && initiator.get_principal());
+    EXPECT_EQ(acceptor.uses_shared_memory(), !has_early_rings);
+  }
+}
+
 TEST_P(ChannelTest, SendsFramesAfterOneRoundTripAndNotBefore) {
   Channel acceptor(pool_, policy_);
   const auto [first_flight, second_flight] = exchange_flights(acceptor);

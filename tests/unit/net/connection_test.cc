@@ -296,6 +296,7 @@ TEST_P(ConnectionTest, BusyConnectionDoesNotStarveAnother) {
   const ConnectionId busy_id = open_connection();
   const ConnectionId quiet_id = client_.connect(address_);
   ASSERT_TRUE(run_until({&client_, &server_}, [&] { return server_.accepted.size() == 2; }));
+  client_.loop->run_once(Duration::zero());  // Receives the rings.
   // The busy connection is refilled whenever the server takes a frame from it.
   const std::string payload(64 * kKiB, 'x');
   server_.frame_observer = [&](ConnectionId) { client_.send_frame(busy_id, "busy", payload); };
