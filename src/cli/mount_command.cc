@@ -33,7 +33,9 @@ void add_mount_command(CommandLine& command_line) {
   command.add_option("DIR", request.options.directory, "An existing directory")->required();
   add_mount_options(command, request);
   command.add_flag("--read-only", request.is_read_only, "Mount as one of any number of readers")
-      ->excludes("--write-back");
+      ->excludes("--lease-reads")
+      ->excludes("--write-back")
+      ->excludes("--async");
 }
 
 }  // namespace ramvol

@@ -8,10 +8,17 @@ namespace ramvol {
 
 void add_mount_options(CLI::App& command, MountRequest& request) {
   add_wait_option(command, request.busy_timeout);
-  command.add_flag("--entry-cache")
-      ->description("No effect: the kernel always keeps the names of a writable mount");
-  command.add_flag("--write-back", request.options.is_write_back,
-                   "Acknowledge changes through a descriptor only at close or fsync");
+  const auto add_mode_flag = [&](const char* name, WriterMode mode, const char* description) {
+    command.add_flag_callback(
+        name, [&request, mode] { request.options.mode = std::max(request.options.mode, mode); },
+        description);
+  };
+  add_mode_flag("--lease-reads", WriterMode::kLeaseReads,
+                "Answer the writer's own reads from its caches until the attachment's deadline");
+  add_mode_flag("--write-back", WriterMode::kWriteBack,
+                "Also acknowledge changes through a descriptor only at close or fsync");
+  add_mode_flag("--async", WriterMode::kAsync,
+                "Also acknowledge all changes only at an fsync or with exit code 0");
   command
       .add_option("--reply-threads", request.options.max_reply_thread_count,
                   "Most threads that poll on the idle CPUs of waiting callers; 0 saves CPU time")

@@ -36,9 +36,7 @@ Result<MountRequest> parse_volume_argument(std::string_view argument, const RunO
   }
   request.volume_name = argument.substr(0, separator);
   RAMVOL_RETURN_IF_ERROR(validate_volume_name(request.volume_name));
-  if (request.is_read_only) {
-    request.options.is_write_back = false;
-  } else {
+  if (!request.is_read_only) {
     request.creation = options.creation;
   }
   RAMVOL_RETURN_IF_ERROR(request.open_directory(directory, /*creates_missing=*/true));

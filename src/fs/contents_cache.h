@@ -1,4 +1,4 @@
-// The whole contents of the files that a write-back writer has recently created or emptied, so that
+// The whole contents of the files that a writer has recently created or emptied, so that
 // reading them back needs no round trip.
 #pragma once
 

@@ -86,12 +86,18 @@ FileResult<FileStatus> FileSystem::get_known_status(InodeId inode_id) const {
   return access_inode(get_tree(), inode_id).map(&Inode::get_status);
 }
 
+bool FileSystem::needs_confirmation(const Caller& caller) const {
+  return options_.mode == WriterMode::kStrict && !caller.has_confirmed;
+}
+
 template <typename T>
 void FileSystem::reply_when_confirmed(FileResult<T> result, FileCallback<T> callback) {
   if (const Result<void> state = check_failure(); !state) {
     callback(to_file_error(state.error()));
-  } else if (options_.is_write_back) {
+  } else if (options_.mode >= WriterMode::kWriteBack) {
     callback(std::move(result));
+  } else if (options_.mode == WriterMode::kLeaseReads) {
+    await_changes(bind_result(std::move(result), std::move(callback)));
   } else {
     writer_->confirm_tree(bind_result(std::move(result), std::move(callback)));
   }
@@ -113,7 +119,7 @@ void FileSystem::run_query(Evaluate evaluate, FileCallback<T> callback) {
 template <typename T, typename Evaluate>
 void FileSystem::run_inode_query(const Caller& caller, InodeId inode_id, Evaluate evaluate,
                                  FileCallback<T> callback) {
-  if (writer_ && caller.has_confirmed && !options_.is_write_back) {
+  if (writer_ && !needs_confirmation(caller) && options_.mode < WriterMode::kWriteBack) {
     await_inode(inode_id, bind_result<T>(evaluate(get_tree()), std::move(callback)));
   } else {
     run_query<T>(std::move(evaluate), std::move(callback));
@@ -140,8 +146,8 @@ void FileSystem::complete_change(const Caller& caller, const FileResult<Commit>&
     callback(status);
   } else if (!commit || commit->is_empty) {
     reply_when_confirmed(status, std::move(callback));
-  } else if (caller.is_page_write_back ||
-             (options_.is_write_back && caller.defers_acknowledgement)) {
+  } else if (caller.is_page_write_back || options_.mode == WriterMode::kAsync ||
+             (options_.mode == WriterMode::kWriteBack && caller.defers_acknowledgement)) {
     writer_->defer_changes(bind_result(status, std::move(callback)));
   } else {
     writer_->await_changes(bind_result(status, std::move(callback)));
@@ -259,8 +265,8 @@ void FileSystem::get_known_tree(FileCallback<const FileTree*> callback) {
   }
 }
 
-void FileSystem::read_file(InodeId inode_id, std::uint64_t offset, std::size_t length,
-                           FileCallback<Bytes> callback) {
+void FileSystem::read_file(const Caller& caller, InodeId inode_id, std::uint64_t offset,
+                           std::size_t length, FileCallback<Bytes> callback) {
   if (length > kMaxTransferBytes) {
     callback(tl::unexpected(EINVAL));
     return;
@@ -281,6 +287,7 @@ void FileSystem::read_file(InodeId inode_id, std::uint64_t offset, std::size_t l
     return;
   }
   writer_->read_data(*inode, {inode_id, offset, inode->clamp_length(offset, length)},
+                     /*may_use_cache=*/!needs_confirmation(caller),
                      [callback = std::move(callback)](const Result<Bytes>& data) {
                        callback(data ? FileResult<Bytes>(*data) : to_file_error(data.error()));
                      });

@@ -2,7 +2,7 @@
 //
 // Every operation is linearizable with those of all other attachments, and takes one round trip to
 // the volume. A change is one atomic batch, and completes once it is acknowledged. Any number of
-// operations may be in flight. FileSystemOptions::is_write_back relaxes this.
+// operations may be in flight. FileSystemOptions::mode relaxes this.
 //
 // Each callback runs exactly once, possibly inside the call that registered it, unless the
 // FileSystem is destroyed first. A callback must not destroy the FileSystem. Not thread-safe.
@@ -41,7 +41,7 @@ class FileSystem {
   void list_directory(InodeId inode_id, std::uint64_t cookie, std::size_t max_count,
                       FileCallback<std::vector<DirectoryEntry>> callback);
   // Returns fewer bytes only at the end of the file. They are valid only during the callback.
-  void read_file(InodeId inode_id, std::uint64_t offset, std::size_t length,
+  void read_file(const Caller& caller, InodeId inode_id, std::uint64_t offset, std::size_t length,
                  FileCallback<Bytes> callback);
   void seek_hole_or_data(InodeId inode_id, std::uint64_t offset, bool is_hole,
                          FileCallback<std::uint64_t> callback);
@@ -118,6 +118,7 @@ class FileSystem {
   void run_change(const Caller& caller, Plan plan, ChangeCallback callback);
   template <typename T>
   void reply_when_confirmed(FileResult<T> result, FileCallback<T> callback);
+  [[nodiscard]] bool needs_confirmation(const Caller& caller) const;
   Callback<void> add_failure_check(Callback<void> callback);
   [[nodiscard]] const FileTree& get_tree() const;
 

@@ -8,15 +8,27 @@
 
 namespace ramvol {
 
+// What a writer's calls wait for. Each mode gives up one thing more than the mode before it, and
+// saves those round trips (journal/writer-modes.md). The default gives up nothing.
+enum class WriterMode : std::uint8_t {
+  kStrict,
+  // Answers queries from memory while the attachment's local deadline holds. Assumes a clock that
+  // counts the pauses of this process.
+  kLeaseReads,
+  // A change through a descriptor completes before it is acknowledged. Tools often ignore the error
+  // of close.
+  kWriteBack,
+  // Every change does. For a job whose result counts only if it exits with code 0.
+  kAsync,
+};
+
 struct FileSystemOptions {
   std::function<Time()> get_time;
   std::function<Timestamp()> get_wall_time;  // For the times of inodes.
 
   // The remaining options concern only a writer.
 
-  // Answers queries from memory while the attachment's local deadline holds, and lets callers defer
-  // the acknowledgement of changes. Assumes a clock that counts the pauses of this process.
-  bool is_write_back = false;
+  WriterMode mode = WriterMode::kStrict;
   std::size_t write_back_cache_bytes = 64 * kMiB;  // For the contents of recently written files.
   // The data of an orphan is kept while it is open, and its inode while it is referenced.
   std::function<InodeUse(InodeId)> get_inode_use = [](InodeId) { return InodeUse::kUnused; };

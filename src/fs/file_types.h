@@ -65,7 +65,7 @@ struct Caller {
   // An earlier operation of the same system call has confirmed the write attachment, so a query
   // needs no round trip.
   bool has_confirmed = false;
-  // The change completes before it is acknowledged. Only for a write-back file system.
+  // The change is made through a descriptor, so WriterMode::kWriteBack defers its acknowledgement.
   bool defers_acknowledgement = false;
   // The pages of the file can hold mapped stores, which the kernel discards if their write fails.
   bool is_file_mapped = false;

@@ -25,7 +25,7 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
       state_(std::move(state)),
       pipeline_(channel, state_.log_index),
       checkpointer_(state_, pipeline_, options),
-      contents_cache_(options.is_write_back ? options.write_back_cache_bytes : 0),
+      contents_cache_(options.write_back_cache_bytes),
       orphans_(state_.tree, options, channel.get_volume().estimate_volume_time()) {
   if (state_.superblock.version == 0) {
     state_.superblock = make_superblock(/*epoch=*/0, /*checkpoint_bytes=*/0);
@@ -202,8 +202,9 @@ void JournalWriter::confirm_tree(Callback<void> callback) {
                         });
 }
 
-void JournalWriter::read_data(const Inode& inode, Extent range, Callback<Bytes> callback) {
-  if (const std::optional<Bytes> data = contents_cache_.find_data(range)) {
+void JournalWriter::read_data(const Inode& inode, Extent range, bool may_use_cache,
+                              Callback<Bytes> callback) {
+  if (const std::optional<Bytes> data = contents_cache_.find_data(range); data && may_use_cache) {
     callback(check_failure().map([&] { return *data; }));
     return;
   }

@@ -41,8 +41,9 @@ class JournalWriter {
   // Like await_changes(), and also confirms that the attachment was current after this call began,
   // so that no successor has changed the volume.
   void confirm_tree(Callback<void> callback);
-  // Reads a non-empty range within `inode`, as it is in the tree now.
-  void read_data(const Inode& inode, Extent range, Callback<Bytes> callback);
+  // Reads a non-empty range within `inode`, as it is in the tree now. Only a read from the
+  // volume confirms the attachment.
+  void read_data(const Inode& inode, Extent range, bool may_use_cache, Callback<Bytes> callback);
 
   // Sends deferred changes, continues a checkpoint and deletes excess orphans. Returns when to call
   // again.

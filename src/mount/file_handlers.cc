@@ -64,10 +64,12 @@ void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
   request.reply_error(0);
 }
 
+// A read() has just asked for the attributes. A page fault relies on the deadline, like a page that
+// is already cached.
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off_t offset,
                  fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
-  request.get_file_system().read_file(inode_id, offset, length,
+  request.get_file_system().read_file({.has_confirmed = true}, inode_id, offset, length,
                                       request.make_callback(&FuseRequest::reply_data));
 }
 

@@ -17,10 +17,7 @@ namespace ramvol {
 struct MountOptions {
   std::string directory;
   std::string mount_target;  // Names `directory` for the system calls that mount and unmount.
-  // Saves the round trip of every query and of every change through an open descriptor. Off by
-  // default because a write then returns before it is saved, and because queries rely on the local
-  // clock. For tools that make many small writes; see journal/write-back.md.
-  bool is_write_back = false;
+  WriterMode mode = WriterMode::kStrict;   // A reader ignores it.
   std::size_t max_reply_thread_count = 8;  // See ReplyRouter.
 };
 
@@ -31,7 +28,7 @@ enum class KernelCache : std::uint8_t {
   // attributes, and asks for them to check a permission, so before it uses any name or page. That
   // request confirms the attachment.
   kEntries,
-  kAllUntilDeadline,  // Write-back.
+  kAllUntilDeadline,  // Every WriterMode but kStrict.
   kAllForever,        // A sealed volume.
 };
 

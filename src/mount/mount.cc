@@ -20,7 +20,8 @@ KernelCache select_kernel_cache(const MountOptions& options, const FileSystem& f
   if (!file_system.is_writer()) {
     return file_system.is_sealed() ? KernelCache::kAllForever : KernelCache::kNothing;
   }
-  return options.is_write_back ? KernelCache::kAllUntilDeadline : KernelCache::kEntries;
+  return options.mode == WriterMode::kStrict ? KernelCache::kEntries
+                                             : KernelCache::kAllUntilDeadline;
 }
 
 }  // namespace
@@ -35,7 +36,7 @@ Mount::Mount(EventLoop& loop, std::shared_ptr<VolumeIo> volume, MountOptions opt
       FileSystemOptions{
           .get_time = [this] { return loop_.get_time(); },
           .get_wall_time = [this] { return state_.clock->get_time(); },
-          .is_write_back = state_.options.is_write_back,
+          .mode = state_.options.mode,
           .get_inode_use = [this](InodeId id) { return state_.kernel_inodes.get_use(id); },
           .root_uid = geteuid(),
           .root_gid = getegid(),

@@ -80,7 +80,7 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
   if (file_info->lock_owner == 0) {  // Only a direct read has an owner.
     get_updater(request).get_page_reader().read_pages(inode_id, offset, length, reply);
   } else {
-    request.get_file_system().read_file(inode_id, offset, length, reply);
+    request.get_file_system().read_file({}, inode_id, offset, length, reply);
   }
 }
 

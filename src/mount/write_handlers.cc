@@ -118,8 +118,10 @@ void add_write_handlers(fuse_lowlevel_ops& operations, const MountState& mount) 
   operations.write = handle_write;
   operations.fallocate = handle_fallocate;
   operations.fsync = operations.fsyncdir = handle_fsync;
-  // Without a handler the kernel stops sending FUSE_FLUSH.
-  operations.flush = mount.file_system->is_writer() ? handle_flush : nullptr;
+  // Without a handler the kernel stops sending FUSE_FLUSH; close still writes mapped stores back.
+  operations.flush = mount.file_system->is_writer() && mount.options.mode != WriterMode::kAsync
+                         ? handle_flush
+                         : nullptr;
 }
 
 }  // namespace ramvol

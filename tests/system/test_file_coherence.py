@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness.files import MIB, assert_errno, describe_tree
+from harness.files import MIB, WRITER_MODES, assert_errno, describe_tree
 from harness.front_ends import is_mounted, mount_volume
 from harness.processes import kill_processes, pause_processes
 from harness.programs import assert_error, run_command
@@ -186,12 +186,13 @@ def test_mapping_is_current_at_open_and_follows_changes(writer, reader):
                 assert second_mapping[:] == b"third"
 
 
-@pytest.mark.parametrize("mount_options", [(), ("--write-back",)])
-def test_lapsed_mount_answers_nothing_and_stays_failed(cluster, writer, tmp_path):
+@pytest.mark.parametrize("mount_options", WRITER_MODES)
+def test_lapsed_mount_answers_nothing_and_stays_failed(cluster, writer, mount_options, tmp_path):
     (writer.path / "directory").mkdir()
     path = writer.path / "directory/file"
     path.write_text("old")
     with open(path, "r+b", buffering=0) as file, ThreadPoolExecutor(16) as executor:
+        os.fsync(file)
         calls = [
             path.stat,
             path.read_text,
@@ -215,9 +216,11 @@ def test_lapsed_mount_answers_nothing_and_stays_failed(cluster, writer, tmp_path
             with assert_errno(errno.ESTALE):
                 call()
         with assert_errno(errno.ESTALE):
-            os.close(os.dup(file.fileno()))
-        with assert_errno(errno.ESTALE):
-            file.close()
+            os.fsync(file)
+        if mount_options != ("--async",):
+            for close in (lambda: os.close(os.dup(file.fileno())), file.close):
+                with assert_errno(errno.ESTALE):
+                    close()
     assert writer.stop() == 5
     assert "expired:" in writer.log_path.read_text()
     with mount_volume(cluster, "files") as successor:

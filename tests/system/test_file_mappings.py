@@ -17,7 +17,7 @@ from harness.programs import run_command
 PAGE_SIZE = 4096
 
 
-@pytest.fixture(params=[(), ("--write-back",)], ids=["default", "write-back"])
+@pytest.fixture(params=[(), ("--write-back",), ("--async",)], ids="".join)
 def mount_options(request):
     return request.param
 
@@ -49,6 +49,7 @@ def read_saved_file(cluster, name):
 def test_write_survives_concurrent_store_to_its_page(writer, reader):
     """The source of the write's second page is a mapping of the paused reader, so it blocks."""
     (writer.path / "source").write_bytes(b"second")
+    run_command("sync", writer.path / "source")
     with open(reader.path / "source", "rb") as file:
         source = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
     with source, map_new_file(writer.path / "file", 2 * PAGE_SIZE) as (descriptor, mapping):
@@ -92,13 +93,15 @@ def test_write_back_keeps_only_an_explicit_modification_time(writer, reader):
     assert all((mount.path / "file").stat().st_mtime > 1 for mount in (writer, reader))
 
 
-def test_refused_stores_fail_the_mount(small_writer):
+def test_refused_stores_fail_the_mount(small_writer, mount_options):
     with map_new_file(small_writer.path / "file", 2 * MIB) as (descriptor, mapping):
-        duplicates = [os.dup(descriptor) for _ in range(2)]
         mapping[:] = b"s" * 2 * MIB
-        for duplicate in duplicates:  # The kernel reports its own error only once.
+        with assert_errno(errno.ENOSPC):
+            os.close(os.dup(descriptor))
+        # The kernel reports its own error only once.
+        if mount_options != ("--async",):
             with assert_errno(errno.ENOSPC):
-                os.close(duplicate)
+                os.close(os.dup(descriptor))
         with assert_errno(errno.ENOSPC):
             os.fsync(descriptor)
         with assert_errno(errno.ENOSPC):

@@ -73,7 +73,8 @@ class FileActor : public Actor, private Poller {
             check_file({});
           } else if (check_file_result(status)) {
             file_system_->read_file(
-                status->inode_id, 0, kMaxTransferBytes, [=, this](const FileResult<Bytes>& data) {
+                kRootCaller, status->inode_id, 0, kMaxTransferBytes,
+                [=, this](const FileResult<Bytes>& data) {
                   if (check_file_result(data)) {
                     check_file({status->inode_id, std::string(to_string_view(*data))});
                   }
@@ -94,7 +95,7 @@ class FileActor : public Actor, private Poller {
         volume_io_,
         FileSystemOptions{.get_time = [&runtime] { return runtime.get_time(); },
                           .get_wall_time = [] { return Timestamp{}; },
-                          .is_write_back = is_write_back_,
+                          .mode = is_write_back_ ? WriterMode::kWriteBack : WriterMode::kStrict,
                           .orphan_grace_period = random_.draw_duration(1ms, 30s),
                           .max_old_orphan_count = random_.draw_index(4),
                           .checkpoint_interval_bytes = random_.draw_log_uniform(1, 64 * kKiB),

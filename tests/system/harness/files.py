@@ -13,6 +13,8 @@ from pathlib import Path
 import pytest
 
 MIB = 1 << 20
+# The options of each writer's mode, for the fixture `mount_options`.
+WRITER_MODES = [(), ("--lease-reads",), ("--write-back",), ("--async",)]
 # In a private mount namespace, gives /dev/fuse the mode that udev gives it on Debian.
 PROVIDE_FUSE = (
     *("unshare", "--mount", "sh", "-ec"),

@@ -25,7 +25,7 @@ from harness.processes import kill_processes, pause_processes
 
 LONG_PAUSE_SECONDS = 12
 STALL_NANOSECONDS = 1_000_000_000
-WRITABLE_MOUNT_OPTIONS = ["", "", "--entry-cache", "--write-back", "--write-back"]
+WRITABLE_MOUNT_OPTIONS = ["", "", "--lease-reads", "--write-back", "--write-back"]
 
 
 @dataclasses.dataclass(frozen=True)

@@ -247,7 +247,7 @@ TEST_F(FileSystemTest, EndsListingWhileNamesAreCreatedAndRenamed) {
 
 TEST(WriteBack, MergesDeferredChangesAndBoundsThem) {
   MemoryVolume volume(64 * kMiB);
-  TestMount writer(volume, true, {.is_write_back = true});
+  TestMount writer(volume, true, {.mode = WriterMode::kWriteBack});
   volume.run_until_idle();
   const std::uint64_t log_index = volume.get_log_index();
   writer.caller.defers_acknowledgement = true;
@@ -277,7 +277,8 @@ TEST(WriteBack, MergesDeferredChangesAndBoundsThem) {
 
 TEST(WriteBack, ReadsSameDataAsReaderWhileCacheEvicts) {
   MemoryVolume volume(64 * kMiB);
-  TestMount writer(volume, true, {.is_write_back = true, .write_back_cache_bytes = 100'000});
+  TestMount writer(volume, true,
+                   {.mode = WriterMode::kWriteBack, .write_back_cache_bytes = 100'000});
   TestMount reader(volume, false);
   writer.caller.defers_acknowledgement = true;
   for (int index = 0; index < 8; ++index) {

@@ -198,13 +198,14 @@ class ModelRun {
       return;
     }
     const InodeId inode_id = names.at(name);
-    mount.file_system.read_file(inode_id, 0, kMaxTransferBytes, [=, this](FileResult<Bytes> data) {
-      check_observation(first_index, [&](const ModelState& state) {
-        const auto file = state.files.find(inode_id);
-        return file == state.files.end() ? get_error(data) == ESTALE
-                                         : data && to_string_view(*data) == *file->second;
-      });
-    });
+    mount.file_system.read_file(
+        {}, inode_id, 0, kMaxTransferBytes, [=, this](FileResult<Bytes> data) {
+          check_observation(first_index, [&](const ModelState& state) {
+            const auto file = state.files.find(inode_id);
+            return file == state.files.end() ? get_error(data) == ESTALE
+                                             : data && to_string_view(*data) == *file->second;
+          });
+        });
   }
 
   std::mt19937_64 random_;

@@ -59,9 +59,10 @@ class TestMount {
 
   FileResult<std::string> read(InodeId inode_id, std::uint64_t offset = 0) {
     return wait_for<FileResult<std::string>>([&](auto done) {
-      file_system.read_file(inode_id, offset, kMaxTransferBytes, [done](FileResult<Bytes> data) {
-        done(data.map([](Bytes bytes) { return std::string(to_string_view(bytes)); }));
-      });
+      file_system.read_file(
+          {}, inode_id, offset, kMaxTransferBytes, [done](FileResult<Bytes> data) {
+            done(data.map([](Bytes bytes) { return std::string(to_string_view(bytes)); }));
+          });
     });
   }
 

@@ -1,0 +1,51 @@
+"""Which calls wait for the volume with `--lease-reads` and `--async`."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from harness.files import describe_tree
+
+
+def pause_replicas(cluster):
+    return cluster.pause_daemons(*cluster.get_replica_nodes("files"))
+
+
+@pytest.mark.parametrize("mount_options", [("--lease-reads",)])
+def test_lease_reads_waits_only_for_changes(cluster, writer):
+    (writer.path / "directory").mkdir()
+    (writer.path / "directory/file").write_text("data")
+    (writer.path / "link").symlink_to("directory/file")
+    with open(writer.path / "log", "wb", buffering=0) as log, ThreadPoolExecutor() as executor:
+        with pause_replicas(cluster):
+            tree = describe_tree(writer.path)
+            assert (writer.path / "link").read_text() == "data"
+            assert not (writer.path / "missing").exists()
+            futures = [executor.submit(log.write, b"x"), executor.submit((writer.path / "d").mkdir)]
+            assert not wait(futures, timeout=0.3).done
+        assert [future.result() for future in futures] == [1, None]
+    assert set(tree[-1]) == {"directory", "link", "log"}
+
+
+@pytest.mark.parametrize("mount_options", [("--lease-reads", "--async", "--write-back")])
+def test_async_waits_only_for_fsync(cluster, writer, reader):
+    synchronous = os.open(writer.path / "synchronous", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
+    directory = os.open(writer.path, os.O_RDONLY)
+    with ThreadPoolExecutor() as executor:
+        with pause_replicas(cluster):
+            (writer.path / "directory").mkdir()
+            (writer.path / "directory/temporary").write_text("data")
+            (writer.path / "directory/temporary").rename(writer.path / "file")
+            (writer.path / "file").chmod(0o600)
+            (writer.path / "directory").rmdir()
+            assert (writer.path / "file").read_text() == "data"
+            futures = [
+                executor.submit(os.write, synchronous, b"x"),
+                executor.submit(os.fsync, directory),
+            ]
+            assert not wait(futures, timeout=0.3).done
+        assert [future.result() for future in futures] == [1, None]
+    os.close(synchronous)
+    os.close(directory)
+    assert describe_tree(reader.path) == describe_tree(writer.path)
