@@ -173,6 +173,9 @@ def test_retry_without_root_removes_the_dead_mount(cluster):
 
 
 def test_exit_of_the_command_sends_no_signal_to_its_process_group(cluster, tmp_path):
-    script = 'sleep 60 & trap "kill -KILL $!" EXIT; kill -STOP $!; "$@"'
-    job = (RAMVOL, "run", "--size", "1MiB", "--volume", f"job:{tmp_path}", "--", "true")
+    script = """
+    sleep 60 & trap "kill -KILL $!" EXIT; kill -STOP $!
+    "$@" && grep -q stopped /proc/$!/status
+    """
+    job = (RAMVOL, "run", "--size", "1MiB", "--volume", f"job:{tmp_path}", "--", "sleep", "0.1")
     run_command("sh", "-c", script, "sh", *job, env=cluster.environment, start_new_session=True)
