@@ -39,6 +39,7 @@ The kernel never reports a mapping, so an inode with an unreleased `O_RDWR` file
 | Writes pages back at any later time | Keeps an mtime that was set while the file was mapped |
 | Holds write-backs beyond `max_background`, while a rename passes | Sets that to 65,535 |
 | Writes single pages, and waits for each, when it invalidates | Answers a write-back before it is acknowledged. `FLUSH` and `FSYNC` wait |
+| Zeroes its pages only after the reply to a punched hole, so a store to other bytes sends the old ones back (the history checker saw 3 in 100,000 writes) | Drops the pages before it replies, and zeroes that range in the write-backs until then. The helper thread that drops them needs the root directory's lock, so after 1 s without it the reply goes first |
 | Keeps dirty pages when the mount process exits | Has them written back before it stops. If it cannot, the result is `unknown_outcome` |
 
 ### `AUTO_INVAL_DATA` can lose a write

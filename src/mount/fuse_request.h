@@ -9,6 +9,7 @@
 #include "fs/file_system.h"
 #include "mount/file_clock.h"
 #include "mount/fuse_session.h"
+#include "mount/hole_puncher.h"
 #include "mount/inode_updater.h"
 #include "mount/kernel_inodes.h"
 
@@ -47,6 +48,7 @@ struct MountState {
   fuse_lowlevel_ops caller_operations{};        // For the requests of all other threads.
   bool refuses_reads = false;                   // The mount ends, so no page may be cached again.
   std::unique_ptr<InodeUpdater> inode_updater;  // Only on a reader that caches nothing.
+  std::unique_ptr<HolePuncher> hole_puncher;    // Only on a writer.
   std::unique_ptr<FileSystem> file_system;  // Destroyed first: its callbacks reply to the session.
 };
 

@@ -130,16 +130,23 @@ int InodeProbe::write_back_pages() const {
   return syncfs(root->get()) == 0 ? 0 : errno;
 }
 
-// With FUSE_AUTO_INVAL_DATA, the thread that applies another modification time drops the pages.
 int InodeProbe::drop_pages(InodeId inode_id) {
+  return drop_pages_if(inode_id, [] { return true; });
+}
+
+// With FUSE_AUTO_INVAL_DATA, the thread that applies another modification time drops the pages. The
+// last request is queued behind the write-backs that had already left them.
+int InodeProbe::drop_pages_if(InodeId inode_id, const std::function<bool()>& predicate) {
   const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
-  if (!file) {
-    return file.error();
+  if (!file || !predicate()) {
+    return file ? ECANCELED : file.error();
   }
   const std::int64_t seconds = modification_seconds_ = next_unique_seconds++;
   const int error = refresh_until(file->get(), kMaxRefreshCount, [&](const struct statx& status) {
     return status.stx_mtime.tv_sec == seconds;
   });
+  struct statx status{};
+  statx(file->get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status);
   modification_seconds_ = 0;
   return error;
 }

@@ -43,6 +43,9 @@ class InodeProbe {
   [[nodiscard]] int write_back_pages() const;
   // Waits for the reads of the file's pages, writes the dirty ones back, and drops all of them.
   int drop_pages(InodeId inode_id);
+  // The same, if `predicate` holds once the file is looked up, which waits for the lock of the root
+  // directory. The mount has then received every write-back of the dropped pages.
+  int drop_pages_if(InodeId inode_id, const std::function<bool()>& predicate);
   // Also adds a byte to the kernel's size, so that finding the end of the file needs a request.
   int expire_file(InodeId inode_id);
   // The mount must answer with `status`.

@@ -96,6 +96,9 @@ Result<void> Mount::start() {
     state_.inode_updater =
         std::make_unique<InodeUpdater>(loop_, *state_.file_system, *state_.session, *state_.probes);
   }
+  if (state_.file_system->is_writer()) {
+    state_.hole_puncher = std::make_unique<HolePuncher>(loop_, *state_.file_system, *state_.probes);
+  }
   loop_.add_poller(*this);
   is_serving_ = true;
   return {};
@@ -111,6 +114,7 @@ void Mount::handle_request() {
 Time Mount::poll() {
   report_errors();
   return std::min({state_.file_system->poll(), state_.probes ? state_.probes->poll() : kNever,
+                   state_.hole_puncher ? state_.hole_puncher->poll() : kNever,
                    state_.inode_updater ? state_.inode_updater->poll() : kNever,
                    state_.session->get_reply_router().poll(loop_.get_time())});
 }

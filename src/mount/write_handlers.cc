@@ -70,7 +70,8 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
     record_modification(request, inode_id);
   }
   request.get_file_system().write_file(
-      caller, inode_id, offset, to_bytes({data, length}),
+      caller, inode_id, offset,
+      request.get_mount().hole_puncher->apply_hole(inode_id, offset, to_bytes({data, length})),
       request.make_callback([length, offset](FuseRequest request, const FileStatus& status) {
         fuse_reply_write(request.get_handle(), std::min(length, status.size - offset));
       }));
@@ -83,13 +84,20 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t o
     request.reply_error(EOPNOTSUPP);
     return;
   }
-  const AllocateMode mode = (flags & FALLOC_FL_PUNCH_HOLE) != 0  ? AllocateMode::kPunchHole
-                            : (flags & FALLOC_FL_KEEP_SIZE) != 0 ? AllocateMode::kKeepSize
-                                                                 : AllocateMode::kExtendSize;
   record_modification(request, inode_id);
-  request.get_file_system().allocate_range(request.get_caller(/*defers_acknowledgement=*/true),
-                                           inode_id, offset, length, mode,
-                                           request.make_callback(&FuseRequest::reply_success));
+  MountState& mount = request.get_mount();
+  const Caller caller = request.get_caller(/*defers_acknowledgement=*/true);
+  const auto reply = request.make_callback(&FuseRequest::reply_success);
+  if ((flags & FALLOC_FL_PUNCH_HOLE) == 0) {
+    const bool keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0;
+    mount.file_system->allocate_range(
+        caller, inode_id, offset, length,
+        keeps_size ? AllocateMode::kKeepSize : AllocateMode::kExtendSize, reply);
+  } else if (mount.refuses_reads) {
+    request.reply_error(ENOTCONN);
+  } else {
+    mount.hole_puncher->punch_hole(caller, inode_id, offset, length, reply);
+  }
 }
 
 Callback<void> make_acknowledgement_callback(FuseRequest request) {
@@ -115,13 +123,13 @@ void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file
 
 void add_write_handlers(fuse_lowlevel_ops& operations, const MountState& mount) {
   operations.setattr = handle_setattr;
-  operations.write = handle_write;
-  operations.fallocate = handle_fallocate;
   operations.fsync = operations.fsyncdir = handle_fsync;
-  // Without a handler the kernel stops sending FUSE_FLUSH; close still writes mapped stores back.
-  operations.flush = mount.file_system->is_writer() && mount.options.mode != WriterMode::kAsync
-                         ? handle_flush
-                         : nullptr;
+  if (mount.file_system->is_writer()) {
+    operations.write = handle_write;
+    operations.fallocate = handle_fallocate;
+    // Without a handler the kernel stops sending FUSE_FLUSH; close still writes mapped stores back.
+    operations.flush = mount.options.mode != WriterMode::kAsync ? handle_flush : nullptr;
+  }
 }
 
 }  // namespace ramvol

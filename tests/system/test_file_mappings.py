@@ -1,7 +1,9 @@
 """On the writer, mapped stores combine with every other call as on ext4, and none is lost."""
 
 import contextlib
+import ctypes
 import errno
+import itertools
 import mmap
 import os
 import shutil
@@ -15,6 +17,7 @@ from harness.processes import pause_processes
 from harness.programs import run_command
 
 PAGE_SIZE = 4096
+PUNCH_HOLE_FLAGS = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
 
 
 @pytest.fixture(params=[(), ("--write-back",), ("--async",)], ids="".join)
@@ -41,6 +44,11 @@ def map_new_file(path, size):
             os.close(descriptor)
 
 
+def punch_hole(descriptor, length):
+    offsets = (ctypes.c_long(0), ctypes.c_long(length))
+    return ctypes.CDLL(None).fallocate(descriptor, PUNCH_HOLE_FLAGS, *offsets)
+
+
 def read_saved_file(cluster, name):
     with mount_volume(cluster, "files", "--read-only") as reader:
         return (reader.path / name).read_bytes()
@@ -64,6 +72,35 @@ def test_write_survives_concurrent_store_to_its_page(writer, reader):
         mapping.flush()
     for mount in (writer, reader):
         assert (mount.path / "file").read_bytes().startswith(b"w" * PAGE_SIZE + b"second")
+
+
+@pytest.mark.parametrize("mount_options", [()])
+def test_punched_hole_survives_concurrent_store_to_its_page(cluster, writer, reader):
+    """Unmapping writes the page back, while the paused replicas delay the reply to fallocate."""
+    with map_new_file(writer.path / "file", PAGE_SIZE) as (descriptor, mapping):
+        other_mapping = mmap.mmap(descriptor, PAGE_SIZE)
+        mapping[:] = b"o" * PAGE_SIZE
+        mapping.flush()
+        with ThreadPoolExecutor() as executor:
+            with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+                punch = executor.submit(punch_hole, descriptor, 100)
+                assert not wait([punch], timeout=0.3).done
+                mapping[-1] = ord("s")
+                wait([executor.submit(other_mapping.close)], timeout=0.3)
+            assert punch.result() == 0
+    expected = bytes(100) + b"o" * (PAGE_SIZE - 101) + b"s"
+    assert [(mount.path / "file").read_bytes() for mount in (writer, reader)] == [expected] * 2
+
+
+@pytest.mark.parametrize("mount_options", [()])
+def test_punching_does_not_deadlock_with_renames(writer):
+    (writer.path / "0").write_bytes(b"o" * PAGE_SIZE)
+    with open(writer.path / "0", "r+b") as file, ThreadPoolExecutor(1) as executor:
+        future = executor.submit(lambda: [punch_hole(file.fileno(), 1) for _ in range(3)])
+        for index in itertools.takewhile(lambda _: not future.done(), itertools.count()):
+            os.rename(writer.path / str(index), writer.path / str(index + 1))
+        assert future.result() == [0] * 3
+        assert file.read(2) == b"\0o"
 
 
 def test_mapped_file_has_no_holes_until_it_is_released(writer):

@@ -127,9 +127,13 @@ def test_killed_mount_leaves_prefix_of_changes(cluster, writer):
 
     with mount_volume(cluster, "files", "--read-only") as reader:
         logs = [(reader.path / name).read_bytes() for name in "ab"]
-    record_count = sum(map(len, logs)) // len(make_record(0))
+    record_count, partial_length = divmod(sum(map(len, logs)), len(make_record(0)))
     assert record_count >= saved_count
-    assert logs == [b"".join(map(make_record, range(first, record_count, 2))) for first in (0, 1)]
+    expected = [b"".join(map(make_record, range(first, record_count, 2))) for first in (0, 1)]
+    # The kernel splits a write at the end of a page, so the next record can have its first part.
+    expected[record_count % 2] += make_record(record_count)[:partial_length]
+    assert partial_length == 0 or len(expected[record_count % 2]) % 4096 == 0
+    assert logs == expected
 
 
 def test_failed_flush_fails_close_and_mount(cluster, writer):
