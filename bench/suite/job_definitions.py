@@ -15,7 +15,12 @@ from suite.job_inputs import Files, TextGenerator, add_prefix
 
 LARGE_FILE_BYTES = 500_000_000
 READ_TREE_SCRIPT = "find . -type f -exec cksum {} +"
-ARCHIVE_SCRIPT = "tar -I 'gzip -1' -cf artifact.tmp {}; mv artifact.tmp artifact.tar.gz"
+# $IS_LENIENT is the command true or false. On GlusterFS and CephFS, tar reports that files changed
+# while it read them. On SeaweedFS, rm can leave a directory that is not empty.
+ARCHIVE_SCRIPT = """\
+tar -I 'gzip -1' -cf artifact.tmp {} || $IS_LENIENT
+mv artifact.tmp artifact.tar.gz"""
+CLEAN_SCRIPT = "find . -mindepth 1 -maxdepth 1 ! -name '*.gz' -exec rm -rf {} + || $IS_LENIENT"
 
 
 @dataclass(frozen=True)
@@ -63,9 +68,9 @@ def create_whole_job(inputs: Path, sources: Files, steps: dict[str, str], direct
                   'test -z "$(git -C source status -s)"',
          **steps,
          "archive": ARCHIVE_SCRIPT.format(f"result {directories}"),
-         "clean": "find . -mindepth 1 -maxdepth 1 ! -name artifact.tar.gz -exec rm -rf {} +"},
+         "clean": CLEAN_SCRIPT},
         functools.partial(check_archive, expected_files),
-        output_script='test "$(ls -A)" = artifact.tar.gz; cat artifact.tar.gz')
+        output_script='test "$(ls -A)" = artifact.tar.gz || $IS_LENIENT; cat artifact.tar.gz')
 
 
 def create_cxx_job(inputs: Path, file_count: int) -> Job:
@@ -89,12 +94,12 @@ def create_cxx_job(inputs: Path, file_count: int) -> Job:
 def create_node_job(inputs: Path, file_count: int) -> Job:
     generator = TextGenerator()
     sources, modules, result = job_inputs.create_node_project(inputs, generator, package_count=50)
-    npm = "npm --prefix source --cache npm-cache --offline --no-update-notifier --silent"
+    npm = "npm --prefix source --cache npm-cache --offline --no-update-notifier"
     steps = {
-        "install": f"{npm} install --no-audit --no-fund",
-        "build": f"{npm} run build",
-        "rebuild": f"rm -r source/dist; {npm} run build",
-        "run": f"{npm} test >result",
+        "install": f"{npm} install --no-audit --no-fund >&2",
+        "build": f"{npm} run build >&2",
+        "rebuild": f"rm -r source/dist; {npm} run build >&2",
+        "run": f"{npm} test --silent >result",
     }
     return create_whole_job(inputs, sources | generator.generate_tree("src", 300), steps,
                             "--exclude .cache source", add_prefix("source/node_modules", modules),

@@ -27,6 +27,7 @@ PROLOGUE = """\
 records=$2
 begin_step() { echo "$1 $EPOCHREALTIME" >>"$records/steps"; }
 begin_step mount
+trap 'echo "this command failed: $BASH_COMMAND" >&2' ERR
 cd "$1"
 exec >"$records/output"
 stat --format=%d . >"$records/device"
@@ -84,10 +85,11 @@ class Runner:
         return build_user_prefix(0 if self.has_root else JOB_USER_ID)
 
     def _run_script(self, script: str, inputs: Path, access: Access, records: Path) -> None:
+        (records / "job.sh").write_text(PROLOGUE + script + EPILOGUE)
         run_command(*(access.command_prefix or self._build_user_prefix()), "env", "-i",
                     "PATH=/usr/local/bin:/usr/bin:/bin", f"HOME={records}", f"TMPDIR={records}",
-                    f"INPUTS={inputs}", "bash", "-e", "-o", "pipefail", "-c",
-                    PROLOGUE + script + EPILOGUE, "job", access.path, records, cwd=records)
+                    f"INPUTS={inputs}", f"IS_LENIENT={str(access.is_lenient).lower()}",
+                    "bash", "-e", "-o", "pipefail", "job.sh", access.path, records, cwd=records)
 
     def _run_untimed(self, script: str, inputs: Path, volume: Volume, is_read_only: bool) -> bytes:
         with contextlib.ExitStack() as stack:

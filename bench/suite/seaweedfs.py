@@ -8,12 +8,12 @@ from pathlib import Path
 
 from suite.environment import (Mount, create_directory, get_program, install_conda_package,
                                run_command, start_mount)
-from suite.network import Network
+from suite.network import Host, Network
 from suite.storage import SharedFileSystem
 
 PACKAGE = "seaweedfs=4.18"
-# A server also listens on its port plus 10,000, and names a socket in /tmp after that.
 MASTER_PORT, FIRST_VOLUME_PORT, FIRST_FILER_PORT = 5300, 5310, 5320
+GRPC_PORT_OFFSET = 10_000
 REPLICATION = "002"  # Two more copies, on other servers.
 
 
@@ -29,24 +29,27 @@ class SeaweedFs(SharedFileSystem):
         leader = network.get_servers()[0]
         master = f"{leader.address}:{MASTER_PORT}"
         self._filer = f"{leader.address}:{FIRST_FILER_PORT + leader.index}"
-        for host in network.get_local_servers():
-            directory = create_directory(stack)
-            commands = [
-                ("master", f"-port={MASTER_PORT}", "-peers=none", f"-mdir={directory}",
-                 f"-defaultReplication={REPLICATION}", "-volumeSizeLimitMB=1024"),
-                ("volume", f"-port={FIRST_VOLUME_PORT + host.index}", f"-master={master}",
-                 f"-dir={directory}", "-max=100"),
-                ("filer", f"-port={FIRST_FILER_PORT + host.index}", f"-master={master}",
-                 f"-defaultStoreDir={directory}", f"-localSocket={directory}/filer.socket"),
-            ]
-            for command in commands[host is not leader:]:
-                process = self._start_server(stack, host, None, self._program, *command,
-                                             f"-ip={host.address}", cwd=directory)
+
+        def start_weed(host: Host, command: str, port: int, *options: str) -> None:
+            """Wait for the server, even if another machine starts it."""
+            if host.cpus:
+                directory = create_directory(stack)
+                process = self._start_server(
+                    stack, host, port, self._program, command, f"-ip={host.address}",
+                    f"-port={port}", *(option.format(directory) for option in options),
+                    cwd=directory)
                 stack.callback(process.kill)  # After SIGTERM it would wait for its clients.
+            host.wait_for_port(port + GRPC_PORT_OFFSET)
+
+        start_weed(leader, "master", MASTER_PORT, "-peers=none", "-mdir={}",
+                   f"-defaultReplication={REPLICATION}", "-volumeSizeLimitMB=1024")
+        # One at a time: a filer may exit if it starts together with another.
+        for host in network.get_servers():
+            start_weed(host, "volume", FIRST_VOLUME_PORT + host.index, f"-master={master}",
+                       "-dir={}", "-max=100")
+            start_weed(host, "filer", FIRST_FILER_PORT + host.index, f"-master={master}",
+                       "-defaultStoreDir={}", "-localSocket={}/filer.socket")
         if network.is_job_machine():
-            for host in network.get_servers():
-                host.wait_for_port(FIRST_VOLUME_PORT + host.index)
-                host.wait_for_port(FIRST_FILER_PORT + host.index)
             # The first write creates the data files on all servers.
             with contextlib.ExitStack() as mount_stack:
                 path = self.create_volume(mount_stack, []).open(mount_stack, False).path

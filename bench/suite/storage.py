@@ -19,6 +19,7 @@ class Access:
     path: Path
     command_prefix: Sequence[str] = ()  # Mounts the volume while the command runs.
     mount_pid: int | None = None  # Or a process that already serves the path.
+    is_lenient: bool = False  # Ignore the failures that job_definitions.py lists for the peers.
 
 
 class Volume:
@@ -111,7 +112,7 @@ class DirectoryVolume(Volume):
         if not is_read_only:
             path.mkdir()
             path.chmod(0o777)
-        return Access(path, mount_pid=mount.process.pid)
+        return Access(path, mount_pid=mount.process.pid, is_lenient=True)
 
 
 class Bindfs(SharedFileSystem):
