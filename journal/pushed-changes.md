@@ -20,3 +20,18 @@ after 250 ms. So daemons of 0.1.0, which refuse the request, give the old interv
 Simulated, in `tests/sim/scenarios/watch_test.cc`: readers have confirmed a write within 5 ms of its acknowledgement, also 256
 of them, after a restart or a change of the leader, and through followers alone. Beside a writer that never pauses, 256
 readers send 2,000 watches a second in total, and each lags up to 128 ms.
+
+Measured with three local nodes on 4 CPUs of a busy VM, a writer of 32,000 pages a second on one more, and 256 clients of the library on three.
+Three runs of 2 s each. The lag is that of single writes to an idle volume.
+
+| 256 readers | Median lag, ms | Write p50, µs | Write p99, ms |
+|---|---|---|---|
+| Poll every 250 ms | 130 / 129 / 125 | 90 / 58 / 58 | 7.3 / 0.4 / 0.3 |
+| Watch, all notices in one poll | 15 / 12 / 15 | 126 / 95 / 85 | 6.2 / 18.6 / 11.8 |
+| Poll every 250 ms, in a second series | 127 / 125 / 124 | 44 / 63 / 34 | 0.6 / 1.0 / 0.6 |
+| **Watch, two notices in each poll** | 9 / 7 / 7 | 50 / 38 / 39 | 2.8 / 0.5 / 1.3 |
+| The same, with 1,000 watches a second | 7 / 7 / 7 | 37 / 41 / 68 | 0.4 / 1.5 / 6.0 |
+
+The guess that a limit on the rate would protect the writer was wrong: a burst of notices in one flush delayed the writes behind it, which
+the simulator does not show. Half the rate gained nothing that these runs can resolve. A single reader had a median lag of 0.2 and 0.8 ms in two runs.
+Against daemons of 0.1.0 the lag was at most 247 ms.

@@ -10,6 +10,8 @@ namespace {
 // A replica permits one watch in each interval, and saves up kMaxWatchBurst of them while idle.
 constexpr Duration kWatchInterval = 500us;
 constexpr int kMaxWatchBurst = 256;
+// Each notice wakes a client. A burst is spread over polls, so that writes pass in between.
+constexpr int kMaxNoticesPerPoll = 2;
 constexpr std::size_t kWatchHeapBytes = 128;  // With the node of the map.
 
 }  // namespace
@@ -70,15 +72,22 @@ bool WatchList::send_notices() {
   const bool has_stepped_down = std::exchange(has_leader_watch_, is_leader) && !is_leader;
   const LogIndex write_index = get_last_write_index();
   if (has_stepped_down || write_index > min_log_index_) {
+    int notice_count = 0;
     remove_watches([&](const Watch& watch) {
-      const bool is_due = has_stepped_down || write_index > watch.log_index;
+      const bool is_due = has_stepped_down ||
+                          (write_index > watch.log_index && ++notice_count <= kMaxNoticesPerPoll);
       if (is_due) {
         send_notice(watch.requester);
       }
       return is_due;
     });
   }
-  return !is_leader && !watches_.empty() && request_commit_index();
+  const bool has_more_work =
+      !watches_.empty() && (write_index > min_log_index_ || (!is_leader && request_commit_index()));
+  if (has_more_work) {
+    context_.raft.runtime.request_poll();
+  }
+  return has_more_work;
 }
 
 // A follower would otherwise learn that its last entry is committed only from the next heartbeat.
@@ -92,7 +101,6 @@ bool WatchList::request_commit_index() {
   }
   mark_rare_branch("volume.watch_requests_round");
   state.read_rounds.request_round();
-  context_.raft.runtime.request_poll();
   return true;
 }
 
