@@ -1,4 +1,4 @@
-"""`ramvol bench` and bench/compare.py on real clusters."""
+"""`ramvol bench`, bench/compare.py and bench/jobs.py on real clusters."""
 
 import json
 import os
@@ -47,16 +47,34 @@ def test_named_volume_is_overwritten_only_on_request(cluster):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="bench/compare.py needs root")
-def test_comparison_runs_a_file_job_and_a_fault(tmp_path):
+def test_comparison_runs_a_fault(tmp_path):
     result = run_command(
         REPOSITORY_DIRECTORY / "bench" / "compare.py", "--build", BUILD_DIRECTORY, "--quick",
-        "--no-peers", "--files", 100, "--rows", "S3,R2", "--json", tmp_path / "samples.json",
+        "--no-peers", "--rows", "R2", "--json", tmp_path / "samples.json",
     )
 
     rows = [line.split("|")[1] for line in result.stdout.decode().splitlines() if "|" in line]
-    assert rows[2:] == ["S3"] * 5 + ["R2"]
+    assert [row.strip() for row in rows[2:]] == ["R2"]
     results = json.loads((tmp_path / "samples.json").read_text())["results"]
-    assert results["files"]["ramvol"][0]["read_s"] > 0
     [fault_sample] = results["kill leader anchor"]["ramvol"]
     assert fault_sample["election_count"] >= 1
     assert fault_sample["error_count"] == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="bench/jobs.py needs root")
+def test_job_benchmark_times_and_checks_a_tree_read(tmp_path):
+    result = run_command(
+        REPOSITORY_DIRECTORY / "bench" / "jobs.py", "--build", BUILD_DIRECTORY, "--runs", 1,
+        "--jobs", "read-sealed", "--files", 100, "--round-trip-us", 0,
+        "--systems", "tmpfs,ramvol:async", "--json", tmp_path / "samples.json",
+    )
+
+    assert "| ramvol:async " in result.stdout.decode()
+    report = json.loads((tmp_path / "samples.json").read_text())
+    assert report["failures"] == []
+    results = report["results"]["read-sealed"]
+    assert list(results) == ["tmpfs", "ramvol:async", "plain TCP"]
+    [sample] = results["ramvol:async"]
+    step_seconds = [sample[f"{step}/seconds"] for step in ("mount", "read", "unmount")]
+    assert min(step_seconds) > 0
+    assert sum(step_seconds) == pytest.approx(sample["total_s"])
