@@ -26,7 +26,8 @@ struct Call {
   // why none came. A call that fails with first_send_time unset was never sent.
   std::function<void(Call& call, const Result<Reply>& reply)> callback;
 
-  Time submit_time{};  // For the callback's own use.
+  std::optional<LogIndex> min_log_index;  // Of a read that needs no confirmation.
+  Time submit_time{};                     // For the callback's own use.
   std::optional<Time> first_send_time;
 
   // The rest is set by the channel. Times are in running time.

@@ -74,8 +74,10 @@ bool ReadBatcher::send_batch(const Member& server, Time now) {
   const auto is_large = [](const Call& read) {
     return count_pages(read) > ReadBatch::kMaxWitnessedPages;
   };
+  const bool is_unconfirmed = call->min_log_index.has_value();
   const Member* witness =
-      is_large(*call) || (are_followers_behind() && server.replica_id != target_.get_target_id())
+      is_unconfirmed || is_large(*call) ||
+              (are_followers_behind() && server.replica_id != target_.get_target_id())
           ? nullptr
           : selector_.select_witness(server.replica_id);
   const std::uint64_t batch_id = first_batch_id_ + batches_.size();
@@ -85,7 +87,8 @@ bool ReadBatcher::send_batch(const Member& server, Time now) {
   batch.progress_time = dispatcher_.get_running_time();
   LinkTable& links = dispatcher_.get_links();
   const std::uint8_t flags =
-      ClientRequest::kSkipsPageCheck | (witness != nullptr ? ClientRequest::kIsWitnessed : 0);
+      ClientRequest::kSkipsPageCheck |
+      (witness != nullptr || is_unconfirmed ? ClientRequest::kIsWitnessed : 0);
   if (witness != nullptr) {
     batch.witness_id = witness->replica_id;
     sender_.send_probe(links.acquire_connection(*witness), *witness, batch_id | kBatchAttemptBit);
@@ -100,7 +103,7 @@ bool ReadBatcher::send_batch(const Member& server, Time now) {
     calls_.advance_unsent_id();
     call = calls_.find_call(calls_.get_next_unsent_id());
   } while (batch.open_page_count < ReadBatch::kMaxPages && is_new_read(call) && !is_large(*call) &&
-           sender_.admit_call(server, *call));
+           call->min_log_index.has_value() == is_unconfirmed && sender_.admit_call(server, *call));
   selector_.add_open_pages(batch.server_id, batch.open_page_count);
   return true;
 }
@@ -163,6 +166,9 @@ ReadBatcher::ReplyAction ReadBatcher::handle_server_reply(const Reply& reply) {
   }
   batch->progress_time = dispatcher_.get_running_time();
   selector_.record_answer(batch->server_id, batch->progress_time);
+  if (needs_witness(response) && call->min_log_index) {
+    return handle_unconfirmed_reply(*call, reply);
+  }
   if (needs_witness(response) && !batch->witness_response) {
     batch->held_replies.emplace_back(reply);
     return ReplyAction::kNone;
@@ -195,6 +201,19 @@ std::vector<HeldReply> ReadBatcher::handle_witness_response(const ClientResponse
                               dispatcher_.get_runtime().get_time() - batch->send_time);
   batch->witness_response = response;
   return std::exchange(batch->held_replies, {});
+}
+
+// A deposed leader can lack the latest writes, or even the grant, so its refusal is not final.
+ReadBatcher::ReplyAction ReadBatcher::handle_unconfirmed_reply(const Call& call,
+                                                               const Reply& reply) {
+  const ClientResponse& response = reply.response;
+  if (response.verdict == Verdict::kOk && response.log_index >= call.min_log_index &&
+      is_final_read_reply(call, reply)) {
+    return ReplyAction::kAccept;
+  }
+  mark_rare_branch("client.unconfirmed_read_is_stale");
+  resend_read(response.tag.call_id);
+  return ReplyAction::kNone;
 }
 
 ReadBatcher::ReplyAction ReadBatcher::handle_contradiction(const ClientResponse& response) {

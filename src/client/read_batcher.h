@@ -58,6 +58,7 @@ class ReadBatcher {
   [[nodiscard]] ReadBatch* find_batch(std::uint64_t batch_id);
   [[nodiscard]] bool are_followers_behind() const;
   [[nodiscard]] Duration estimate_queue_time(ReplicaId replica_id) const;
+  ReplyAction handle_unconfirmed_reply(const Call& call, const Reply& reply);
   ReplyAction handle_contradiction(const ClientResponse& response);
   void handle_refusal(const ClientResponse& response, ReplicaId server_id, const Call& call);
   void resend_read(std::uint64_t call_id);

@@ -316,7 +316,8 @@ Result<Call> Session::prepare_read(const ReadRequest& request) {
   return call;
 }
 
-void Session::read_async(ReadRequest request, Callback<ReadResult> callback) {
+void Session::read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
+                               Callback<ReadResult> callback) {
   auto call = prepare_read(request);
   if (!call) {
     dispatcher_.post_task([callback = std::move(callback), error = call.error()] {
@@ -324,6 +325,7 @@ void Session::read_async(ReadRequest request, Callback<ReadResult> callback) {
     });
     return;
   }
+  call->min_log_index = min_log_index;
   ReadCache::Copy copy;
   if (is_cacheable(*call)) {
     copy = dispatcher_.get_read_cache().find_pages(channel_->get_route().volume_id, call->trailer);

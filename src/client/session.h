@@ -24,7 +24,8 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
 
   [[nodiscard]] AttachmentInfo get_info() const override;
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
-  void read_async(ReadRequest request, Callback<ReadResult> callback) override;
+  void read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
+                        Callback<ReadResult> callback) override;
   void release_async(Callback<void> callback) override;
   Result<void> check_attachment() override;
   Duration get_remaining_time() override;

@@ -9,56 +9,125 @@ namespace ramvol {
 namespace {
 
 constexpr std::uint64_t kMaxBatchesInFlight = 8;
+// Beyond this, a further extent costs less than moving the buffer.
+constexpr std::size_t kMaxMergedBytes = 64 * kKiB;
+constexpr std::size_t kMaxRemovedBytes = 2 * kMaxBatchBytes;
+constexpr std::size_t kBytesPerOperation = 256;
 
 }  // namespace
 
-BatchPipeline::BatchPipeline(VolumeChannel& channel, std::uint64_t initial_sequence)
+BatchPipeline::BatchPipeline(VolumeChannel& channel, ContentsCache& cache, std::uint64_t log_index)
     : channel_(channel),
-      acknowledged_sequence_(initial_sequence),
-      sent_sequence_(initial_sequence),
-      awaited_sequence_(initial_sequence) {}
+      cache_(cache),
+      log_index_(log_index),
+      acknowledged_sequence_(log_index),
+      sent_sequence_(log_index),
+      awaited_sequence_(log_index) {}
 
-// Order matters only within a stream, so a write that starts in or directly after the previous
-// write of its stream joins that write.
-void BatchPipeline::Batch::add_operation(const StreamOperation& operation) {
-  const auto& [extent, data] = operation;
-  const auto previous = std::find_if(
-      operations.rbegin(), operations.rend(),
-      [&](const auto& other) { return other.extent.stream_id == operation.extent.stream_id; });
-  if (previous == operations.rend() || data.empty() || previous->data.empty() ||
-      extent.offset < previous->extent.offset ||
-      extent.offset > previous->extent.offset + previous->extent.length) {
-    operations.push_back({extent, {data.begin(), data.end()}});
-    payload_bytes += data.size();
-    return;
-  }
-  const std::size_t position = extent.offset - previous->extent.offset;
-  const std::size_t overlap = std::min(data.size(), previous->data.size() - position);
-  std::ranges::copy(data.first(overlap), previous->data.data() + position);
-  const Bytes extension = data.subspan(overlap);
-  previous->data.insert(previous->data.end(), extension.begin(), extension.end());
-  previous->extent.length += extension.size();
-  payload_bytes += extension.size();
+std::size_t BatchPipeline::Batch::get_charged_bytes() const {
+  return payload_bytes + removed_bytes + operations.size() * kBytesPerOperation;
 }
 
-void BatchPipeline::add_change(std::span<const StreamOperation> operations, bool follows_reads) {
-  std::size_t payload_bytes = 0;
+// Order matters only among operations that overlap, so a write can join the last one that it
+// touches.
+const StreamBuffer* BatchPipeline::Batch::merge_write(const StreamOperation& operation) {
+  const Extent& extent = operation.extent;
+  const auto previous =
+      std::find_if(operations.rbegin(), operations.rend(), [&](const Operation& other) {
+        return other.stream_id == extent.stream_id && extent.offset <= other.buffer->get_end() &&
+               other.buffer->extent.offset < extent.offset + extent.length;
+      });
+  if (previous == operations.rend()) {
+    return nullptr;
+  }
+  StreamBuffer& buffer = *previous->buffer;
+  const std::size_t position = extent.offset - buffer.extent.offset;
+  if (buffer.data.empty() || extent.offset < buffer.extent.offset ||
+      position + extent.length > std::max(kMaxMergedBytes, buffer.data.size())) {
+    return nullptr;
+  }
+  const std::size_t overlap = std::min(extent.length, buffer.data.size() - position);
+  std::ranges::copy(operation.data.first(overlap), buffer.data.data() + position);
+  const Bytes extension = operation.data.subspan(overlap);
+  buffer.data.insert(buffer.data.end(), extension.begin(), extension.end());
+  buffer.extent.length += extension.size();
+  payload_bytes += extension.size();
+  return &buffer;
+}
+
+void BatchPipeline::Batch::remove_discarded_operations(const Extent& extent) {
+  std::erase_if(operations, [&](const Operation& other) {
+    if (other.stream_id != extent.stream_id || other.buffer->extent.offset < extent.offset ||
+        other.buffer->get_end() > extent.offset + extent.length) {
+      return false;
+    }
+    mark_rare_branch("fs.discarded_before_send");
+    payload_bytes -= other.buffer->data.size();
+    removed_bytes += other.buffer->data.size() + kBytesPerOperation;
+    return true;
+  });
+}
+
+void BatchPipeline::add_operation(Batch& batch, const StreamOperation& operation) {
+  const auto& [extent, data] = operation;
+  const bool is_file_data = extent.stream_id >= kFirstInodeId;
+  const StreamBuffer* buffer = nullptr;
+  if (data.empty()) {
+    batch.remove_discarded_operations(extent);
+  } else {
+    buffer = batch.merge_write(operation);
+  }
+  if (buffer == nullptr) {
+    auto new_buffer = std::make_shared<StreamBuffer>(extent, std::vector(data.begin(), data.end()));
+    buffer = new_buffer.get();
+    if (is_file_data) {
+      cache_.add_buffer(new_buffer, get_last_sequence());
+    }
+    batch.operations.push_back({extent.stream_id, std::move(new_buffer)});
+    batch.payload_bytes += data.size();
+  }
+  if (is_file_data) {
+    cache_.map_range(extent, *buffer);
+  }
+}
+
+bool BatchPipeline::can_join_last_batch(std::span<const StreamOperation> operations,
+                                        bool follows_reads) const {
+  // Further reads must not keep delaying a batch that is due.
+  if (get_last_sequence() == (follows_reads ? awaited_sequence_ : sent_sequence_)) {
+    return false;
+  }
+  const Batch& batch = *batches_.back();
+  std::size_t payload_bytes = batch.payload_bytes;
   for (const StreamOperation& operation : operations) {
     payload_bytes += operation.data.size();
   }
-  // A read may wait for the last batch, so a change that waits for the read cannot join it.
-  if (follows_reads || unsent_batches_.empty() ||
-      unsent_batches_.back().payload_bytes + payload_bytes > kMaxBatchBytes ||
-      unsent_batches_.back().operations.size() + operations.size() > kMaxBatchExtents) {
+  return payload_bytes <= kMaxBatchBytes && batch.removed_bytes <= kMaxRemovedBytes &&
+         batch.operations.size() + operations.size() <= kMaxBatchExtents;
+}
+
+void BatchPipeline::add_change(std::span<const StreamOperation> operations, bool follows_reads) {
+  if (!can_join_last_batch(operations, follows_reads)) {
     send_all_batches();
-    unsent_batches_.push_back({.last_preceding_read_id = follows_reads ? last_read_id_ : 0});
+    batches_.push_back(std::make_shared<Batch>());
   }
-  Batch& batch = unsent_batches_.back();
-  unacknowledged_bytes_ -= batch.payload_bytes;
+  Batch& batch = *batches_.back();
+  if (follows_reads) {
+    batch.last_preceding_read_id = last_read_id_;
+  }
+  unacknowledged_bytes_ -= batch.get_charged_bytes();
   for (const StreamOperation& operation : operations) {
-    batch.add_operation(operation);
+    add_operation(batch, operation);
   }
-  unacknowledged_bytes_ += batch.payload_bytes;
+  unacknowledged_bytes_ += batch.get_charged_bytes();
+}
+
+std::uint64_t BatchPipeline::find_excess_sequence(std::size_t byte_count) const {
+  std::size_t count = 0;
+  for (std::size_t remaining_bytes = unacknowledged_bytes_; remaining_bytes > byte_count; ++count) {
+    remaining_bytes -= batches_[count]->get_charged_bytes();
+  }
+  return acknowledged_sequence_ + count;
 }
 
 void BatchPipeline::await_batch(std::uint64_t sequence, Callback<void> callback) {
@@ -92,17 +161,17 @@ bool BatchPipeline::can_send_next_batch() const {
   return !failure_ && sent_sequence_ < awaited_sequence_ &&
          sent_sequence_ - acknowledged_sequence_ < kMaxBatchesInFlight &&
          (active_read_ids_.empty() ||
-          *active_read_ids_.begin() > unsent_batches_.front().last_preceding_read_id);
+          *active_read_ids_.begin() >
+              batches_[sent_sequence_ - acknowledged_sequence_]->last_preceding_read_id);
 }
 
 void BatchPipeline::send_batches() {
   while (can_send_next_batch()) {
-    auto batch = std::make_shared<const Batch>(std::move(unsent_batches_.front()));
-    unsent_batches_.pop_front();
-    ++sent_sequence_;
+    const std::shared_ptr<Batch> batch = batches_[sent_sequence_++ - acknowledged_sequence_];
     WriteBatch write_batch;
     write_batch.depends_on_previous = true;
-    for (const auto& [extent, data] : batch->operations) {
+    for (const Batch::Operation& operation : batch->operations) {
+      const auto& [extent, data] = *operation.buffer;
       if (data.empty()) {
         write_batch.add_discard(extent.stream_id, extent.offset, extent.length);
       } else {
@@ -111,7 +180,6 @@ void BatchPipeline::send_batches() {
     }
     // The callback owns the borrowed data.
     channel_.write_batch(std::move(write_batch), [this, batch](const Result<WriteResult>& result) {
-      unacknowledged_bytes_ -= batch->payload_bytes;
       handle_write_result(result);
     });
   }
@@ -122,7 +190,10 @@ void BatchPipeline::handle_write_result(const Result<WriteResult>& result) {
     fail_pipeline(result.error());
     return;
   }
-  ++acknowledged_sequence_;
+  log_index_ = result->log_index;
+  unacknowledged_bytes_ -= batches_.front()->get_charged_bytes();
+  batches_.pop_front();
+  cache_.evict_buffers(++acknowledged_sequence_);
   send_batches();
   while (!callbacks_by_sequence_.empty() &&
          callbacks_by_sequence_.begin()->first <= acknowledged_sequence_) {

@@ -5,57 +5,108 @@
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kOverheadBytesPerFile = 64;
+std::size_t get_charged_bytes(const StreamBuffer& buffer) {
+  constexpr std::size_t kOverheadBytes = 192;  // With two slices.
+  return buffer.data.capacity() + kOverheadBytes;
+}
+
+// Returns the first slice that ends after the start of `range`, possibly of a later stream.
+auto find_first_slice(auto& slices, const Extent& range) {
+  auto slice = slices.upper_bound({range.stream_id, range.offset});
+  if (slice != slices.begin()) {
+    if (const auto previous = std::prev(slice);
+        previous->first.first == range.stream_id && previous->second.end > range.offset) {
+      return previous;
+    }
+  }
+  return slice;
+}
 
 }  // namespace
 
-void ContentsCache::apply_transaction(const Transaction& transaction, const FileTree& tree) {
-  const Inode* inode = tree.find_inode(transaction.inode_id);
-  auto file = files_.find(transaction.inode_id);
-  if (file == files_.end()) {
-    if (inode == nullptr || !inode->is_regular_file() || inode->attributes.size > 0 ||
-        capacity_bytes_ == 0) {
+void ContentsCache::add_buffer(std::shared_ptr<const StreamBuffer> buffer, std::uint64_t sequence) {
+  pinned_buffers_.push_back({std::move(buffer), sequence});
+}
+
+void ContentsCache::map_range(const Extent& range, const StreamBuffer& buffer) {
+  const Key first_key{range.stream_id, range.offset};
+  const Key end_key{range.stream_id, range.offset + range.length};
+  auto slice = find_first_slice(slices_, range);
+  Slice remainder{};  // Of the last overlapped slice.
+  while (slice != slices_.end() && slice->first < end_key) {
+    remainder = slice->second;
+    if (slice->first < first_key) {
+      slice++->second.end = range.offset;
+    } else {
+      slice = slices_.erase(slice);
+    }
+  }
+  if (remainder.end > end_key.second) {
+    slice = slices_.emplace_hint(slice, end_key, remainder);
+  }
+  if (slice != slices_.begin()) {
+    if (Slice& previous = std::prev(slice)->second;
+        previous.buffer == &buffer && previous.end == range.offset) {
+      previous.end = end_key.second;
       return;
     }
-    file = files_.try_emplace(transaction.inode_id).first;
-    used_bytes_ += kOverheadBytesPerFile;
   }
-  if (inode == nullptr || inode->attributes.size > capacity_bytes_ / 4) {
-    evict_file(file);
-    return;
-  }
+  slices_.emplace_hint(slice, first_key, Slice{end_key.second, &buffer});
+}
 
-  std::vector<std::byte>& contents = file->second;
-  used_bytes_ -= contents.capacity();
-  contents.resize(inode->attributes.size);
-  used_bytes_ += contents.capacity();
-  for (const auto& [extent, data] : transaction.operations) {
-    const std::uint64_t length = inode->clamp_length(extent.offset, extent.length);
-    if (extent.stream_id != transaction.inode_id || length == 0) {
-      continue;
-    }
-    if (data.empty()) {
-      std::fill_n(&contents[extent.offset], length, std::byte{0});
-    } else {
-      std::ranges::copy(data.first(length), &contents[extent.offset]);
-    }
+void ContentsCache::fill_gaps(std::shared_ptr<const StreamBuffer> buffer) {
+  for (const Extent& gap : copy_data(buffer->extent, {})) {
+    map_range(gap, *buffer);
   }
-  while (used_bytes_ > capacity_bytes_) {
-    evict_file(files_.begin());
+  add_evictable_buffer(std::move(buffer));
+}
+
+void ContentsCache::evict_buffers(std::uint64_t acknowledged_sequence) {
+  while (!pinned_buffers_.empty() && pinned_buffers_.front().sequence <= acknowledged_sequence) {
+    add_evictable_buffer(std::move(pinned_buffers_.front().buffer));
+    pinned_buffers_.pop_front();
   }
 }
 
-std::optional<Bytes> ContentsCache::find_data(const Extent& range) const {
-  const auto file = files_.find(range.stream_id);
-  if (file == files_.end()) {
-    return std::nullopt;
+void ContentsCache::add_evictable_buffer(std::shared_ptr<const StreamBuffer> buffer) {
+  evictable_bytes_ += get_charged_bytes(*buffer);
+  evictable_buffers_.push_back(std::move(buffer));
+  while (evictable_bytes_ > capacity_bytes_) {
+    const StreamBuffer& oldest = *evictable_buffers_.front();
+    const Key end_key{oldest.extent.stream_id, oldest.get_end()};
+    auto slice = find_first_slice(slices_, oldest.extent);
+    while (slice != slices_.end() && slice->first < end_key) {
+      slice = slice->second.buffer == &oldest ? slices_.erase(slice) : std::next(slice);
+    }
+    evictable_bytes_ -= get_charged_bytes(oldest);
+    evictable_buffers_.pop_front();
   }
-  return Bytes(file->second).subspan(range.offset, range.length);
 }
 
-void ContentsCache::evict_file(Files::iterator file) {
-  used_bytes_ -= file->second.capacity() + kOverheadBytesPerFile;
-  files_.erase(file);
+ContentsCache::Gaps ContentsCache::copy_data(const Extent& range,
+                                             std::span<std::byte> output) const {
+  const Key end_key{range.stream_id, range.offset + range.length};
+  Gaps gaps;
+  std::uint64_t offset = range.offset;
+  const auto skip_to = [&](std::uint64_t next_offset) {
+    if (offset < next_offset) {
+      gaps.push_back({range.stream_id, offset, next_offset - offset});
+      offset = next_offset;
+    }
+  };
+  for (auto slice = find_first_slice(slices_, range);
+       slice != slices_.end() && slice->first < end_key; ++slice) {
+    skip_to(slice->first.second);
+    const auto& [extent, data] = *slice->second.buffer;
+    const std::uint64_t end = std::min(slice->second.end, end_key.second);
+    if (!output.empty() && !data.empty()) {
+      std::ranges::copy(Bytes(data).subspan(offset - extent.offset, end - offset),
+                        &output[offset - range.offset]);
+    }
+    offset = end;
+  }
+  skip_to(end_key.second);
+  return gaps;
 }
 
 }  // namespace ramvol

@@ -287,7 +287,7 @@ void FileSystem::read_file(const Caller& caller, InodeId inode_id, std::uint64_t
     return;
   }
   writer_->read_data(*inode, {inode_id, offset, inode->clamp_length(offset, length)},
-                     /*may_use_cache=*/!needs_confirmation(caller),
+                     needs_confirmation(caller),
                      [callback = std::move(callback)](const Result<Bytes>& data) {
                        callback(data ? FileResult<Bytes>(*data) : to_file_error(data.error()));
                      });
@@ -355,7 +355,7 @@ void FileSystem::write_file(const Caller& caller, InodeId inode_id, std::uint64_
   complete_change(caller, commit, std::move(callback));
   // A small file is closed next, so this starts the round trip for which close would wait. After a
   // larger file's first write, the daemons are awake for its close (journal/write-back.md).
-  if (old_size == 0 && writer_) {
+  if (old_size == 0 && writer_ && options_.mode != WriterMode::kAsync) {
     writer_->send_changes();
   }
 }

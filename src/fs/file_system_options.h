@@ -29,7 +29,9 @@ struct FileSystemOptions {
   // The remaining options concern only a writer.
 
   WriterMode mode = WriterMode::kStrict;
-  std::size_t write_back_cache_bytes = 64 * kMiB;  // For the contents of recently written files.
+  std::size_t cache_bytes = 64 * kMiB;  // For acknowledged file data.
+  // Unacknowledged changes beyond this delay the calls of WriterMode::kAsync.
+  std::size_t async_buffer_bytes = 128 * kMiB;
   // The data of an orphan is kept while it is open, and its inode while it is referenced.
   std::function<InodeUse(InodeId)> get_inode_use = [](InodeId) { return InodeUse::kUnused; };
   // The owner of the root directory of a volume that was never written.

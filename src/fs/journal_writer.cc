@@ -13,8 +13,10 @@ namespace {
 // Orphans that become excess within this interval are deleted in one batch.
 constexpr Duration kOrphanDeletionInterval = 250ms;
 constexpr std::size_t kMaxOrphansPerCall = 250;
-constexpr Duration kMaxDeferral = 20ms;
-constexpr std::uint64_t kMaxDeferredBatches = 6;
+// With the delay of a wake-up, a deferred change is sent within 20 ms.
+constexpr Duration kMaxDeferral = 16ms;
+// Outside WriterMode::kAsync, each close waits behind the changes of other files.
+constexpr std::size_t kMaxWriteBackBytes = 12 * kMiB;
 
 }  // namespace
 
@@ -23,9 +25,10 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
     : channel_(channel),
       options_(options),
       state_(std::move(state)),
-      pipeline_(channel, state_.log_index),
+      contents_cache_(options.cache_bytes),
+      pipeline_(channel, contents_cache_, state_.log_index),
+      data_reader_(channel, pipeline_, contents_cache_),
       checkpointer_(state_, pipeline_, options),
-      contents_cache_(options.write_back_cache_bytes),
       orphans_(state_.tree, options, channel.get_volume().estimate_volume_time()) {
   if (state_.superblock.version == 0) {
     state_.superblock = make_superblock(/*epoch=*/0, /*checkpoint_bytes=*/0);
@@ -118,20 +121,41 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
     return;
   }
   checkpointer_.prepare_change(get_budget_after(transaction), frames.size());
-  // The volume does not order a read with later writes, and the read has already taken the size.
-  const bool follows_reads =
-      !transaction.is_append && active_read_counts_.contains(transaction.inode_id);
+  const Inode* inode = get_tree().find_inode(transaction.inode_id);
+  const std::uint64_t old_size = inode == nullptr ? 0 : inode->attributes.size;
   transaction.operations.push_back(make_stream_write(get_journal_stream_id(state_.superblock.epoch),
                                                      state_.journal_bytes, frames));
-  pipeline_.add_change(transaction.operations, follows_reads);
+  pipeline_.add_change(
+      transaction.operations,
+      !transaction.is_append && data_reader_.has_active_read(transaction.inode_id));
+  if (pipeline_.get_last_sequence() != last_sequence_) {
+    last_sequence_ = pipeline_.get_last_sequence();
+    first_batched_inode_id_ = get_tree().get_next_inode_id();
+  }
   state_.journal_bytes += frames.size();
   const Bytes records = frames.subspan(sizeof(FrameHeader));
-  RAMVOL_CHECK(state_.tree.apply_records(records, pipeline_.get_last_sequence()), "inode_id={}",
+  RAMVOL_CHECK(state_.tree.apply_records(records, last_sequence_), "inode_id={}",
                transaction.inode_id);
+  cache_hole(transaction, old_size);
   checkpointer_.finish_change(records);
-  contents_cache_.apply_transaction(transaction, get_tree());
-  if (transaction.orphaned_id) {
-    orphans_.add_orphan(*transaction.orphaned_id);
+  if (const std::optional<InodeId> orphaned_id = transaction.orphaned_id) {
+    orphans_.add_orphan(*orphaned_id, /*is_private=*/*orphaned_id >= first_batched_inode_id_);
+  }
+}
+
+// A file that grows has zeros up to the start of the write, if there is one.
+void JournalWriter::cache_hole(const Transaction& transaction, std::uint64_t old_size) {
+  const Inode* inode = get_tree().find_inode(transaction.inode_id);
+  if (inode == nullptr || !inode->is_regular_file() || inode->attributes.size <= old_size) {
+    return;
+  }
+  const Extent& first_extent = transaction.operations.front().extent;
+  const std::uint64_t end =
+      first_extent.stream_id == inode->get_id() ? first_extent.offset : inode->attributes.size;
+  if (old_size < end) {
+    auto hole = std::make_shared<StreamBuffer>(Extent{inode->get_id(), old_size, end - old_size});
+    contents_cache_.map_range(hole->extent, *hole);
+    contents_cache_.add_buffer(std::move(hole), last_sequence_);
   }
 }
 
@@ -164,7 +188,16 @@ Time JournalWriter::delete_excess_orphans() {
   return now;
 }
 
+// If the batch is still unsent, the deletion removes the orphan's data from it.
+void JournalWriter::delete_private_orphans() {
+  while (const std::optional<InodeId> inode_id = orphans_.take_private_orphan()) {
+    mark_rare_branch("fs.private_orphan_deleted");
+    delete_orphan(*inode_id);
+  }
+}
+
 void JournalWriter::await_changes(Callback<void> callback) {
+  delete_private_orphans();
   pipeline_.await_batch(pipeline_.get_last_sequence(), std::move(callback));
 }
 
@@ -176,13 +209,15 @@ void JournalWriter::defer_changes(Callback<void> callback) {
   if (send_time_ == kNever) {
     send_time_ = channel_.get_time() + kMaxDeferral;
   }
-  const std::uint64_t sequence = pipeline_.get_last_sequence();
-  pipeline_.await_batch(sequence - std::min(sequence, kMaxDeferredBatches), std::move(callback));
+  const std::size_t max_bytes =
+      options_.mode == WriterMode::kAsync ? options_.async_buffer_bytes : kMaxWriteBackBytes;
+  pipeline_.await_batch(pipeline_.find_excess_sequence(max_bytes), std::move(callback));
 }
 
 Time JournalWriter::poll() {
   if (send_time_ != kNever && channel_.get_time() >= send_time_) {
     send_time_ = kNever;
+    delete_private_orphans();
     pipeline_.send_all_batches();
   }
   const Time deletion_time = delete_excess_orphans();
@@ -202,29 +237,15 @@ void JournalWriter::confirm_tree(Callback<void> callback) {
                         });
 }
 
-void JournalWriter::read_data(const Inode& inode, Extent range, bool may_use_cache,
+// The kernel keeps the pages of a file until it changes, so only changed files are read again.
+void JournalWriter::read_data(const Inode& inode, Extent range, bool needs_confirmation,
                               Callback<Bytes> callback) {
-  if (const std::optional<Bytes> data = contents_cache_.find_data(range); data && may_use_cache) {
-    callback(check_failure().map([&] { return *data; }));
-    return;
-  }
-  ++active_read_counts_[range.stream_id];
-  auto finish_read = [this, range, read_id = pipeline_.begin_read(),
-                      callback = std::move(callback)](const Result<ReadResult>& result) {
-    if (--active_read_counts_[range.stream_id] == 0) {
-      active_read_counts_.erase(range.stream_id);
-    }
-    pipeline_.end_read(read_id);
-    callback(result.map([](const ReadResult& read) { return read.data; }));
-  };
-  await_inode(inode, [this, range,
-                      finish_read = std::move(finish_read)](const Result<void>& result) mutable {
-    if (result) {
-      channel_.read_extents({.extents = {range}}, std::move(finish_read));
-    } else {
-      finish_read(tl::unexpected(result.error()));
-    }
-  });
+  data_reader_.read_data(
+      {.range = range,
+       .needs_confirmation = needs_confirmation,
+       .fills_cache = inode.version > state_.log_index,
+       .awaited_sequence = needs_confirmation ? inode.version : 0},
+      std::move(callback));
 }
 
 }  // namespace ramvol

@@ -3,11 +3,9 @@
 // it may be shown to a caller only after confirm_tree() or await_changes().
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "fs/batch_pipeline.h"
 #include "fs/checkpointer.h"
-#include "fs/contents_cache.h"
+#include "fs/data_reader.h"
 #include "fs/file_system_options.h"
 #include "fs/journal_reader.h"
 #include "fs/orphan_queue.h"
@@ -33,17 +31,19 @@ class JournalWriter {
   void await_changes(Callback<void> callback);
   // Like await_changes(), for the transactions up to the last one that changed `inode`.
   void await_inode(const Inode& inode, Callback<void> callback);
-  // Calls `callback` once the unacknowledged transactions are few, which is normally at once.
-  // poll() sends the rest after a short delay.
+  // Calls `callback` once the unacknowledged transactions fit into the buffer, which is normally at
+  // once. poll() sends the rest after a short delay.
   void defer_changes(Callback<void> callback);
   // Sends all transactions so far, without waiting for them.
   void send_changes() { pipeline_.send_all_batches(); }
   // Like await_changes(), and also confirms that the attachment was current after this call began,
   // so that no successor has changed the volume.
   void confirm_tree(Callback<void> callback);
-  // Reads a non-empty range within `inode`, as it is in the tree now. Only a read from the
-  // volume confirms the attachment.
-  void read_data(const Inode& inode, Extent range, bool may_use_cache, Callback<Bytes> callback);
+  // Reads a non-empty range within `inode`, as it is in the tree now. `needs_confirmation` adds
+  // what confirm_tree() does. Otherwise it shows changes in flight, as the kernel's page cache
+  // does.
+  void read_data(const Inode& inode, Extent range, bool needs_confirmation,
+                 Callback<Bytes> callback);
 
   // Sends deferred changes, continues a checkpoint and deletes excess orphans. Returns when to call
   // again.
@@ -58,16 +58,21 @@ class JournalWriter {
   void apply_transaction(Transaction& transaction);
   bool delete_oldest_orphan(InodeId excluded_id);
   void delete_orphan(InodeId inode_id);
+  void cache_hole(const Transaction& transaction, std::uint64_t old_size);
+  void delete_private_orphans();
   Time delete_excess_orphans();
 
   VolumeChannel& channel_;
   const FileSystemOptions& options_;
   JournalState state_;
-  BatchPipeline pipeline_;
-  Checkpointer checkpointer_;
   ContentsCache contents_cache_;
+  BatchPipeline pipeline_;
+  DataReader data_reader_;
+  Checkpointer checkpointer_;
   OrphanQueue orphans_;
-  absl::flat_hash_map<InodeId, std::size_t> active_read_counts_;
+  // The batch of the last transaction, and the first inode that it can have created.
+  std::uint64_t last_sequence_ = 0;
+  InodeId first_batched_inode_id_ = 0;
   std::optional<Error> failure_;
   Time send_time_ = kNever;  // Of the deferred changes.
 };

@@ -18,11 +18,27 @@ OrphanQueue::OrphanQueue(const FileTree& tree, const FileSystemOptions& options,
   }
 }
 
-void OrphanQueue::add_orphan(InodeId inode_id) {
-  recent_orphans_.emplace(options_.get_time() + options_.orphan_grace_period, inode_id);
+void OrphanQueue::add_orphan(InodeId inode_id, bool is_private) {
+  const AgeKey key(options_.get_time() + options_.orphan_grace_period, inode_id);
+  recent_orphans_.insert(key);
+  if (is_private) {
+    private_orphans_.push_back(key);
+  }
   if (options_.get_inode_use(inode_id) == InodeUse::kOpen) {
     open_ids_.insert(inode_id);
   }
+}
+
+std::optional<InodeId> OrphanQueue::take_private_orphan() {
+  while (!private_orphans_.empty()) {
+    const AgeKey key = private_orphans_.back();
+    private_orphans_.pop_back();
+    if (options_.get_inode_use(key.second) == InodeUse::kUnused && recent_orphans_.erase(key) > 0) {
+      open_ids_.erase(key.second);
+      return key.second;
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id) {

@@ -10,6 +10,7 @@
 #include <absl/container/btree_set.h>
 
 #include <optional>
+#include <vector>
 
 #include "fs/file_system_options.h"
 #include "fs/file_tree.h"
@@ -21,10 +22,13 @@ class OrphanQueue {
   // Adopts the orphans of `tree`. `volume_time` is the present time on the volume's clock.
   OrphanQueue(const FileTree& tree, const FileSystemOptions& options, Duration volume_time);
 
-  void add_orphan(InodeId inode_id);
+  // An orphan is private if no reader can have seen a name of it.
+  void add_orphan(InodeId inode_id, bool is_private = false);
 
   // Each of these removes an orphan from the queue, and the caller must delete it.
 
+  // Returns an unused private orphan. Those that it finds in use count as public from then on.
+  std::optional<InodeId> take_private_orphan();
   // Returns the oldest orphan that is neither open nor `excluded_id`.
   std::optional<InodeId> take_oldest_orphan(InodeId excluded_id);
   // Returns an orphan beyond max_old_orphan_count. Call it only once get_excess_time() has passed.
@@ -43,6 +47,7 @@ class OrphanQueue {
   const FileTree& tree_;
   const FileSystemOptions& options_;
   absl::btree_set<AgeKey> recent_orphans_;
+  std::vector<AgeKey> private_orphans_;
   absl::btree_map<AgeKey, std::uint64_t> old_page_counts_;  // The kernel does not use these.
   absl::btree_set<SizeKey> old_orphans_by_size_;
   absl::btree_set<InodeId> open_ids_;  // May include orphans that were closed since.

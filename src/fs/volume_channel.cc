@@ -21,23 +21,24 @@ void VolumeChannel::write_batch(WriteBatch batch, Callback<WriteResult> callback
                        });
 }
 
-void VolumeChannel::read_extents(ReadRequest request, Callback<ReadResult> callback) {
+void VolumeChannel::read_extents(ReadRequest request, Callback<ReadResult> callback,
+                                 std::optional<std::uint64_t> min_log_index) {
   if (const auto& error = read_backoff_.find_error(get_time_)) {
     callback(tl::unexpected(*error));
     return;
   }
-  volume_->read_async(std::move(request),
-                      [this, lifetime = std::weak_ptr(lifetime_),
-                       callback = std::move(callback)](Result<ReadResult> result) {
-                        if (lifetime.expired()) {
-                          return;
-                        }
-                        if (!result) {
-                          record_error(result.error());
-                          read_backoff_.record_failure(result.error(), get_time());
-                        }
-                        callback(std::move(result));
-                      });
+  volume_->read_since_async(std::move(request), min_log_index,
+                            [this, lifetime = std::weak_ptr(lifetime_),
+                             callback = std::move(callback)](Result<ReadResult> result) {
+                              if (lifetime.expired()) {
+                                return;
+                              }
+                              if (!result) {
+                                record_error(result.error());
+                                read_backoff_.record_failure(result.error(), get_time());
+                              }
+                              callback(std::move(result));
+                            });
 }
 
 }  // namespace ramvol

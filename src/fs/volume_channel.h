@@ -19,7 +19,9 @@ class VolumeChannel {
 
   // For a short time after a failed read, fails inside the call with the same error. The kernel
   // repeats a failed lookup, which would otherwise double the time until the system call fails.
-  void read_extents(ReadRequest request, Callback<ReadResult> callback);
+  // With `min_log_index`, see ClockedVolumeIo::read_since_async().
+  void read_extents(ReadRequest request, Callback<ReadResult> callback,
+                    std::optional<std::uint64_t> min_log_index = {});
 
   // Remembers `error` for get_last_error().
   void record_error(const Error& error) { last_error_ = error; }

@@ -12,6 +12,15 @@ class ClockedVolumeIo : public VolumeIo {
   // is the same for all writers, and does not follow the steps of any wall clock.
   [[nodiscard]] virtual Duration estimate_volume_time() = 0;
 
+  // Without `min_log_index`, the same as read_async(). With it, the result may be of any log index
+  // from that one on, and confirms no attachment, which saves the round trip to a second voter. It
+  // suits a caller that knows of no later write to the extents.
+  virtual void read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
+                                Callback<ReadResult> callback) = 0;
+  void read_async(ReadRequest request, Callback<ReadResult> callback) final {
+    read_since_async(std::move(request), std::nullopt, std::move(callback));
+  }
+
   // Calls `callback` once, and never inside this call, when a write after `log_index` may have been
   // applied, or else within 1 s. It is a hint: only a read shows whether the volume has changed.
   // The callback may run after the attachment has ended.

@@ -122,9 +122,15 @@ void RecordingVolumeIo::write_async(WriteBatch batch, Callback<WriteResult> call
   recorder.is_submitting = false;
 }
 
-void RecordingVolumeIo::read_async(ReadRequest request, Callback<ReadResult> callback) {
+void RecordingVolumeIo::read_since_async(ReadRequest request,
+                                         std::optional<std::uint64_t> min_log_index,
+                                         Callback<ReadResult> callback) {
   if (!volume_io_) {
     return;
+  }
+  if (min_log_index) {  // It is not linearizable. The file actors check its data.
+    return dynamic_cast<ClockedVolumeIo&>(*volume_io_)
+        .read_since_async(std::move(request), min_log_index, std::move(callback));
   }
   Recorder& recorder = *recorder_;
   ReadRecord read{.attachment = &recorder.attachment,

@@ -25,7 +25,8 @@ class RecordingVolumeIo : public ClockedVolumeIo {
 
   [[nodiscard]] AttachmentInfo get_info() const override { return info_; }
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
-  void read_async(ReadRequest request, Callback<ReadResult> callback) override;
+  void read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
+                        Callback<ReadResult> callback) override;
   void release_async(Callback<void> callback) override;
   [[nodiscard]] Result<void> check_attachment() override;
   [[nodiscard]] Duration get_remaining_time() override {

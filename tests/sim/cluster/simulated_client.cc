@@ -34,12 +34,14 @@ PendingResult<WriteResult> Attachment::start_write(std::uint64_t offset,
   return start_write(std::move(batch));
 }
 
-PendingResult<std::string> Attachment::start_read(std::uint64_t offset,
-                                                  std::uint64_t length) const {
+PendingResult<std::string> Attachment::start_read(std::uint64_t offset, std::uint64_t length,
+                                                  std::optional<LogIndex> min_log_index) const {
   return client_->start_operation<std::string>([=, volume_io = volume_io_](const auto& callback) {
-    volume_io->read_async({.extents = {{0, offset, length}}}, [callback](const auto& result) {
-      callback(result.map([](const auto& read) { return std::string(to_string_view(read.data)); }));
-    });
+    volume_io->read_since_async(
+        {.extents = {{0, offset, length}}}, min_log_index, [callback](const auto& result) {
+          callback(
+              result.map([](const auto& read) { return std::string(to_string_view(read.data)); }));
+        });
   });
 }
 

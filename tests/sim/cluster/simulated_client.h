@@ -48,7 +48,8 @@ class Attachment {
   // These do not block.
   PendingResult<WriteResult> start_write(WriteBatch batch) const;
   PendingResult<WriteResult> start_write(std::uint64_t offset, std::string_view data) const;
-  PendingResult<std::string> start_read(std::uint64_t offset, std::uint64_t length) const;
+  PendingResult<std::string> start_read(std::uint64_t offset, std::uint64_t length,
+                                        std::optional<LogIndex> min_log_index = {}) const;
 
   // Stops the renewal without a release, so that the attachment lapses.
   void drop_attachment() const { volume_io_->drop_attachment(); }

@@ -1,5 +1,5 @@
 // Actors that use a volume through the production file system. The history of the volume checks the
-// batches underneath; a FileModel for each name checks what the file system makes of them.
+// batches underneath; a FileModel checks what the file system makes of them.
 #include <sys/stat.h>
 
 #include <cerrno>
@@ -51,32 +51,39 @@ class FileActor : public Actor, private Poller {
     client_.post_task([this] { end_attachment(); });
   }
 
-  // Calls `callback` only on success.
-  void read_file(std::size_t file_index, const std::function<void(File)>& callback) {
-    const auto check_file = [=, this,
-                             min_version = volume_.files[file_index].get_min_version()](File file) {
-      // Write-back reads assume a clock that counts the pauses of the process.
+  // Like read_file(), and checks the content against the model.
+  void observe_file(std::size_t file_index, const std::function<void(File)>& callback) {
+    read_file(file_index, [=, this,
+                           min_version = volume_.files.get_min_version(file_index)](File file) {
+      // Reads under the deadline assume a clock that counts the pauses of the process.
       const bool may_be_stale =
-          is_write_back_ && client_.get_freeze_end_time() > SimulatedTime::min();
-      if (!volume_.files[file_index].observe_content(min_version, file.content) && !may_be_stale) {
-        client_.get_scheduler().report_violation(
-            "{} read file-{} of volume_id={} with exists={} size={}, which is stale or was never "
-            "written",
-            client_.get_name(), file_index, volume_.volume_id, file.content.has_value(),
-            file.content.value_or("").size());
+          mode_ != WriterMode::kStrict && client_.get_freeze_end_time() > SimulatedTime::min();
+      if (!may_be_stale && !volume_.files.observe_content(file_index, min_version, file.content)) {
+        report_content(file_index, file, "which is stale or was never written");
       }
       callback(std::move(file));
-    };
+    });
+  }
+
+  void report_content(std::size_t file_index, const File& file, std::string_view reason) const {
+    client_.get_scheduler().report_violation(
+        "{} read file-{} of volume_id={} with exists={} size={}, {}", client_.get_name(),
+        file_index, volume_.volume_id, file.content.has_value(), file.content.value_or("").size(),
+        reason);
+  }
+
+  // Calls `callback` only on success.
+  void read_file(std::size_t file_index, const std::function<void(File)>& callback) {
     file_system_->look_up_entry(
         kRootCaller, get_entry_name(file_index), [=, this](const FileResult<FileStatus>& status) {
           if (!status && status.error() == ENOENT) {
-            check_file({});
+            callback({});
           } else if (check_file_result(status)) {
             file_system_->read_file(
                 kRootCaller, status->inode_id, 0, kMaxTransferBytes,
                 [=, this](const FileResult<Bytes>& data) {
                   if (check_file_result(data)) {
-                    check_file({status->inode_id, std::string(to_string_view(*data))});
+                    callback({status->inode_id, std::string(to_string_view(*data))});
                   }
                 });
           }
@@ -84,18 +91,24 @@ class FileActor : public Actor, private Poller {
   }
 
   std::unique_ptr<FileSystem> file_system_;
+  WriterMode mode_ = WriterMode::kStrict;
 
  private:
   void start_work() final {
     mark_rare_branch("sim.mount");
     Runtime& runtime = client_.get_runtime();
-    is_write_back_ =
-        is_writer() && workload_.has_local_deadline(client_) && random_.draw_boolean(0.6);
+    mode_ =
+        is_writer() && workload_.has_local_deadline(client_)
+            ? random_.draw_choice({WriterMode::kStrict, WriterMode::kLeaseReads,
+                                   WriterMode::kWriteBack, WriterMode::kAsync, WriterMode::kAsync})
+            : WriterMode::kStrict;
     file_system_ = std::make_unique<FileSystem>(
         volume_io_,
         FileSystemOptions{.get_time = [&runtime] { return runtime.get_time(); },
                           .get_wall_time = [] { return Timestamp{}; },
-                          .mode = is_write_back_ ? WriterMode::kWriteBack : WriterMode::kStrict,
+                          .mode = mode_,
+                          .cache_bytes = random_.draw_log_uniform(1, 1 * kMiB),
+                          .async_buffer_bytes = random_.draw_log_uniform(4 * kKiB, 16 * kMiB),
                           .orphan_grace_period = random_.draw_duration(1ms, 30s),
                           .max_old_orphan_count = random_.draw_index(4),
                           .checkpoint_interval_bytes = random_.draw_log_uniform(1, 64 * kKiB),
@@ -112,8 +125,6 @@ class FileActor : public Actor, private Poller {
   }
 
   Time poll() final { return file_system_->poll(); }
-
-  bool is_write_back_ = false;
 };
 
 class FileReader : public FileActor {
@@ -128,7 +139,7 @@ class FileReader : public FileActor {
       return random_.draw_boolean(0.05) ? unmount_volume()
                                         : schedule_step([this] { handle_mount(); });
     }
-    read_file(random_.draw_index(kFileCount), [=, this](const File& /*file*/) {
+    observe_file(random_.draw_index(kFileCount), [=, this](const File& /*file*/) {
       record_success();
       client_.post_task([=, this] { read_files(read_count - 1); });
     });
@@ -149,23 +160,31 @@ class FileWriter : public FileActor {
 
   void handle_mount() override {
     volume_.max_writer_term = std::max(volume_.max_writer_term, volume_io_->get_info().writer_term);
+    versions_ = {};
+    has_deferred_change_ = false;
     load_file(0);
   }
 
   // What a new writer sees is final: no change of its predecessor can apply later. The reply to a
-  // writer that was replaced meanwhile says nothing about the present.
-  void load_file(std::size_t file_index) {
-    if (file_index == kFileCount) {
+  // writer that was replaced meanwhile says nothing about the present. The first of the two passes
+  // finds the latest change that has survived, so that the second checks the prefix rule.
+  void load_file(std::size_t read_count) {
+    if (read_count == 2 * kFileCount) {
       return start_burst();
     }
-    read_file(file_index, [=, this](File file) {
-      FileModel& model = volume_.files[file_index];
-      if (volume_io_->get_info().writer_term == volume_.max_writer_term) {
-        model.acknowledge_version(model.add_version(file.content));
+    const std::size_t file_index = read_count % kFileCount;
+    observe_file(file_index, [=, this](File file) {
+      if (read_count >= kFileCount && is_latest_writer()) {
+        versions_ = volume_.files.add_version(file_index, file.content, versions_);
+        volume_.files.acknowledge_versions(versions_);
       }
       files_[file_index] = std::move(file);
-      load_file(file_index + 1);
+      load_file(read_count + 1);
     });
+  }
+
+  [[nodiscard]] bool is_latest_writer() const {
+    return volume_io_->get_info().writer_term == volume_.max_writer_term;
   }
 
   void start_burst() {
@@ -173,44 +192,83 @@ class FileWriter : public FileActor {
     start_operation();
   }
 
+  // An unmount without fsync is a crash for the deferred changes.
+  void finish_burst() {
+    random_.draw_boolean(0.1) ? unmount_volume() : schedule_step([this] { start_burst(); });
+  }
+
+  void synchronize_files() {
+    file_system_->await_changes([this](const Result<void>& result) {
+      if (!check_result(result)) {
+        return unmount_volume();
+      }
+      volume_.files.acknowledge_versions(versions_);
+      if (std::exchange(has_deferred_change_, false)) {
+        record_success();
+      }
+      client_.post_task([this] { finish_burst(); });
+    });
+  }
+
   void start_operation() {
     if (remaining_count_-- == 0) {
-      return random_.draw_boolean(0.1) ? unmount_volume()
-                                       : schedule_step([this] { start_burst(); });
+      return workload_.is_cooperative() || random_.draw_boolean(0.4) ? synchronize_files()
+                                                                     : finish_burst();
     }
     const std::size_t file_index = random_.draw_index(kFileCount);
     using Self = FileWriter;
     const auto operation = files_[file_index].content
                                ? random_.draw_choice({&Self::publish_file, &Self::overwrite_range,
                                                       &Self::overwrite_range, &Self::truncate_file,
-                                                      &Self::remove_file})
+                                                      &Self::remove_file, &Self::verify_file})
                                : &Self::publish_file;
     (this->*operation)(file_index);
   }
 
-  // Returns the callback of a system call that makes `change`. After a success it runs `next`, or
-  // without one the next operation.
-  FileSystem::ChangeCallback create_callback(const std::optional<Change>& change,
+  // Returns the callback of a system call of `caller` that makes `change`. After a success it runs
+  // `next`, or without one the next operation.
+  FileSystem::ChangeCallback create_callback(const Caller& caller,
+                                             const std::optional<Change>& change,
                                              const Continuation& next = {}) {
-    FileModel* model = change ? &volume_.files[change->file_index] : nullptr;
-    const FileModel::Version version = change ? model->add_version(change->file.content) : 0;
+    // A writer that was replaced can still accept changes, but none of them may ever be seen.
+    const bool has_version = change && is_latest_writer();
+    const FileModel::Versions versions =
+        has_version ? volume_.files.add_version(change->file_index, change->file.content, versions_)
+                    : versions_;
+    const bool is_deferred = mode_ == WriterMode::kAsync ||
+                             (mode_ == WriterMode::kWriteBack && caller.defers_acknowledgement);
     return [=, this](const FileResult<FileStatus>& status) {
       if (!status && status.error() == ENOSPC && file_system_->check_failure()) {
         mark_rare_branch("sim.file_system_full");
-        if (change) {
-          model->refuse_version(version);
+        record_success();
+        if (has_version) {
+          volume_.files.refuse_version(change->file_index, versions[change->file_index]);
         }
       } else if (!check_file_result(status)) {
         return;
       } else if (change) {
-        model->acknowledge_version(version);
         files_[change->file_index] = change->file;
+        versions_ = versions;
+        has_deferred_change_ = is_deferred;
+        if (!is_deferred) {
+          volume_.files.acknowledge_versions(versions);
+          record_success();
+        }
       }
-      if (change || !status) {
-        record_success();
-      }
-      client_.post_task([=, this] { next&& status ? next(*status) : start_operation(); });
+      // Longer pauses let a deferred batch leave in the middle of a burst.
+      client_.post_task([=, this] { next&& status ? next(*status) : start_operation(); },
+                        random_.draw_boolean(0.1) ? random_.draw_duration(1ms, 30ms) : 0s);
     };
+  }
+
+  // The writer sees its own changes, acknowledged or not.
+  void verify_file(std::size_t file_index) {
+    read_file(file_index, [=, this](const File& file) {
+      if (file.content != files_[file_index].content) {
+        report_content(file_index, file, "which is not what it has written");
+      }
+      client_.post_task([this] { start_operation(); });
+    });
   }
 
   Bytes draw_data() {
@@ -225,14 +283,15 @@ class FileWriter : public FileActor {
     const auto rename = [=, this](const FileStatus& status) {
       const File file{status.inode_id, std::string(to_string_view(data))};
       file_system_->rename_entry(kRootCaller, temporary, get_entry_name(file_index),
-                                 RenameMode::kReplace, create_callback(Change{file_index, file}));
+                                 RenameMode::kReplace,
+                                 create_callback(kRootCaller, Change{file_index, file}));
     };
     const auto write = [=, this](const FileStatus& status) {
       file_system_->write_file(kDeferringCaller, status.inode_id, 0, data,
-                               create_callback({}, rename));
+                               create_callback(kDeferringCaller, {}, rename));
     };
     file_system_->create_inode(kDeferringCaller, temporary, {.mode = S_IFREG | 0644},
-                               create_callback({}, write));
+                               create_callback(kDeferringCaller, {}, write));
   }
 
   void overwrite_range(std::size_t file_index) {
@@ -242,23 +301,25 @@ class FileWriter : public FileActor {
         random_.draw_index(std::min(file.content->size() + 2 * kPageSize, 256 * kKiB));
     file.content->resize(std::max(file.content->size(), offset + data.size()));
     file.content->replace(offset, data.size(), to_string_view(data));
-    file_system_->write_file(kRootCaller, file.inode_id, offset, data,
-                             create_callback(Change{file_index, file}));
+    file_system_->write_file(kDeferringCaller, file.inode_id, offset, data,
+                             create_callback(kDeferringCaller, Change{file_index, file}));
   }
 
   void truncate_file(std::size_t file_index) {
     File file = files_[file_index];
     file.content->resize(random_.draw_index(32 * kKiB));
     file_system_->change_attributes(kRootCaller, file.inode_id, {.size = file.content->size()},
-                                    create_callback(Change{file_index, file}));
+                                    create_callback(kRootCaller, Change{file_index, file}));
   }
 
   void remove_file(std::size_t file_index) {
     file_system_->remove_entry(kRootCaller, get_entry_name(file_index), /*is_directory=*/false,
-                               create_callback(Change{file_index, {}}));
+                               create_callback(kRootCaller, Change{file_index, {}}));
   }
 
   std::array<File, kFileCount> files_;
+  FileModel::Versions versions_{};  // Of files_.
+  bool has_deferred_change_ = false;
   std::size_t remaining_count_ = 0;
 };
 

@@ -1,7 +1,6 @@
 // The applications of a random run: competing writers and readers on each volume.
 #pragma once
 
-#include <array>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -15,8 +14,6 @@ namespace ramvol::sim {
 
 class Actor;
 
-inline constexpr std::size_t kFileCount = 4;
-
 // The state that the actors of one volume share.
 struct VolumeWorkload {
   VolumeId volume_id{};
@@ -27,7 +24,7 @@ struct VolumeWorkload {
   std::vector<Actor*> actors;
 
   // Only if the actors use the file system.
-  std::array<FileModel, kFileCount> files;
+  FileModel files;
   std::uint64_t max_writer_term = 0;
 
   // The operator sets these before it tries, so they say which errors are legitimate.

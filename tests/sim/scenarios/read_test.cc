@@ -243,6 +243,17 @@ TEST_F(ReadRouting, AcceptsNoReadFromAFollowerThatHasNotAppliedItsLog) {
   EXPECT_EQ(reader.read_bytes(0, 3), "new");
 }
 
+TEST_F(ReadRouting, AcceptsAnUnconfirmedReadOnlyFromItsMinimumIndex) {
+  const Attachment reader = attach_reader(cluster.add_client({.colocated_node = &node_c}));
+  const LogIndex old_index = writer.write_bytes(0, "old").value().log_index;
+  cluster.advance_time(500ms);
+  partition_from_peers(node_c);
+  const LogIndex new_index = writer.write_bytes(0, "new").value().log_index;
+
+  EXPECT_EQ(reader.start_read(0, 3, old_index).wait_for_result(), "old");
+  EXPECT_EQ(reader.start_read(0, 3, new_index).wait_for_result(), "new");
+}
+
 class CachedReads : public ReadRouting {
  protected:
   CachedReads() {

@@ -277,8 +277,7 @@ TEST(WriteBack, MergesDeferredChangesAndBoundsThem) {
 
 TEST(WriteBack, ReadsSameDataAsReaderWhileCacheEvicts) {
   MemoryVolume volume(64 * kMiB);
-  TestMount writer(volume, true,
-                   {.mode = WriterMode::kWriteBack, .write_back_cache_bytes = 100'000});
+  TestMount writer(volume, true, {.mode = WriterMode::kWriteBack, .cache_bytes = 100'000});
   TestMount reader(volume, false);
   writer.caller.defers_acknowledgement = true;
   for (int index = 0; index < 8; ++index) {

@@ -19,6 +19,7 @@ class MemoryVolume::Attachment : public ClockedVolumeIo {
   }
 
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override {
+    volume_.written_extent_count += batch.get_operations().size();
     volume_.written_bytes += batch.get_payload_bytes();
     volume_.submitted_writes_.emplace_back(
         [&volume = volume_, term = writer_term_, callback = std::move(callback),
@@ -28,7 +29,8 @@ class MemoryVolume::Attachment : public ClockedVolumeIo {
         });
   }
 
-  void read_async(ReadRequest request, Callback<ReadResult> callback) override {
+  void read_since_async(ReadRequest request, std::optional<std::uint64_t> /*min_log_index*/,
+                        Callback<ReadResult> callback) override {
     ++volume_.read_count;
     volume_.read_steps_.emplace_back(
         [&volume = volume_, term = writer_term_, request = std::move(request),
@@ -62,7 +64,7 @@ std::shared_ptr<VolumeIo> MemoryVolume::attach(bool is_writer) {
 bool MemoryVolume::run_step() {
   std::vector<std::deque<Task>*> queues = {&submitted_writes_, &applied_writes_, &read_steps_};
   std::erase_if(queues, [](const auto* queue) { return queue->empty(); });
-  if (queues.empty()) {
+  if (queues.empty() || is_paused) {
     return false;
   }
   std::deque<Task>& queue = *queues[random_() % queues.size()];

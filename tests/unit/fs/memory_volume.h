@@ -35,10 +35,12 @@ class MemoryVolume {
 
   std::chrono::nanoseconds volume_time{};
   bool is_sealed = false;
+  bool is_paused = false;               // Makes run_step() return false.
   std::optional<ErrorCode> read_error;  // Fails every read while set.
   std::size_t read_count = 0;
   std::size_t read_bytes = 0;
   std::size_t written_bytes = 0;
+  std::size_t written_extent_count = 0;
 
  private:
   class Attachment;

@@ -61,7 +61,8 @@ class ModelRun {
   void start_writer() {
     writer_.reset();
     writer_ = std::make_unique<TestMount>(volume_, true,
-                                          FileSystemOptions{.max_old_orphan_count = 2,
+                                          FileSystemOptions{.cache_bytes = 30'000,
+                                                            .max_old_orphan_count = 2,
                                                             .checkpoint_interval_bytes = 4000,
                                                             .checkpoint_slice_bytes = 200});
     volume_.run_until_idle();
