@@ -82,6 +82,11 @@ std::uint64_t FileSystem::get_known_version(InodeId inode_id) const {
   return inode == nullptr ? 0 : inode->version;
 }
 
+bool FileSystem::is_file_cached(InodeId inode_id) const {
+  const Inode* inode = get_tree().find_inode(inode_id);
+  return writer_ && inode != nullptr && writer_->is_cached({inode_id, 0, inode->attributes.size});
+}
+
 FileResult<FileStatus> FileSystem::get_known_status(InodeId inode_id) const {
   return access_inode(get_tree(), inode_id).map(&Inode::get_status);
 }

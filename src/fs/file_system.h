@@ -96,6 +96,9 @@ class FileSystem {
   // Returns a number that differs after a change of the inode, or 0 if the inode is not known.
   // Performs no I/O.
   [[nodiscard]] std::uint64_t get_known_version(InodeId inode_id) const;
+  // Returns whether read_file() of a writer's whole file would complete inside the call, for a
+  // caller that needs no confirmation.
+  [[nodiscard]] bool is_file_cached(InodeId inode_id) const;
   // Returns the status after all changes so far, acknowledged or not. Performs no I/O.
   [[nodiscard]] FileResult<FileStatus> get_known_status(InodeId inode_id) const;
 

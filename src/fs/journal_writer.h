@@ -44,6 +44,9 @@ class JournalWriter {
   // does.
   void read_data(const Inode& inode, Extent range, bool needs_confirmation,
                  Callback<Bytes> callback);
+  [[nodiscard]] bool is_cached(const Extent& range) const {
+    return contents_cache_.copy_data(range, {}).empty();
+  }
 
   // Sends deferred changes, continues a checkpoint and deletes excess orphans. Returns when to call
   // again.

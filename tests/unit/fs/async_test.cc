@@ -90,7 +90,9 @@ TEST_F(AsyncTest, KeepsAnUnlinkedFileThatAReaderCanHaveOpened) {
 TEST_F(AsyncTest, ReadsEvictedDataWithoutSendingTheChangesAroundIt) {
   const InodeId inode_id = writer.create("file")->inode_id;
   ASSERT_TRUE(writer.write(inode_id, 0, "abcdefgh"));
+  EXPECT_TRUE(writer.file_system.is_file_cached(inode_id));
   ASSERT_TRUE(synchronize());
+  EXPECT_FALSE(writer.file_system.is_file_cached(inode_id));
   volume.written_bytes = 0;
   ASSERT_TRUE(writer.write(inode_id, 2, "XY"));
   ASSERT_TRUE(writer.write(inode_id, 10, "Z"));
