@@ -9,11 +9,10 @@ import pytest
 from harness import callers
 from harness.call_generator import CALL_NAMES, QUERY_NAMES, CallGenerator
 from harness.callers import Credentials, start_caller
-from harness.files import describe_tree, requires_root
+from harness.files import WRITER_MODES, describe_tree, requires_root
 from harness.front_ends import mount_volume
 from harness.programs import run_command
 
-WRITER_MODES = [(), ("--write-back",)]
 # The namespace maps the owners 1001 and 1002, but not 0 and 3000.
 ID_MAP = "1001 1001 2\n0 1000 1"
 CREDENTIALS = [
@@ -84,10 +83,24 @@ def start_caller_pairs(exit_stack, tmpfs, mount):
     }
 
 
+def reset_root_modes(*roots):
+    """Otherwise most calls would soon be refused."""
+    for root in roots:
+        root.chmod(0o777)
+
+
 def acknowledge_changes(writer, caller_pairs):
     for _, caller in caller_pairs.values():
         assert caller.run_call("sync_mappings", {}) == ("ok", None)
     run_command("sync", writer.path)
+
+
+def leave_removed_directories(caller_pairs):
+    """On a reader they may give ENOENT, as docs/files.md says."""
+    for pair in caller_pairs.values():
+        _, indexes = pair[0].run_call("find_removed_directories", {})
+        for caller in pair:
+            assert caller.run_call("leave_directories", {"indexes": indexes}) == ("ok", None)
 
 
 @requires_root
@@ -97,11 +110,12 @@ def test_mounts_behave_like_tmpfs(cluster, tmpfs, writer, reader, is_full_size, 
         comparison = Comparison(seed, log_file)
         writer_callers = start_caller_pairs(exit_stack, tmpfs, writer)
         reader_callers = start_caller_pairs(exit_stack, tmpfs, reader)
+        reset_root_modes(tmpfs, writer.path)
         for _ in range(400 if is_full_size else 30):
-            for root in (tmpfs, writer.path):  # Otherwise most calls would soon be refused.
-                root.chmod(0o777)
             comparison.compare_calls("writer", writer_callers, CALL_NAMES, WRITER_CALLS_PER_ROUND)
+            reset_root_modes(tmpfs, writer.path)
             acknowledge_changes(writer, writer_callers)
+            leave_removed_directories(reader_callers)
             comparison.compare_calls("reader", reader_callers, QUERY_NAMES, READER_CALLS_PER_ROUND)
             assert describe_tree(reader.path) == describe_tree(tmpfs)
     assert describe_tree(writer.path) == describe_tree(tmpfs)

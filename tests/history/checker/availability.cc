@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "checker/checks.h"
@@ -26,6 +27,7 @@ std::vector<Event> select_client_events(const ClientHistory& client,
   std::vector<Event> selected_events;
   for (const Event& event : events) {
     if (!is_tolerated_fault(event) && event.kind != EventKind::kNoSuccessor &&
+        event.kind != EventKind::kFlushed &&
         event.end_time + kFailoverTime >= client.records[0].invoke_time &&
         event.affects_client(client)) {
       selected_events.push_back(event);
@@ -123,9 +125,9 @@ void check_quorum_loss(const ClientHistory& client, const Event& event, Report& 
       std::ranges::upper_bound(client.records, event.start_time, {}, &Record::invoke_time);
   for (; record != client.records.end() && record->invoke_time < event.end_time; ++record) {
     ++report.counts["operations_sent_without_quorum"];
-    // A write-back mount may answer reads from its cache, until its attachment lapses.
-    const bool may_be_cached = client.name.ends_with(".write-back") &&
-                               record->kind == OperationKind::kRead &&
+    // A mount with a lease may answer reads and defer writes, until its attachment lapses.
+    const bool may_be_cached = client.has_read_lease() &&
+                               (record->kind == OperationKind::kRead || record->is_deferred) &&
                                record->invoke_time < event.start_time + kFailoverTime;
     if (record->has_succeeded() && record->completion_time < event.end_time && !may_be_cached) {
       report.add_violation("success_without_quorum", format_record(client, *record));
@@ -142,9 +144,7 @@ Timestamp find_next_acknowledgement(const VolumeHistory& history, Timestamp time
     }
     const auto write =
         std::find_if(std::ranges::upper_bound(client.records, time, {}, &Record::invoke_time),
-                     client.records.end(), [](const Record& record) {
-                       return record.kind == OperationKind::kWrite && record.has_succeeded();
-                     });
+                     client.records.end(), std::mem_fn(&Record::is_acknowledged_write));
     if (write != client.records.end()) {
       earliest_time = std::min(earliest_time, write->completion_time);
     }
@@ -188,14 +188,15 @@ void check_outcomes(const ClientHistory& client, std::span<const Event> events,
     } else if (std::ranges::count(client_events, EventKind::kKill, &Event::kind) == 0) {
       report.add_violation("operation_timeout", format_record(client, record));
     }
-    if (record.kind == OperationKind::kWrite && record.has_succeeded()) {
+    if (record.is_acknowledged_write()) {
       last_acknowledgement_time = record.completion_time;
     }
   }
   if (client.name.starts_with("api.")) {
     check_completion_order(client, report);
   }
-  if (!options.has_unlisted_faults) {
+  // A full volume can refuse any change, fail a mount, and delete a replaced file under a reader.
+  if (!options.has_unlisted_faults && !client.may_have_full_volume()) {
     check_errors(client, client_events, report);
   }
   for (const Event& event : client_events) {
@@ -206,7 +207,8 @@ void check_outcomes(const ClientHistory& client, std::span<const Event> events,
 }
 
 void check_takeovers(const VolumeHistory& history, std::span<const Event> events, Report& report) {
-  if (history.empty() || std::ranges::any_of(events, [&](const Event& event) {
+  if (history.empty() || history[0].may_have_full_volume() ||
+      std::ranges::any_of(events, [&](const Event& event) {
         return event.kind == EventKind::kNoSuccessor && event.affects_client(history[0]);
       })) {
     return;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "checker/committed_view.h"
+
 namespace ramvol::history {
 namespace {
 
@@ -14,6 +16,11 @@ void count_operations(const ClientHistory& client, Report& report) {
   for (const auto& [names, count] : counts) {
     report.counts[fmt::format("{}.{}.{}", interface_name, names.first, names.second)] += count;
   }
+  if (interface_name == "mount" && client.is_writer()) {
+    const std::string mode =
+        client.has_read_lease() ? client.name.substr(client.name.rfind('.') + 1) : "default";
+    report.counts["mount_writer_operations." + mode] += client.records.size();
+  }
   report.counts["operations"] += client.records.size();
 }
 
@@ -21,8 +28,9 @@ void count_operations(const ClientHistory& client, Report& report) {
 
 void check_volume(const VolumeHistory& history, std::span<const Event> events,
                   const CheckOptions& options, Report& report) {
-  const WriteOrder order(history, report);
-  check_linearizability(history, order, report);
+  const VolumeHistory committed_view = build_committed_view(history, events, report);
+  const WriteOrder order(committed_view, report);
+  check_linearizability(committed_view, order, report);
   check_fencing(history, order, events, report);
   for (const ClientHistory& client : history) {
     count_operations(client, report);

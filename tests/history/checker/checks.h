@@ -17,7 +17,7 @@ struct CheckOptions {
 void check_volume(const VolumeHistory& history, std::span<const Event> events,
                   const CheckOptions& options, Report& report);
 
-// Reads are atomic and linearizable, and no applied write is lost.
+// Reads are atomic and linearizable, and no applied write is lost. `history` is a committed view.
 void check_linearizability(const VolumeHistory& history, const WriteOrder& order, Report& report);
 
 // Writer terms are unique, and nothing that was sent after its attachment had ended succeeds.

@@ -77,14 +77,15 @@ void check_terms(const std::vector<const ClientHistory*>& writers, Report& repor
 }
 
 // Also counts the late writes, which show that the history has exercised the fencing.
-void check_late_reads(const ClientHistory& writer, const AttachmentEnd& end, Report& report) {
+void check_late_operations(const ClientHistory& writer, const AttachmentEnd& end, Report& report) {
   auto record = std::ranges::upper_bound(writer.records, end.time, {}, &Record::invoke_time);
   for (; record != writer.records.end(); ++record) {
     if (record->kind == OperationKind::kWrite) {
       ++report.counts["writes_sent_after_lapse"];
-    } else if (record->kind == OperationKind::kRead && record->has_succeeded()) {
+    }
+    if ((record->kind == OperationKind::kRead || record->is_deferred) && record->has_succeeded()) {
       report.add_violation(
-          "read_after_lapse",
+          record->is_deferred ? "write_accepted_after_lapse" : "read_after_lapse",
           fmt::format("{} was sent after {}", format_record(writer, *record), end.evidence));
     }
   }
@@ -102,13 +103,13 @@ void check_fencing(const VolumeHistory& history, const WriteOrder& order,
   }
   check_terms(writers, report);
 
-  absl::flat_hash_map<const ClientHistory*, AttachmentEnd> ends;
+  absl::flat_hash_map<std::string_view, AttachmentEnd> ends;
   for (const ClientHistory* writer : writers) {
-    ends[writer] = find_attachment_end(*writer, writers, events);
-    check_late_reads(*writer, ends[writer], report);
+    ends[writer->name] = find_attachment_end(*writer, writers, events);
+    check_late_operations(*writer, ends[writer->name], report);
   }
   for (const Step& step : order.get_steps()) {
-    const AttachmentEnd& end = ends.at(step.client);
+    const AttachmentEnd& end = ends.at(step.client->name);
     if (step.is_certain && step.record->invoke_time > end.time) {
       report.add_violation("write_after_lapse",
                            fmt::format("{} was applied although it was sent after {}",

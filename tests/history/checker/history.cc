@@ -22,7 +22,7 @@ bool Event::affects_client(const ClientHistory& client) const {
 
 void Report::add_violation(const std::string& rule, const std::string& description) {
   if (++violation_counts[rule] <= kMaxDescriptionsPerRule) {
-    violations.push_back(fmt::format("{}: {}", rule, description));
+    violations.push_back(fmt::format("{}: {}: {}", rule, volume_name, description));
   }
 }
 
@@ -47,7 +47,8 @@ std::vector<Event> load_events(const std::filesystem::path& path) {
       {"fault", EventKind::kFault},        {"slow_link", EventKind::kSlowLink},
       {"outage", EventKind::kOutage},      {"pause", EventKind::kPause},
       {"no_quorum", EventKind::kNoQuorum}, {"stall", EventKind::kStall},
-      {"kill", EventKind::kKill},          {"no_successor", EventKind::kNoSuccessor}};
+      {"kill", EventKind::kKill},          {"no_successor", EventKind::kNoSuccessor},
+      {"flushed", EventKind::kFlushed}};
   std::vector<Event> events;
   std::ifstream file(path);
   std::string kind_name;
@@ -82,7 +83,9 @@ std::string format_record(const ClientHistory& client, const Record& record) {
   for (std::size_t index = 0; index < record.slot_count; ++index) {
     text += fmt::format(" slot{}={}", record.slots[index], record.tags[index]);
   }
-  return text + "]";
+  constexpr std::array kMethodNames = {"", " sendfile", " mapping", " fallocate"};
+  text += kMethodNames.at(record.method);
+  return text + (record.is_deferred ? " deferred]" : "]");
 }
 
 }  // namespace ramvol::history

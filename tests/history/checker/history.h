@@ -16,6 +16,15 @@ struct ClientHistory {
   std::vector<Record> records;
 
   [[nodiscard]] bool is_writer() const { return records[0].kind == OperationKind::kAttach; }
+
+  // The name has the form INTERFACE.HOST.VOLUME.NUMBER[.full][.MODE].
+  [[nodiscard]] bool has_read_lease() const {
+    return name.ends_with(".lease-reads") || name.ends_with(".write-back") ||
+           name.ends_with(".async");
+  }
+  [[nodiscard]] bool may_have_full_volume() const {
+    return (name + ".").find(".full.") != std::string::npos;
+  }
 };
 
 using VolumeHistory = std::vector<ClientHistory>;  // No client is empty.
@@ -28,6 +37,7 @@ enum class EventKind : std::uint8_t {
   kPause,        // The client was certainly stopped from start_time to end_time.
   kStall,        // The client was possibly stopped.
   kKill,         // The client was killed at start_time.
+  kFlushed,      // The client's mount had exited with code 0 at start_time.
   kNoSuccessor,  // The volume has one writer at a time, and no other waits. Times are ignored.
 };
 
@@ -48,6 +58,7 @@ struct Report {
   void add_violation(const std::string& rule, const std::string& description);
   void update_maximum(const std::string& name, Timestamp duration);
 
+  std::string volume_name;  // Of the history that is being checked.
   std::map<std::string, std::uint64_t> violation_counts;
   std::vector<std::string> violations;
   std::map<std::string, std::uint64_t> counts;

@@ -55,9 +55,12 @@ StateIndex check_read(const Operation& read, const Operation* latest, const Writ
   const auto state = order.find_matching_state(record, latest == nullptr ? 0 : latest->state);
   if (!state) {
     if (order.find_matching_state(record, 0)) {
-      report.add_violation(
-          "stale_read", fmt::format("{} misses the effect or result of {}", format_operation(read),
-                                    format_operation(*latest)));
+      std::string text = fmt::format("{} misses the effect or result of {}", format_operation(read),
+                                     format_operation(*latest));
+      if (const Step* step = order.find_overwrite(record.slots[0], record.tags[0])) {
+        text += "; its first tag was replaced by " + format_record(*step->client, *step->record);
+      }
+      report.add_violation("stale_read", text);
     } else {
       report.add_violation("non_atomic_read", format_operation(read));
     }

@@ -21,6 +21,7 @@ int main(int argc, char** argv) {
   Report report;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     if (entry.is_directory()) {
+      report.volume_name = entry.path().filename();
       check_volume(load_volume_history(entry.path()), events, options, report);
     }
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 
@@ -68,12 +69,19 @@ void mark_observed_writes(const ClientHistory& client, const Record& read, Write
 
 // Returns the grant and the writes of `writer`, or nothing if none can have been applied.
 std::vector<Step> select_steps(const ClientHistory& writer, const WritesByTag& writes) {
+  const auto is_applied = [&](const Record& record) {
+    return record.kind == OperationKind::kWrite &&
+           (record.has_succeeded() || writes.at(record.invoke_time).is_observed);
+  };
+  const auto last_applied = std::ranges::find_if(std::views::reverse(writer.records), is_applied);
+  const Timestamp prefix_end =
+      last_applied == writer.records.rend() ? 0 : last_applied->invoke_time;
   std::vector<Step> steps{{&writer, &writer.records[0], true}};
   for (const Record& record : writer.records) {
     if (record.kind != OperationKind::kWrite) {
       continue;
     }
-    if (record.has_succeeded() || writes.at(record.invoke_time).is_observed) {
+    if (is_applied(record) || (record.is_deferred && record.invoke_time < prefix_end)) {
       steps.push_back({&writer, &record, true});
     } else if (!record.is_refused() && has_discard(record)) {
       steps.push_back({&writer, &record, false});
@@ -169,6 +177,16 @@ std::optional<StateIndex> WriteOrder::find_matching_state(const Record& read,
     state = *match;
   }
   return state;
+}
+
+const Step* WriteOrder::find_overwrite(std::size_t slot, Timestamp tag) const {
+  const auto found = state_by_tag_.find(tag);
+  if (found == state_by_tag_.end()) {
+    return nullptr;
+  }
+  const std::vector<StateIndex>& changes = slots_.at(slot).certain_changes;
+  const auto next_change = std::ranges::upper_bound(changes, found->second);
+  return next_change == changes.end() ? nullptr : &steps_[*next_change - 1];
 }
 
 StateIndex WriteOrder::find_state_at_log_index(std::uint64_t log_index) const {

@@ -26,8 +26,9 @@ struct Step {
 
 class WriteOrder {
  public:
-  // A write with an unknown outcome counts as applied if a read observed its tag. Reports reads
-  // of corrupt, unknown or refused tags. `history` must outlive this object.
+  // A write with an unknown outcome counts as applied if a read observed its tag, and so do all
+  // deferred writes before it. Reports reads of corrupt, unknown or refused tags. `history` is a
+  // committed view, and must outlive this object.
   WriteOrder(const VolumeHistory& history, Report& report);
 
   // Step i produces state i + 1.
@@ -36,6 +37,9 @@ class WriteOrder {
   // Returns the first state, from `minimum` on, that has all the tags of `read`.
   [[nodiscard]] std::optional<StateIndex> find_matching_state(const Record& read,
                                                               StateIndex minimum) const;
+
+  // Returns the write that replaced `tag` in `slot`, or nullptr, as it does for kZeroTag.
+  [[nodiscard]] const Step* find_overwrite(std::size_t slot, Timestamp tag) const;
 
   // Returns the last state that a write reported with a log index of at most `log_index`.
   [[nodiscard]] StateIndex find_state_at_log_index(std::uint64_t log_index) const;

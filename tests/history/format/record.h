@@ -26,6 +26,9 @@ inline constexpr std::size_t kMaxSlotsPerOperation = 4;
 
 enum class OperationKind : std::uint8_t { kUnused = 0, kAttach, kWrite, kRead, kRelease };
 
+// How an operation reaches the data of a file.
+enum class AccessMethod : std::uint8_t { kReadOrWrite, kSendfile, kMapping, kFallocate };
+
 inline constexpr ErrorCode kNoError{0};
 // EIO from a mount or an export, which stands for no_quorum, lost or unknown_outcome.
 inline constexpr ErrorCode kIoError{255};
@@ -40,10 +43,21 @@ struct Record {
   std::uint8_t slot_count = 0;
   OperationKind kind = OperationKind::kUnused;
   ErrorCode error = kNoError;
-  std::uint8_t padding = 0;
+  // A write on a mount that returned unacknowledged. It commits before every later write.
+  bool is_deferred : 1 = false;
+  // A read on a writable mount that can see that client's unacknowledged writes.
+  bool shows_own_writes : 1 = false;
+  // Such a read that can also see part of a concurrent write, as kCorruptTag.
+  bool may_be_torn : 1 = false;
+  // The AccessMethod, for the shared pages of a mount. No rule depends on it.
+  std::uint8_t method : 2 = 0;
 
   [[nodiscard]] bool has_succeeded() const { return completion_time != 0 && error == kNoError; }
   [[nodiscard]] bool has_failed() const { return completion_time != 0 && error != kNoError; }
+
+  [[nodiscard]] bool is_acknowledged_write() const {
+    return kind == OperationKind::kWrite && has_succeeded() && !is_deferred;
+  }
 
   // Returns true for the errors that promise that a write was never applied.
   [[nodiscard]] bool is_refused() const {

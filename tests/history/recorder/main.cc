@@ -1,12 +1,21 @@
-// ramvol-record-history: one attachment's load. Prints "ready" after its first successful write
+// ramvol-record-history: one attachment's load. Prints "ready" after its first acknowledged write
 // (or read, for a reader), and runs until SIGTERM or until a writer's attachment has failed.
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <csignal>
+#include <cstring>
+#include <functional>
+#include <span>
 #include <thread>
 
+#include "base/check.h"
 #include "base/error.h"
 #include "recorder/load_generator.h"
+#include "recorder/volume_filler.h"
 
 namespace ramvol::history {
 namespace {
@@ -22,13 +31,25 @@ struct RecorderOptions {
   LoadOptions load;
   double operations_per_second = 1000;
   Timestamp attach_time = 0;
+  std::size_t process_count = 1;
+  bool fills_volume = false;
 };
 
 std::atomic<bool> is_stop_requested = false;
 
+void announce_readiness(LoadGenerator& generator, const RecorderOptions& options) {
+  if (options.target.process_index == 0) {
+    std::cout << "ready\n" << std::flush;
+  }
+  if (options.target.is_writer && options.interface_name == "mount") {
+    generator.read_all_slots();  // The prefix that the predecessor has left.
+  }
+}
+
 void run_load(LoadGenerator& generator, const RecorderOptions& options) {
   const bool is_writer = options.target.is_writer;
   bool is_ready = false;
+  std::jthread filler;
   std::size_t failed_burst_count = 0;
   while (!is_stop_requested && (!is_writer || failed_burst_count < kMaxFailedBurstCount)) {
     const std::vector<const Record*> records = generator.run_burst(is_writer);
@@ -41,7 +62,10 @@ void run_load(LoadGenerator& generator, const RecorderOptions& options) {
     } else if (!is_writer || records[0]->kind == OperationKind::kWrite) {
       failed_burst_count = 0;
       if (!std::exchange(is_ready, true)) {
-        std::cout << "ready\n" << std::flush;
+        announce_readiness(generator, options);
+        if (options.fills_volume && options.target.process_index == 0) {
+          filler = std::jthread(fill_volume_repeatedly, options.target.location);
+        }
       }
     }
     std::this_thread::sleep_for(std::chrono::nanoseconds(next_burst_time - read_clock()));
@@ -72,6 +96,47 @@ Result<void> record_history(const RecorderOptions& options) {
   return {};
 }
 
+// Runs `function` in a child process, which is killed if this one is.
+pid_t start_child(const std::function<void()>& function) {
+  const pid_t parent_pid = getpid();
+  const pid_t pid = fork();
+  RAMVOL_CHECK(pid >= 0, "fork: {}", std::strerror(errno));
+  if (pid == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() == parent_pid) {
+      function();
+    }
+    _exit(0);
+  }
+  return pid;
+}
+
+// Each further process has the history DIRECTORY-process-N/NAME beside DIRECTORY/NAME.
+std::vector<pid_t> start_children(const RecorderOptions& options) {
+  std::vector<pid_t> pids;
+  for (std::size_t process_index = 1; process_index < options.process_count; ++process_index) {
+    RecorderOptions child_options = options;
+    const std::filesystem::path directory =
+        fmt::format("{}-process-{}", options.output_path.parent_path().string(), process_index);
+    std::filesystem::create_directory(directory);
+    child_options.output_path = directory / options.output_path.filename();
+    child_options.target.process_index = process_index;
+    pids.push_back(start_child(
+        [&] { RAMVOL_CHECK(record_history(child_options), "process_index={}", process_index); }));
+  }
+  return pids;
+}
+
+void stop_children(std::span<const pid_t> pids) {
+  for (const pid_t pid : pids) {
+    kill(pid, SIGTERM);
+  }
+  for (const pid_t pid : pids) {
+    int status = 0;
+    RAMVOL_CHECK(waitpid(pid, &status, 0) == pid && status == 0, "pid={} status={}", pid, status);
+  }
+}
+
 }  // namespace
 }  // namespace ramvol::history
 
@@ -87,7 +152,14 @@ int main(int argc, char** argv) {
   app.add_option("output", options.output_path, "The history file to create")->required();
   app.add_flag("--writer", options.target.is_writer);
   app.add_flag("--skip-deadline-check", options.target.skips_deadline_check);
-  app.add_flag("--write-back", options.target.is_write_back, "The mount has that option");
+  const std::map<std::string, WriterMode> modes = {{"lease-reads", WriterMode::kLeaseReads},
+                                                   {"write-back", WriterMode::kWriteBack},
+                                                   {"async", WriterMode::kAsync}};
+  app.add_option("--mode", options.target.mode, "The option of the writable mount")
+      ->transform(CLI::CheckedTransformer(modes));
+  app.add_option("--processes", options.process_count, "Processes that share pages of the mount")
+      ->check(CLI::Range(std::size_t{1}, kMaxProcessCount));
+  app.add_flag("--fill", options.fills_volume, "Fill and empty the mount's volume repeatedly");
   app.add_option("--slot-size", options.target.slot_size, "Bytes; a multiple of 512")
       ->check(CLI::Range(512, 512 * 1024));
   app.add_option("--slot-decay", options.load.slot_decay, "1 writes all slots equally often")
@@ -100,7 +172,12 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   std::signal(SIGTERM, [](int) { is_stop_requested = true; });
+  if (options.fills_volume) {
+    empty_volume(options.target.location);
+  }
+  const std::vector<pid_t> child_pids = start_children(options);
   const ramvol::Result<void> result = record_history(options);
+  stop_children(child_pids);
   if (!result) {
     fmt::print(stderr, "{}\n", ramvol::format_error(result.error()));
     return ramvol::get_exit_code(result.error().code);

@@ -1,8 +1,6 @@
 // Each slot is a path, and exercises one of the kernel's caches. An absent path has kZeroTag.
 #include <dirent.h>
 #include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -18,39 +16,35 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "format/history_file.h"
+#include "recorder/shared_pages.h"
 #include "recorder/slot_content.h"
+#include "recorder/system_call.h"
 #include "recorder/target.h"
 
 namespace ramvol::history {
 namespace {
 
 enum class SlotKind : std::uint8_t {
-  kOverwrittenFile,   // pwrite and pread on an open descriptor, or open and sendfile.
+  kOverwrittenFile,   // Written, truncated and read on an open descriptor, or open and sendfile.
+  kSharedPage,        // See shared_pages.h.
   kReplacedFile,      // Published by rename, removed by unlink, read after a new open.
   kModificationTime,  // utimensat and stat. The time is the tag.
   kDirectoryEntry,    // rename and readdir. The name of the only entry is the tag.
   kSymbolicLink,      // Published by rename, read by readlink. The target is the tag.
-  kAppendedFile,      // write, and lseek to the end of an open descriptor, where the tag is.
+  kAppendedFile,      // write and ftruncate, and lseek to the end, where the tag is.
   kMovedDirectory,    // rename, and stat of ".." from an open descriptor. Its atime is the tag.
 };
 
-SlotKind get_slot_kind(std::size_t slot) { return static_cast<SlotKind>(slot % 7); }
-
-// Returns the result of a system call, or throws its errno.
-template <typename T>
-T check_call(T result) {
-  if (result < 0) {
-    throw std::system_error(errno, std::generic_category());
-  }
-  return result;
-}
-
-// Returns false for ENOENT, and throws any other errno.
-bool check_existence(ssize_t result) {
-  return (result >= 0 || errno != ENOENT) && check_call(result) >= 0;
-}
+constexpr std::size_t kSlotKindCount = 8;
 
 Timestamp to_tag(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec; }
+
+ErrorCode to_error_code(int error_number) {
+  if (error_number == ENOSPC) {
+    return ErrorCode::kNoSpace;
+  }
+  return error_number == ESTALE ? ErrorCode::kExpired : kIoError;
+}
 
 class MountTarget : public Target {
  public:
@@ -61,17 +55,26 @@ class MountTarget : public Target {
   // Writes run on the calling thread, so their order is known.
   void submit_write(Record& record) override {
     run_operation(record, [&] {
-      if (!write_slot(record.slots[0], record.tags[0])) {
+      if (const std::optional<Change> change = write_slot(record.slots[0], record.tags[0])) {
+        record.method = static_cast<std::uint8_t>(change->method);
+        record.is_deferred = !acknowledger_.finish_change(*change);
+      } else {
         record.kind = OperationKind::kRead;  // It changed nothing, and observed kZeroTag.
+        set_read_flags(record);
       }
     });
   }
 
   void submit_read(Record& record) override {
-    const auto run_read = [this, &record, uses_page_cache = is_selected_(random_)] {
-      run_operation(record, [&] { record.tags[0] = read_slot(record.slots[0], uses_page_cache); });
+    set_read_flags(record);
+    const auto method = static_cast<AccessMethod>(random_() % 3);
+    if (get_slot_kind(record.slots[0]) == SlotKind::kSharedPage) {
+      record.method = static_cast<std::uint8_t>(method);
+    }
+    const auto run_read = [this, &record, method] {
+      run_operation(record, [&] { record.tags[0] = read_slot(record.slots[0], method); });
     };
-    if (!options_.is_write_back && is_selected_(random_)) {
+    if (is_selected_(random_)) {
       concurrent_reads_.push_back(std::async(std::launch::async, run_read));
     } else {
       run_read();
@@ -88,7 +91,7 @@ class MountTarget : public Target {
       execute_calls();
       complete_record(record, kNoError);
     } catch (const std::system_error& error) {
-      complete_record(record, error.code().value() == ESTALE ? ErrorCode::kExpired : kIoError);
+      complete_record(record, to_error_code(error.code().value()));
       fmt::print(stderr, "invoke_time={} {}\n", record.invoke_time, error.what());
     }
   }
@@ -97,30 +100,35 @@ class MountTarget : public Target {
     return fmt::format("{}/slot-{}", options_.location, slot);
   }
 
-  // Every variant ends with a call that the mount acknowledges. Returns false for the
-  // unlink of an absent file.
-  bool write_slot(std::size_t slot, Timestamp tag) {
+  [[nodiscard]] SlotKind get_slot_kind(std::size_t slot) const {
+    return options_.process_index == 0 ? static_cast<SlotKind>(slot % kSlotKindCount)
+                                       : SlotKind::kSharedPage;
+  }
+
+  // In every mode, a write changes the kernel's page before the mount gets it.
+  void set_read_flags(Record& record) const {
+    const SlotKind kind = get_slot_kind(record.slots[0]);
+    record.may_be_torn = options_.is_writer && kind == SlotKind::kOverwrittenFile;
+    record.shows_own_writes = options_.mode >= WriterMode::kWriteBack || record.may_be_torn ||
+                              (options_.is_writer && kind == SlotKind::kSharedPage);
+  }
+
+  // Returns nothing for the unlink of an absent file.
+  std::optional<Change> write_slot(std::size_t slot, Timestamp tag) {
     const std::string path = get_path(slot);
     switch (get_slot_kind(slot)) {
-      case SlotKind::kOverwrittenFile: {
-        const int descriptor = check_call(open_once(slot, O_CREAT));
-        write_content(descriptor, slot, tag);
-        await_acknowledgement(descriptor);
-        break;
-      }
-      case SlotKind::kAppendedFile: {
-        const int descriptor = check_call(open_once(slot, O_CREAT));
-        const off_t size = check_call(lseek(descriptor, 0, SEEK_END));
-        check_call(pwrite(descriptor, &tag, sizeof(tag), size));
-        await_acknowledgement(descriptor);
-        break;
-      }
+      case SlotKind::kSharedPage:
+        return shared_pages_.write_slot(slot, tag);
+      case SlotKind::kOverwrittenFile:
+        return Change{LastCall::kDescriptorCall, overwrite_file(slot, tag)};
+      case SlotKind::kAppendedFile:
+        return Change{LastCall::kDescriptorCall, append_tag(slot, tag)};
       case SlotKind::kMovedDirectory:
         move_directory(slot, tag);
         break;
       case SlotKind::kReplacedFile:
         if (tag == kZeroTag) {
-          return check_existence(unlink(path.c_str()));
+          return check_existence(unlink(path.c_str())) ? std::optional(Change{}) : std::nullopt;
         }
         publish_file(slot, tag);
         break;
@@ -136,22 +144,26 @@ class MountTarget : public Target {
         publish_link(slot, tag);
         break;
     }
-    return true;
+    return Change{};
   }
 
-  Timestamp read_slot(std::size_t slot, bool uses_page_cache) {
+  Timestamp read_slot(std::size_t slot, AccessMethod method) {
     const std::string path = get_path(slot);
     switch (get_slot_kind(slot)) {
-      case SlotKind::kOverwrittenFile: {
-        if (uses_page_cache) {
-          return read_path(slot, uses_page_cache).value_or(kZeroTag);
+      case SlotKind::kSharedPage:
+        return shared_pages_.read_slot(slot, method);
+      case SlotKind::kOverwrittenFile: {  // Loads from a mapping would not be one atomic read.
+        if (method == AccessMethod::kSendfile) {
+          return read_path(slot, method).value_or(kZeroTag);
         }
         const int descriptor = open_once(slot);
-        return check_existence(descriptor) ? read_content(descriptor, slot) : kZeroTag;
+        return check_existence(descriptor)
+                   ? read_content(descriptor, slot, AccessMethod::kReadOrWrite)
+                   : kZeroTag;
       }
       case SlotKind::kReplacedFile: {
         // A published file is never empty or zero.
-        const std::optional<Timestamp> tag = read_path(slot, uses_page_cache);
+        const std::optional<Timestamp> tag = read_path(slot, method);
         return tag == kZeroTag ? kCorruptTag : tag.value_or(kZeroTag);
       }
       case SlotKind::kModificationTime: {
@@ -193,17 +205,10 @@ class MountTarget : public Target {
     return files_[slot].get();
   }
 
-  // The error of fsync may belong to a later change, so it does not refuse this write.
-  void await_acknowledgement(int descriptor) const {
-    if (options_.is_write_back && fsync(descriptor) != 0) {
-      throw std::system_error(EIO, std::generic_category(), fmt::format("fsync errno={}", errno));
-    }
-  }
-
   Timestamp read_last_tag(std::size_t slot) {
     const int descriptor = open_once(slot);
     const off_t size = check_existence(descriptor) ? check_call(lseek(descriptor, 0, SEEK_END)) : 0;
-    Timestamp tag = size == 0 ? kZeroTag : kCorruptTag;
+    Timestamp tag = kZeroTag;  // It stays if the file is truncated between the two calls.
     if (size > 0) {
       check_call(pread(descriptor, &tag, sizeof(tag), size - off_t{sizeof(tag)}));
     }
@@ -262,35 +267,56 @@ class MountTarget : public Target {
     return to_tag(status.st_atim);
   }
 
-  void write_content(int descriptor, std::size_t slot, Timestamp tag) const {
-    std::vector<std::byte> content(options_.slot_size);
-    encode_slot(slot, tag, content);
-    if (check_call(pwrite(descriptor, content.data(), content.size(), 0)) != std::ssize(content)) {
-      throw std::system_error(EIO, std::generic_category(), "short write");
-    }
+  [[nodiscard]] std::vector<std::uint64_t> encode_content(std::size_t slot, Timestamp tag) const {
+    std::vector<std::uint64_t> content(options_.slot_size / sizeof(std::uint64_t));
+    encode_slot(slot, tag, std::as_writable_bytes(std::span(content)));
+    return content;
   }
 
-  [[nodiscard]] Timestamp read_content(int descriptor, std::size_t slot) const {
-    std::vector<std::byte> content(options_.slot_size);
-    const ssize_t length = check_call(pread(descriptor, content.data(), content.size(), 0));
-    if (length == 0) {
-      return kZeroTag;
+  // Returns the descriptor. After a truncation, an extension must not bring the old content back.
+  int overwrite_file(std::size_t slot, Timestamp tag) {
+    const int descriptor = check_call(open_once(slot, O_CREAT));
+    if (tag != kZeroTag) {
+      write_words(descriptor, 0, encode_content(slot, tag), is_selected_(random_));
+      return descriptor;
     }
-    return length == std::ssize(content) ? decode_slot(slot, content) : kCorruptTag;
+    check_call(ftruncate(descriptor, 0));
+    if (is_selected_(random_)) {
+      run_with_unknown_outcome([&] { check_call(ftruncate(descriptor, get_slot_size())); });
+    }
+    return descriptor;
   }
 
-  // Reopens the file. sendfile reads the pages that a mapping would, but fails without a signal.
-  [[nodiscard]] std::optional<Timestamp> read_path(std::size_t slot, bool uses_page_cache) const {
+  // Returns the descriptor.
+  int append_tag(std::size_t slot, Timestamp tag) {
+    const int descriptor = check_call(open_once(slot, O_CREAT));
+    if (tag == kZeroTag && is_selected_(random_)) {
+      check_call(ftruncate(descriptor, 0));
+    } else {
+      const off_t size = check_call(lseek(descriptor, 0, SEEK_END));
+      check_call(pwrite(descriptor, &tag, sizeof(tag), size));
+    }
+    return descriptor;
+  }
+
+  [[nodiscard]] off_t get_slot_size() const { return static_cast<off_t>(options_.slot_size); }
+
+  [[nodiscard]] Timestamp read_content(int descriptor, std::size_t slot,
+                                       AccessMethod method) const {
+    std::vector<std::uint64_t> content = encode_content(slot, kZeroTag);
+    const std::size_t length = read_words(descriptor, 0, content, method);
+    return length == 0 || length == options_.slot_size
+               ? decode_slot(slot, std::as_bytes(std::span(content)))
+               : kCorruptTag;
+  }
+
+  // Opens the file again, so a mapping and sendfile must be current too.
+  [[nodiscard]] std::optional<Timestamp> read_path(std::size_t slot, AccessMethod method) const {
     const FileDescriptor file(open(get_path(slot).c_str(), O_RDONLY));
     if (!check_existence(file.get())) {
       return std::nullopt;
     }
-    if (!uses_page_cache) {
-      return read_content(file.get(), slot);
-    }
-    const FileDescriptor copy(check_call(memfd_create("slot", 0)));
-    check_call(sendfile(copy.get(), file.get(), nullptr, options_.slot_size));
-    return read_content(copy.get(), slot);
+    return read_content(file.get(), slot, method);
   }
 
   static bool set_times(const std::string& path, Timestamp tag) {
@@ -299,14 +325,25 @@ class MountTarget : public Target {
     return check_existence(utimensat(AT_FDCWD, path.c_str(), times.data(), 0));
   }
 
+  // Like a build tool, this ignores the result of close: the rename must not overtake the data.
+  // Like the linker mold, it closes a mapped file before it stores.
+  void write_temporary_file(const std::string& path, std::span<const std::uint64_t> content) {
+    const bool uses_mapping = random_() % 3 == 0;
+    const int flags = (uses_mapping ? O_RDWR : O_WRONLY) | O_CREAT | O_TRUNC;
+    FileDescriptor file(check_call(open(path.c_str(), flags, 0644)));
+    if (uses_mapping) {
+      check_call(ftruncate(file.get(), get_slot_size()));
+      FileMapping mapping(file.get(), options_.slot_size, /*is_writable=*/true);
+      file = FileDescriptor();
+      mapping.store_words(0, content);
+    } else {
+      write_words(file.get(), 0, content, is_selected_(random_));
+    }
+  }
+
   void publish_file(std::size_t slot, Timestamp tag) {
     const std::string temporary_path = options_.location + "/temporary";
-    {
-      const FileDescriptor file(
-          check_call(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0644)));
-      write_content(file.get(), slot, tag);
-    }  // Like a build tool, this ignores the result of close: the rename must not overtake the
-       // data.
+    write_temporary_file(temporary_path, encode_content(slot, tag));
     if (get_slot_kind(slot) == SlotKind::kModificationTime) {
       set_times(temporary_path, tag);
     }
@@ -352,6 +389,8 @@ class MountTarget : public Target {
   }
 
   TargetOptions options_;
+  Acknowledger acknowledger_{options_};
+  SharedPages shared_pages_{options_};
   std::mutex mutex_;  // For files_.
   std::array<FileDescriptor, kSlotCount> files_;
   std::minstd_rand random_{std::random_device{}()};

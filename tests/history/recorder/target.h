@@ -8,12 +8,18 @@
 
 namespace ramvol::history {
 
+enum class WriterMode : std::uint8_t { kDefault, kLeaseReads, kWriteBack, kAsync };
+
+// The processes of one client of a mount. Each has slots and a history of its own.
+inline constexpr std::size_t kMaxProcessCount = 4;
+
 struct TargetOptions {
   std::string location;  // A volume name, an NBD socket or a mount directory.
   bool is_writer = false;
   std::size_t slot_size = 4096;
-  bool skips_deadline_check = false;  // API only.
-  bool is_write_back = false;         // Mount only: a read may see an unacknowledged write.
+  bool skips_deadline_check = false;       // API only.
+  WriterMode mode = WriterMode::kDefault;  // Mount only.
+  std::size_t process_index = 0;           // Mount only.
 };
 
 // The operations that an interface executes atomically. It applies concurrent writes in order.

@@ -11,11 +11,12 @@ from pathlib import Path
 import psutil
 
 from harness.cluster import Cluster, JsonObject
-from harness.front_ends import FrontEnd, export_volume, mount_volume, run_front_end
+from harness.front_ends import FrontEnd, export_volume, is_mounted, mount_volume, run_front_end
 from harness.programs import HISTORY_CHECKER, HISTORY_RECORDER, format_result, run_command
 
 SLOT_COUNT = 64  # The recorder uses the first SLOT_COUNT * slot_size bytes of a block volume.
 WRITE_KIND = 2  # The kind of a history::Record.
+MOUNT_ENDINGS = ("sigterm", "run")  # The ways to an exit code.
 
 
 def read_clock() -> int:
@@ -28,15 +29,62 @@ class ClientSpecification:
     interface: str
     is_writer: bool
     recorder_options: Sequence[object] = ()
-    front_end_options: Sequence[object] = ()
     host_name: str = "local"
+    mode: Sequence[str] = ()  # One of WRITER_MODES.
+    ending: str = "sigterm"  # One of MOUNT_ENDINGS.
+    has_full_volume: bool = False  # The writers fill the volume repeatedly.
+
+    def get_front_end_options(self) -> list[str]:
+        return ["--wait", "20s", *self.mode] if self.is_writer else ["--read-only"]
 
 
 @dataclasses.dataclass
 class RecordedClient:
-    name: str  # INTERFACE.HOST.VOLUME.NUMBER[.write-back]
+    name: str  # INTERFACE.HOST.VOLUME.NUMBER[.full][.MODE]
     recorder: FrontEnd
-    holder_processes: list[psutil.Process]  # They hold the attachment.
+    holder: FrontEnd  # It holds the attachment, and may be the recorder.
+    holder_processes: list[psutil.Process]
+
+
+def is_recorder(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return bool(process.name().startswith("ramvol-record"))
+    return True
+
+
+@contextlib.contextmanager
+def start_beside_front_end(
+    cluster: Cluster, client: ClientSpecification, options: Sequence[object]
+) -> Iterator[tuple[FrontEnd, FrontEnd]]:
+    """Yield the recorder and the holder of its attachment."""
+
+    def start_recorder(location: object) -> FrontEnd:
+        command = (client.interface, location, *options)
+        return FrontEnd(Path(str(location)), *cluster.spawn(*command, program=HISTORY_RECORDER))
+
+    if client.interface == "api":
+        recorder = start_recorder(client.volume_name)
+        yield recorder, recorder
+        return
+    start = mount_volume if client.interface == "mount" else export_volume
+    with start(cluster, client.volume_name, *client.get_front_end_options()) as front_end:
+        yield start_recorder(front_end.path), front_end
+
+
+@contextlib.contextmanager
+def start_under_run(
+    cluster: Cluster, client: ClientSpecification, options: Sequence[object]
+) -> Iterator[tuple[FrontEnd, FrontEnd]]:
+    """`ramvol run` stands for both the recorder and the holder of its attachment."""
+    directory = cluster.make_path("mount")
+    run_options = ("--volume", f"{client.volume_name}:{directory}", *client.get_front_end_options())
+    command = (HISTORY_RECORDER, "mount", directory, *options)
+    front_end = FrontEnd(directory, *cluster.spawn("run", *run_options, "--", *command))
+    try:
+        yield front_end, front_end
+    finally:
+        if is_mounted(directory):
+            run_command("fusermount3", "-u", "-z", directory)
 
 
 class History:
@@ -66,29 +114,25 @@ class History:
         """Yield once the client has had a successful operation, or raise StartError."""
         number = next(self._client_numbers)
         name = f"{client.interface}.{client.host_name}.{client.volume_name}.{number}"
-        is_write_back = "--write-back" in client.front_end_options
-        name += ".write-back" if is_write_back else ""
+        name += ".full" if client.has_full_volume else ""
+        name += "".join(client.mode).replace("--", ".")
         path = self.directory / client.volume_name / f"{name}.history"
         path.parent.mkdir(exist_ok=True)
-        options = [*client.recorder_options, "--attach-time", read_clock()]
+        options = [path, *client.recorder_options, "--attach-time", read_clock()]
         options += ["--writer"] if client.is_writer else []
-        options += ["--write-back"] if is_write_back else []
-        with contextlib.ExitStack() as exit_stack:
-            location: object = client.volume_name
-            holder_processes = []
-            if client.interface != "api":
-                start = mount_volume if client.interface == "mount" else export_volume
-                mode = ["--wait", "20s"] if client.is_writer else ["--read-only"]
-                front_end = exit_stack.enter_context(
-                    start(cluster, client.volume_name, *mode, *client.front_end_options)
-                )
-                location, holder_processes = front_end.path, front_end.get_processes()
-            process, log_path = cluster.spawn(
-                client.interface, location, path, *options, program=HISTORY_RECORDER
-            )
-            recorder = FrontEnd(path, process, log_path)
-            with run_front_end(recorder, lambda _: "ready\n" in log_path.read_text()):
-                yield RecordedClient(name, recorder, holder_processes or [process])
+        options += [option.replace("--", "--mode=") for option in client.mode]
+        options += ["--fill"] if client.is_writer and client.has_full_volume else []
+        start = start_under_run if client.ending == "run" else start_beside_front_end
+        with start(cluster, client, options) as (recorder, holder):
+            with run_front_end(recorder, lambda _: "ready\n" in recorder.log_path.read_text()):
+                holder_processes = [
+                    process
+                    for process in holder.get_processes()
+                    if client.interface == "api" or not is_recorder(process)
+                ]
+                yield RecordedClient(name, recorder, holder, holder_processes)
+        if client.is_writer and client.interface == "mount" and holder.process.wait() == 0:
+            self.add_event("flushed", read_clock(), read_clock(), name)
 
     def check_promises(self, *options: str) -> JsonObject:
         """Assert that no promise was violated, and return the checker's report."""

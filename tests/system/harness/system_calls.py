@@ -138,6 +138,26 @@ class SystemCalls:
         for index in range(len(self._mappings)):
             self.call_msync(index)
 
+    def find_removed_directories(self) -> list[int]:
+        """Return the indexes of their descriptors, and AT_FDCWD for the working directory."""
+        indexes = [
+            index
+            for index, file in enumerate(self._descriptors)
+            if get_file_type(file) == stat.S_IFDIR and os.fstat(file).st_nlink == 0
+        ]
+        try:
+            os.getcwd()
+        except FileNotFoundError:
+            indexes.append(AT_FDCWD)
+        return indexes
+
+    def leave_directories(self, indexes: Sequence[int]) -> None:
+        for index in reversed(indexes):
+            if index == AT_FDCWD:
+                os.chdir("/")
+            else:
+                self.call_close(index)
+
     # Descriptors
 
     def call_open(self, index: int, location: Location, open_flags: int, mode: int) -> None:

@@ -8,6 +8,7 @@ import argparse
 import collections
 import contextlib
 import dataclasses
+import itertools
 import json
 import random
 import secrets
@@ -19,13 +20,14 @@ from pathlib import Path
 import psutil
 
 from harness.cluster import Cluster
+from harness.files import WRITER_MODES
 from harness.front_ends import StartError
-from harness.history import ClientSpecification, History, RecordedClient, read_clock
+from harness.history import MOUNT_ENDINGS, ClientSpecification, History, RecordedClient, read_clock
 from harness.processes import kill_processes, pause_processes
+from harness.programs import EXIT_CODES
 
 LONG_PAUSE_SECONDS = 12
 STALL_NANOSECONDS = 1_000_000_000
-WRITABLE_MOUNT_OPTIONS = ["", "", "--lease-reads", "--write-back", "--write-back"]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -35,6 +37,8 @@ class VolumeSpecification:
     relative_rate: float
     # Without a waiting successor, only the expiry of its attachment can refuse a late write.
     writer_count: int = 2
+    process_count: int = 1  # The processes of one client that write the same pages of a file.
+    is_filled: bool = False
 
 
 # Slots within a page, of one page, across pages and of many pages. A mount's slots stay within a
@@ -44,11 +48,12 @@ VOLUMES = [
     VolumeSpecification("files", 4096, 0.25),
     VolumeSpecification("block", 4096, 1),
     VolumeSpecification("block", 262144, 0.02),
-    VolumeSpecification("files", 512, 0.25),
+    VolumeSpecification("files", 512, 0.25, process_count=3),
     VolumeSpecification("block", 6656, 1),
     VolumeSpecification("block", 4096, 0.1, writer_count=1),
     VolumeSpecification("block", 512, 0.1, writer_count=1),
     VolumeSpecification("files", 4096, 0.1, writer_count=1),
+    VolumeSpecification("files", 4096, 0.25, writer_count=1, process_count=2, is_filled=True),
 ]
 
 
@@ -64,6 +69,7 @@ class Workload:
         self._client_rate = client_rate
         prefix = prefix or f"v{secrets.token_hex(4)}"
         self._volumes = {f"{prefix}-{index}": volume for index, volume in enumerate(VOLUMES)}
+        self._modes = itertools.cycle(random.sample(WRITER_MODES, len(WRITER_MODES)))
         self._stop_event = threading.Event()
 
     def get_volume_names(self) -> list[str]:
@@ -71,7 +77,8 @@ class Workload:
 
     def create_volumes(self, cluster: Cluster) -> None:
         for name, volume in self._volumes.items():
-            cluster.create_volume(name, kind=volume.kind, size="32MiB")
+            size = "2MiB" if volume.is_filled else "32MiB"
+            cluster.create_volume(name, kind=volume.kind, size=size)
             if volume.writer_count == 1:
                 self._history.add_event("no_successor", 0, 0, f"*.{name}.*")
 
@@ -107,14 +114,20 @@ class Workload:
         interface = "mount" if volume.kind == "files" else random.choice(["api", "api", "nbd"])
         rate = max(10, self._client_rate * volume.relative_rate)
         recorder_options: list[object] = ["--slot-size", volume.slot_size, "--rate", rate]
-        front_end_options: list[object] = []
         if is_writer and interface == "api" and random.random() < 0.5:
             recorder_options.append("--skip-deadline-check")
-        if is_writer and interface == "mount":
-            front_end_options += random.choice(WRITABLE_MOUNT_OPTIONS).split()
-        host_name = random.choice(list(self._hosts))
+        if interface == "mount":
+            recorder_options += ["--processes", volume.process_count]
+        is_writable_mount = is_writer and interface == "mount"
         return ClientSpecification(
-            volume_name, interface, is_writer, recorder_options, front_end_options, host_name
+            volume_name,
+            interface,
+            is_writer,
+            recorder_options,
+            host_name=random.choice(list(self._hosts)),
+            mode=next(self._modes) if is_writable_mount else (),
+            ending=random.choice(MOUNT_ENDINGS) if is_writable_mount else "sigterm",
+            has_full_volume=volume.is_filled,
         )
 
     def _repeat_client(self, volume_name: str, is_writer: bool) -> None:
@@ -127,7 +140,10 @@ class Workload:
                     if not self._stop_event.is_set():
                         self._inject_client_fault(client)
                 exit_code = client.recorder.process.wait()
-                assert exit_code in (0, -9), client.recorder.log_path.read_text()
+                run_exit_codes = EXIT_CODES.values() if specification.ending == "run" else ()
+                assert exit_code in (0, -9, *run_exit_codes), client.recorder.log_path.read_text()
+                if is_writer and specification.interface == "mount":
+                    self.counts[f"exit.{specification.ending}.{client.holder.process.wait()}"] += 1
             except StartError as error:
                 self.counts[f"start_error.{str(error).partition(':')[0].split('=')[0]}"] += 1
                 self._stop_event.wait(0.1)
@@ -145,7 +161,7 @@ class Workload:
         self.counts[f"fault.client_{fault}"] += 1
         if fault == "kill":
             with self._history.record_event("kill", client.name):
-                kill_processes([client.recorder.process, *client.holder_processes])
+                kill_processes([*client.recorder.get_processes(), *client.holder_processes])
             return
         seconds = LONG_PAUSE_SECONDS if fault == "long_pause" else random.uniform(0.1, 9)
         with contextlib.suppress(psutil.NoSuchProcess), pause_processes(client.holder_processes):

@@ -1,0 +1,83 @@
+#include "recorder/shared_pages.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "recorder/system_call.h"
+
+namespace ramvol::history {
+namespace {
+
+constexpr std::size_t kPageBytes = 4096;
+constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+constexpr std::size_t kMinFileBytes = kPageBytes + kSlotCount * kMaxProcessCount * kWordBytes;
+static_assert(kMinFileBytes < 2 * kPageBytes, "truncations must reach the second page");
+
+}  // namespace
+
+Change SharedPages::write_slot(std::size_t slot, Timestamp tag) {
+  return run_with_unknown_outcome([&] {
+    if (!mapping_ || random_() % 16 == 0) {
+      open_and_truncate();
+    }
+    return write_word(get_offset(slot), tag);
+  });
+}
+
+Timestamp SharedPages::read_slot(std::size_t slot, AccessMethod method) const {
+  const FileDescriptor file(open(path_.c_str(), O_RDONLY));
+  std::uint64_t word = kZeroTag;
+  if (check_existence(file.get())) {
+    read_words(file.get(), get_offset(slot), {&word, 1}, method);
+  }
+  return static_cast<Timestamp>(word);
+}
+
+off_t SharedPages::get_offset(std::size_t slot) const {
+  const std::size_t page_index = slot / 8 % 2;  // Process 0 has every eighth slot here.
+  return static_cast<off_t>(page_index * kPageBytes +
+                            (slot * kMaxProcessCount + process_index_) * kWordBytes);
+}
+
+void SharedPages::open_and_truncate() {
+  mapping_.reset();
+  file_ = FileDescriptor(check_call(open(path_.c_str(), O_RDWR | O_CREAT, 0644)));
+  check_call(ftruncate(file_.get(), static_cast<off_t>(kMinFileBytes + random_() % kPageBytes)));
+  mapping_.emplace(file_.get(), kMinFileBytes, /*is_writable=*/true);
+}
+
+Change SharedPages::write_word(off_t offset, std::uint64_t word) {
+  const int descriptor = file_.get();
+  if (word == kZeroTag && random_() % 2 == 0) {
+    check_call(
+        fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, kWordBytes));
+    return {LastCall::kDescriptorCall, descriptor, AccessMethod::kFallocate};
+  }
+  if (random_() % 2 == 0) {
+    const bool uses_sendfile = random_() % 4 == 0;
+    write_words(descriptor, offset, {&word, 1}, uses_sendfile);
+    return {LastCall::kDescriptorCall, descriptor,
+            uses_sendfile ? AccessMethod::kSendfile : AccessMethod::kReadOrWrite};
+  }
+  if (random_() % 4 == 0) {  // Closes before it stores, like the linker mold.
+    FileMapping mapping(FileDescriptor(check_call(open(path_.c_str(), O_RDWR))).get(),
+                        kMinFileBytes, /*is_writable=*/true);
+    mapping.store_words(offset, {&word, 1});
+    return {LastCall::kMunmap, descriptor, AccessMethod::kMapping};
+  }
+  FileMapping& mapping = mapping_.value();
+  mapping.store_words(offset, {&word, 1});
+  switch (random_() % 4) {
+    case 0:
+      mapping.synchronize_file();
+      return {LastCall::kSync, descriptor, AccessMethod::kMapping};
+    case 1:
+      check_call(fsync(descriptor));
+      return {LastCall::kSync, descriptor, AccessMethod::kMapping};
+    default:
+      close_duplicate(descriptor);
+      return {LastCall::kClose, descriptor, AccessMethod::kMapping};
+  }
+}
+
+}  // namespace ramvol::history

@@ -1,0 +1,37 @@
+"""Short histories of several processes that write, map and truncate the same pages."""
+
+import json
+import random
+import time
+
+import pytest
+
+from harness.files import WRITER_MODES
+from harness.history import MOUNT_ENDINGS, ClientSpecification, History
+from harness.waiting import wait_until
+
+RECORDER_OPTIONS = ("--processes", 3, "--rate", 2000)
+
+
+@pytest.mark.parametrize("has_full_volume", [False, True], ids=["free", "full"])
+def test_no_write_is_lost_beside_mappings(cluster, is_full_size, has_full_volume):
+    cluster.create_volume("files", size="2MiB" if has_full_volume else "64MiB")
+    history = History(cluster.make_path("history"))
+
+    def record_client(is_writer, **options):
+        options["has_full_volume"] = has_full_volume
+        client = ClientSpecification("files", "mount", is_writer, RECORDER_OPTIONS, **options)
+        return history.record_client(cluster, client)
+
+    with record_client(is_writer=False):
+        for mode in WRITER_MODES * (10 if is_full_size else 1):
+            ending = random.choice(MOUNT_ENDINGS)
+            with record_client(is_writer=True, mode=mode, ending=ending) as writer:
+                time.sleep(1.5)
+                if has_full_volume:
+                    log_path = writer.recorder.log_path
+                    wait_until(lambda: "No space" in log_path.read_text(), "the volume was full")
+            assert writer.holder.process.wait() == 0 or has_full_volume
+    counts = history.check_promises()["counts"]
+    print(json.dumps(counts, indent=2))
+    assert counts["deferred_writes.acknowledged_by_call"] > 0
