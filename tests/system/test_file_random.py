@@ -29,6 +29,7 @@ CREDENTIALS = [
 ]
 WRITER_CALLS_PER_ROUND = 250
 READER_CALLS_PER_ROUND = 50
+SEALED_CALL_COUNT = 500
 
 
 def pytest_generate_tests(metafunc):
@@ -54,10 +55,10 @@ def tmpfs(cluster):
 class Comparison:
     """Runs each call in two processes with equal credentials: on tmpfs, and on a mount."""
 
-    def __init__(self, seed, log_file):
+    def __init__(self, seed, log_path):
         self.outcome_counts = collections.Counter()
         self._generator = CallGenerator(seed)
-        self._log_file = log_file
+        self._log_path = log_path
 
     def compare_calls(self, role, caller_pairs, call_names, call_count):
         for _ in range(call_count):
@@ -66,7 +67,8 @@ class Comparison:
             name, arguments = self._generator.draw_call(call_names, reference.proc_directory)
             expected = reference.run_call(name, arguments)
             description = f"{role} caller={CREDENTIALS.index(credentials)} {name} {arguments}"
-            print(description, expected, file=self._log_file, flush=True)
+            with self._log_path.open("a") as log_file:
+                print(description, expected, file=log_file)
             actual = caller.run_call(name, arguments)
             assert actual == expected, f"{description}: {actual=} {expected=} by {credentials}"
             self.outcome_counts[name, expected[0]] += 1
@@ -105,9 +107,8 @@ def leave_removed_directories(caller_pairs):
 
 @requires_root
 def test_mounts_behave_like_tmpfs(cluster, tmpfs, writer, reader, is_full_size, seed):
+    comparison = Comparison(seed, cluster.make_path("calls.log"))
     with contextlib.ExitStack() as exit_stack:
-        log_file = exit_stack.enter_context(cluster.make_path("calls.log").open("w"))
-        comparison = Comparison(seed, log_file)
         writer_callers = start_caller_pairs(exit_stack, tmpfs, writer)
         reader_callers = start_caller_pairs(exit_stack, tmpfs, reader)
         reset_root_modes(tmpfs, writer.path)
@@ -124,3 +125,10 @@ def test_mounts_behave_like_tmpfs(cluster, tmpfs, writer, reader, is_full_size, 
     assert writer.stop() == 0
     with mount_volume(cluster, "files") as successor:
         assert describe_tree(successor.path) == describe_tree(tmpfs)
+
+    cluster.run("volume", "seal", "files")
+    with contextlib.ExitStack() as exit_stack:
+        sealed = exit_stack.enter_context(mount_volume(cluster, "files", "--read-only"))
+        sealed_callers = start_caller_pairs(exit_stack, tmpfs, sealed)
+        comparison.compare_calls("sealed", sealed_callers, QUERY_NAMES, SEALED_CALL_COUNT)
+        assert describe_tree(sealed.path) == describe_tree(tmpfs)

@@ -113,7 +113,7 @@ class MountTarget : public Target {
                               (options_.is_writer && kind == SlotKind::kSharedPage);
   }
 
-  // Returns nothing for the unlink of an absent file.
+  // Returns nothing if it has found kZeroTag, and had nothing to change.
   std::optional<Change> write_slot(std::size_t slot, Timestamp tag) {
     const std::string path = get_path(slot);
     switch (get_slot_kind(slot)) {
@@ -138,8 +138,7 @@ class MountTarget : public Target {
         }
         break;
       case SlotKind::kDirectoryEntry:
-        rename_entry(slot, tag);
-        break;
+        return rename_entry(slot, tag) ? std::optional(Change{}) : std::nullopt;
       case SlotKind::kSymbolicLink:
         publish_link(slot, tag);
         break;
@@ -356,17 +355,19 @@ class MountTarget : public Target {
     check_call(rename(temporary_path.c_str(), get_path(slot).c_str()));
   }
 
-  void rename_entry(std::size_t slot, Timestamp tag) {
+  // Returns false if the entry has that name already. The kernel would ignore the rename.
+  bool rename_entry(std::size_t slot, Timestamp tag) {
     const std::string path = get_path(slot);
     const std::string new_path = fmt::format("{}/{}", path, tag);
     if (const auto name = read_entry_name(path)) {
       check_call(rename(fmt::format("{}/{}", path, *name).c_str(), new_path.c_str()));
-      return;
+      return *name != tag;
     }
     if (mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) {
       check_call(-1);
     }
     check_call(symlink("target", new_path.c_str()));
+    return true;
   }
 
   // POSIX lets separate getdents calls miss or repeat a renamed entry, so this makes only one.
