@@ -28,6 +28,7 @@ struct UpgradeOptions {
   double nodes_per_second = 20;
   bool is_detached = false;
   bool is_cancellation = false;
+  bool is_finalization = false;
 };
 
 Result<void> run_status(CommandContext& context) {
@@ -142,12 +143,35 @@ Result<control::UpgradeStatus> watch_upgrade(ClusterClient& client, std::uint64_
   return upgrade;
 }
 
+Result<void> finalize_upgrade(const CommandContext& context, ClusterClient& client) {
+  ProgressBar progress_bar;
+  std::uint32_t feature_level = 0;
+  RAMVOL_RETURN_IF_ERROR(client.wait_until([&] {
+    return client.call_root<control::Finalization>(&RootClient::finalize_upgrade)
+        .map([&](const control::Finalization& step) {
+          feature_level = step.feature_level();
+          if (step.node_count() > 0) {
+            progress_bar.show_progress(step.marked_count(), step.node_count(), "nodes finalized",
+                                       "each daemon must first run for 13 s");
+          }
+          return step.marked_count() == step.node_count();
+        });
+  }));
+  print_result(context, {{"feature_level", feature_level}},
+               fmt::format("The cluster has feature_level={}", feature_level));
+  return {};
+}
+
 Result<void> run_upgrade(CommandContext& context, const UpgradeOptions& options) {
-  if (options.daemon_path.empty() && !options.is_cancellation) {
-    return make_error(ErrorCode::kInvalidArgument, "--daemon PATH or --cancel is required");
+  if (options.daemon_path.empty() && !options.is_cancellation && !options.is_finalization) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--daemon PATH, --cancel or --finalize is required");
   }
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
+  if (options.is_finalization) {
+    return finalize_upgrade(context, *client);
+  }
   if (options.is_cancellation) {
     RAMVOL_RETURN_IF_ERROR(client->call_root<void>(&RootClient::cancel_upgrade));
     print_result(context, {{"state", "cancelled"}}, "No further daemon will be restarted");
@@ -208,8 +232,14 @@ void add_upgrade_command(CommandLine& command_line) {
       ->type_name("NUMBER")
       ->capture_default_str();
   command.add_flag("--no-wait", options.is_detached, "Return once the upgrade has started");
-  command.add_flag("--cancel", options.is_cancellation, "Stop the running upgrade")
-      ->excludes(daemon);
+  CLI::Option* cancel =
+      command.add_flag("--cancel", options.is_cancellation, "Stop the running upgrade")
+          ->excludes(daemon);
+  command
+      .add_flag("--finalize", options.is_finalization,
+                "Enable the features of the running release, and end rollback to older ones")
+      ->excludes(daemon)
+      ->excludes(cancel);
   command.footer(
       "The cluster carries out the upgrade, also if this command is interrupted. A binary that\n"
       "fails to start is rolled back, and stops the upgrade.");

@@ -1,5 +1,6 @@
 #include "cli/summary_json.h"
 
+#include "base/feature_level.h"
 #include "base/time.h"
 #include "root/state_names.h"
 
@@ -87,6 +88,7 @@ Json convert_to_json(const control::UpgradeStatus& upgrade) {
 Json convert_to_json(const control::ClusterStatus& status) {
   return {{"cluster_id", status.cluster_id()},
           {"root_epoch", status.root_epoch()},
+          {"feature_level", std::max(status.feature_level(), kInitialFeatureLevel)},
           {"root", convert_to_json(status.root())},
           {"nodes",
            {{"up", status.up_node_count()},

@@ -93,6 +93,10 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     segment_->commit();
   }
 
+  void store_feature_level(std::uint32_t feature_level) override {
+    segment_->store_feature_level(feature_level);
+  }
+
   [[nodiscard]] std::uint64_t get_command_watermark() const override {
     return segment_->get_header().command_watermark;
   }

@@ -120,7 +120,10 @@ SegmentUsage ReplicaSet::get_segment_usage() const {
           .used_bytes = used_pages * kPageSize,
           .replica_count = slot_indexes_.size(),
           .max_replica_count = kMaxReplicaSlots,
-          .generation = segment.get_header().generation};
+          .generation = segment.get_header().generation,
+          .feature_level = static_cast<std::uint32_t>(segment.get_header().layout_version),
+          .has_run_older_daemon =
+              segment.get_header().level_2_start_count < segment.get_header().generation};
 }
 
 Result<void> ReplicaSet::create_replica(const ReplicaSpec& spec, std::uint64_t command_sequence) {

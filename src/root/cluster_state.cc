@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/feature_level.h"
 #include "root/cells.h"
 #include "root/encoding.h"
 #include "root/limits.h"
@@ -154,6 +155,18 @@ std::uint64_t ClusterState::allocate_sequence() {
 void ClusterState::set_upgrade(control::UpgradeRecord upgrade) {
   *record_.mutable_upgrade() = std::move(upgrade);
   store_cluster_record();
+}
+
+std::uint32_t ClusterState::get_feature_level() const {
+  return std::max(record_.feature_level(), kInitialFeatureLevel);
+}
+
+void ClusterState::raise_feature_level(std::uint32_t feature_level) {
+  if (feature_level > get_feature_level()) {
+    record_.set_feature_level(feature_level);
+    store_cluster_record();
+    ++view_version_;
+  }
 }
 
 std::vector<Node*> ClusterState::list_nodes() {

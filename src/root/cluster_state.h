@@ -39,6 +39,10 @@ class ClusterState {
   [[nodiscard]] const control::UpgradeRecord& get_upgrade() const { return record_.upgrade(); }
   void set_upgrade(control::UpgradeRecord upgrade);
 
+  [[nodiscard]] std::uint32_t get_feature_level() const;
+  // Does nothing unless `feature_level` is higher.
+  void raise_feature_level(std::uint32_t feature_level);
+
   // Nodes. list_nodes() and the lookups by name and address leave out the nodes that are gone.
 
   std::map<Incarnation, Node>& get_nodes() { return nodes_; }
@@ -63,7 +67,8 @@ class ClusterState {
   // Returns how many failure domains a volume must span: 3, or as many as there are.
   [[nodiscard]] std::size_t get_required_domain_count() const;
 
-  // Increases whenever a node joins or goes, or the root group's members change.
+  // Increases whenever a node joins or goes, or the root group's members or the feature level
+  // change.
   [[nodiscard]] std::uint64_t get_view_version() const { return view_version_; }
 
   // Called for each node that is added.

@@ -52,6 +52,7 @@ Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning&
 void Controller::load_next_records() {
   if (state_.load_next_records()) {
     apply_root_configuration(state_, decode_configuration(initial_view_.configuration()));
+    state_.raise_feature_level(initial_view_.feature_level());
     parts_.emplace(context_, initial_view_).membership.view_observer = view_observer_;
     spdlog::info("this node leads the root group in raft_term={}", initial_view_.raft_term());
   }
@@ -173,6 +174,19 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
     case control::Request::kCancelUpgrade:
       parts.upgrader.cancel_upgrade();
       return context_.respond_done(origin, {});
+    case control::Request::kGetFeatureLevel: {
+      control::Response response;
+      response.set_feature_level(state_.get_feature_level());
+      return context_.respond(origin, std::move(response));
+    }
+    case control::Request::kFinalizeUpgrade:
+      return respond_after_refresh(origin, state_.list_nodes(), [&](auto& out) {
+        if (const auto finalization = parts.upgrader.finalize_upgrade()) {
+          *out.mutable_finalization() = *finalization;
+        } else {
+          out = encode_error(finalization.error());
+        }
+      });
     default:
       return context_.respond_done(
           origin, make_error(ErrorCode::kInvalidArgument,

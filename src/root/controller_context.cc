@@ -46,7 +46,8 @@ void ControllerContext::respond_done(const RequestOrigin& origin, const Result<v
   respond(origin, result ? response : encode_error(result.error()));
 }
 
-void ControllerContext::respond_with_route(const RequestOrigin& origin, const Volume& volume) {
+void ControllerContext::respond_with_route(const RequestOrigin& origin, const Volume& volume,
+                                           bool is_created) {
   control::Response response;
   control::Route& route = *response.mutable_route();
   route.set_volume_id(get_value(volume.volume_id));
@@ -55,6 +56,7 @@ void ControllerContext::respond_with_route(const RequestOrigin& origin, const Vo
   route.set_configuration(encode_configuration(volume.get_configuration()));
   route.set_leader_hint(get_value(volume.leader_hint));
   route.set_is_lost(assess_volume(volume, runtime.get_time()) == control::VOLUME_LOST);
+  route.set_is_created(is_created);
   respond(origin, std::move(response));
 }
 

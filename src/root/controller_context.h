@@ -21,7 +21,8 @@ struct ControllerContext {
   // Answers a request once all changes so far have committed and the leadership is confirmed.
   void respond(const RequestOrigin& origin, control::Response response);
   void respond_done(const RequestOrigin& origin, const Result<void>& result);
-  void respond_with_route(const RequestOrigin& origin, const Volume& volume);
+  void respond_with_route(const RequestOrigin& origin, const Volume& volume,
+                          bool is_created = false);
 
   // Marks the volume as deleted, which frees its name. The reconciler deletes its replicas.
   void delete_volume(Volume& volume);

@@ -86,8 +86,10 @@ bool merge_view(control::ClusterView& view, const control::ClusterView& other) {
     *view.mutable_other_addresses() = other.other_addresses();
     view.set_node_count(other.node_count());
   }
+  const bool has_higher_level = other.feature_level() > view.feature_level();
+  view.set_feature_level(std::max(view.feature_level(), other.feature_level()));
   if (get_view_order(other) <= get_view_order(view)) {
-    return false;
+    return has_higher_level;
   }
   view.set_cluster_id(other.cluster_id());
   view.set_cell_size(std::max(view.cell_size(), other.cell_size()));

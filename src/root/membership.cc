@@ -7,6 +7,7 @@
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "root/limits.h"
 #include "root/replica_reports.h"
 
@@ -37,6 +38,7 @@ const control::ClusterView& Membership::get_view() {
   if (std::exchange(view_version_, state_.get_view_version()) != view_version_) {
     const Volume& root = state_.get_root_volume();
     view_.set_configuration(encode_configuration(root.get_configuration()));
+    view_.set_feature_level(state_.get_feature_level());
     view_.set_node_count(static_cast<std::uint32_t>(state_.get_node_counts().total_count));
     // Incarnations are random, so the first ones are a uniform sample, and a stable one.
     view_.clear_other_addresses();
@@ -76,6 +78,7 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   }
   node->command_watermark = report.command_watermark();
   node->used_bytes = report.used_bytes();
+  node->registration.set_segment_feature_level(report.segment_feature_level());
   if (report.has_counters()) {
     node->counters = report.counters();
   }
@@ -106,6 +109,16 @@ Node* Membership::open_session(ConnectionId connection_id,
   const Node* known_node = state_.find_node(incarnation);
   if (known_node != nullptr && known_node->is_gone()) {
     reject_session(connection_id, "this incarnation was removed or replaced", true);
+    return nullptr;
+  }
+  if (const std::uint32_t feature_level = state_.get_feature_level();
+      feature_level > std::max(registration.segment_feature_level(), kInitialFeatureLevel)) {
+    reject_session(
+        connection_id,
+        fmt::format("the cluster has feature_level={}, which this node's daemon does not "
+                    "support or has not run for long enough",
+                    feature_level),
+        false);
     return nullptr;
   }
   if (known_node == nullptr || !known_node->has_registered()) {
@@ -216,6 +229,7 @@ void Membership::send_view(Node& node) {
 void Membership::reject_session(ConnectionId connection_id, const std::string& reason,
                                 bool is_permanent) {
   control::NodeCommand command;
+  command.mutable_rejection()->set_feature_level(state_.get_feature_level());
   command.mutable_rejection()->set_reason(reason);
   command.mutable_rejection()->set_is_permanent(is_permanent);
   auto send = [this, connection_id, command = std::move(command)] {

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/feature_level.h"
 #include "root/controller.h"
 
 namespace ramvol {
@@ -140,6 +141,7 @@ void NodeAgent::answer_probe(const RequestOrigin& origin, const Principal& princ
     probe.set_address(encode_record(options_.node.address));
     probe.set_failure_domain(options_.node.failure_domain);
     probe.set_claimed_epoch(local_state_.get_claimed_epoch());
+    probe.set_max_feature_level(kMaxFeatureLevel);
     probe.set_is_removed(!local_state_.get_rejection().empty());
   }
   *probe.mutable_view() = local_state_.get_view();

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "root/encoding.h"
 #include "root/limits.h"
 
@@ -136,6 +137,11 @@ void RootBootstrap::plan_first_root() {
                       "but the seeds name node_count={}",
                       kReplicaCount, kMaxNodeCount, nodes_.size())});
   } else {
+    std::uint32_t feature_level = kMaxFeatureLevel;
+    for (const auto& [address, node] : nodes_) {
+      feature_level = std::min(feature_level, node.max_feature_level());
+    }
+    plan_.mutable_view()->set_feature_level(feature_level);
     make_plan(encode_record(generate_random_id<ClusterId>(runtime_)), 1);
   }
 }
@@ -167,6 +173,9 @@ void RootBootstrap::plan_next_root() {
     merge_view(view, node.view());
     claimed_epoch = std::max(claimed_epoch, node.claimed_epoch());
   }
+  std::erase_if(nodes_, [&](const auto& entry) {
+    return std::max(entry.second.max_feature_level(), kInitialFeatureLevel) < view.feature_level();
+  });
   if (view.cluster_id().empty() || nodes_.size() < kReplicaCount) {
     fail({ErrorCode::kNoQuorum,
           fmt::format("a new root group needs {} nodes, one of them a member of the cluster, but "
@@ -175,6 +184,7 @@ void RootBootstrap::plan_next_root() {
                       view.cluster_id().empty() ? " and none is a member" : "")});
   } else {
     plan_.mutable_view()->set_cell_size(view.cell_size());
+    plan_.mutable_view()->set_feature_level(view.feature_level());
     make_plan(view.cluster_id(), std::max(view.epoch(), claimed_epoch) + 1);
   }
 }

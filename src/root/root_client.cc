@@ -26,7 +26,8 @@ VolumeRoute convert_route(control::Response&& response) {
           .parameters = decode_record<VolumeParameters>(route.parameters()),
           .configuration = decode_configuration(route.configuration()),
           .leader_hint = ReplicaId{route.leader_hint()},
-          .is_lost = route.is_lost()};
+          .is_lost = route.is_lost(),
+          .is_created = route.is_created()};
 }
 
 void discard_response(control::Response&& /*response*/) {}
@@ -159,6 +160,12 @@ void RootClient::delete_volume(const std::string& name, Callback<void> callback)
   });
 }
 
+void RootClient::delete_volume_by_id(VolumeId volume_id, Callback<void> callback) {
+  control::Request request;
+  request.set_delete_volume_id(get_value(volume_id));
+  implementation_->call_leader({}, std::move(request), discard_response, std::move(callback));
+}
+
 void RootClient::find_volume(const std::string& name, Callback<VolumeRoute> callback) {
   control::Request request;
   request.set_find_volume_name(name);
@@ -236,6 +243,33 @@ void RootClient::start_upgrade(const std::string& daemon_path, double nodes_per_
   implementation_->call_leader(
       validation, std::move(request),
       [upgrade_id](control::Response&& /*response*/) { return upgrade_id; }, std::move(callback));
+}
+
+// The root of release 0.1.0 refuses the request itself with kInvalidArgument.
+void RootClient::check_feature_level(std::uint32_t feature_level, const std::string& feature,
+                                     Callback<void> callback) {
+  control::Request request;
+  request.mutable_get_feature_level();
+  implementation_->call_leader<std::uint32_t>(
+      {}, std::move(request), [](control::Response&& response) { return response.feature_level(); },
+      [=, callback = std::move(callback)](const Result<std::uint32_t>& level) {
+        if (level ? *level < feature_level : level.error().code == ErrorCode::kInvalidArgument) {
+          callback(make_error(ErrorCode::kInvalidArgument,
+                              "{} needs a cluster with feature_level={}; upgrade every daemon, and "
+                              "run `ramvol cluster upgrade --finalize`",
+                              feature, feature_level));
+        } else {
+          callback(level.map([](std::uint32_t) {}));
+        }
+      });
+}
+
+void RootClient::finalize_upgrade(Callback<control::Finalization> callback) {
+  control::Request request;
+  request.mutable_finalize_upgrade();
+  implementation_->call_leader(
+      {}, std::move(request), [](control::Response&& response) { return response.finalization(); },
+      std::move(callback));
 }
 
 void RootClient::cancel_upgrade(Callback<void> callback) {

@@ -65,6 +65,8 @@ class RootClient : public VolumeLocator {
   // Succeeds once all three replicas exist. The limits are in root/limits.h.
   void create_volume(const CreateVolumeOptions& options, Callback<VolumeRoute> callback);
   void delete_volume(const std::string& name, Callback<void> callback);
+  // Also succeeds if the volume is already deleted.
+  void delete_volume_by_id(VolumeId volume_id, Callback<void> callback);
 
   void find_volume(const std::string& name, Callback<VolumeRoute> callback);
   void locate_volume(VolumeId volume_id, Callback<VolumeRoute> callback) override;
@@ -98,6 +100,11 @@ class RootClient : public VolumeLocator {
   void start_upgrade(const std::string& daemon_path, double nodes_per_second,
                      Callback<std::uint64_t> callback);
   void cancel_upgrade(Callback<void> callback);
+  // Fails with kInvalidArgument, and names `feature`, if the cluster has a lower feature level.
+  void check_feature_level(std::uint32_t feature_level, const std::string& feature,
+                           Callback<void> callback);
+  // One step towards the highest feature level. Repeat it until every node is marked.
+  void finalize_upgrade(Callback<control::Finalization> callback);
 
   // Adds nodes through which to find the root, such as the members of a VolumeRoute.
   void add_addresses(const std::vector<Address>& addresses);

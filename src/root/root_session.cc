@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/feature_level.h"
 #include "root/encoding.h"
 
 namespace ramvol {
@@ -47,7 +48,8 @@ RootSession::RootSession(Runtime& runtime, ReplicaHost& host, LocalState& local_
               {.is_node = true,
                .handle_view = [this](const auto& view) { learn_view(view, false); },
                .handle_leader = [this](const Address& address) { handle_leader(address); }}),
-      reporter_(host) {
+      reporter_(host),
+      marker_(runtime, host) {
   for (const Address& address : options.node.seed_addresses) {
     finder_.add_address(address);
   }
@@ -122,6 +124,7 @@ void RootSession::open_session(const Address& address) {
   connection_id_ = runtime_.connect(address, *this);
   heartbeat_time_ = runtime_.get_time();
   unanswered_scan_count_ = 1;
+  marker_.mark_segment(local_state_.get_view().feature_level());
   control::NodeReport report;
   *report.mutable_registration() = make_registration();
   send_reports(reporter_.collect_inventory(heartbeat_time_), std::move(report));
@@ -157,6 +160,8 @@ control::Registration RootSession::make_registration() {
   registration.set_segment_bytes(usage.segment_bytes);
   registration.set_capacity_bytes(usage.capacity_bytes);
   registration.set_max_replica_count(usage.max_replica_count);
+  registration.set_max_feature_level(kMaxFeatureLevel);
+  registration.set_segment_feature_level(usage.feature_level);
   return registration;
 }
 
@@ -219,6 +224,9 @@ void RootSession::execute_command(const control::NodeCommand& command) {
         options_.request_upgrade(pending_upgrade_id_, command.upgrade_daemon().daemon_path());
       }
       return;
+    case control::NodeCommand::kMarkFeatureLevel:
+      marker_.mark_segment(command.mark_feature_level());
+      break;
     case control::NodeCommand::BODY_NOT_SET:
       return;
   }
@@ -233,6 +241,7 @@ void RootSession::handle_rejection(const control::Rejection& rejection) {
     spdlog::error("{}; stop this anchor, and start a new one to rejoin", rejection.reason());
     return;
   }
+  marker_.mark_segment(rejection.feature_level());
   log_warning("the root leader refused this node for now: " + rejection.reason());
   search_leader(options_.tuning.heartbeat_interval);
 }
@@ -320,7 +329,9 @@ void RootSession::send_reports(ReplicaReporter::Reports replicas, control::NodeR
   }
   part.set_has_more(false);
   part.set_command_watermark(host_.get_command_watermark());
-  part.set_used_bytes(host_.get_segment_usage().used_bytes);
+  const SegmentUsage usage = host_.get_segment_usage();
+  part.set_used_bytes(usage.used_bytes);
+  part.set_segment_feature_level(usage.feature_level);
   part.set_has_failed_creation(std::exchange(has_failed_creation_, false));
   part.set_refresh_id(refresh_id_);
   send_envelope(runtime_, connection_id_, envelope);

@@ -10,6 +10,7 @@
 #include "root/leader_finder.h"
 #include "root/local_state.h"
 #include "root/replica_reporter.h"
+#include "root/segment_marker.h"
 
 namespace ramvol {
 
@@ -58,6 +59,7 @@ class RootSession final : private ConnectionHandler {
   RpcChannel channel_;
   LeaderFinder finder_;
   ReplicaReporter reporter_;
+  SegmentMarker marker_;
 
   ConnectionId connection_id_{};
   Address leader_address_;

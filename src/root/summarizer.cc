@@ -126,6 +126,7 @@ control::ClusterStatus Summarizer::summarize_cluster(const control::ClusterView&
   control::ClusterStatus status;
   status.set_cluster_id(fmt::format("{}", decode_record<ClusterId>(view.cluster_id())));
   status.set_root_epoch(view.epoch());
+  status.set_feature_level(state_.get_feature_level());
   *status.mutable_root() = summarize_volume(state_.get_root_volume());
 
   std::array<std::uint32_t, control::NodeState_ARRAYSIZE> node_counts{};

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "root/limits.h"
 #include "root/state_names.h"
 
@@ -64,6 +65,53 @@ void Upgrader::cancel_upgrade() {
   if (state_.get_upgrade().state() == control::UPGRADE_RUNNING) {
     finish_upgrade(control::UPGRADE_CANCELLED);
   }
+}
+
+// A dead node counts too: it may return, and its replicas do not ask the root before they apply.
+Result<control::Finalization> Upgrader::finalize_upgrade() {
+  control::Finalization finalization;
+  if (state_.get_feature_level() >= kMaxFeatureLevel) {
+    finalization.set_feature_level(state_.get_feature_level());
+    return finalization;
+  }
+  if (state_.get_upgrade().state() == control::UPGRADE_RUNNING) {
+    return make_error(ErrorCode::kBusy, "an upgrade is running; wait for it before you finalize");
+  }
+  std::vector<const Node*> unmarked_nodes;
+  for (const Node* node : state_.list_nodes()) {
+    if (node->liveness == Liveness::kDead) {
+      return make_error(
+          ErrorCode::kBusy,
+          "node={} is dead, and could return with an older daemon; restart it, or run "
+          "`ramvol node remove {}`",
+          node->get_name(), node->get_name());
+    }
+    if (node->has_inventory && node->registration.max_feature_level() < kMaxFeatureLevel) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "node={} runs a daemon that does not support feature_level={}; run `ramvol "
+                        "cluster upgrade --daemon PATH` first",
+                        node->get_name(), kMaxFeatureLevel);
+    }
+    if (node->registration.segment_feature_level() < kMaxFeatureLevel) {
+      unmarked_nodes.push_back(node);
+    }
+  }
+  // No node loses its rollback while another's daemon is unknown.
+  if (std::ranges::all_of(unmarked_nodes, &Node::has_inventory)) {
+    for (const Node* node : unmarked_nodes) {
+      control::NodeCommand command;
+      command.set_mark_feature_level(kMaxFeatureLevel);
+      context_.send_command(*node, std::move(command));
+    }
+  }
+  if (unmarked_nodes.empty()) {
+    spdlog::info("the cluster has feature_level={}", kMaxFeatureLevel);
+    state_.raise_feature_level(kMaxFeatureLevel);
+  }
+  finalization.set_feature_level(state_.get_feature_level());
+  finalization.set_node_count(state_.list_nodes().size());
+  finalization.set_marked_count(finalization.node_count() - unmarked_nodes.size());
+  return finalization;
 }
 
 void Upgrader::handle_registration(const Node& node) {

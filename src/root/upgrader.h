@@ -17,6 +17,10 @@ class Upgrader {
   Result<void> start_upgrade(const control::StartUpgradeRequest& request);
   void cancel_upgrade();
 
+  // Asks each node to mark its segment with the highest feature level, and raises the cluster's
+  // level if all have. Stores nothing before that, so the caller repeats it.
+  Result<control::Finalization> finalize_upgrade();
+
   // Stops the upgrade if the node's anchor has rolled it back.
   void handle_registration(const Node& node);
 

@@ -212,8 +212,9 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
 
 void VolumeCreator::answer_waiters(Creation& creation, const Volume& volume) {
   for (const Waiter& waiter : std::exchange(creation.waiters, {})) {
-    if (waiter.request.accepts_existing() || waiter.request.request_key() == volume.request_key) {
-      context_.respond_with_route(waiter.origin, volume);
+    const bool is_created = waiter.request.request_key() == volume.request_key;
+    if (is_created || waiter.request.accepts_existing()) {
+      context_.respond_with_route(waiter.origin, volume, is_created);
     } else {
       context_.respond_done(waiter.origin,
                             make_error(ErrorCode::kAlreadyExists,

@@ -2,7 +2,7 @@
 //
 //   header | undo log | node record | replica slots | page descriptors | free ring | pages
 //
-// Changing any struct that is stored in a segment needs a new kLayoutVersion and a migration.
+// Changing any struct that is stored in a segment needs a new feature level and a migration.
 #pragma once
 
 #include <array>
@@ -15,7 +15,6 @@
 namespace ramvol {
 
 inline constexpr std::uint64_t kSegmentMagic = 0x0a'6c'6f'76'6d'61'72'89;  // "\x89ramvol\n"
-inline constexpr std::uint64_t kLayoutVersion = 1;
 
 inline constexpr std::size_t kUndoLogBytes = 256 * kKiB;
 inline constexpr std::size_t kNodeRecordBytes = 16 * kKiB;
@@ -36,6 +35,7 @@ struct AllocatorState {
 
 struct SegmentHeader {
   std::uint64_t magic;  // Stored last when formatting. It and layout_version never move.
+  // The feature level with which the segment is marked. Levels 1 and 2 have the same layout.
   std::uint64_t layout_version;
   Incarnation incarnation;
   std::uint64_t segment_bytes;
@@ -45,6 +45,7 @@ struct SegmentHeader {
   std::uint64_t node_record_bytes;
   std::uint64_t slot_count;  // The slots at and above this index were never used.
   AllocatorState allocator;
+  std::uint64_t level_2_start_count;  // The generations whose daemon supported that feature level.
 };
 
 struct ReplicaSlot {

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "base/segment_limits.h"
 
 namespace ramvol {
@@ -17,11 +18,12 @@ std::size_t align_up(std::size_t offset, std::size_t alignment) {
 
 Result<void> validate_header(const SegmentHeader& header, Incarnation incarnation,
                              std::size_t segment_bytes) {
-  if (header.magic != kSegmentMagic || header.layout_version != kLayoutVersion) {
+  if (header.magic != kSegmentMagic || header.layout_version < kInitialFeatureLevel ||
+      header.layout_version > kMaxFeatureLevel) {
     return make_error(ErrorCode::kInvalidArgument,
                       "segment has magic={:#x} and layout_version={}, but this daemon supports "
-                      "magic={:#x} and layout_version={}",
-                      header.magic, header.layout_version, kSegmentMagic, kLayoutVersion);
+                      "magic={:#x} and layout_version up to {}",
+                      header.magic, header.layout_version, kSegmentMagic, kMaxFeatureLevel);
   }
   if (header.incarnation != incarnation || header.segment_bytes != segment_bytes ||
       header.undo_bytes > kUndoLogBytes || header.slot_count > kMaxReplicaSlots ||
@@ -59,6 +61,7 @@ Result<std::unique_ptr<Segment>> Segment::open(MutableBytes memory, Incarnation 
   segment->roll_back();
   RAMVOL_CHECK(validate_header(header, incarnation, memory.size()), "the undo log is corrupt");
   ++segment->modify(header.generation);
+  ++segment->modify(header.level_2_start_count);
   segment->commit();
   return segment;
 }
@@ -76,7 +79,7 @@ Segment::Segment(MutableBytes memory, SegmentHooks hooks)
 }
 
 void Segment::format(Incarnation incarnation) {
-  get_unpublished(regions_->header) = {.layout_version = kLayoutVersion,
+  get_unpublished(regions_->header) = {.layout_version = kInitialFeatureLevel,
                                        .incarnation = incarnation,
                                        .segment_bytes = memory_.size(),
                                        .allocator = {.first_unused_page = first_page_}};

@@ -73,7 +73,9 @@ struct SegmentUsage {
   std::uint64_t used_bytes = 0;      // Allocated pages, those of the root group excluded.
   std::uint64_t replica_count = 0;
   std::uint64_t max_replica_count = 0;
-  std::uint64_t generation = 0;  // Daemon starts on this segment, from 1.
+  std::uint64_t generation = 0;       // Daemon starts on this segment, from 1.
+  std::uint32_t feature_level = 0;    // With which the segment is marked.
+  bool has_run_older_daemon = false;  // One that does not support kMaxFeatureLevel.
 };
 
 // Identifies one period of leadership in one daemon.
@@ -87,6 +89,9 @@ class ReplicaHost {
 
   [[nodiscard]] virtual SegmentUsage get_segment_usage() const = 0;
   [[nodiscard]] virtual const DataPlaneCounters& get_counters() const = 0;
+
+  // Marks the segment for good.
+  virtual void store_feature_level(std::uint32_t feature_level) = 0;
 
   // An opaque record in the segment, replaced crash-atomically. Empty on a new segment.
   [[nodiscard]] virtual std::string load_node_record() const = 0;

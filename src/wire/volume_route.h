@@ -13,7 +13,8 @@ struct VolumeRoute {
   VolumeParameters parameters;
   Configuration configuration;  // May be stale.
   ReplicaId leader_hint{};
-  bool is_lost = false;  // The root has proof that a majority of the members is gone.
+  bool is_lost = false;     // The root has proof that a majority of the members is gone.
+  bool is_created = false;  // By the request that returned this route.
 };
 
 class VolumeLocator {

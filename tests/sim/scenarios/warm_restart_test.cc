@@ -1,4 +1,5 @@
 // Daemon crashes. The segment survives, so nothing may be lost and no term may change.
+#include "base/feature_level.h"
 #include "link/link_table.h"
 #include "segment/layout.h"
 #include "sim/check/payload_pool.h"
@@ -163,7 +164,7 @@ TEST_F(WarmRestart, LeavesASegmentWithAnUnknownLayoutUnchanged) {
   ASSERT_OK(writer.write_bytes(0, "before"));
   node_a.stop_daemon();
   auto& header = *reinterpret_cast<SegmentHeader*>(node_a.get_segment().data());
-  ++header.layout_version;
+  header.layout_version += kMaxFeatureLevel;
   const std::uint32_t checksum = compute_crc32c(node_a.get_segment());
 
   node_a.start_daemon();
@@ -171,7 +172,7 @@ TEST_F(WarmRestart, LeavesASegmentWithAnUnknownLayoutUnchanged) {
 
   EXPECT_EQ(compute_crc32c(node_a.get_segment()), checksum);
   node_a.stop_daemon();
-  --header.layout_version;
+  header.layout_version -= kMaxFeatureLevel;
   node_a.start_daemon();
   EXPECT_EQ(read_text(6), "before");
   EXPECT_EQ(&cluster.get_leader(volume_id), &node_a);

@@ -5,6 +5,8 @@
 
 #include "unit/segment/test_segment.h"
 
+#include "base/feature_level.h"
+
 namespace ramvol {
 namespace {
 
@@ -28,13 +30,13 @@ std::string load_payload(const LogStore& log, LogIndex index) {
 TEST(Segment, LeavesAnUnknownLayoutUntouched) {
   const TestSegment test;
   const MutableBytes memory = test.get_memory();
-  reinterpret_cast<SegmentHeader*>(memory.data())->layout_version = kLayoutVersion + 1;
+  reinterpret_cast<SegmentHeader*>(memory.data())->layout_version = kMaxFeatureLevel + 1;
   const std::uint32_t checksum = compute_crc32c(memory);
 
   const auto segment = Segment::open(memory, TestSegment::kIncarnation, {});
 
   ASSERT_FALSE(segment);
-  EXPECT_NE(segment.error().message.find("layout_version=2"), std::string::npos);
+  EXPECT_NE(segment.error().message.find("layout_version=3"), std::string::npos);
   EXPECT_EQ(compute_crc32c(memory), checksum);
 }
 

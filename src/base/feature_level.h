@@ -1,0 +1,16 @@
+// The feature level of a cluster: what all its daemons understand, now and after any rollback.
+// A new layout, entry kind, verdict or root record needs a higher level. docs/operations.md says
+// how an upgraded cluster rises.
+#pragma once
+
+#include <cstdint>
+
+namespace ramvol {
+
+// Messages and records of release 0.1.0 have the value 0, which also means this level.
+inline constexpr std::uint32_t kInitialFeatureLevel = 1;
+// The holder of the write attachment can seal or retire the volume.
+inline constexpr std::uint32_t kHolderActionFeatureLevel = 2;
+inline constexpr std::uint32_t kMaxFeatureLevel = kHolderActionFeatureLevel;
+
+}  // namespace ramvol
