@@ -72,8 +72,12 @@ std::string get_unix_socket_name(const Address& node_address) {
 }
 
 SocketAddress to_unix_socket_address(const Address& node_address) {
-  const std::string name = get_unix_socket_name(node_address);
+  return to_abstract_socket_address(get_unix_socket_name(node_address));
+}
+
+SocketAddress to_abstract_socket_address(std::string_view name) {
   sockaddr_un unix_address{.sun_family = AF_UNIX};
+  name = name.substr(0, sizeof(unix_address.sun_path) - 1);
   name.copy(&unix_address.sun_path[1], name.size());
   SocketAddress result;
   result.length = offsetof(sockaddr_un, sun_path) + 1 + name.size();

@@ -25,6 +25,9 @@ SocketAddress to_tcp_socket_address(const Address& address);
 // `socket_address` must be AF_INET or AF_INET6.
 Address to_address(const sockaddr& socket_address);
 
+// `name` has no leading zero byte. One that is too long is cut.
+SocketAddress to_abstract_socket_address(std::string_view name);
+
 // Returns the abstract socket name of the node at `node_address`, without the leading zero byte.
 std::string get_unix_socket_name(const Address& node_address);
 SocketAddress to_unix_socket_address(const Address& node_address);

@@ -10,7 +10,7 @@ void add_block_commands(CommandLine& command_line);
 void add_cluster_commands(CommandLine& command_line);
 void add_local_cluster_commands(CommandLine& command_line);
 void add_monitor_command(CommandLine& command_line);
-void add_mount_command(CommandLine& command_line);
+void add_mount_commands(CommandLine& command_line);
 void add_nbd_command(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
 void add_repair_commands(CommandLine& command_line);

@@ -124,8 +124,7 @@ class JobSupervisor {
     while ((pid = waitpid(-1, &status, WNOHANG | __WALL)) > 0) {
       if (pid == command_pid_ && exit_time_ == kNever) {
         exit_time_ = read_boot_clock();
-        exit_code_ =
-            WIFEXITED(status) ? WEXITSTATUS(status) : kSignalExitCodeBase + WTERMSIG(status);
+        exit_code_ = to_shell_exit_code(status);
       }
     }
     return pid == 0;
@@ -171,6 +170,11 @@ class JobSupervisor {
 };
 
 }  // namespace
+
+int to_shell_exit_code(int wait_status) {
+  return WIFEXITED(wait_status) ? WEXITSTATUS(wait_status)
+                                : kSignalExitCodeBase + WTERMSIG(wait_status);
+}
 
 Result<JobProcess> JobProcess::create(const JobCommand& command) {
   auto sockets = create_socket_pair();

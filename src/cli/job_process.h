@@ -17,6 +17,9 @@ namespace ramvol {
 
 inline constexpr int kSignalExitCodeBase = 128;
 
+// `wait_status` comes from waitpid().
+int to_shell_exit_code(int wait_status);
+
 struct JobCommand {
   std::vector<std::string> arguments;
   std::optional<std::filesystem::path> working_directory;  // Entered when the command starts.

@@ -12,7 +12,7 @@ int main(int argument_count, char** arguments) {
   ramvol::add_volume_commands(command_line);
   ramvol::add_repair_commands(command_line);
   ramvol::add_block_commands(command_line);
-  ramvol::add_mount_command(command_line);
+  ramvol::add_mount_commands(command_line);
   ramvol::add_run_command(command_line);
   ramvol::add_nbd_command(command_line);
   ramvol::add_monitor_command(command_line);

@@ -1,34 +1,122 @@
-// `ramvol mount`: serves one volume in the foreground.
+// `ramvol mount`, which serves one volume, and `ramvol unmount`, which ends that.
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include "anchor/channel.h"
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/job_process.h"
 #include "cli/mounted_volumes.h"
+#include "cli/unmount_socket.h"
 
 namespace ramvol {
 namespace {
 
-Result<void> run_mount(CommandContext& context, const MountRequest& arguments) {
-  MountRequest request = arguments;
-  RAMVOL_RETURN_IF_ERROR(
-      request.open_directory(arguments.options.directory, /*creates_missing=*/false));
+struct MountCommandOptions {
+  MountRequest request;
+  bool is_detached = false;
+};
 
+struct UnmountOptions {
+  std::string directory;
+};
+
+Result<void> serve_mount(const CommandContext& context, MountRequest request,
+                         const std::function<Result<void>()>& report_ready) {
+  RAMVOL_RETURN_IF_ERROR(
+      request.open_directory(request.options.directory, /*creates_missing=*/false));
   bool is_stop_requested = false;
-  const auto volumes =
+  const auto created_volumes =
       MountedVolumes::create(context, [&](const signalfd_siginfo&) { is_stop_requested = true; });
-  RAMVOL_RETURN_IF_ERROR(volumes);
-  const Result<void> mount_result =
-      (*volumes)->mount_volume(request, [&] { return is_stop_requested; });
-  if (mount_result) {
-    (*volumes)->serve_until(
-        [&] { return is_stop_requested || (*volumes)->get_mounts().front()->is_unmounted(); });
+  RAMVOL_RETURN_IF_ERROR(created_volumes);
+  MountedVolumes& volumes = **created_volumes;
+
+  std::optional<UnmountListener> listener;
+  const auto serve_requests = [&]() -> Result<void> {
+    RAMVOL_RETURN_IF_ERROR(volumes.mount_volume(request, [&] { return is_stop_requested; }));
+    if (is_stop_requested) {
+      return {};
+    }
+    RAMVOL_RETURN_IF_ERROR(
+        UnmountListener::create(request.options.directory).map([&](UnmountListener created) {
+          listener = std::move(created);
+        }));
+    RAMVOL_RETURN_IF_ERROR(volumes.get_loop().watch_descriptor(
+        listener->get_descriptor(), [&] { is_stop_requested |= listener->accept_request(); }));
+    RAMVOL_RETURN_IF_ERROR(report_ready());
+    volumes.serve_until([&] { return is_stop_requested || volumes.find_unmounted_request(); });
+    return {};
+  };
+  const Result<void> serve_result = serve_requests();
+  Result<void> result = combine_results(serve_result, volumes.unmount_all());
+  if (listener) {
+    listener->send_result(result);
   }
-  return combine_results(mount_result, (*volumes)->unmount_all());
+  return result;
+}
+
+// Keeps neither the caller's pipes open nor its working directory busy.
+Result<void> detach_from_parent(const FileDescriptor& socket) {
+  const FileDescriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
+  if (!null_device.is_valid() || chdir("/") != 0) {
+    return make_system_error("detach the mount");
+  }
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    dup2(null_device.get(), descriptor);
+  }
+  prctl(PR_SET_PDEATHSIG, 0);
+  return send(socket.get(), "", 1, MSG_NOSIGNAL) == 1 ? Result<void>()
+                                                      : make_system_error("report the mount");
+}
+
+// Returns in both processes. Until it is ready, the child prints its own errors, and ends with the
+// parent.
+Result<void> serve_detached_mount(CommandContext& context, const MountRequest& request) {
+  auto sockets = create_socket_pair();
+  RAMVOL_RETURN_IF_ERROR(sockets);
+  std::signal(SIGCHLD, SIG_DFL);  // SIG_IGN would discard the exit code.
+  const pid_t pid = fork();
+  if (pid < 0) {
+    return make_system_error("fork");
+  }
+  if (pid == 0) {
+    sockets->first.reset();
+    setsid();
+    prctl(PR_SET_PDEATHSIG, SIGTERM);
+    return serve_mount(context, request, [&] { return detach_from_parent(sockets->second); });
+  }
+  sockets->second.reset();
+  if (char byte = 0; recv(sockets->first.get(), &byte, 1, 0) != 1) {
+    int status = 0;
+    waitpid(pid, &status, 0);
+    context.exit_code = status == 0 ? kSignalExitCodeBase + SIGTERM : to_shell_exit_code(status);
+  }
+  return {};
+}
+
+Result<void> run_mount(CommandContext& context, const MountCommandOptions& options) {
+  return options.is_detached ? serve_detached_mount(context, options.request)
+                             : serve_mount(context, options.request, [] { return Result<void>(); });
+}
+
+Result<void> run_unmount(CommandContext& /*context*/, const UnmountOptions& options) {
+  return request_unmount(options.directory);
+}
+
+void add_unmount_command(CommandLine& command_line) {
+  auto [command, options] = command_line.add_command(
+      "unmount", "Save all changes of a mount, end it, and exit with its exit code", run_unmount);
+  command.add_option("DIR", options.directory, "The directory of a 'ramvol mount'")->required();
 }
 
 }  // namespace
 
-void add_mount_command(CommandLine& command_line) {
-  auto [command, request] = command_line.add_command(
+void add_mount_commands(CommandLine& command_line) {
+  auto [command, options] = command_line.add_command(
       "mount", "Mount a files volume, until it is unmounted or SIGTERM arrives", run_mount);
+  MountRequest& request = options.request;
   command.add_option("NAME", request.volume_name, "The volume")->required();
   command.add_option("DIR", request.options.directory, "An existing directory")->required();
   add_mount_options(command, request);
@@ -36,6 +124,9 @@ void add_mount_command(CommandLine& command_line) {
       ->excludes("--lease-reads")
       ->excludes("--write-back")
       ->excludes("--async");
+  command.add_flag("--detach", options.is_detached,
+                   "Return once the mount is ready, and leave it running until 'ramvol unmount'");
+  add_unmount_command(command_line);
 }
 
 }  // namespace ramvol

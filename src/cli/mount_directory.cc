@@ -66,12 +66,6 @@ Result<FileDescriptor> open_components(const fs::path& path, bool creates_missin
   return directory;
 }
 
-// The kernel can answer stat from its cache, but not statfs.
-bool is_dead_mount(const FileDescriptor& directory) {
-  struct statfs status{};
-  return fstatfs(directory.get(), &status) != 0 && errno == ENOTCONN;
-}
-
 bool detach_mount(const FileDescriptor& directory) {
   if (geteuid() == 0) {
     return umount2(get_descriptor_path(directory).c_str(), MNT_DETACH) == 0;
@@ -87,11 +81,17 @@ bool detach_mount(const FileDescriptor& directory) {
 
 }  // namespace
 
+// The kernel can answer stat from its cache, but not statfs.
+bool is_dead_mount(const fs::path& directory) {
+  struct statfs status{};
+  return statfs(directory.c_str(), &status) != 0 && errno == ENOTCONN;
+}
+
 Result<MountDirectory> MountDirectory::open(const fs::path& path, bool creates_missing) {
   Result<FileDescriptor> descriptor = path.empty()
                                           ? make_error(ErrorCode::kInvalidArgument, "it is empty")
                                           : open_components(path, creates_missing);
-  while (descriptor && is_dead_mount(*descriptor)) {
+  while (descriptor && is_dead_mount(get_descriptor_path(*descriptor))) {
     descriptor = detach_mount(*descriptor)
                      ? open_components(path, creates_missing)
                      : make_error(ErrorCode::kInvalidArgument,

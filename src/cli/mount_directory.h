@@ -9,6 +9,9 @@
 
 namespace ramvol {
 
+// Returns whether `directory` is on a mount whose process has died. Waits for a live one to answer.
+bool is_dead_mount(const std::filesystem::path& directory);
+
 class MountDirectory {
  public:
   // Removes a mount on `path` whose process has died. With `creates_missing`, creates the directory

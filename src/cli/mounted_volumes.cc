@@ -1,6 +1,7 @@
 #include "cli/mounted_volumes.h"
 
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "net/socket.h"
 #include "root/root_client.h"
 
@@ -82,33 +83,46 @@ void MountedVolumes::find_route(const MountRequest& request, Callback<VolumeRout
   }
 }
 
+template <typename T, typename Start>
+std::optional<Result<T>> MountedVolumes::wait_for_root(const Start& start,
+                                                       const std::function<bool()>& is_cancelled) {
+  const auto result = std::make_shared<std::optional<Result<T>>>();
+  start([result](Result<T> value) { *result = std::move(value); });
+  serve_until([&] { return result->has_value() || is_cancelled(); });
+  if (*result && !**result) {
+    stack_->add_connection_warning((*result)->error());
+  }
+  return is_cancelled() ? std::nullopt : std::move(*result);
+}
+
 // The ttl of an existing volume can end between its lookup and the attachment. It is then created
 // again.
-Result<std::shared_ptr<VolumeIo>> MountedVolumes::attach_volume(
-    const MountRequest& request, const std::function<bool()>& is_cancelled) {
+Result<void> MountedVolumes::attach_volume(Volume& volume,
+                                           const std::function<bool()>& is_cancelled) {
   constexpr int kMaxAttemptCount = 3;
   constexpr Duration kRetryDelay = 250ms;
+  const MountRequest& request = volume.request;
   EventLoop& loop = stack_->get_loop();
   for (int attempt_count = 1;; ++attempt_count) {
-    const auto route = std::make_shared<std::optional<Result<VolumeRoute>>>();
-    find_route(request, [route](Result<VolumeRoute> result) { *route = std::move(result); });
-    serve_until([&] { return route->has_value() || is_cancelled(); });
-    if (is_cancelled()) {
-      return nullptr;
+    const auto route = wait_for_root<VolumeRoute>(
+        [&](const auto& callback) { find_route(request, callback); }, is_cancelled);
+    if (!route) {
+      return {};
     }
-    if (!**route) {
-      stack_->add_connection_warning((*route)->error());
-    }
-    auto volume = (*route)->and_then([&](const VolumeRoute& found_route) {
+    const auto attachment = route->and_then([&](const VolumeRoute& found_route) {
       return stack_->wait_for_attachment({found_route, !request.is_read_only, request.busy_timeout},
                                          is_cancelled);
     });
-    if (!volume && is_cancelled()) {
-      return nullptr;
+    if (attachment) {
+      volume.route = **route;
+      volume.attachment = *attachment;
     }
-    if (volume || volume.error().code != ErrorCode::kNotFound || !request.creation ||
+    if (attachment || is_cancelled()) {
+      return {};
+    }
+    if (attachment.error().code != ErrorCode::kNotFound || !request.creation ||
         attempt_count == kMaxAttemptCount) {
-      return volume;
+      return tl::unexpected(attachment.error());
     }
     for (const Time end_time = loop.get_time() + kRetryDelay; loop.get_time() < end_time;) {
       loop.run_once(end_time - loop.get_time());
@@ -118,15 +132,25 @@ Result<std::shared_ptr<VolumeIo>> MountedVolumes::attach_volume(
 
 Result<void> MountedVolumes::mount_volume(const MountRequest& request,
                                           const std::function<bool()>& is_cancelled) {
-  Result<std::shared_ptr<VolumeIo>> volume = attach_volume(request, is_cancelled);
-  RAMVOL_RETURN_IF_ERROR(volume);
-  if (*volume == nullptr) {
+  if (request.release_action != ReleaseAction::kKeep) {
+    const auto check_level = [&](const auto& callback) {
+      stack_->get_root_client().check_feature_level(
+          kHolderActionFeatureLevel,
+          request.release_action == ReleaseAction::kSeal ? "--seal" : "--rm", callback);
+    };
+    if (const auto result = wait_for_root<void>(check_level, is_cancelled); !result || !*result) {
+      return result.value_or(Result<void>());
+    }
+  }
+  Volume volume{request};
+  RAMVOL_RETURN_IF_ERROR(attach_volume(volume, is_cancelled));
+  if (volume.attachment == nullptr) {
     return {};
   }
-  renewal_thread_->add_attachment(**volume);
-  mounts_.push_back(std::make_unique<Mount>(stack_->get_loop(), std::move(*volume), request.options,
-                                            report_error));
-  return mounts_.back()->start();
+  renewal_thread_->add_attachment(*volume.attachment);
+  volume.mount =
+      std::make_unique<Mount>(stack_->get_loop(), volume.attachment, request.options, report_error);
+  return volumes_.emplace_back(std::move(volume)).mount->start();
 }
 
 void MountedVolumes::serve_until(const std::function<bool()>& condition) {
@@ -136,10 +160,47 @@ void MountedVolumes::serve_until(const std::function<bool()>& condition) {
   }
 }
 
-Result<void> MountedVolumes::unmount_all() {
+const MountRequest* MountedVolumes::find_unmounted_request() const {
+  const auto volume = std::ranges::find_if(volumes_, &Mount::is_unmounted, &Volume::mount);
+  return volume == volumes_.end() ? nullptr : &volume->request;
+}
+
+Result<void> MountedVolumes::check_operations() const {
   Result<void> result;
-  for (const std::unique_ptr<Mount>& mount : mounts_) {
-    result = combine_results(result, mount->stop());
+  for (const Volume& volume : volumes_) {
+    if (const std::optional<Error>& error = volume.mount->get_last_error()) {
+      result = combine_results(result, tl::unexpected(*error));
+    }
+  }
+  return result;
+}
+
+// The root would delete a retired volume by itself, but only after its replicas have reported.
+Result<void> MountedVolumes::release_volume(const Volume& volume, bool may_seal) {
+  ReleaseAction action = volume.request.release_action;
+  // A writer_term above 1 shows that another writer came between the creation and the attachment.
+  const bool may_retire = volume.route.is_created && volume.attachment->get_info().writer_term == 1;
+  if (action == ReleaseAction::kSeal ? !may_seal : !may_retire) {
+    action = ReleaseAction::kKeep;
+  }
+  RAMVOL_RETURN_IF_ERROR(stack_->wait_for_result<void>([&](const auto& callback) {
+    dynamic_cast<ClockedVolumeIo&>(*volume.attachment).release_with_action(action, callback);
+  }));
+  if (action == ReleaseAction::kRetire) {
+    std::ignore = stack_->wait_for_result<void>([&](const auto& callback) {
+      stack_->get_root_client().delete_volume_by_id(volume.route.volume_id, callback);
+    });
+  }
+  return {};
+}
+
+Result<void> MountedVolumes::unmount_all(bool has_job_succeeded) {
+  Result<void> result;
+  for (const Volume& volume : volumes_) {
+    result = combine_results(result, volume.mount->stop());
+  }
+  for (const Volume& volume : volumes_) {
+    result = combine_results(result, release_volume(volume, has_job_succeeded && result));
   }
   return result;
 }

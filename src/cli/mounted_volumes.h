@@ -13,6 +13,7 @@
 #include "cli/command_line.h"
 #include "cli/mount_directory.h"
 #include "mount/mount.h"
+#include "wire/clocked_volume_io.h"
 
 namespace ramvol {
 
@@ -26,6 +27,8 @@ struct MountRequest {
   MountOptions options;
   std::shared_ptr<MountDirectory> directory;  // Must outlive the mount.
   std::optional<VolumeOptions> creation;      // If set, a missing volume is created.
+  // kSeal applies if the job succeeds, and kRetire if this process has created the volume.
+  ReleaseAction release_action = ReleaseAction::kKeep;
 };
 
 // Adds the options that both commands have.
@@ -46,24 +49,39 @@ class MountedVolumes {
   // Serves all mounts until `condition` holds.
   void serve_until(const std::function<bool()>& condition);
 
-  // Unmounts and releases every volume, and returns the combined result. Must be called before the
-  // object is destroyed.
-  Result<void> unmount_all();
+  // Unmounts and releases every volume, and returns the combined result. Seals only if
+  // `has_job_succeeded` and every volume has saved its changes. Must be called before the object is
+  // destroyed.
+  Result<void> unmount_all(bool has_job_succeeded = false);
 
-  [[nodiscard]] const std::vector<std::unique_ptr<Mount>>& get_mounts() const { return mounts_; }
+  // Returns the request of a mount that another process has unmounted, or null.
+  [[nodiscard]] const MountRequest* find_unmounted_request() const;
+  // Returns the combined causes of the operations that failed because of a volume.
+  [[nodiscard]] Result<void> check_operations() const;
   EventLoop& get_loop() { return stack_->get_loop(); }
 
  private:
+  struct Volume {
+    MountRequest request;
+    VolumeRoute route;
+    std::shared_ptr<VolumeIo> attachment;
+    std::unique_ptr<Mount> mount;
+  };
+
   Result<void> receive_signals(SignalHandler signal_handler);
-  // Returns null if it was cancelled, and holds no attachment.
-  Result<std::shared_ptr<VolumeIo>> attach_volume(const MountRequest& request,
-                                                  const std::function<bool()>& is_cancelled);
+  // Returns nothing if is_cancelled() becomes true first.
+  template <typename T, typename Start>
+  std::optional<Result<T>> wait_for_root(const Start& start,
+                                         const std::function<bool()>& is_cancelled);
+  // Sets the route and the attachment. Leaves the latter null if it is cancelled.
+  Result<void> attach_volume(Volume& volume, const std::function<bool()>& is_cancelled);
+  Result<void> release_volume(const Volume& volume, bool may_seal);
   void find_route(const MountRequest& request, Callback<VolumeRoute> callback);
 
   FileDescriptor signal_descriptor_;
   std::unique_ptr<ClientStack> stack_;
   std::unique_ptr<RenewalThread> renewal_thread_;
-  std::vector<std::unique_ptr<Mount>> mounts_;
+  std::vector<Volume> volumes_;
 };
 
 }  // namespace ramvol

@@ -12,11 +12,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// With --rm. After a kill, the attachment lapses and this passes within 30 s. It also leaves time
+// to attach after the creation, across a failover.
+constexpr Duration kTemporaryVolumeTtl = 15s;
+
 struct RunOptions {
   std::vector<std::string> volume_arguments;
   std::vector<std::string> parsed_command;
   MountRequest defaults;
   VolumeOptions creation;
+  bool seals_volumes = false;
+  bool deletes_volumes = false;
 };
 
 bool is_within_directory(const fs::path& path, const fs::path& directory) {
@@ -38,6 +44,12 @@ Result<MountRequest> parse_volume_argument(std::string_view argument, const RunO
   RAMVOL_RETURN_IF_ERROR(validate_volume_name(request.volume_name));
   if (!request.is_read_only) {
     request.creation = options.creation;
+    if (options.seals_volumes) {
+      request.release_action = ReleaseAction::kSeal;
+    } else if (options.deletes_volumes) {
+      request.release_action = ReleaseAction::kRetire;
+      request.creation->ttl = kTemporaryVolumeTtl;
+    }
   }
   RAMVOL_RETURN_IF_ERROR(request.open_directory(directory, /*creates_missing=*/true));
   return request;
@@ -96,7 +108,7 @@ class JobRun {
         return {};
       }
     }
-    return execute_command(requests, volumes);
+    return execute_command(volumes);
   }
 
   [[nodiscard]] int get_exit_code() const { return exit_code_.value_or(0); }
@@ -104,7 +116,7 @@ class JobRun {
  private:
   [[nodiscard]] bool has_ended() const { return exit_code_.has_value(); }
 
-  Result<void> execute_command(const std::vector<MountRequest>& requests, MountedVolumes& volumes) {
+  Result<void> execute_command(MountedVolumes& volumes) {
     EventLoop& loop = volumes.get_loop();
     RAMVOL_RETURN_IF_ERROR(loop.watch_descriptor(process_.get_descriptor(), [this, &loop] {
       exit_code_ = process_.wait_for_exit_code();
@@ -113,27 +125,16 @@ class JobRun {
     is_started_ = true;
     process_.start_command();
 
-    const std::vector<std::unique_ptr<Mount>>& mounts = volumes.get_mounts();
-    auto unmounted = mounts.end();
-    volumes.serve_until([&] {
-      unmounted = std::ranges::find_if(mounts, &Mount::is_unmounted);
-      return has_ended() || unmounted != mounts.end();
-    });
-    if (unmounted != mounts.end()) {
+    volumes.serve_until([&] { return has_ended() || volumes.find_unmounted_request(); });
+    if (const MountRequest* request = volumes.find_unmounted_request()) {
       process_.forward_signal(SIGKILL);
       volumes.serve_until([this] { return has_ended(); });
       return make_error(ErrorCode::kSystem,
                         "directory={} was unmounted while the command ran, so later writes did not "
                         "reach the volume",
-                        requests[unmounted - mounts.begin()].options.directory);
+                        request->options.directory);
     }
-    Result<void> result;
-    for (const std::unique_ptr<Mount>& mount : mounts) {
-      if (mount->get_last_error()) {
-        result = combine_results(result, tl::unexpected(*mount->get_last_error()));
-      }
-    }
-    return result;
+    return volumes.check_operations();
   }
 
   JobProcess process_;
@@ -157,7 +158,7 @@ Result<void> run_job(CommandContext& context, const RunOptions& options) {
   RAMVOL_RETURN_IF_ERROR(volumes);
   const Result<void> run_result = job.mount_and_execute(*requests, **volumes);
   context.exit_code = job.get_exit_code();
-  return combine_results(run_result, (*volumes)->unmount_all());
+  return combine_results(run_result, (*volumes)->unmount_all(run_result && context.exit_code == 0));
 }
 
 }  // namespace
@@ -177,6 +178,13 @@ void add_run_command(CommandLine& command_line) {
   command.add_option("--near", options.creation.near_node,
                      "A node for one replica of a new volume");
   add_mount_options(command, options.defaults);
+  command.add_flag("--seal", options.seals_volumes,
+                   "Seal the writable volumes if the command exits with 0");
+  command
+      .add_flag("--rm", options.deletes_volumes,
+                "Delete the volumes that this run creates, whatever the exit code")
+      ->excludes("--seal")
+      ->excludes("--ttl");
   command.add_option("COMMAND", options.parsed_command, "The command and its arguments, after --")
       ->required();
 }

@@ -52,6 +52,8 @@ inline std::size_t get_transfer_bytes(const Call& call) {
 // outcome of a write that was sent, and a release lets a successor attach sooner.
 inline bool outlives_attachment(const Call& call) {
   return call.request.type == RequestType::kRelease ||
+         call.request.type == RequestType::kSealByHolder ||
+         call.request.type == RequestType::kRetireByHolder ||
          (call.request.type == RequestType::kWrite && call.first_send_time);
 }
 

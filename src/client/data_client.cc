@@ -61,16 +61,12 @@ void DataClient::start_standby_renewal(VolumeIo& attachment) {
 }
 
 void DataClient::seal_volume(VolumeRoute route, Duration busy_timeout, Callback<void> callback) {
+  const auto channel = std::make_shared<Channel>(*dispatcher_, std::move(route));
   submit_exclusive_call(
-      *dispatcher_, std::make_shared<Channel>(*dispatcher_, std::move(route)),
-      {.type = RequestType::kSeal}, compute_deadline(*dispatcher_, busy_timeout),
-      [callback = std::move(callback)](const Call& call, const Result<Reply>& reply) {
-        if (!reply && reply.error().code == ErrorCode::kNoQuorum && call.first_send_time) {
-          callback(make_error(ErrorCode::kUnknownOutcome, "the seal may or may not be applied: {}",
-                              format_error(reply.error())));
-        } else {
-          callback(reply.map([](const Reply&) {}));
-        }
+      *dispatcher_, channel, {.type = RequestType::kSeal},
+      compute_deadline(*dispatcher_, busy_timeout),
+      [channel, callback = std::move(callback)](const Call& call, const Result<Reply>& reply) {
+        callback(check_final_verdict(channel->get_route(), call, reply));
       });
 }
 

@@ -20,6 +20,12 @@ Error convert_to_refusal(const Error& end_error) {
           "the request was not sent, because of an earlier error: " + format_error(end_error)};
 }
 
+RequestType get_release_request_type(ReleaseAction action) {
+  return action == ReleaseAction::kKeep   ? RequestType::kRelease
+         : action == ReleaseAction::kSeal ? RequestType::kSealByHolder
+                                          : RequestType::kRetireByHolder;
+}
+
 }  // namespace
 
 Session::Session(Dispatcher& dispatcher, std::shared_ptr<Channel> channel, const Grant& grant)
@@ -374,8 +380,10 @@ void Session::handle_read_reply(const Call& call, const Result<Reply>& reply,
   callback(result);
 }
 
-void Session::release_async(Callback<void> callback) {
-  is_released_ = true;
+void Session::release_with_action(ReleaseAction action, Callback<void> callback) {
+  if (!std::exchange(is_released_, true)) {
+    release_action_ = action;
+  }
   release_callbacks_.push_back(std::move(callback));
   post_delivery();
 }
@@ -398,10 +406,9 @@ void Session::advance_release() {
         send_late_release();
       }
     } else {
-      Call call{create_request(RequestType::kRelease)};
-      call.callback = [self = shared_from_this()](const Call&, const Result<Reply>& reply) {
-        self->release_result_ =
-            check_verdict(self->channel_->get_route(), reply).map([](const Reply&) {});
+      Call call{create_request(get_release_request_type(release_action_))};
+      call.callback = [self = shared_from_this()](const Call& release, const Result<Reply>& reply) {
+        self->release_result_ = check_final_verdict(self->channel_->get_route(), release, reply);
         self->advance_release();
       };
       channel_->submit_call(std::move(call));

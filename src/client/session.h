@@ -26,7 +26,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
   void read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
                         Callback<ReadResult> callback) override;
-  void release_async(Callback<void> callback) override;
+  void release_with_action(ReleaseAction action, Callback<void> callback) override;
   Result<void> check_attachment() override;
   Duration get_remaining_time() override;
   Duration estimate_volume_time() override;
@@ -75,6 +75,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   Time renewal_time_{};             // Of the next renewal.
   std::optional<Error> end_error_;  // Why the attachment has ended.
   bool is_released_ = false;        // Set when the release is requested.
+  ReleaseAction release_action_ = ReleaseAction::kKeep;
   bool has_started_release_ = false;
   std::optional<Result<void>> release_result_;
   std::vector<Callback<void>> release_callbacks_;

@@ -40,7 +40,8 @@ Result<Reply> check_verdict(const VolumeRoute& route, const Result<Reply>& reply
       return make_error(ErrorCode::kReadOnly, "volume \"{}\" is sealed; attach it for reading",
                         route.name);
     case Verdict::kRetired:
-      return make_error(ErrorCode::kNotFound, "volume \"{}\" was deleted at the end of its ttl",
+      return make_error(ErrorCode::kNotFound,
+                        "volume \"{}\" was deleted by its job, or at the end of its ttl",
                         route.name);
     case Verdict::kNoReplica:
       return make_error(ErrorCode::kNotFound, "replica_id={} of volume \"{}\" does not exist",
@@ -53,6 +54,21 @@ Result<Reply> check_verdict(const VolumeRoute& route, const Result<Reply>& reply
                         "volume \"{}\" refused a malformed request with verdict={}", route.name,
                         response.verdict);
   }
+}
+
+Result<void> check_final_verdict(const VolumeRoute& route, const Call& call,
+                                 const Result<Reply>& reply) {
+  const Result<Reply> verdict = check_verdict(route, reply);
+  const bool is_retirement = call.request.type == RequestType::kRetireByHolder;
+  if (verdict || (is_retirement && verdict.error().code == ErrorCode::kNotFound)) {
+    return {};
+  }
+  if (!reply && reply.error().code == ErrorCode::kNoQuorum && call.first_send_time &&
+      call.request.type != RequestType::kRelease) {
+    return make_error(ErrorCode::kUnknownOutcome, "the {} may or may not be applied: {}",
+                      is_retirement ? "deletion" : "seal", format_error(reply.error()));
+  }
+  return tl::unexpected(verdict.error());
 }
 
 }  // namespace ramvol

@@ -198,14 +198,12 @@ Result<void> Mount::unmount_directory() {
 }
 
 Result<void> Mount::stop() {
-  const Result<void> result = is_serving_ ? unmount_directory() : Result<void>();
+  Result<void> result = is_serving_ ? unmount_directory() : Result<void>();
   state_.file_system.reset();
   state_.inode_updater.reset();
   state_.probes.reset();
   state_.session.reset();
-  const Result<void> release_result = run_until_complete(
-      [this](Callback<void> callback) { state_.volume->release_async(std::move(callback)); });
-  return result ? release_result : result;
+  return result;
 }
 
 }  // namespace ramvol

@@ -25,7 +25,7 @@ class Mount : private Poller {
 
   // Reads the metadata and mounts the directory.
   Result<void> start();
-  // Saves the mapped stores and the changes in flight, unmounts and releases the attachment. Must
+  // Saves the mapped stores and the changes in flight, and unmounts. Keeps the attachment. Must
   // be called once, also if start() failed. Returns the gravest error that ended a writer.
   Result<void> stop();
 

@@ -73,6 +73,21 @@ void end_attachment(VolumeState& state, GroupTime time) {
   state.renewal_index = 0;
 }
 
+// A repeated seal succeeds. So does one that finds the holder's own writes sealed by an operator.
+Verdict apply_holder_action(VolumeState& state, const EntryHeader& header) {
+  const bool is_seal = header.kind == EntryKind::kSealByHolder;
+  if (is_live(state, header)) {
+    mark_rare_branch("volume.holder_action");
+    end_attachment(state, header.stamp);
+    (is_seal ? state.is_sealed : state.is_retired) = 1;
+    return Verdict::kOk;
+  }
+  return is_seal && state.is_sealed != 0 &&
+                 is_same_attachment(state.writer, header.writer_term, header.attachment_id)
+             ? Verdict::kOk
+             : Verdict::kExpired;
+}
+
 }  // namespace
 
 bool is_attachment_live(const VolumeState& state, WriterTerm writer_term,
@@ -158,6 +173,9 @@ Verdict apply_attachment_entry(VolumeState& state, LogIndex index, const EntryHe
       end_attachment(state, header.stamp);
       state.is_sealed = 1;
       return Verdict::kOk;
+    case EntryKind::kSealByHolder:
+    case EntryKind::kRetireByHolder:
+      return apply_holder_action(state, header);
     case EntryKind::kReaderRenewal:
       state.reader_expiry_time = header.stamp + kAttachmentDuration;
       return Verdict::kOk;

@@ -39,6 +39,10 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
       return handle_attachment_request(requester, request, EntryKind::kReaderRenewal, trailer);
     case RequestType::kSeal:
       return handle_attachment_request(requester, request, EntryKind::kSeal, trailer);
+    case RequestType::kSealByHolder:
+      return handle_attachment_request(requester, request, EntryKind::kSealByHolder, trailer);
+    case RequestType::kRetireByHolder:
+      return handle_attachment_request(requester, request, EntryKind::kRetireByHolder, trailer);
     case RequestType::kVerify:
       return handle_attachment_request(requester, request, EntryKind::kVerify, trailer);
     case RequestType::kGetVerifyReport:

@@ -29,6 +29,9 @@ enum class RequestType : std::uint8_t {
   // without that flag once it has applied a later write. This notice is followed by the Duration
   // that the client should wait before its next watch. Release 0.1.0 refuses the request.
   kWatch = 11,
+  // A client sends these two only to a cluster with kHolderActionFeatureLevel.
+  kSealByHolder = 20,
+  kRetireByHolder = 21,
 };
 
 inline constexpr Duration kMaxWatchTime = 1s;      // How long a client waits for a notice.

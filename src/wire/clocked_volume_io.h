@@ -6,8 +6,19 @@
 
 namespace ramvol {
 
+// What happens to the volume in the log entry that ends a write attachment.
+enum class ReleaseAction : std::uint8_t { kKeep, kSeal, kRetire };
+
 class ClockedVolumeIo : public VolumeIo {
  public:
+  void release_async(Callback<void> callback) final {
+    release_with_action(ReleaseAction::kKeep, std::move(callback));
+  }
+
+  // Like release_async(). An action other than kKeep needs the cluster secret and
+  // kHolderActionFeatureLevel, and fails with kExpired unless the attachment is still live.
+  virtual void release_with_action(ReleaseAction action, Callback<void> callback) = 0;
+
   // Returns a write attachment's estimate of the volume's own clock, which has an arbitrary origin,
   // is the same for all writers, and does not follow the steps of any wall clock.
   [[nodiscard]] virtual Duration estimate_volume_time() = 0;

@@ -9,7 +9,8 @@ bool is_valid_entry(const EntryHeader& header, Bytes body, std::size_t payload_b
   if (header.kind == EntryKind::kWrite) {
     return BatchView::is_valid(body, header.operation_count, payload_bytes);
   }
-  if (header.kind > EntryKind::kVerify || header.operation_count != 0 || payload_bytes != 0) {
+  if (header.kind > EntryKind::kRetireByHolder || header.operation_count != 0 ||
+      payload_bytes != 0) {
     return false;
   }
   if (header.kind == EntryKind::kConfiguration) {

@@ -24,6 +24,10 @@ enum class EntryKind : std::uint8_t {
   kReaderRenewal = 7,  // Keeps a volume with a ttl alive for a read attachment.
   kRetire = 8,         // Ends a volume whose ttl has passed. Argument: the aged renewal index.
   kVerify = 9,
+  // These two need kHolderActionFeatureLevel. Each ends a live attachment, and is refused
+  // otherwise.
+  kSealByHolder = 10,
+  kRetireByHolder = 11,
 };
 
 // The "aged renewal index" is the index of the last accepted grant or renewal if the leader has

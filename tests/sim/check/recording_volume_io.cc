@@ -152,18 +152,20 @@ void RecordingVolumeIo::read_since_async(ReadRequest request,
   recorder.is_submitting = false;
 }
 
-void RecordingVolumeIo::release_async(Callback<void> callback) {
+void RecordingVolumeIo::release_with_action(ReleaseAction action, Callback<void> callback) {
   if (!volume_io_) {
     return;
   }
   EventIndex& invocation = recorder_->attachment.release_invocation;
   invocation = std::min(invocation, recorder_->history.allocate_event_index());
-  volume_io_->release_async([recorder = recorder_, callback = std::move(callback)](auto result) {
-    recorder->trace_operation(fmt::format("release of {} -> {}",
-                                          format_attachment(recorder->attachment),
-                                          result ? "success" : format_error(result.error())));
-    callback(std::move(result));
-  });
+  dynamic_cast<ClockedVolumeIo&>(*volume_io_)
+      .release_with_action(
+          action, [recorder = recorder_, callback = std::move(callback)](auto result) {
+            recorder->trace_operation(
+                fmt::format("release of {} -> {}", format_attachment(recorder->attachment),
+                            result ? "success" : format_error(result.error())));
+            callback(std::move(result));
+          });
 }
 
 Result<void> RecordingVolumeIo::check_attachment() {

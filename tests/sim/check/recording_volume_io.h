@@ -27,7 +27,7 @@ class RecordingVolumeIo : public ClockedVolumeIo {
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
   void read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
                         Callback<ReadResult> callback) override;
-  void release_async(Callback<void> callback) override;
+  void release_with_action(ReleaseAction action, Callback<void> callback) override;
   [[nodiscard]] Result<void> check_attachment() override;
   [[nodiscard]] Duration get_remaining_time() override {
     return volume_io_ ? volume_io_->get_remaining_time() : Duration::zero();

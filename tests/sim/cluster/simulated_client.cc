@@ -15,10 +15,13 @@ Result<std::string> Attachment::read_bytes(std::uint64_t offset, std::uint64_t l
 }
 
 Result<void> Attachment::release_attachment() const {
-  return client_
-      ->start_operation<void>(
-          [volume_io = volume_io_](const auto& callback) { volume_io->release_async(callback); })
-      .wait_for_result();
+  return start_release(ReleaseAction::kKeep).wait_for_result();
+}
+
+PendingResult<void> Attachment::start_release(ReleaseAction action) const {
+  return client_->start_operation<void>([volume_io = volume_io_, action](const auto& callback) {
+    volume_io->release_with_action(action, callback);
+  });
 }
 
 PendingResult<WriteResult> Attachment::start_write(WriteBatch batch) const {

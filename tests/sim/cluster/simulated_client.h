@@ -46,6 +46,7 @@ class Attachment {
   Result<void> release_attachment() const;
 
   // These do not block.
+  PendingResult<void> start_release(ReleaseAction action) const;
   PendingResult<WriteResult> start_write(WriteBatch batch) const;
   PendingResult<WriteResult> start_write(std::uint64_t offset, std::string_view data) const;
   PendingResult<std::string> start_read(std::uint64_t offset, std::uint64_t length,

@@ -37,7 +37,7 @@ class MemoryVolume::Attachment : public ClockedVolumeIo {
          callback = std::move(callback)] { volume.execute_read(request, term, callback); });
   }
 
-  void release_async(Callback<void> callback) override {
+  void release_with_action(ReleaseAction /*action*/, Callback<void> callback) override {
     volume_.applied_writes_.emplace_back([callback = std::move(callback)] { callback({}); });
   }
 

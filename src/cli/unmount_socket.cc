@@ -1,0 +1,164 @@
+#include "cli/unmount_socket.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <optional>
+#include <random>
+
+#include "base/error.h"
+#include "base/listener.h"
+#include "cli/mount_directory.h"
+
+namespace ramvol {
+namespace {
+
+// A result is one message: the ErrorCode or 0, and then the error's text.
+constexpr std::size_t kMaxResultBytes = 4096;
+
+// Returns "MAJOR:MINOR". With an empty mask the kernel sends no request, and checks no permission.
+Result<std::string> find_mount_device(const std::filesystem::path& directory) {
+  struct statx status{};
+  if (statx(AT_FDCWD, directory.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &status) != 0) {
+    return make_error(errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kInvalidArgument,
+                      "directory={}: {}", directory.string(),
+                      std::generic_category().message(errno));
+  }
+  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
+    return make_error(ErrorCode::kNotFound, "nothing is mounted on directory={}",
+                      directory.string());
+  }
+  return fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor);
+}
+
+std::string get_socket_name_prefix(const std::string& device) {
+  return fmt::format("ramvol-mount/{}/", device);
+}
+
+uid_t get_peer_uid(const FileDescriptor& socket) {
+  ucred credentials{.uid = static_cast<uid_t>(-1)};
+  socklen_t length = sizeof(credentials);
+  getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &length);
+  return credentials.uid;
+}
+
+// Returns the options of the ramvol file system with that device number.
+std::optional<std::vector<std::string>> find_mount_options(const std::string& device) {
+  std::ifstream file("/proc/self/mountinfo");
+  for (std::string line; std::getline(file, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (fields.at(2) == device && absl::StrContains(line, " - fuse.ramvol ")) {
+      return absl::StrSplit(fields.back(), ',');
+    }
+  }
+  return std::nullopt;
+}
+
+bool has_mount_option(const std::vector<std::string>& options, const std::string& option) {
+  return std::ranges::find(options, option) != options.end();
+}
+
+// Any user can bind a name with the prefix, so only the mount's owner counts.
+FileDescriptor connect_to_mount(const std::string& device,
+                                const std::vector<std::string>& options) {
+  std::ifstream file("/proc/net/unix");
+  const std::string marker = " @" + get_socket_name_prefix(device);
+  for (std::string line; std::getline(file, line);) {
+    const std::size_t position = line.find(marker);
+    if (position == std::string::npos) {
+      continue;
+    }
+    const SocketAddress address = to_abstract_socket_address(line.substr(position + 2));
+    FileDescriptor socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (connect(socket.get(), address.get(), address.length) == 0 &&
+        has_mount_option(options, fmt::format("user_id={}", get_peer_uid(socket)))) {
+      fcntl(socket.get(), F_SETFL, 0);
+      return socket;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<UnmountListener> UnmountListener::create(const std::filesystem::path& directory) {
+  const Result<std::string> device = find_mount_device(directory);
+  RAMVOL_RETURN_IF_ERROR(device);
+  std::random_device random;
+  const SocketAddress address = to_abstract_socket_address(
+      fmt::format("{}{:08x}{:08x}", get_socket_name_prefix(*device), random(), random()));
+  UnmountListener self;
+  self.listener_.reset(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (bind(self.listener_.get(), address.get(), address.length) != 0 ||
+      listen(self.listener_.get(), SOMAXCONN) != 0) {
+    return make_system_error("listen for `ramvol unmount`");
+  }
+  return self;
+}
+
+bool UnmountListener::accept_request() {
+  FileDescriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  if (const uid_t uid = get_peer_uid(connection); uid != 0 && uid != geteuid()) {
+    return false;
+  }
+  connections_.push_back(std::move(connection));
+  return true;
+}
+
+void UnmountListener::send_result(const Result<void>& result) {
+  while (accept_request()) {
+  }
+  const std::string message =
+      result ? std::string(1, 0) : static_cast<char>(result.error().code) + result.error().message;
+  for (const FileDescriptor& connection : connections_) {
+    send(connection.get(), message.data(), message.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  }
+}
+
+Result<void> request_unmount(const std::filesystem::path& directory) {
+  const Result<std::string> device = find_mount_device(directory);
+  RAMVOL_RETURN_IF_ERROR(device);
+  const std::optional<std::vector<std::string>> options = find_mount_options(*device);
+  if (!options) {
+    return make_error(ErrorCode::kInvalidArgument, "directory={} is not a mount of a volume",
+                      directory.string());
+  }
+  if (geteuid() != 0 && !has_mount_option(*options, fmt::format("user_id={}", geteuid()))) {
+    return make_error(ErrorCode::kPermissionDenied, "another user has mounted directory={}",
+                      directory.string());
+  }
+  // A mount listens before it answers its first request.
+  if (!is_dead_mount(directory)) {
+    const FileDescriptor socket = connect_to_mount(*device, *options);
+    if (!socket.is_valid()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "directory={} belongs to `ramvol run`, to a mount of release 0.1.0 or to "
+                        "one in another network namespace; send SIGTERM to that process",
+                        directory.string());
+    }
+    std::array<char, kMaxResultBytes> message{};
+    const ssize_t length = recv(socket.get(), message.data(), message.size(), 0);
+    if (length > 0) {
+      return message[0] == 0 ? Result<void>()
+                             : make_error(static_cast<ErrorCode>(message[0]), "{}",
+                                          std::string_view(&message[1], length - 1));
+    }
+  }
+  RAMVOL_RETURN_IF_ERROR(MountDirectory::open(directory, /*creates_missing=*/false));
+  if (has_mount_option(*options, "ro")) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnknownOutcome,
+                    "the process of the mount on directory={} has died, so changes that it had not "
+                    "acknowledged may be missing; the mount was removed",
+                    directory.string());
+}
+
+}  // namespace ramvol
