@@ -3,6 +3,7 @@
 # make test    Runs the unit tests, the simulator and the system tests.
 # make test-kernels  Runs the mount's tests, or pytest with PYTEST_OPTIONS, on Debian 12's kernels
 #              in QEMU. GUEST_OPTIONS go to tests/kernels/run_in_guests.py.
+# make test-upgrade  Builds the last release from the Git history, and tests the upgrade from it.
 # make bench   Compares ramvol with its peers, as root. BENCH_OPTIONS go to bench/compare.py.
 # make package Builds $(BUILD)/ramvol_VERSION_ARCH.deb.
 # make lint    Runs clang-format, clang-tidy, flake8, mypy and shellcheck.
@@ -25,7 +26,8 @@ get_minimum = $(shell echo $$(( $(1) < $(2) ? $(1) : $(2) )))
 JOBS ?= $(call get_minimum,$(core_count),$(memory_gib) * 2 / 3 + 1)
 TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
 
-.PHONY: all demo test test-kernels package bench bench-programs lint fuzz fleet-sim planted-bugs clean
+.PHONY: all demo test test-kernels test-upgrade package bench bench-programs lint fuzz fleet-sim \
+  planted-bugs clean
 .NOTPARALLEL:
 
 all:
@@ -51,6 +53,19 @@ test-kernels: all
 	@scripts/install-packages demo test test-kernels
 	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
 	$(run_in_guests) $(PYTHON) -m pytest -n 3 $(PYTEST_OPTIONS)
+
+RELEASED_COMMIT := 049eba2
+released_directory := $(abspath $(BUILD))/released-$(RELEASED_COMMIT)
+test-upgrade: all
+	@scripts/install-packages demo test
+	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
+	@test -d $(released_directory) || { git archive --output=$(released_directory).tar \
+	  --prefix=$(notdir $(released_directory))/ $(RELEASED_COMMIT) && \
+	  tar -xf $(released_directory).tar -C $(BUILD); }
+	$(MAKE) -C $(released_directory) BUILD=build SANITIZE= all
+	RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" \
+	  RAMVOL_RELEASED_BUILD_DIRECTORY="$(released_directory)/build" \
+	  $(PYTHON) -m pytest -n 2 tests/system/test_released_upgrade.py
 
 package: all
 	@scripts/install-packages package

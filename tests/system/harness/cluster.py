@@ -28,7 +28,8 @@ CRASH_PATTERN = r"ended on signal (4|6|7|8|11) |SUMMARY: \w+Sanitizer: .*|: runt
 class Cluster:
     """The nodes of `ramvol cluster up`. The fault methods also work without the root group."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, program: Path = RAMVOL) -> None:
+        self.program = program
         self.directory = directory
         self.config_path = directory / "client.toml"
         self.environment = {**os.environ, "RAMVOL_CONFIG": str(self.config_path)}
@@ -70,6 +71,12 @@ class Cluster:
         view.environment = {**self.environment, "RAMVOL_CONFIG": str(config_path)}
         return view
 
+    def use_current_program(self) -> "Cluster":
+        """Return a view of this cluster whose commands are those of the tested build."""
+        view = copy.copy(self)
+        view.program = RAMVOL
+        return view
+
     def create_token(self, volume_name: str, *options: object) -> str:
         return self.run("token", "create", volume_name, *options).stdout.decode().strip()
 
@@ -87,15 +94,16 @@ class Cluster:
     def run(self, *arguments: object, **options: Any) -> CommandResult:
         """Run `ramvol ARGUMENTS` on this cluster. `options` are those of run_command."""
         options.setdefault("env", self.environment)
-        return run_command(*self.command_prefix, RAMVOL, *arguments, **options)
+        return run_command(*self.command_prefix, self.program, *arguments, **options)
 
     def run_json(self, *arguments: object) -> Any:
         return json.loads(self.run(*arguments, "--json").stdout)
 
     def spawn(
-        self, *arguments: object, program: Path = RAMVOL, **options: Any
+        self, *arguments: object, program: Path | None = None, **options: Any
     ) -> tuple[psutil.Popen, Path]:
         """Start `program ARGUMENTS` in the background. Return it and the path of its output."""
+        program = program or self.program
         log_path = self.make_path(f"{program.name}.log")
         command = [str(argument) for argument in (*self.command_prefix, program, *arguments)]
         with log_path.open("ab") as log_file:

@@ -1,0 +1,125 @@
+"""The upgrade from the last release. `make test-upgrade` builds that release and runs this."""
+
+import contextlib
+import itertools
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness.clients import attach_client
+from harness.cluster import Cluster
+from harness.files import describe_tree
+from harness.front_ends import mount_volume
+from harness.history import run_checked_load
+from harness.programs import RAMVOLD, REPOSITORY_DIRECTORY, assert_error, run_command
+from harness.stored_data import MIB, StoredData, assert_replicas_agree
+from harness.waiting import repeat_in_background, wait_until
+
+RELEASED_DIRECTORY = Path(os.environ.get("RAMVOL_RELEASED_BUILD_DIRECTORY", ""))
+RELEASED_DAEMON = RELEASED_DIRECTORY / "bin/ramvold"
+SOURCE_TREE = REPOSITORY_DIRECTORY / "docs"
+
+pytestmark = pytest.mark.skipif(not RELEASED_DIRECTORY.name, reason="run `make test-upgrade`")
+
+
+@pytest.fixture
+def old_cluster(cluster_directory_factory):
+    """Anchors, daemons and commands of the last release."""
+    cluster = Cluster(cluster_directory_factory(), RELEASED_DIRECTORY / "bin/ramvol")
+    try:
+        cluster.start(5, "1GiB")
+        yield cluster
+    finally:
+        cluster.stop()
+    cluster.assert_no_crash()
+
+
+@contextlib.contextmanager
+def check_in_background(writer, reader):
+    """Write a counter through `writer`, and read each value back through `reader`."""
+    values = (b"%08d" % number for number in itertools.count())
+
+    def write_and_read():
+        value = next(values)
+        writer.write_bytes(0, value)
+        assert reader.read_bytes(0, len(value)) == value
+
+    with repeat_in_background(write_and_read, interval=0.005):
+        yield
+    write_and_read()
+
+
+def assert_stored_tree(cluster, name):
+    with mount_volume(cluster, name, "--read-only") as reader:
+        run_command("diff", "-r", SOURCE_TREE, reader.path / "tree")
+        return describe_tree(reader.path)
+
+
+def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_path):
+    cluster = old_cluster.use_current_program()
+    stored_data = StoredData(old_cluster, 4 * MIB)
+    stored_data.add_volumes(3)
+    copy_tree = ("--", "cp", "-r", SOURCE_TREE, tmp_path / "tree")
+    old_cluster.run("run", "--size", "32MiB", "--volume", f"old-tree:{tmp_path}", *copy_tree)
+    old_tree = assert_stored_tree(old_cluster, "old-tree")
+    seal_tree = ("run", "--seal", "--async", "--size", "32MiB", "--volume", f"new-tree:{tmp_path}")
+    loaded_names = [cluster.create_volume(kind, kind=kind) for kind in ("block", "files")]
+    clients = [
+        ("nbd", "block", old_cluster, cluster),
+        ("mount", "files", old_cluster, cluster),
+        ("mount", "files", cluster, old_cluster),
+    ]
+
+    def get_terms():
+        names = [volume["name"] for volume in cluster.run_json("volume", "list")]
+        terms = {name: cluster.get_volume_info(name)["raft_term"] for name in names}
+        return {**terms, "root group": cluster.run_json("status")["root"]["raft_term"]}
+
+    with contextlib.ExitStack() as exit_stack:
+        exit_stack.enter_context(run_checked_load(cluster, loaded_names))
+        for index, (interface, kind, writing_side, reading_side) in enumerate(clients):
+            name = cluster.create_volume(f"mixed-{index}", kind=kind)
+            writer = exit_stack.enter_context(attach_client(writing_side, name, interface, "write"))
+            writer.write_bytes(0, b"first")
+            reader = exit_stack.enter_context(attach_client(reading_side, name, interface, "read"))
+            exit_stack.enter_context(check_in_background(writer, reader))
+        initial_terms = get_terms()
+
+        for daemon in (RAMVOLD, RELEASED_DAEMON, RAMVOLD):
+            assert_error(cluster.run(*seal_tree, *copy_tree, check=False), "invalid_argument")
+            cluster.run("cluster", "upgrade", "--daemon", daemon, "--rate", 5)
+            assert cluster.run_json("status")["feature_level"] == 1
+            if daemon == RELEASED_DAEMON:
+                result = cluster.run("cluster", "upgrade", "--finalize", check=False)
+                assert_error(result, "invalid_argument")
+        assert cluster.run_json("cluster", "upgrade", "--finalize") == {"feature_level": 2}
+        assert get_terms() == initial_terms
+        cluster.run(*seal_tree, *copy_tree)
+
+        result = cluster.run("cluster", "upgrade", "--daemon", RELEASED_DAEMON, check=False)
+        assert "layout_version=2" in assert_error(result, "invalid_argument")
+        cluster.wait_until_settled()
+        assert {cluster.get_daemon(name).exe() for name in cluster.anchors} == {str(RAMVOLD)}
+
+    old_cluster.launch_anchor("node-5")
+    old_log_path = cluster.directory / "node-5.log"
+    wait_until(lambda: "feature_level=2" in old_log_path.read_text(), "the old daemon was refused")
+    assert len(cluster.list_nodes()) == 5
+    cluster.start_node("node-6")
+
+    stored_data.assert_intact()
+    assert_replicas_agree(cluster, [*loaded_names, "old-tree", "new-tree"])
+    assert assert_stored_tree(cluster, "old-tree") == old_tree
+    assert assert_stored_tree(old_cluster, "new-tree") == assert_stored_tree(cluster, "new-tree")
+
+
+def test_finalization_is_refused_while_one_node_is_old(old_cluster):
+    cluster = old_cluster.use_current_program()
+    daemon = shutil.copy(RAMVOLD, cluster.make_path("ramvold"))
+    cluster.run("cluster", "upgrade", "--daemon", daemon)
+    old_cluster.start_node("node-5")
+    result = cluster.run("cluster", "upgrade", "--finalize", check=False)
+    assert "node-5" in assert_error(result, "invalid_argument")
+    cluster.run("cluster", "upgrade", "--daemon", RELEASED_DAEMON)  # No segment was marked.
