@@ -21,7 +21,7 @@ namespace ramvol {
 namespace {
 
 // A result is one message: the ErrorCode or 0, and then the error's text.
-constexpr std::size_t kMaxResultBytes = 4096;
+constexpr std::size_t kMaxUnmountResultBytes = 4096;
 
 // Returns "MAJOR:MINOR". With an empty mask the kernel sends no request, and checks no permission.
 Result<std::string> find_mount_device(const std::filesystem::path& directory) {
@@ -143,7 +143,7 @@ Result<void> request_unmount(const std::filesystem::path& directory) {
                         "one in another network namespace; send SIGTERM to that process",
                         directory.string());
     }
-    std::array<char, kMaxResultBytes> message{};
+    std::array<char, kMaxUnmountResultBytes> message{};
     const ssize_t length = recv(socket.get(), message.data(), message.size(), 0);
     if (length > 0) {
       return message[0] == 0 ? Result<void>()

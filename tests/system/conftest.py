@@ -92,7 +92,7 @@ def start_cluster(
         ) -> Cluster:
             if uses_namespaces and os.geteuid() != 0:
                 pytest.skip("network namespaces need root")
-            cluster_class = NamespaceCluster if uses_namespaces else Cluster
+            cluster_class: type[Cluster] = NamespaceCluster if uses_namespaces else Cluster
             cluster = cluster_class(cluster_directory_factory())
             exit_stack.callback(cluster.assert_no_crash)
             exit_stack.callback(cluster.stop)
