@@ -47,12 +47,19 @@ test: all
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
 	RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" $(PYTHON) -m pytest -n $(TEST_JOBS) tests/system
 
-PYTEST_OPTIONS ?= $(wildcard $(addprefix tests/system/test_,file_*.py guest_*.py mount*.py run*.py))
+# Under emulation a test takes up to 30 times as long.
+guest_pytest := $(PYTHON) -m pytest -n 3 --timeout 3000
+cgroup_tests := tests/system/test_guest_memory_cgroup.py
+mount_tests := $(wildcard $(addprefix tests/system/test_,file_*.py guest_*.py mount*.py run*.py))
 run_in_guests = $(PYTHON) tests/kernels/run_in_guests.py --build $(BUILD) $(GUEST_OPTIONS)
 test-kernels: all
 	@scripts/install-packages demo test test-kernels
 	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
-	$(run_in_guests) $(PYTHON) -m pytest -n 3 $(PYTEST_OPTIONS)
+	$(run_in_guests) $(guest_pytest) $(or $(PYTEST_OPTIONS),$(mount_tests))
+ifeq ($(PYTEST_OPTIONS)$(GUEST_OPTIONS),)
+	$(run_in_guests) --kernel latest --cgroup-version 1 $(guest_pytest) $(cgroup_tests)
+	$(run_in_guests) --kernel latest --cgroup-version 2 $(guest_pytest) $(cgroup_tests)
+endif
 
 RELEASED_COMMIT := 049eba2
 released_directory := $(abspath $(BUILD))/released-$(RELEASED_COMMIT)

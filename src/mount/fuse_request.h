@@ -12,6 +12,7 @@
 #include "mount/hole_puncher.h"
 #include "mount/inode_updater.h"
 #include "mount/kernel_inodes.h"
+#include "mount/memory_reserve.h"
 
 namespace ramvol {
 
@@ -43,6 +44,7 @@ struct MountState {
   std::shared_ptr<VolumeIo> volume;
   std::optional<FileClock> clock;
   KernelInodes kernel_inodes;
+  std::optional<MemoryReserve> memory_reserve;
   std::unique_ptr<FuseSession> session;
   std::unique_ptr<ProbePool> probes;            // Null on a sealed volume.
   fuse_lowlevel_ops caller_operations{};        // For the requests of all other threads.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <cstring>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -15,6 +16,9 @@ namespace {
 
 // FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of the field flags2.
 constexpr std::uint32_t kDirectIoAllowMmap = 1U << 4;
+// FUSE_REQUEST_TIMEOUT likewise, and the offset of its value in fuse_init_out.
+constexpr std::uint32_t kRequestTimeoutFlag = 1U << 10;
+constexpr std::size_t kRequestTimeoutOffset = 40;
 
 bool is_synchronous_opcode(std::uint32_t opcode) {
   return opcode != FUSE_RELEASE && opcode != FUSE_RELEASEDIR && opcode != FUSE_FORGET &&
@@ -46,6 +50,7 @@ Result<std::unique_ptr<FuseSession>> FuseSession::mount(const Options& options,
                                                         const fuse_lowlevel_ops& operations,
                                                         void* context) {
   std::unique_ptr<FuseSession> self(new FuseSession(context));
+  self->request_timeout_ = options.request_timeout;
   self->session_ = create_session(options, operations, self.get());
   if (self->session_ == nullptr ||
       fuse_session_mount(self->session_, options.mount_target.c_str()) != 0) {
@@ -88,7 +93,7 @@ void FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
   fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/-1, /*len=*/0);
 }
 
-// libfuse 3.14 cannot request this capability, so these two hooks add it to its FUSE_INIT reply.
+// libfuse 3.14 cannot request two capabilities, so these hooks add them to its FUSE_INIT reply.
 ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size, void* session) {
   const ssize_t length = read(descriptor, buffer, size);
   const auto* header = static_cast<const fuse_in_header*>(buffer);
@@ -113,10 +118,11 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   if (self.is_init_pending_ && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     self.is_init_pending_ = false;
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    if (self.can_map_direct_files_) {
-      reply.flags |= FUSE_INIT_EXT;
-      reply.flags2 |= kDirectIoAllowMmap;
-    }
+    reply.flags |= FUSE_INIT_EXT;
+    reply.flags2 |= kRequestTimeoutFlag | (self.can_map_direct_files_ ? kDirectIoAllowMmap : 0);
+    const auto seconds = static_cast<std::uint16_t>(self.request_timeout_.count());
+    std::memcpy(static_cast<char*>(parts[1].iov_base) + kRequestTimeoutOffset, &seconds,
+                sizeof(seconds));
   }
   return writev(descriptor, parts, part_count);
 }

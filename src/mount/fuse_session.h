@@ -19,6 +19,8 @@ class FuseSession {
     std::string mount_target;
     std::string volume_name;
     bool is_read_only = false;
+    // The kernel aborts the mount when a request is older (Linux 6.15). Zero is no limit.
+    std::chrono::seconds request_timeout{};
     std::size_t max_reply_thread_count = 0;
   };
 
@@ -59,6 +61,7 @@ class FuseSession {
   fuse_session* session_ = nullptr;
   fuse_buf buffer_{};
   std::optional<ReplyRouter> reply_router_;
+  std::chrono::seconds request_timeout_{};
   bool is_init_pending_ = false;
   bool can_map_direct_files_ = false;
 };

@@ -31,16 +31,21 @@ Mount::Mount(EventLoop& loop, std::shared_ptr<VolumeIo> volume, MountOptions opt
     : loop_(loop),
       error_handler_(std::move(error_handler)),
       state_{.options = std::move(options), .volume = std::move(volume)} {
+  const std::optional<std::size_t> cache_bytes = MemoryReserve::select_cache_bytes();
   state_.file_system = std::make_unique<FileSystem>(
       state_.volume,
       FileSystemOptions{
           .get_time = [this] { return loop_.get_time(); },
           .get_wall_time = [this] { return state_.clock->get_time(); },
           .mode = state_.options.mode,
+          .cache_bytes = cache_bytes.value_or(FileSystemOptions().cache_bytes),
           .get_inode_use = [this](InodeId id) { return state_.kernel_inodes.get_use(id); },
           .root_uid = geteuid(),
           .root_gid = getegid(),
       });
+  if (cache_bytes && state_.file_system->is_writer()) {
+    state_.memory_reserve.emplace(*state_.file_system, state_.kernel_inodes, *cache_bytes);
+  }
 }
 
 Mount::~Mount() { RAMVOL_CHECK(!is_serving_, "directory={}", state_.options.directory); }
@@ -75,13 +80,14 @@ Result<void> Mount::start() {
   if (needs_probes) {
     add_probe_handlers(operations, state_);
   }
-  Result<std::unique_ptr<FuseSession>> session =
-      FuseSession::mount({.directory = state_.options.directory,
-                          .mount_target = state_.options.mount_target,
-                          .volume_name = state_.volume->get_info().volume_name,
-                          .is_read_only = !state_.file_system->is_writer(),
-                          .max_reply_thread_count = state_.options.max_reply_thread_count},
-                         operations, &state_);
+  Result<std::unique_ptr<FuseSession>> session = FuseSession::mount(
+      {.directory = state_.options.directory,
+       .mount_target = state_.options.mount_target,
+       .volume_name = state_.volume->get_info().volume_name,
+       .is_read_only = !state_.file_system->is_writer(),
+       .request_timeout = state_.memory_reserve ? MemoryReserve::kRequestTimeout : 0s,
+       .max_reply_thread_count = state_.options.max_reply_thread_count},
+      operations, &state_);
   RAMVOL_RETURN_IF_ERROR(session);
   state_.session = std::move(*session);
   if (needs_probes) {
@@ -106,13 +112,25 @@ Result<void> Mount::start() {
 
 void Mount::handle_request() {
   state_.session->handle_request();
-  if (is_unmounted()) {
+  is_queue_paused_ = state_.memory_reserve && state_.memory_reserve->is_exhausted();
+  if (is_unmounted() || is_queue_paused_) {
     loop_.unwatch_descriptor(state_.session->get_descriptor());
+  }
+}
+
+void Mount::poll_memory_reserve() {
+  state_.memory_reserve->refill_reserve(loop_);
+  if (is_queue_paused_ && !state_.memory_reserve->is_exhausted()) {
+    is_queue_paused_ =
+        !loop_.watch_descriptor(state_.session->get_descriptor(), [this] { handle_request(); });
   }
 }
 
 Time Mount::poll() {
   report_errors();
+  if (state_.memory_reserve) {
+    poll_memory_reserve();
+  }
   return std::min({state_.file_system->poll(), state_.probes ? state_.probes->poll() : kNever,
                    state_.hole_puncher ? state_.hole_puncher->poll() : kNever,
                    state_.inode_updater ? state_.inode_updater->poll() : kNever,
@@ -191,6 +209,7 @@ Result<void> Mount::unmount_directory() {
   if (!is_unmounted()) {
     loop_.unwatch_descriptor(state_.session->get_descriptor());
   }
+  is_queue_paused_ = false;
   const Result<void> result = drain_requests();
   loop_.remove_poller(*this);
   // A failed write-back has its own cause, and a released file has no dirty page.

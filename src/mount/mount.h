@@ -37,6 +37,7 @@ class Mount : private Poller {
  private:
   Time poll() override;
   void handle_request();
+  void poll_memory_reserve();
   void report_errors();
   Result<void> unmount_directory();
   // Makes the kernel queue its dirty pages.
@@ -51,6 +52,7 @@ class Mount : private Poller {
   std::optional<Error> last_error_;
   bool is_serving_ = false;
   bool has_evicted_pages_ = false;
+  bool is_queue_paused_ = false;  // By the MemoryReserve.
 };
 
 }  // namespace ramvol

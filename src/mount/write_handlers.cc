@@ -69,12 +69,16 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
   if (!caller.keeps_modification_time) {
     record_modification(request, inode_id);
   }
+  MountState& mount = request.get_mount();  // A reply frees the request.
   request.get_file_system().write_file(
       caller, inode_id, offset,
       request.get_mount().hole_puncher->apply_hole(inode_id, offset, to_bytes({data, length})),
       request.make_callback([length, offset](FuseRequest request, const FileStatus& status) {
         fuse_reply_write(request.get_handle(), std::min(length, status.size - offset));
       }));
+  if (mount.memory_reserve && caller.is_page_write_back) {
+    mount.memory_reserve->record_write_back(length);
+  }
 }
 
 void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t offset, off_t length,

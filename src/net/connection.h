@@ -67,6 +67,12 @@ class Connection {
   void set_handler(ConnectionHandler* handler) { handler_ = handler; }
   [[nodiscard]] const std::optional<CloseReason>& get_close_reason() const { return close_reason_; }
 
+  void populate_output_ring() const {
+    if (rings_) {
+      rings_->populate_output();
+    }
+  }
+
   void handle_events(std::uint32_t events);
 
   // Borrows `bytes` until the next flush_output().

@@ -55,6 +55,8 @@ Result<void> EventLoop::watch_descriptor(int descriptor, std::function<void()> c
   return {};
 }
 
+void EventLoop::populate_output_rings() const { transport_->populate_output_rings(); }
+
 void EventLoop::unwatch_descriptor(int descriptor) {
   if (descriptor_callbacks_.erase(descriptor) != 0) {
     epoll_->remove_descriptor(descriptor);

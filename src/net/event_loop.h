@@ -31,6 +31,9 @@ class EventLoop final : public Runtime {
   // which the cluster knows this node; a handshake that names another node is refused.
   void add_listener(FileDescriptor listener, const Address& node_address);
 
+  // Faults in the shared memory through which the open connections send.
+  void populate_output_rings() const;
+
   // Calls `callback` once per iteration while `descriptor` has one of epoll's `events` or an error.
   // The caller keeps the ownership, and calls unwatch_descriptor() before it closes the descriptor.
   Result<void> watch_descriptor(int descriptor, std::function<void()> callback,

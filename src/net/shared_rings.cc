@@ -95,6 +95,13 @@ SharedRings::~SharedRings() {
   }
 }
 
+void SharedRings::populate_output() const {
+  constexpr std::size_t kPageBytes = 4 * kKiB;
+  const std::size_t offset = reinterpret_cast<std::byte*>(&output_) - memory_;
+  madvise(memory_ + offset - offset % kPageBytes, offset % kPageBytes + sizeof(Ring),
+          MADV_POPULATE_WRITE);
+}
+
 // A full socket already holds a signal, and a broken one is reported by the next read.
 void SharedRings::send_signal_if_requested(std::atomic<std::uint32_t>& request) const {
   if (request.load() == 0 && request.exchange(1) == 0) {

@@ -41,6 +41,9 @@ class SharedRings {
   Result<std::size_t> write_parts(std::span<const iovec> parts);
   Result<std::size_t> read_bytes(MutableBytes space);
 
+  // Faults in the whole output ring.
+  void populate_output() const;
+
   void close_rings() { is_closed_.store(true, std::memory_order_relaxed); }
 
   // The rest is for the thread that waits for events, which need not hold the loop's lock.

@@ -37,6 +37,12 @@ class Transport {
     return local_addresses_.contains_address(address);
   }
 
+  void populate_output_rings() const {
+    for (const auto& [connection_id, connection] : connections_) {
+      connection->populate_output_ring();
+    }
+  }
+
   // Only these two call connection handlers.
   void handle_event(EventKey key, std::uint32_t events);
   // Applies the timeouts and reports the closed connections. Follows each batch of events.

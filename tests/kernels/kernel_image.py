@@ -53,10 +53,10 @@ def install_package_kernel(series: str, image: KernelImage) -> None:
 def compile_latest_kernel(image: KernelImage, work_directory: Path) -> None:
     """Debian's images of Linux 6.12 and later lack version 1 of the memory controller."""
     (work_directory / "sources.list").write_text(BACKPORTS_SOURCE)
-    (work_directory / "partial").mkdir()
+    (work_directory / "lists" / "partial").mkdir(parents=True)
     apt_options = (
         f"-oDir::Etc::SourceList={work_directory}/sources.list", f"-oDir::Cache={work_directory}",
-        f"-oDir::State::Lists={work_directory}", "-oDir::Etc::SourceParts=/dev/null", "-qq",
+        f"-oDir::State::Lists={work_directory}/lists", "-oDir::Etc::SourceParts=/dev/null", "-qq",
     )
     get_output("apt-get", *apt_options, "update")
     dependencies = get_output("apt-cache", *apt_options, "depends", "linux-source")

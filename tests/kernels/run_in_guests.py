@@ -20,11 +20,8 @@ from kernel_image import (
     META_PACKAGES, SOURCE_DIRECTORY, KernelImage, build_initramfs, prepare_kernel
 )
 
-# Tests that would damage a real machine look for ramvol.guest in /proc/cmdline.
-# With randomized addresses, QEMU would translate the code of each new process again.
-KERNEL_COMMAND_LINE = (
-    "console=ttyS0 panic=-1 mitigations=off init_on_alloc=0 tsc=reliable norandmaps ramvol.guest"
-)
+# tests/system/harness/guest.py reads the parameters ramvol.*.
+KERNEL_COMMAND_LINE = "console=ttyS0 panic=-1 mitigations=off ramvol.guest"
 KERNEL_FAILURE_PATTERN = r"\] (BUG: |Oops|WARNING: CPU|kernel BUG|Kernel panic).*"
 
 
@@ -52,12 +49,19 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def select_accelerator() -> list[str]:
+def can_use_kvm() -> bool:
     # Without these CPU flags /dev/kvm may still exist (PVM), but it cannot boot a stock kernel.
     has_virtualization = re.search(r"\b(vmx|svm)\b", Path("/proc/cpuinfo").read_text())
-    if has_virtualization and os.access("/dev/kvm", os.R_OK | os.W_OK):
-        return ["-accel", "kvm", "-cpu", "host"]
-    return ["-accel", "tcg", "-cpu", "Westmere"]  # Emulated AVX is slower than emulated SSE.
+    return bool(has_virtualization) and os.access("/dev/kvm", os.R_OK | os.W_OK)
+
+
+def get_cpu_options() -> list[str]:
+    if can_use_kvm():
+        return ["-accel", "kvm", "-cpu", "host", "-append", KERNEL_COMMAND_LINE]
+    # Without AVX, which QEMU emulates slowly. With randomized addresses, it would translate the
+    # code of each new process again.
+    command_line = f"{KERNEL_COMMAND_LINE} norandmaps init_on_alloc=0 tsc=reliable ramvol.emulated"
+    return ["-accel", "tcg", "-cpu", "Westmere", "-append", command_line]
 
 
 def write_parameters(path: Path, image: KernelImage, arguments: argparse.Namespace) -> None:
@@ -87,10 +91,10 @@ def run_guest(series: str, arguments: argparse.Namespace) -> bool:
     share_options = "security_model=none,multidevs=remap"
     command = [
         "timeout", "--foreground", str(arguments.timeout), "qemu-system-x86_64",
-        *select_accelerator(), "-smp", str(arguments.cpus), "-m", arguments.memory,
+        *get_cpu_options(), "-smp", str(arguments.cpus), "-m", arguments.memory,
         "-nodefaults", "-display", "none", "-nic", "none", "-no-reboot",
         "-kernel", str(image.get_kernel_path()), "-initrd", "initramfs",
-        "-append", KERNEL_COMMAND_LINE, "-serial", "file:console.log",
+        "-serial", "file:console.log",
         "-virtfs", f"local,path=/,mount_tag=host,readonly=on,{share_options}",
         "-virtfs", f"local,path=.,mount_tag=shared,{share_options}",
         "-chardev", "file,id=output,path=/dev/stdout", "-device", "virtio-serial",

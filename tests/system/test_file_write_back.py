@@ -11,6 +11,7 @@ import pytest
 
 from harness.files import MIB, assert_errno
 from harness.front_ends import mount_volume
+from harness.guest import requires_native_speed
 from harness.processes import kill_processes
 from harness.waiting import (
     FAILOVER_SECONDS,
@@ -95,6 +96,7 @@ def test_write_reports_full_volume_at_once(writer, reader):
     assert writer.stop() == 0
 
 
+@requires_native_speed  # A daemon must restart in much less than 0.5 s.
 def test_killed_mount_leaves_prefix_of_changes(cluster, writer):
     """Two logs get records alternately while daemons restart, and then the mount is killed."""
     saved_count = 0
@@ -136,6 +138,7 @@ def test_killed_mount_leaves_prefix_of_changes(cluster, writer):
     assert logs == expected
 
 
+@requires_native_speed  # The write must follow the grant within 1.5 s, or the lapse comes first.
 def test_failed_flush_fails_close_and_mount(cluster, writer):
     descriptor = os.open(writer.path / "file", os.O_WRONLY | os.O_CREAT)
     os.fsync(descriptor)
