@@ -1,0 +1,17 @@
+# Guests for other kernels: the host's files over 9p
+
+**Problem.** The mount depends on details of `fs/fuse` and `mm` that differ between kernels, and the tests ran only on the
+developer's. Two faults, a poisoned page and a deadlock in reclaim, must not be injected on a real machine at all.
+
+| Choice | Reason |
+|---|---|
+| The host's root, read-only over 9p, under a RAM overlay | No image to build or keep current. virtiofs needs a daemon, and is itself FUSE, the code under test. |
+| `switch_root`, not `chroot` | A process in a chroot cannot create a user namespace, which the tests of permissions need. |
+| KVM only if the CPU has `vmx` or `svm` | `-accel kvm -accel tcg` would be simpler. But with PVM, `/dev/kvm` opens, and a stock kernel printed nothing in 25 s. So the KVM path has not been run. |
+| The cgroup version is chosen at boot | The memory controller cannot change its hierarchy while removed cgroups still own pages. |
+| No randomized addresses under emulation | A repeated `ramvol --version` took 0.12-0.14 s instead of 0.23-0.28 s, in one comparison on a busy host. |
+| pytest without `-v` | A run with it hung for minutes on a test that fails by comparing large buffers, presumably in their diff. |
+
+Under emulation, a write and a rename through the mount take 50 to 60 ms on a busy host. So stress tests take minutes, and the
+target raises pytest's timeout. Two tests cannot keep their schedule at that speed and are skipped there, with unchanged
+assertions elsewhere: one kills a daemon every 0.5 s, and one must write within 1.5 s of the grant.
