@@ -18,9 +18,9 @@ void handle_init(void* user_data, fuse_conn_info* connection) {
   const MountState& mount = FuseSession::get_context<MountState>(user_data);
   unsigned int capabilities =
       FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_PARALLEL_DIROPS;
-  if (mount.cache == KernelCache::kAllForever) {
-    capabilities |= FUSE_CAP_READDIRPLUS | FUSE_CAP_CACHE_SYMLINKS;
-  }
+  capabilities |= mount.is_everything_cached() ? FUSE_CAP_READDIRPLUS : 0;
+  // The target of a symbolic link never changes.
+  capabilities |= mount.cache != KernelCache::kNothing ? FUSE_CAP_CACHE_SYMLINKS : 0;
   connection->want = connection->capable & capabilities;
   connection->max_write = kMaxTransferBytes;
   // FUSE_RELEASE and the write-back of a page are background requests. Below this limit they stay
@@ -33,12 +33,37 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*fi
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
   Caller caller = request.get_caller();
-  if (request.is_from_thread(mount.kernel_inodes.find_inode(inode_id).creating_thread_id)) {
-    mount.kernel_inodes.get_inode(inode_id).creating_thread_id = 0;
+  if (KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+      request.is_from_thread(inode.creating_thread_id)) {
+    inode.creating_thread_id = 0;
     caller.has_confirmed = true;
   }
   request.get_file_system().get_status(caller, inode_id,
                                        request.make_callback(&FuseRequest::reply_status));
+}
+
+// Gives the kernel the pages of a small file that is about to be read. That saves FUSE_READ, and
+// the FUSE_GETATTR after it, since a read invalidates the access time.
+//
+// Storing waits for the locks of the pages. So the file must not be open yet, or their holder could
+// be waiting for this thread.
+void store_pages(MountState& mount, const FileStatus& status) {
+  constexpr std::size_t kMaxStoredBytes = 128 * kKiB;
+  KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
+  const bool will_drop_pages =
+      mount.is_everything_cached() && inode.modification_time != status.modification_time;
+  if (inode.open_count > 0 || inode.has_pages || will_drop_pages || mount.refuses_reads ||
+      !S_ISREG(status.mode) || status.size == 0 || status.size > kMaxStoredBytes ||
+      !mount.file_system->is_file_cached(status.inode_id)) {
+    return;
+  }
+  inode.has_pages = true;
+  mount.file_system->read_file({.has_confirmed = true}, status.inode_id, 0, status.size,
+                               [&](const FileResult<Bytes>& data) {
+                                 if (data) {
+                                   mount.session->store_pages(status.inode_id, *data);
+                                 }
+                               });
 }
 
 // Also opens directories. The kernel's permission check has just confirmed the attachment.
@@ -50,6 +75,9 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   if (!state || !status) {
     request.reply_error(state ? status.error() : get_file_errno(state.error()));
     return;
+  }
+  if ((file_info->flags & (O_ACCMODE | O_DIRECT)) == O_RDONLY) {
+    store_pages(mount, *status);
   }
   mount.kernel_inodes.add_open_file(inode_id, file_info->flags, request.get_thread_id());
   if (request.count_reported_pages(*status) != status->page_count) {
@@ -69,6 +97,7 @@ void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off_t offset,
                  fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
+  request.get_mount().kernel_inodes.get_inode(inode_id).has_pages = true;
   request.get_file_system().read_file({.has_confirmed = true}, inode_id, offset, length,
                                       request.make_callback(&FuseRequest::reply_data));
 }
@@ -86,7 +115,7 @@ void handle_lseek(fuse_req_t handle, fuse_ino_t inode_id, off_t offset, int when
   const auto reply = request.make_callback([](FuseRequest request, std::uint64_t position) {
     fuse_reply_lseek(request.get_handle(), static_cast<off_t>(position));
   });
-  if (!request.get_mount().kernel_inodes.find_inode(inode_id).is_mapped()) {
+  if (!request.get_mount().kernel_inodes.get_inode(inode_id).is_mapped()) {
     request.get_file_system().seek_hole_or_data(inode_id, offset, whence == SEEK_HOLE, reply);
     return;
   }

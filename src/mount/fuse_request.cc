@@ -19,7 +19,7 @@ timespec to_timespec(const Timestamp& time) { return {time.seconds, time.nanosec
 }  // namespace
 
 std::uint64_t FuseRequest::count_reported_pages(const FileStatus& status) const {
-  return get_mount().kernel_inodes.find_inode(status.inode_id).is_mapped()
+  return get_mount().kernel_inodes.get_inode(status.inode_id).is_mapped()
              ? std::max(status.page_count, count_pages(status.size))
              : status.page_count;
 }
@@ -68,20 +68,34 @@ double FuseRequest::get_attribute_timeout(const FileStatus& status) const {
 // inode's lock. That includes a page that a write() has filled and not sent yet, which another
 // thread could then fetch again without that write. So the kernel must discard such a reply, unless
 // it is to cache the attributes and no descriptor can write. stat() gets the values either way.
-void FuseRequest::protect_cached_pages(InodeId inode_id) const {
-  const MountState& mount = get_mount();
-  const KernelInode inode = mount.kernel_inodes.find_inode(inode_id);
+void FuseRequest::protect_cached_pages(const FileStatus& status) const {
+  MountState& mount = get_mount();
+  KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
+  if (!S_ISREG(status.mode) || inode.reference_count == 0) {
+    return;
+  }
+  inode.is_modified |= inode.modification_time != status.modification_time;
   if (inode.is_modified && (inode.writable_count > 0 || !mount.is_everything_cached())) {
-    mount.session->invalidate_attributes(inode_id);
+    mount.session->invalidate_attributes(status.inode_id);
+  } else {
+    inode.modification_time = status.modification_time;
   }
 }
 
 void FuseRequest::reply_status(const FileStatus& status) const {
-  protect_cached_pages(status.inode_id);
-  reply_changed_status(status);
+  protect_cached_pages(status);
+  send_status(status);
 }
 
+// The kernel applies this reply in any case, and keeps the pages.
 void FuseRequest::reply_changed_status(const FileStatus& status) const {
+  KernelInode& inode = get_mount().kernel_inodes.get_inode(status.inode_id);
+  inode.is_modified |= inode.modification_time != status.modification_time;
+  inode.modification_time = status.modification_time;
+  send_status(status);
+}
+
+void FuseRequest::send_status(const FileStatus& status) const {
   const struct stat attributes = make_stat(status);
   fuse_reply_attr(request_, &attributes, get_attribute_timeout(status));
 }
@@ -94,8 +108,8 @@ fuse_entry_param FuseRequest::make_entry(const FileStatus& status) const {
 }
 
 void FuseRequest::reply_entry(const FileStatus& status) const {
-  get_mount().kernel_inodes.add_reference(status.inode_id);
-  protect_cached_pages(status.inode_id);
+  get_mount().kernel_inodes.add_reference(status);
+  protect_cached_pages(status);
   send_entry(status);
 }
 
@@ -129,7 +143,7 @@ fuse_file_info FuseRequest::open_file(int open_flags) const {
 
 void FuseRequest::reply_created_file(const FileStatus& status, int open_flags) const {
   MountState& mount = get_mount();
-  mount.kernel_inodes.add_reference(status.inode_id);
+  mount.kernel_inodes.add_reference(status);
   mount.kernel_inodes.add_open_file(status.inode_id, open_flags, get_thread_id());
   if (!mount.is_everything_cached()) {
     mount.kernel_inodes.get_inode(status.inode_id).creating_thread_id = get_thread_id();
@@ -162,7 +176,8 @@ void FuseRequest::reply_listing(std::span<const DirectoryEntry> entries, std::si
     }
     length += entry_length;
     if (has_attributes && cookie >= kFirstEntryCookie) {
-      get_mount().kernel_inodes.add_reference(status.inode_id);
+      get_mount().kernel_inodes.add_reference(status);
+      protect_cached_pages(status);
     }
   }
   fuse_reply_buf(request_, buffer.get(), length);

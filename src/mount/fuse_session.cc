@@ -93,6 +93,14 @@ void FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
   fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/-1, /*len=*/0);
 }
 
+// After a failure the kernel reads the remaining pages itself.
+void FuseSession::store_pages(fuse_ino_t inode_id, Bytes contents) {
+  fuse_bufvec buffers{
+      .count = 1,
+      .buf = {{.size = contents.size(), .mem = const_cast<std::byte*>(contents.data())}}};
+  fuse_lowlevel_notify_store(session_, inode_id, /*offset=*/0, &buffers, FUSE_BUF_NO_SPLICE);
+}
+
 // libfuse 3.14 cannot request two capabilities, so these hooks add them to its FUSE_INIT reply.
 ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size, void* session) {
   const ssize_t length = read(descriptor, buffer, size);

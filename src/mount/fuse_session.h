@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/bytes.h"
 #include "mount/reply_router.h"
 #include "ramvol/error.h"
 
@@ -43,6 +44,9 @@ class FuseSession {
   // Makes the kernel ask for the attributes of `inode_id` again, and discard those in the
   // replies to its earlier requests. Does not wait.
   void invalidate_attributes(fuse_ino_t inode_id);
+
+  // Copies the whole contents of a file into the kernel's page cache. Waits for the pages' locks.
+  void store_pages(fuse_ino_t inode_id, Bytes contents);
 
   // Readable while a request is queued, or after an unmount.
   [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }

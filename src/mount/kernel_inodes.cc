@@ -6,6 +6,11 @@
 
 namespace ramvol {
 
+void KernelInodes::add_reference(const FileStatus& status) {
+  const KernelInode new_inode{.modification_time = status.modification_time};
+  ++inodes_.try_emplace(status.inode_id, new_inode).first->second.reference_count;
+}
+
 void KernelInodes::remove_references(InodeId inode_id, std::uint64_t count) {
   KernelInode& inode = inodes_[inode_id];
   inode.reference_count -= std::min(count, inode.reference_count);
@@ -44,9 +49,9 @@ void KernelInodes::erase_if_unused(InodeId inode_id, const KernelInode& inode) {
   }
 }
 
-KernelInode KernelInodes::find_inode(InodeId inode_id) const {
+KernelInode& KernelInodes::get_inode(InodeId inode_id) {
   const auto iterator = inodes_.find(inode_id);
-  return iterator == inodes_.end() ? KernelInode() : iterator->second;
+  return iterator == inodes_.end() ? absent_inode_ = {} : iterator->second;
 }
 
 InodeUse KernelInodes::get_use(InodeId inode_id) const {

@@ -24,8 +24,12 @@ struct KernelInode {
   pid_t writing_thread_id = 0;
   // The thread that created it, until the permission check of that same open().
   pid_t creating_thread_id = 0;
-  // Its modification time has changed since the kernel loaded the inode.
+  // Of the last reply that the kernel could apply. It does not say which ones it has applied.
+  Timestamp modification_time;
+  // The kernel may have had another modification time than the current one.
   bool is_modified = false;
+  // It has read the file since the last change of the data. Only an estimate.
+  bool has_pages = false;
   // Its modification time was set while it was mapped, so the write-back of a page must keep it.
   bool has_explicit_time = false;
 };
@@ -33,16 +37,15 @@ struct KernelInode {
 class KernelInodes {
  public:
   // Every reply that carries an entry adds a reference, until FUSE_FORGET removes it.
-  void add_reference(InodeId inode_id) { ++inodes_[inode_id].reference_count; }
+  void add_reference(const FileStatus& status);
   void remove_references(InodeId inode_id, std::uint64_t count);
 
   void add_open_file(InodeId inode_id, int open_flags, pid_t thread_id);
   void remove_open_file(InodeId inode_id, int open_flags);
 
-  // The kernel must hold the inode. The result is valid until the next call of another method.
-  KernelInode& get_inode(InodeId inode_id) { return inodes_[inode_id]; }
-  // Returns default values for an inode that the kernel does not hold.
-  [[nodiscard]] KernelInode find_inode(InodeId inode_id) const;
+  // Returns default values for an inode that has no reference, and discards their changes. The
+  // result is valid until the next call of any method.
+  KernelInode& get_inode(InodeId inode_id);
   [[nodiscard]] InodeUse get_use(InodeId inode_id) const;
   [[nodiscard]] std::size_t get_mapped_inode_count() const { return mapped_inode_count_; }
 
@@ -52,6 +55,7 @@ class KernelInodes {
   void erase_if_unused(InodeId inode_id, const KernelInode& inode);
 
   absl::flat_hash_map<InodeId, KernelInode> inodes_;
+  KernelInode absent_inode_;
   std::size_t mapped_inode_count_ = 0;
 };
 

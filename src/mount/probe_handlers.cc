@@ -33,7 +33,7 @@ void handle_lookup_of_any_thread(fuse_req_t handle, fuse_ino_t parent_id, const 
   if (mount.inode_updater) {
     mount.inode_updater->get_view().add_reference(inode_id);
   } else {
-    mount.kernel_inodes.add_reference(inode_id);
+    mount.kernel_inodes.add_reference(*status);
   }
   if (InodeProbe::is_private_name(name)) {
     mount.session->invalidate_attributes(inode_id);

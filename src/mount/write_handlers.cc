@@ -33,7 +33,7 @@ AttributeChange decode_attribute_change(const struct stat& values, int fields) {
 
 void record_modification(const FuseRequest& request, InodeId inode_id, bool sets_time = false) {
   KernelInode& inode = request.get_mount().kernel_inodes.get_inode(inode_id);
-  inode.is_modified = true;
+  inode.has_pages = false;
   inode.has_explicit_time = sets_time && inode.is_mapped();
 }
 
@@ -51,7 +51,7 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
       file_info != nullptr ||
       (change.size.value_or(0) == 0 &&
        request.is_from_thread(
-           request.get_mount().kernel_inodes.find_inode(inode_id).writing_thread_id));
+           request.get_mount().kernel_inodes.get_inode(inode_id).writing_thread_id));
   request.get_file_system().change_attributes(
       request.get_caller(/*defers_acknowledgement=*/is_through_descriptor), inode_id, change,
       request.make_callback(&FuseRequest::reply_changed_status));
@@ -60,7 +60,7 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
 void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std::size_t length,
                   off_t offset, fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  const KernelInode inode = request.get_mount().kernel_inodes.find_inode(inode_id);
+  const KernelInode inode = request.get_mount().kernel_inodes.get_inode(inode_id);
   // The kernel follows a write under O_SYNC or O_DSYNC with FUSE_FSYNC.
   Caller caller = request.get_caller(/*defers_acknowledgement=*/true);
   caller.is_file_mapped = inode.is_mapped();
@@ -100,6 +100,7 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t o
   } else if (mount.refuses_reads) {
     request.reply_error(ENOTCONN);
   } else {
+    mount.kernel_inodes.get_inode(inode_id).is_modified = true;  // The probe gives it another time.
     mount.hole_puncher->punch_hole(caller, inode_id, offset, length, reply);
   }
 }

@@ -1,4 +1,4 @@
-"""Which calls wait for the volume with `--lease-reads` and `--async`."""
+"""Which calls wait for the volume or the mount with `--lease-reads` and `--async`."""
 
 import os
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness.files import describe_tree
+from harness.processes import pause_processes
 
 
 def pause_replicas(cluster):
@@ -49,3 +50,17 @@ def test_async_waits_only_for_fsync(cluster, writer, reader):
     os.close(synchronous)
     os.close(directory)
     assert describe_tree(reader.path) == describe_tree(writer.path)
+
+
+@pytest.mark.parametrize("mount_options", [("--async",)])
+def test_listing_and_open_fill_the_caches_of_the_kernel(writer):
+    path, contents = writer.path / "file", os.urandom(5000)
+    path.write_bytes(contents)
+    (writer.path / "link").symlink_to("file")
+    os.readlink(writer.path / "link")
+    os.listdir(writer.path)
+    with open(path, "rb", buffering=0) as file, ThreadPoolExecutor(1) as executor:
+        with pause_processes(writer.get_processes()):
+            future = executor.submit(lambda: (file.read(), (writer.path / "link").stat().st_size))
+            assert wait([future], timeout=3).done
+        assert future.result() == (contents, 5000)
