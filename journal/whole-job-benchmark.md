@@ -1,0 +1,70 @@
+# The benchmark of whole jobs
+
+## Problem
+
+The file benchmark timed single steps on idle loopback, where ramvol beat an unreplicated FUSE pass-through. On separate
+machines a whole job took tens of times its tmpfs time. Nothing in the project measured that, or said which requests paid.
+
+## Decisions
+
+- **Three jobs with generated inputs.** The tools are real. Real packages would differ between machines and need a registry.
+  Each job leaves one archive, which is read through a new mount and compared with the inputs. At `049eba2`, on separate machines, they
+  took 1.8, 2.1 and 2.3 times their tmpfs time on bindfs, and 35, 94 and 91 times on a default mount (`cxx`, `node`, `python`; the
+  last two at a round trip of 3 ms). On an overloaded machine, bindfs seemed to cost only 1.08 times for two of them, so the jobs were sized elsewhere.
+- **Requests are counted by the kernel's tracepoints**, so the counts exist for old commits, the probe and the peers. A counter in the
+  mount would not. The slope of time over the round trip needs two runs and names no opcode. The tracepoints also give each request's
+  latency, from which the serial round trips follow. For `cxx` with `--write-back` that gave 1,000 `FLUSH` and 102 `MKDIR` for an archive of 1,000
+  files in 102 directories. The noise, from waits for a CPU, was 86 to 233 per job on bindfs at a load average of 30.
+- **One command line on every machine.** Each starts its own servers, and a TCP connection only says when to stop. The emulation runs
+  the same code for all three hosts, so no peer has a second set-up, and the benchmark needs no remote shell.
+- **The peers get the benefit of the doubt.** Their mount time and their last flush are not counted, and SeaweedFS acknowledges metadata from
+  one unreplicated filer. All three failed the jobs at first: `tar` saw files change while it read them on GlusterFS and CephFS, and `rm -rf`
+  left a directory on SeaweedFS. These errors are now ignored for them alone. SeaweedFS's `-writebackCache` took 27, 32 and 56 s
+  against 30, 42 and 44 s without it (one run each), so both run. CephFS uses `ceph-fuse`, because the kernel had no Ceph client.
+
+The first runs of the peers, one each on separate machines, in multiples of tmpfs time:
+
+| | `cxx` | `node` | `python` |
+|---|---|---|---|
+| SeaweedFS, the better of the two settings | 7.8 | 9.2 | 9.1 |
+| CephFS | 10.5 | 25 | 20 |
+| GlusterFS | 20 | 41 | 20 |
+
+## What the correctness fixes cost
+
+`6e14b90` is the first commit with all fixes of lost writes, false verdicts, stale readers and permissions, and no speed work. It ran
+alternately with `049eba2`, on machines with four CPUs. The separate machines were 1.3 to 2.7 ms apart. Cells are seconds, in the order of the runs.
+
+| Mode and condition | Job | `049eba2` | `6e14b90` | Ratio of medians |
+|---|---|---|---|---|
+| Default, separate machines | `cxx` | 153 / 142 / 118 | 160 / 158 / 146 | 1.12 |
+| Default, loopback | `cxx` | 8.8 / 12.1 / 11.4 | 8.7 / 13.3 / 13.1 | 1.15 |
+| | `node` | 11.9 / 12.9 / 12.9 | 13.2 / 12.0 / 12.4 | 0.97 |
+| | `python` | 16.2 / 19.4 / 18.2 | 15.2 / 17.8 / 15.4 | 0.84 |
+| Default, loopback, busy | `cxx` | 36.5 / 29.8 / 35.5 | 33.5 / 33.3 / 40.3 | 0.94 |
+| | `node` | 56.1 / 58.4 / 52.6 | 53.7 / 70.3 / 52.6 | 0.96 |
+| | `python` | 80.8 / 59.2 | 68.1 / 76.3 | 1.03 |
+| `--entry-cache`, separate machines | `cxx` | 124 / 187 / 81 | 309 / 189 | 2.0 |
+| `--write-back`, separate machines | `cxx` | 23.7 / 23.1 / 22.9 | 35.0 / 28.9 / 16.3 | 1.25 |
+| | `node` | 29.7 / 28.0 / 23.7 | 27.3 / 29.0 / 28.0 | 1.00 |
+| | `python` | 37.3 / 31.3 / 41.8 | 38.1 / 34.1 / 36.3 | 0.97 |
+| The same, busy | `cxx` | 24.8 / 21.0 / 22.3 | 24.9 / 21.9 / 22.9 | 1.03 |
+| | `node` | 36.3 / 33.4 / 28.2 | 32.4 / 28.4 / 36.0 | 0.97 |
+| | `python` | 36.8 / 45.9 / 47.5 | 33.9 / 41.8 / 40.7 | 0.89 |
+| From a machine with no node | `read-sealed`, 1,000 files | 2.8 / 3.1 / 2.4 | 2.7 / 2.4 / 2.4 | 0.85 |
+| | `read-unsealed`, 1,000 files | 18.3 / 33.4 / 34.5 | 18.6 / 26.8 / 20.9 | 0.63 |
+| | `write-large`, `--write-back` | 8.1 / 10.8 / 9.5 | 11.7 / 10.8 / 11.1 | 1.17 |
+| | `read-large` | 13.4 / 5.4 / 7.1 | 15.1 / 6.5 / 5.6 | 0.91 |
+
+The machines share their hosts, and one configuration varied by up to a factor of two. So most of these ratios cannot be told from 1.
+The counts of FUSE requests, from one traced run on loopback, show the cost better:
+
+| Thousands of requests | `cxx` | `node` | `python` |
+|---|---|---|---|
+| Default: `049eba2`; `6e14b90` | 186; 217 | 198; 236 | 358; 392 |
+| `--write-back` | 38.8; 41.4 | 53.8; 54.3 | 57.3; 56.9 |
+
+- The default mode sends 9 to 19% more requests, because [the kernel checks permissions](permissions.md). Not all of them
+  cost a round trip. On the network `cxx` was slower in each of the three pairs, by 5 to 24%.
+- `--write-back` pays nothing that these runs can show.
+- `--entry-cache` had no effect at `6e14b90`, so it ran like the default mode. `--lease-reads` has since replaced it.
