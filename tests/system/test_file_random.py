@@ -30,6 +30,8 @@ CREDENTIALS = [
 WRITER_CALLS_PER_ROUND = 250
 READER_CALLS_PER_ROUND = 50
 SEALED_CALL_COUNT = 500
+SHORT_ROUND_COUNT = 30
+MAX_ROUND_COUNT = 400
 
 
 def pytest_generate_tests(metafunc):
@@ -56,9 +58,12 @@ class Comparison:
     """Runs each call in two processes with equal credentials: on tmpfs, and on a mount."""
 
     def __init__(self, seed, log_path):
-        self.outcome_counts = collections.Counter()
+        self._outcome_counts = collections.Counter()
         self._generator = CallGenerator(seed)
         self._log_path = log_path
+
+    def get_unsuccessful_call_names(self):
+        return [name for name in CALL_NAMES if self._outcome_counts[name, "ok"] == 0]
 
     def compare_calls(self, role, caller_pairs, call_names, call_count):
         for _ in range(call_count):
@@ -71,7 +76,7 @@ class Comparison:
                 print(description, expected, file=log_file)
             actual = caller.run_call(name, arguments)
             assert actual == expected, f"{description}: {actual=} {expected=} by {credentials}"
-            self.outcome_counts[name, expected[0]] += 1
+            self._outcome_counts[name, expected[0]] += 1
 
 
 def start_caller_pairs(exit_stack, tmpfs, mount):
@@ -112,7 +117,10 @@ def test_mounts_behave_like_tmpfs(cluster, tmpfs, writer, reader, is_full_size, 
         writer_callers = start_caller_pairs(exit_stack, tmpfs, writer)
         reader_callers = start_caller_pairs(exit_stack, tmpfs, reader)
         reset_root_modes(tmpfs, writer.path)
-        for _ in range(400 if is_full_size else 30):
+        for round_index in range(MAX_ROUND_COUNT):
+            if round_index >= SHORT_ROUND_COUNT and not is_full_size:
+                if not comparison.get_unsuccessful_call_names():
+                    break
             comparison.compare_calls("writer", writer_callers, CALL_NAMES, WRITER_CALLS_PER_ROUND)
             reset_root_modes(tmpfs, writer.path)
             acknowledge_changes(writer, writer_callers)
@@ -120,7 +128,7 @@ def test_mounts_behave_like_tmpfs(cluster, tmpfs, writer, reader, is_full_size, 
             comparison.compare_calls("reader", reader_callers, QUERY_NAMES, READER_CALLS_PER_ROUND)
             assert describe_tree(reader.path) == describe_tree(tmpfs)
     assert describe_tree(writer.path) == describe_tree(tmpfs)
-    assert [name for name in CALL_NAMES if comparison.outcome_counts[name, "ok"] == 0] == []
+    assert comparison.get_unsuccessful_call_names() == []
 
     assert writer.stop() == 0
     with mount_volume(cluster, "files") as successor:

@@ -18,6 +18,7 @@ void apply_acknowledgements(ClientHistory& writer, std::span<const Event> events
   for (const Event& event : events) {
     if (event.kind == EventKind::kFlushed && event.affects_client(writer)) {
       acknowledgement_time = event.start_time;
+      break;  // That of `ramvol unmount` precedes that of the mount.
     }
   }
   bool is_after_last_call = true;

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import itertools
 import json
+import signal
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -12,11 +13,13 @@ import psutil
 
 from harness.cluster import Cluster, JsonObject
 from harness.front_ends import FrontEnd, export_volume, is_mounted, mount_volume, run_front_end
-from harness.programs import HISTORY_CHECKER, HISTORY_RECORDER, format_result, run_command
+from harness.programs import (
+    EXIT_CODES, HISTORY_CHECKER, HISTORY_RECORDER, format_result, run_command
+)
 
 SLOT_COUNT = 64  # The recorder uses the first SLOT_COUNT * slot_size bytes of a block volume.
 WRITE_KIND = 2  # The kind of a history::Record.
-MOUNT_ENDINGS = ("sigterm", "run")  # The ways to an exit code.
+MOUNT_ENDINGS = ("sigterm", "unmount", "run")  # The ways to an exit code.
 
 
 def read_clock() -> int:
@@ -131,8 +134,21 @@ class History:
                     if client.interface == "api" or not is_recorder(process)
                 ]
                 yield RecordedClient(name, recorder, holder, holder_processes)
+            if client.ending == "unmount":
+                self._unmount_volume(cluster, holder, name)
         if client.is_writer and client.interface == "mount" and holder.process.wait() == 0:
-            self.add_event("flushed", read_clock(), read_clock(), name)
+            self._record_flush(name)
+
+    def _record_flush(self, client_name: str) -> None:
+        self.add_event("flushed", read_clock(), read_clock(), client_name)
+
+    def _unmount_volume(self, cluster: Cluster, mount: FrontEnd, client_name: str) -> None:
+        result = cluster.run("unmount", mount.path, check=False)
+        if result.returncode == 0:
+            self._record_flush(client_name)
+        exit_code = mount.process.wait(60)
+        expected_code = EXIT_CODES["unknown_outcome"] if exit_code == -signal.SIGKILL else exit_code
+        assert result.returncode == expected_code, f"{exit_code=}, but {format_result(result)}"
 
     def check_promises(self, *options: str) -> JsonObject:
         """Assert that no promise was violated, and return the checker's report."""
