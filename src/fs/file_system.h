@@ -101,6 +101,8 @@ class FileSystem {
   [[nodiscard]] bool is_file_cached(InodeId inode_id) const;
   // Returns the status after all changes so far, acknowledged or not. Performs no I/O.
   [[nodiscard]] FileResult<FileStatus> get_known_status(InodeId inode_id) const;
+  // Returns the tree as it is. A reader's can be old, or partial while it loads a checkpoint.
+  [[nodiscard]] const FileTree& get_tree() const;
 
  private:
   template <typename T, typename Evaluate>
@@ -123,7 +125,6 @@ class FileSystem {
   void reply_when_confirmed(FileResult<T> result, FileCallback<T> callback);
   [[nodiscard]] bool needs_confirmation(const Caller& caller) const;
   Callback<void> add_failure_check(Callback<void> callback);
-  [[nodiscard]] const FileTree& get_tree() const;
 
   FileSystemOptions options_;
   VolumeChannel channel_;

@@ -37,10 +37,12 @@ void JournalReader::fetch_sealed(Extent file_range, Callback<Bytes> callback) {
     callback(Bytes());
     return;
   }
-  channel_.read_extents({.extents = {file_range}},
-                        [callback = std::move(callback)](const Result<ReadResult>& result) {
-                          callback(result.map([](const ReadResult& read) { return read.data; }));
-                        });
+  channel_.read_extents(
+      {.extents = {file_range}},
+      [callback = std::move(callback)](const Result<ReadResult>& result) {
+        callback(result.map([](const ReadResult& read) { return read.data; }));
+      },
+      /*min_log_index=*/state_.log_index);
 }
 
 void JournalReader::start_read() {

@@ -29,7 +29,7 @@ void handle_init(void* user_data, fuse_conn_info* connection) {
 }
 
 // The kernel checks the permissions of a new file right after FUSE_CREATE, within the same call.
-void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
+void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
   Caller caller = request.get_caller();
@@ -38,8 +38,9 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*fi
     inode.creating_thread_id = 0;
     caller.has_confirmed = true;
   }
-  request.get_file_system().get_status(caller, inode_id,
-                                       request.make_callback(&FuseRequest::reply_status));
+  const ConfirmationTracker::Request tracked = request.track_confirmation(file_info);
+  caller.has_confirmed |= tracked.has_confirmed;
+  request.get_file_system().get_status(caller, inode_id, request.make_status_callback(tracked));
 }
 
 // Gives the kernel the pages of a small file that is about to be read. That saves FUSE_READ, and
@@ -98,8 +99,8 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
                  fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
   request.get_mount().kernel_inodes.get_inode(inode_id).has_pages = true;
-  request.get_file_system().read_file({.has_confirmed = true}, inode_id, offset, length,
-                                      request.make_callback(&FuseRequest::reply_data));
+  request.get_mount().prefetcher->read_file(inode_id, offset, length,
+                                            request.make_callback(&FuseRequest::reply_data));
 }
 
 // After ENOSYS the kernel opens without a request, and caches the contents.

@@ -82,6 +82,24 @@ void FuseRequest::protect_cached_pages(const FileStatus& status) const {
   }
 }
 
+// A read or a write names its open file.
+ConfirmationTracker::Request FuseRequest::track_confirmation(
+    const fuse_file_info* file_info) const {
+  std::optional<ConfirmationTracker>& tracker = get_mount().confirmations;
+  return tracker && file_info == nullptr ? tracker->begin_request(get_thread_id())
+                                         : ConfirmationTracker::Request();
+}
+
+FileCallback<FileStatus> FuseRequest::make_status_callback(
+    const ConfirmationTracker::Request& tracked) const {
+  return make_callback([tracked](FuseRequest request, const FileStatus& status) {
+    if (tracked.thread_id != 0) {
+      request.get_mount().confirmations->record_success(tracked);
+    }
+    request.reply_status(status);
+  });
+}
+
 void FuseRequest::reply_status(const FileStatus& status) const {
   protect_cached_pages(status);
   send_status(status);

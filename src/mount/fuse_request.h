@@ -7,6 +7,8 @@
 #include <memory>
 
 #include "fs/file_system.h"
+#include "fs/prefetcher.h"
+#include "mount/confirmation_tracker.h"
 #include "mount/file_clock.h"
 #include "mount/fuse_session.h"
 #include "mount/hole_puncher.h"
@@ -45,6 +47,8 @@ struct MountState {
   std::optional<FileClock> clock;
   KernelInodes kernel_inodes;
   std::optional<MemoryReserve> memory_reserve;
+  std::unique_ptr<Prefetcher> prefetcher;
+  std::optional<ConfirmationTracker> confirmations;  // If the queries of the mount need any.
   std::unique_ptr<FuseSession> session;
   std::unique_ptr<ProbePool> probes;            // Null on a sealed volume.
   fuse_lowlevel_ops caller_operations{};        // For the requests of all other threads.
@@ -86,6 +90,12 @@ class FuseRequest {
       }
     };
   }
+
+  // For FUSE_GETATTR. The callback replies, and records the confirmation for the rest of the call.
+  [[nodiscard]] ConfirmationTracker::Request track_confirmation(
+      const fuse_file_info* file_info) const;
+  [[nodiscard]] FileCallback<FileStatus> make_status_callback(
+      const ConfirmationTracker::Request& tracked) const;
 
   void reply_error(int error) const { fuse_reply_err(request_, error); }
   void reply_success(const FileStatus& /*status*/) const { reply_error(0); }

@@ -52,8 +52,6 @@ class FuseSession {
   [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }
   [[nodiscard]] ReplyRouter& get_reply_router() { return *reply_router_; }
   [[nodiscard]] bool is_unmounted() const { return fuse_session_exited(session_) != 0; }
-  // Returns whether a descriptor that bypasses the page cache supports MAP_SHARED (Linux 6.6).
-  [[nodiscard]] bool can_map_direct_files() const { return can_map_direct_files_; }
 
  private:
   explicit FuseSession(void* context) : context_(context) {}
@@ -67,7 +65,7 @@ class FuseSession {
   std::optional<ReplyRouter> reply_router_;
   std::chrono::seconds request_timeout_{};
   bool is_init_pending_ = false;
-  bool can_map_direct_files_ = false;
+  bool can_map_direct_files_ = false;  // With MAP_SHARED, since Linux 6.6.
 };
 
 }  // namespace ramvol

@@ -19,13 +19,13 @@ constexpr Duration kMaxLookupDelay = 10ms;
 
 }  // namespace
 
-InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, FuseSession& session,
-                           ProbePool& probes)
+InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, Prefetcher& prefetcher,
+                           FuseSession& session, ProbePool& probes)
     : loop_(loop),
       file_system_(file_system),
       session_(session),
       probes_(probes),
-      page_reader_(file_system, session, view_, probes,
+      page_reader_(file_system, prefetcher, session, view_, probes,
                    [this](InodeId inode_id) { queue_request(inode_id); }),
       watcher_(loop, file_system,
                {.handle_tree =
@@ -68,8 +68,10 @@ Time InodeUpdater::poll() {
 
 // While a probe has changed the mode of a directory, the kernel could discard the reply and use
 // that.
-void InodeUpdater::synchronize_inode(InodeId inode_id, FileCallback<FileStatus> callback) {
-  file_system_.confirm_tree(
+void InodeUpdater::synchronize_inode(InodeId inode_id, bool has_confirmed,
+                                     FileCallback<FileStatus> callback) {
+  const auto get_tree = has_confirmed ? &FileSystem::get_known_tree : &FileSystem::confirm_tree;
+  (file_system_.*get_tree)(
       [this, inode_id, callback = std::move(callback)](const FileResult<const FileTree*>& tree) {
         const FileResult<const Inode*> inode = find_inode(tree, inode_id);
         if (!inode || (view_.accept_status(**tree, **inode) && !probes_.is_granting_search())) {

@@ -19,7 +19,8 @@ namespace ramvol {
 
 class InodeUpdater {
  public:
-  InodeUpdater(EventLoop& loop, FileSystem& file_system, FuseSession& session, ProbePool& probes);
+  InodeUpdater(EventLoop& loop, FileSystem& file_system, Prefetcher& prefetcher,
+               FuseSession& session, ProbePool& probes);
 
   // Drops all cached pages, and starts no further update. Requests must be handled until this
   // returns true and the probes are idle.
@@ -29,7 +30,8 @@ class InodeUpdater {
   Time poll();
 
   // Calls `callback` with a confirmed status, once the kernel has that status or a later one.
-  void synchronize_inode(InodeId inode_id, FileCallback<FileStatus> callback);
+  // `has_confirmed` says that an earlier request of the same system call has confirmed the tree.
+  void synchronize_inode(InodeId inode_id, bool has_confirmed, FileCallback<FileStatus> callback);
 
   // Calls `callback` with the status for the reply to a lookup, and counts that reference. Does not
   // confirm the tree.

@@ -21,7 +21,7 @@ class MemoryReserve {
   // If a reclaim blocks the mount nevertheless, the kernel ends the mount after this time.
   static constexpr std::chrono::seconds kRequestTimeout = 120s;
 
-  // Returns the size of the file system's cache, which is part of the reserve. Returns nothing if
+  // Returns the size of the file system's caches, which are part of the reserve. Returns nothing if
   // no cgroup limits the memory of this process, which then needs no reserve.
   static std::optional<std::size_t> select_cache_bytes();
 

@@ -32,13 +32,15 @@ Mount::Mount(EventLoop& loop, std::shared_ptr<VolumeIo> volume, MountOptions opt
       error_handler_(std::move(error_handler)),
       state_{.options = std::move(options), .volume = std::move(volume)} {
   const std::optional<std::size_t> cache_bytes = MemoryReserve::select_cache_bytes();
+  prefetch_bytes_ = cache_bytes ? *cache_bytes / 2 : Prefetcher::kDefaultCapacityBytes;
   state_.file_system = std::make_unique<FileSystem>(
       state_.volume,
       FileSystemOptions{
           .get_time = [this] { return loop_.get_time(); },
           .get_wall_time = [this] { return state_.clock->get_time(); },
           .mode = state_.options.mode,
-          .cache_bytes = cache_bytes.value_or(FileSystemOptions().cache_bytes),
+          .cache_bytes =
+              cache_bytes ? *cache_bytes - prefetch_bytes_ : FileSystemOptions().cache_bytes,
           .get_inode_use = [this](InodeId id) { return state_.kernel_inodes.get_use(id); },
           .root_uid = geteuid(),
           .root_gid = getegid(),
@@ -67,6 +69,7 @@ Result<void> Mount::start() {
   RAMVOL_RETURN_IF_ERROR(run_until_complete(
       [this](Callback<void> callback) { state_.file_system->load_metadata(std::move(callback)); }));
 
+  state_.prefetcher = std::make_unique<Prefetcher>(*state_.file_system, prefetch_bytes_);
   state_.cache = select_kernel_cache(state_.options, *state_.file_system);
   fuse_lowlevel_ops operations{};
   add_entry_handlers(operations);
@@ -75,6 +78,10 @@ Result<void> Mount::start() {
   const bool needs_updater = !state_.file_system->is_writer() && !state_.is_everything_cached();
   if (needs_updater) {
     add_reader_handlers(operations);
+  }
+  if (needs_updater ||
+      (state_.file_system->is_writer() && state_.options.mode == WriterMode::kStrict)) {
+    state_.confirmations.emplace(loop_);
   }
   const bool needs_probes = state_.cache != KernelCache::kAllForever;
   if (needs_probes) {
@@ -99,8 +106,8 @@ Result<void> Mount::start() {
   RAMVOL_RETURN_IF_ERROR(
       loop_.watch_descriptor(state_.session->get_descriptor(), [this] { handle_request(); }));
   if (needs_updater) {
-    state_.inode_updater =
-        std::make_unique<InodeUpdater>(loop_, *state_.file_system, *state_.session, *state_.probes);
+    state_.inode_updater = std::make_unique<InodeUpdater>(
+        loop_, *state_.file_system, *state_.prefetcher, *state_.session, *state_.probes);
   }
   if (state_.file_system->is_writer()) {
     state_.hole_puncher = std::make_unique<HolePuncher>(loop_, *state_.file_system, *state_.probes);
@@ -134,6 +141,7 @@ Time Mount::poll() {
   return std::min({state_.file_system->poll(), state_.probes ? state_.probes->poll() : kNever,
                    state_.hole_puncher ? state_.hole_puncher->poll() : kNever,
                    state_.inode_updater ? state_.inode_updater->poll() : kNever,
+                   state_.confirmations ? state_.confirmations->poll() : kNever,
                    state_.session->get_reply_router().poll(loop_.get_time())});
 }
 

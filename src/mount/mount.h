@@ -50,6 +50,7 @@ class Mount : private Poller {
   ErrorHandler error_handler_;
   MountState state_;
   std::optional<Error> last_error_;
+  std::size_t prefetch_bytes_ = 0;
   bool is_serving_ = false;
   bool has_evicted_pages_ = false;
   bool is_queue_paused_ = false;  // By the MemoryReserve.

@@ -12,7 +12,7 @@ void PageReader::read_pages(InodeId inode_id, std::uint64_t offset, std::size_t 
   }
   const std::uint64_t read_id = next_read_id_++;
   reads_.emplace(read_id, Read{inode_id, std::move(callback)});
-  file_system_.read_file({}, inode_id, offset, length, [=, this](const FileResult<Bytes>& data) {
+  prefetcher_.read_file(inode_id, offset, length, [=, this](const FileResult<Bytes>& data) {
     handle_data(read_id, offset, length, data);
   });
 }

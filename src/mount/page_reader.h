@@ -10,7 +10,7 @@
 
 #include <vector>
 
-#include "fs/file_system.h"
+#include "fs/prefetcher.h"
 #include "mount/fuse_session.h"
 #include "mount/kernel_view.h"
 #include "mount/probe_pool.h"
@@ -20,9 +20,10 @@ namespace ramvol {
 class PageReader {
  public:
   // `request_update` is called with each file that has been overridden.
-  PageReader(FileSystem& file_system, FuseSession& session, KernelView& view, ProbePool& probes,
-             std::function<void(InodeId)> request_update)
+  PageReader(FileSystem& file_system, Prefetcher& prefetcher, FuseSession& session,
+             KernelView& view, ProbePool& probes, std::function<void(InodeId)> request_update)
       : file_system_(file_system),
+        prefetcher_(prefetcher),
         session_(session),
         view_(view),
         probes_(probes),
@@ -54,6 +55,7 @@ class PageReader {
   void fail_reads();
 
   FileSystem& file_system_;
+  Prefetcher& prefetcher_;
   FuseSession& session_;
   KernelView& view_;
   ProbePool& probes_;

@@ -37,10 +37,11 @@ void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) 
   fuse_reply_none(handle);
 }
 
-void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
+void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  get_updater(request).synchronize_inode(inode_id,
-                                         request.make_callback(&FuseRequest::reply_status));
+  const ConfirmationTracker::Request tracked = request.track_confirmation(file_info);
+  get_updater(request).synchronize_inode(inode_id, tracked.has_confirmed,
+                                         request.make_status_callback(tracked));
 }
 
 // io_uring polls a file before it compares the offset of a read with the size.
@@ -49,7 +50,8 @@ void handle_poll(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_
   const FuseRequest request(handle);
   fuse_pollhandle_destroy(poll_handle);
   get_updater(request).synchronize_inode(
-      inode_id, request.make_callback([](FuseRequest request, const FileStatus& /*status*/) {
+      inode_id, /*has_confirmed=*/false,
+      request.make_callback([](FuseRequest request, const FileStatus& /*status*/) {
         fuse_reply_poll(request.get_handle(), POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM);
       }));
 }
@@ -80,7 +82,7 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
   if (file_info->lock_owner == 0) {  // Only a direct read has an owner.
     get_updater(request).get_page_reader().read_pages(inode_id, offset, length, reply);
   } else {
-    request.get_file_system().read_file({}, inode_id, offset, length, reply);
+    request.get_mount().prefetcher->read_file(inode_id, offset, length, reply);
   }
 }
 

@@ -1,7 +1,6 @@
 """`ramvol monitor`: its metrics, the alert rules, readiness, and the page in headless Chromium."""
 
 import html
-import http.client
 import json
 import os
 import re
@@ -12,6 +11,7 @@ import time
 import pytest
 
 from harness.front_ends import export_volume
+from harness.monitor import Monitor
 from harness.processes import pause_processes
 from harness.programs import BUILD_DIRECTORY, RAMVOLD, REPOSITORY_DIRECTORY, run_command
 from harness.waiting import wait_until
@@ -23,38 +23,15 @@ needs_promtool = pytest.mark.skipif(not PROMTOOL, reason="`make test` unpacks pr
 needs_chromium = pytest.mark.skipif(not CHROMIUM, reason="`make test` installs chromium")
 
 
-class Monitor:
-    def __init__(self, cluster):
-        options = ("--listen", "127.0.0.1:0", "--interval", "100ms")
-        self.process, log_path = cluster.spawn("monitor", *options)
-        match = wait_until(lambda: re.search(r":(\d+)/", log_path.read_text()), "it served")
-        self.port = int(match[1])
-
-    def send_request(self, path, method="GET"):
-        connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=30)
-        connection.request(method, path)
-        with connection.getresponse() as response:
-            return response.status, response.read().decode()
-
-    def get_metrics(self):
-        lines = self.send_request("/metrics")[1].splitlines()
-        return {line.split()[0]: float(line.split()[1]) for line in lines if line[0] != "#"}
-
-    def wait_for_metric(self, series, expected_value):
-        def has_value():
-            return self.get_metrics().get(series) == expected_value
-
-        wait_until(has_value, f"{series} was {expected_value}")
-
-    def render_page(self, profile_directory):
-        return run_command(
-            *(CHROMIUM, "--headless", "--disable-gpu", "--no-first-run", "--disable-sync"),
-            *("--disable-background-networking", "--disable-component-update", "--disable-quic"),
-            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-            *(["--no-sandbox"] if os.geteuid() == 0 else []),
-            *(f"--user-data-dir={profile_directory}", "--virtual-time-budget=1000", "--dump-dom"),
-            f"http://127.0.0.1:{self.port}/",
-        ).stdout.decode()
+def render_page(monitor, profile_directory):
+    return run_command(
+        *(CHROMIUM, "--headless", "--disable-gpu", "--no-first-run", "--disable-sync"),
+        *("--disable-background-networking", "--disable-component-update", "--disable-quic"),
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        *(["--no-sandbox"] if os.geteuid() == 0 else []),
+        *(f"--user-data-dir={profile_directory}", "--virtual-time-budget=1000", "--dump-dom"),
+        f"http://127.0.0.1:{monitor.port}/",
+    ).stdout.decode()
 
 
 @needs_promtool
@@ -225,7 +202,7 @@ def test_page_shows_fill_health_and_progress_and_keeps_markup_as_text(cluster, t
     monitor.wait_for_metric(f'ramvol_node_up{{node="{failed_node}"}}', 0)
     monitor.wait_for_metric('ramvol_volumes{state="degraded"}', 1)
 
-    page = monitor.render_page(tmp_path)
+    page = render_page(monitor, tmp_path)
 
     assert "Needs attention" in page and "<title>ramvol</title>" in page
     assert len(re.findall(r'class="node up" title="node-\d: up', page)) == 4

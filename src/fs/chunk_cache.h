@@ -1,0 +1,65 @@
+// Ranges of files that were fetched before they were asked for, within a bound on their memory. A
+// chunk belongs to one version of its inode, and is dropped once a read has reached its end.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "fs/file_types.h"
+
+namespace ramvol {
+
+class ChunkCache {
+ public:
+  // `handle_eviction` is called when the first chunk of a file is evicted, and must not use this.
+  ChunkCache(std::size_t capacity_bytes, std::function<void(InodeId)> handle_eviction)
+      : capacity_bytes_(capacity_bytes), handle_eviction_(std::move(handle_eviction)) {}
+
+  // Returns the bytes that a chunk counts as, which bounds the number of small ones.
+  static std::size_t get_cost(std::size_t length) { return std::max(length, kPageSize); }
+
+  // Reserves a chunk that complete_chunk() must follow. Returns false if there is no space, or if
+  // `range` overlaps an incomplete chunk. The oldest complete chunks make space if `may_evict`.
+  bool add_chunk(const Extent& range, std::uint64_t version, bool may_evict);
+  // Drops the chunk after an error. Then runs the callbacks that wait for it.
+  void complete_chunk(const Extent& range, const FileResult<Bytes>& data);
+
+  // Returns the end of the chunks of `version` that follow `offset` without a gap, or `offset`. It
+  // stops searching at `max_end`.
+  [[nodiscard]] std::uint64_t find_end(InodeId inode_id, std::uint64_t version,
+                                       std::uint64_t offset, std::uint64_t max_end) const;
+
+  // For these two, chunks must cover `range`. The first returns false if all of them are complete,
+  // and otherwise runs `callback` when one more is. The second needs them complete.
+  bool await_range(const Extent& range, const std::function<void()>& callback);
+  void consume_range(const Extent& range, const FileCallback<Bytes>& callback);
+
+  [[nodiscard]] std::size_t get_loading_bytes() const { return loading_bytes_; }
+
+ private:
+  using Key = std::pair<InodeId, std::uint64_t>;  // With the chunk's end offset.
+
+  struct Chunk {
+    std::uint64_t offset = 0;
+    std::uint64_t version = 0;
+    std::uint64_t sequence_number = 0;
+    std::shared_ptr<std::byte[]> data;  // Null until it is complete.
+    std::vector<std::function<void()>> callbacks;
+  };
+  using Chunks = absl::btree_map<Key, Chunk>;
+
+  Chunks::iterator erase_chunk(Chunks::iterator chunk);
+
+  std::size_t capacity_bytes_;
+  std::function<void(InodeId)> handle_eviction_;
+  std::size_t used_bytes_ = 0;
+  std::size_t loading_bytes_ = 0;
+  Chunks chunks_;                                      // They never overlap.
+  absl::btree_map<std::uint64_t, Key> complete_keys_;  // By sequence number.
+  std::uint64_t next_sequence_number_ = 0;
+};
+
+}  // namespace ramvol
