@@ -1,4 +1,4 @@
-ramvol_add_library(api ramvol_net ramvol_root ramvol_client)
+ramvol_add_library(api ramvol_net ramvol_root_client ramvol_client)
 
 # libramvol.so. The C API refers to every public symbol, so the linker takes all of them.
 set(version_script ${CMAKE_CURRENT_SOURCE_DIR}/libramvol.map)

@@ -5,7 +5,7 @@
 
 #include "api/client_core.h"
 #include "base/error.h"
-#include "root/root_client.h"
+#include "root_client/root_client.h"
 
 namespace ramvol {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "api/cancellable_attach.h"
 #include "base/error.h"
-#include "root/root_client.h"
+#include "root_client/root_client.h"
 
 namespace ramvol {
 namespace {

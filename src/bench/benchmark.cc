@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
-#include "root/root_client.h"
+#include "root_client/root_client.h"
 
 namespace ramvol::bench {
 namespace {

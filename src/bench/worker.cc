@@ -3,7 +3,7 @@
 #include <sys/prctl.h>
 
 #include "base/error.h"
-#include "root/root_client.h"
+#include "root_client/root_client.h"
 
 namespace ramvol::bench {
 namespace {

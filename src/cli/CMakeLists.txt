@@ -9,7 +9,7 @@ ramvol_add_library(cli
   ramvol_block
   ramvol_mount
   ramvol_nbd
-  ramvol_root
+  ramvol_root_client
   ramvol_scenario
   CLI11::CLI11
   nlohmann_json::nlohmann_json)

@@ -6,7 +6,7 @@
 
 #include "api/client_stack.h"
 #include "cli/command_context.h"
-#include "root/root_client.h"
+#include "root_client/root_client.h"
 
 namespace ramvol {
 

@@ -8,8 +8,8 @@
 #include "cli/commands.h"
 #include "cli/status_report.h"
 #include "cli/summary_json.h"
-#include "root/control_tuning.h"
-#include "root/limits.h"
+#include "control/control_tuning.h"
+#include "control/limits.h"
 
 namespace ramvol {
 namespace {

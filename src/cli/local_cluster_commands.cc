@@ -12,8 +12,8 @@
 #include "cli/commands.h"
 #include "cli/local_cluster_anchors.h"
 #include "cli/output.h"
-#include "root/limits.h"
-#include "root/root_client.h"
+#include "control/limits.h"
+#include "root_client/root_client.h"
 
 namespace ramvol {
 namespace {

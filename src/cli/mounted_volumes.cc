@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "base/feature_level.h"
 #include "net/socket.h"
-#include "root/root_client.h"
+#include "root_client/root_client.h"
 
 namespace ramvol {
 

@@ -5,7 +5,7 @@
 #include "cli/commands.h"
 #include "cli/job_process.h"
 #include "cli/mounted_volumes.h"
-#include "root/limits.h"
+#include "control/limits.h"
 
 namespace ramvol {
 namespace {

@@ -6,8 +6,8 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "root/limits.h"
-#include "root/state_names.h"
+#include "control/limits.h"
+#include "control/state_names.h"
 
 namespace ramvol {
 namespace {

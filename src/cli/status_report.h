@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cli/output.h"
-#include "root/control.pb.h"
+#include "control/control.pb.h"
 
 namespace ramvol {
 

@@ -2,7 +2,7 @@
 
 #include "base/feature_level.h"
 #include "base/time.h"
-#include "root/state_names.h"
+#include "control/state_names.h"
 
 namespace ramvol {
 namespace {

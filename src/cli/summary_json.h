@@ -4,8 +4,8 @@
 #include <string>
 
 #include "cli/output.h"
+#include "control/control.pb.h"
 #include "ramvol/volume_io.h"
-#include "root/control.pb.h"
 
 namespace ramvol {
 

@@ -7,7 +7,7 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/summary_json.h"
-#include "root/state_names.h"
+#include "control/state_names.h"
 
 namespace ramvol {
 namespace {

@@ -1,1 +1,1 @@
-ramvol_add_library(daemon ramvol_volume ramvol_root)
+ramvol_add_library(daemon ramvol_volume ramvol_node_agent)

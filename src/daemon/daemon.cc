@@ -3,8 +3,8 @@
 #include <utility>
 
 #include "base/error.h"
-#include "root/limits.h"
-#include "root/node_agent.h"
+#include "control/limits.h"
+#include "node_agent/node_agent.h"
 #include "wire/frame_type.h"
 
 namespace ramvol {

@@ -10,8 +10,8 @@
 
 #include "base/node_info.h"
 #include "base/runtime.h"
+#include "control/control_tuning.h"
 #include "daemon/data_plane.h"
-#include "root/control_tuning.h"
 
 namespace ramvol {
 

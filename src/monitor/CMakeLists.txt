@@ -1,6 +1,6 @@
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 
-ramvol_add_library(monitor ramvol_root PkgConfig::httplib Threads::Threads)
+ramvol_add_library(monitor ramvol_root_client PkgConfig::httplib Threads::Threads)
 
 # http_server.cc includes each file of the page as a string literal.
 foreach(name status.html status.css status.js)

@@ -6,7 +6,7 @@
 #include <functional>
 #include <span>
 
-#include "root/state_names.h"
+#include "control/state_names.h"
 #include "volume/counters.h"
 
 namespace ramvol {

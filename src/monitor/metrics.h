@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "control/control.pb.h"
 #include "ramvol/error.h"
-#include "root/control.pb.h"
 
 namespace ramvol {
 

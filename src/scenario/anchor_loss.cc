@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "root/control_tuning.h"
+#include "control/control_tuning.h"
 #include "scenario/node_faults.h"
 
 namespace ramvol::scenario {

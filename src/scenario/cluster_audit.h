@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "root/root_client.h"
+#include "root_client/root_client.h"
 #include "scenario/scenario.h"
 
 namespace ramvol::scenario {

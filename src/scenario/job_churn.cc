@@ -1,7 +1,7 @@
 #include "scenario/job_churn.h"
 
 #include "base/error.h"
-#include "root/root_client.h"
+#include "root_client/root_client.h"
 
 namespace ramvol::scenario {
 namespace {

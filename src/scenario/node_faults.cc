@@ -5,7 +5,7 @@
 #include <sys/wait.h>
 
 #include "base/error.h"
-#include "root/control_tuning.h"
+#include "control/control_tuning.h"
 
 namespace ramvol::scenario {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
-#include "root/limits.h"
+#include "control/limits.h"
 #include "scenario/node_selection.h"
 
 namespace ramvol::scenario {

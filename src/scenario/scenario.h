@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "bench/benchmark.h"
-#include "root/control.pb.h"
+#include "control/control.pb.h"
 
 namespace ramvol::scenario {
 

@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "root/state_names.h"
+#include "control/state_names.h"
 #include "scenario/runner.h"
 
 namespace ramvol::scenario {

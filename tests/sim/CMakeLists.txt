@@ -4,7 +4,7 @@ find_package(GTest REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS runtime/*.cc check/*.cc cluster/*.cc random/*.cc fleet/*.cc)
 add_library(ramvol_sim STATIC ${sources})
 target_include_directories(ramvol_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(ramvol_sim PUBLIC ramvol_client ramvol_daemon ramvol_fs ramvol_root)
+target_link_libraries(ramvol_sim PUBLIC ramvol_client ramvol_daemon ramvol_fs ramvol_root_client)
 
 add_executable(ramvol-sim main.cc)
 target_link_libraries(ramvol-sim ramvol_sim CLI11::CLI11)

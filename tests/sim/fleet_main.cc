@@ -3,7 +3,7 @@
 #include <chrono>
 #include <cstdio>
 
-#include "root/limits.h"
+#include "control/limits.h"
 #include "sim/fleet/fleet_scenarios.h"
 
 namespace ramvol::sim {

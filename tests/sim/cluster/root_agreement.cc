@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "root/state_names.h"
+#include "control/state_names.h"
 
 namespace ramvol::sim {
 namespace {

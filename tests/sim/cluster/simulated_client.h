@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "client/data_client.h"
-#include "root/root_client.h"
+#include "root_client/root_client.h"
 #include "sim/check/recording_volume_io.h"
 #include "sim/cluster/pending_result.h"
 #include "sim/cluster/volume_directory.h"

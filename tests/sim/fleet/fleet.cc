@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "root/encoding.h"
-#include "root/limits.h"
+#include "control/encoding.h"
+#include "control/limits.h"
 #include "sim/cluster/root_agreement.h"
 
 namespace ramvol::sim {

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "root/control_tuning.h"
+#include "control/control_tuning.h"
 
 namespace ramvol::sim {
 

@@ -1,6 +1,6 @@
 #include "sim/fleet/traffic_meter.h"
 
-#include "root/encoding.h"
+#include "control/encoding.h"
 
 namespace ramvol::sim {
 

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "root/limits.h"
+#include "control/limits.h"
 
 namespace ramvol::sim {
 

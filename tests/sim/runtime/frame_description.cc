@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "root/control.pb.h"
+#include "control/control.pb.h"
 
 namespace ramvol::sim {
 namespace {

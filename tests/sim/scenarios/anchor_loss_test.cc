@@ -1,7 +1,7 @@
 // An anchor that restarts is a new node with an empty segment. It never stands in for the old one.
 #include <gmock/gmock.h>
 
-#include "root/encoding.h"
+#include "control/encoding.h"
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {

@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <map>
 
-#include "root/encoding.h"
+#include "control/encoding.h"
 #include "sim/scenarios/assertions.h"
 #include "sim/scenarios/root_new_nodes.h"
 #include "sim/scenarios/root_scenario.h"

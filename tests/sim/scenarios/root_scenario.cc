@@ -2,7 +2,7 @@
 
 #include <stdexcept>
 
-#include "root/state_names.h"
+#include "control/state_names.h"
 #include "sim/cluster/root_agreement.h"
 
 namespace ramvol::sim {

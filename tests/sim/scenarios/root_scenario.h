@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "root/encoding.h"
+#include "control/encoding.h"
 #include "sim/cluster/simulated_cluster.h"
 #include "sim/scenarios/assertions.h"
 

@@ -1,0 +1,248 @@
+#include "control/leader_finder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/encoding.h"
+#include "control/limits.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kLeaderProbeTimeout = 2s;
+constexpr Duration kHedgeDelay = 100ms;  // Before the next candidate is probed as well.
+constexpr Duration kMinBackoff = 4ms;
+constexpr Duration kMaxClientBackoff = 100ms;
+constexpr Duration kMaxNodeBackoff = 1s;
+constexpr Duration kRefusalTimeout = 1s;  // Anchors that are just starting refuse connections.
+// Long enough to learn of newer root members, and shorter than a volume operation's timeout.
+constexpr Duration kLossTimeout = 4s;
+constexpr std::size_t kOtherNodesPerRound = 3;
+
+}  // namespace
+
+LeaderFinder::LeaderFinder(Runtime& runtime, RpcChannel& channel, Options options)
+    : runtime_(runtime),
+      channel_(channel),
+      options_(std::move(options)),
+      timers_(runtime),
+      address_cursor_(runtime.generate_random() % kMaxNodeCount) {}
+
+void LeaderFinder::add_address(const Address& address) {
+  if (address.port != 0 && candidates_.try_emplace(address).second) {
+    addresses_.push_back(address);
+  }
+}
+
+void LeaderFinder::add_view(const control::ClusterView& view) {
+  merge_view(view_, view);
+  if (view.cluster_id() != view_.cluster_id()) {
+    return;
+  }
+  add_address(decode_record<Address>(view.leader_address()));
+  const Configuration configuration = decode_configuration(view.configuration());
+  for (const Member& member : configuration.get_members()) {
+    add_address(member.address);
+  }
+  // A node keeps few addresses, so that its probes reuse their connections.
+  if (!options_.is_node || !is_searching_) {
+    for (const std::string& address : view.other_addresses()) {
+      add_address(decode_record<Address>(address));
+    }
+  }
+}
+
+void LeaderFinder::start_search() {
+  if (!std::exchange(is_searching_, true)) {
+    first_round_ = round_ + 1;
+    start_time_ = runtime_.get_time();
+    start_round();
+  }
+}
+
+void LeaderFinder::stop_search() {
+  is_searching_ = false;
+  timers_.cancel(timer_);
+}
+
+void LeaderFinder::start_round() {
+  ++round_;
+  is_backing_off_ = false;
+  round_queue_.clear();
+  for (std::size_t count = 0; count < std::min(kOtherNodesPerRound, addresses_.size()); ++count) {
+    round_queue_.push_back(addresses_[address_cursor_++ % addresses_.size()]);
+  }
+  enqueue_root_members();
+  probe_next_candidate();
+}
+
+void LeaderFinder::enqueue_root_members() {
+  const Configuration configuration = decode_configuration(view_.configuration());
+  for (const Member& member : configuration.get_members()) {
+    round_queue_.push_front(member.address);
+  }
+  if (!view_.leader_address().empty()) {
+    round_queue_.push_front(decode_record<Address>(view_.leader_address()));
+  }
+}
+
+void LeaderFinder::probe_next_candidate() {
+  for (; !round_queue_.empty(); round_queue_.pop_front()) {
+    const Address address = round_queue_.front();
+    Candidate& candidate = candidates_[address];
+    if (candidate.is_probing || candidate.probed_round == round_) {
+      continue;
+    }
+    candidate.is_probing = true;
+    candidate.probed_round = round_;
+    control::Request request;
+    control::ProbeRequest& probe = *request.mutable_probe();
+    if (options_.is_node) {
+      *probe.mutable_view() = view_;
+    }
+    channel_.send_request(
+        address, std::move(request), kLeaderProbeTimeout,
+        [this, address](const RpcResult& result) { handle_probe_result(address, result); });
+    timers_.reschedule(timer_, kHedgeDelay, [this] { probe_next_candidate(); });
+    return;
+  }
+  is_backing_off_ = true;
+  timers_.reschedule(timer_, get_backoff(), [this] { start_round(); });
+}
+
+Duration LeaderFinder::get_backoff() {
+  const std::uint64_t round_count = round_ - first_round_ + 1;
+  if (view_.cluster_id().empty() && round_count * kOtherNodesPerRound < addresses_.size()) {
+    return 0s;  // Some seeds have not been tried yet.
+  }
+  const Duration backoff = std::clamp(get_search_duration() / 4, kMinBackoff,
+                                      options_.is_node ? kMaxNodeBackoff : kMaxClientBackoff);
+  const Duration spread = options_.is_node ? 2 * get_reconnect_spread(view_.node_count()) : 0s;
+  return backoff + generate_random_delay(runtime_, backoff + spread);
+}
+
+void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& result) {
+  Candidate& candidate = candidates_[address];
+  candidate.is_probing = false;
+  candidate.result_round = round_;
+  candidate.failure = result ? std::nullopt : std::optional(result.error());
+  if (result && result->has_probe()) {
+    const control::ProbeResponse& probe = result->probe();
+    const auto incarnation = decode_record<Incarnation>(probe.incarnation());
+    if (std::exchange(candidate.incarnation, incarnation) != incarnation) {
+      candidate.incarnation_time = runtime_.get_time();
+    }
+    add_view(probe.view());
+    if (options_.handle_view) {
+      options_.handle_view(probe.view());
+    }
+    if (is_searching_ && probe.is_leader() && probe.view().cluster_id() == view_.cluster_id() &&
+        probe.view().epoch() == view_.epoch()) {
+      stop_search();
+      options_.handle_leader(address);
+      return;
+    }
+    enqueue_root_members();
+  }
+  if (is_searching_ && !is_backing_off_) {
+    probe_next_candidate();
+  }
+}
+
+const LeaderFinder::Candidate* LeaderFinder::find_result(const Address& address) const {
+  const auto entry = candidates_.find(address);
+  const bool has_result = entry != candidates_.end() && entry->second.result_round >= first_round_;
+  return has_result ? &entry->second : nullptr;
+}
+
+LeaderFinder::ProbeCounts LeaderFinder::count_results() const {
+  ProbeCounts counts;
+  for (const Address& address : addresses_) {
+    if (const Candidate* candidate = find_result(address)) {
+      counts.answered_count += candidate->failure ? 0 : 1;
+      counts.refused_count += candidate->failure == RpcFailure::kRefused ? 1 : 0;
+      counts.unauthenticated_count += candidate->failure == RpcFailure::kUnauthenticated ? 1 : 0;
+    }
+  }
+  return counts;
+}
+
+bool LeaderFinder::has_failed() const {
+  if (!is_searching_) {
+    return false;
+  }
+  const ProbeCounts counts = count_results();
+  const bool have_all_failed =
+      counts.refused_count + counts.unauthenticated_count == addresses_.size();
+  if (counts.answered_count == 0 && counts.unauthenticated_count > 0) {
+    return have_all_failed || counts.unauthenticated_count >= kOtherNodesPerRound;
+  }
+  if (have_all_failed) {
+    return get_search_duration() >= kRefusalTimeout;
+  }
+  return get_search_duration() >= kLossTimeout && describe_failure().code == ErrorCode::kLost;
+}
+
+Error LeaderFinder::describe_failure() const {
+  const ProbeCounts counts = count_results();
+  if (addresses_.empty()) {
+    return {ErrorCode::kInvalidArgument, "the client configuration has no seed address"};
+  }
+  if (!is_searching_) {
+    return {ErrorCode::kNoQuorum, "the root leader did not answer in time; try again"};
+  }
+  if (counts.answered_count == 0 && counts.unauthenticated_count > 0) {
+    return {ErrorCode::kPermissionDenied,
+            fmt::format("{} nodes rejected the credential; check the secret file or the token",
+                        counts.unauthenticated_count)};
+  }
+  if (counts.answered_count == 0) {
+    return {ErrorCode::kNoQuorum,
+            fmt::format("none of the {} known nodes answered ({} refused the connection; the first "
+                        "is {}); check that the cluster is running",
+                        addresses_.size(), counts.refused_count, addresses_.front())};
+  }
+  if (view_.cluster_id().empty()) {
+    return {ErrorCode::kNoQuorum,
+            fmt::format("the {} nodes that answered belong to no cluster; if it is new, run "
+                        "`ramvol cluster init`",
+                        counts.answered_count)};
+  }
+  return describe_missing_leader();
+}
+
+Error LeaderFinder::describe_missing_leader() const {
+  const auto is_replaced = [this](const Member& member) {
+    const Candidate* candidate = find_result(member.address);
+    return candidate != nullptr && !candidate->failure && candidate->incarnation != Incarnation{} &&
+           candidate->incarnation != member.incarnation;
+  };
+  const Configuration configuration = decode_configuration(view_.configuration());
+  std::vector<std::string> descriptions;
+  for (const Member& member : configuration.get_members()) {
+    const Candidate* candidate = find_result(member.address);
+    if (member.is_voter()) {
+      descriptions.push_back(fmt::format("{} {}", member.address,
+                                         is_replaced(member) ? "has a new anchor"
+                                         : candidate == nullptr || candidate->failure ? "is silent"
+                                                                                      : "answers"));
+    }
+  }
+  // The view may be outdated, and a node with a newer one may answer later than the new anchors.
+  if (!configuration.has_quorum([&](const Member& member) {
+        return !is_replaced(member) ||
+               runtime_.get_time() - find_result(member.address)->incarnation_time < kLossTimeout;
+      })) {
+    return {ErrorCode::kLost,
+            fmt::format("the root group has lost the majority of its voters for good ({}); run "
+                        "`ramvol cluster recover-root`",
+                        fmt::join(descriptions, ", "))};
+  }
+  return {ErrorCode::kNoQuorum,
+          fmt::format("the root group has no leader with a majority of its voters ({}); attached "
+                      "volumes keep working; restore the voters, or run `ramvol cluster "
+                      "recover-root` if they are gone for good",
+                      fmt::join(descriptions, ", "))};
+}
+
+}  // namespace ramvol

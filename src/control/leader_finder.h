@@ -1,0 +1,92 @@
+// Searches for the root leader in rounds. A round probes the hinted leader, the root's members and
+// a few other nodes, one after another, and does not wait long for any of them. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "control/rpc_channel.h"
+
+namespace ramvol {
+
+class LeaderFinder {
+ public:
+  struct Options {
+    // A node sends its view with each probe, and backs off further, because it retries without
+    // limit.
+    bool is_node = false;
+    std::function<void(const control::ClusterView&)> handle_view;  // Optional.
+    std::function<void(const Address&)> handle_leader;             // The search has stopped.
+  };
+
+  // `channel` must not call back after the finder is destroyed.
+  LeaderFinder(Runtime& runtime, RpcChannel& channel, Options options);
+
+  void add_address(const Address& address);
+  void add_view(const control::ClusterView& view);
+
+  // Does nothing while a search is running.
+  void start_search();
+  void stop_search();
+
+  [[nodiscard]] bool is_searching() const { return is_searching_; }
+  [[nodiscard]] Duration get_search_duration() const { return runtime_.get_time() - start_time_; }
+  [[nodiscard]] const std::vector<Address>& get_addresses() const { return addresses_; }
+  [[nodiscard]] const control::ClusterView& get_view() const { return view_; }
+
+  // Returns whether the current search has found that waiting for a leader is pointless: the
+  // credential is rejected, nothing listens at any known address, or the root group is lost.
+  [[nodiscard]] bool has_failed() const;
+
+  // Says why the current search has not found a leader.
+  [[nodiscard]] Error describe_failure() const;
+
+ private:
+  struct Candidate {
+    bool is_probing = false;
+    std::uint64_t probed_round = 0;
+    std::uint64_t result_round = 0;  // The round in which the next two fields were set.
+    std::optional<RpcFailure> failure;
+    Incarnation incarnation;
+    Time incarnation_time{};  // When that incarnation first answered.
+  };
+
+  struct ProbeCounts {
+    std::size_t answered_count = 0;
+    std::size_t refused_count = 0;
+    std::size_t unauthenticated_count = 0;
+  };
+
+  void start_round();
+  void enqueue_root_members();
+  void probe_next_candidate();
+  void handle_probe_result(const Address& address, const RpcResult& result);
+  [[nodiscard]] Duration get_backoff();
+  // Returns null unless `address` has answered or failed during the current search.
+  [[nodiscard]] const Candidate* find_result(const Address& address) const;
+  [[nodiscard]] ProbeCounts count_results() const;
+  // For a search in which nodes of the cluster have answered. Names the state of each root voter.
+  [[nodiscard]] Error describe_missing_leader() const;
+
+  Runtime& runtime_;
+  RpcChannel& channel_;
+  Options options_;
+  TimerQueue timers_;
+  TimerId timer_;
+  control::ClusterView view_;
+  std::vector<Address> addresses_;
+  std::map<Address, Candidate> candidates_;
+  std::size_t address_cursor_;
+  std::deque<Address> round_queue_;
+  std::uint64_t round_ = 0;
+  std::uint64_t first_round_ = 0;  // Of the current search.
+  Time start_time_{};
+  bool is_searching_ = false;
+  bool is_backing_off_ = false;
+};
+
+}  // namespace ramvol

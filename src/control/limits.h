@@ -1,0 +1,40 @@
+// The limits on names, sizes and counts that the root group accepts.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/names.h"
+#include "control/control.pb.h"
+#include "wire/configuration.h"
+
+namespace ramvol {
+
+inline constexpr std::size_t kReplicaCount = 3;
+inline constexpr std::size_t kMaxVolumeNameLength = 128;
+inline constexpr std::size_t kMaxDaemonPathLength = 1024;
+inline constexpr int kMaxNearAddressCount = 64;
+inline constexpr std::size_t kMaxNodeCount = 2000;
+inline constexpr std::size_t kMaxVolumeCount = 200'000;
+inline constexpr std::uint64_t kMinBlockVolumeBytes = kPageSize;
+inline constexpr std::uint64_t kMinFilesVolumeBytes = 1 * kMiB;
+inline constexpr std::uint64_t kMaxVolumeBytes = std::uint64_t{1} << 40;
+inline constexpr Duration kMinTtl = 1s;
+inline constexpr Duration kMaxTtl = 24h * 36500;
+inline constexpr double kMinUpgradeRate = 0.0001;  // Nodes per second.
+
+constexpr std::size_t get_root_voter_count(std::size_t node_count) {
+  return node_count >= 5 ? 5 : kReplicaCount;
+}
+
+Result<void> validate_node_names(std::string_view name, std::string_view failure_domain);
+
+Result<void> validate_volume_name(std::string_view name);
+
+Result<void> validate_volume_parameters(const VolumeParameters& parameters);
+
+Result<void> validate_create_request(const control::CreateVolumeRequest& request);
+
+Result<void> validate_upgrade_request(const control::StartUpgradeRequest& request);
+
+}  // namespace ramvol

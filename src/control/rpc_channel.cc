@@ -1,0 +1,113 @@
+#include "control/rpc_channel.h"
+
+#include <utility>
+
+#include "control/encoding.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kIdleTimeout = 5s;
+constexpr std::size_t kMaxIdleConnectionCount = 32;
+
+}  // namespace
+
+RpcChannel::~RpcChannel() {
+  for (const auto& [connection_id, connection] : connections_) {
+    runtime_.close(connection_id);
+  }
+}
+
+void RpcChannel::send_request(const Address& address, control::Request request, Duration timeout,
+                              std::function<void(RpcResult)> callback) {
+  ConnectionId& stored_id = connection_ids_[address];
+  if (stored_id == kNoConnection) {
+    stored_id = runtime_.connect(address, *this);
+  }
+  const ConnectionId connection_id = stored_id;
+  Connection& connection = connections_[connection_id];
+  connection.address = address;
+  timers_.cancel(connection.idle_timer);
+
+  const std::uint64_t request_id = ++request_count_;
+  connection.calls.emplace(request_id, Call{std::move(callback), timeout});
+  schedule_timeout(connection_id, request_id, timeout);
+
+  control::Envelope envelope;
+  envelope.set_request_id(request_id);
+  request.set_timeout_ns(timeout.count());
+  *envelope.mutable_request() = std::move(request);
+  send_envelope(runtime_, connection_id, envelope);
+}
+
+void RpcChannel::handle_frame(ConnectionId connection_id, const Frame& frame) {
+  std::optional<control::Envelope> envelope = parse_envelope(frame);
+  Connection& connection = connections_.at(connection_id);
+  if (envelope && envelope->has_response()) {
+    ++connection.response_count;
+    complete_call(connection_id, envelope->request_id(), std::move(*envelope->mutable_response()));
+  } else if (envelope && envelope->has_queue_notice()) {
+    queue_notice_time_ = connection.queue_notice_time = runtime_.get_time();
+  }
+}
+
+void RpcChannel::handle_close(ConnectionId connection_id, CloseReason reason) {
+  close_connection(connection_id, reason == CloseReason::kRefused ? RpcFailure::kRefused
+                                  : reason == CloseReason::kUnauthenticated
+                                      ? RpcFailure::kUnauthenticated
+                                      : RpcFailure::kUnanswered);
+}
+
+void RpcChannel::schedule_timeout(ConnectionId connection_id, std::uint64_t request_id,
+                                  Duration delay) {
+  Connection& connection = connections_.at(connection_id);
+  connection.calls.at(request_id).timeout_timer =
+      timers_.schedule(delay, [=, this, response_count = connection.response_count] {
+        handle_timeout(connection_id, request_id, response_count);
+      });
+}
+
+void RpcChannel::handle_timeout(ConnectionId connection_id, std::uint64_t request_id,
+                                std::uint64_t previous_response_count) {
+  const Connection& connection = connections_.at(connection_id);
+  const Duration time_left =
+      connection.queue_notice_time + connection.calls.at(request_id).timeout - runtime_.get_time();
+  if (time_left > 0s) {
+    schedule_timeout(connection_id, request_id, time_left);
+  } else if (connection.response_count == previous_response_count) {
+    // The peer may have failed without closing the connection.
+    close_connection(connection_id, RpcFailure::kUnanswered);
+  } else {
+    complete_call(connection_id, request_id, tl::unexpected(RpcFailure::kUnanswered));
+  }
+}
+
+void RpcChannel::complete_call(ConnectionId connection_id, std::uint64_t request_id,
+                               RpcResult result) {
+  Connection& connection = connections_.at(connection_id);
+  const auto call = connection.calls.extract(request_id);
+  if (call.empty()) {
+    return;
+  }
+  timers_.cancel(call.mapped().timeout_timer);
+  if (connection.calls.empty()) {
+    const Duration delay = connections_.size() > kMaxIdleConnectionCount ? 0s : kIdleTimeout;
+    timers_.reschedule(connection.idle_timer, delay, [this, connection_id] {
+      close_connection(connection_id, RpcFailure::kUnanswered);
+    });
+  }
+  call.mapped().callback(std::move(result));
+}
+
+void RpcChannel::close_connection(ConnectionId connection_id, RpcFailure failure) {
+  const Connection connection = std::move(connections_.extract(connection_id).mapped());
+  connection_ids_.erase(connection.address);
+  runtime_.close(connection_id);
+  timers_.cancel(connection.idle_timer);
+  for (const auto& [request_id, call] : connection.calls) {
+    timers_.cancel(call.timeout_timer);
+    call.callback(tl::unexpected(failure));
+  }
+}
+
+}  // namespace ramvol

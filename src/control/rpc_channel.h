@@ -1,0 +1,68 @@
+// Control requests to any number of nodes, over one connection per address. An idle connection is
+// closed, so that long-lived clients cost the root leader nothing. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+
+#include "base/runtime.h"
+#include "base/timer_queue.h"
+#include "control/control.pb.h"
+
+namespace ramvol {
+
+enum class RpcFailure : std::uint8_t {
+  kRefused,          // The request was not delivered.
+  kUnauthenticated,  // The request was not delivered.
+  kUnanswered,       // A timeout or a broken connection. The request may have been delivered.
+};
+
+using RpcResult = tl::expected<control::Response, RpcFailure>;
+
+// Destroying the channel drops the pending callbacks.
+class RpcChannel final : private ConnectionHandler {
+ public:
+  explicit RpcChannel(Runtime& runtime) : runtime_(runtime), timers_(runtime) {}
+  ~RpcChannel() override;
+
+  // `callback` runs exactly once, and never inside this call. A queue notice from `address`
+  // restarts `timeout`.
+  void send_request(const Address& address, control::Request request, Duration timeout,
+                    std::function<void(RpcResult)> callback);
+
+  // Returns when a root leader last said that requests of this channel are waiting for their turn.
+  [[nodiscard]] Time get_queue_notice_time() const { return queue_notice_time_; }
+
+ private:
+  struct Call {
+    std::function<void(RpcResult)> callback;
+    Duration timeout;
+    TimerId timeout_timer;
+  };
+
+  struct Connection {
+    Address address;
+    std::map<std::uint64_t, Call> calls;  // By request id.
+    std::uint64_t response_count = 0;
+    Time queue_notice_time{};
+    TimerId idle_timer;
+  };
+
+  void handle_frame(ConnectionId connection_id, const Frame& frame) override;
+  void handle_close(ConnectionId connection_id, CloseReason reason) override;
+  void schedule_timeout(ConnectionId connection_id, std::uint64_t request_id, Duration delay);
+  void handle_timeout(ConnectionId connection_id, std::uint64_t request_id,
+                      std::uint64_t previous_response_count);
+  void complete_call(ConnectionId connection_id, std::uint64_t request_id, RpcResult result);
+  void close_connection(ConnectionId connection_id, RpcFailure failure);
+
+  Runtime& runtime_;
+  TimerQueue timers_;
+  std::map<Address, ConnectionId> connection_ids_;
+  std::map<ConnectionId, Connection> connections_;
+  std::uint64_t request_count_ = 0;
+  Time queue_notice_time_{};
+};
+
+}  // namespace ramvol

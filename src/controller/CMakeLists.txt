@@ -1,0 +1,1 @@
+ramvol_add_library(controller ramvol_control absl::btree)

@@ -1,0 +1,138 @@
+// The controller's nodes and volumes, with their indexes and totals. Every change goes through
+// update_node() or update_volume(), which keep those and the stored records in step. Not
+// thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <string>
+
+#include "controller/placement.h"
+#include "controller/record_store.h"
+#include "controller/volume.h"
+
+namespace ramvol {
+
+struct NodeCounts {
+  std::size_t total_count = 0;     // Not gone.
+  std::size_t eligible_count = 0;  // See Node::is_eligible().
+  std::size_t reconnecting_count = 0;
+  std::size_t connected_count = 0;
+  std::size_t silent_count = 0;                            // Suspect or dead.
+  std::map<std::string, std::size_t> available_by_domain;  // See Node::is_available(). No zeros.
+};
+
+class ClusterState {
+ public:
+  ClusterState(RecordStore& store, std::uint64_t epoch, std::size_t cell_size);
+
+  // See RecordStore::load_next_records(). Call nothing else until it has returned true.
+  bool load_next_records();
+
+  [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
+
+  // Returns a number that this cluster has never used, and that exceeds all earlier ones.
+  std::uint64_t allocate_sequence();
+
+  [[nodiscard]] const control::UpgradeRecord& get_upgrade() const { return record_.upgrade(); }
+  void set_upgrade(control::UpgradeRecord upgrade);
+
+  [[nodiscard]] std::uint32_t get_feature_level() const;
+  // Does nothing unless `feature_level` is higher.
+  void raise_feature_level(std::uint32_t feature_level);
+
+  // Nodes. list_nodes() and the lookups by name and address leave out the nodes that are gone.
+
+  std::map<Incarnation, Node>& get_nodes() { return nodes_; }
+  [[nodiscard]] const NodeCounts& get_node_counts() const { return node_counts_; }
+  std::vector<Node*> list_nodes();
+  Node* find_node(const Incarnation& incarnation);
+  Node* find_node_by_name(const std::string& name);
+  std::vector<Node*> find_nodes_by_address(const Address& address);
+
+  // A new node has a name made from its incarnation, until it registers.
+  Node& find_or_add_node(const Incarnation& incarnation, const Address& address);
+
+  // `change` may modify node.record and node.liveness. Marks the node's volumes as dirty.
+  void update_node(Node& node, const std::function<void()>& change);
+
+  // The node must be gone and have no replicas.
+  void erase_node(Node& node);
+
+  // Assigns cells first if nodes have joined or gone.
+  const Topology& get_topology();
+
+  // Returns how many failure domains a volume must span: 3, or as many as there are.
+  [[nodiscard]] std::size_t get_required_domain_count() const;
+
+  // Increases whenever a node joins or goes, or the root group's members or the feature level
+  // change.
+  [[nodiscard]] std::uint64_t get_view_version() const { return view_version_; }
+
+  // Called for each node that is added.
+  std::function<void(Node&)> node_observer = [](Node& /*node*/) {};
+
+  // Volumes. The name index has neither deleted volumes nor the root group.
+
+  [[nodiscard]] const std::map<std::string, Volume*>& get_volumes_by_name() const {
+    return volumes_by_name_;
+  }
+  Volume* find_volume(VolumeId volume_id);
+  Volume* find_volume_by_name(const std::string& name);
+  const Volume& get_root_volume();
+  Volume& add_volume(Volume volume);
+
+  // `change` may modify anything but the id. Stores the record if it differs, and marks the volume
+  // as dirty.
+  void update_volume(Volume& volume, const std::function<void()>& change);
+
+  void set_leader_hint(Volume& volume, ReplicaId leader_hint);
+
+  // The volume must have no replicas.
+  void erase_volume(Volume& volume);
+
+  // A dirty volume is one that the reconciler has to look at.
+  void mark_dirty(Volume& volume);
+  void mark_volumes_dirty(const Node& node);
+  [[nodiscard]] bool has_dirty_volumes() const { return !dirty_volume_ids_.empty(); }
+  Volume* take_dirty_volume();  // Returns null if there is none.
+
+  // Returns what a replica of the root group takes from its node's capacity.
+  [[nodiscard]] std::uint64_t get_root_bytes() const {
+    return get_reservation_bytes(store_.get_stored_bytes());
+  }
+
+ private:
+  // `sign` is 1 to add the node or volume to the indexes and totals, and -1 to take it out.
+  void account_node(Node& node, int sign);
+  void account_volume(Volume& volume, int sign);
+  void load_node(RecordLocation location, const control::NodeRecord& record);
+  void load_volume(RecordLocation location, const control::VolumeRecord& record);
+  void store_cluster_record();
+  void store_node(Node& node);
+  void store_volume(Volume& volume);
+
+  RecordStore& store_;
+  std::uint64_t epoch_;
+  std::size_t cell_size_;
+  control::ClusterRecord record_;
+  RecordLocation record_location_;
+
+  std::map<Incarnation, Node> nodes_;
+  std::map<std::string, Node*> nodes_by_name_;
+  std::map<std::pair<Address, Incarnation>, Node*> nodes_by_address_;
+  NodeCounts node_counts_;
+  std::optional<Topology> topology_;
+  std::uint64_t view_version_ = 1;
+
+  std::map<VolumeId, Volume> volumes_;
+  std::map<std::string, Volume*> volumes_by_name_;
+  std::deque<VolumeId> dirty_volume_ids_;
+};
+
+// Returns "<name>.<the first half of the incarnation>".
+std::string make_unique_node_name(const std::string& name, const Incarnation& incarnation);
+
+}  // namespace ramvol

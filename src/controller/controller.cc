@@ -1,0 +1,280 @@
+#include "controller/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/error.h"
+#include "control/limits.h"
+#include "controller/replica_reports.h"
+
+namespace ramvol {
+namespace {
+
+// These bound the commands, reports and log entries that are on their way
+// (journal/root-overload.md).
+constexpr std::size_t kMaxActiveVolumeRequests = 128;
+constexpr std::size_t kMaxActiveListings = 2;
+// Of each kind of work in one poll. Then the other kinds and the event loop get their turn.
+constexpr Duration kTimeSlice = 2ms;
+
+}  // namespace
+
+Controller::Parts::Parts(ControllerContext& context, const control::ClusterView& view)
+    : membership(context, view),
+      creator(context, membership),
+      rebuilder(context),
+      reconciler(context, creator, rebuilder),
+      upgrader(context, membership),
+      refresher(context, membership),
+      summarizer(context, reconciler, rebuilder, upgrader) {
+  membership.registration_observer = [this](const Node& node) {
+    upgrader.handle_registration(node);
+    rebuilder.retry_blocked_volumes();
+  };
+}
+
+Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning& tuning,
+                       LeadershipId leadership_id, control::ClusterView view,
+                       ViewObserver view_observer)
+    : leadership_id_(leadership_id),
+      initial_view_(std::move(view)),
+      view_observer_(std::move(view_observer)),
+      timers_(runtime),
+      store_(host, get_root_volume_id(initial_view_.epoch()), leadership_id,
+             [&runtime] { runtime.request_poll(); }),
+      state_(store_, initial_view_.epoch(),
+             initial_view_.cell_size() != 0 ? initial_view_.cell_size() : tuning.cell_size),
+      context_{runtime, tuning, timers_, store_, state_},
+      volume_requests_(context_, kMaxActiveVolumeRequests),
+      listing_requests_(context_, kMaxActiveListings) {}
+
+void Controller::load_next_records() {
+  if (state_.load_next_records()) {
+    apply_root_configuration(state_, decode_configuration(initial_view_.configuration()));
+    state_.raise_feature_level(initial_view_.feature_level());
+    parts_.emplace(context_, initial_view_).membership.view_observer = view_observer_;
+    spdlog::info("this node leads the root group in raft_term={}", initial_view_.raft_term());
+  }
+}
+
+Time Controller::poll() {
+  if (!is_loaded()) {
+    load_next_records();
+    context_.runtime.request_poll();
+    return kNever;
+  }
+  parts_->membership.advance_clock();
+  parts_->reconciler.reconcile_dirty_volumes(context_.runtime.get_time() + kTimeSlice);
+  parts_->refresher.run_ready_functions(context_.runtime.get_time() + kTimeSlice);
+  start_queued_requests(listing_requests_);
+  start_queued_requests(volume_requests_);
+  store_.flush();
+  if (state_.has_dirty_volumes()) {
+    context_.runtime.request_poll();
+  }
+  return context_.runtime.get_time() + Membership::kMaxClockStep / 2;
+}
+
+void Controller::resign() {
+  control::Response response;
+  response.mutable_interrupted();
+  for (const RequestOrigin& origin : context_.open_requests) {
+    send_response(context_.runtime, origin, response);
+  }
+  if (is_loaded()) {
+    parts_->membership.end_sessions();
+  }
+}
+
+void Controller::respond_as_leader(const RequestOrigin& origin, control::Response response) {
+  context_.open_requests.insert(origin);
+  context_.respond(origin, std::move(response));
+}
+
+void Controller::handle_request(const RequestOrigin& origin, const Principal& principal,
+                                const control::Request& request) {
+  context_.open_requests.insert(origin);
+  switch (request.body_case()) {
+    case control::Request::kLocateVolumeId:
+      return respond_with_route(origin, {},
+                                find_active_volume(VolumeId{request.locate_volume_id()}));
+    case control::Request::kFindVolumeName:
+      return respond_with_route(origin, principal, find_active_volume(request.find_volume_name()));
+    case control::Request::kCreateVolume:
+    case control::Request::kDeleteVolumeId:
+    case control::Request::kInspectVolumeName:
+      return volume_requests_.add_request({origin, request});
+    case control::Request::kListVolumesAfter:
+    case control::Request::kListNodes:
+    case control::Request::kListNodeCounters:
+    case control::Request::kGetStatus:
+      return listing_requests_.add_request({origin, request});
+    default:
+      return start_request(origin, request);
+  }
+}
+
+void Controller::handle_close(ConnectionId connection_id) {
+  volume_requests_.remove_connection(connection_id);
+  listing_requests_.remove_connection(connection_id);
+  parts_->membership.handle_close(connection_id);
+}
+
+void Controller::start_queued_requests(RequestQueue& queue) {
+  // While the reconciler is behind, one request per poll lets it catch up.
+  const Time deadline =
+      context_.runtime.get_time() + (state_.has_dirty_volumes() ? 0s : kTimeSlice);
+  while (const std::optional<RequestQueue::Entry> entry = queue.take_request()) {
+    start_request(entry->origin, entry->request);
+    context_.runtime.request_poll();
+    if (context_.runtime.get_time() >= deadline) {
+      break;
+    }
+  }
+}
+
+void Controller::start_request(const RequestOrigin& origin, const control::Request& request) {
+  Parts& parts = *parts_;
+  switch (request.body_case()) {
+    case control::Request::kCreateVolume:
+      return parts.creator.create_volume(origin, request.create_volume(),
+                                         Duration(std::max<std::int64_t>(0, request.timeout_ns())));
+    case control::Request::kDeleteVolumeId:
+      if (const auto volume = find_active_volume(VolumeId{request.delete_volume_id()})) {
+        context_.delete_volume(**volume);
+      }
+      return context_.respond_done(origin, {});
+    case control::Request::kInspectVolumeName:
+      return inspect_volume(origin, request.inspect_volume_name());
+    case control::Request::kListVolumesAfter:
+      return respond_after_refresh(origin, {}, [&, name = request.list_volumes_after()](auto& out) {
+        *out.mutable_volume_page() = parts.summarizer.list_volumes_after(name);
+      });
+    case control::Request::kListNodes:
+      return respond_after_refresh(origin, state_.list_nodes(), [&](auto& out) {
+        *out.mutable_node_list() = parts.summarizer.list_nodes();
+      });
+    case control::Request::kListNodeCounters:
+      return respond_after_refresh(origin, {}, [&](auto& out) {
+        *out.mutable_node_list() = parts.summarizer.list_nodes(/*has_counters=*/true);
+      });
+    case control::Request::kGetStatus:
+      return respond_after_refresh(origin, {}, [&](auto& out) {
+        *out.mutable_status() = parts.summarizer.summarize_cluster(parts.membership.get_view());
+      });
+    case control::Request::kDrainNode:
+      return context_.respond_done(origin,
+                                   parts.membership.drain_node(request.drain_node().name(),
+                                                               request.drain_node().is_draining()));
+    case control::Request::kRemoveNodeName:
+      return remove_node(origin, request.remove_node_name());
+    case control::Request::kStartUpgrade:
+      return context_.respond_done(origin, parts.upgrader.start_upgrade(request.start_upgrade()));
+    case control::Request::kCancelUpgrade:
+      parts.upgrader.cancel_upgrade();
+      return context_.respond_done(origin, {});
+    case control::Request::kGetFeatureLevel: {
+      control::Response response;
+      response.set_feature_level(state_.get_feature_level());
+      return context_.respond(origin, std::move(response));
+    }
+    case control::Request::kFinalizeUpgrade:
+      return respond_after_refresh(origin, state_.list_nodes(), [&](auto& out) {
+        if (const auto finalization = parts.upgrader.finalize_upgrade()) {
+          *out.mutable_finalization() = *finalization;
+        } else {
+          out = encode_error(finalization.error());
+        }
+      });
+    default:
+      return context_.respond_done(
+          origin, make_error(ErrorCode::kInvalidArgument,
+                             "the root leader runs version={}, which does not know this request",
+                             RAMVOL_VERSION));
+  }
+}
+
+Result<Volume*> Controller::find_active_volume(const std::string& name) {
+  RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
+  Volume* volume = state_.find_volume_by_name(name);
+  if (volume == nullptr || volume->phase != control::PHASE_ACTIVE) {
+    return make_error(ErrorCode::kNotFound, "volume={} does not exist; see `ramvol volume list`",
+                      name);
+  }
+  return volume;
+}
+
+Result<Volume*> Controller::find_active_volume(VolumeId volume_id) {
+  Volume* volume = state_.find_volume(volume_id);
+  const bool is_of_this_epoch = get_value(volume_id) >> kRootEpochShift == state_.get_epoch();
+  if (volume == nullptr && !is_of_this_epoch) {
+    return make_error(ErrorCode::kNoQuorum,
+                      "no node has reported volume_id={} since the root group was recovered",
+                      volume_id);
+  }
+  if (volume == nullptr || volume->phase != control::PHASE_ACTIVE || volume->is_root()) {
+    return make_error(ErrorCode::kNotFound, "volume_id={} was deleted", volume_id);
+  }
+  return volume;
+}
+
+void Controller::respond_with_route(const RequestOrigin& origin, const Principal& principal,
+                                    const Result<Volume*>& volume) {
+  // A token does not learn which other names exist.
+  if (principal.token_volume_id && (!volume || (*volume)->volume_id != principal.token_volume_id)) {
+    context_.respond_done(origin, make_token_error());
+  } else if (volume) {
+    context_.respond_with_route(origin, **volume);
+  } else {
+    context_.respond(origin, encode_error(volume.error()));
+  }
+}
+
+void Controller::inspect_volume(const RequestOrigin& origin, const std::string& name) {
+  std::vector<Node*> nodes;
+  std::optional<VolumeId> volume_id;
+  if (const auto volume = find_active_volume(name)) {
+    volume_id = (*volume)->volume_id;
+    std::ranges::transform((*volume)->replicas, std::back_inserter(nodes), &PlacedReplica::node);
+  }
+  parts_->refresher.run_after_refresh(nodes, volume_id, [this, origin, name] {
+    const auto volume = find_active_volume(name);
+    if (!volume) {
+      context_.respond(origin, encode_error(volume.error()));
+      return;
+    }
+    control::Response response;
+    *response.mutable_volume() = parts_->summarizer.summarize_volume(**volume);
+    response.mutable_volume()->set_used_bytes((*volume)->get_used_bytes());
+    context_.respond(origin, std::move(response));
+  });
+}
+
+void Controller::remove_node(const RequestOrigin& origin, const std::string& name) {
+  std::vector<Node*> nodes;
+  if (Node* node = state_.find_node_by_name(name)) {
+    nodes.push_back(node);
+  }
+  parts_->refresher.run_after_refresh(nodes, std::nullopt, [this, origin, name] {
+    context_.respond_done(origin, parts_->membership.remove_node(name));
+  });
+}
+
+void Controller::respond_after_refresh(const RequestOrigin& origin, const std::vector<Node*>& nodes,
+                                       std::function<void(control::Response&)> fill_response) {
+  parts_->refresher.run_after_refresh(nodes, std::nullopt,
+                                      [this, origin, fill_response = std::move(fill_response)] {
+                                        control::Response response;
+                                        fill_response(response);
+                                        context_.respond(origin, std::move(response));
+                                      });
+}
+
+tl::unexpected<Error> make_token_error() {
+  return make_error(ErrorCode::kPermissionDenied,
+                    "a token gives access only to the content of its own volume; this request "
+                    "needs the cluster secret");
+}
+
+}  // namespace ramvol

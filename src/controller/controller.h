@@ -1,0 +1,89 @@
+// The control logic of the cluster, for one period of leadership of the root group. Its successor
+// loads the same records from the root volume. Not thread-safe.
+#pragma once
+
+#include <optional>
+
+#include "controller/refresher.h"
+#include "controller/request_queue.h"
+#include "controller/summarizer.h"
+
+namespace ramvol {
+
+class Controller {
+ public:
+  // `view` has the committed members of the root group, and this leader's address and term.
+  // `view_observer` gets each view that a probed node returns.
+  Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning& tuning,
+             LeadershipId leadership_id, control::ClusterView view, ViewObserver view_observer);
+
+  // Fails if a page of the root volume is corrupt. Otherwise poll() loads the records, in steps.
+  Result<void> read_pages() { return store_.read_pages(); }
+
+  // Until then, it takes no requests and has no membership.
+  [[nodiscard]] bool is_loaded() const { return parts_.has_value(); }
+
+  // The caller has checked that `principal` may send this kind of request. Changes and listings
+  // wait for their admission, so that no burst of them delays a heartbeat.
+  void handle_request(const RequestOrigin& origin, const Principal& principal,
+                      const control::Request& request);
+  void handle_close(ConnectionId connection_id);
+
+  // Sends `response` once the leadership is confirmed.
+  void respond_as_leader(const RequestOrigin& origin, control::Response response);
+
+  Membership& get_membership() { return parts_->membership; }
+
+  // Call after every batch of events. Returns the time of the next call.
+  Time poll();
+
+  [[nodiscard]] LeadershipId get_leadership_id() const { return leadership_id_; }
+  [[nodiscard]] std::uint64_t get_epoch() const { return state_.get_epoch(); }
+  [[nodiscard]] bool has_failed() const { return store_.has_failed(); }
+
+  // Tells the nodes and the waiting clients that this leadership has ended. Destroy it next.
+  void resign();
+
+ private:
+  // Constructed after the records are loaded.
+  struct Parts {
+    Parts(ControllerContext& context, const control::ClusterView& view);
+
+    Membership membership;
+    VolumeCreator creator;
+    Rebuilder rebuilder;
+    Reconciler reconciler;
+    Upgrader upgrader;
+    Refresher refresher;
+    Summarizer summarizer;
+  };
+
+  void load_next_records();
+  void start_queued_requests(RequestQueue& queue);
+  void start_request(const RequestOrigin& origin, const control::Request& request);
+
+  Result<Volume*> find_active_volume(const std::string& name);
+  Result<Volume*> find_active_volume(VolumeId volume_id);
+  void respond_with_route(const RequestOrigin& origin, const Principal& principal,
+                          const Result<Volume*>& volume);
+  void inspect_volume(const RequestOrigin& origin, const std::string& name);
+  void remove_node(const RequestOrigin& origin, const std::string& name);
+  void respond_after_refresh(const RequestOrigin& origin, const std::vector<Node*>& nodes,
+                             std::function<void(control::Response&)> fill_response);
+
+  LeadershipId leadership_id_;
+  control::ClusterView initial_view_;
+  ViewObserver view_observer_;
+  TimerQueue timers_;
+  RecordStore store_;
+  ClusterState state_;
+  ControllerContext context_;
+  RequestQueue volume_requests_;
+  RequestQueue listing_requests_;
+  std::optional<Parts> parts_;
+};
+
+// The error for any request of a token holder other than a lookup of its own volume.
+[[nodiscard]] tl::unexpected<Error> make_token_error();
+
+}  // namespace ramvol

@@ -1,0 +1,45 @@
+// What the parts of the controller share, and the ways in which they reach nodes and clients.
+#pragma once
+
+#include <set>
+
+#include "base/timer_queue.h"
+#include "control/control_tuning.h"
+#include "control/encoding.h"
+#include "controller/cluster_state.h"
+
+namespace ramvol {
+
+struct ControllerContext {
+  // Sends `command` on the node's current session, once all changes so far have committed. Does
+  // nothing if the node has no session. A node executes the commands of a session in call order.
+  void send_command(const Node& node, control::NodeCommand command);
+
+  // A node skips every sequence below its watermark, so send its creations in sequence order.
+  void send_creation(const Volume& volume, const PlacedReplica& replica);
+
+  // Answers a request once all changes so far have committed and the leadership is confirmed.
+  void respond(const RequestOrigin& origin, control::Response response);
+  void respond_done(const RequestOrigin& origin, const Result<void>& result);
+  void respond_with_route(const RequestOrigin& origin, const Volume& volume,
+                          bool is_created = false);
+
+  // Marks the volume as deleted, which frees its name. The reconciler deletes its replicas.
+  void delete_volume(Volume& volume);
+
+  // Returns a request with the fields that every placement shares.
+  [[nodiscard]] PlacementRequest make_placement_request(const VolumeParameters& parameters) const;
+
+  Runtime& runtime;
+  const ControlTuning& tuning;
+  TimerQueue& timers;
+  RecordStore& store;
+  ClusterState& state;
+  std::set<RequestOrigin> open_requests;  // Received and not yet answered.
+  std::set<RequestOrigin>
+      unplaced_requests;  // Creations among them that have had to wait for nodes.
+};
+
+[[nodiscard]] tl::unexpected<Error> make_unknown_node_error(const std::string& name);
+
+}  // namespace ramvol

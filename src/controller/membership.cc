@@ -1,0 +1,320 @@
+#include "controller/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.h"
+#include "base/error.h"
+#include "base/feature_level.h"
+#include "control/limits.h"
+#include "controller/replica_reports.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kReconnectTimeout = 250ms;  // Covers a daemon restart.
+constexpr Duration kWarmUpTimeout = 1s;
+constexpr Duration kPlacementBackoff = 1s;
+constexpr std::size_t kAddressSampleSize = 16;
+
+}  // namespace
+
+Membership::Membership(ControllerContext& context, control::ClusterView view)
+    : context_(context), state_(context.state), channel_(context.runtime), view_(std::move(view)) {
+  advance_clock();
+  const Duration spread = get_reconnect_spread(state_.get_node_counts().total_count);
+  const Duration warm_up_timeout = kWarmUpTimeout + 2 * spread;
+  warm_up_deadline_ = clock_.get_elapsed() + warm_up_timeout;
+  // Most nodes find a new leader by themselves. The probe is for those that wait for a silent one.
+  for (auto& [incarnation, node] : state_.get_nodes()) {
+    watch_node(node, warm_up_timeout, spread + generate_random_delay(context_.runtime, spread));
+  }
+  state_.node_observer = [this](Node& node) { watch_node(node, kWarmUpTimeout, 10ms); };
+}
+
+const control::ClusterView& Membership::get_view() {
+  if (std::exchange(view_version_, state_.get_view_version()) != view_version_) {
+    const Volume& root = state_.get_root_volume();
+    view_.set_configuration(encode_configuration(root.get_configuration()));
+    view_.set_feature_level(state_.get_feature_level());
+    view_.set_node_count(static_cast<std::uint32_t>(state_.get_node_counts().total_count));
+    // Incarnations are random, so the first ones are a uniform sample, and a stable one.
+    view_.clear_other_addresses();
+    for (const auto& [incarnation, node] : state_.get_nodes()) {
+      if (std::cmp_equal(view_.other_addresses_size(), kAddressSampleSize)) {
+        break;
+      }
+      if (!node.is_dead_or_gone()) {
+        view_.add_other_addresses(node.record.address());
+      }
+    }
+  }
+  return view_;
+}
+
+bool Membership::is_warming_up() const {
+  return clock_.get_elapsed() < warm_up_deadline_ &&
+         state_.get_node_counts().reconnecting_count > 0;
+}
+
+void Membership::handle_report(ConnectionId connection_id, const control::NodeReport& report) {
+  advance_clock();
+  const auto session = sessions_.find(connection_id);
+  Node* node = session == sessions_.end() ? nullptr : session->second;
+  if (node == nullptr && report.has_registration()) {
+    node = open_session(connection_id, report.registration());
+  }
+  if (node == nullptr) {
+    return;
+  }
+  node->last_report_time = clock_.get_elapsed();
+  for (const control::ReplicaReport& replica : report.replicas()) {
+    apply_replica_report(state_, *node, replica);
+  }
+  if (report.has_more()) {
+    return;
+  }
+  node->command_watermark = report.command_watermark();
+  node->used_bytes = report.used_bytes();
+  node->registration.set_segment_feature_level(report.segment_feature_level());
+  if (report.has_counters()) {
+    node->counters = report.counters();
+  }
+  node->refresh_id = std::max(node->refresh_id, report.refresh_id());
+  if (report.has_failed_creation()) {
+    node->placement_backoff_time = context_.runtime.get_time() + kPlacementBackoff;
+  }
+  if (!node->has_inventory) {
+    complete_inventory(*node);
+  }
+  set_liveness(*node, Liveness::kConnected);
+  if (node->view_version != state_.get_view_version()) {
+    send_view(*node);
+  } else if (report.is_heartbeat()) {
+    send_node_command(context_.runtime, connection_id, {});
+  }
+}
+
+Node* Membership::open_session(ConnectionId connection_id,
+                               const control::Registration& registration) {
+  if (registration.cluster_id() != view_.cluster_id() || registration.epoch() != view_.epoch()) {
+    control::NodeCommand command;
+    *command.mutable_redirect() = get_view();
+    send_node_command(context_.runtime, connection_id, std::move(command));
+    return nullptr;
+  }
+  const auto incarnation = decode_record<Incarnation>(registration.incarnation());
+  const Node* known_node = state_.find_node(incarnation);
+  if (known_node != nullptr && known_node->is_gone()) {
+    reject_session(connection_id, "this incarnation was removed or replaced", true);
+    return nullptr;
+  }
+  if (const std::uint32_t feature_level = state_.get_feature_level();
+      feature_level > std::max(registration.segment_feature_level(), kInitialFeatureLevel)) {
+    reject_session(
+        connection_id,
+        fmt::format("the cluster has feature_level={}, which this node's daemon does not "
+                    "support or has not run for long enough",
+                    feature_level),
+        false);
+    return nullptr;
+  }
+  if (known_node == nullptr || !known_node->has_registered()) {
+    if (const auto reason = admit_node(registration)) {
+      reject_session(connection_id, *reason, false);
+      return nullptr;
+    }
+  }
+  Node& node = *state_.find_node(incarnation);
+  close_session(node);
+  sessions_[connection_id] = &node;
+  node.session_id = connection_id;
+  node.registration = registration;
+  node.has_inventory = false;
+  node.is_refusing = false;
+  node.view_version = 0;
+  node.refresh_id = refresh_count_;  // The inventory is newer than every refresh so far.
+  for (const VolumeId volume_id : node.volume_ids) {
+    for (PlacedReplica& replica : state_.find_volume(volume_id)->replicas) {
+      if (replica.node == &node) {
+        replica.observation.reset();
+      }
+    }
+  }
+  if (node.is_connected()) {
+    node.reconnect_deadline = clock_.get_elapsed() + kReconnectTimeout;
+    set_liveness(node, Liveness::kReconnecting);
+  }
+  return &node;
+}
+
+std::optional<std::string> Membership::admit_node(const control::Registration& registration) {
+  const auto incarnation = decode_record<Incarnation>(registration.incarnation());
+  const auto address = decode_record<Address>(registration.address());
+  if (const auto valid = validate_node_names(registration.name(), registration.failure_domain());
+      !valid) {
+    return valid.error().message;
+  }
+  // A registration may be delayed, so it does not prove which of two incarnations is the later.
+  // The answer to a probe does, and the probe also invites the node to register again.
+  for (Node* other : state_.find_nodes_by_address(address)) {
+    if (other->incarnation != incarnation) {
+      probe_node(*other);
+      return fmt::format("address={} still belongs to node={} incarnation={}", address,
+                         other->get_name(), other->incarnation);
+    }
+  }
+  if (state_.get_node_counts().total_count >= kMaxNodeCount) {
+    return fmt::format("the cluster has its maximum of {} nodes", kMaxNodeCount);
+  }
+  if (Node* other = state_.find_node_by_name(registration.name())) {
+    if (other->liveness < Liveness::kSuspect ||
+        (!other->is_refusing && !other->is_dead_or_gone() &&
+         get_silence(*other) < context_.tuning.suspect_timeout)) {
+      return fmt::format("name={} belongs to the running node at {}", other->get_name(),
+                         other->address);
+    }
+    mark_rare_branch("root.supersede_node_by_name");
+    spdlog::warn("node={} incarnation={} is dead: a new incarnation at {} takes its name",
+                 other->get_name(), other->incarnation, address);
+    close_session(*other);
+    state_.update_node(*other, [&] {
+      other->record.set_name(make_unique_node_name(other->get_name(), other->incarnation));
+      other->record.set_is_draining(true);
+      other->liveness = Liveness::kDead;
+    });
+  }
+  Node& node = state_.find_or_add_node(incarnation, address);
+  state_.update_node(node, [&] {
+    node.record.set_name(registration.name());
+    node.record.set_failure_domain(registration.failure_domain());
+    node.record.set_segment_bytes(registration.segment_bytes());
+    node.record.set_capacity_bytes(registration.capacity_bytes());
+    node.record.set_max_replica_count(registration.max_replica_count());
+  });
+  spdlog::info("node={} joined: incarnation={} address={} failure_domain={}", node.get_name(),
+               incarnation, address, node.get_domain());
+  return std::nullopt;
+}
+
+void Membership::complete_inventory(Node& node) {
+  node.has_inventory = true;
+  std::map<std::uint64_t, std::pair<const Volume*, const PlacedReplica*>> missing_replicas;
+  for (const VolumeId volume_id : node.volume_ids) {
+    const Volume& volume = *state_.find_volume(volume_id);
+    for (const PlacedReplica& replica : volume.replicas) {
+      if (replica.node == &node && replica.command_sequence > node.command_watermark &&
+          !volume.is_removed(replica)) {
+        missing_replicas[replica.command_sequence] = {&volume, &replica};
+      }
+    }
+  }
+  for (const auto& [command_sequence, missing] : missing_replicas) {
+    mark_rare_branch("root.resend_creation");
+    context_.send_creation(*missing.first, *missing.second);
+  }
+  state_.mark_volumes_dirty(node);
+  registration_observer(node);
+}
+
+void Membership::send_view(Node& node) {
+  node.view_version = state_.get_view_version();
+  control::NodeCommand command;
+  *command.mutable_view() = get_view();
+  context_.send_command(node, std::move(command));
+}
+
+void Membership::reject_session(ConnectionId connection_id, const std::string& reason,
+                                bool is_permanent) {
+  control::NodeCommand command;
+  command.mutable_rejection()->set_feature_level(state_.get_feature_level());
+  command.mutable_rejection()->set_reason(reason);
+  command.mutable_rejection()->set_is_permanent(is_permanent);
+  auto send = [this, connection_id, command = std::move(command)] {
+    send_node_command(context_.runtime, connection_id, command);
+  };
+  if (is_permanent) {
+    context_.store.run_after_commit(std::move(send));
+  } else {
+    send();
+  }
+}
+
+void Membership::close_session(Node& node) {
+  if (node.session_id != kNoConnection) {
+    reject_session(node.session_id, node.is_gone() ? "this node was removed" : "session timeout",
+                   node.is_gone());
+    sessions_.erase(std::exchange(node.session_id, kNoConnection));
+  }
+}
+
+void Membership::handle_close(ConnectionId connection_id) {
+  const auto session = sessions_.extract(connection_id);
+  if (session.empty()) {
+    return;
+  }
+  advance_clock();
+  Node& node = *session.mapped();
+  node.session_id = kNoConnection;
+  if (node.is_connected()) {
+    node.reconnect_deadline = clock_.get_elapsed() + kReconnectTimeout;
+    set_liveness(node, Liveness::kReconnecting);
+  }
+  schedule_check(node, 0s);
+}
+
+void Membership::end_sessions() {
+  control::NodeCommand command;
+  command.mutable_redirect();
+  for (const auto& [connection_id, node] : sessions_) {
+    send_node_command(context_.runtime, connection_id, command);
+  }
+}
+
+std::uint64_t Membership::request_refresh(const Node& node, std::optional<VolumeId> volume_id) {
+  control::NodeCommand command;
+  command.mutable_refresh()->set_refresh_id(++refresh_count_);
+  if (volume_id) {
+    command.mutable_refresh()->set_volume_id(get_value(*volume_id));
+  }
+  context_.send_command(node, std::move(command));
+  return refresh_count_;
+}
+
+Result<void> Membership::drain_node(const std::string& name, bool is_draining) {
+  Node* node = state_.find_node_by_name(name);
+  if (node == nullptr) {
+    return make_unknown_node_error(name);
+  }
+  if (node->record.is_draining() != is_draining) {
+    spdlog::info("node={} is {}", name, is_draining ? "draining" : "no longer draining");
+  }
+  state_.update_node(*node, [&] { node->record.set_is_draining(is_draining); });
+  return {};
+}
+
+Result<void> Membership::remove_node(const std::string& name) {
+  Node* node = state_.find_node_by_name(name);
+  if (node == nullptr) {
+    const bool is_repeated = std::ranges::any_of(state_.get_nodes(), [&](const auto& entry) {
+      return entry.second.record.is_removed() && entry.second.get_name() == name;
+    });
+    return is_repeated ? Result<void>() : make_unknown_node_error(name);
+  }
+  if (node->is_connected() && !node->volume_ids.empty()) {
+    return make_error(ErrorCode::kBusy,
+                      "node={} is up and has replica_count={}; run `ramvol node drain {}` first",
+                      name, node->volume_ids.size(), name);
+  }
+  spdlog::warn("node={} incarnation={} is removed", name, node->incarnation);
+  state_.update_node(*node, [&] {
+    node->record.set_is_removed(true);
+    node->liveness = Liveness::kGone;
+  });
+  close_session(*node);
+  return {};
+}
+
+}  // namespace ramvol

@@ -1,0 +1,81 @@
+// One node, as the controller knows it.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/timer_queue.h"
+#include "control/records.pb.h"
+#include "controller/record_store.h"
+
+namespace ramvol {
+
+enum class Liveness : std::uint8_t {
+  kConnected,     // Has a session, and reported recently.
+  kReconnecting,  // Has just lost its session, as in a daemon restart or a root failover.
+  kSuspect,
+  kDead,  // Silent for so long that its replicas are rebuilt. It may still return.
+  kGone,  // Its memory is gone for good.
+};
+
+struct Node {
+  control::NodeRecord record;
+  RecordLocation location;
+  Incarnation incarnation;
+  Address address;
+  Liveness liveness = Liveness::kReconnecting;
+
+  // Sums over the volume records, kept by ClusterState.
+  absl::btree_set<VolumeId> volume_ids;
+  std::uint64_t reserved_bytes = 0;   // Without the root group.
+  std::uint64_t releasing_bytes = 0;  // The part of it that belongs to replicas being deleted.
+  std::uint32_t copy_count = 0;       // Copies in progress, to become voters.
+  std::uint32_t leader_count = 0;
+  bool has_root_replica = false;
+
+  // From the latest session.
+  ConnectionId session_id{};   // None once it is closed.
+  bool has_inventory = false;  // The replicas' reports and command_watermark are complete.
+  control::Registration registration;
+  std::uint64_t command_watermark = 0;
+  std::uint64_t used_bytes = 0;
+  std::optional<control::NodeCounters> counters;
+  std::uint64_t refresh_id = 0;
+  std::uint64_t view_version = 0;  // Of the last view that it was sent.
+
+  Time placement_backoff_time{};  // It has failed to create a replica, and gets none until then.
+
+  // Failure detection.
+  Duration last_report_time{};  // On the controller's RunningClock.
+  Duration reconnect_deadline{};
+  TimerId check_timer;
+  bool is_being_probed = false;
+  bool is_refusing = false;  // Nothing listened at its address at the last probe.
+
+  [[nodiscard]] const std::string& get_name() const { return record.name(); }
+  [[nodiscard]] const std::string& get_domain() const { return record.failure_domain(); }
+  [[nodiscard]] bool is_connected() const { return liveness == Liveness::kConnected; }
+  [[nodiscard]] bool is_gone() const { return liveness == Liveness::kGone; }
+  [[nodiscard]] bool is_dead_or_gone() const { return liveness >= Liveness::kDead; }
+  [[nodiscard]] bool accepts_commands() const {
+    return session_id != kNoConnection && has_inventory;
+  }
+
+  // False for a node that is known only from a group's configuration.
+  [[nodiscard]] bool has_registered() const { return !get_domain().empty(); }
+
+  // May hold new replicas, now or when it reports again.
+  [[nodiscard]] bool is_eligible() const {
+    return has_registered() && !is_dead_or_gone() && !record.is_draining();
+  }
+
+  // May hold new replicas, now or within a moment.
+  [[nodiscard]] bool is_available() const {
+    return is_eligible() && liveness <= Liveness::kReconnecting;
+  }
+};
+
+}  // namespace ramvol

@@ -1,0 +1,45 @@
+// Decides whether a volume needs other replicas, and which. It changes nothing.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "controller/controller_context.h"
+
+namespace ramvol {
+
+// In the order of urgency.
+enum class RebuildPriority : std::uint8_t {
+  kRootGroup,
+  kNoSpareVoter,  // One more failure takes the majority, and a voter is already leaving or behind.
+  kMissingVoter,
+  kDrain,
+  kOptional,  // Spreads the replicas over more failure domains, or grows the root group.
+};
+
+struct RebuildNeed {
+  RebuildPriority priority = RebuildPriority::kOptional;
+  bool is_caused_by_silence = false;  // The replica to replace may still return.
+
+  bool operator==(const RebuildNeed&) const = default;
+};
+
+// The next intent.
+struct RebuildPlan {
+  std::vector<ReplicaId> kept_ids;
+  std::vector<Node*> new_nodes;
+};
+
+enum class PlanFailure : std::uint8_t { kWait, kNoSpace };
+
+// Returns nothing for a group without a leader, since only a leader can change the members.
+std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
+                                             const Volume& volume);
+
+// `may_shrink` lets the root group go from 5 voters to 3 if fewer than 5 nodes are eligible.
+tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& context,
+                                                    const Volume& volume, SpaceLimit space_limit,
+                                                    bool may_shrink);
+
+}  // namespace ramvol

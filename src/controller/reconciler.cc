@@ -1,0 +1,198 @@
+#include "controller/reconciler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "control/state_names.h"
+#include "controller/volume_health.h"
+#include "wire/volume_state.h"
+
+namespace ramvol {
+namespace {
+
+constexpr std::size_t kMaxVolumesPerStep = 512;
+constexpr Duration kRevisitInterval = 250ms;
+
+// A lost group cannot commit the end of its ttl, so the root ends it. Its last attachment has
+// lapsed at most kAttachmentDuration after the loss.
+Duration get_retention_after_loss(const Volume& volume) {
+  return kAttachmentDuration + volume.parameters.ttl;
+}
+
+bool has_outlived_loss(const Volume& volume, Time now) {
+  return volume.lost_time && now - *volume.lost_time >= get_retention_after_loss(volume) &&
+         assess_volume(volume, now) == control::VOLUME_LOST;
+}
+
+}  // namespace
+
+void Reconciler::reconcile_dirty_volumes(Time deadline) {
+  for (std::size_t count = 0; count < kMaxVolumesPerStep; ++count) {
+    Volume* volume = state_.take_dirty_volume();
+    if (volume == nullptr) {
+      return;
+    }
+    reconcile_volume(*volume);
+    if (context_.runtime.get_time() >= deadline) {
+      return;
+    }
+  }
+}
+
+void Reconciler::reconcile_volume(Volume& volume) {
+  if (volume.phase == control::PHASE_CREATING) {
+    creator_.advance_creation(std::string(volume.get_name()));
+    return;
+  }
+  if (volume.phase == control::PHASE_ACTIVE &&
+      (volume.is_retired || has_outlived_loss(volume, context_.runtime.get_time()))) {
+    spdlog::info("volume={} is deleted: its ttl has ended", volume.get_name());
+    context_.delete_volume(volume);
+  }
+  release_removed_replicas(volume);
+  if (volume.phase == control::PHASE_ACTIVE) {
+    update_state(volume);
+    drive_intent(volume);
+    rebuilder_.update_volume(volume);
+    return;
+  }
+  set_counted_state(volume, std::nullopt);
+  rebuilder_.update_volume(volume);
+  // The record of a volume from an earlier epoch stays, because a node that has not reported since
+  // the recovery may have a replica that would otherwise be adopted again.
+  if (volume.replicas.empty() && volume.volume_id > get_root_volume_id(state_.get_epoch())) {
+    state_.erase_volume(volume);
+  }
+}
+
+void Reconciler::release_removed_replicas(Volume& volume) {
+  const auto is_released = [&](const PlacedReplica& replica) {
+    return volume.is_removed(replica) && replica.is_absent();
+  };
+  if (std::ranges::any_of(volume.replicas, is_released)) {
+    state_.update_volume(volume, [&] { std::erase_if(volume.replicas, is_released); });
+  }
+  for (PlacedReplica& replica : volume.replicas) {
+    const Node& node = *replica.node;
+    if (volume.is_removed(replica) && node.accepts_commands() &&
+        std::exchange(replica.deletion_session_id, node.session_id) != node.session_id) {
+      control::NodeCommand command;
+      command.mutable_delete_replica()->set_volume_id(get_value(volume.volume_id));
+      command.mutable_delete_replica()->set_replica_id(get_value(replica.replica_id));
+      command.mutable_delete_replica()->set_command_sequence(replica.command_sequence);
+      context_.send_command(node, std::move(command));
+    }
+  }
+}
+
+void Reconciler::update_state(Volume& volume) {
+  const Time now = context_.runtime.get_time();
+  if (volume.find_leader() != nullptr) {
+    volume.leaderless_time.reset();
+  } else if (!volume.leaderless_time) {
+    volume.leaderless_time = now;
+    grace_deadlines_.emplace_back(now + kElectionGracePeriod, volume.volume_id);
+    schedule_revisit();
+  }
+  const bool is_in_grace_period =
+      volume.leaderless_time && now - *volume.leaderless_time < kElectionGracePeriod;
+
+  if (const bool is_stalled = volume.leaderless_time && !is_in_grace_period;
+      is_stalled != volume.is_stalled) {
+    state_.update_volume(volume, [&] { volume.is_stalled = is_stalled; });
+  }
+  const control::VolumeState state = assess_volume(volume, now);
+  set_counted_state(volume, state);
+  if (state != control::VOLUME_LOST) {
+    volume.lost_time.reset();
+  } else if (!volume.lost_time && volume.parameters.ttl > Duration::zero()) {
+    volume.lost_time = now;
+    context_.timers.schedule(get_retention_after_loss(volume),
+                             [this, volume_id = volume.volume_id] { mark_dirty(volume_id); });
+  }
+
+  // The log leaves out the short gaps of daemon restarts and root failovers.
+  const bool is_failing = state >= control::VOLUME_UNAVAILABLE;
+  const control::VolumeState logged_state = is_failing ? state : control::VOLUME_HEALTHY;
+  if (logged_state != volume.logged_state &&
+      (!is_in_grace_period || state == control::VOLUME_LOST)) {
+    volume.logged_state = logged_state;
+    spdlog::log(is_failing ? spdlog::level::err : spdlog::level::info, "volume={} is {}{}{}",
+                volume.get_name(), get_state_name(state), is_failing ? ": " : " again",
+                is_failing ? describe_volume_state(volume, state) : "");
+  }
+}
+
+void Reconciler::set_counted_state(Volume& volume, std::optional<control::VolumeState> state) {
+  if (volume.is_root() || volume.counted_state == state) {
+    return;
+  }
+  if (volume.counted_state) {
+    volume_ids_by_state_[*volume.counted_state].erase(volume.volume_id);
+  }
+  if (state) {
+    volume_ids_by_state_[*state].insert(volume.volume_id);
+  }
+  volume.counted_state = state;
+}
+
+void Reconciler::drive_intent(Volume& volume) {
+  const PlacedReplica* leader = volume.find_leader();
+  if (leader == nullptr || !volume.has_pending_intent()) {
+    volume.learner_stall_time.reset();
+    return;
+  }
+  revisited_ids_.insert(volume.volume_id);
+  schedule_revisit();
+  const Time now = context_.runtime.get_time();
+  bool has_silent_learner = false;
+  bool is_creating_learner = false;
+  for (const PlacedReplica& replica : volume.replicas) {
+    if (replica.is_target() && !replica.is_voter()) {
+      has_silent_learner |= !is_responsive(*leader, replica);
+      is_creating_learner |=
+          !replica.observation && replica.node->is_connected() && !replica.is_absent();
+    }
+  }
+  volume.learner_stall_time =
+      has_silent_learner ? std::optional(volume.learner_stall_time.value_or(now)) : std::nullopt;
+
+  if (volume.configuration_intent_id < volume.intent_id && !is_creating_learner &&
+      now - volume.last_command_time >= kRevisitInterval) {
+    volume.last_command_time = now;
+    control::NodeCommand command;
+    command.mutable_reconfigure()->set_volume_id(get_value(volume.volume_id));
+    command.mutable_reconfigure()->set_configuration(encode_configuration(volume.get_target()));
+    context_.send_command(*leader->node, std::move(command));
+  }
+}
+
+void Reconciler::schedule_revisit() {
+  if (!context_.timers.is_pending(revisit_timer_)) {
+    revisit_timer_ = context_.timers.schedule(kRevisitInterval, [this] { revisit_volumes(); });
+  }
+}
+
+void Reconciler::mark_dirty(VolumeId volume_id) {
+  if (Volume* volume = state_.find_volume(volume_id)) {
+    state_.mark_dirty(*volume);
+  }
+}
+
+void Reconciler::revisit_volumes() {
+  for (const VolumeId volume_id : std::exchange(revisited_ids_, {})) {
+    mark_dirty(volume_id);
+  }
+  const Time now = context_.runtime.get_time();
+  for (; !grace_deadlines_.empty() && grace_deadlines_.front().first <= now;
+       grace_deadlines_.pop_front()) {
+    mark_dirty(grace_deadlines_.front().second);
+  }
+  if (!grace_deadlines_.empty()) {
+    schedule_revisit();
+  }
+}
+
+}  // namespace ramvol

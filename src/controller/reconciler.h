@@ -1,0 +1,48 @@
+// Brings each dirty volume one step closer to its record. Every step is idempotent and starts from
+// the current state, so lost, repeated and reordered commands only cost time. Not thread-safe.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <set>
+
+#include "controller/controller_context.h"
+#include "controller/rebuilder.h"
+#include "controller/volume_creator.h"
+
+namespace ramvol {
+
+class Reconciler {
+ public:
+  Reconciler(ControllerContext& context, VolumeCreator& creator, Rebuilder& rebuilder)
+      : context_(context), state_(context.state), creator_(creator), rebuilder_(rebuilder) {}
+
+  // Reconciles a bounded number of volumes, and stops at `deadline`. Some may stay dirty.
+  void reconcile_dirty_volumes(Time deadline);
+
+  // The active volumes in `state` as of their last reconciliation, without the root group.
+  [[nodiscard]] const std::set<VolumeId>& get_volume_ids(control::VolumeState state) const {
+    return volume_ids_by_state_[state];
+  }
+
+ private:
+  void reconcile_volume(Volume& volume);
+  void release_removed_replicas(Volume& volume);
+  void update_state(Volume& volume);
+  void set_counted_state(Volume& volume, std::optional<control::VolumeState> state);
+  void drive_intent(Volume& volume);
+  void schedule_revisit();
+  void mark_dirty(VolumeId volume_id);
+  void revisit_volumes();
+
+  ControllerContext& context_;
+  ClusterState& state_;
+  VolumeCreator& creator_;
+  Rebuilder& rebuilder_;
+  std::array<std::set<VolumeId>, control::VolumeState_ARRAYSIZE> volume_ids_by_state_;
+  std::set<VolumeId> revisited_ids_;  // Volumes whose command may have to be repeated.
+  std::deque<std::pair<Time, VolumeId>> grace_deadlines_;  // Of volumes without a leader.
+  TimerId revisit_timer_;
+};
+
+}  // namespace ramvol

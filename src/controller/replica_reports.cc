@@ -1,0 +1,165 @@
+#include "controller/replica_reports.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "control/encoding.h"
+#include "control/limits.h"
+
+namespace ramvol {
+namespace {
+
+constexpr int kReplicaIdEpochShift = 16;
+
+// Adds a replica that an earlier root created. It is deleted only after the group has committed an
+// intent of this epoch without it, because an earlier intent may still make it a voter.
+PlacedReplica& add_inherited_replica(ClusterState& state, Volume& volume, Node& node,
+                                     ReplicaId replica_id) {
+  return volume.replicas.emplace_back(
+      PlacedReplica{.node = &node,
+                    .replica_id = replica_id,
+                    .dropped_intent_id = get_epoch_base(state.get_epoch())});
+}
+
+void apply_configuration(ClusterState& state, Volume& volume, const Configuration& configuration) {
+  if (configuration.version <= volume.configuration_version ||
+      volume.phase != control::PHASE_ACTIVE) {
+    return;
+  }
+  state.update_volume(volume, [&] {
+    volume.configuration_version = configuration.version;
+    volume.configuration_intent_id = configuration.intent_id;
+    for (const Member& member : configuration.get_members()) {
+      if (volume.find_replica(member.replica_id) == nullptr) {
+        add_inherited_replica(state, volume,
+                              state.find_or_add_node(member.incarnation, member.address),
+                              member.replica_id);
+      }
+    }
+    // Until this root has an intent of its own, it continues the one that the group has.
+    const std::uint64_t epoch_base = get_epoch_base(state.get_epoch());
+    const bool inherits_intent = volume.intent_id < epoch_base;
+    for (PlacedReplica& replica : volume.replicas) {
+      const Member* member = configuration.find_member(replica.replica_id);
+      replica.member_flags = member == nullptr ? std::nullopt : std::optional(member->flags);
+      if (inherits_intent) {
+        const bool is_target = (replica.member_flags.value_or(0) & Member::kTarget) != 0;
+        replica.dropped_intent_id = is_target ? 0 : epoch_base;
+      }
+    }
+  });
+}
+
+Volume& add_inherited_volume(ClusterState& state, Volume volume) {
+  // PlacedReplica ids that the earlier root allocated may be unknown, so each epoch has its own
+  // range.
+  volume.next_replica_id = static_cast<std::uint32_t>(state.get_epoch() << kReplicaIdEpochShift);
+  return state.add_volume(std::move(volume));
+}
+
+// Of two volumes with one name, the later one keeps it.
+void rename_superseded_volume(ClusterState& state, Volume& volume) {
+  const std::string name = volume.get_name();
+  std::string new_name = name;
+  for (std::uint64_t suffix = get_value(volume.volume_id);
+       state.find_volume_by_name(new_name) != nullptr; ++suffix) {
+    new_name = fmt::format("{}.{:x}", name.substr(0, kMaxVolumeNameLength - 17), suffix);
+  }
+  spdlog::warn("volume={} volume_id={} is renamed to {}, because a later volume has its name", name,
+               volume.volume_id, new_name);
+  if (state.find_volume(volume.volume_id) == nullptr) {
+    volume.label.set_name(new_name);
+  } else {
+    state.update_volume(volume, [&] { volume.label.set_name(new_name); });
+  }
+}
+
+Volume& adopt_volume(ClusterState& state, const control::ReplicaReport& report) {
+  mark_rare_branch("root.adopt_volume");
+  Volume volume{.volume_id = VolumeId{report.volume_id()},
+                .parameters = decode_record<VolumeParameters>(report.parameters())};
+  if (!volume.label.ParseFromString(report.label()) || volume.get_name().empty()) {
+    volume.label.set_name(fmt::format("unnamed.{:x}", report.volume_id()));
+  }
+  if (Volume* other = state.find_volume_by_name(volume.get_name())) {
+    rename_superseded_volume(state, other->volume_id < volume.volume_id ? *other : volume);
+  }
+  return add_inherited_volume(state, std::move(volume));
+}
+
+void apply_observation(ClusterState& state, Volume& volume, PlacedReplica& replica,
+                       const control::ReplicaReport& report) {
+  const RaftTerm raft_term{report.raft_term()};
+  replica.observation = {
+      .raft_term = raft_term,
+      .leader_id = ReplicaId{report.leader_id()},
+      .is_serving = report.is_serving(),
+      .is_whole = report.is_whole(),
+      .is_corrupt = report.is_corrupt(),
+      .used_bytes = report.used_bytes(),
+      .joint_version = report.joint_version(),
+      .responsive_ids = {report.responsive_ids().begin(), report.responsive_ids().end()},
+      .current_ids = {report.current_ids().begin(), report.current_ids().end()}};
+  if (report.is_corrupt()) {
+    return;
+  }
+  // A term without a leader proves nothing: its candidate may never reach the others.
+  if (raft_term >= volume.raft_term && report.leader_id() != 0) {
+    volume.raft_term = raft_term;
+    state.set_leader_hint(volume, ReplicaId{report.leader_id()});
+    if (report.is_serving()) {
+      volume.is_attached = report.is_attached();
+    }
+  }
+  volume.writer_term = std::max(volume.writer_term, WriterTerm{report.writer_term()});
+  volume.is_sealed |= report.is_sealed();
+  volume.is_retired |= report.is_retired();
+}
+
+}  // namespace
+
+void apply_replica_report(ClusterState& state, Node& node, const control::ReplicaReport& report) {
+  const VolumeId volume_id{report.volume_id()};
+  const ReplicaId replica_id{report.replica_id()};
+  Volume* volume = state.find_volume(volume_id);
+  if (volume == nullptr) {
+    if (report.volume_id() >= get_epoch_base(state.get_epoch()) || is_root_volume(volume_id) ||
+        report.parameters().empty()) {
+      return;
+    }
+    volume = &adopt_volume(state, report);
+  }
+  state.mark_dirty(*volume);
+  for (PlacedReplica& replica : volume->replicas) {
+    if (replica.node == &node) {
+      replica.observation.reset();
+    }
+  }
+  if (replica_id == kNoReplica) {
+    return;
+  }
+  if (!report.is_corrupt()) {
+    apply_configuration(state, *volume, decode_configuration(report.configuration()));
+  }
+  if (volume->find_replica(replica_id) == nullptr) {
+    state.update_volume(*volume, [&] { add_inherited_replica(state, *volume, node, replica_id); });
+  }
+  if (PlacedReplica& replica = *volume->find_replica(replica_id); replica.node == &node) {
+    apply_observation(state, *volume, replica, report);
+  }
+}
+
+void apply_root_configuration(ClusterState& state, const Configuration& configuration) {
+  const VolumeId volume_id = get_root_volume_id(state.get_epoch());
+  Volume* volume = state.find_volume(volume_id);
+  if (volume == nullptr) {
+    Volume root{.volume_id = volume_id};
+    root.label.set_name("(root)");
+    volume = &add_inherited_volume(state, std::move(root));
+  }
+  apply_configuration(state, *volume, configuration);
+}
+
+}  // namespace ramvol

@@ -1,0 +1,81 @@
+#include "controller/request_queue.h"
+
+#include <utility>
+
+namespace ramvol {
+namespace {
+
+// Nodes that reconnect do so within this time.
+constexpr Duration kMaxUnplacedTime = 1s;
+// Shorter than the silence after which a client searches for another leader.
+constexpr Duration kNoticeInterval = 400ms;
+
+}  // namespace
+
+void RequestQueue::add_request(Entry entry) {
+  waiting_requests_[entry.origin.connection_id].push_back(std::move(entry));
+  context_.runtime.request_poll();
+  schedule_notices();
+}
+
+std::optional<RequestQueue::Entry> RequestQueue::take_request() {
+  if (waiting_requests_.empty()) {
+    return std::nullopt;
+  }
+  if (active_requests_.size() >= max_active_count_) {
+    release_finished_requests();
+  }
+  if (active_requests_.size() >= max_active_count_) {
+    return std::nullopt;
+  }
+  auto position = waiting_requests_.upper_bound(last_served_id_);
+  if (position == waiting_requests_.end()) {
+    position = waiting_requests_.begin();
+  }
+  last_served_id_ = position->first;
+  Entry entry = std::move(position->second.front());
+  position->second.pop_front();
+  if (position->second.empty()) {
+    waiting_requests_.erase(position);
+  }
+  active_requests_.push_back({entry.origin, context_.runtime.get_time()});
+  return entry;
+}
+
+void RequestQueue::remove_connection(ConnectionId connection_id) {
+  if (const auto queue = waiting_requests_.extract(connection_id)) {
+    for (const Entry& entry : queue.mapped()) {
+      context_.open_requests.erase(entry.origin);
+    }
+  }
+}
+
+void RequestQueue::release_finished_requests() {
+  const Time now = context_.runtime.get_time();
+  std::erase_if(active_requests_, [&](const ActiveRequest& request) {
+    const bool is_answered = !context_.open_requests.contains(request.origin);
+    has_answered_request_ |= is_answered;
+    return is_answered || (now - request.start_time >= kMaxUnplacedTime &&
+                           context_.unplaced_requests.contains(request.origin));
+  });
+}
+
+// A leader that answers nothing sends no notices, so that its clients time out.
+void RequestQueue::schedule_notices() {
+  if (waiting_requests_.empty() || context_.timers.is_pending(notice_timer_)) {
+    return;
+  }
+  notice_timer_ = context_.timers.schedule(kNoticeInterval, [this] {
+    release_finished_requests();
+    if (std::exchange(has_answered_request_, false)) {
+      control::Envelope envelope;
+      envelope.mutable_queue_notice();
+      for (const auto& [connection_id, queue] : waiting_requests_) {
+        send_envelope(context_.runtime, connection_id, envelope);
+      }
+    }
+    schedule_notices();
+  });
+}
+
+}  // namespace ramvol

@@ -1,0 +1,35 @@
+// Describes volumes, nodes and the cluster for users.
+#pragma once
+
+#include <string>
+
+#include "controller/reconciler.h"
+#include "controller/upgrader.h"
+
+namespace ramvol {
+
+class Summarizer {
+ public:
+  Summarizer(ControllerContext& context, const Reconciler& reconciler, const Rebuilder& rebuilder,
+             const Upgrader& upgrader)
+      : context_(context),
+        state_(context.state),
+        reconciler_(reconciler),
+        rebuilder_(rebuilder),
+        upgrader_(upgrader) {}
+
+  [[nodiscard]] control::VolumeSummary summarize_volume(const Volume& volume) const;
+  [[nodiscard]] control::VolumePage list_volumes_after(const std::string& name) const;
+  // With `has_counters`, each node has its counters instead of its daemon_path.
+  [[nodiscard]] control::NodeList list_nodes(bool has_counters = false) const;
+  [[nodiscard]] control::ClusterStatus summarize_cluster(const control::ClusterView& view) const;
+
+ private:
+  ControllerContext& context_;
+  ClusterState& state_;
+  const Reconciler& reconciler_;
+  const Rebuilder& rebuilder_;
+  const Upgrader& upgrader_;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,47 @@
+// A node's membership in its cluster, kept in its segment. Not thread-safe.
+#pragma once
+
+#include <string>
+
+#include "base/node_info.h"
+#include "control/records.pb.h"
+#include "volume/replica_host.h"
+
+namespace ramvol {
+
+class LocalState {
+ public:
+  LocalState(ReplicaHost& host, const NodeInfo& node);
+
+  // Includes what this node's root replica knows now.
+  const control::ClusterView& get_view();
+
+  [[nodiscard]] bool has_joined() const { return !record_.view().cluster_id().empty(); }
+  [[nodiscard]] std::uint64_t get_epoch() const { return record_.view().epoch(); }
+  [[nodiscard]] std::uint64_t get_claimed_epoch() const { return record_.claim().view().epoch(); }
+
+  // A node joins the cluster of the first view that it learns, and never another. Returns whether
+  // the epoch changed.
+  bool learn_view(const control::ClusterView& view);
+
+  // The same for a view from the root leader, whose sample of nodes replaces the stored one.
+  // Deletes the replica of any root group that this leader's has superseded.
+  void learn_leader_view(const control::ClusterView& view);
+
+  // Returns the plan that holds this node's claim, which is `plan` if no other has it.
+  Result<control::RootPlan> grant_claim(const control::RootPlan& plan);
+
+  // A rejected node never registers again. Its replicas stay.
+  [[nodiscard]] const std::string& get_rejection() const { return record_.rejection_reason(); }
+  void store_rejection(const std::string& reason);
+
+ private:
+  void store_record();
+  void create_initial_root_replica();
+
+  ReplicaHost& host_;
+  const NodeInfo& node_;
+  control::LocalRecord record_;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,157 @@
+#include "node_agent/node_agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/feature_level.h"
+#include "controller/controller.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kLoadRetryDelay = 200ms;
+// A parsed message can take far more memory than its encoding.
+constexpr std::size_t kMaxTokenMessageBytes = 16 * kKiB;
+
+bool is_permitted(const Principal& principal, const control::Request& request) {
+  return principal.has_cluster_secret() || request.has_probe() || request.has_find_volume_name() ||
+         (request.has_locate_volume_id() &&
+          VolumeId{request.locate_volume_id()} == principal.token_volume_id);
+}
+
+}  // namespace
+
+NodeAgent::NodeAgent(Runtime& runtime, ReplicaHost& host, NodeAgentOptions options)
+    : runtime_(runtime),
+      host_(host),
+      options_(std::move(options)),
+      local_state_(host, options_.node),
+      session_(runtime, host, local_state_, options_) {
+  runtime_.add_poller(*this);
+}
+
+NodeAgent::~NodeAgent() { runtime_.remove_poller(*this); }
+
+Time NodeAgent::poll() {
+  update_controller();
+  if (controller_) {
+    return controller_->poll();
+  }
+  return next_load_time_ == Time{} ? kNever : next_load_time_;
+}
+
+Controller* NodeAgent::find_controller() {
+  update_controller();
+  return controller_ && controller_->is_loaded() ? controller_.get() : nullptr;
+}
+
+void NodeAgent::update_controller() {
+  const std::uint64_t epoch = local_state_.get_epoch();
+  const std::optional<LeadershipId> leadership_id = host_.get_leadership(get_root_volume_id(epoch));
+  if (controller_ && (controller_->get_leadership_id() != leadership_id ||
+                      controller_->get_epoch() != epoch || controller_->has_failed())) {
+    spdlog::info("this node no longer leads the root group");
+    controller_->resign();
+    controller_.reset();
+  }
+  if (!leadership_id) {
+    next_load_time_ = {};
+  }
+  if (controller_ || !leadership_id || runtime_.get_time() < next_load_time_) {
+    return;
+  }
+  // The observer is how a root group that was replaced in its absence learns of its successor.
+  controller_ = std::make_unique<Controller>(
+      runtime_, host_, options_.tuning, *leadership_id, local_state_.get_view(),
+      [this](const control::ClusterView& view) { session_.learn_view(view, false); });
+  if (const Result<void> result = controller_->read_pages(); !result) {
+    spdlog::warn("cannot load the root records yet: {}", format_error(result.error()));
+    controller_.reset();
+    next_load_time_ = runtime_.get_time() + kLoadRetryDelay;
+  }
+}
+
+void NodeAgent::handle_accept(ConnectionId connection_id, const Principal& principal) {
+  principals_[connection_id] = principal;
+}
+
+void NodeAgent::handle_close(ConnectionId connection_id, CloseReason /*reason*/) {
+  principals_.erase(connection_id);
+  if (controller_ && controller_->is_loaded()) {
+    controller_->handle_close(connection_id);
+  }
+}
+
+void NodeAgent::handle_frame(ConnectionId connection_id, const Frame& frame) {
+  const auto entry = principals_.find(connection_id);
+  if (entry == principals_.end()) {
+    return;
+  }
+  const Principal principal = entry->second;
+  const bool is_too_large =
+      !principal.has_cluster_secret() && frame.body.size() > kMaxTokenMessageBytes;
+  const auto envelope = is_too_large ? std::nullopt : parse_envelope(frame);
+  if (!envelope) {
+    return;
+  }
+  if (envelope->has_request()) {
+    handle_request({connection_id, envelope->request_id()}, principal, envelope->request());
+  } else if (envelope->has_report() && principal.has_cluster_secret()) {
+    if (Controller* controller = find_controller()) {
+      controller->get_membership().handle_report(connection_id, envelope->report());
+    } else {
+      control::NodeCommand command;
+      *command.mutable_redirect() = local_state_.get_view();
+      send_node_command(runtime_, connection_id, std::move(command));
+    }
+  }
+}
+
+void NodeAgent::handle_request(const RequestOrigin& origin, const Principal& principal,
+                               const control::Request& request) {
+  control::Response response;
+  if (!is_permitted(principal, request)) {
+    response = encode_error(make_token_error().value());
+  } else if (request.has_probe()) {
+    answer_probe(origin, principal, request.probe());
+    return;
+  } else if (request.has_claim()) {
+    if (Result<control::RootPlan> plan = local_state_.grant_claim(request.claim())) {
+      *response.mutable_claimed_plan() = std::move(*plan);
+    } else {
+      response = encode_error(plan.error());
+    }
+  } else if (Controller* controller = find_controller()) {
+    controller->handle_request(origin, principal, request);
+    return;
+  } else {
+    *response.mutable_redirect() = local_state_.get_view();
+  }
+  send_response(runtime_, origin, std::move(response));
+}
+
+void NodeAgent::answer_probe(const RequestOrigin& origin, const Principal& principal,
+                             const control::ProbeRequest& request) {
+  control::Response response;
+  control::ProbeResponse& probe = *response.mutable_probe();
+  probe.set_incarnation(encode_record(options_.node.incarnation));
+  if (principal.has_cluster_secret()) {
+    session_.learn_view(request.view(), request.is_invitation());
+    probe.set_address(encode_record(options_.node.address));
+    probe.set_failure_domain(options_.node.failure_domain);
+    probe.set_claimed_epoch(local_state_.get_claimed_epoch());
+    probe.set_max_feature_level(kMaxFeatureLevel);
+    probe.set_is_removed(!local_state_.get_rejection().empty());
+  }
+  *probe.mutable_view() = local_state_.get_view();
+  Controller* controller = find_controller();
+  if (controller != nullptr && !request.is_invitation()) {
+    probe.set_is_leader(true);
+    controller->respond_as_leader(origin, std::move(response));
+  } else {
+    send_response(runtime_, origin, std::move(response));
+  }
+}
+
+}  // namespace ramvol

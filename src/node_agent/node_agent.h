@@ -1,0 +1,48 @@
+// The control plane of one daemon. It keeps the node's session with the root leader, answers the
+// control frames of accepted connections, and runs the controller while this node leads the root
+// group. Sans-IO and not thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "control/encoding.h"
+#include "node_agent/root_session.h"
+
+namespace ramvol {
+
+class Controller;
+
+class NodeAgent final : public ConnectionHandler, private Poller {
+ public:
+  // Registers pollers, which must run after that of `host`.
+  NodeAgent(Runtime& runtime, ReplicaHost& host, NodeAgentOptions options);
+  ~NodeAgent() override;
+
+  void handle_accept(ConnectionId connection_id, const Principal& principal) override;
+  void handle_frame(ConnectionId connection_id, const Frame& frame) override;
+  void handle_close(ConnectionId connection_id, CloseReason reason) override;
+
+ private:
+  Time poll() override;
+  // Starts or stops the controller, as the leadership of the root group changes.
+  void update_controller();
+  // Returns null unless this node leads the root group and has loaded its records.
+  Controller* find_controller();
+  void handle_request(const RequestOrigin& origin, const Principal& principal,
+                      const control::Request& request);
+  void answer_probe(const RequestOrigin& origin, const Principal& principal,
+                    const control::ProbeRequest& request);
+
+  Runtime& runtime_;
+  ReplicaHost& host_;
+  NodeAgentOptions options_;
+  LocalState local_state_;
+  RootSession session_;
+  absl::flat_hash_map<ConnectionId, Principal> principals_;
+  std::unique_ptr<Controller> controller_;
+  Time next_load_time_{};
+};
+
+}  // namespace ramvol

@@ -1,0 +1,126 @@
+#include "node_agent/replica_reporter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/encoding.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kWatchDuration = 200ms;
+
+bool is_settled(const ReplicaStatus& status) {
+  if (status.leader_id != status.replica_id) {
+    return status.leader_id != kNoReplica;
+  }
+  return status.is_serving && std::ranges::all_of(status.members, &MemberStatus::is_current);
+}
+
+// The volume is degraded until the root knows that the learner has become a voter.
+bool has_copying_learner(const ReplicaStatus& status) {
+  return std::ranges::any_of(status.members, [&](const MemberStatus& member_status) {
+    const Member* member = status.configuration.find_member(member_status.replica_id);
+    return member_status.is_responsive && member != nullptr && !member->is_voter();
+  });
+}
+
+control::ReplicaReport encode_status(const ReplicaStatus& status) {
+  control::ReplicaReport report;
+  report.set_volume_id(get_value(status.volume_id));
+  report.set_replica_id(get_value(status.replica_id));
+  report.set_raft_term(get_value(status.raft_term));
+  report.set_leader_id(get_value(status.leader_id));
+  report.set_is_serving(status.is_serving);
+  report.set_is_whole(status.is_whole);
+  report.set_is_corrupt(status.is_corrupt);
+  report.set_is_sealed(status.is_sealed);
+  report.set_is_retired(status.is_retired);
+  report.set_is_attached(status.is_attached);
+  report.set_writer_term(get_value(status.writer_term));
+  report.set_configuration(encode_configuration(status.configuration));
+  report.set_joint_version(status.joint_version);
+  for (const MemberStatus& member : status.members) {
+    if (member.is_responsive) {
+      report.add_responsive_ids(get_value(member.replica_id));
+    }
+    if (member.is_current) {
+      report.add_current_ids(get_value(member.replica_id));
+    }
+  }
+  return report;
+}
+
+}  // namespace
+
+ReplicaReporter::Reports ReplicaReporter::collect_inventory(Time now) {
+  reported_statuses_.clear();
+  forced_ids_.clear();
+  std::vector<VolumeId> volume_ids = host_.list_volumes();
+  std::ranges::sort(volume_ids);
+  Reports reports;
+  for (const VolumeId volume_id : volume_ids) {
+    collect_volume(volume_id, now, true, reports);
+    if (const std::optional<ReplicaUsage> usage = host_.get_usage(volume_id)) {
+      reports.back().set_parameters(encode_record(usage->parameters));
+      reports.back().set_label(usage->label);
+    }
+  }
+  return reports;
+}
+
+ReplicaReporter::Reports ReplicaReporter::collect_changes(Time now, bool includes_progress) {
+  Reports reports;
+  collect_forced(now, reports);
+  for (auto entry = reported_statuses_.begin(); entry != reported_statuses_.end();) {
+    const auto& [volume_id, status] = *entry++;
+    collect_volume(volume_id, now, includes_progress && !status.is_whole && !status.is_corrupt,
+                   reports);
+  }
+  return reports;
+}
+
+ReplicaReporter::Reports ReplicaReporter::collect_watched_changes(Time now) {
+  Reports reports;
+  collect_forced(now, reports);
+  std::erase_if(watch_deadlines_, [&](const auto& entry) {
+    return entry.second <= now && !has_copying_learner(reported_statuses_[entry.first]);
+  });
+  for (auto entry = watch_deadlines_.begin(); entry != watch_deadlines_.end();) {
+    collect_volume((entry++)->first, now, false, reports);
+  }
+  return reports;
+}
+
+void ReplicaReporter::collect_forced(Time now, Reports& reports) {
+  for (const VolumeId volume_id : std::exchange(forced_ids_, {})) {
+    collect_volume(volume_id, now, true, reports);
+  }
+}
+
+void ReplicaReporter::collect_volume(VolumeId volume_id, Time now, bool is_forced,
+                                     Reports& reports) {
+  std::optional<ReplicaStatus> status = host_.get_status(volume_id);
+  if (!status) {
+    reported_statuses_.erase(volume_id);
+    watch_deadlines_.erase(volume_id);
+    reports.emplace_back().set_volume_id(get_value(volume_id));
+    return;
+  }
+  ReplicaStatus& reported_status = reported_statuses_[volume_id];
+  const bool has_changed = *status != reported_status;
+  if (has_changed || is_forced) {
+    reports.push_back(encode_status(*status));
+    reports.back().set_used_bytes(host_.get_usage(volume_id).value_or(ReplicaUsage{}).used_bytes);
+  }
+  if (has_changed) {
+    if (is_settled(*status)) {
+      watch_deadlines_.erase(volume_id);
+    } else {
+      watch_deadlines_[volume_id] = now + kWatchDuration;
+    }
+    reported_status = std::move(*status);
+  }
+}
+
+}  // namespace ramvol

@@ -1,0 +1,44 @@
+// Finds what has changed in a node's replicas since its last report. Not thread-safe.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "control/control.pb.h"
+#include "volume/replica_host.h"
+
+namespace ramvol {
+
+class ReplicaReporter {
+ public:
+  using Reports = std::vector<control::ReplicaReport>;
+
+  explicit ReplicaReporter(ReplicaHost& host) : host_(host) {}
+
+  // Returns every replica, with its parameters and label. Later changes are relative to this.
+  Reports collect_inventory(Time now);
+
+  // Returns the replicas that changed. With `includes_progress`, also those being copied.
+  Reports collect_changes(Time now, bool includes_progress);
+
+  // The same for the watched replicas only. A replica is watched for a short time after it was seen
+  // without a leader or with a member that is not current, since that usually ends within a round
+  // trip, and while it leads a responsive learner.
+  Reports collect_watched_changes(Time now);
+  [[nodiscard]] bool has_watched_replicas() const { return !watch_deadlines_.empty(); }
+
+  // Makes the next collection include the volume, even if it has no replica here.
+  void force_report(VolumeId volume_id) { forced_ids_.insert(volume_id); }
+
+ private:
+  void collect_forced(Time now, Reports& reports);
+  void collect_volume(VolumeId volume_id, Time now, bool is_forced, Reports& reports);
+
+  ReplicaHost& host_;
+  std::map<VolumeId, ReplicaStatus> reported_statuses_;
+  std::map<VolumeId, Time> watch_deadlines_;
+  std::set<VolumeId> forced_ids_;
+};
+
+}  // namespace ramvol

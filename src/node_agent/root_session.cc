@@ -1,0 +1,340 @@
+#include "node_agent/root_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/feature_level.h"
+#include "control/encoding.h"
+
+namespace ramvol {
+namespace {
+
+constexpr int kMaxReplicasPerReport = 500;
+constexpr Duration kWatchInterval = 5ms;
+constexpr Duration kWarningInterval = 6s;
+
+control::NodeCounters encode_counters(const DataPlaneCounters& counters) {
+  control::NodeCounters message;
+  message.set_write_count(counters.write_count);
+  message.set_write_bytes(counters.write_bytes);
+  message.set_read_count(counters.read_count);
+  message.set_read_bytes(counters.read_bytes);
+  message.set_expired_count(counters.expired_count);
+  message.set_election_count(counters.election_count);
+  message.set_copied_bytes(counters.copied_bytes);
+  message.set_corrupt_page_count(counters.corrupt_page_count);
+  message.set_repaired_page_count(counters.repaired_page_count);
+  std::span<const std::uint64_t> counts = counters.write_latency.counts;
+  while (!counts.empty() && counts.back() == 0) {
+    counts = counts.first(counts.size() - 1);
+  }
+  message.mutable_write_latency_counts()->Add(counts.begin(), counts.end());
+  message.set_write_latency_sum_seconds(counters.write_latency.sum.count());
+  return message;
+}
+
+}  // namespace
+
+RootSession::RootSession(Runtime& runtime, ReplicaHost& host, LocalState& local_state,
+                         const NodeAgentOptions& options)
+    : runtime_(runtime),
+      host_(host),
+      local_state_(local_state),
+      options_(options),
+      timers_(runtime),
+      channel_(runtime),
+      finder_(runtime, channel_,
+              {.is_node = true,
+               .handle_view = [this](const auto& view) { learn_view(view, false); },
+               .handle_leader = [this](const Address& address) { handle_leader(address); }}),
+      reporter_(host),
+      marker_(runtime, host) {
+  for (const Address& address : options.node.seed_addresses) {
+    finder_.add_address(address);
+  }
+  if (!local_state_.get_rejection().empty()) {
+    spdlog::error("this node is not in its cluster: {}", local_state_.get_rejection());
+  }
+  search_leader(0s);
+}
+
+RootSession::~RootSession() { runtime_.close(connection_id_); }
+
+void RootSession::learn_view(const control::ClusterView& view, bool is_invitation) {
+  if (local_state_.learn_view(view)) {
+    close_session();
+    search_leader(0s);
+  }
+  const control::ClusterView& own_view = local_state_.get_view();
+  const auto address = decode_record<Address>(view.leader_address());
+  const bool is_better_leader =
+      connection_id_ == kNoConnection ||
+      (address != leader_address_ && (!is_accepted_ || view.raft_term() > leader_term_));
+  if (is_invitation && is_better_leader && view.cluster_id() == own_view.cluster_id() &&
+      view.epoch() == own_view.epoch()) {
+    open_session(address);
+  }
+}
+
+void RootSession::search_leader(Duration delay) {
+  timers_.reschedule(reconnect_timer_, delay, [this] {
+    finder_.add_view(local_state_.get_view());
+    if (local_state_.get_rejection().empty() && !finder_.get_addresses().empty()) {
+      finder_.start_search();
+      if (!timers_.is_pending(warning_timer_)) {
+        warning_timer_ = timers_.schedule(kWarningInterval, [this] { log_search_failure(); });
+      }
+    }
+  });
+}
+
+void RootSession::log_search_failure() {
+  if (finder_.is_searching() && finder_.get_search_duration() >= kWarningInterval / 2) {
+    log_warning("cannot reach the root leader: " + format_error(finder_.describe_failure()));
+  }
+  if (finder_.is_searching()) {
+    warning_timer_ = timers_.schedule(kWarningInterval, [this] { log_search_failure(); });
+  }
+}
+
+void RootSession::log_warning(const std::string& message) {
+  if (std::exchange(logged_warning_, message) != message) {
+    spdlog::warn("{}", message);
+  }
+}
+
+void RootSession::handle_leader(const Address& address) {
+  // A leader that answers a probe may only be busy, and a new session would add to its load.
+  const ControlTuning& tuning = options_.tuning;
+  const bool is_broken = unanswered_scan_count_ * tuning.scan_interval > 2 * tuning.suspect_timeout;
+  if (connection_id_ == kNoConnection || address != leader_address_ || is_broken) {
+    open_session(address);
+  }
+}
+
+void RootSession::open_session(const Address& address) {
+  close_session();
+  finder_.stop_search();
+  timers_.cancel(reconnect_timer_);
+  if (!local_state_.get_rejection().empty()) {
+    return;
+  }
+  leader_address_ = address;
+  connection_id_ = runtime_.connect(address, *this);
+  heartbeat_time_ = runtime_.get_time();
+  unanswered_scan_count_ = 1;
+  marker_.mark_segment(local_state_.get_view().feature_level());
+  control::NodeReport report;
+  *report.mutable_registration() = make_registration();
+  send_reports(reporter_.collect_inventory(heartbeat_time_), std::move(report));
+  scan_timer_ = timers_.schedule(options_.tuning.scan_interval, [this] { run_scan(); });
+}
+
+void RootSession::close_session() {
+  runtime_.close(std::exchange(connection_id_, kNoConnection));
+  timers_.cancel(scan_timer_);
+  timers_.cancel(prompt_timer_);
+  is_accepted_ = false;
+  refresh_id_ = 0;
+}
+
+control::Registration RootSession::make_registration() {
+  const NodeInfo& node = options_.node;
+  const SegmentUsage usage = host_.get_segment_usage();
+  control::Registration registration;
+  registration.set_cluster_id(local_state_.get_view().cluster_id());
+  registration.set_epoch(local_state_.get_epoch());
+  registration.set_incarnation(encode_record(node.incarnation));
+  registration.set_name(node.name);
+  registration.set_failure_domain(node.failure_domain);
+  registration.set_address(encode_record(node.address));
+  registration.set_generation(node.generation);
+  registration.set_anchor_pid(node.anchor_pid);
+  registration.set_daemon_pid(node.daemon_pid);
+  registration.set_version(RAMVOL_VERSION);
+  registration.set_daemon_path(node.daemon_path);
+  registration.set_upgrade_id(node.last_upgrade.upgrade_id);
+  registration.set_upgrade_failure(node.last_upgrade.failure);
+  registration.set_pending_upgrade_id(pending_upgrade_id_);
+  registration.set_segment_bytes(usage.segment_bytes);
+  registration.set_capacity_bytes(usage.capacity_bytes);
+  registration.set_max_replica_count(usage.max_replica_count);
+  registration.set_max_feature_level(kMaxFeatureLevel);
+  registration.set_segment_feature_level(usage.feature_level);
+  return registration;
+}
+
+Duration RootSession::generate_reconnect_delay() {
+  return generate_random_delay(runtime_,
+                               get_reconnect_spread(local_state_.get_view().node_count()));
+}
+
+void RootSession::handle_close(ConnectionId /*connection_id*/, CloseReason /*reason*/) {
+  close_session();
+  search_leader(generate_reconnect_delay());
+}
+
+void RootSession::handle_frame(ConnectionId /*connection_id*/, const Frame& frame) {
+  if (const auto envelope = parse_envelope(frame); envelope && envelope->has_command()) {
+    unanswered_scan_count_ = 0;
+    finder_.stop_search();
+    execute_command(envelope->command());
+  }
+}
+
+void RootSession::execute_command(const control::NodeCommand& command) {
+  switch (command.body_case()) {
+    case control::NodeCommand::kView:
+      is_accepted_ = true;
+      leader_term_ = command.view().raft_term();
+      if (!std::exchange(logged_warning_, {}).empty()) {
+        spdlog::info("the root leader at {} has accepted this node", leader_address_);
+      }
+      local_state_.learn_leader_view(command.view());
+      return;
+    case control::NodeCommand::kRedirect:
+      local_state_.learn_view(command.redirect());
+      close_session();
+      return search_leader(generate_reconnect_delay());
+    case control::NodeCommand::kRejection:
+      return handle_rejection(command.rejection());
+    case control::NodeCommand::kCreateReplica:
+      create_replica(command.create_replica());
+      break;
+    case control::NodeCommand::kDeleteReplica:
+      delete_replica(command.delete_replica());
+      break;
+    case control::NodeCommand::kReconfigure: {
+      const Configuration target = decode_configuration(command.reconfigure().configuration());
+      return host_.reconfigure(VolumeId{command.reconfigure().volume_id()}, target.intent_id,
+                               target.get_members());
+    }
+    case control::NodeCommand::kRefresh:
+      refresh_id_ = command.refresh().refresh_id();
+      if (command.refresh().has_volume_id()) {
+        reporter_.force_report(VolumeId{command.refresh().volume_id()});
+      } else {
+        is_full_scan_due_ = true;
+      }
+      break;
+    case control::NodeCommand::kUpgradeDaemon:
+      if (command.upgrade_daemon().upgrade_id() != options_.node.last_upgrade.upgrade_id) {
+        pending_upgrade_id_ = command.upgrade_daemon().upgrade_id();
+        options_.request_upgrade(pending_upgrade_id_, command.upgrade_daemon().daemon_path());
+      }
+      return;
+    case control::NodeCommand::kMarkFeatureLevel:
+      marker_.mark_segment(command.mark_feature_level());
+      break;
+    case control::NodeCommand::BODY_NOT_SET:
+      return;
+  }
+  is_report_due_ = true;
+  schedule_prompt_report(0s);
+}
+
+void RootSession::handle_rejection(const control::Rejection& rejection) {
+  close_session();
+  if (rejection.is_permanent()) {
+    local_state_.store_rejection(rejection.reason());
+    spdlog::error("{}; stop this anchor, and start a new one to rejoin", rejection.reason());
+    return;
+  }
+  marker_.mark_segment(rejection.feature_level());
+  log_warning("the root leader refused this node for now: " + rejection.reason());
+  search_leader(options_.tuning.heartbeat_interval);
+}
+
+void RootSession::create_replica(const control::CreateReplica& command) {
+  const VolumeId volume_id{command.volume_id()};
+  reporter_.force_report(volume_id);
+  if (command.command_sequence() <= host_.get_command_watermark()) {
+    return;
+  }
+  const Result<void> result =
+      host_.create_replica({.volume_id = volume_id,
+                            .replica_id = ReplicaId{command.replica_id()},
+                            .parameters = decode_record<VolumeParameters>(command.parameters()),
+                            .configuration = decode_configuration(command.configuration()),
+                            .initial_leader = ReplicaId{command.initial_leader()},
+                            .label = command.label().substr(0, kMaxReplicaLabelBytes)},
+                           command.command_sequence());
+  if (!result) {
+    spdlog::warn("cannot create a replica of volume_id={}: {}", volume_id,
+                 format_error(result.error()));
+    has_failed_creation_ = true;
+    skip_command_sequence(command.command_sequence());
+  }
+}
+
+void RootSession::delete_replica(const control::DeleteReplica& command) {
+  // The watermark keeps a replica that was never created from being created later.
+  skip_command_sequence(command.command_sequence());
+  host_.delete_replica(VolumeId{command.volume_id()}, ReplicaId{command.replica_id()});
+  reporter_.force_report(VolumeId{command.volume_id()});
+}
+
+void RootSession::skip_command_sequence(std::uint64_t command_sequence) {
+  if (command_sequence > host_.get_command_watermark()) {
+    host_.advance_command_watermark(command_sequence);
+  }
+}
+
+void RootSession::run_scan() {
+  const ControlTuning& tuning = options_.tuning;
+  const Time now = runtime_.get_time();
+  scan_timer_ = timers_.schedule(tuning.scan_interval, [this] { run_scan(); });
+  // Counting scans instead of time keeps a daemon that was paused from suspecting the leader.
+  if (unanswered_scan_count_ > 0 && ++unanswered_scan_count_ * tuning.scan_interval >
+                                        tuning.suspect_timeout - tuning.heartbeat_interval) {
+    search_leader(0s);
+  }
+  control::NodeReport report;
+  if (now - heartbeat_time_ >= tuning.heartbeat_interval) {
+    heartbeat_time_ = now;
+    unanswered_scan_count_ = std::max(unanswered_scan_count_, 1U);
+    report.set_is_heartbeat(true);
+    *report.mutable_counters() = encode_counters(host_.get_counters());
+  }
+  auto replicas = reporter_.collect_changes(now, report.is_heartbeat());
+  send_reports(std::move(replicas), std::move(report));
+}
+
+void RootSession::schedule_prompt_report(Duration delay) {
+  timers_.reschedule(prompt_timer_, delay, [this] {
+    const Time now = runtime_.get_time();
+    send_reports(std::exchange(is_full_scan_due_, false) ? reporter_.collect_changes(now, false)
+                                                         : reporter_.collect_watched_changes(now));
+  });
+}
+
+void RootSession::send_reports(ReplicaReporter::Reports replicas, control::NodeReport report) {
+  if (reporter_.has_watched_replicas() && !timers_.is_pending(prompt_timer_)) {
+    schedule_prompt_report(kWatchInterval);
+  }
+  if (!std::exchange(is_report_due_, false) && replicas.empty() && report.ByteSizeLong() == 0) {
+    return;
+  }
+  control::Envelope envelope;
+  control::NodeReport& part = *envelope.mutable_report() = std::move(report);
+  for (control::ReplicaReport& replica : replicas) {
+    if (part.replicas_size() == kMaxReplicasPerReport) {
+      part.set_has_more(true);
+      send_envelope(runtime_, connection_id_, envelope);
+      part.clear_registration();
+      part.clear_replicas();
+    }
+    *part.add_replicas() = std::move(replica);
+  }
+  part.set_has_more(false);
+  part.set_command_watermark(host_.get_command_watermark());
+  const SegmentUsage usage = host_.get_segment_usage();
+  part.set_used_bytes(usage.used_bytes);
+  part.set_segment_feature_level(usage.feature_level);
+  part.set_has_failed_creation(std::exchange(has_failed_creation_, false));
+  part.set_refresh_id(refresh_id_);
+  send_envelope(runtime_, connection_id_, envelope);
+}
+
+}  // namespace ramvol

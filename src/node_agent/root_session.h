@@ -1,0 +1,82 @@
+// A node's session with the root leader: it registers, reports what changes, and executes the
+// leader's commands. It never deletes or changes a replica by itself, so the data path does not
+// depend on it. Not thread-safe.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "control/control_tuning.h"
+#include "control/leader_finder.h"
+#include "node_agent/local_state.h"
+#include "node_agent/replica_reporter.h"
+#include "node_agent/segment_marker.h"
+
+namespace ramvol {
+
+struct NodeAgentOptions {
+  NodeInfo node;
+  ControlTuning tuning;
+  std::function<void(std::uint64_t upgrade_id, const std::string& daemon_path)> request_upgrade;
+};
+
+class RootSession final : private ConnectionHandler {
+ public:
+  RootSession(Runtime& runtime, ReplicaHost& host, LocalState& local_state,
+              const NodeAgentOptions& options);
+  ~RootSession() override;
+
+  // Takes a view that came from any node. An invitation is one that came from the root leader.
+  void learn_view(const control::ClusterView& view, bool is_invitation);
+
+ private:
+  void handle_frame(ConnectionId connection_id, const Frame& frame) override;
+  void handle_close(ConnectionId connection_id, CloseReason reason) override;
+
+  void open_session(const Address& address);
+  void close_session();
+  void search_leader(Duration delay);
+  void log_search_failure();
+  void log_warning(const std::string& message);
+  void handle_leader(const Address& address);
+  void execute_command(const control::NodeCommand& command);
+  void handle_rejection(const control::Rejection& rejection);
+  void create_replica(const control::CreateReplica& command);
+  void delete_replica(const control::DeleteReplica& command);
+  void skip_command_sequence(std::uint64_t command_sequence);
+
+  void run_scan();
+  void schedule_prompt_report(Duration delay);
+  void send_reports(ReplicaReporter::Reports replicas, control::NodeReport report = {});
+  [[nodiscard]] control::Registration make_registration();
+  [[nodiscard]] Duration generate_reconnect_delay();
+
+  Runtime& runtime_;
+  ReplicaHost& host_;
+  LocalState& local_state_;
+  const NodeAgentOptions& options_;
+  TimerQueue timers_;
+  RpcChannel channel_;
+  LeaderFinder finder_;
+  ReplicaReporter reporter_;
+  SegmentMarker marker_;
+
+  ConnectionId connection_id_{};
+  Address leader_address_;
+  bool is_accepted_ = false;
+  std::uint64_t leader_term_ = 0;  // Of an accepted session.
+  TimerId reconnect_timer_;
+  TimerId warning_timer_;
+  TimerId scan_timer_;
+  TimerId prompt_timer_;
+  Time heartbeat_time_{};
+  std::uint32_t unanswered_scan_count_ = 0;  // Scans since the first unanswered heartbeat.
+  std::uint64_t refresh_id_ = 0;
+  bool is_report_due_ = false;
+  bool has_failed_creation_ = false;
+  bool is_full_scan_due_ = false;
+  std::uint64_t pending_upgrade_id_ = 0;
+  std::string logged_warning_;  // Since the last accepted session.
+};
+
+}  // namespace ramvol

@@ -1,0 +1,1 @@
+ramvol_add_library(root_client ramvol_control)

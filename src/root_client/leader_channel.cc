@@ -1,0 +1,164 @@
+#include "root_client/leader_channel.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/encoding.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kProgressInterval = 100ms;
+// A leader that has been silent for this long is probed before it gets a request that changes
+// something. If it is paused, the request then fails as kNoQuorum instead of kUnknownOutcome.
+constexpr Duration kLeaderConfirmationTimeout = 500ms;
+
+bool is_mutation(const control::Request& request) {
+  return request.has_create_volume() || request.has_delete_volume_id() ||
+         request.has_drain_node() || request.has_remove_node_name() ||
+         request.has_start_upgrade() || request.has_cancel_upgrade();
+}
+
+}  // namespace
+
+LeaderChannel::LeaderChannel(Runtime& runtime, Duration timeout)
+    : runtime_(runtime),
+      timeout_(timeout),
+      timers_(runtime),
+      channel_(runtime),
+      finder_(runtime, channel_,
+              {.handle_leader = [this](const Address& address) { handle_leader(address); }}) {}
+
+void LeaderChannel::send_request(control::Request request, Time start_time,
+                                 Callback<control::Response> callback) {
+  const Time now = runtime_.get_time();
+  const std::uint64_t operation_id = ++operation_count_;
+  Operation& operation = operations_[operation_id];
+  operation = {
+      .request = std::move(request), .start_time = start_time, .callback = std::move(callback)};
+  operation.deadline_timer = timers_.schedule(
+      get_time_left(operation), [this, operation_id] { check_deadline(operation_id); });
+  if (!timers_.is_pending(progress_timer_)) {
+    progress_timer_ = timers_.schedule(kProgressInterval, [this] { check_progress(); });
+  }
+  const bool is_leader_confirmed = now - get_leader_contact_time() < kLeaderConfirmationTimeout;
+  if (leader_address_ && (is_leader_confirmed || !is_mutation(operation.request))) {
+    send_attempt(operation_id, operation);
+  } else {
+    finder_.start_search();
+  }
+}
+
+Duration LeaderChannel::get_time_left(const Operation& operation) const {
+  return std::max(operation.start_time, channel_.get_queue_notice_time()) + timeout_ -
+         runtime_.get_time();
+}
+
+Time LeaderChannel::get_leader_contact_time() const {
+  return std::max(leader_answer_time_, channel_.get_queue_notice_time());
+}
+
+void LeaderChannel::check_deadline(std::uint64_t operation_id) {
+  Operation& operation = operations_.at(operation_id);
+  if (const Duration time_left = get_time_left(operation); time_left > 0s) {
+    operation.deadline_timer =
+        timers_.schedule(time_left, [this, operation_id] { check_deadline(operation_id); });
+  } else {
+    fail_operation(operation_id, finder_.describe_failure());
+  }
+}
+
+void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operation) {
+  operation.receiver = leader_address_;
+  operation.send_time = runtime_.get_time();
+  ++operation.unresolved_count;
+  channel_.send_request(*leader_address_, operation.request, get_time_left(operation),
+                        [this, operation_id, attempt_number = ++operation.attempt_count,
+                         receiver = *leader_address_](RpcResult result) {
+                          handle_result(operation_id, attempt_number, receiver, std::move(result));
+                        });
+}
+
+void LeaderChannel::handle_result(std::uint64_t operation_id, std::uint32_t attempt_number,
+                                  const Address& receiver, RpcResult result) {
+  const auto entry = operations_.find(operation_id);
+  if (entry == operations_.end()) {
+    return;
+  }
+  if (result && !result->has_redirect() && !result->has_interrupted()) {
+    if (receiver == leader_address_) {
+      leader_answer_time_ = runtime_.get_time();
+    }
+    if (result->has_error()) {
+      complete_operation(operation_id, tl::unexpected(decode_error(result->error())));
+    } else {
+      complete_operation(operation_id, std::move(*result));
+    }
+    return;
+  }
+  Operation& operation = entry->second;
+  if (result ? result->has_redirect() : result.error() != RpcFailure::kUnanswered) {
+    --operation.unresolved_count;
+  }
+  if (result && result->has_redirect()) {
+    finder_.add_view(result->redirect());
+  }
+  if (attempt_number == operation.attempt_count) {
+    operation.receiver.reset();
+    leader_address_.reset();
+    finder_.start_search();
+  }
+}
+
+void LeaderChannel::handle_leader(const Address& address) {
+  leader_address_ = address;
+  leader_answer_time_ = runtime_.get_time();
+  for (auto& [operation_id, operation] : operations_) {
+    if (operation.receiver != address) {
+      send_attempt(operation_id, operation);
+    }
+  }
+}
+
+void LeaderChannel::check_progress() {
+  if (operations_.empty()) {
+    return;
+  }
+  progress_timer_ = timers_.schedule(kProgressInterval, [this] { check_progress(); });
+  if (finder_.has_failed()) {
+    const Error error = finder_.describe_failure();
+    const std::uint64_t last_id = operation_count_;  // A callback may start further operations.
+    while (!operations_.empty() && operations_.begin()->first <= last_id) {
+      fail_operation(operations_.begin()->first, error);
+    }
+    return;
+  }
+  // A paused leader neither answers nor closes its connections, so look for a successor.
+  const Time last_activity =
+      std::max(operations_.begin()->second.send_time, get_leader_contact_time());
+  if (runtime_.get_time() - last_activity >= kLeaderConfirmationTimeout) {
+    finder_.start_search();
+  }
+}
+
+void LeaderChannel::fail_operation(std::uint64_t operation_id, Error error) {
+  const Operation& operation = operations_.at(operation_id);
+  if (operation.unresolved_count > 0 && is_mutation(operation.request)) {
+    error = {
+        ErrorCode::kUnknownOutcome,
+        "the request was sent to the root leader and may have taken effect, but " + error.message};
+  }
+  complete_operation(operation_id, tl::unexpected(std::move(error)));
+}
+
+void LeaderChannel::complete_operation(std::uint64_t operation_id,
+                                       Result<control::Response> result) {
+  const Operation operation = std::move(operations_.extract(operation_id).mapped());
+  timers_.cancel(operation.deadline_timer);
+  if (operations_.empty()) {
+    finder_.stop_search();
+  }
+  operation.callback(std::move(result));
+}
+
+}  // namespace ramvol

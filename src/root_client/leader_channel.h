@@ -1,0 +1,61 @@
+// Sends requests to the root leader, wherever it is, until they are answered. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "control/leader_finder.h"
+#include "ramvol/volume_io.h"
+
+namespace ramvol {
+
+class LeaderChannel {
+ public:
+  LeaderChannel(Runtime& runtime, Duration timeout);
+
+  // `request` may be executed more than once, so it must be idempotent. An error response becomes
+  // an Error. The call fails with the errors that root_client.h lists at `timeout` after
+  // `start_time`, or after the leader's latest queue notice.
+  void send_request(control::Request request, Time start_time,
+                    Callback<control::Response> callback);
+
+  RpcChannel& get_rpc_channel() { return channel_; }
+  LeaderFinder& get_finder() { return finder_; }
+
+ private:
+  struct Operation {
+    control::Request request;
+    Time start_time;
+    Callback<control::Response> callback;
+    std::optional<Address> receiver;  // Of the latest attempt, until that one fails.
+    Time send_time{};
+    std::uint32_t attempt_count = 0;
+    std::uint32_t unresolved_count = 0;  // Attempts that may have taken effect.
+    TimerId deadline_timer;
+  };
+
+  [[nodiscard]] Duration get_time_left(const Operation& operation) const;
+  [[nodiscard]] Time get_leader_contact_time() const;
+  void check_deadline(std::uint64_t operation_id);
+  void send_attempt(std::uint64_t operation_id, Operation& operation);
+  void handle_result(std::uint64_t operation_id, std::uint32_t attempt_number,
+                     const Address& receiver, RpcResult result);
+  void handle_leader(const Address& address);
+  void check_progress();
+  void fail_operation(std::uint64_t operation_id, Error error);
+  void complete_operation(std::uint64_t operation_id, Result<control::Response> result);
+
+  Runtime& runtime_;
+  Duration timeout_;
+  TimerQueue timers_;
+  TimerId progress_timer_;
+  RpcChannel channel_;
+  LeaderFinder finder_;
+  std::map<std::uint64_t, Operation> operations_;
+  std::uint64_t operation_count_ = 0;
+  std::optional<Address> leader_address_;
+  Time leader_answer_time_{};
+};
+
+}  // namespace ramvol

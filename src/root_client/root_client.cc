@@ -1,0 +1,281 @@
+#include "root_client/root_client.h"
+
+#include <ranges>
+
+#include <list>
+#include <utility>
+
+#include "base/error.h"
+#include "control/encoding.h"
+#include "control/limits.h"
+#include "root_client/leader_channel.h"
+#include "root_client/root_bootstrap.h"
+
+namespace ramvol {
+namespace {
+
+std::vector<control::NodeSummary> convert_nodes(control::Response&& response) {
+  const auto& nodes = response.node_list().nodes();
+  return {nodes.begin(), nodes.end()};
+}
+
+VolumeRoute convert_route(control::Response&& response) {
+  const control::Route& route = response.route();
+  return {.volume_id = VolumeId{route.volume_id()},
+          .name = route.name(),
+          .parameters = decode_record<VolumeParameters>(route.parameters()),
+          .configuration = decode_configuration(route.configuration()),
+          .leader_hint = ReplicaId{route.leader_hint()},
+          .is_lost = route.is_lost(),
+          .is_created = route.is_created()};
+}
+
+void discard_response(control::Response&& /*response*/) {}
+
+// The root shows a superseded or unknown node under a name with a suffix.
+Result<void> validate_node_name(const std::string& name) {
+  return validate_name("node name", name, 2 * kMaxNodeNameLength);
+}
+
+}  // namespace
+
+class RootClient::Implementation {
+ public:
+  Implementation(Runtime& runtime, RootClientOptions options)
+      : runtime(runtime),
+        options(std::move(options)),
+        channel(runtime, this->options.operation_timeout),
+        timers_(runtime) {}
+
+  // Sends `request` unless `validation` has failed, and passes convert(response) to `callback`.
+  template <typename T, typename Convert>
+  void call_leader(const Result<void>& validation, control::Request request, Convert convert,
+                   Callback<T> callback, std::optional<Time> start_time = {}) {
+    if (!validation) {
+      timers_.schedule(0s, [error = validation.error(), callback = std::move(callback)] {
+        callback(tl::unexpected(error));
+      });
+      return;
+    }
+    channel.send_request(std::move(request), start_time.value_or(runtime.get_time()),
+                         [convert, callback = std::move(callback)](auto response) {
+                           callback(std::move(response).map(convert));
+                         });
+  }
+
+  RootBootstrap& create_bootstrap(Callback<control::ClusterView> callback) {
+    return bootstraps_.emplace_back(runtime, channel, options.operation_timeout,
+                                    std::move(callback));
+  }
+
+  void list_remaining_volumes(std::vector<control::VolumeSummary> volumes,
+                              Callback<std::vector<control::VolumeSummary>> callback) {
+    control::Request request;
+    request.set_list_volumes_after(volumes.empty() ? "" : volumes.back().name());
+    channel.send_request(std::move(request), runtime.get_time(),
+                         [this, volumes = std::move(volumes),
+                          callback = std::move(callback)](auto response) mutable {
+                           if (!response) {
+                             callback(tl::unexpected(response.error()));
+                             return;
+                           }
+                           control::VolumePage& page = *response->mutable_volume_page();
+                           std::ranges::move(*page.mutable_volumes(), std::back_inserter(volumes));
+                           if (page.has_more()) {
+                             list_remaining_volumes(std::move(volumes), std::move(callback));
+                           } else {
+                             callback(std::move(volumes));
+                           }
+                         });
+  }
+
+  Runtime& runtime;
+  RootClientOptions options;
+  LeaderChannel channel;
+
+ private:
+  TimerQueue timers_;
+  std::list<RootBootstrap> bootstraps_;
+};
+
+RootClient::RootClient(Runtime& runtime, RootClientOptions options)
+    : implementation_(std::make_unique<Implementation>(runtime, std::move(options))) {
+  add_addresses(implementation_->options.seed_addresses);
+}
+
+RootClient::~RootClient() = default;
+
+void RootClient::add_addresses(const std::vector<Address>& addresses) {
+  for (const Address& address : addresses) {
+    implementation_->channel.get_finder().add_address(address);
+  }
+}
+
+void RootClient::init_cluster(Callback<ClusterId> callback) {
+  init_cluster_with_cell_size(0, std::move(callback));
+}
+
+void RootClient::init_cluster_with_cell_size(std::uint32_t cell_size,
+                                             Callback<ClusterId> callback) {
+  implementation_
+      ->create_bootstrap([callback = std::move(callback)](const auto& result) {
+        callback(result.map(
+            [](const auto& view) { return decode_record<ClusterId>(view.cluster_id()); }));
+      })
+      .init_cluster(implementation_->options.seed_addresses, cell_size);
+}
+
+void RootClient::recover_root(Callback<std::uint64_t> callback) {
+  implementation_
+      ->create_bootstrap([callback = std::move(callback)](const auto& result) {
+        callback(result.map([](const auto& view) { return view.epoch(); }));
+      })
+      .recover_root();
+}
+
+void RootClient::create_volume(const CreateVolumeOptions& options, Callback<VolumeRoute> callback) {
+  control::Request request;
+  control::CreateVolumeRequest& create = *request.mutable_create_volume();
+  create.set_request_key(encode_record(implementation_->runtime.generate_random()));
+  create.mutable_label()->set_name(options.name);
+  create.mutable_label()->set_possibly_incomplete(options.possibly_incomplete);
+  create.set_parameters(encode_record(options.parameters));
+  create.set_near_node(options.near_node);
+  for (const Address& address : options.near_addresses | std::views::take(kMaxNearAddressCount)) {
+    create.add_near_addresses(encode_record(address));
+  }
+  create.set_accepts_existing(options.accepts_existing);
+  const Result<void> validation = validate_create_request(create);
+  implementation_->call_leader(validation, std::move(request), convert_route, std::move(callback));
+}
+
+void RootClient::delete_volume(const std::string& name, Callback<void> callback) {
+  // A retried deletion by name could delete a later volume with that name.
+  find_volume(name, [this, start_time = implementation_->runtime.get_time(),
+                     callback = std::move(callback)](const Result<VolumeRoute>& route) mutable {
+    control::Request request;
+    request.set_delete_volume_id(route ? get_value(route->volume_id) : 0);
+    implementation_->call_leader(route.map([](const VolumeRoute& /*route*/) {}), std::move(request),
+                                 discard_response, std::move(callback), start_time);
+  });
+}
+
+void RootClient::delete_volume_by_id(VolumeId volume_id, Callback<void> callback) {
+  control::Request request;
+  request.set_delete_volume_id(get_value(volume_id));
+  implementation_->call_leader({}, std::move(request), discard_response, std::move(callback));
+}
+
+void RootClient::find_volume(const std::string& name, Callback<VolumeRoute> callback) {
+  control::Request request;
+  request.set_find_volume_name(name);
+  implementation_->call_leader(validate_volume_name(name), std::move(request), convert_route,
+                               std::move(callback));
+}
+
+void RootClient::locate_volume(VolumeId volume_id, Callback<VolumeRoute> callback) {
+  control::Request request;
+  request.set_locate_volume_id(get_value(volume_id));
+  implementation_->call_leader({}, std::move(request), convert_route, std::move(callback));
+}
+
+Configuration RootClient::get_root_configuration() const {
+  return decode_configuration(implementation_->channel.get_finder().get_view().configuration());
+}
+
+void RootClient::get_volume_info(const std::string& name,
+                                 Callback<control::VolumeSummary> callback) {
+  control::Request request;
+  request.set_inspect_volume_name(name);
+  implementation_->call_leader(
+      validate_volume_name(name), std::move(request),
+      [](control::Response&& response) { return response.volume(); }, std::move(callback));
+}
+
+void RootClient::list_volumes(Callback<std::vector<control::VolumeSummary>> callback) {
+  implementation_->list_remaining_volumes({}, std::move(callback));
+}
+
+void RootClient::list_nodes(Callback<std::vector<control::NodeSummary>> callback) {
+  control::Request request;
+  request.mutable_list_nodes();
+  implementation_->call_leader({}, std::move(request), convert_nodes, std::move(callback));
+}
+
+void RootClient::list_node_counters(Callback<std::vector<control::NodeSummary>> callback) {
+  control::Request request;
+  request.mutable_list_node_counters();
+  implementation_->call_leader({}, std::move(request), convert_nodes, std::move(callback));
+}
+
+void RootClient::get_status(Callback<control::ClusterStatus> callback) {
+  control::Request request;
+  request.mutable_get_status();
+  implementation_->call_leader(
+      {}, std::move(request), [](control::Response&& response) { return response.status(); },
+      std::move(callback));
+}
+
+void RootClient::drain_node(const std::string& name, bool is_draining, Callback<void> callback) {
+  control::Request request;
+  request.mutable_drain_node()->set_name(name);
+  request.mutable_drain_node()->set_is_draining(is_draining);
+  implementation_->call_leader(validate_node_name(name), std::move(request), discard_response,
+                               std::move(callback));
+}
+
+void RootClient::remove_node(const std::string& name, Callback<void> callback) {
+  control::Request request;
+  request.set_remove_node_name(name);
+  implementation_->call_leader(validate_node_name(name), std::move(request), discard_response,
+                               std::move(callback));
+}
+
+void RootClient::start_upgrade(const std::string& daemon_path, double nodes_per_second,
+                               Callback<std::uint64_t> callback) {
+  const std::uint64_t upgrade_id = (implementation_->runtime.generate_random() >> 12) + 1;
+  control::Request request;
+  control::StartUpgradeRequest& upgrade = *request.mutable_start_upgrade();
+  upgrade.set_upgrade_id(upgrade_id);
+  upgrade.set_daemon_path(daemon_path);
+  upgrade.set_nodes_per_second(nodes_per_second);
+  const Result<void> validation = validate_upgrade_request(upgrade);
+  implementation_->call_leader(
+      validation, std::move(request),
+      [upgrade_id](control::Response&& /*response*/) { return upgrade_id; }, std::move(callback));
+}
+
+// The root of release 0.1.0 refuses the request itself with kInvalidArgument.
+void RootClient::check_feature_level(std::uint32_t feature_level, const std::string& feature,
+                                     Callback<void> callback) {
+  control::Request request;
+  request.mutable_get_feature_level();
+  implementation_->call_leader<std::uint32_t>(
+      {}, std::move(request), [](control::Response&& response) { return response.feature_level(); },
+      [=, callback = std::move(callback)](const Result<std::uint32_t>& level) {
+        if (level ? *level < feature_level : level.error().code == ErrorCode::kInvalidArgument) {
+          callback(make_error(ErrorCode::kInvalidArgument,
+                              "{} needs a cluster with feature_level={}; upgrade every daemon, and "
+                              "run `ramvol cluster upgrade --finalize`",
+                              feature, feature_level));
+        } else {
+          callback(level.map([](std::uint32_t) {}));
+        }
+      });
+}
+
+void RootClient::finalize_upgrade(Callback<control::Finalization> callback) {
+  control::Request request;
+  request.mutable_finalize_upgrade();
+  implementation_->call_leader(
+      {}, std::move(request), [](control::Response&& response) { return response.finalization(); },
+      std::move(callback));
+}
+
+void RootClient::cancel_upgrade(Callback<void> callback) {
+  control::Request request;
+  request.mutable_cancel_upgrade();
+  implementation_->call_leader({}, std::move(request), discard_response, std::move(callback));
+}
+
+}  // namespace ramvol

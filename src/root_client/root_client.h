@@ -1,0 +1,117 @@
+// The client of the root group. It finds the root leader from seed addresses, follows it through
+// failovers, and retries idempotently. Sans-IO and not thread-safe.
+//
+// Every call completes within RootClientOptions::operation_timeout, not counting the time for which
+// an overloaded leader queues this client's requests. Besides the errors of the operation, it can
+// fail with:
+//   kNoQuorum          no root leader answered, and nothing changed;
+//   kLost              a majority of the root voters was replaced by new anchors;
+//   kUnknownOutcome    the leader failed after it had received a request that changes something;
+//   kPermissionDenied  the credential was rejected, or is a token. A token may only call
+//                      locate_volume and find_volume, for its own volume.
+// No callback runs inside the call that registered it. Destroying the client drops the callbacks.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "control/control.pb.h"
+#include "wire/volume_route.h"
+
+namespace ramvol {
+
+struct RootClientOptions {
+  std::vector<Address> seed_addresses;  // Any nodes of the cluster.
+  Duration operation_timeout = 8500ms;
+};
+
+struct CreateVolumeOptions {
+  std::string name;
+  VolumeParameters parameters;
+  std::string near_node;  // Gets the first leader if it is up and has space. Must name a node.
+  // Returns the volume of that name, whatever its parameters, instead of kAlreadyExists.
+  bool accepts_existing = false;
+  bool possibly_incomplete = false;  // A permanent mark, for the target of a salvage.
+  // Without a near_node, a node with one of these IP addresses takes its role, if there is one.
+  std::vector<Address> near_addresses;
+};
+
+class RootClient : public VolumeLocator {
+ public:
+  // Performs no I/O until the first call.
+  RootClient(Runtime& runtime, RootClientOptions options);
+  ~RootClient() override;
+
+  // Creates a cluster from the nodes at the seed addresses, which must be at least 3 and must all
+  // answer. Succeeds once all of them are up, so that volumes can be created. Fails with
+  // kAlreadyExists if one of them belongs to a cluster. Other nodes join through their own seeds.
+  // Each of its four steps has operation_timeout.
+  void init_cluster(Callback<ClusterId> callback);
+
+  // The same, with cells of about `cell_size` nodes; 0 is the default. kMaxNodeCount gives random
+  // placement, which rebuilds a node a third sooner and loses fewer volumes to a second
+  // failure. It is off because a node then has four times the connections, and six times as many
+  // pairs of failures lose a volume. Choose it if links are slow (journal/placement.md).
+  void init_cluster_with_cell_size(std::uint32_t cell_size, Callback<ClusterId> callback);
+
+  // Replaces a root group that has lost its majority by a new one, which rebuilds its records from
+  // the nodes' reports. Fails with kInvalidArgument if a root leader answers. Returns the new
+  // epoch. Waits for a leader first, so it takes more than operation_timeout.
+  void recover_root(Callback<std::uint64_t> callback);
+
+  // Succeeds once all three replicas exist. The limits are in control/limits.h.
+  void create_volume(const CreateVolumeOptions& options, Callback<VolumeRoute> callback);
+  void delete_volume(const std::string& name, Callback<void> callback);
+  // Also succeeds if the volume is already deleted.
+  void delete_volume_by_id(VolumeId volume_id, Callback<void> callback);
+
+  void find_volume(const std::string& name, Callback<VolumeRoute> callback);
+  void locate_volume(VolumeId volume_id, Callback<VolumeRoute> callback) override;
+  [[nodiscard]] Configuration get_root_configuration() const override;
+
+  // Asks the replicas, so the answer is current. Succeeds for a volume in any state.
+  void get_volume_info(const std::string& name, Callback<control::VolumeSummary> callback);
+
+  // Ordered by name, from the nodes' latest reports. Fetches pages of 200 volumes, each with its
+  // own timeout.
+  void list_volumes(Callback<std::vector<control::VolumeSummary>> callback);
+
+  // Asks the nodes, so the answer is current. Ordered by name, with node-2 before node-10.
+  void list_nodes(Callback<std::vector<control::NodeSummary>> callback);
+
+  // The same nodes from their latest heartbeats, with counters and without daemon_path.
+  void list_node_counters(Callback<std::vector<control::NodeSummary>> callback);
+
+  void get_status(Callback<control::ClusterStatus> callback);
+
+  // Starts, or with is_draining=false stops, moving every replica off the node. Returns at once;
+  // the drain is complete when list_nodes shows replica_count=0.
+  void drain_node(const std::string& name, bool is_draining, Callback<void> callback);
+
+  // Declares the node's memory gone for good. Fails with kBusy if the node is up and has replicas.
+  void remove_node(const std::string& name, Callback<void> callback);
+
+  // Starts a rolling upgrade to the binary at the absolute `daemon_path` of each node, and returns
+  // its id. The root group carries it out; ClusterStatus::upgrade shows the progress. Fails with
+  // kBusy while another upgrade is running.
+  void start_upgrade(const std::string& daemon_path, double nodes_per_second,
+                     Callback<std::uint64_t> callback);
+  void cancel_upgrade(Callback<void> callback);
+  // Fails with kInvalidArgument, and names `feature`, if the cluster has a lower feature level.
+  void check_feature_level(std::uint32_t feature_level, const std::string& feature,
+                           Callback<void> callback);
+  // One step towards the highest feature level. Repeat it until every node is marked.
+  void finalize_upgrade(Callback<control::Finalization> callback);
+
+  // Adds nodes through which to find the root, such as the members of a VolumeRoute.
+  void add_addresses(const std::vector<Address>& addresses);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ramvol
