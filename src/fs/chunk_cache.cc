@@ -1,6 +1,7 @@
 #include "fs/chunk_cache.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 namespace ramvol {
@@ -46,7 +47,7 @@ void ChunkCache::complete_chunk(const Extent& range, const FileResult<Bytes>& da
   loading_bytes_ -= get_cost(range.length);
   if (data && data->size() == range.length) {
     chunk.data = std::make_unique_for_overwrite<std::byte[]>(range.length);
-    std::ranges::copy(*data, chunk.data.get());
+    std::memcpy(chunk.data.get(), data->data(), range.length);
     complete_keys_.emplace(chunk.sequence_number, iterator->first);
   } else {
     erase_chunk(iterator);
