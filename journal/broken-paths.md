@@ -41,5 +41,11 @@ With real processes in network namespaces, one run: the longest stall of a mount
 that lacked 400 MiB was healthy 3.7 s after it reached the leader. 4,000 seeds passed, of which about 300 have only
 lasting cuts of single pairs, with a bound of 3 s on every operation.
 
-A proxy of version 0.1.0 answers the probe itself, which counts as a failure. The root group's clients and the nodes' reports do not use
-`LinkTable`, so they do not have this mechanism.
+A proxy of version 0.1.0 answers the probe itself, which counts as a failure.
+
+## The root leader
+
+The root's clients and the nodes' sessions have no link table, so a job that started on a machine cut from the root leader failed, and that
+machine's node was declared dead after 20 s. Their common search for the leader now uses the same proxy: if a node names a leader that has been silent for
+0.5 s, the leader is probed through that node, and the path that answers first is used. A busy leader answers the earlier, direct probe first, so
+load does not move sessions to proxies. Forwarding each request in the node agent was not built: it needs its own table of request ids and queue notices.

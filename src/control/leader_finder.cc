@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/coverage.h"
 #include "control/encoding.h"
 #include "control/limits.h"
 
@@ -11,12 +12,15 @@ namespace {
 
 constexpr Duration kLeaderProbeTimeout = 2s;
 constexpr Duration kHedgeDelay = 100ms;  // Before the next candidate is probed as well.
+// Of a leader's silence, before it is also probed through a node that names it.
+constexpr Duration kProxyDelay = 500ms;
 constexpr Duration kMinBackoff = 4ms;
 constexpr Duration kMaxClientBackoff = 100ms;
 constexpr Duration kMaxNodeBackoff = 1s;
 constexpr Duration kRefusalTimeout = 1s;  // Anchors that are just starting refuse connections.
 // Long enough to learn of newer root members, and shorter than a volume operation's timeout.
 constexpr Duration kLossTimeout = 4s;
+constexpr int kMaxProxyProbeCount = 2;  // One of them may be a daemon that does not forward.
 constexpr std::size_t kOtherNodesPerRound = 3;
 
 }  // namespace
@@ -95,13 +99,14 @@ void LeaderFinder::probe_next_candidate() {
     }
     candidate.is_probing = true;
     candidate.probed_round = round_;
+    candidate.silence_time = std::min(candidate.silence_time, runtime_.get_time());
     control::Request request;
     control::ProbeRequest& probe = *request.mutable_probe();
     if (options_.is_node) {
       *probe.mutable_view() = view_;
     }
     channel_.send_request(
-        address, std::move(request), kLeaderProbeTimeout,
+        {address}, std::move(request), kLeaderProbeTimeout,
         [this, address](const RpcResult& result) { handle_probe_result(address, result); });
     timers_.reschedule(timer_, kHedgeDelay, [this] { probe_next_candidate(); });
     return;
@@ -126,6 +131,9 @@ void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& 
   candidate.is_probing = false;
   candidate.result_round = round_;
   candidate.failure = result ? std::nullopt : std::optional(result.error());
+  if (candidate.failure != RpcFailure::kUnanswered) {
+    candidate.silence_time = kNever;
+  }
   if (result && result->has_probe()) {
     const control::ProbeResponse& probe = result->probe();
     const auto incarnation = decode_record<Incarnation>(probe.incarnation());
@@ -136,17 +144,52 @@ void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& 
     if (options_.handle_view) {
       options_.handle_view(probe.view());
     }
-    if (is_searching_ && probe.is_leader() && probe.view().cluster_id() == view_.cluster_id() &&
-        probe.view().epoch() == view_.epoch()) {
-      stop_search();
-      options_.handle_leader(address);
+    if (accept_leader({address}, probe)) {
       return;
     }
+    probe_through_node(address, probe);
     enqueue_root_members();
   }
   if (is_searching_ && !is_backing_off_) {
     probe_next_candidate();
   }
+}
+
+bool LeaderFinder::accept_leader(const Path& path, const control::ProbeResponse& probe) {
+  if (!is_searching_ || !probe.is_leader() || probe.view().cluster_id() != view_.cluster_id() ||
+      probe.view().epoch() != view_.epoch()) {
+    return false;
+  }
+  stop_search();
+  options_.handle_leader(path);
+  return true;
+}
+
+// A leader that is only busy answers the earlier, direct probe first. A node tells its address only
+// to a holder of the cluster secret, and forwards only for one.
+void LeaderFinder::probe_through_node(const Address& proxy_address,
+                                      const control::ProbeResponse& probe) {
+  const Path path{decode_record<Address>(view_.leader_address()), proxy_address};
+  const auto leader = candidates_.find(path.node_address);
+  if (!is_searching_ || probe.address().empty() ||
+      probe.view().leader_address() != view_.leader_address() || leader == candidates_.end() ||
+      leader->second.silence_time > runtime_.get_time() - kProxyDelay ||
+      std::ranges::count_if(candidates_,
+                            [](const auto& entry) { return entry.second.is_probing_as_proxy; }) >=
+          kMaxProxyProbeCount ||
+      std::exchange(candidates_[proxy_address].is_probing_as_proxy, true)) {
+    return;
+  }
+  mark_rare_branch("root.probe_through_node");
+  control::Request request;
+  request.mutable_probe();
+  channel_.send_request(path, std::move(request), kLeaderProbeTimeout,
+                        [this, path](const RpcResult& result) {
+                          candidates_[*path.proxy_address].is_probing_as_proxy = false;
+                          if (result && result->has_probe()) {
+                            accept_leader(path, result->probe());
+                          }
+                        });
 }
 
 const LeaderFinder::Candidate* LeaderFinder::find_result(const Address& address) const {

@@ -1,5 +1,6 @@
 // Searches for the root leader in rounds. A round probes the hinted leader, the root's members and
-// a few other nodes, one after another, and does not wait long for any of them. Not thread-safe.
+// a few other nodes, one after another, and does not wait long for any of them. If a node names a
+// leader that does not answer, the leader is also probed through that node. Not thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -20,7 +21,7 @@ class LeaderFinder {
     // limit.
     bool is_node = false;
     std::function<void(const control::ClusterView&)> handle_view;  // Optional.
-    std::function<void(const Address&)> handle_leader;             // The search has stopped.
+    std::function<void(const Path&)> handle_leader;                // The search has stopped.
   };
 
   // `channel` must not call back after the finder is destroyed.
@@ -48,7 +49,9 @@ class LeaderFinder {
  private:
   struct Candidate {
     bool is_probing = false;
+    bool is_probing_as_proxy = false;
     std::uint64_t probed_round = 0;
+    Time silence_time = kNever;      // Of the first probe since its last answer or refusal.
     std::uint64_t result_round = 0;  // The round in which the next two fields were set.
     std::optional<RpcFailure> failure;
     Incarnation incarnation;
@@ -65,6 +68,9 @@ class LeaderFinder {
   void enqueue_root_members();
   void probe_next_candidate();
   void handle_probe_result(const Address& address, const RpcResult& result);
+  void probe_through_node(const Address& proxy_address, const control::ProbeResponse& probe);
+  // Returns whether `probe` is from the current leader, and has ended the search.
+  bool accept_leader(const Path& path, const control::ProbeResponse& probe);
   [[nodiscard]] Duration get_backoff();
   // Returns null unless `address` has answered or failed during the current search.
   [[nodiscard]] const Candidate* find_result(const Address& address) const;

@@ -18,15 +18,15 @@ RpcChannel::~RpcChannel() {
   }
 }
 
-void RpcChannel::send_request(const Address& address, control::Request request, Duration timeout,
+void RpcChannel::send_request(const Path& path, control::Request request, Duration timeout,
                               std::function<void(RpcResult)> callback) {
-  ConnectionId& stored_id = connection_ids_[address];
+  ConnectionId& stored_id = connection_ids_[path];
   if (stored_id == kNoConnection) {
-    stored_id = runtime_.connect(address, *this);
+    stored_id = open_path(runtime_, path, *this);
   }
   const ConnectionId connection_id = stored_id;
   Connection& connection = connections_[connection_id];
-  connection.address = address;
+  connection.path = path;
   timers_.cancel(connection.idle_timer);
 
   const std::uint64_t request_id = ++request_count_;
@@ -101,7 +101,7 @@ void RpcChannel::complete_call(ConnectionId connection_id, std::uint64_t request
 
 void RpcChannel::close_connection(ConnectionId connection_id, RpcFailure failure) {
   const Connection connection = std::move(connections_.extract(connection_id).mapped());
-  connection_ids_.erase(connection.address);
+  connection_ids_.erase(connection.path);
   runtime_.close(connection_id);
   timers_.cancel(connection.idle_timer);
   for (const auto& [request_id, call] : connection.calls) {

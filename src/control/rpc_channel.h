@@ -1,4 +1,4 @@
-// Control requests to any number of nodes, over one connection per address. An idle connection is
+// Control requests to any number of nodes, over one connection per path. An idle connection is
 // closed, so that long-lived clients cost the root leader nothing. Not thread-safe.
 #pragma once
 
@@ -9,6 +9,7 @@
 #include "base/runtime.h"
 #include "base/timer_queue.h"
 #include "control/control.pb.h"
+#include "link/path.h"
 
 namespace ramvol {
 
@@ -26,9 +27,9 @@ class RpcChannel final : private ConnectionHandler {
   explicit RpcChannel(Runtime& runtime) : runtime_(runtime), timers_(runtime) {}
   ~RpcChannel() override;
 
-  // `callback` runs exactly once, and never inside this call. A queue notice from `address`
+  // `callback` runs exactly once, and never inside this call. A queue notice on `path`
   // restarts `timeout`.
-  void send_request(const Address& address, control::Request request, Duration timeout,
+  void send_request(const Path& path, control::Request request, Duration timeout,
                     std::function<void(RpcResult)> callback);
 
   // Returns when a root leader last said that requests of this channel are waiting for their turn.
@@ -42,7 +43,7 @@ class RpcChannel final : private ConnectionHandler {
   };
 
   struct Connection {
-    Address address;
+    Path path;
     std::map<std::uint64_t, Call> calls;  // By request id.
     std::uint64_t response_count = 0;
     Time queue_notice_time{};
@@ -59,7 +60,7 @@ class RpcChannel final : private ConnectionHandler {
 
   Runtime& runtime_;
   TimerQueue timers_;
-  std::map<Address, ConnectionId> connection_ids_;
+  std::map<Path, ConnectionId> connection_ids_;
   std::map<ConnectionId, Connection> connections_;
   std::uint64_t request_count_ = 0;
   Time queue_notice_time_{};

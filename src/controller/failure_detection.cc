@@ -72,7 +72,7 @@ void Membership::probe_node(Node& node) {
   control::Request request;
   *request.mutable_probe()->mutable_view() = get_view();
   request.mutable_probe()->set_is_invitation(true);
-  channel_.send_request(node.address, std::move(request), kProbeTimeout,
+  channel_.send_request({node.address}, std::move(request), kProbeTimeout,
                         [this, &node](const RpcResult& result) {
                           node.is_being_probed = false;
                           handle_probe_result(node, result);

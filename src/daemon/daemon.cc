@@ -38,12 +38,12 @@ void Daemon::handle_accept(ConnectionId connection_id, const Principal& principa
 }
 
 void Daemon::handle_frame(ConnectionId connection_id, const Frame& frame) {
-  if (frame.type == FrameType::kControl) {
+  if (frame.type == FrameType::kControl && agent_->has_connection(connection_id)) {
     agent_->handle_frame(connection_id, frame);
     return;
   }
-  if (frame.type == FrameType::kHello) {
-    // The data plane may close a data connection, and the agent would not be told.
+  if (frame.type == FrameType::kHello || frame.type == FrameType::kProxyRequest) {
+    // The data plane may close a data or forwarded connection, and the agent would not be told.
     agent_->handle_close(connection_id, CloseReason::kBroken);
   }
   data_plane_->handle_frame(connection_id, frame);

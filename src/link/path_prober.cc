@@ -4,12 +4,7 @@ namespace ramvol {
 
 ConnectionId connect_path(Runtime& runtime, const Path& path, const Hello& hello,
                           ConnectionHandler& handler) {
-  const ConnectionId connection_id =
-      runtime.connect(path.proxy_address.value_or(path.node_address), handler);
-  if (path.proxy_address) {
-    runtime.send(connection_id, FrameType::kProxyRequest, {get_record_bytes(path.node_address)},
-                 {});
-  }
+  const ConnectionId connection_id = open_path(runtime, path, handler);
   runtime.send(connection_id, FrameType::kHello, {get_record_bytes(hello)}, {});
   return connection_id;
 }

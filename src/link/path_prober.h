@@ -6,15 +6,10 @@
 #include <optional>
 
 #include "base/runtime.h"
+#include "link/path.h"
 #include "wire/peer_messages.h"
 
 namespace ramvol {
-
-// A direct path, or one through the daemon at `proxy_address` (daemon/frame_proxy.h).
-struct Path {
-  Address node_address;
-  std::optional<Address> proxy_address;
-};
 
 // Starts a connection on `path`, with `hello` as the first frame that the node gets.
 ConnectionId connect_path(Runtime& runtime, const Path& path, const Hello& hello,

@@ -24,6 +24,10 @@ class NodeAgent final : public ConnectionHandler, private Poller {
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
 
+  [[nodiscard]] bool has_connection(ConnectionId connection_id) const {
+    return principals_.contains(connection_id);
+  }
+
  private:
   Time poll() override;
   // Starts or stops the controller, as the leadership of the root group changes.

@@ -47,7 +47,7 @@ RootSession::RootSession(Runtime& runtime, ReplicaHost& host, LocalState& local_
       finder_(runtime, channel_,
               {.is_node = true,
                .handle_view = [this](const auto& view) { learn_view(view, false); },
-               .handle_leader = [this](const Address& address) { handle_leader(address); }}),
+               .handle_leader = [this](const Path& path) { handle_leader(path); }}),
       reporter_(host),
       marker_(runtime, host) {
   for (const Address& address : options.node.seed_addresses) {
@@ -70,10 +70,10 @@ void RootSession::learn_view(const control::ClusterView& view, bool is_invitatio
   const auto address = decode_record<Address>(view.leader_address());
   const bool is_better_leader =
       connection_id_ == kNoConnection ||
-      (address != leader_address_ && (!is_accepted_ || view.raft_term() > leader_term_));
+      (address != leader_path_.node_address && (!is_accepted_ || view.raft_term() > leader_term_));
   if (is_invitation && is_better_leader && view.cluster_id() == own_view.cluster_id() &&
       view.epoch() == own_view.epoch()) {
-    open_session(address);
+    open_session({address});
   }
 }
 
@@ -104,24 +104,24 @@ void RootSession::log_warning(const std::string& message) {
   }
 }
 
-void RootSession::handle_leader(const Address& address) {
+void RootSession::handle_leader(const Path& path) {
   // A leader that answers a probe may only be busy, and a new session would add to its load.
   const ControlTuning& tuning = options_.tuning;
   const bool is_broken = unanswered_scan_count_ * tuning.scan_interval > 2 * tuning.suspect_timeout;
-  if (connection_id_ == kNoConnection || address != leader_address_ || is_broken) {
-    open_session(address);
+  if (connection_id_ == kNoConnection || path != leader_path_ || is_broken) {
+    open_session(path);
   }
 }
 
-void RootSession::open_session(const Address& address) {
+void RootSession::open_session(const Path& path) {
   close_session();
   finder_.stop_search();
   timers_.cancel(reconnect_timer_);
   if (!local_state_.get_rejection().empty()) {
     return;
   }
-  leader_address_ = address;
-  connection_id_ = runtime_.connect(address, *this);
+  leader_path_ = path;
+  connection_id_ = open_path(runtime_, path, *this);
   heartbeat_time_ = runtime_.get_time();
   unanswered_scan_count_ = 1;
   marker_.mark_segment(local_state_.get_view().feature_level());
@@ -189,7 +189,7 @@ void RootSession::execute_command(const control::NodeCommand& command) {
       is_accepted_ = true;
       leader_term_ = command.view().raft_term();
       if (!std::exchange(logged_warning_, {}).empty()) {
-        spdlog::info("the root leader at {} has accepted this node", leader_address_);
+        spdlog::info("the root leader at {} has accepted this node", leader_path_.node_address);
       }
       local_state_.learn_leader_view(command.view());
       return;

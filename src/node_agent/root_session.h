@@ -33,12 +33,12 @@ class RootSession final : private ConnectionHandler {
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
 
-  void open_session(const Address& address);
+  void open_session(const Path& path);
   void close_session();
   void search_leader(Duration delay);
   void log_search_failure();
   void log_warning(const std::string& message);
-  void handle_leader(const Address& address);
+  void handle_leader(const Path& path);
   void execute_command(const control::NodeCommand& command);
   void handle_rejection(const control::Rejection& rejection);
   void create_replica(const control::CreateReplica& command);
@@ -62,7 +62,7 @@ class RootSession final : private ConnectionHandler {
   SegmentMarker marker_;
 
   ConnectionId connection_id_{};
-  Address leader_address_;
+  Path leader_path_;
   bool is_accepted_ = false;
   std::uint64_t leader_term_ = 0;  // Of an accepted session.
   TimerId reconnect_timer_;

@@ -27,7 +27,7 @@ LeaderChannel::LeaderChannel(Runtime& runtime, Duration timeout)
       timers_(runtime),
       channel_(runtime),
       finder_(runtime, channel_,
-              {.handle_leader = [this](const Address& address) { handle_leader(address); }}) {}
+              {.handle_leader = [this](const Path& path) { handle_leader(path); }}) {}
 
 void LeaderChannel::send_request(control::Request request, Time start_time,
                                  Callback<control::Response> callback) {
@@ -42,7 +42,7 @@ void LeaderChannel::send_request(control::Request request, Time start_time,
     progress_timer_ = timers_.schedule(kProgressInterval, [this] { check_progress(); });
   }
   const bool is_leader_confirmed = now - get_leader_contact_time() < kLeaderConfirmationTimeout;
-  if (leader_address_ && (is_leader_confirmed || !is_mutation(operation.request))) {
+  if (leader_path_ && (is_leader_confirmed || !is_mutation(operation.request))) {
     send_attempt(operation_id, operation);
   } else {
     finder_.start_search();
@@ -69,24 +69,24 @@ void LeaderChannel::check_deadline(std::uint64_t operation_id) {
 }
 
 void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operation) {
-  operation.receiver = leader_address_;
+  operation.receiver = leader_path_;
   operation.send_time = runtime_.get_time();
   ++operation.unresolved_count;
-  channel_.send_request(*leader_address_, operation.request, get_time_left(operation),
+  channel_.send_request(*leader_path_, operation.request, get_time_left(operation),
                         [this, operation_id, attempt_number = ++operation.attempt_count,
-                         receiver = *leader_address_](RpcResult result) {
+                         receiver = *leader_path_](RpcResult result) {
                           handle_result(operation_id, attempt_number, receiver, std::move(result));
                         });
 }
 
 void LeaderChannel::handle_result(std::uint64_t operation_id, std::uint32_t attempt_number,
-                                  const Address& receiver, RpcResult result) {
+                                  const Path& receiver, RpcResult result) {
   const auto entry = operations_.find(operation_id);
   if (entry == operations_.end()) {
     return;
   }
   if (result && !result->has_redirect() && !result->has_interrupted()) {
-    if (receiver == leader_address_) {
+    if (receiver == leader_path_) {
       leader_answer_time_ = runtime_.get_time();
     }
     if (result->has_error()) {
@@ -105,16 +105,16 @@ void LeaderChannel::handle_result(std::uint64_t operation_id, std::uint32_t atte
   }
   if (attempt_number == operation.attempt_count) {
     operation.receiver.reset();
-    leader_address_.reset();
+    leader_path_.reset();
     finder_.start_search();
   }
 }
 
-void LeaderChannel::handle_leader(const Address& address) {
-  leader_address_ = address;
+void LeaderChannel::handle_leader(const Path& path) {
+  leader_path_ = path;
   leader_answer_time_ = runtime_.get_time();
   for (auto& [operation_id, operation] : operations_) {
-    if (operation.receiver != address) {
+    if (operation.receiver != path) {
       send_attempt(operation_id, operation);
     }
   }

@@ -28,7 +28,7 @@ class LeaderChannel {
     control::Request request;
     Time start_time;
     Callback<control::Response> callback;
-    std::optional<Address> receiver;  // Of the latest attempt, until that one fails.
+    std::optional<Path> receiver;  // Of the latest attempt, until that one fails.
     Time send_time{};
     std::uint32_t attempt_count = 0;
     std::uint32_t unresolved_count = 0;  // Attempts that may have taken effect.
@@ -39,9 +39,9 @@ class LeaderChannel {
   [[nodiscard]] Time get_leader_contact_time() const;
   void check_deadline(std::uint64_t operation_id);
   void send_attempt(std::uint64_t operation_id, Operation& operation);
-  void handle_result(std::uint64_t operation_id, std::uint32_t attempt_number,
-                     const Address& receiver, RpcResult result);
-  void handle_leader(const Address& address);
+  void handle_result(std::uint64_t operation_id, std::uint32_t attempt_number, const Path& receiver,
+                     RpcResult result);
+  void handle_leader(const Path& path);
   void check_progress();
   void fail_operation(std::uint64_t operation_id, Error error);
   void complete_operation(std::uint64_t operation_id, Result<control::Response> result);
@@ -54,7 +54,7 @@ class LeaderChannel {
   LeaderFinder finder_;
   std::map<std::uint64_t, Operation> operations_;
   std::uint64_t operation_count_ = 0;
-  std::optional<Address> leader_address_;
+  std::optional<Path> leader_path_;
   Time leader_answer_time_{};
 };
 

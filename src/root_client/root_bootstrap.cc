@@ -95,7 +95,7 @@ void RootBootstrap::send_probe(const Address& address) {
   *request.mutable_probe()->mutable_view() = published_view_;
   const Duration timeout = std::max(step_deadline_ - runtime_.get_time(), kSurveyTimeout / 2);
   channel_.get_rpc_channel().send_request(
-      address, std::move(request), timeout, [this, address](const RpcResult& result) {
+      {address}, std::move(request), timeout, [this, address](const RpcResult& result) {
         if (result && result->has_probe()) {
           const control::ProbeResponse& node = result->probe();
           if (node.address().empty()) {
@@ -216,7 +216,7 @@ void RootBootstrap::request_claim(int address_index) {
   control::Request request;
   *request.mutable_claim() = plan_;
   channel_.get_rpc_channel().send_request(
-      decode_record<Address>(plan_.addresses(address_index)), std::move(request),
+      {decode_record<Address>(plan_.addresses(address_index))}, std::move(request),
       step_deadline_ - runtime_.get_time(),
       [=, this](const RpcResult& result) { handle_claim_result(address_index, result); });
 }

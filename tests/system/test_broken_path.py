@@ -51,3 +51,17 @@ def test_follower_that_reaches_only_the_leader_catches_up(start_cluster):
         cluster.wait_for_volume_state("v", "healthy", timeout=20)
         assert cluster.run_json("volume", "verify", "v")["consistent"]
     assert cluster.get_volume_info("v")["raft_term"] == 1
+
+
+def test_job_starts_on_a_node_that_is_cut_from_the_root_leader(start_cluster):
+    cluster = start_cluster(3, "256MiB", uses_namespaces=True)
+    nodes = sorted(cluster.list_nodes(), key=lambda node: node["root_leader"])
+    job_node, root_leader = nodes[0]["name"], nodes[-1]["name"]
+    with cluster.drop_packets([(root_leader, job_node), (job_node, root_leader)]):
+        job_host = cluster.hosts[job_node]
+        job_host.create_volume("v", "--near", job_node, kind="block", size="1MiB")
+        job_host.write_volume("v", b"data")
+        assert job_host.read_volume("v", 4) == b"data"
+        assert job_host.get_node(job_node)["state"] == "up"
+        job_host.run("volume", "delete", "v")
+    assert cluster.run_json("status")["root"]["raft_term"] == 1
