@@ -198,7 +198,7 @@ def show_stale_writer(cluster: Cluster, job: BuildJob, mount: subprocess.Popen[b
         text=True,
     )
     print_result("The first mount is stopped in the middle of a write. Its attachment lapses ...")
-    job.writer_directory, _ = cluster.mount_volume("retry", "--wait", "30s")
+    job.writer_directory, _ = cluster.mount_volume("retry", "--lease-reads", "--wait", "30s")
     (job.writer_directory / "result").write_text("second attempt")
     print_result(f"The retried job wrote {time.monotonic() - start_time:.1f} s after the pause.")
 
@@ -212,12 +212,25 @@ def show_stale_writer(cluster: Cluster, job: BuildJob, mount: subprocess.Popen[b
     job.build_and_report()
 
 
+def show_sealed_release(cluster: Cluster, job: BuildJob) -> None:
+    artifacts = job.reader_directory / "artifacts"
+    directory = cluster.directory / "release"
+    start_time = time.monotonic()
+    run_program(cluster.program, "run", "--volume", f"release:{directory}", "--size", "256MiB",
+                "--async", "--seal", "--", "cp", "-rT", artifacts, directory)
+    duration = time.monotonic() - start_time
+    run_program(cluster.program, "run", "--volume", f"release:{directory}:ro", "--",
+                "diff", "-r", artifacts, directory)
+    print_result(f"Created, filled and sealed in {duration:.2f} s. Another job read it back.")
+
+
 def run_demo(program: Path, directory: Path, exit_stack: contextlib.ExitStack) -> None:
     print_step("1. Start five nodes, create a volume, and mount it twice")
     start_time = time.monotonic()
     cluster = Cluster(program, directory, exit_stack)
     cluster.run_command("volume", "create", VOLUME_NAME)
-    writer_directory, writer_mount = cluster.mount_volume("writer")
+    # Each call is acknowledged when it returns, so that the second mount can verify it at once.
+    writer_directory, writer_mount = cluster.mount_volume("writer", "--lease-reads")
     reader_directory, _ = cluster.mount_volume("reader", "--read-only")
     print_result(
         f"Ready in {time.monotonic() - start_time:.2f} s, "
@@ -233,6 +246,9 @@ def run_demo(program: Path, directory: Path, exit_stack: contextlib.ExitStack) -
 
     print_step("5. Pause the writer, and retry its job")
     show_stale_writer(cluster, job, writer_mount)
+
+    print_step("6. Publish the artifacts with `ramvol run --async --seal`")
+    show_sealed_release(cluster, job)
 
 
 def main() -> int:
