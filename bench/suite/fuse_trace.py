@@ -13,6 +13,7 @@ from suite.environment import run_command, start_server
 EVENT_PATTERN = re.compile(
     r"([\d.]+): +connection (\d+) req (\d+) (?:opcode \d+ \(FUSE_(\w+)\))?")
 BACKGROUND_OPCODES = ("RELEASE", "RELEASEDIR")  # No caller waits for them.
+MIN_WAIT_FRACTION = 0.7  # Of the median round trip. Single ones are shorter on a real network.
 
 
 @dataclass(frozen=True)
@@ -54,13 +55,13 @@ def count_requests(requests: list[Request]) -> collections.Counter[str]:
 
 def count_serial_round_trips(requests: list[Request],
                              round_trip_us: float) -> collections.Counter[str]:
-    """Count the longest chain of requests that do not overlap, and each took a round trip or more.
+    """Count the longest chain of requests that do not overlap, and each waited for the network.
 
     On busy CPUs it includes requests that only waited for a CPU.
     """
     chain: list[Request] = []
     for request in requests:
-        if (request.end_time - request.start_time >= round_trip_us / 1e6
+        if (request.end_time - request.start_time >= MIN_WAIT_FRACTION * round_trip_us / 1e6
                 and request.opcode not in BACKGROUND_OPCODES
                 and (not chain or request.start_time >= chain[-1].end_time)):
             chain.append(request)

@@ -57,13 +57,13 @@ class Runner:
 
     def take_sample(self, job: Job, inputs: Path, storage: Storage, options: list[str],
                     stack: contextlib.ExitStack) -> Sample:
+        self.network.update_round_trip()
         volume = storage.create_volume(stack, options)
         if job.setup_script:
             self._run_untimed(job.setup_script, inputs, volume, is_read_only=False)
         if job.is_sealed:
             volume.seal()
         records = create_public_directory(stack)
-        round_trip_us = self.network.get_round_trip_us()
         with contextlib.ExitStack() as run_stack:
             access = volume.open(run_stack, is_read_only=bool(job.setup_script))
             if self.is_traced:
@@ -71,9 +71,9 @@ class Runner:
             sample, step_times = self._run_timed(job, inputs, storage, access, records)
         job.check_output(self._run_untimed(job.output_script, inputs, volume, is_read_only=True)
                          if job.output_script else (records / "output").read_bytes())
-        sample["round_trip_us"] = round_trip_us
+        sample["round_trip_us"] = self.network.round_trip_us
         if self.is_traced:
-            sample |= count_step_requests(records, step_times, round_trip_us)
+            sample |= count_step_requests(records, step_times, self.network.round_trip_us)
         return sample
 
     def take_tcp_sample(self, job: Job, stack: contextlib.ExitStack) -> Sample:

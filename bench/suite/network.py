@@ -53,11 +53,11 @@ class Host:
         wait_until(lambda: self.is_listening(port), f"{self.address} listened on port {port}")
 
 
-@dataclass(frozen=True)
+@dataclass
 class Network:
     hosts: list[Host]  # The last REPLICA_COUNT run the servers, and the first of those leads.
     secret: bytes  # Random, and the same on all machines.
-    emulated_round_trip_us: int | None  # None on separate machines.
+    round_trip_us: float = 0  # As emulated, or as of the last update_round_trip().
 
     def derive_id(self) -> uuid.UUID:
         """Return an id on which all machines agree."""
@@ -92,10 +92,9 @@ class Network:
         return 1e6 * min(statistics.median(time_transfers(host, 0, 1, ROUND_TRIP_SAMPLE_COUNT))
                          for host in self.get_neighbors())
 
-    def get_round_trip_us(self) -> float:
-        if self.emulated_round_trip_us is None:
-            return self.measure_round_trip_us()
-        return self.emulated_round_trip_us
+    def update_round_trip(self) -> None:
+        if not all(host.cpus for host in self.hosts):
+            self.round_trip_us = self.measure_round_trip_us()
 
     def measure_transfer_seconds(self, sent_bytes: int, received_bytes: int) -> float:
         """Return the time that one TCP connection to the slowest neighbor takes."""
@@ -118,7 +117,7 @@ def time_transfers(host: Host, sent_bytes: int, received_bytes: int, count: int)
 
 def create_loopback_network(host_count: int, cpus: list[int]) -> Network:
     hosts = [Host(index, f"127.0.0.{index + 1}", cpus) for index in range(host_count)]
-    return Network(hosts, secrets.token_bytes(SECRET_BYTES), 0)
+    return Network(hosts, secrets.token_bytes(SECRET_BYTES))
 
 
 def create_tun_host(stack: contextlib.ExitStack, index: int, cpus: list[int]) -> tuple[Host, int]:
@@ -160,7 +159,7 @@ def accept_machines(stack: contextlib.ExitStack, addresses: list[str], cpus: lis
     secret = secrets.token_bytes(SECRET_BYTES)
     for connection in connections:
         connection.sendall(secret)
-    return Network(list_machines(addresses, 0, cpus), secret, None)
+    return Network(list_machines(addresses, 0, cpus), secret)
 
 
 def join_job_machine(stack: contextlib.ExitStack, addresses: list[str], own_index: int,
@@ -178,7 +177,7 @@ def join_job_machine(stack: contextlib.ExitStack, addresses: list[str], own_inde
     secret = connection.recv(SECRET_BYTES, socket.MSG_WAITALL)
     if len(secret) != SECRET_BYTES:
         raise BenchmarkError(f"the job's machine {addresses[0]} closed the connection")
-    return Network(list_machines(addresses, own_index, cpus), secret, None), connection
+    return Network(list_machines(addresses, own_index, cpus), secret), connection
 
 
 def list_machines(addresses: list[str], own_index: int, cpus: list[int]) -> list[Host]:

@@ -79,7 +79,7 @@ class FuseProbe(Storage):
         mode, *flags = options or ["default"]
         hop_count = 1 if self._network.has_local_node() else 2
         mount = start_mount(stack, self._program, "--mode", mode, "--round-trip-us",
-                            round(hop_count * self._network.get_round_trip_us()),
+                            round(hop_count * self._network.round_trip_us),
                             *(f"--{flag}" for flag in flags))
         return FixedVolume(Access(mount.path, mount_pid=mount.process.pid))
 
