@@ -33,9 +33,12 @@ enum class SlotKind : std::uint8_t {
   kSymbolicLink,      // Published by rename, read by readlink. The target is the tag.
   kAppendedFile,      // write and ftruncate, and lseek to the end, where the tag is.
   kMovedDirectory,    // rename, and stat of ".." from an open descriptor. Its atime is the tag.
+  kStreamedFile,      // pwrite, and the last of several large sequential reads, where the tag is.
 };
 
-constexpr std::size_t kSlotKindCount = 8;
+constexpr std::size_t kSlotKindCount = 9;
+constexpr off_t kStreamReadBytes = 64 << 10;
+constexpr off_t kStreamTagOffset = 2 * kStreamReadBytes;
 
 Timestamp to_tag(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec; }
 
@@ -109,8 +112,9 @@ class MountTarget : public Target {
   void set_read_flags(Record& record) const {
     const SlotKind kind = get_slot_kind(record.slots[0]);
     record.may_be_torn = options_.is_writer && kind == SlotKind::kOverwrittenFile;
-    record.shows_own_writes = options_.mode >= WriterMode::kWriteBack || record.may_be_torn ||
-                              (options_.is_writer && kind == SlotKind::kSharedPage);
+    record.shows_own_writes =
+        options_.mode >= WriterMode::kWriteBack || record.may_be_torn ||
+        (options_.is_writer && (kind == SlotKind::kSharedPage || kind == SlotKind::kStreamedFile));
   }
 
   // Returns nothing if it has found kZeroTag, and had nothing to change.
@@ -123,6 +127,11 @@ class MountTarget : public Target {
         return Change{LastCall::kDescriptorCall, overwrite_file(slot, tag)};
       case SlotKind::kAppendedFile:
         return Change{LastCall::kDescriptorCall, append_tag(slot, tag)};
+      case SlotKind::kStreamedFile: {
+        const int descriptor = check_call(open_once(slot, O_CREAT));
+        check_call(pwrite(descriptor, &tag, sizeof(tag), kStreamTagOffset));
+        return Change{LastCall::kDescriptorCall, descriptor};
+      }
       case SlotKind::kMovedDirectory:
         move_directory(slot, tag);
         break;
@@ -171,6 +180,8 @@ class MountTarget : public Target {
       }
       case SlotKind::kAppendedFile:
         return read_last_tag(slot);
+      case SlotKind::kStreamedFile:
+        return read_end_of_stream(slot);
       case SlotKind::kMovedDirectory:
         return read_parent_time(slot);
       case SlotKind::kDirectoryEntry:
@@ -210,6 +221,21 @@ class MountTarget : public Target {
     Timestamp tag = kZeroTag;  // It stays if the file is truncated between the two calls.
     if (size > 0) {
       check_call(pread(descriptor, &tag, sizeof(tag), size - off_t{sizeof(tag)}));
+    }
+    return tag;
+  }
+
+  // Then starts the stream again, so that the mount prefetches the tag before the next read.
+  Timestamp read_end_of_stream(std::size_t slot) {
+    const int descriptor = open_once(slot);
+    if (!check_existence(descriptor)) {
+      return kZeroTag;
+    }
+    std::vector<Timestamp> buffer(kStreamReadBytes / sizeof(Timestamp), kZeroTag);
+    check_call(pread(descriptor, buffer.data(), kStreamReadBytes, kStreamTagOffset));
+    const Timestamp tag = buffer[0];
+    for (off_t offset = 0; offset < kStreamTagOffset; offset += kStreamReadBytes) {
+      check_call(pread(descriptor, buffer.data(), kStreamReadBytes, offset));
     }
     return tag;
   }

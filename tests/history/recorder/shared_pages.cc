@@ -34,7 +34,7 @@ Timestamp SharedPages::read_slot(std::size_t slot, AccessMethod method) const {
 }
 
 off_t SharedPages::get_offset(std::size_t slot) const {
-  const std::size_t page_index = slot / 8 % 2;  // Process 0 has every eighth slot here.
+  const std::size_t page_index = slot % 2;
   return static_cast<off_t>(page_index * kPageBytes +
                             (slot * kMaxProcessCount + process_index_) * kWordBytes);
 }
