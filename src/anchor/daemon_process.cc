@@ -12,6 +12,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/thread_priority.h"
 
 namespace ramvol {
 namespace {
@@ -24,6 +25,7 @@ constexpr std::size_t kMaxFailureLength = 1000;
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != anchor_pid) {
     _exit(EXIT_FAILURE);
   }
+  raise_thread_priority();  // Also for the loading of the program.
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);

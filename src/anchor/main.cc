@@ -8,6 +8,7 @@
 #include "anchor/service_manager.h"
 #include "anchor/supervisor.h"
 #include "base/error.h"
+#include "base/thread_priority.h"
 #include "base/units.h"
 
 namespace ramvol {
@@ -58,6 +59,7 @@ Result<void> run_anchor(const AnchorOptions& options) {
     spdlog::warn("{}", warning);
   }
 
+  raise_thread_priority();
   Supervisor supervisor(*resources,
                         {.node = {.name = options.name,
                                   .failure_domain = options.failure_domain,

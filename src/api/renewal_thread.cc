@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/thread.h"
+#include "base/thread_priority.h"
 
 namespace ramvol {
 
@@ -28,6 +29,7 @@ void RenewalThread::add_attachment(VolumeIo& attachment) {
 }
 
 void RenewalThread::run_loop() {
+  raise_thread_priority();
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
     stack_->get_loop().run_once(Duration::max(), lock);

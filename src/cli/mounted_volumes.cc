@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/feature_level.h"
+#include "base/thread_priority.h"
 #include "net/socket.h"
 #include "root_client/root_client.h"
 
@@ -20,11 +21,6 @@ void add_mount_options(CLI::App& command, MountRequest& request) {
                 "Also acknowledge changes through a descriptor only at close or fsync");
   add_mode_flag("--async", WriterMode::kAsync,
                 "Also acknowledge all changes only at an fsync or with exit code 0");
-  command
-      .add_option("--reply-threads", request.options.max_reply_thread_count,
-                  "Most threads that poll on the idle CPUs of waiting callers; 0 saves CPU time")
-      ->check(CLI::Range(0, 64))
-      ->capture_default_str();
 }
 
 Result<void> MountRequest::open_directory(const std::filesystem::path& path, bool creates_missing) {
@@ -37,12 +33,14 @@ Result<void> MountRequest::open_directory(const std::filesystem::path& path, boo
 
 Result<std::unique_ptr<MountedVolumes>> MountedVolumes::create(const CommandContext& context,
                                                                SignalHandler signal_handler) {
+  raise_thread_priority();
   const Result<ClientConfig> config = load_client_config(context.config_path);
   RAMVOL_RETURN_IF_ERROR(config);
   Result<std::unique_ptr<ClientStack>> stack = ClientStack::create(*config);
   RAMVOL_RETURN_IF_ERROR(stack);
   auto volumes = std::make_unique<MountedVolumes>();
   volumes->stack_ = std::move(*stack);
+  volumes->affinity_.emplace(volumes->get_loop());
   Result<std::unique_ptr<RenewalThread>> renewal_thread = RenewalThread::start(*config);
   RAMVOL_RETURN_IF_ERROR(renewal_thread);
   volumes->renewal_thread_ = std::move(*renewal_thread);
@@ -148,8 +146,8 @@ Result<void> MountedVolumes::mount_volume(const MountRequest& request,
     return {};
   }
   renewal_thread_->add_attachment(*volume.attachment);
-  volume.mount =
-      std::make_unique<Mount>(stack_->get_loop(), volume.attachment, request.options, report_error);
+  volume.mount = std::make_unique<Mount>(stack_->get_loop(), *affinity_, volume.attachment,
+                                         request.options, report_error);
   return volumes_.emplace_back(std::move(volume)).mount->start();
 }
 

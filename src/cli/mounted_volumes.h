@@ -81,6 +81,7 @@ class MountedVolumes {
   FileDescriptor signal_descriptor_;
   std::unique_ptr<ClientStack> stack_;
   std::unique_ptr<RenewalThread> renewal_thread_;
+  std::optional<CallerAffinity> affinity_;
   std::vector<Volume> volumes_;
 };
 

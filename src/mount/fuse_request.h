@@ -21,8 +21,7 @@ namespace ramvol {
 struct MountOptions {
   std::string directory;
   std::string mount_target;  // Names `directory` for the system calls that mount and unmount.
-  WriterMode mode = WriterMode::kStrict;   // A reader ignores it.
-  std::size_t max_reply_thread_count = 8;  // See ReplyRouter.
+  WriterMode mode = WriterMode::kStrict;  // A reader ignores it.
 };
 
 // What the kernel may answer without a request. It is fixed when the directory is mounted.

@@ -9,7 +9,6 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "net/boot_clock.h"
 
 namespace ramvol {
 namespace {
@@ -19,11 +18,6 @@ constexpr std::uint32_t kDirectIoAllowMmap = 1U << 4;
 // FUSE_REQUEST_TIMEOUT likewise, and the offset of its value in fuse_init_out.
 constexpr std::uint32_t kRequestTimeoutFlag = 1U << 10;
 constexpr std::size_t kRequestTimeoutOffset = 40;
-
-bool is_synchronous_opcode(std::uint32_t opcode) {
-  return opcode != FUSE_RELEASE && opcode != FUSE_RELEASEDIR && opcode != FUSE_FORGET &&
-         opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT && opcode != FUSE_INIT;
-}
 
 fuse_session* create_session(const FuseSession::Options& options,
                              const fuse_lowlevel_ops& operations, void* user_data) {
@@ -64,7 +58,6 @@ Result<std::unique_ptr<FuseSession>> FuseSession::mount(const Options& options,
       fcntl(self->get_descriptor(), F_SETFL, O_NONBLOCK) != 0) {
     return make_system_error("configure /dev/fuse");
   }
-  self->reply_router_.emplace(self->get_descriptor(), options.max_reply_thread_count);
   return self;
 }
 
@@ -76,15 +69,13 @@ FuseSession::~FuseSession() {
   std::free(buffer_.mem);
 }
 
-bool FuseSession::handle_request() {
+bool FuseSession::handle_request(CallerAffinity& affinity) {
   if (fuse_session_receive_buf(session_, &buffer_) <= 0) {
     return false;
   }
-  if (const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
-      is_synchronous_opcode(header.opcode)) {
-    reply_router_->record_request(header.unique, static_cast<pid_t>(header.pid), read_boot_clock());
-  }
+  affinity.record_request(*static_cast<const fuse_in_header*>(buffer_.mem));
   fuse_session_process_buf(session_, &buffer_);
+  affinity.update_affinity();
   return true;
 }
 
@@ -117,12 +108,6 @@ ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size
 
 ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, void* session) {
   auto& self = *static_cast<FuseSession*>(session);
-  // A notification has no request id.
-  const auto& header = *static_cast<const fuse_out_header*>(parts[0].iov_base);
-  if (header.unique != 0 && self.reply_router_->route_reply(
-                                header.unique, std::span(parts, part_count), read_boot_clock())) {
-    return header.len;
-  }
   if (self.is_init_pending_ && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     self.is_init_pending_ = false;
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);

@@ -4,11 +4,10 @@
 #include <fuse_lowlevel.h>
 
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "base/bytes.h"
-#include "mount/reply_router.h"
+#include "mount/caller_affinity.h"
 #include "ramvol/error.h"
 
 namespace ramvol {
@@ -22,7 +21,6 @@ class FuseSession {
     bool is_read_only = false;
     // The kernel aborts the mount when a request is older (Linux 6.15). Zero is no limit.
     std::chrono::seconds request_timeout{};
-    std::size_t max_reply_thread_count = 0;
   };
 
   // `operations` receive `context` from get_context().
@@ -39,7 +37,7 @@ class FuseSession {
   }
 
   // Passes one request to the operations. Returns false if none is queued.
-  bool handle_request();
+  bool handle_request(CallerAffinity& affinity);
 
   // Makes the kernel ask for the attributes of `inode_id` again, and discard those in the
   // replies to its earlier requests. Does not wait.
@@ -50,7 +48,6 @@ class FuseSession {
 
   // Readable while a request is queued, or after an unmount.
   [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }
-  [[nodiscard]] ReplyRouter& get_reply_router() { return *reply_router_; }
   [[nodiscard]] bool is_unmounted() const { return fuse_session_exited(session_) != 0; }
 
  private:
@@ -62,7 +59,6 @@ class FuseSession {
   void* context_;
   fuse_session* session_ = nullptr;
   fuse_buf buffer_{};
-  std::optional<ReplyRouter> reply_router_;
   std::chrono::seconds request_timeout_{};
   bool is_init_pending_ = false;
   bool can_map_direct_files_ = false;  // With MAP_SHARED, since Linux 6.6.

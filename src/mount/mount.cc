@@ -26,9 +26,10 @@ KernelCache select_kernel_cache(const MountOptions& options, const FileSystem& f
 
 }  // namespace
 
-Mount::Mount(EventLoop& loop, std::shared_ptr<VolumeIo> volume, MountOptions options,
-             ErrorHandler error_handler)
+Mount::Mount(EventLoop& loop, CallerAffinity& affinity, std::shared_ptr<VolumeIo> volume,
+             MountOptions options, ErrorHandler error_handler)
     : loop_(loop),
+      affinity_(affinity),
       error_handler_(std::move(error_handler)),
       state_{.options = std::move(options), .volume = std::move(volume)} {
   const std::optional<std::size_t> cache_bytes = MemoryReserve::select_cache_bytes();
@@ -92,8 +93,7 @@ Result<void> Mount::start() {
        .mount_target = state_.options.mount_target,
        .volume_name = state_.volume->get_info().volume_name,
        .is_read_only = !state_.file_system->is_writer(),
-       .request_timeout = state_.memory_reserve ? MemoryReserve::kRequestTimeout : 0s,
-       .max_reply_thread_count = state_.options.max_reply_thread_count},
+       .request_timeout = state_.memory_reserve ? MemoryReserve::kRequestTimeout : 0s},
       operations, &state_);
   RAMVOL_RETURN_IF_ERROR(session);
   state_.session = std::move(*session);
@@ -118,7 +118,7 @@ Result<void> Mount::start() {
 }
 
 void Mount::handle_request() {
-  state_.session->handle_request();
+  state_.session->handle_request(affinity_);
   is_queue_paused_ = state_.memory_reserve && state_.memory_reserve->is_exhausted();
   if (is_unmounted() || is_queue_paused_) {
     loop_.unwatch_descriptor(state_.session->get_descriptor());
@@ -141,8 +141,7 @@ Time Mount::poll() {
   return std::min({state_.file_system->poll(), state_.probes ? state_.probes->poll() : kNever,
                    state_.hole_puncher ? state_.hole_puncher->poll() : kNever,
                    state_.inode_updater ? state_.inode_updater->poll() : kNever,
-                   state_.confirmations ? state_.confirmations->poll() : kNever,
-                   state_.session->get_reply_router().poll(loop_.get_time())});
+                   state_.confirmations ? state_.confirmations->poll() : kNever});
 }
 
 void Mount::report_errors() {
@@ -170,7 +169,8 @@ void Mount::report_errors() {
 Result<void> Mount::drain_requests() {
   Result<void> result;
   for (int drain_count = 0; drain_count < kDrainCount; ++drain_count) {
-    for (int count = 0; count < kMaxRequestsPerDrain && state_.session->handle_request();) {
+    for (int count = 0;
+         count < kMaxRequestsPerDrain && state_.session->handle_request(affinity_);) {
       ++count;
     }
     result = run_until_complete([this](Callback<void> callback) {
@@ -201,8 +201,7 @@ Result<void> Mount::save_mapped_stores() {
 
 Result<void> Mount::unmount_directory() {
   is_serving_ = false;
-  while (!state_.session->get_reply_router().stop_workers() ||
-         (state_.inode_updater && !state_.inode_updater->stop())) {
+  while (state_.inode_updater && !state_.inode_updater->stop()) {
     loop_.run_once(1ms);
   }
   const Result<void> mapping_result = save_mapped_stores();

@@ -16,9 +16,9 @@ class Mount : private Poller {
   // Called when operations start to fail because of the volume.
   using ErrorHandler = std::function<void(const Error&)>;
 
-  // A read attachment gives a read-only mount.
-  Mount(EventLoop& loop, std::shared_ptr<VolumeIo> volume, MountOptions options,
-        ErrorHandler error_handler);
+  // A read attachment gives a read-only mount. The mounts of one loop share `affinity`.
+  Mount(EventLoop& loop, CallerAffinity& affinity, std::shared_ptr<VolumeIo> volume,
+        MountOptions options, ErrorHandler error_handler);
   ~Mount() override;
 
   // start() and stop() run the loop, so they must not be called from one of its callbacks.
@@ -47,6 +47,7 @@ class Mount : private Poller {
   Result<void> run_until_complete(const std::function<void(Callback<void>)>& start_operation);
 
   EventLoop& loop_;
+  CallerAffinity& affinity_;
   ErrorHandler error_handler_;
   MountState state_;
   std::optional<Error> last_error_;

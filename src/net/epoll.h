@@ -42,6 +42,8 @@ class Epoll {
   // concurrently with the other methods.
   std::span<const epoll_event> wait_for_events(Duration timeout);
 
+  void set_polling_enabled(bool is_enabled) { spin_policy_.set_enabled(is_enabled); }
+
   // Reports the input of `rings` under `key` until they are idle. Only for the thread that waits.
   void poll_rings(const std::shared_ptr<SharedRings>& rings, EventKey key);
   // Makes later input of any rings show on the descriptor. Returns false if some is already

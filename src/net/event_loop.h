@@ -48,6 +48,9 @@ class EventLoop final : public Runtime {
   // Repeats run_once() until stop(). May be called again afterwards.
   void run();
 
+  // While disabled, a wait sleeps at once. Only for the thread that waits.
+  void set_polling_enabled(bool is_enabled);
+
   // Both are thread-safe and async-signal-safe. wake() ends the current or the next wait.
   void stop();
   void wake();

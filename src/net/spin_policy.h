@@ -20,11 +20,13 @@ class SpinPolicy {
  public:
   explicit SpinPolicy(Duration max_spin) : max_spin_(max_spin) {}
 
+  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
+
   // Returns how long to poll before sleeping.
   [[nodiscard]] Duration get_spin_duration(Time now) const {
     const int confidence = is_inside_frame_ ? frame_confidence_ : confidences_[history_];
-    return now >= resume_time_ && confidence >= kSpinConfidence ? get_spin_limit()
-                                                                : Duration::zero();
+    return is_enabled_ && now >= resume_time_ && confidence >= kSpinConfidence ? get_spin_limit()
+                                                                               : Duration::zero();
   }
 
   // Call it before every wait, with whether a connection has just received part of a frame. Its
@@ -89,6 +91,7 @@ class SpinPolicy {
   }
 
   Duration max_spin_;
+  bool is_enabled_ = true;
   Duration spin_limit_ = max_spin_;
   std::size_t history_ = 0;  // One bit for each recent wait, set if it was short.
   std::array<int, 16> confidences_{};

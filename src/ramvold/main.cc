@@ -5,6 +5,7 @@
 
 #include "anchor/logging.h"
 #include "base/error.h"
+#include "base/thread_priority.h"
 #include "daemon/daemon.h"
 #include "net/event_loop.h"
 #include "ramvold/address_space_holder.h"
@@ -71,6 +72,7 @@ Result<std::unique_ptr<EventLoop>> create_event_loop(DaemonStart& start, Address
 // Returns only if the daemon cannot start. There is no clean shutdown: every exit is a SIGKILL.
 Result<void> run_daemon(AnchorClient& anchor) {
   prctl(PR_SET_NAME, "ramvold");  // Linux 6.1 names a process after the descriptor of fexecve().
+  raise_thread_priority();        // The anchor may be older.
   configure_logging("daemon");
   const std::size_t max_descriptors_in_flight = compute_max_descriptors_in_flight();
   raise_soft_limits();

@@ -284,7 +284,7 @@ def test_no_open_file_is_read_without_majority(cluster, writer):
 
 
 def test_replies_are_intact_while_callers_move_and_mount_pauses(writer, reader):
-    """Callers on changing CPUs preempt the reply threads, which are then stopped at any point."""
+    """The mount follows callers on changing CPUs, and is stopped at any point."""
     contents = os.urandom(MIB)
     (writer.path / "file").write_bytes(contents)
     cpus = sorted(os.sched_getaffinity(0))

@@ -1,0 +1,12 @@
+// The priority of the threads that a job's calls wait for (journal/scheduling.md).
+#pragma once
+
+namespace ramvol {
+
+// Gives the calling thread the nice value -20, if it has CAP_SYS_NICE or RLIMIT_NICE allows it. So
+// it preempts a job's threads, but only within the share and the quota of its cgroup. The threads
+// and processes that it starts have the value 0. Does nothing to a thread that was given a positive
+// value or another scheduling policy.
+void raise_thread_priority();
+
+}  // namespace ramvol

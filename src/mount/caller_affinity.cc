@@ -1,0 +1,117 @@
+#include "mount/caller_affinity.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <filesystem>
+
+namespace ramvol {
+namespace {
+
+const cpu_set_t& get_initial_cpus() {
+  static const cpu_set_t initial_cpus = [] {
+    cpu_set_t cpus{};
+    sched_getaffinity(0, sizeof(cpus), &cpus);
+    return cpus;
+  }();
+  return initial_cpus;
+}
+
+// Requests name threads by their ids in the pid namespace of this process.
+bool is_proc_of_own_namespace() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
+}
+
+// Reading /proc/TID/stat waits for a lock that execve() holds while it closes files, so it could
+// wait for a reply of this thread. These requests block their sender, which keeps the other
+// threads of its process from taking the lock, and are never sent under it.
+bool is_sent_outside_exec(const fuse_in_header& header) {
+  switch (header.opcode) {
+    case FUSE_LOOKUP:
+    case FUSE_GETATTR:
+    case FUSE_OPEN:
+    case FUSE_CREATE:
+    case FUSE_MKDIR:
+    case FUSE_UNLINK:
+    case FUSE_RMDIR:
+    case FUSE_RENAME:
+    case FUSE_READDIR:
+    case FUSE_READDIRPLUS:
+      return true;
+    case FUSE_WRITE: {
+      const auto& write = *reinterpret_cast<const fuse_write_in*>(&header + 1);
+      return (write.write_flags & FUSE_WRITE_CACHE) == 0 && (write.flags & O_DIRECT) == 0;
+    }
+    default:
+      return false;
+  }
+}
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
+
+CallerAffinity::CallerAffinity(EventLoop& loop)
+    : loop_(loop), is_enabled_(CPU_COUNT(&get_initial_cpus()) > 1 && is_proc_of_own_namespace()) {}
+
+void CallerAffinity::reset_inherited_affinity() {
+  sched_setaffinity(0, sizeof(cpu_set_t), &get_initial_cpus());
+}
+
+void CallerAffinity::record_request(const fuse_in_header& header) {
+  const auto thread_id = static_cast<pid_t>(header.pid);
+  if (is_enabled_ &&
+      policy_.record_request(thread_id, thread_id != 0 && is_sent_outside_exec(header))) {
+    policy_.record_sample(
+        {.caller_cpu = read_caller_cpu(thread_id), .cpu_time = read_thread_cpu_time()});
+  }
+}
+
+void CallerAffinity::update_affinity() {
+  if (policy_.get_cpu() == pinned_cpu_) {
+    return;
+  }
+  pinned_cpu_ = policy_.get_cpu();
+  // Polling would keep the CPU from the caller.
+  loop_.set_polling_enabled(!pinned_cpu_);
+  if (pinned_cpu_) {
+    cpu_set_t cpus{};
+    CPU_SET(*pinned_cpu_, &cpus);
+    sched_setaffinity(0, sizeof(cpus), &cpus);
+  } else {
+    reset_inherited_affinity();
+  }
+}
+
+std::optional<int> CallerAffinity::read_caller_cpu(pid_t thread_id) {
+  constexpr int kNameField = 2;  // As numbered in proc_pid_stat(5). The name may contain spaces.
+  constexpr int kCpuField = 39;
+  if (std::exchange(stat_thread_id_, thread_id) != thread_id) {
+    stat_file_ = FileDescriptor(
+        open(fmt::format("/proc/{0}/task/{0}/stat", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  }
+  std::array<char, 1024> buffer{};
+  const ssize_t length = pread(stat_file_.get(), buffer.data(), buffer.size(), 0);
+  const std::string_view text(buffer.data(), std::max<ssize_t>(length, 0));
+  std::size_t position = text.rfind(')');
+  for (int field = kNameField; field < kCpuField && position != std::string_view::npos; ++field) {
+    position = text.find(' ', position + 1);
+  }
+  int cpu = -1;
+  if (position != std::string_view::npos) {
+    std::from_chars(text.data() + position + 1, text.data() + text.size(), cpu);
+  }
+  return cpu >= 0 && CPU_ISSET(cpu, &get_initial_cpus()) ? std::optional(cpu) : std::nullopt;
+}
+
+}  // namespace ramvol

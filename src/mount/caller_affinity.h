@@ -1,0 +1,38 @@
+// Pins the thread of the event loop to the CPU of a caller that sends requests in succession. A
+// request then costs two context switches, and no interrupt, wake-up of an idle CPU or polling
+// (journal/scheduling.md). Only for the thread of the loop.
+#pragma once
+
+#include <linux/fuse.h>
+
+#include "base/file_descriptor.h"
+#include "mount/affinity_policy.h"
+#include "net/event_loop.h"
+
+namespace ramvol {
+
+class CallerAffinity {
+ public:
+  explicit CallerAffinity(EventLoop& loop);
+
+  // Call it for each request, before the reply. The request's body must follow `header`.
+  void record_request(const fuse_in_header& header);
+  // Call it after the request's handler. A reply from a CPU at which this thread has just arrived
+  // would send the caller to another one.
+  void update_affinity();
+
+  // Gives a thread that the loop's thread has started the CPUs that the process had at first.
+  static void reset_inherited_affinity();
+
+ private:
+  std::optional<int> read_caller_cpu(pid_t thread_id);
+
+  EventLoop& loop_;
+  bool is_enabled_;
+  AffinityPolicy policy_;
+  std::optional<int> pinned_cpu_;
+  pid_t stat_thread_id_ = 0;
+  FileDescriptor stat_file_;  // Of stat_thread_id_.
+};
+
+}  // namespace ramvol
