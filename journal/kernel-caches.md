@@ -1,5 +1,8 @@
 # What the kernel may cache
 
+This is the design of 0.1.0. [permissions.md](permissions.md), [one-copy.md](one-copy.md) and [writer-modes.md](writer-modes.md)
+replace it for the writer.
+
 ## Problem
 
 A read through any mount must see every acknowledged write, with no assumption about clocks. So each

@@ -53,8 +53,8 @@ void store_pages(MountState& mount, const FileStatus& status) {
   KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
   const bool will_drop_pages =
       mount.is_everything_cached() && inode.modification_time != status.modification_time;
-  if (inode.open_count > 0 || inode.has_pages || will_drop_pages || mount.refuses_reads ||
-      !S_ISREG(status.mode) || status.size == 0 || status.size > kMaxStoredBytes ||
+  if (inode.open_count > 0 || inode.has_pages || will_drop_pages || !S_ISREG(status.mode) ||
+      status.size == 0 || status.size > kMaxStoredBytes ||
       !mount.file_system->is_file_cached(status.inode_id)) {
     return;
   }
@@ -75,6 +75,10 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   const FileResult<FileStatus> status = mount.file_system->get_known_status(inode_id);
   if (!state || !status) {
     request.reply_error(state ? status.error() : get_file_errno(state.error()));
+    return;
+  }
+  if (mount.refuses_reads && S_ISREG(status->mode)) {  // Its cached pages would outlive the mount.
+    request.reply_error(ENOTCONN);
     return;
   }
   if ((file_info->flags & (O_ACCMODE | O_DIRECT)) == O_RDONLY) {

@@ -58,7 +58,7 @@ double FuseRequest::get_attribute_timeout(const FileStatus& status) const {
   if (mount.cache == KernelCache::kAllForever) {
     return to_seconds(kUnlimitedCacheTimeout);
   }
-  return mount.cache == KernelCache::kAllUntilDeadline &&
+  return mount.cache == KernelCache::kAllUntilDeadline && !mount.refuses_reads &&
                  count_reported_pages(status) == status.page_count
              ? std::max(0.0, to_seconds(mount.volume->get_remaining_time() - kDeadlineMargin))
              : 0;

@@ -157,12 +157,16 @@ void Mount::report_errors() {
   if (!last_error_ || last_error_->code != error.code) {
     last_error_ = error;
     // The attachment may have ended before its deadline, or a pause may have extended a timeout.
-    if (state_.cache == KernelCache::kAllUntilDeadline) {
-      for (const InodeId inode_id : state_.kernel_inodes.list_inode_ids()) {
-        state_.session->invalidate_attributes(inode_id);
-      }
-    }
+    expire_attributes();
     error_handler_(error);
+  }
+}
+
+void Mount::expire_attributes() {
+  if (state_.cache == KernelCache::kAllUntilDeadline && !is_unmounted()) {
+    for (const InodeId inode_id : state_.kernel_inodes.list_inode_ids()) {
+      state_.session->invalidate_attributes(inode_id);
+    }
   }
 }
 
@@ -218,6 +222,7 @@ Result<void> Mount::unmount_directory() {
   }
   is_queue_paused_ = false;
   const Result<void> result = drain_requests();
+  expire_attributes();  // The release ends the attachment before its deadline.
   loop_.remove_poller(*this);
   // A failed write-back has its own cause, and a released file has no dirty page.
   return !result || state_.kernel_inodes.get_mapped_inode_count() == 0 ? result : mapping_result;

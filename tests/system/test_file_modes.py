@@ -1,11 +1,12 @@
 """Which calls wait for the volume or the mount with `--lease-reads` and `--async`."""
 
+import errno
 import os
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness.files import describe_tree
+from harness.files import assert_errno, describe_tree
 from harness.processes import pause_processes
 
 
@@ -64,3 +65,22 @@ def test_listing_and_open_fill_the_caches_of_the_kernel(writer):
             future = executor.submit(lambda: (file.read(), (writer.path / "link").stat().st_size))
             assert wait([future], timeout=3).done
         assert future.result() == (contents, 5000)
+
+
+@pytest.mark.parametrize("mount_options", [("--lease-reads",)])
+def test_kernel_answers_nothing_after_the_attachment_is_released(writer):
+    (writer.path / "file").touch()
+    directory, file = (os.open(path, os.O_PATH) for path in (writer.path, writer.path / "file"))
+    calls = [
+        lambda: os.fstat(file),
+        lambda: os.stat("file", dir_fd=directory),
+        lambda: os.fstat(directory),
+    ]
+    for call in calls:
+        call()
+    assert writer.stop() == 0
+    for call in calls:
+        with assert_errno(errno.ENOTCONN):
+            call()
+    os.close(directory)
+    os.close(file)
