@@ -15,3 +15,10 @@ developer's. Two faults, a poisoned page and a deadlock in reclaim, must not be 
 Under emulation, a write and a rename through the mount take 50 to 60 ms on a busy host. So stress tests take minutes, and the
 target raises pytest's timeout. Two tests cannot keep their schedule at that speed and are skipped there, with unchanged
 assertions elsewhere: one kills a daemon every 0.5 s, and one must write within 1.5 s of the grant.
+
+## An expected warning
+
+In the history tests, 6.12 warned in `__folio_mark_dirty` that a page which is not up to date became dirty.
+`fuse_send_write_pages` clears that flag when a write fails, even if the page is mapped, and the next store dirties the page. A
+mount that has failed must refuse writes, so it cannot avoid this, and the runner accepts that one warning. A host with
+`panic_on_warn` would panic.

@@ -22,7 +22,10 @@ from kernel_image import (
 
 # tests/system/harness/guest.py reads the parameters ramvol.*.
 KERNEL_COMMAND_LINE = "console=ttyS0 panic=-1 mitigations=off ramvol.guest"
-KERNEL_FAILURE_PATTERN = r"\] (BUG: |Oops|WARNING: CPU|kernel BUG|Kernel panic).*"
+# Any failed FUSE_WRITE to a mapped page causes the excepted warning (journal/kernel-guests.md).
+KERNEL_FAILURE_PATTERN = (
+    r"\] (BUG: |Oops|WARNING: (?!.*__folio_mark_dirty).*\+0x|kernel BUG|Kernel panic).*"
+)
 
 
 def parse_arguments() -> argparse.Namespace:
