@@ -78,6 +78,13 @@ cores, nearly all of it compiling.
 | `read_after_unlogged_lapse` | `CommitRules.RefuseTheReadOfAWriterWhoseLapseIsNotYetInTheLog` | not tried |
 | `trust_renewal_estimate` | `CommitRules.DoNotMistakeAJumpInGroupTimeForADelayedRenewal` | not tried |
 | `wait_from_renewal_arrival` | `Fencing.AdmitsASuccessorInTimeAlthough*` | not tried |
+| `complete_fsync_before_acknowledgement` | Random seeds | 8 |
+| `send_journal_before_data` | Random seeds | 13 |
+| `evict_unacknowledged_data` | Random seeds | 14 |
+| `accept_stale_unconfirmed_read` | `ReadRouting.AcceptsAnUnconfirmedReadOnlyFromItsMinimumIndex` | not tried |
+| `delete_visible_orphan_at_once` | `AsyncTest.KeepsAnUnlinkedFileThatAReaderCanHaveOpened` | not tried |
+| `omit_change_from_checkpoint` | `CheckpointEncoder.BuildsTheTreeThatChangedDuringTheScan` | not tried |
+| `follow_discarded_journal` | `CheckpointTest.IsLoadedByReaderThatMissedTheRetiredJournal` | not tried |
 
 ## What we learned
 

@@ -1,6 +1,7 @@
 // Byte spans, CRC32C, and the encoding of fixed-layout records (little-endian, no padding).
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -34,6 +35,11 @@ inline Bytes to_bytes(std::string_view text) { return std::as_bytes(std::span(te
 
 inline std::string_view to_string_view(Bytes bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+// Returns the end of the copy. In GCC 12, std::ranges::copy of constant bytes is a loop over bytes.
+inline std::byte* copy_bytes(Bytes source, std::byte* destination) {
+  return std::copy_n(source.data(), source.size(), destination);
 }
 
 // Returns element `index` of the possibly unaligned array in `bytes`, which must contain it.

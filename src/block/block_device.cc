@@ -61,7 +61,7 @@ BlockDevice::PendingChunk BlockDevice::start_read(std::uint64_t offset, MutableB
   const auto promise = std::make_shared<std::promise<Result<void>>>();
   PendingChunk chunk = promise->get_future();
   read_blocks(*attachment_, offset, output.size(), [promise, output](const Result<Bytes>& data) {
-    promise->set_value(data.map([&](Bytes bytes) { std::ranges::copy(bytes, output.begin()); }));
+    promise->set_value(data.map([&](Bytes bytes) { copy_bytes(bytes, output.data()); }));
   });
   return chunk;
 }

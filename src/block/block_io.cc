@@ -85,7 +85,7 @@ void read_blocks(VolumeIo& volume, std::uint64_t offset, std::size_t length,
             {.extents = {{.offset = offset + position, .length = chunk_length}}},
             [output = buffer.get() + position, done](const Result<ReadResult>& result) {
               if (result) {
-                std::ranges::copy(result->data, output);
+                copy_bytes(result->data, output);
               }
               done(result);
             });

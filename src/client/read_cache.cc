@@ -77,7 +77,7 @@ void ReadCache::offer_pages(VolumeId volume_id, Bytes extents, Bytes data, LogIn
     if (slot.page.use_count() != 1) {
       slot.page = std::make_shared_for_overwrite<Page>();
     }
-    std::ranges::copy(part, slot.page->begin());
+    copy_bytes(part, slot.page->data());
     slot.key = key;
     slot.log_index = log_index;
   });

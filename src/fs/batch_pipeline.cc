@@ -47,7 +47,7 @@ const StreamBuffer* BatchPipeline::Batch::merge_write(const StreamOperation& ope
     return nullptr;
   }
   const std::size_t overlap = std::min(extent.length, buffer.data.size() - position);
-  std::ranges::copy(operation.data.first(overlap), buffer.data.data() + position);
+  copy_bytes(operation.data.first(overlap), buffer.data.data() + position);
   const Bytes extension = operation.data.subspan(overlap);
   buffer.data.insert(buffer.data.end(), extension.begin(), extension.end());
   buffer.extent.length += extension.size();

@@ -27,6 +27,9 @@ class BatchPipeline {
   // Copies `operations` into one batch, which is sent once it is full or awaited. With
   // `follows_reads`, that batch is not sent before the reads that have begun so far have ended.
   void add_change(std::span<const StreamOperation> operations, bool follows_reads = false);
+  // Returns whether add_change() would add to the batch of the last change.
+  [[nodiscard]] bool can_join_last_batch(std::span<const StreamOperation> operations,
+                                         bool follows_reads) const;
 
   // Sends the batches up to `sequence`, and calls `callback` once they are acknowledged, which may
   // be inside this call.
@@ -68,8 +71,6 @@ class BatchPipeline {
     std::uint64_t last_preceding_read_id = 0;
   };
 
-  [[nodiscard]] bool can_join_last_batch(std::span<const StreamOperation> operations,
-                                         bool follows_reads) const;
   void add_operation(Batch& batch, const StreamOperation& operation);
   [[nodiscard]] bool can_send_next_batch() const;
   void send_batches();

@@ -1,7 +1,6 @@
 #include "fs/chunk_cache.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 namespace ramvol {
@@ -47,7 +46,7 @@ void ChunkCache::complete_chunk(const Extent& range, const FileResult<Bytes>& da
   loading_bytes_ -= get_cost(range.length);
   if (data && data->size() == range.length) {
     chunk.data = std::make_unique_for_overwrite<std::byte[]>(range.length);
-    std::memcpy(chunk.data.get(), data->data(), range.length);
+    copy_bytes(*data, chunk.data.get());
     complete_keys_.emplace(chunk.sequence_number, iterator->first);
   } else {
     erase_chunk(iterator);

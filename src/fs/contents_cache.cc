@@ -100,8 +100,8 @@ ContentsCache::Gaps ContentsCache::copy_data(const Extent& range,
     const auto& [extent, data] = *slice->second.buffer;
     const std::uint64_t end = std::min(slice->second.end, end_key.second);
     if (!output.empty() && !data.empty()) {
-      std::ranges::copy(Bytes(data).subspan(offset - extent.offset, end - offset),
-                        &output[offset - range.offset]);
+      copy_bytes(Bytes(data).subspan(offset - extent.offset, end - offset),
+                 &output[offset - range.offset]);
     }
     offset = end;
   }

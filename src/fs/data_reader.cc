@@ -26,8 +26,8 @@ void DataReader::read_data(const Request& request, Callback<Bytes> callback) {
     if (result && !gaps.empty()) {
       mark_rare_branch("fs.writer_reads_volume");
       for (const Extent& gap : gaps) {
-        std::ranges::copy(result->data.subspan(gap.offset - gaps.front().offset, gap.length),
-                          &buffer->data[gap.offset - request.range.offset]);
+        copy_bytes(result->data.subspan(gap.offset - gaps.front().offset, gap.length),
+                   &buffer->data[gap.offset - request.range.offset]);
       }
       // A later change of this range is still in the cache, since its batch waits for end_read().
       if (request.fills_cache) {

@@ -62,7 +62,7 @@ Bytes FrameEncoder::finish_frames() {
   if (frame_offset_ < bytes_.size()) {
     const Bytes records = Bytes(bytes_).subspan(frame_offset_ + sizeof(FrameHeader));
     const FrameHeader header{static_cast<std::uint32_t>(records.size()), compute_crc32c(records)};
-    std::ranges::copy(get_record_bytes(header), &bytes_[frame_offset_]);
+    copy_bytes(get_record_bytes(header), &bytes_[frame_offset_]);
     frame_offset_ = bytes_.size();
   }
   return bytes_;

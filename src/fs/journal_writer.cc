@@ -123,16 +123,11 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
   checkpointer_.prepare_change(get_budget_after(transaction), frames.size());
   const Inode* inode = get_tree().find_inode(transaction.inode_id);
   const std::uint64_t old_size = inode == nullptr ? 0 : inode->attributes.size;
-  transaction.operations.push_back(make_stream_write(get_journal_stream_id(state_.superblock.epoch),
-                                                     state_.journal_bytes, frames));
-  pipeline_.add_change(
-      transaction.operations,
-      !transaction.is_append && data_reader_.has_active_read(transaction.inode_id));
+  add_to_pipeline(transaction, frames);
   if (pipeline_.get_last_sequence() != last_sequence_) {
     last_sequence_ = pipeline_.get_last_sequence();
     first_batched_inode_id_ = get_tree().get_next_inode_id();
   }
-  state_.journal_bytes += frames.size();
   const Bytes records = frames.subspan(sizeof(FrameHeader));
   RAMVOL_CHECK(state_.tree.apply_records(records, last_sequence_), "inode_id={}",
                transaction.inode_id);
@@ -141,6 +136,31 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
   if (const std::optional<InodeId> orphaned_id = transaction.orphaned_id) {
     orphans_.add_orphan(*orphaned_id, /*is_private=*/*orphaned_id >= first_batched_inode_id_);
   }
+}
+
+// Of consecutive writes to a file that allocate no page, a batch needs only the last frame.
+void JournalWriter::add_to_pipeline(Transaction& transaction, Bytes frames) {
+  const bool follows_reads =
+      !transaction.is_append && data_reader_.has_active_read(transaction.inode_id);
+  Extent& frame =
+      transaction.operations
+          .emplace_back(make_stream_write(get_journal_stream_id(state_.superblock.epoch),
+                                          state_.journal_bytes, frames))
+          .extent;
+  Bytes records = frames.subspan(sizeof(FrameHeader));
+  const bool is_update =
+      consume_journal_record(records).value().type == RecordType::kUpdateInode && records.empty();
+  if (!is_update || pipeline_.get_last_sequence() != last_sequence_ ||
+      state_.superblock.epoch != update_epoch_ ||
+      !pipeline_.can_join_last_batch(transaction.operations, follows_reads)) {
+    update_offsets_.clear();
+    update_epoch_ = state_.superblock.epoch;
+  }
+  if (is_update) {
+    frame.offset = update_offsets_.try_emplace(transaction.inode_id, frame.offset).first->second;
+  }
+  state_.journal_bytes = std::max(state_.journal_bytes, frame.offset + frame.length);
+  pipeline_.add_change(transaction.operations, follows_reads);
 }
 
 // A file that grows has zeros up to the start of the write, if there is one.
@@ -240,12 +260,11 @@ void JournalWriter::confirm_tree(Callback<void> callback) {
 // The kernel keeps the pages of a file until it changes, so only changed files are read again.
 void JournalWriter::read_data(const Inode& inode, Extent range, bool needs_confirmation,
                               Callback<Bytes> callback) {
-  data_reader_.read_data(
-      {.range = range,
-       .needs_confirmation = needs_confirmation,
-       .fills_cache = inode.version > state_.log_index,
-       .awaited_sequence = needs_confirmation ? inode.version : 0},
-      std::move(callback));
+  data_reader_.read_data({.range = range,
+                          .needs_confirmation = needs_confirmation,
+                          .fills_cache = inode.version > state_.log_index,
+                          .awaited_sequence = needs_confirmation ? inode.version : 0},
+                         std::move(callback));
 }
 
 }  // namespace ramvol

@@ -61,6 +61,7 @@ class JournalWriter {
   void apply_transaction(Transaction& transaction);
   bool delete_oldest_orphan(InodeId excluded_id);
   void delete_orphan(InodeId inode_id);
+  void add_to_pipeline(Transaction& transaction, Bytes frames);
   void cache_hole(const Transaction& transaction, std::uint64_t old_size);
   void delete_private_orphans();
   Time delete_excess_orphans();
@@ -76,6 +77,9 @@ class JournalWriter {
   // The batch of the last transaction, and the first inode that it can have created.
   std::uint64_t last_sequence_ = 0;
   InodeId first_batched_inode_id_ = 0;
+  // The last frames of that batch, if each only updates one inode.
+  absl::btree_map<InodeId, std::uint64_t> update_offsets_;
+  std::uint64_t update_epoch_ = 0;
   std::optional<Error> failure_;
   Time send_time_ = kNever;  // Of the deferred changes.
 };

@@ -42,6 +42,8 @@ Mount::Mount(EventLoop& loop, CallerAffinity& affinity, std::shared_ptr<VolumeIo
           .mode = state_.options.mode,
           .cache_bytes =
               cache_bytes ? *cache_bytes - prefetch_bytes_ : FileSystemOptions().cache_bytes,
+          .async_buffer_bytes =
+              cache_bytes ? 4 * *cache_bytes : FileSystemOptions().async_buffer_bytes,
           .get_inode_use = [this](InodeId id) { return state_.kernel_inodes.get_use(id); },
           .root_uid = geteuid(),
           .root_gid = getegid(),

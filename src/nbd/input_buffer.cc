@@ -36,7 +36,7 @@ void InputBuffer::move_input(std::size_t capacity) {
       pool_.push_back(block_);
     }
   }
-  std::ranges::copy(input, block_.get());
+  copy_bytes(input, block_.get());
   capacity_ = capacity;
   begin_ = 0;
   end_ = input.size();

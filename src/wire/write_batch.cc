@@ -9,7 +9,7 @@ namespace ramvol {
 
 void WriteBatch::add_write(std::uint64_t stream_id, std::uint64_t offset, Bytes data) {
   buffers_.push_back(std::make_unique_for_overwrite<std::byte[]>(data.size()));
-  std::ranges::copy(data, buffers_.back().get());
+  copy_bytes(data, buffers_.back().get());
   add_borrowed_write(stream_id, offset, {buffers_.back().get(), data.size()});
 }
 

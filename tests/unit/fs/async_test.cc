@@ -66,6 +66,7 @@ TEST_F(AsyncTest, SendsInterleavedAppendsWithin20MillisecondsAsOneExtentEach) {
   volume.written_extent_count = 0;
   writer.advance_time(19ms);
   EXPECT_EQ(volume.written_extent_count, 3);
+  EXPECT_LT(volume.written_bytes, 2 * kKiB);
 }
 
 TEST_F(AsyncTest, NeverSendsTheDataOfATemporaryFile) {
