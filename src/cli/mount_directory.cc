@@ -81,10 +81,11 @@ bool detach_mount(const FileDescriptor& directory) {
 
 }  // namespace
 
-// The kernel can answer stat from its cache, but not statfs.
+// The kernel can answer stat from its cache, but not statfs. A request that is waiting when the
+// process dies gets ECONNABORTED.
 bool is_dead_mount(const fs::path& directory) {
   struct statfs status{};
-  return statfs(directory.c_str(), &status) != 0 && errno == ENOTCONN;
+  return statfs(directory.c_str(), &status) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
 }
 
 Result<MountDirectory> MountDirectory::open(const fs::path& path, bool creates_missing) {

@@ -137,7 +137,7 @@ Result<void> request_unmount(const std::filesystem::path& directory) {
   // A mount listens before it answers its first request.
   if (!is_dead_mount(directory)) {
     const FileDescriptor socket = connect_to_mount(*device, *options);
-    if (!socket.is_valid()) {
+    if (!socket.is_valid() && !is_dead_mount(directory)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "directory={} belongs to `ramvol run`, to a mount of release 0.1.0 or to "
                         "one in another network namespace; send SIGTERM to that process",

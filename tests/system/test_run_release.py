@@ -1,6 +1,8 @@
 """How a job ends its volumes: `run --seal`, `run --rm`, `mount --detach` and `ramvol unmount`."""
 
+import re
 import subprocess
+from pathlib import Path
 
 import psutil
 import pytest
@@ -110,6 +112,17 @@ def test_unmount_reports_a_failed_or_dead_mount(cluster):
             kill_processes([psutil.Process(mount.process.pid)])
             assert cluster.run("unmount", mount.path, check=False).returncode == exit_code
             assert not is_mounted(mount.path)
+
+
+def test_unmount_removes_a_mount_that_dies_while_it_waits(cluster):
+    with mount_volume(cluster, cluster.create_volume("killed")) as mount:
+        with pause_processes([mount.process]):
+            unmount, _ = cluster.spawn("unmount", mount.path)
+            wait_channel = Path(f"/proc/{unmount.pid}/wchan")
+            wait_until(lambda: re.search("request_wait|fuse", wait_channel.read_text()), "it asked")
+            kill_processes([mount.process])
+        assert unmount.wait(30) == EXIT_CODES["unknown_outcome"]
+        assert not is_mounted(mount.path)
 
 
 def test_unmount_leaves_the_mount_of_a_running_job(cluster, tmp_path):
