@@ -28,6 +28,21 @@ with the tools and the mount on one CPU. These are milliseconds, the minimum and
 Without `RELEASE`, for which no caller waits, that is 1.14, 1.08 and 1.04 times the probe's requests. `--write-back` and `--lease-reads`
 have the probe's serial round trips, within 5%.
 
+## Files that are read after they were written
+
+The three jobs hid two slow patterns, which other tools showed beside the probe. Both come from the new mtime, which makes the kernel drop a
+file's pages ([one-copy.md](one-copy.md)). While a descriptor can write, the mount has the kernel discard each reply, so each `read` was a
+`GETATTR`. After the last `close`, a large file was fetched again from the volume.
+
+Only the reply to `SETATTR` changes the kernel's mtime and keeps the pages. So a helper thread sends one that changes nothing: after 16
+discarded replies without a write, and when a file of at least 1 MiB is released. Milliseconds as above, of three runs on loopback:
+
+| | Probe | Without | With |
+|---|---|---|---|
+| `git clone` of a bundle with deltas | 253 / 266 | 461 / 519 | 294 / 312 |
+| SQLite: 50,000 inserts, then 20,000 queries | 684 / 692 | 1,879 / 1,935 | 584 / 692 |
+| Read 300 MiB that were just written | 122 / 153 | 819 / 836 | 67 / 91 |
+
 ## Tried and dropped
 
 | In place of the last row | All steps | Why not |

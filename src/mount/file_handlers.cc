@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "mount/fuse_request.h"
+#include "mount/writer_pages.h"
 
 namespace ramvol {
 namespace {
@@ -43,30 +44,6 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
   request.get_file_system().get_status(caller, inode_id, request.make_status_callback(tracked));
 }
 
-// Gives the kernel the pages of a small file that is about to be read. That saves FUSE_READ, and
-// the FUSE_GETATTR after it, since a read invalidates the access time.
-//
-// Storing waits for the locks of the pages. So the file must not be open yet, or their holder could
-// be waiting for this thread.
-void store_pages(MountState& mount, const FileStatus& status) {
-  constexpr std::size_t kMaxStoredBytes = 128 * kKiB;
-  KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
-  const bool will_drop_pages =
-      mount.is_everything_cached() && inode.modification_time != status.modification_time;
-  if (inode.open_count > 0 || inode.has_pages || will_drop_pages || !S_ISREG(status.mode) ||
-      status.size == 0 || status.size > kMaxStoredBytes ||
-      !mount.file_system->is_file_cached(status.inode_id)) {
-    return;
-  }
-  inode.has_pages = true;
-  mount.file_system->read_file({.has_confirmed = true}, status.inode_id, 0, status.size,
-                               [&](const FileResult<Bytes>& data) {
-                                 if (data) {
-                                   mount.session->store_pages(status.inode_id, *data);
-                                 }
-                               });
-}
-
 // Also opens directories. The kernel's permission check has just confirmed the attachment.
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
@@ -94,6 +71,9 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   request.get_mount().kernel_inodes.remove_open_file(inode_id, file_info->flags);
+  if ((file_info->flags & O_ACCMODE) != O_RDONLY) {
+    keep_written_pages(request.get_mount(), inode_id);
+  }
   request.reply_error(0);
 }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "mount/writer_pages.h"
+
 namespace ramvol {
 namespace {
 
@@ -64,24 +66,6 @@ double FuseRequest::get_attribute_timeout(const FileStatus& status) const {
              : 0;
 }
 
-// When a reply changes the modification time, the kernel drops the file's pages without holding the
-// inode's lock. That includes a page that a write() has filled and not sent yet, which another
-// thread could then fetch again without that write. So the kernel must discard such a reply, unless
-// it is to cache the attributes and no descriptor can write. stat() gets the values either way.
-void FuseRequest::protect_cached_pages(const FileStatus& status) const {
-  MountState& mount = get_mount();
-  KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
-  if (!S_ISREG(status.mode) || inode.reference_count == 0) {
-    return;
-  }
-  inode.is_modified |= inode.modification_time != status.modification_time;
-  if (inode.is_modified && (inode.writable_count > 0 || !mount.is_everything_cached())) {
-    mount.session->invalidate_attributes(status.inode_id);
-  } else {
-    inode.modification_time = status.modification_time;
-  }
-}
-
 // A read or a write names its open file.
 ConfirmationTracker::Request FuseRequest::track_confirmation(
     const fuse_file_info* file_info) const {
@@ -101,15 +85,12 @@ FileCallback<FileStatus> FuseRequest::make_status_callback(
 }
 
 void FuseRequest::reply_status(const FileStatus& status) const {
-  protect_cached_pages(status);
+  protect_pages(get_mount(), status);
   send_status(status);
 }
 
-// The kernel applies this reply in any case, and keeps the pages.
 void FuseRequest::reply_changed_status(const FileStatus& status) const {
-  KernelInode& inode = get_mount().kernel_inodes.get_inode(status.inode_id);
-  inode.is_modified |= inode.modification_time != status.modification_time;
-  inode.modification_time = status.modification_time;
+  record_applied_status(get_mount(), status);
   send_status(status);
 }
 
@@ -127,7 +108,7 @@ fuse_entry_param FuseRequest::make_entry(const FileStatus& status) const {
 
 void FuseRequest::reply_entry(const FileStatus& status) const {
   get_mount().kernel_inodes.add_reference(status);
-  protect_cached_pages(status);
+  protect_pages(get_mount(), status);
   send_entry(status);
 }
 
@@ -195,7 +176,7 @@ void FuseRequest::reply_listing(std::span<const DirectoryEntry> entries, std::si
     length += entry_length;
     if (has_attributes && cookie >= kFirstEntryCookie) {
       get_mount().kernel_inodes.add_reference(status);
-      protect_cached_pages(status);
+      protect_pages(get_mount(), status);
     }
   }
   fuse_reply_buf(request_, buffer.get(), length);

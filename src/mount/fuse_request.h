@@ -116,7 +116,6 @@ class FuseRequest {
   // These return seconds.
   [[nodiscard]] double get_entry_timeout() const;
   [[nodiscard]] double get_attribute_timeout(const FileStatus& status) const;
-  void protect_cached_pages(const FileStatus& status) const;
   void send_status(const FileStatus& status) const;
   [[nodiscard]] fuse_entry_param make_entry(const FileStatus& status) const;
   [[nodiscard]] fuse_file_info open_file(int open_flags) const;

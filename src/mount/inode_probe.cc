@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "base/error.h"
@@ -160,6 +161,15 @@ int InodeProbe::expire_file(InodeId inode_id) {
     needs_extra_byte_ = false;
   }
   return error;
+}
+
+int InodeProbe::request_attribute_change(InodeId inode_id) {
+  const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
+  if (!file) {
+    return file.error();
+  }
+  const std::array<timespec, 2> times = {{{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}};
+  return utimensat(file->get(), "", times.data(), AT_EMPTY_PATH) == 0 ? 0 : errno;
 }
 
 int InodeProbe::apply_file_status(const FileStatus& status) {

@@ -48,6 +48,8 @@ class InodeProbe {
   int drop_pages_if(InodeId inode_id, const std::function<bool()>& predicate);
   // Also adds a byte to the kernel's size, so that finding the end of the file needs a request.
   int expire_file(InodeId inode_id);
+  // Sends a FUSE_SETATTR for the access time, which the mount must answer without applying it.
+  int request_attribute_change(InodeId inode_id);
   // The mount must answer with `status`.
   int apply_file_status(const FileStatus& status);
   // The mount must answer with at most `size`. After the kernel has lowered its size, the first

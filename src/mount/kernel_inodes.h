@@ -28,6 +28,10 @@ struct KernelInode {
   Timestamp modification_time;
   // The kernel may have had another modification time than the current one.
   bool is_modified = false;
+  // A probe is giving the kernel the modification time; its reply was the last one to change it.
+  bool is_pushing_time = false;
+  bool has_pushed_time = false;
+  std::uint32_t discarded_reply_count = 0;  // Since the last change of the data.
   // It has read the file since the last change of the data. Only an estimate.
   bool has_pages = false;
   // Its modification time was set while it was mapped, so the write-back of a page must keep it.

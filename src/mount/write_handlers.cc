@@ -33,13 +33,21 @@ AttributeChange decode_attribute_change(const struct stat& values, int fields) {
 
 void record_modification(const FuseRequest& request, InodeId inode_id, bool sets_time = false) {
   KernelInode& inode = request.get_mount().kernel_inodes.get_inode(inode_id);
-  inode.has_pages = false;
+  inode.has_pages = inode.has_pushed_time = false;
+  inode.discarded_reply_count = 0;
   inode.has_explicit_time = sets_time && inode.is_mapped();
 }
 
 void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values, int fields,
                     fuse_file_info* file_info) {
   const FuseRequest request(handle);
+  MountState& mount = request.get_mount();
+  if (mount.probes && mount.probes->find_probe(request.get_thread_id()) != nullptr) {
+    mount.kernel_inodes.get_inode(inode_id).has_pushed_time = true;
+    request.make_callback (&FuseRequest::reply_changed_status)(
+        mount.file_system->get_known_status(inode_id));
+    return;
+  }
   const AttributeChange change = decode_attribute_change(*values, fields);
   const bool sets_time = change.modification_time.kind != TimeChange::Kind::kKeep;
   if (change.size || sets_time) {
@@ -50,8 +58,7 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
   const bool is_through_descriptor =
       file_info != nullptr ||
       (change.size.value_or(0) == 0 &&
-       request.is_from_thread(
-           request.get_mount().kernel_inodes.get_inode(inode_id).writing_thread_id));
+       request.is_from_thread(mount.kernel_inodes.get_inode(inode_id).writing_thread_id));
   request.get_file_system().change_attributes(
       request.get_caller(/*defers_acknowledgement=*/is_through_descriptor), inode_id, change,
       request.make_callback(&FuseRequest::reply_changed_status));

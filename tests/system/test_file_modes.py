@@ -1,13 +1,24 @@
 """Which calls wait for the volume or the mount with `--lease-reads` and `--async`."""
 
+import ctypes
 import errno
+import mmap
 import os
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness.files import assert_errno, describe_tree
+from harness.files import MIB, assert_errno, describe_tree
 from harness.processes import pause_processes
+from harness.waiting import wait_until
+
+
+def count_resident_pages(descriptor):
+    with mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY) as mapping:
+        address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mapping)))
+        flags = ctypes.create_string_buffer(len(mapping) // mmap.PAGESIZE)
+        assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(len(mapping)), flags) == 0
+    return sum(flag & 1 for flag in flags.raw)
 
 
 def pause_replicas(cluster):
@@ -84,3 +95,29 @@ def test_kernel_answers_nothing_after_the_attachment_is_released(writer):
             call()
     os.close(directory)
     os.close(file)
+
+
+@pytest.mark.parametrize("mount_options", [("--async",)])
+@pytest.mark.parametrize("closes_file", [False, True])
+def test_kernel_keeps_the_pages_of_a_written_file(writer, closes_file):
+    path, contents = writer.path / "file", os.urandom(MIB)
+
+    def is_read_by_kernel():
+        os.fstat(descriptor)
+        with ThreadPoolExecutor(1) as executor, pause_processes(writer.get_processes()):
+            future = executor.submit(os.pread, descriptor, MIB, 0)
+            is_done = bool(wait([future], timeout=0.1).done)
+        assert future.result() == contents
+        return is_done
+
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
+    os.utime(descriptor, (1, 1))
+    os.write(descriptor, contents)
+    if closes_file:
+        os.close(descriptor)
+        descriptor = os.open(path, os.O_RDONLY)
+    statuses = {os.fstat(descriptor) for _ in range(20)}
+    assert count_resident_pages(descriptor) == MIB // mmap.PAGESIZE
+    wait_until(is_read_by_kernel, "the kernel cached the attributes")
+    assert statuses == {os.fstat(descriptor)}
+    os.close(descriptor)

@@ -1,0 +1,27 @@
+// Keeps the pages of a writer's files in its kernel, which has the only copy of mapped stores.
+//
+// When a reply to FUSE_GETATTR or FUSE_LOOKUP changes the modification time, the kernel drops the
+// file's pages without holding the inode's lock. That includes a page that a write() has filled and
+// not sent yet, which another thread could then fetch again without that write. So the kernel must
+// discard such a reply; stat() gets its values anyway. See journal/one-copy.md.
+#pragma once
+
+#include "mount/fuse_request.h"
+
+namespace ramvol {
+
+// Must precede each of those replies. Lets the kernel drop the pages only if it is to cache the
+// attributes and no descriptor can write.
+void protect_pages(MountState& mount, const FileStatus& status);
+
+// For a reply to FUSE_SETATTR, which the kernel always applies, and which drops no page.
+void record_applied_status(MountState& mount, const FileStatus& status);
+
+// For the release of a writable file. Keeps the pages of a large one for its readers.
+void keep_written_pages(MountState& mount, InodeId inode_id);
+
+// Gives the kernel the pages of a small file that is about to be opened for reading. That saves
+// FUSE_READ, and the FUSE_GETATTR after it, since a read invalidates the access time.
+void store_pages(MountState& mount, const FileStatus& status);
+
+}  // namespace ramvol
