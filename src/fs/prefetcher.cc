@@ -15,9 +15,12 @@ constexpr std::size_t kMaxStreamCount = 1024;
 
 // Each byte that is used earns this many bytes of prefetching.
 constexpr std::size_t kGrowthFactor = 3;
-// A miss earns less than a slow link carries in its round trip, so a wrong guess delays nothing.
-constexpr std::size_t kMissCreditBytes = 32 * kKiB;
-constexpr std::uint64_t kMissCountWithoutCredit = 3;
+// A miss earns credit only once the caller has read more than one in this many files: of the tree, or
+// else of the file's directory. Even a small wrong guess delays the next miss of a sparse reader.
+constexpr std::uint64_t kDenseFileRatio = 50;
+constexpr std::size_t kTreeMissCreditBytes = 512 * kKiB;
+constexpr std::size_t kDirectoryMissCreditBytes = 64 * kKiB;
+constexpr std::uint64_t kMinDenseFileCount = 3;
 constexpr std::size_t kMaxCreditBytes = 16 * kMiB;
 // The kernel's largest read for its page cache. The start of a neighbour is a multiple of it.
 constexpr std::size_t kKernelReadBytes = 128 * kKiB;
@@ -116,19 +119,36 @@ void Prefetcher::prefetch_stream(const Inode& inode, const Extent& range) {
   }
 }
 
+std::size_t Prefetcher::count_first_read(const Inode& inode) {
+  const auto is_dense = [](std::uint64_t read_count, std::uint64_t file_count) {
+    return read_count >= kMinDenseFileCount && read_count * kDenseFileRatio > file_count;
+  };
+  const FileTree& tree = file_system_.get_tree();
+  if (is_dense(++read_file_count_, tree.get_named_size().inode_count)) {
+    return kTreeMissCreditBytes;
+  }
+  if (inode.is_orphan()) {
+    return 0;
+  }
+  const InodeId parent_id = inode.parent_ids.front();
+  return is_dense(++read_counts_by_directory_[parent_id],
+                  tree.get_inode(parent_id).directory->entries.size())
+             ? kDirectoryMissCreditBytes
+             : 0;
+}
+
 // Only a miss may evict, because otherwise the prefetching would overtake its own unread chunks.
 void Prefetcher::record_first_read(const Inode& inode, bool is_hit) {
-  if (is_hit) {
+  const std::size_t miss_credit_bytes = count_first_read(inode);
+  const std::size_t used_bytes =
+      ChunkCache::get_cost(std::min<std::uint64_t>(inode.attributes.size, kKernelReadBytes));
+  credit_bytes_ = std::min(credit_bytes_ + (is_hit ? kGrowthFactor * used_bytes : miss_credit_bytes),
+                           kMaxCreditBytes);
+  if (is_hit || credit_bytes_ < kPageSize) {
     cursor_.record_access(inode);
-    credit_bytes_ += kGrowthFactor * ChunkCache::get_cost(std::min<std::uint64_t>(
-                                         inode.attributes.size, kKernelReadBytes));
-  } else if (++miss_count_ > kMissCountWithoutCredit) {
-    cursor_.move_to_file(file_system_.get_tree(), inode);
-    credit_bytes_ += kMissCreditBytes;
   } else {
-    cursor_.record_access(inode);
+    cursor_.move_to_file(file_system_.get_tree(), inode);
   }
-  credit_bytes_ = std::min(credit_bytes_, kMaxCreditBytes);
   prefetch_neighbours(/*may_evict=*/!is_hit);
 }
 

@@ -43,6 +43,8 @@ class Prefetcher {
   void read_volume(const Extent& range, FileCallback<Bytes> callback);
   void read_cache(const Extent& range, const FileCallback<Bytes>& callback);
   void prefetch_stream(const Inode& inode, const Extent& range);
+  // Returns the credit that the read earns if it is a miss.
+  std::size_t count_first_read(const Inode& inode);
   void record_first_read(const Inode& inode, bool is_hit);
   void prefetch_neighbours(bool may_evict);
   bool fetch_chunk(const Inode& inode, std::uint64_t offset, std::size_t length, bool may_evict);
@@ -52,7 +54,8 @@ class Prefetcher {
   ChunkCache cache_;
   absl::flat_hash_map<InodeId, Stream> streams_;
   TreeCursor cursor_;
-  std::uint64_t miss_count_ = 0;
+  std::uint64_t read_file_count_ = 0;
+  absl::flat_hash_map<InodeId, std::uint64_t> read_counts_by_directory_;
   std::size_t credit_bytes_ = 0;  // For the neighbours.
 };
 

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <system_error>
 #include <utility>
 
@@ -10,6 +11,8 @@ namespace {
 
 // Tracing starts once confirmations have cost a few times what it adds to the exit of the mount.
 constexpr Duration kMinTotalWait = 400ms;
+// A confirmation within an idle machine takes less, and is not worth saving.
+constexpr Duration kIgnoredWait = 100us;
 constexpr Duration kTracingIdleTimeout = 5s;
 // A slower call confirms again. No promise depends on this; it only limits the effect of a counter
 // that has stopped unnoticed.
@@ -80,7 +83,7 @@ void ConfirmationTracker::record_success(const Request& request) {
     thread->second.has_confirmed = true;
     thread->second.last_use_time = now;
   } else if (!tracing_) {
-    total_wait_ += now - request.start_time;
+    total_wait_ += std::max<Duration>(now - request.start_time - kIgnoredWait, {});
   }
 }
 

@@ -108,7 +108,7 @@ TEST_F(PrefetcherTest, ReadsATreeInFewRoundTripsInAnyOrder) {
   EXPECT_LT(count_round_trips(/*is_writer=*/false), 200);
 }
 
-TEST_F(PrefetcherTest, FetchesLittleForASparseReader) {
+TEST_F(PrefetcherTest, FetchesNothingElseForASparseReader) {
   std::vector<InodeId> file_ids = create_tree();
   volume.is_sealed = true;
   std::ranges::shuffle(file_ids, random);
@@ -116,7 +116,7 @@ TEST_F(PrefetcherTest, FetchesLittleForASparseReader) {
   PrefetchingMount reader(volume, false);
   volume.read_bytes = 0;
   read_files(reader, file_ids);
-  EXPECT_LT(volume.read_bytes, 5 * file_ids.size() * kSmallFileBytes);
+  EXPECT_EQ(volume.read_bytes, file_ids.size() * kSmallFileBytes);
 }
 
 TEST_F(PrefetcherTest, StaysWithinItsCapacityAndKeepsPrefetching) {
