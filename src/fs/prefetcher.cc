@@ -15,8 +15,9 @@ constexpr std::size_t kMaxStreamCount = 1024;
 
 // Each byte that is used earns this many bytes of prefetching.
 constexpr std::size_t kGrowthFactor = 3;
-// A miss earns credit only once the caller has read more than one in this many files: of the tree, or
-// else of the file's directory. Even a small wrong guess delays the next miss of a sparse reader.
+// A miss earns credit only once the caller has read more than one in this many files: of the tree,
+// or else of the file's directory. Even a small wrong guess delays the next miss of a sparse
+// reader.
 constexpr std::uint64_t kDenseFileRatio = 50;
 constexpr std::size_t kTreeMissCreditBytes = 512 * kKiB;
 constexpr std::size_t kDirectoryMissCreditBytes = 64 * kKiB;
@@ -142,8 +143,8 @@ void Prefetcher::record_first_read(const Inode& inode, bool is_hit) {
   const std::size_t miss_credit_bytes = count_first_read(inode);
   const std::size_t used_bytes =
       ChunkCache::get_cost(std::min<std::uint64_t>(inode.attributes.size, kKernelReadBytes));
-  credit_bytes_ = std::min(credit_bytes_ + (is_hit ? kGrowthFactor * used_bytes : miss_credit_bytes),
-                           kMaxCreditBytes);
+  credit_bytes_ = std::min(
+      credit_bytes_ + (is_hit ? kGrowthFactor * used_bytes : miss_credit_bytes), kMaxCreditBytes);
   if (is_hit || credit_bytes_ < kPageSize) {
     cursor_.record_access(inode);
   } else {

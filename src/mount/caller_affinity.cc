@@ -70,7 +70,7 @@ void CallerAffinity::reset_inherited_affinity() {
 
 void CallerAffinity::record_request(const fuse_in_header& header) {
   const auto thread_id = static_cast<pid_t>(header.pid);
-  if (is_enabled_ &&
+  if (is_enabled_ && std::ranges::count(companion_ids_, thread_id) == 0 &&
       policy_.record_request(thread_id, thread_id != 0 && is_sent_outside_exec(header))) {
     policy_.record_sample(
         {.caller_cpu = read_caller_cpu(thread_id), .cpu_time = read_thread_cpu_time()});
@@ -84,13 +84,15 @@ void CallerAffinity::update_affinity() {
   pinned_cpu_ = policy_.get_cpu();
   // Polling would keep the CPU from the caller.
   loop_.set_polling_enabled(!pinned_cpu_);
+  cpu_set_t cpus = get_initial_cpus();
   if (pinned_cpu_) {
-    cpu_set_t cpus{};
+    CPU_ZERO(&cpus);
     CPU_SET(*pinned_cpu_, &cpus);
-    sched_setaffinity(0, sizeof(cpus), &cpus);
-  } else {
-    reset_inherited_affinity();
   }
+  for (const pid_t thread_id : companion_ids_) {
+    sched_setaffinity(thread_id, sizeof(cpus), &cpus);
+  }
+  sched_setaffinity(0, sizeof(cpus), &cpus);
 }
 
 std::optional<int> CallerAffinity::read_caller_cpu(pid_t thread_id) {

@@ -5,6 +5,8 @@
 
 #include <linux/fuse.h>
 
+#include <vector>
+
 #include "base/file_descriptor.h"
 #include "mount/affinity_policy.h"
 #include "net/event_loop.h"
@@ -21,6 +23,11 @@ class CallerAffinity {
   // would send the caller to another one.
   void update_affinity();
 
+  // A companion is a thread of this process that takes part in a caller's system calls. It is
+  // pinned with the loop's thread, and does not count as a caller.
+  void add_companion(pid_t thread_id) { companion_ids_.push_back(thread_id); }
+  void remove_companion(pid_t thread_id) { std::erase(companion_ids_, thread_id); }
+
   // Gives a thread that the loop's thread has started the CPUs that the process had at first.
   static void reset_inherited_affinity();
 
@@ -31,6 +38,7 @@ class CallerAffinity {
   bool is_enabled_;
   AffinityPolicy policy_;
   std::optional<int> pinned_cpu_;
+  std::vector<pid_t> companion_ids_;
   pid_t stat_thread_id_ = 0;
   FileDescriptor stat_file_;  // Of stat_thread_id_.
 };

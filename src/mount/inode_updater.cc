@@ -27,6 +27,7 @@ InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, Prefetcher&
       probes_(probes),
       page_reader_(file_system, prefetcher, session, view_, probes,
                    [this](InodeId inode_id) { queue_request(inode_id); }),
+      speculative_reader_(file_system, prefetcher),
       watcher_(loop, file_system,
                {.handle_tree =
                     [this](const FileTree& tree) {

@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "fs/file_system.h"
+#include "fs/speculative_reader.h"
 #include "mount/change_watcher.h"
 #include "mount/fuse_session.h"
 #include "mount/kernel_view.h"
@@ -41,10 +42,9 @@ class InodeUpdater {
   // Counts the open file, and calls `callback` when the reply may be sent.
   void open_file(InodeId inode_id, std::function<void()> callback);
 
-  // Returns 0 if there is no ReadInterceptor.
-  [[nodiscard]] pid_t get_interceptor_thread_id() const {
-    return interceptor_ ? interceptor_->get_thread_id() : 0;
-  }
+  // Returns null if the kernel has refused one.
+  [[nodiscard]] ReadInterceptor* get_interceptor() { return interceptor_.get(); }
+  [[nodiscard]] SpeculativeReader& get_speculative_reader() { return speculative_reader_; }
   [[nodiscard]] KernelView& get_view() { return view_; }
   [[nodiscard]] PageReader& get_page_reader() { return page_reader_; }
 
@@ -72,6 +72,7 @@ class InodeUpdater {
   ProbePool& probes_;
   KernelView view_;
   PageReader page_reader_;
+  SpeculativeReader speculative_reader_;
   ChangeWatcher watcher_;
   std::unique_ptr<ReadInterceptor> interceptor_;
   std::deque<InodeId> queued_ids_;  // The keys of queued_requests_, oldest first.

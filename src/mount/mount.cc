@@ -110,6 +110,9 @@ Result<void> Mount::start() {
   if (needs_updater) {
     state_.inode_updater = std::make_unique<InodeUpdater>(
         loop_, *state_.file_system, *state_.prefetcher, *state_.session, *state_.probes);
+    if (const ReadInterceptor* interceptor = state_.inode_updater->get_interceptor()) {
+      affinity_.add_companion(interceptor->get_thread_id());
+    }
   }
   if (state_.file_system->is_writer()) {
     state_.hole_puncher = std::make_unique<HolePuncher>(loop_, *state_.file_system, *state_.probes);
@@ -233,6 +236,9 @@ Result<void> Mount::unmount_directory() {
 Result<void> Mount::stop() {
   Result<void> result = is_serving_ ? unmount_directory() : Result<void>();
   state_.file_system.reset();
+  if (state_.inode_updater && state_.inode_updater->get_interceptor() != nullptr) {
+    affinity_.remove_companion(state_.inode_updater->get_interceptor()->get_thread_id());
+  }
   state_.inode_updater.reset();
   state_.probes.reset();
   state_.session.reset();

@@ -11,11 +11,12 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "base/thread_priority.h"
 
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kMaxEventsPerRead = 16;
+constexpr std::size_t kMaxValueCount = 1024;  // A read of 0 bytes leaves its value behind.
 constexpr int kMaxStateReadCount = 100;
 
 // Returns whether the thread waits in a call that goes on to send FUSE_READ. /proc says "running"
@@ -84,6 +85,12 @@ void ReadInterceptor::poll() {
   }
 }
 
+std::uint64_t ReadInterceptor::take_event_value(pid_t thread_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto node = values_by_thread_.extract(thread_id);
+  return node && !is_stopping_ ? node.mapped() : 0;
+}
+
 bool ReadInterceptor::stop() {
   is_stopping_ = true;
   eventfd_write(wake_event_.get(), 1);
@@ -106,6 +113,7 @@ int ReadInterceptor::mark_file_system(const MountAccess& access, int access_desc
 }
 
 int ReadInterceptor::serve_events() {
+  raise_thread_priority();
   std::array<pollfd, 2> sources = {{{group_descriptor_, POLLIN}, {wake_event_.get(), POLLIN}}};
   while (!is_stopping_) {
     if (::poll(sources.data(), sources.size(), /*timeout=*/-1) < 0 && errno != EINTR) {
@@ -119,10 +127,8 @@ int ReadInterceptor::serve_events() {
         allow_read(descriptor);
       }
     }
-    std::array<fanotify_event_metadata, kMaxEventsPerRead> events{};
-    const long length = syscall(SYS_read, group_descriptor_, events.data(), sizeof(events));
-    for (const fanotify_event_metadata& event :
-         std::span(events).first(std::max(length, 0L) / sizeof(fanotify_event_metadata))) {
+    if (fanotify_event_metadata event{};
+        syscall(SYS_read, group_descriptor_, &event, sizeof(event)) > 0) {
       handle_event(event);
     }
   }
@@ -130,13 +136,20 @@ int ReadInterceptor::serve_events() {
 }
 
 void ReadInterceptor::handle_event(const fanotify_event_metadata& event) {
-  if (is_in_direct_read(event.pid)) {
+  const bool is_direct_read = is_in_direct_read(event.pid);
+  std::unique_lock lock(mutex_);
+  if (values_by_thread_.size() >= kMaxValueCount) {
+    values_by_thread_.clear();
+  }
+  values_by_thread_[event.pid] = is_direct_read ? event_value_.load() : 0;
+  lock.unlock();
+  if (is_direct_read) {
     allow_read(event.fd);
     return;
   }
   struct statx status{};
   statx(event.fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
-  const std::scoped_lock lock(mutex_);
+  lock.lock();
   new_events_.push_back({event.fd, status.stx_ino});
   loop_.wake();
 }

@@ -6,6 +6,7 @@
 // of the loop. See journal/reader-kernel-state.md.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <sys/fanotify.h>
 
 #include <mutex>
@@ -34,6 +35,10 @@ class ReadInterceptor {
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // This thread opens the file of each event. That must not drop its pages.
   [[nodiscard]] pid_t get_thread_id() const { return thread_->get_thread_id(); }
+  // The first must be called before the reply to each such open. The second returns the value from
+  // the open for the read(2) in which `thread_id` is, once, or else 0.
+  void set_event_value(std::uint64_t value) { event_value_ = value; }
+  std::uint64_t take_event_value(pid_t thread_id);
 
  private:
   struct Event {
@@ -55,7 +60,9 @@ class ReadInterceptor {
   FileDescriptor wake_event_;  // Of the helper thread.
   std::atomic<bool> is_ready_ = false;
   std::atomic<bool> is_stopping_ = false;
-  std::mutex mutex_;  // For the next two members.
+  std::atomic<std::uint64_t> event_value_ = 0;
+  std::mutex mutex_;  // For the next three members.
+  absl::flat_hash_map<pid_t, std::uint64_t> values_by_thread_;
   std::vector<Event> new_events_;
   std::vector<int> resumed_descriptors_;
   std::unique_ptr<HelperThread> thread_;

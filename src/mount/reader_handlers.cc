@@ -65,7 +65,14 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   // With direct_io each read is exactly one request.
   fuse_file_info reply{};
   reply.direct_io = reply.noflush = 1;
-  reply.keep_cache = request.is_from_thread(get_updater(request).get_interceptor_thread_id());
+  ReadInterceptor* interceptor = get_updater(request).get_interceptor();
+  SpeculativeReader& reader = get_updater(request).get_speculative_reader();
+  if (interceptor != nullptr && request.is_from_thread(interceptor->get_thread_id())) {
+    reply.keep_cache = 1;
+    interceptor->set_event_value(reader.start_speculation(inode_id));
+  } else {
+    reader.record_open(inode_id);
+  }
   get_updater(request).open_file(inode_id, [handle, reply] { fuse_reply_open(handle, &reply); });
 }
 
@@ -82,7 +89,10 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
   if (file_info->lock_owner == 0) {  // Only a direct read has an owner.
     get_updater(request).get_page_reader().read_pages(inode_id, offset, length, reply);
   } else {
-    request.get_mount().prefetcher->read_file(inode_id, offset, length, reply);
+    ReadInterceptor* interceptor = get_updater(request).get_interceptor();
+    get_updater(request).get_speculative_reader().read_file(
+        interceptor == nullptr ? 0 : interceptor->take_event_value(request.get_thread_id()),
+        {inode_id, static_cast<std::uint64_t>(offset), length}, reply);
   }
 }
 
