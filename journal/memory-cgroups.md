@@ -60,10 +60,14 @@ only 4 MiB of mapped pages. They were not timed.
 ## What the reserve does not cover
 
 The mount can still be charged: for metadata that outgrows the reserve while some file stays open with `O_RDWR`, for a new
-thread or connection, for a socket buffer, or for a page of its code. With v2, 2 of 23 jobs failed with `no_quorum`, in the
-same second in one overloaded guest, after that burst of reconnections. The cause was not found; charges for the new connections
-are the likely one. No unprivileged call exempts a thread from the reclaim. So two calls bound the damage:
+thread or connection, for a socket buffer, or for a page of its code. No unprivileged call exempts a thread from the reclaim. So two calls bound the damage:
 
 - `PR_SET_IO_FLUSHER`, where it is permitted, rules the deadlock out. The job does not inherit it.
 - `FUSE_REQUEST_TIMEOUT` exists in every kernel that has the fault. It aborts the connection after 120 to 135 s, which ends
   the wait and fails the job. It would also end a mount whose dirty pages take that long to send, so it is set only under a limit.
+
+## Failures on an overloaded host
+
+With the reserve, 10 jobs failed with `no_quorum` while the guests' host had a load of about 100 on 32 CPUs. The first suspect was
+the charges for new connections. But a test without a cgroup failed in the same way beside them, on 6.12, and the same programs
+passed on idle CPUs with both versions of the controller. No run deadlocked.
