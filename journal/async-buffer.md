@@ -30,6 +30,26 @@ A writer that trusts its deadline, or has just confirmed its attachment, knows e
 has applied its last acknowledged batch has the right bytes. The daemon already answers at once if the client promises to ask
 a witness; the client now skips the witness and compares the log index. That needs no change on the wire.
 
+Seconds of two steps of the Node job with `--async`, at an emulated round trip of 1.5 ms, on a loaded VM. Three alternating runs;
+one from a machine without a node. Each row adds one change.
+
+| | `git clone` | Build | Build, without a local node |
+|---|---|---|---|
+| Only unacknowledged data is cached, and a miss is confirmed | 1.19 / 1.24 / 1.08 | 7.7 / 5.9 / 4.4 | 4.2 |
+| **A miss is not confirmed** | 0.53 / 0.36 / 0.42 | 2.6 / 1.2 / 1.7 | 3.7 |
+| **A cache of 64 MiB** | 0.31 / 0.28 / 0.27 | 1.07 / 0.80 / 0.84 | 0.87 |
+| A cache of 256 MiB (dropped) | 0.34 / 0.28 / 0.28 | 1.18 / 0.82 / 1.12 | 0.96 |
+
+## A large file
+
+Writing 500 MB on separate machines, with the leader on the job's machine, took 6.96 / 6.94 / 7.14 s with `--async`. Plain TCP to
+the slower follower took 6.5 / 7.5 / 7.3 s, and 0.1.0 with `--write-back` 6.4 / 6.8 / 6.2 s. So the links decide, and the deeper buffer gains
+nothing. From a machine without a node it took 7.2 / 7.2 / 6.7 s against 8.6 / 7.7 / 7.9 s.
+
+On one machine with an emulated delay it takes 1.9 s, against 0.5 s for plain TCP. The leader's thread is then busy for 1.4 s, a third of
+it in TLS, beside 3.5 s of CPU time in which the three nodes first touch their memory. The mount's one copy into the batch takes less than 0.1 s, so
+reading requests straight into the batches was not built.
+
 ## Merging
 
 A write joins the last operation of the batch that it touches, and a discard removes those that it covers. A file whose
