@@ -76,7 +76,8 @@ class AffinityPolicy {
   static constexpr Duration kMaxRequestTime = 100us;
 
   void lower_score(int penalty) {
-    if (cpu_ && (score_ -= penalty) <= 0) {
+    score_ -= cpu_ ? penalty : 0;
+    if (cpu_ && score_ <= 0) {
       unpin();
     }
   }

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <bit>
 #include <cerrno>
 
@@ -38,12 +39,19 @@ void Epoll::remove_descriptor(int descriptor) {
   control_descriptor(EPOLL_CTL_DEL, descriptor, {}, 0);
 }
 
+Result<void> Epoll::create_timer() {
+  if (timer_.emplace().get_descriptor() < 0) {
+    return make_system_error("cannot create the timer of an event loop");
+  }
+  return add_descriptor(timer_->get_descriptor(), {EventSource::kTimer, 0}, EPOLLIN | EPOLLET);
+}
+
 std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
   if (++wait_count_ % kRingExpiryWaitCount == 0) {
     ring_poller_.enable_signals();
   }
   if (timeout == Duration::zero()) {
-    return collect_events(timeout);
+    return collect_events();
   }
   const Time start_time = read_boot_clock();
   spin_policy_.record_bulk_connections(
@@ -57,8 +65,9 @@ std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
     end_time = read_boot_clock();
   }
   if (events.empty()) {
-    timeout -= timeout == Duration::max() ? Duration::zero() : spin_duration;
-    events = collect_events(ring_poller_.enable_signals() ? timeout : Duration::zero());
+    const Time deadline = start_time + std::min(timeout, kNever - start_time);
+    events = ring_poller_.enable_signals() && end_time < deadline ? sleep_for_events(deadline)
+                                                                  : collect_events();
     end_time = read_boot_clock();
   }
   spin_policy_.record_wait(end_time - start_time);
@@ -67,13 +76,13 @@ std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
 
 std::span<const epoll_event> Epoll::spin_for_events(Time deadline) {
   ring_poller_.disable_signals();
-  std::span<const epoll_event> events = collect_events(Duration::zero());
+  std::span<const epoll_event> events = collect_events();
   Duration longest_yield{};
   Time now;
   while (events.empty() && (now = read_boot_clock()) < deadline) {
     sched_yield();  // The sender of the next event may be waiting for this core.
     longest_yield = std::max(longest_yield, read_boot_clock() - now);
-    events = collect_events(Duration::zero());
+    events = collect_events();
   }
   if (longest_yield > Duration::zero()) {
     spin_policy_.record_yield(now + longest_yield, longest_yield);
@@ -81,18 +90,33 @@ std::span<const epoll_event> Epoll::spin_for_events(Time deadline) {
   return events;
 }
 
-std::span<const epoll_event> Epoll::collect_events(Duration timeout) {
-  const timespec timeout_spec = to_timespec(timeout);
-  const int event_count =
-      epoll_pwait2(descriptor_.get(), events_.data(), static_cast<int>(events_.size()),
-                   timeout == Duration::max() ? nullptr : &timeout_spec, nullptr);
+std::span<const epoll_event> Epoll::sleep_for_events(Time deadline) {
+  std::span<const epoll_event> events;
+  do {
+    timer_->request_expiry(deadline);
+    events = collect_events(/*may_sleep=*/true);
+  } while (events.empty() && !timer_->is_set() && read_boot_clock() < deadline);
+  return events;
+}
+
+std::span<const epoll_event> Epoll::collect_events(bool may_sleep) {
+  const int event_count = epoll_wait(descriptor_.get(), events_.data(),
+                                     static_cast<int>(events_.size()), may_sleep ? -1 : 0);
   if (event_count < 0) {
     // SIGCONT also interrupts the wait. A process that was paused must see its sockets before its
     // pollers see the elapsed time.
-    RAMVOL_CHECK(errno == EINTR, "epoll_pwait2 failed with errno={}; it needs Linux 5.11", errno);
-    return collect_events(Duration::zero());
+    RAMVOL_CHECK(errno == EINTR, "epoll_wait failed with errno={}", errno);
+    return collect_events();
   }
-  auto total_count = static_cast<std::size_t>(event_count);
+  const auto is_timer = [](const epoll_event& event) {
+    return get_key(event).source == EventSource::kTimer;
+  };
+  const std::size_t timer_count =
+      std::ranges::remove_if(std::span(events_).first(event_count), is_timer).size();
+  if (timer_count > 0) {
+    timer_->record_expiry();
+  }
+  std::size_t total_count = event_count - timer_count;
   ring_poller_.visit_ready_rings([&](std::uint64_t key) {
     events_.resize(std::max(events_.size(), total_count + 1));
     events_[total_count++] = {.events = kRingInput, .data = {.u64 = key}};

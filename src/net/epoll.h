@@ -5,18 +5,20 @@
 #include <sys/epoll.h>
 
 #include <atomic>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/time.h"
+#include "net/deadline_timer.h"
 #include "net/ring_poller.h"
 #include "net/spin_policy.h"
 #include "ramvol/error.h"
 
 namespace ramvol::net {
 
-enum class EventSource : std::uint8_t { kConnection, kListener, kBackground, kDescriptor };
+enum class EventSource : std::uint8_t { kConnection, kListener, kBackground, kDescriptor, kTimer };
 
 struct EventKey {
   EventSource source : 8;
@@ -37,6 +39,9 @@ class Epoll {
   void modify_descriptor(int descriptor, EventKey key, std::uint32_t events);
   // Needed before close(), because a forked child may keep the open file alive.
   void remove_descriptor(int descriptor);
+
+  // Must precede any wait with a timeout other than zero.
+  Result<void> create_timer();
 
   // Duration::max() means no timeout. The events are valid until the next call. May run
   // concurrently with the other methods.
@@ -59,12 +64,14 @@ class Epoll {
 
  private:
   int control_descriptor(int operation, int descriptor, EventKey key, std::uint32_t events);
-  std::span<const epoll_event> collect_events(Duration timeout);
+  std::span<const epoll_event> collect_events(bool may_sleep = false);
+  std::span<const epoll_event> sleep_for_events(Time deadline);
   std::span<const epoll_event> spin_for_events(Time deadline);
 
   FileDescriptor descriptor_;
   SpinPolicy spin_policy_;
   RingPoller ring_poller_;
+  std::optional<DeadlineTimer> timer_;
   std::atomic<std::uint64_t> bulk_connection_mask_ = 0;  // Since the last wait.
   std::atomic<bool> has_partial_frame_ = false;          // Likewise.
   std::uint32_t wait_count_ = 0;

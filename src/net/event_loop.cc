@@ -26,6 +26,7 @@ Result<std::unique_ptr<EventLoop>> EventLoop::create(TransportOptions options) {
   }
   const int wake_descriptor = wake_event.get();
   auto epoll = std::make_unique<Epoll>(std::move(epoll_descriptor), options.max_spin);
+  RAMVOL_RETURN_IF_ERROR(epoll->create_timer());
   std::unique_ptr<EventLoop> loop(
       new EventLoop(std::move(options), std::move(epoll), std::move(wake_event)));
   RAMVOL_RETURN_IF_ERROR(loop->watch_descriptor(wake_descriptor, [wake_descriptor] {

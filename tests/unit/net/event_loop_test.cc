@@ -37,6 +37,17 @@ TEST_F(EventLoopTest, SleepsUntilPollerDeadline) {
   EXPECT_LE(poll_count, 3);
 }
 
+TEST_F(EventLoopTest, WaitEndsAtItsOwnTimeoutAfterAnInterruptedWait) {
+  loop_.run_once();  // The first iteration does not wait.
+  for (const Duration interrupted_timeout : {Duration(5ms), Duration(1h)}) {
+    loop_.wake();
+    loop_.run_once(interrupted_timeout);
+    const Time start_time = loop_.get_time();
+    loop_.run_once(50ms);
+    EXPECT_GE(loop_.get_time() - start_time, 50ms);
+  }
+}
+
 TEST_F(EventLoopTest, AddsAndRemovesPollersDuringPoll) {
   std::string calls;
   const auto make_poller = [&](char name) {

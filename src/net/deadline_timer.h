@@ -1,0 +1,40 @@
+// Ends the waits of an event loop. A timeout argument would start and cancel a kernel timer in each
+// wait, and in a VM each of the two can cost more than a FUSE request (journal/scheduling.md). This
+// timer stays set across waits, so it can also expire before the current deadline.
+#pragma once
+
+#include <sys/timerfd.h>
+
+#include <cerrno>
+
+#include "base/check.h"
+#include "base/file_descriptor.h"
+#include "net/boot_clock.h"
+
+namespace ramvol::net {
+
+class DeadlineTimer {
+ public:
+  // Is -1 if the timer could not be created. Must be watched with EPOLLET, because it is not read.
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+
+  // Makes the descriptor report an event at `deadline` or before.
+  void request_expiry(Time deadline) {
+    if (deadline < expiry_time_) {
+      expiry_time_ = deadline;
+      const itimerspec setting{.it_value = to_timespec(deadline.time_since_epoch())};
+      RAMVOL_CHECK(timerfd_settime(descriptor_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0,
+                   "errno={}", errno);
+    }
+  }
+
+  // Call it for each event of the descriptor.
+  void record_expiry() { expiry_time_ = kNever; }
+  [[nodiscard]] bool is_set() const { return expiry_time_ != kNever; }
+
+ private:
+  FileDescriptor descriptor_{timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};
+  Time expiry_time_ = kNever;
+};
+
+}  // namespace ramvol::net
