@@ -49,6 +49,8 @@ led to it. So each component costs a request, which is now a `GETATTR` of its di
 
 ## No lookup can skip its confirmation
 
+This holds for a mount that sees only requests. [shared-confirmations.md](shared-confirmations.md) adds other evidence.
+
 Lookups are 44% of the default mount's requests for `tar`, 66% for git, 63% for ccache and 85% for npm, and
 between machines each is a round trip. So the question was opened again, with `fs/namei.c`, `fs/open.c`,
 `fs/stat.c` and `fs/fuse` of Linux 6.1 and 6.12: can the mount still receive every lookup, and answer those
