@@ -49,6 +49,25 @@ Rules that changed:
 
 One false alarm: a `stale_read` after a rename from `0` to `0`. The kernel returns from that without a request, so it had acknowledged nothing. It is now recorded as a read.
 
+A planted bug was **missed** in 70 s without faults: a reader that serves prefetched data without a confirmation. That path ran 622 times, but pushed changes and
+the other reads probably kept the reader current. Histories therefore say little about one path's confirmation on a busy reader.
+
+## Runs under faults
+
+Five nodes and all four modes, on a 32-core machine that other builds kept at a load of 30 to 105.
+
+| Commit | Duration | Operations | Result |
+|---|---|---|---|
+| `fe5db1e` | 5 min | 5,312,913 | No violation. 640 deferred writes were never acknowledged |
+| `14fded2` | 7 min | 4,205,458 | No violation |
+| `17a3e70` | 7 min | 4,373,673 | No violation |
+| `5a3f800` | 7 min | 1,748,419 | No violation, but `ramvol unmount` did not recognize a mount that had just been killed: its `statfs` got `ECONNABORTED`, not `ENOTCONN` (fixed in `43011b8`) |
+| `f969b1b` | 7 min | 3,132,474 | No violation |
+| `43011b8` | 7 min | 5,053,266 | No violation |
+
+An earlier run of 3 minutes had the false alarm above, and lost one paused recorder to a SIGHUP of unknown origin. It was a background job of a shell that exited at about
+that time, and did not recur in a session of its own.
+
 ## The comparison with tmpfs
 
 Each kind of caller is a pair of processes, one under `chroot` on each file system, so that `..` and absolute links cannot leave it.

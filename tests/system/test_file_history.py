@@ -1,7 +1,6 @@
 """Short histories of several processes that write, map and truncate the same pages."""
 
 import json
-import random
 import time
 
 import pytest
@@ -14,7 +13,8 @@ RECORDER_OPTIONS = ("--processes", 3, "--rate", 2000)
 
 
 @pytest.mark.parametrize("has_full_volume", [False, True], ids=["free", "full"])
-def test_no_write_is_lost_beside_mappings(cluster, is_full_size, has_full_volume):
+@pytest.mark.parametrize("mode", WRITER_MODES, ids=lambda mode: "".join(mode)[2:] or "default")
+def test_no_write_is_lost_beside_mappings(cluster, is_full_size, mode, has_full_volume):
     cluster.create_volume("files", size="2MiB" if has_full_volume else "64MiB")
     history = History(cluster.make_path("history"))
 
@@ -24,10 +24,10 @@ def test_no_write_is_lost_beside_mappings(cluster, is_full_size, has_full_volume
         return history.record_client(cluster, client)
 
     with record_client(is_writer=False):
-        for mode in WRITER_MODES * (10 if is_full_size else 1):
-            ending = random.choice(MOUNT_ENDINGS)
+        for index in range(12 if is_full_size else 1):
+            ending = MOUNT_ENDINGS[(WRITER_MODES.index(mode) + index) % len(MOUNT_ENDINGS)]
             with record_client(is_writer=True, mode=mode, ending=ending) as writer:
-                time.sleep(1.5)
+                time.sleep(2)
                 if has_full_volume:
                     log_path = writer.recorder.log_path
                     wait_until(lambda: "No space" in log_path.read_text(), "the volume was full")
