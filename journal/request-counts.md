@@ -43,6 +43,10 @@ discarded replies without a write, and when a file of at least 1 MiB is released
 | SQLite: 50,000 inserts, then 20,000 queries | 684 / 692 | 1,879 / 1,935 | 584 / 692 |
 | Read 300 MiB that were just written | 122 / 153 | 819 / 836 | 67 / 91 |
 
+A tree that exceeds the writer's cache of 64 MiB was a third pattern: the kernel lacks each file's last page, so from a machine without a node
+every file cost a round trip. A miss now fetches the neighbours back into that cache. Archiving 3,000 evicted files took 2.9 s instead of 19.9 s
+(medians of three alternating runs, an emulated round trip of 1.5 ms, a loaded machine; tmpfs 0.12 s).
+
 ## Tried and dropped
 
 | In place of the last row | All steps | Why not |

@@ -32,10 +32,17 @@ bool Prefetcher::needs_confirmation() const {
   return !file_system_.is_writer() && !file_system_.is_sealed();
 }
 
-// The kernel has the pages that a writer has written, and its changes can share a version.
+// The changes of a writer can share a version.
 bool Prefetcher::is_prefetchable(const Inode* inode) const {
   return inode != nullptr && inode->is_regular_file() &&
          (!file_system_.is_writer() || inode->version <= loaded_version_);
+}
+
+// Reading such a file puts it back into the writer's own cache. The kernel keeps larger ones.
+bool Prefetcher::is_evicted_small_file(const Inode* inode) const {
+  return inode != nullptr && inode->is_regular_file() && !is_prefetchable(inode) &&
+         inode->attributes.size <= kKernelReadBytes &&
+         !file_system_.is_file_cached(inode->get_id());
 }
 
 bool Prefetcher::is_cached(const Inode& inode, const Extent& range) const {
@@ -61,6 +68,10 @@ void Prefetcher::read_file(InodeId inode_id, std::uint64_t offset, std::size_t l
   }
   // The callback may have run, and changed the tree.
   inode = file_system_.get_tree().find_inode(inode_id);
+  if (is_evicted_small_file(inode)) {  // At any offset: the kernel may lack only the last page.
+    record_first_read(*inode, /*is_hit=*/false);
+    return;
+  }
   if (!is_prefetchable(inode) || length > kMaxTransferBytes ||
       inode->clamp_length(offset, length) == 0 ||
       (needs_confirmation() && length < kMinConfirmedStreamReadBytes)) {
@@ -168,6 +179,12 @@ void Prefetcher::prefetch_neighbours(bool may_evict) {
         return;
       }
       credit_bytes_ -= ChunkCache::get_cost(length);
+    } else if (size > 0 && is_evicted_small_file(file)) {
+      if (size > credit_bytes_) {
+        return;
+      }
+      credit_bytes_ -= ChunkCache::get_cost(size);
+      read_volume({file->get_id(), 0, size}, [](const FileResult<Bytes>& /*data*/) {});
     }
     cursor_.skip_file(*file);
   }

@@ -39,6 +39,7 @@ class Prefetcher {
 
   [[nodiscard]] bool needs_confirmation() const;
   [[nodiscard]] bool is_prefetchable(const Inode* inode) const;
+  [[nodiscard]] bool is_evicted_small_file(const Inode* inode) const;
   [[nodiscard]] bool is_cached(const Inode& inode, const Extent& range) const;
   void read_volume(const Extent& range, FileCallback<Bytes> callback);
   void read_cache(const Extent& range, const FileCallback<Bytes>& callback);

@@ -14,8 +14,9 @@ constexpr std::size_t kStreamReadBytes = 64 * kKiB;
 class PrefetchingMount {
  public:
   PrefetchingMount(MemoryVolume& volume, bool is_writer,
-                   std::size_t capacity_bytes = Prefetcher::kDefaultCapacityBytes)
-      : mount_(std::make_unique<TestMount>(volume, is_writer)),
+                   std::size_t capacity_bytes = Prefetcher::kDefaultCapacityBytes,
+                   FileSystemOptions options = {})
+      : mount_(std::make_unique<TestMount>(volume, is_writer, std::move(options))),
         prefetcher_(mount_->file_system, capacity_bytes),
         volume_(volume) {}
   ~PrefetchingMount() { mount_.reset(); }
@@ -106,6 +107,19 @@ TEST_F(PrefetcherTest, ReadsATreeInFewRoundTripsInAnyOrder) {
   EXPECT_LT(count_round_trips(/*is_writer=*/false), 25);
   std::ranges::shuffle(file_ids, random);
   EXPECT_LT(count_round_trips(/*is_writer=*/false), 200);
+}
+
+TEST_F(PrefetcherTest, ReadsTheFilesThatAWriterHasEvictedInFewRoundTrips) {
+  PrefetchingMount mount(volume, /*is_writer=*/true, Prefetcher::kDefaultCapacityBytes,
+                         {.cache_bytes = 1 * kMiB});
+  std::vector<InodeId> file_ids(3000);
+  for (std::size_t index = 0; index < file_ids.size(); ++index) {
+    file_ids[index] = mount.get_mount().create(std::to_string(index))->inode_id;
+    ASSERT_TRUE(mount.get_mount().write(file_ids[index], 0, make_contents(file_ids[index])));
+  }
+  read_files(mount, file_ids);
+  EXPECT_GT(mount.round_trip_count, 0);
+  EXPECT_LT(mount.round_trip_count, 100);
 }
 
 TEST_F(PrefetcherTest, FetchesNothingElseForASparseReader) {
