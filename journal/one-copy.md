@@ -55,7 +55,8 @@ the reply's values. So the mount sends that notification before each reply for a
 no attributes, it always does; the pages then also survive a change of the mtime. A mode that caches attributes does so while
 a descriptor can write, and lets the first reply after that drop the pages. What remains there is a thread that is still dropping
 pages while another opens the file and fills a page, and a third fetches that page before the request is queued. The kernel
-does not say when it has applied a reply, so the mount cannot exclude it.
+does not say when it has applied a reply, so the mount cannot exclude it. It needs three accesses within microseconds, since a file of
+1 MiB or more [keeps its pages](request-counts.md#files-that-are-read-after-they-were-written), and no history has shown it.
 
 ## Timestamps
 
