@@ -53,6 +53,9 @@ that this read has locked, in `truncate_pagecache`, and cannot report its succes
 Two threads that both ask for the attributes were considered, since the second finds nothing to change. They can both block, when another
 truncation or a page drop comes between their replies.
 
+A `sendfile` that overlaps a truncation can still copy zeros at the end of one page, because the kernel clears a page that is already in its pipe.
+tmpfs does too: 11 of 9,224 overlapping calls, against 1 of 4,949 here. None of 28,059 calls that overlapped only appends did.
+
 ## sendfile, splice and copy_file_range
 
 | Option | Result |
@@ -79,6 +82,8 @@ An update now plans every directory that has left one of its directories, and mo
 its successor. Only then are the old names looked up, which waits for lookups in flight, and everything is moved once more. Lookups of
 a name that the kernel has are answered from the record, so only an update can unhash a directory. From the source, not observed: during
 the update for a `RENAME_EXCHANGE`, `getcwd` can fail for the time between two lookups.
+
+Under random renames, exchanges and removals, with three processes that walk the tree, 19,879 paths of open directories were all right.
 
 A plan is a tree that the helper walks with one descriptor for each open parent, and a path that was found current stays so until a directory changes.
 
