@@ -185,6 +185,21 @@ TEST_F(PrefetcherTest, ReturnsEveryAcknowledgedChangeAheadOfAStream) {
   }
 }
 
+TEST_F(PrefetcherTest, SeesAnOverwriteOfAChunkThatItHasAlreadyFetched) {
+  std::string contents;
+  const InodeId inode_id = create_large_file(contents, 4 * kStreamReadBytes);
+  PrefetchingMount reader(volume, false);
+  volume.read_bytes = 0;
+  ASSERT_TRUE(reader.read_file(inode_id, 0, kStreamReadBytes));
+  ASSERT_TRUE(reader.read_file(inode_id, kStreamReadBytes, kStreamReadBytes));
+  ASSERT_GE(volume.read_bytes, contents.size());
+
+  ASSERT_TRUE(writer.write(inode_id, 2 * kStreamReadBytes, "changed"));
+  EXPECT_TRUE(reader.read_file(inode_id, 2 * kStreamReadBytes, kStreamReadBytes)
+                  .value()
+                  .starts_with("changed"));
+}
+
 TEST_F(PrefetcherTest, FailsWithoutAConfirmationAndResumes) {
   std::string contents;
   const InodeId inode_id = create_large_file(contents, 1 * kMiB);
