@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -40,6 +41,7 @@ Result<Key> load_secret_file(const std::filesystem::path& path) {
   }
 
   Key secret;
+  *text = std::string(absl::StripPrefix(*text, "\xEF\xBB\xBF"));  // The byte order mark of UTF-8.
   absl::StripAsciiWhitespace(&*text);
   if (text->size() != 2 * secret.size() || !std::ranges::all_of(*text, absl::ascii_isxdigit)) {
     return make_error(ErrorCode::kInvalidArgument,

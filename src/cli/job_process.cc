@@ -1,6 +1,7 @@
 #include "cli/job_process.h"
 
 #include <fcntl.h>
+#include <grp.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -45,7 +46,12 @@ std::optional<int> receive_number(const FileDescriptor& socket) {
 
 [[noreturn]] void execute_command(JobCommand command, const sigset_t& signal_mask,
                                   pid_t parent_pid) {
-  // The parent may have died before the prctl().
+  if (const auto& user = command.user;
+      user && (setgroups(0, nullptr) != 0 || setgid(user->gid) != 0 || setuid(user->uid) != 0)) {
+    report_error(make_system_error("change to the ids of --user").value());
+    _exit(kCannotExecuteExitCode);
+  }
+  // A change of user clears this setting. The parent may have died before it.
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent_pid) {
     _exit(kCannotExecuteExitCode);
   }

@@ -20,9 +20,15 @@ inline constexpr int kSignalExitCodeBase = 128;
 // `wait_status` comes from waitpid().
 int to_shell_exit_code(int wait_status);
 
+struct JobUser {
+  uid_t uid = 0;
+  gid_t gid = 0;
+};
+
 struct JobCommand {
   std::vector<std::string> arguments;
   std::optional<std::filesystem::path> working_directory;  // Entered when the command starts.
+  std::optional<JobUser> user;                             // With no supplementary group.
 };
 
 class JobProcess {

@@ -100,8 +100,8 @@ Result<MountDirectory> MountDirectory::open(const fs::path& path, bool creates_m
                                   "cannot remove; leave it, and remove it with `fusermount3 -u`");
   }
   if (!descriptor) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot mount on directory={}: {}",
-                      path.string(), descriptor.error().message);
+    return make_error(ErrorCode::kInvalidArgument, "cannot use directory={}: {}", path.string(),
+                      descriptor.error().message);
   }
   MountDirectory directory;
   directory.descriptor_ = std::move(*descriptor);

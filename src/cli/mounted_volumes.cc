@@ -158,6 +158,16 @@ void MountedVolumes::serve_until(const std::function<bool()>& condition) {
   }
 }
 
+std::vector<JobVolume> MountedVolumes::list_volumes() const {
+  std::vector<JobVolume> volumes;
+  volumes.reserve(volumes_.size());
+  for (const Volume& volume : volumes_) {
+    volumes.push_back(
+        {volume.route, volume.request.options.directory, volume.request.is_read_only});
+  }
+  return volumes;
+}
+
 const MountRequest* MountedVolumes::find_unmounted_request() const {
   const auto volume = std::ranges::find_if(volumes_, &Mount::is_unmounted, &Volume::mount);
   return volume == volumes_.end() ? nullptr : &volume->request;

@@ -12,6 +12,7 @@
 #include "base/signals.h"
 #include "cli/command_line.h"
 #include "cli/mount_directory.h"
+#include "cli/result_file.h"
 #include "mount/mount.h"
 #include "wire/clocked_volume_io.h"
 
@@ -54,6 +55,7 @@ class MountedVolumes {
   // destroyed.
   Result<void> unmount_all(bool has_job_succeeded = false);
 
+  [[nodiscard]] std::vector<JobVolume> list_volumes() const;
   // Returns the request of a mount that another process has unmounted, or null.
   [[nodiscard]] const MountRequest* find_unmounted_request() const;
   // Returns the combined causes of the operations that failed because of a volume.

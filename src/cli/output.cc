@@ -27,9 +27,11 @@ std::string escape_control_characters(std::string_view text) {
 
 }  // namespace
 
-void print_json(const Json& value) {
-  std::puts(value.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace).c_str());
+std::string format_json(const Json& value) {
+  return value.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
 }
+
+void print_json(const Json& value) { std::fputs(format_json(value).c_str(), stdout); }
 
 void print_line(std::string_view text) { std::puts(escape_control_characters(text).c_str()); }
 

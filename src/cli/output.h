@@ -16,6 +16,7 @@ using Json = nlohmann::ordered_json;
 using TableRow = std::vector<std::string>;
 
 // Invalid UTF-8 in a string becomes U+FFFD.
+std::string format_json(const Json& value);
 void print_json(const Json& value);
 
 // Prints `text` and a newline. Control characters are escaped, because names and reasons come from

@@ -1,7 +1,11 @@
 // `ramvol run`: creates and mounts volumes, runs a command on them, and releases them.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/units.h"
 #include "cli/commands.h"
 #include "cli/job_process.h"
 #include "cli/mounted_volumes.h"
@@ -23,10 +27,27 @@ struct RunOptions {
   VolumeOptions creation;
   bool seals_volumes = false;
   bool deletes_volumes = false;
+  bool requires_existing_volumes = false;
+  const CLI::Option* size_option = nullptr;
+  std::optional<JobUser> user;
+  std::string result_path;
 };
 
 bool is_within_directory(const fs::path& path, const fs::path& directory) {
   return std::ranges::mismatch(directory, path).in1 == directory.end();
+}
+
+// The kernel takes the highest id for "unchanged".
+JobUser parse_user(const std::string& text) {
+  const std::vector<std::string> ids = absl::StrSplit(text, ':');
+  JobUser user;
+  if (ids.size() != 2 || !absl::SimpleAtoi(ids[0], &user.uid) ||
+      !absl::SimpleAtoi(ids[1], &user.gid) ||
+      std::max(user.uid, user.gid) == std::numeric_limits<uid_t>::max()) {
+    throw CLI::ValidationError("--user",
+                               fmt::format("{:?} is not UID:GID, with two numbers", text));
+  }
+  return user;
 }
 
 Result<MountRequest> parse_volume_argument(std::string_view argument, const RunOptions& options) {
@@ -51,6 +72,13 @@ Result<MountRequest> parse_volume_argument(std::string_view argument, const RunO
       request.creation->ttl = kTemporaryVolumeTtl;
     }
   }
+  if (options.requires_existing_volumes) {
+    request.creation.reset();
+  }
+  if (options.user) {
+    request.options.root_uid = options.user->uid;
+    request.options.root_gid = options.user->gid;
+  }
   RAMVOL_RETURN_IF_ERROR(request.open_directory(directory, /*creates_missing=*/true));
   return request;
 }
@@ -63,6 +91,12 @@ Result<std::vector<MountRequest>> parse_volume_arguments(const RunOptions& optio
     RAMVOL_RETURN_IF_ERROR(request);
     const std::string& directory = request->options.directory;
     for (const MountRequest& other : requests) {
+      if (other.volume_name == request->volume_name && !other.is_read_only &&
+          !request->is_read_only) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "volume={} is given twice as writable, but has one writer",
+                          other.volume_name);
+      }
       if (is_within_directory(directory, other.options.directory) ||
           is_within_directory(other.options.directory, directory)) {
         return make_error(ErrorCode::kInvalidArgument, "the directories {} and {} overlap",
@@ -75,15 +109,34 @@ Result<std::vector<MountRequest>> parse_volume_arguments(const RunOptions& optio
   return requests;
 }
 
+bool is_covered_by_mount(const fs::path& path, const std::vector<MountRequest>& requests) {
+  return std::ranges::any_of(requests, [&](const MountRequest& request) {
+    return is_within_directory(path, request.options.directory);
+  });
+}
+
 // Returns the working directory if a mount will cover it. The command must enter it again, or it
 // would write to the directory beneath the mount.
 std::optional<fs::path> find_covered_working_directory(const std::vector<MountRequest>& requests) {
   std::error_code error;
   const fs::path path = fs::current_path(error);
-  const bool is_covered = std::ranges::any_of(requests, [&](const MountRequest& request) {
-    return is_within_directory(path, request.options.directory);
-  });
-  return is_covered ? std::optional(path) : std::nullopt;
+  return is_covered_by_mount(path, requests) ? std::optional(path) : std::nullopt;
+}
+
+// A job that takes over a volume of --rm is told of its ttl even without --ttl.
+void warn_of_other_parameters(const JobVolume& volume, const RunOptions& options) {
+  const auto& [size_bytes, ttl, kind, reserved] = volume.route.parameters;
+  const bool has_other_size =
+      options.size_option->count() > 0 && size_bytes != options.creation.size_bytes;
+  const bool has_other_ttl = !options.deletes_volumes && ttl != options.creation.ttl &&
+                             (options.creation.ttl != 0s || ttl == kTemporaryVolumeTtl);
+  if (!volume.is_read_only && (has_other_size || has_other_ttl)) {
+    std::fputs(fmt::format("warning: volume={} exists, and keeps its size={} and ttl={}\n",
+                           volume.route.name, format_size(size_bytes),
+                           ttl == 0s ? "none" : format_duration(ttl))
+                   .c_str(),
+               stderr);
+  }
 }
 
 class JobRun {
@@ -101,17 +154,21 @@ class JobRun {
   }
 
   Result<void> mount_and_execute(const std::vector<MountRequest>& requests,
-                                 MountedVolumes& volumes) {
+                                 const RunOptions& options, MountedVolumes& volumes) {
     for (const MountRequest& request : requests) {
       RAMVOL_RETURN_IF_ERROR(volumes.mount_volume(request, [this] { return has_ended(); }));
       if (has_ended()) {
         return {};
       }
     }
+    for (const JobVolume& volume : volumes.list_volumes()) {
+      warn_of_other_parameters(volume, options);
+    }
     return execute_command(volumes);
   }
 
   [[nodiscard]] int get_exit_code() const { return exit_code_.value_or(0); }
+  [[nodiscard]] bool is_started() const { return is_started_; }
 
  private:
   [[nodiscard]] bool has_ended() const { return exit_code_.has_value(); }
@@ -142,23 +199,48 @@ class JobRun {
   std::optional<int> exit_code_;
 };
 
-Result<void> run_job(CommandContext& context, const RunOptions& options) {
+Result<void> execute_job(CommandContext& context, const RunOptions& options,
+                         const std::optional<ResultFile>& result_file, JobResult& job_result) {
   if (context.trailing_arguments.empty() ||
       context.trailing_arguments.front() != options.parsed_command.front()) {
     return make_error(ErrorCode::kInvalidArgument, "the command must follow \"--\"");
   }
+  if (options.user && geteuid() != 0) {
+    return make_error(ErrorCode::kPermissionDenied, "--user needs root");
+  }
   const Result<std::vector<MountRequest>> requests = parse_volume_arguments(options);
   RAMVOL_RETURN_IF_ERROR(requests);
-  Result<JobProcess> process =
-      JobProcess::create({context.trailing_arguments, find_covered_working_directory(*requests)});
+  if (result_file && is_covered_by_mount(result_file->get_directory(), *requests)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--result-file {:?} is in the directory of a volume, which is unmounted first",
+        options.result_path);
+  }
+  Result<JobProcess> process = JobProcess::create(
+      {context.trailing_arguments, find_covered_working_directory(*requests), options.user});
   RAMVOL_RETURN_IF_ERROR(process);
   JobRun job(std::move(*process));
   const auto volumes = MountedVolumes::create(
       context, [&](const signalfd_siginfo& signal) { job.handle_signal(signal); });
   RAMVOL_RETURN_IF_ERROR(volumes);
-  const Result<void> run_result = job.mount_and_execute(*requests, **volumes);
+  const Result<void> run_result = job.mount_and_execute(*requests, options, **volumes);
   context.exit_code = job.get_exit_code();
+  job_result = {job.is_started() ? std::optional(context.exit_code) : std::nullopt,
+                (*volumes)->list_volumes()};
   return combine_results(run_result, (*volumes)->unmount_all(run_result && context.exit_code == 0));
+}
+
+Result<void> run_job(CommandContext& context, const RunOptions& options) {
+  std::optional<ResultFile> result_file;
+  if (!options.result_path.empty()) {
+    RAMVOL_RETURN_IF_ERROR(ResultFile::prepare(options.result_path).map([&](ResultFile file) {
+      result_file = std::move(file);
+    }));
+  }
+  JobResult job_result;
+  Result<void> result = execute_job(context, options, result_file, job_result);
+  return result_file ? combine_results(result, result_file->write_result(job_result, result))
+                     : result;
 }
 
 }  // namespace
@@ -172,7 +254,8 @@ void add_run_command(CommandLine& command_line) {
       ->type_name("NAME:DIR[:ro]")
       ->allow_extra_args(false)
       ->required();
-  add_size_option(command, "--size", options.creation.size_bytes, "The size of a new volume");
+  options.size_option =
+      add_size_option(command, "--size", options.creation.size_bytes, "The size of a new volume");
   add_duration_option(command, "--ttl", options.creation.ttl,
                       "Delete a new volume this long after its last attachment ends");
   command.add_option("--near", options.creation.near_node,
@@ -185,6 +268,17 @@ void add_run_command(CommandLine& command_line) {
                 "Delete the volumes that this run creates, whatever the exit code")
       ->excludes("--seal")
       ->excludes("--ttl");
+  command.add_flag("--no-create", options.requires_existing_volumes,
+                   "Fail with not_found if a volume is missing");
+  command
+      .add_option_function<std::string>(
+          "--user", [&user = options.user](const std::string& text) { user = parse_user(text); },
+          "Run the command with these ids, which also own a new volume")
+      ->type_name("UID:GID");
+  command
+      .add_option("--result-file", options.result_path,
+                  "Write the command's exit code and any error there, as JSON")
+      ->type_name("PATH");
   command.add_option("COMMAND", options.parsed_command, "The command and its arguments, after --")
       ->required();
 }

@@ -1,5 +1,6 @@
 // `ramvol volume create`, `list`, `info`, `delete` and `seal`, and `ramvol token create`.
 #include <absl/strings/str_join.h>
+#include <fnmatch.h>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -7,6 +8,7 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/summary_json.h"
+#include "control/limits.h"
 #include "control/state_names.h"
 
 namespace ramvol {
@@ -16,6 +18,15 @@ struct CreateOptions {
   std::string volume_name;
   VolumeOptions volume;
   std::string kind = "files";
+};
+
+struct ListOptions {
+  std::string pattern = "*";
+  std::string state;
+};
+
+struct DeleteOptions {
+  std::vector<std::string> volume_names;
 };
 
 struct NamedVolumeOptions {
@@ -94,12 +105,15 @@ Result<void> run_create(CommandContext& context, const CreateOptions& options) {
   return {};
 }
 
-Result<void> run_volume_list(CommandContext& context) {
+Result<void> run_volume_list(CommandContext& context, const ListOptions& options) {
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
-  const auto volumes =
-      client->call_root<std::vector<control::VolumeSummary>>(&RootClient::list_volumes);
+  auto volumes = client->call_root<std::vector<control::VolumeSummary>>(&RootClient::list_volumes);
   RAMVOL_RETURN_IF_ERROR(volumes);
+  std::erase_if(*volumes, [&](const control::VolumeSummary& volume) {
+    return fnmatch(options.pattern.c_str(), volume.name().c_str(), 0) != 0 ||
+           (!options.state.empty() && get_state_name(volume.state()) != options.state);
+  });
   if (context.is_json) {
     print_json(convert_to_json_array(*volumes));
     return {};
@@ -113,12 +127,23 @@ Result<void> run_volume_list(CommandContext& context) {
   return {};
 }
 
-Result<void> run_delete(CommandContext& context, const NamedVolumeOptions& options) {
+// A missing volume does not keep the others. Any other error would only repeat.
+Result<void> run_delete(CommandContext& context, const DeleteOptions& options) {
+  for (const std::string& name : options.volume_names) {
+    RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
+  }
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
-  RAMVOL_RETURN_IF_ERROR(client->call_root<void>(&RootClient::delete_volume, options.volume_name));
-  print_result(context, {{"name", options.volume_name}, {"deleted", true}},
-               "Deleted volume " + options.volume_name);
+  for (const std::string& name : options.volume_names) {
+    const Result<void> result = client->call_root<void>(&RootClient::delete_volume, name);
+    if (result) {
+      print_result(context, {{"name", name}, {"deleted", true}}, "Deleted volume " + name);
+    } else if (result.error().code == ErrorCode::kNotFound) {
+      context.exit_code = report_error(result.error());
+    } else {
+      return result;
+    }
+  }
   return {};
 }
 
@@ -177,9 +202,15 @@ auto add_named_command(CommandLine& command_line, const std::string& path,
 
 void add_volume_commands(CommandLine& command_line) {
   add_create_command(command_line);
-  command_line.add_command("volume list", "List the volumes with their state", run_volume_list);
+  auto [list_command, list_options] =
+      command_line.add_command("volume list", "List the volumes with their state", run_volume_list);
+  list_command.add_option("PATTERN", list_options.pattern, "A shell pattern for the names");
+  list_command.add_option("--state", list_options.state, "List only the volumes in this state")
+      ->transform(CLI::IsMember({"healthy", "degraded", "unavailable", "lost"}, CLI::ignore_case));
   add_named_command(command_line, "volume info", "Show a volume's state and replicas", run_info);
-  add_named_command(command_line, "volume delete", "Delete a volume and its data", run_delete);
+  auto [delete_command, delete_options] =
+      command_line.add_command("volume delete", "Delete volumes and their data", run_delete);
+  delete_command.add_option("NAME", delete_options.volume_names, "Volume names")->required();
   auto [seal_command, seal_options] =
       add_named_command(command_line, "volume seal", "Make a volume read-only for good", run_seal);
   add_wait_option(seal_command, seal_options.busy_timeout);

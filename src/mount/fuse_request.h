@@ -3,6 +3,7 @@
 #pragma once
 
 #include <fuse_lowlevel.h>
+#include <unistd.h>
 
 #include <memory>
 
@@ -21,6 +22,9 @@ namespace ramvol {
 struct MountOptions {
   std::string directory;
   std::string mount_target;  // Names `directory` for the system calls that mount and unmount.
+  uid_t root_uid =
+      geteuid();  // The owner of the root directory of a volume that was never written.
+  gid_t root_gid = getegid();
   WriterMode mode = WriterMode::kStrict;  // A reader ignores it.
 };
 

@@ -45,8 +45,8 @@ Mount::Mount(EventLoop& loop, CallerAffinity& affinity, std::shared_ptr<VolumeIo
           .async_buffer_bytes =
               cache_bytes ? 4 * *cache_bytes : FileSystemOptions().async_buffer_bytes,
           .get_inode_use = [this](InodeId id) { return state_.kernel_inodes.get_use(id); },
-          .root_uid = geteuid(),
-          .root_gid = getegid(),
+          .root_uid = state_.options.root_uid,
+          .root_gid = state_.options.root_gid,
       });
   if (cache_bytes && state_.file_system->is_writer()) {
     state_.memory_reserve.emplace(*state_.file_system, state_.kernel_inodes, *cache_bytes);

@@ -184,3 +184,27 @@ def test_token_grants_one_volume_and_one_mode(cluster):
         ("node list", writer_options),
     ]:
         assert_error(cluster.run(*command.split(), *options, check=False), "permission_denied")
+
+
+def test_list_filters_and_delete_takes_several_names(cluster):
+    def list_names(*arguments):
+        return [volume["name"] for volume in cluster.run_json("volume", "list", *arguments)]
+
+    for name in ("job-1", "job-2", "cache"):
+        cluster.create_volume(name, size="1MiB")
+        cluster.wait_for_volume_state(name, "healthy")
+    assert list_names("job-*") == list_names("job-[12]", "--state", "Healthy") == ["job-1", "job-2"]
+    assert list_names("job") == list_names("--state", "lost") == []
+    assert_error(cluster.run("volume", "list", "--state", "up", check=False), "invalid_argument")
+
+    assert_error(cluster.run("volume", "delete", "job-1", "a/b", check=False), "invalid_argument")
+    assert list_names() == ["cache", "job-1", "job-2"]
+    result = cluster.run("volume", "delete", "job-1", "missing", "job-2", check=False)
+    assert "missing" in assert_error(result, "not_found")
+    assert list_names() == ["cache"]
+
+
+def test_secret_file_may_have_a_byte_order_mark(cluster):
+    path = cluster.directory / "secret"
+    path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes().upper().replace(b"\n", b"\r\n"))
+    assert cluster.run_json("volume", "list") == []
