@@ -304,6 +304,29 @@ the nodes of the log's deque. At 3% of the profile they were left.
 The next candidate for 4 KiB is to merge consecutive small writes of a block volume in the client, as the NBD export
 does. The work per entry that it would share is about a quarter of the profile.
 
+## The suspected regression
+
+Three pairs of runs had shown the saturated mix and 1 MiB writes 7 to 8% slower at `049eba2` than at `f14d832`. We expected one of the
+changes above, and built nine commits of that range to bisect it. Each kept a cluster of 12 nodes on 16 CPUs of an otherwise idle
+32-core EPYC VM. Runs of 1 s went round in random order, each on 32 new volumes, so each with a new placement.
+
+| Commit | Mix, thousand/s: mean (range) of 18 runs | CPU µs | 1 MiB, per second: of 27 runs, on another VM | CPU µs |
+|---|---|---|---|---|
+| `f14d832` | 14.9 (10.3-19.4) | 664 | 2,642 (2,424-2,923) | 2,922 |
+| `2f29772`, with polling | 15.2 (9.8-17.9) | 763 | | |
+| `0ef6ae4`, with rings | 15.7 (12.4-20.1) | 737 | | |
+| `77f679e`, with short polls under bulk load | 15.7 (11.3-18.2) | 625 | | |
+| `3eaf4c2`, with staged payloads | 14.5 (11.2-17.3) | 637 | | |
+| `26c6ede`, with transfer windows | 16.0 (9.8-20.3) | 638 | | |
+| `5e6d832`, with the relay from 128 KiB | 14.7 (11.6-18.5) | 706 | | |
+| `ad6fb76` | 15.3 (13.4-17.9) | 676 | | |
+| `049eba2`, with the relay from 512 KiB | 15.8 (12.2-18.6) | 640 | 2,738 (2,492-3,179) | 3,016 |
+| `dfef152` | | | 2,821 (2,424-3,275) | 2,950 |
+
+**The regression did not reproduce.** `049eba2` is 6% and 4% faster. One run differs from the mean by up to 30%, so three pairs cannot
+show 8%: in one of our three series of six, the mix was 4% slower, and in the others 10 and 13% faster. Two costs in CPU time do repeat in
+every series, and both were already removed: long polls under bulk load (15%), and the relay of small backlogs (about 10%).
+
 ## Idle cost
 
 800 nodes with 30,000 renewing attachments on one 32-CPU VM used 2.1 / 1.55 / 1.6% of a core each. Skipping
