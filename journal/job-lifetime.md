@@ -29,6 +29,16 @@ that is root creates such links from untrusted input. So root follows only the l
 mounted and unmounted through its descriptor. With the path, a job could rename a parent, put a link in its place, and
 have root unmount any other mount; a test shows that with the first release.
 
+## Whose mount is on the directory
+
+The end of the FUSE connection was the only sign of an unmount. After `umount -l` anything that holds the mount delays that, even the
+mount's own helper thread, which idles for 100 ms. So `run --async` exited with 0 in 4 of 4 runs of a job that detached its
+volume and then wrote to the disk beneath it. `run` now looks for the device number in the mount table when the command has exited.
+Watching the table would kill the job sooner, but costs the serving thread a read for every mount on the machine.
+
+libfuse unmounts by path, which removes the topmost mount. An old mount that was detached and then got SIGTERM thus removed the
+mount of its retry. The device on top is now compared first. No system call unmounts a covered mount alone, so that one stays, dead.
+
 ## Summed errors
 
 Four places reported a refusal for a write that might be applied. The session kept the lapse as its cause although a write in

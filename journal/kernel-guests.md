@@ -13,8 +13,10 @@ developer's. Two faults, a poisoned page and a deadlock in reclaim, must not be 
 | pytest without `-v` | A run with it hung for minutes on a test that fails by comparing large buffers, presumably in their diff. |
 
 Under emulation, a write and a rename through the mount take 50 to 60 ms on a busy host. So stress tests take minutes, and the
-target raises pytest's timeout. Two tests cannot keep their schedule at that speed and are skipped there, with unchanged
-assertions elsewhere: one kills a daemon every 0.5 s, and one must write within 1.5 s of the grant.
+target raises pytest's timeout. One test, which kills a daemon every 0.5 s, cannot keep its schedule at that speed and is skipped there.
+
+Another expected `EIO` from a `close` after the leader's death, and got `ESTALE` whenever the last renewal was over 1.5 s old. The test
+was wrong: that write is never sent, so the lapse is a true refusal. A write that was sent gives `EIO` in either order, which now has its own test.
 
 ## An expected warning
 

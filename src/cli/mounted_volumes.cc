@@ -173,6 +173,13 @@ const MountRequest* MountedVolumes::find_unmounted_request() const {
   return volume == volumes_.end() ? nullptr : &volume->request;
 }
 
+const MountRequest* MountedVolumes::find_detached_request() const {
+  const auto volume = std::ranges::find_if(
+      volumes_, [](const auto& mount) { return mount->is_unmounted() || mount->is_detached(); },
+      &Volume::mount);
+  return volume == volumes_.end() ? nullptr : &volume->request;
+}
+
 Result<void> MountedVolumes::check_operations() const {
   Result<void> result;
   for (const Volume& volume : volumes_) {

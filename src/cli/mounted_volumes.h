@@ -58,6 +58,8 @@ class MountedVolumes {
   [[nodiscard]] std::vector<JobVolume> list_volumes() const;
   // Returns the request of a mount that another process has unmounted, or null.
   [[nodiscard]] const MountRequest* find_unmounted_request() const;
+  // Slower, but also finds a mount that is still in use.
+  [[nodiscard]] const MountRequest* find_detached_request() const;
   // Returns the combined causes of the operations that failed because of a volume.
   [[nodiscard]] Result<void> check_operations() const;
   EventLoop& get_loop() { return stack_->get_loop(); }

@@ -183,7 +183,7 @@ class JobRun {
     process_.start_command();
 
     volumes.serve_until([&] { return has_ended() || volumes.find_unmounted_request(); });
-    if (const MountRequest* request = volumes.find_unmounted_request()) {
+    if (const MountRequest* request = volumes.find_detached_request()) {
       process_.forward_signal(SIGKILL);
       volumes.serve_until([this] { return has_ended(); });
       return make_error(ErrorCode::kSystem,

@@ -4,6 +4,7 @@
 #include <linux/fuse.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdlib>
 #include <cstring>
 
@@ -38,6 +39,16 @@ fuse_session* create_session(const FuseSession::Options& options,
   return session;
 }
 
+// libfuse unmounts whatever is on its path, unless its descriptor reports POLLERR. This replaces
+// the connection with a pipe that has no reader.
+void close_without_unmount(int descriptor) {
+  if (std::array<int, 2> ends{}; pipe2(ends.data(), O_CLOEXEC) == 0) {
+    dup3(ends[1], descriptor, O_CLOEXEC);
+    close(ends[0]);
+    close(ends[1]);
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<FuseSession>> FuseSession::mount(const Options& options,
@@ -53,6 +64,7 @@ Result<std::unique_ptr<FuseSession>> FuseSession::mount(const Options& options,
                       "either root or fusermount3 and write permission on the directory",
                       options.volume_name, options.directory);
   }
+  self->mount_point_.emplace(options.directory, options.mount_target);
   const fuse_custom_io io{.writev = write_reply, .read = read_request};
   if (fuse_session_custom_io(self->session_, &io, self->get_descriptor()) != 0 ||
       fcntl(self->get_descriptor(), F_SETFL, O_NONBLOCK) != 0) {
@@ -63,6 +75,9 @@ Result<std::unique_ptr<FuseSession>> FuseSession::mount(const Options& options,
 
 FuseSession::~FuseSession() {
   if (session_ != nullptr) {
+    if (mount_point_ && !mount_point_->is_topmost_mount()) {
+      close_without_unmount(get_descriptor());
+    }
     fuse_session_unmount(session_);
     fuse_session_destroy(session_);
   }

@@ -4,10 +4,12 @@
 #include <fuse_lowlevel.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/bytes.h"
 #include "mount/caller_affinity.h"
+#include "mount/mount_point.h"
 #include "ramvol/error.h"
 
 namespace ramvol {
@@ -27,7 +29,7 @@ class FuseSession {
   static Result<std::unique_ptr<FuseSession>> mount(const Options& options,
                                                     const fuse_lowlevel_ops& operations,
                                                     void* context);
-  // Unmounts. Processes that still use the mount get ENOTCONN.
+  // Unmounts, unless another mount is on top. Processes that still use the mount get ENOTCONN.
   ~FuseSession();
 
   // `user_data` is that of a request, or the first argument of the operation `init`.
@@ -49,6 +51,7 @@ class FuseSession {
   // Readable while a request is queued, or after an unmount.
   [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }
   [[nodiscard]] bool is_unmounted() const { return fuse_session_exited(session_) != 0; }
+  [[nodiscard]] const MountPoint& get_mount_point() const { return *mount_point_; }
 
  private:
   explicit FuseSession(void* context) : context_(context) {}
@@ -59,6 +62,7 @@ class FuseSession {
   void* context_;
   fuse_session* session_ = nullptr;
   fuse_buf buffer_{};
+  std::optional<MountPoint> mount_point_;
   std::chrono::seconds request_timeout_{};
   bool is_init_pending_ = false;
   bool can_map_direct_files_ = false;  // With MAP_SHARED, since Linux 6.6.

@@ -1,5 +1,6 @@
 """`--write-back`: what is saved when, the order of changes, and failures."""
 
+import contextlib
 import errno
 import itertools
 import os
@@ -12,7 +13,8 @@ import pytest
 from harness.files import MIB, assert_errno
 from harness.front_ends import mount_volume
 from harness.guest import requires_native_speed
-from harness.processes import kill_processes
+from harness.processes import kill_processes, pause_processes
+from harness.programs import EXIT_CODES
 from harness.waiting import (
     FAILOVER_SECONDS,
     assert_duration_below,
@@ -138,17 +140,37 @@ def test_killed_mount_leaves_prefix_of_changes(cluster, writer):
     assert logs == expected
 
 
-@requires_native_speed  # The write must follow the grant within 1.5 s, or the lapse comes first.
 def test_failed_flush_fails_close_and_mount(cluster, writer):
+    """The write may never be sent. The timeout or the lapse then refuses it, whichever is first."""
     descriptor = os.open(writer.path / "file", os.O_WRONLY | os.O_CREAT)
     os.fsync(descriptor)
     cluster.kill_anchors(*cluster.get_replica_nodes("files")[:2])
     os.write(descriptor, b"never saved")
-    with assert_duration_below(FAILOVER_SECONDS, "close"), assert_errno(errno.EIO):
+    with assert_duration_below(FAILOVER_SECONDS, "close"), pytest.raises(OSError) as failure:
         os.close(descriptor)
-    with assert_errno(errno.EIO):
+    with assert_errno(failure.value.errno):
         (writer.path / "file").stat()
-    assert writer.stop() in (6, 8)
+    assert (failure.value.errno, writer.stop()) in (
+        (errno.EIO, EXIT_CODES["unknown_outcome"]),
+        (errno.EIO, EXIT_CODES["no_quorum"]),
+        (errno.ESTALE, EXIT_CODES["expired"]),
+    )
+
+
+def test_unknown_outcome_outranks_a_lapse_in_close(cluster, writer):
+    descriptor = os.open(writer.path / "file", os.O_WRONLY | os.O_CREAT)
+    os.fsync(descriptor)
+    followers = set(cluster.get_replica_nodes("files")) - {cluster.get_leader("files")}
+    with contextlib.ExitStack() as follower_pause:
+        with pause_processes([writer.process]):
+            time.sleep(2)  # The attachment now lapses before the write's timeout.
+            follower_pause.enter_context(cluster.pause_daemons(*followers))
+        os.write(descriptor, b"sent to the leader")
+        with assert_duration_below(FAILOVER_SECONDS, "close"), assert_errno(errno.EIO):
+            os.close(descriptor)
+        with assert_errno(errno.EIO):
+            (writer.path / "file").stat()
+    assert writer.stop() == EXIT_CODES["unknown_outcome"]
 
 
 def test_failed_flush_fails_run_although_command_ignores_it(cluster, tmp_path):
@@ -158,7 +180,8 @@ def test_failed_flush_fails_run_although_command_ignores_it(cluster, tmp_path):
     wait_until(lambda: "started" in log_path.read_text(), "the command started")
     cluster.kill_anchors(*cluster.get_replica_nodes("job")[:2])
     (tmp_path / "go").touch()
-    assert process.wait(30) in (6, 8)
+    refusals = [EXIT_CODES[name] for name in ("no_quorum", "expired")]
+    assert process.wait(30) in (*refusals, EXIT_CODES["unknown_outcome"])
 
 
 def test_termination_saves_open_files(cluster, writer, reader):

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from harness.files import requires_root
-from harness.front_ends import is_mounted
+from harness.front_ends import is_mounted, mount_volume
 from harness.processes import is_alive, kill_processes, pause_processes, wait_for_exit
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
 from harness.waiting import wait_until
@@ -85,6 +85,30 @@ def test_job_fails_if_its_volume_is_unmounted(cluster, tmp_path):
     run_command("fusermount3", "-u", tmp_path)
     assert process.wait(10) == 1
     assert "was unmounted" in log_path.read_text()
+
+
+def test_job_fails_if_its_volume_is_detached_while_in_use(cluster, tmp_path):
+    process, log_path = start_job(cluster, tmp_path, "touch $0/held; echo started; read line")
+    with open(tmp_path / "held"):
+        run_command("fusermount3", "-u", "-z", tmp_path)
+        finish_input(process)
+        assert process.wait(10) == 1
+    assert "was unmounted" in log_path.read_text()
+
+
+@requires_root
+@pytest.mark.parametrize("is_detached", [True, False], ids=["detached", "covered"])
+def test_exit_leaves_another_mount_on_the_directory(cluster, is_detached):
+    with mount_volume(cluster, cluster.create_volume("old")) as old:
+        descriptor = os.open(old.path, os.O_PATH)
+        if is_detached:
+            run_command("umount", "--lazy", old.path)
+        run_command("mount", "-t", "tmpfs", "tmpfs", old.path)
+        (old.path / "marker").touch()
+        exit_code = old.stop()
+        os.close(descriptor)
+        assert (exit_code, os.listdir(old.path)) == (0, ["marker"])
+        run_command("umount", old.path)
 
 
 @pytest.mark.parametrize("command", ["run", "nbd", "write"])

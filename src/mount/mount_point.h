@@ -1,0 +1,29 @@
+// The directory on which this process has mounted a file system. Other processes can unmount or
+// cover it while the FUSE connection lasts, so the device number identifies the mount. No method
+// sends a FUSE request.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+
+namespace ramvol {
+
+class MountPoint {
+ public:
+  // `directory` has just been mounted through `mount_target`, which is the same path or a link in
+  // /proc/self/fd.
+  MountPoint(const std::filesystem::path& directory, std::filesystem::path mount_target);
+
+  // Returns whether the mount namespace of this process has the file system nowhere.
+  [[nodiscard]] bool is_detached() const;
+  // Returns whether unmounting `mount_target` would remove this file system, and no other.
+  [[nodiscard]] bool is_topmost_mount() const;
+
+ private:
+  dev_t device_;
+  std::filesystem::path mount_target_;
+  bool is_target_link_;
+};
+
+}  // namespace ramvol
