@@ -13,7 +13,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.files import MIB, assert_errno, requires_root, supports_shared_mappings, switch_user
+from harness.files import (
+    MIB, WRITER_MODES, assert_errno, requires_root, supports_shared_mappings, switch_user
+)
 from harness.programs import run_command
 
 
@@ -166,7 +168,7 @@ def test_fifo_and_socket(directory):
 
 
 @requires_root
-@pytest.mark.parametrize("mount_options", [(), ("--write-back",)])
+@pytest.mark.parametrize("mount_options", WRITER_MODES)
 def test_search_permission_applies_to_cached_names(directory):
     (directory / "private/inner").mkdir(parents=True)
     (directory / "private/inner/file").write_text("secret")
