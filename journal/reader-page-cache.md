@@ -67,7 +67,8 @@ tmpfs does too: 11 of 9,224 overlapping calls, against 1 of 4,949 here. None of 
 
 The event does not name its system call, and `read` raises it too. Confirming each event would double the round trips of `read`, so the
 helper reads `/proc/TID/syscall`, and lets `read` and its relatives pass. The kernel decides at `open` whether a file has such hooks, so the mark
-covers the whole file system, and cannot be added at the first `sendfile`. A denial is `EPERM`, so after a failed confirmation the
+covers the whole file system, and cannot be added at the first `sendfile`. That decision precedes `FUSE_OPEN`, so lookups wait for the
+mark. At first only the reply to the open did, and a file that was opened while the mount started had no hooks in 3 of 76 runs. A denial is `EPERM`, so after a failed confirmation the
 helper drops the file's pages and allows the call, which then fails in its own request.
 
 **What the kernel leaves no way to close.** A load from a resident page runs no kernel code. `vfs_copy_file_range` calls

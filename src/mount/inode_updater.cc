@@ -54,7 +54,7 @@ Time InodeUpdater::poll() {
   if (interceptor_) {
     interceptor_->poll();
     if (interceptor_->is_ready()) {
-      for (const std::function<void()>& callback : std::exchange(waiting_opens_, {})) {
+      for (const std::function<void()>& callback : std::exchange(early_lookups_, {})) {
         callback();
       }
     }
@@ -104,6 +104,11 @@ void InodeUpdater::synchronize_pages(InodeId inode_id, const std::function<void(
 // probe's, which is why it waits first.
 void InodeUpdater::look_up_entry(const EntryName& entry, const FileCallback<FileStatus>& callback,
                                  bool may_wait) {
+  // The kernel decides whether a file has the interceptor's hooks before it sends FUSE_OPEN.
+  if (interceptor_ && !interceptor_->is_ready()) {
+    early_lookups_.emplace_back([=, this] { look_up_entry(entry, callback, may_wait); });
+    return;
+  }
   // Only an update takes a name from a directory, so that the kernel never takes it for removed.
   if (const InodeId directory_id = view_.find_subdirectory(entry); directory_id != 0) {
     callback(view_.add_reference(directory_id));
@@ -143,7 +148,7 @@ void InodeUpdater::resume_lookups() {
 }
 
 // The watcher may have handled a change of the file since the FUSE_GETATTR of this open.
-void InodeUpdater::open_file(InodeId inode_id, std::function<void()> callback) {
+void InodeUpdater::open_file(InodeId inode_id) {
   view_.record_open(inode_id);
   file_system_.get_known_tree([this, inode_id](const FileResult<const FileTree*>& tree) {
     if (const FileResult<const Inode*> inode = find_inode(tree, inode_id);
@@ -151,11 +156,6 @@ void InodeUpdater::open_file(InodeId inode_id, std::function<void()> callback) {
       queue_request(inode_id);
     }
   });
-  if (interceptor_ && !interceptor_->is_ready()) {
-    waiting_opens_.push_back(std::move(callback));
-  } else {
-    callback();
-  }
 }
 
 // A removed directory cannot be updated, so the kernel must not use it if it knows a subdirectory.

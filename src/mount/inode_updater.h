@@ -39,8 +39,8 @@ class InodeUpdater {
   void look_up_entry(const EntryName& entry, const FileCallback<FileStatus>& callback,
                      bool may_wait);
 
-  // Counts the open file, and calls `callback` when the reply may be sent.
-  void open_file(InodeId inode_id, std::function<void()> callback);
+  // Counts the open file.
+  void open_file(InodeId inode_id);
 
   // Returns null if the kernel has refused one.
   [[nodiscard]] ReadInterceptor* get_interceptor() { return interceptor_.get(); }
@@ -80,7 +80,7 @@ class InodeUpdater {
   std::optional<Request> active_request_;
   InodeUpdate update_;  // Of the active request. Constant while a probe uses it.
   std::vector<std::pair<EntryName, FileCallback<FileStatus>>> waiting_lookups_;
-  std::vector<std::function<void()>> waiting_opens_;  // For the interceptor.
+  std::vector<std::function<void()>> early_lookups_;  // They wait for the interceptor.
   Time lookup_deadline_ = kNever;
   bool is_stopping_ = false;
 };

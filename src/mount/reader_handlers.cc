@@ -73,7 +73,8 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   } else {
     reader.record_open(inode_id);
   }
-  get_updater(request).open_file(inode_id, [handle, reply] { fuse_reply_open(handle, &reply); });
+  get_updater(request).open_file(inode_id);
+  fuse_reply_open(handle, &reply);
 }
 
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {

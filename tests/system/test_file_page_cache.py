@@ -13,7 +13,7 @@ import pytest
 
 from harness.async_reads import AioContext
 from harness.files import MIB, assert_errno, read_mapping, requires_root
-from harness.front_ends import mount_volume
+from harness.front_ends import FrontEnd, mount_volume
 from harness.processes import pause_processes
 from harness.waiting import FAILOVER_SECONDS, repeat_in_background, sleep_until, wait_until
 
@@ -152,3 +152,25 @@ def test_mapping_fails_after_its_mount_has_ended(writer, reader, mount_name):
         assert mount.stop() == 0
         with assert_errno(errno.EFAULT):
             read_mapped_data()
+
+
+@requires_root
+def test_sendfile_is_current_on_file_opened_while_reader_starts(cluster, writer):
+    (writer.path / "file").write_bytes(b"initial")
+    for _ in range(8):
+        directory = cluster.make_path("mount")
+        directory.mkdir()
+        process, log_path = cluster.spawn("mount", "files", directory, "--read-only")
+        path, deadline, file = str(directory / "file"), time.monotonic() + 60, None
+        try:
+            while file is None:
+                assert time.monotonic() < deadline, log_path.read_text()
+                with contextlib.suppress(FileNotFoundError):
+                    file = open(path, "rb", buffering=0)
+            with file, open(writer.path / "file", "r+b", buffering=0) as target:
+                for index in range(10):
+                    expected = b"%7d" % index
+                    os.pwrite(target.fileno(), expected, 0)
+                    assert send_file(file) == expected
+        finally:
+            FrontEnd(directory, process, log_path).stop()
