@@ -57,7 +57,10 @@ On separate machines (2.2 ms, two runs, before the rule for starting):
 | 1% of them | 0.15 | 0.13-0.14 | No slower |
 | 500 MB through `dd` and `cksum`, not sealed | 7.2-11.8 | 3.9-5.4 | 2.9-3.8; TCP takes 2.3-3.0 |
 
-- **The sealed tree.** Mounting alone takes 0.11 s of the 0.20. A trace with a round trip of 10 ms shows 38 round trips: 13 to find the volume through
+With all changes, in three runs at 2.8-3.1 ms: the sealed files took 0.29-0.38 s against 2.5 s, with a target of 0.17 s. The large file took
+3.6-4.7 s against 6.7-13.5 s, and TCP 2.4-4.2 s, which is 81% of its rate by the medians.
+
+- **The sealed tree.** Mounting alone takes 0.07-0.11 s. A trace with a round trip of 10 ms shows 38 round trips: 13 to find the volume through
   the root, 4 to connect to its replicas, and 21 to load a journal of about 1 MB on a new TCP connection. The rest is one `READ` for each file. In the profile of
   the mount two thirds are the kernel, led by context switches; ramvol's own code is 8%.
 - **The large file.** P3 makes each `read` wait for a round trip, so a cycle takes the longer of a chunk's transfer and of that round trip plus the

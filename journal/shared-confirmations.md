@@ -55,6 +55,7 @@ An emulated round trip of 1.5 ms and no local node, unless stated; ranges of thr
 | | The same on separate machines, 2.2 ms, two runs | 26.8-27.6 s | 15.5-15.8 s |
 | | Confirmed `GETATTR` of that read (one run, 0.4 ms) | 7,628 | 2,704 |
 | | Confirmed `GETATTR` of the whole job `node` on a default writer (one run, 0.4 ms) | 207,184 | 46,791 |
+| All changes | 1,000 files on separate machines, 2.8-3.1 ms, against two runs of 049eba2 | 32.6-44.6 s | 13.3-16.5 s |
 | Starting the read at the event | 286 headers | 3.66-3.82 s | 3.33-3.64 s |
 | | 500 MB in reads of 1 MiB | 1.83-2.03 s | 1.73-1.98 s |
 | Treating that thread as part of the mount | 1,965 headers on loopback; not alternated | 1.76-3.10 s | 1.24-1.67 s |

@@ -18,6 +18,11 @@ InodeUpdater& get_updater(const FuseRequest& request) { return *request.get_moun
 
 KernelView& get_view(const FuseRequest& request) { return get_updater(request).get_view(); }
 
+bool is_from_interceptor(const FuseRequest& request) {
+  const ReadInterceptor* interceptor = get_updater(request).get_interceptor();
+  return interceptor != nullptr && request.is_from_thread(interceptor->get_thread_id());
+}
+
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
   const bool is_probe = request.get_mount().probes->find_probe(request.get_thread_id()) != nullptr;
@@ -39,7 +44,10 @@ void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) 
 
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  const ConfirmationTracker::Request tracked = request.track_confirmation(file_info);
+  // Setting the interceptor's mark must not fail because the volume is unavailable at that moment.
+  const ConfirmationTracker::Request tracked =
+      is_from_interceptor(request) ? ConfirmationTracker::Request{.has_confirmed = true}
+                                   : request.track_confirmation(file_info);
   get_updater(request).synchronize_inode(inode_id, tracked.has_confirmed,
                                          request.make_status_callback(tracked));
 }
@@ -65,11 +73,10 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   // With direct_io each read is exactly one request.
   fuse_file_info reply{};
   reply.direct_io = reply.noflush = 1;
-  ReadInterceptor* interceptor = get_updater(request).get_interceptor();
   SpeculativeReader& reader = get_updater(request).get_speculative_reader();
-  if (interceptor != nullptr && request.is_from_thread(interceptor->get_thread_id())) {
+  if (is_from_interceptor(request)) {
     reply.keep_cache = 1;
-    interceptor->set_event_value(reader.start_speculation(inode_id));
+    get_updater(request).get_interceptor()->set_event_value(reader.start_speculation(inode_id));
   } else {
     reader.record_open(inode_id);
   }
