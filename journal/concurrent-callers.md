@@ -1,5 +1,7 @@
 # Concurrent callers on a mount
 
+The reply threads of this entry were later replaced ([scheduling.md](scheduling.md)).
+
 ## Problem
 
 npm on the default mount took 2.5 times as long as on bindfs, and ccache only matched it. Both call from several

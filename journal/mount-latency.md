@@ -1,5 +1,7 @@
 # The cost of one FUSE request
 
+The reply threads of this entry were later replaced ([scheduling.md](scheduling.md)).
+
 ## Problem
 
 The default mount was slower than bindfs for git, npm and ccache. It must send a request for each path

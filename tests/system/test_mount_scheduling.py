@@ -1,5 +1,6 @@
 """The priority and the CPU affinity of mounts and daemons, and that a job inherits neither."""
 
+import itertools
 import os
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -52,11 +53,11 @@ def test_command_keeps_its_priority_and_cpus(cluster, tmp_path):
 
 def test_mount_follows_caller_between_cpus(mount):
     cpus = sorted(os.sched_getaffinity(0))
+    indexes = itertools.count()
 
     def is_followed(cpu):
-        for _ in range(100):
-            (mount.path / "directory").mkdir()
-            (mount.path / "directory").rmdir()
+        """Checks after each request, because a slow mount soon unpins itself again."""
+        assert not (mount.path / str(next(indexes))).exists()
         return os.sched_getaffinity(mount.process.pid) == {cpu}
 
     def call_from_cpu(cpu):
