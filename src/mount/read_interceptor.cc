@@ -18,6 +18,9 @@ namespace {
 
 constexpr std::size_t kMaxValueCount = 1024;  // A read of 0 bytes leaves its value behind.
 constexpr int kMaxStateReadCount = 100;
+// Each event holds a descriptor, and the kernel denies the read if it cannot open one. The default
+// RLIMIT_NOFILE is 1,024. Further events wait in the kernel's queue.
+constexpr std::size_t kMaxHeldEventCount = 256;
 
 // Returns whether the thread waits in a call that goes on to send FUSE_READ. /proc says "running"
 // until the thread has begun to wait.
@@ -116,6 +119,7 @@ int ReadInterceptor::serve_events() {
   raise_thread_priority();
   std::array<pollfd, 2> sources = {{{group_descriptor_, POLLIN}, {wake_event_.get(), POLLIN}}};
   while (!is_stopping_) {
+    sources[0].events = held_event_count_ < kMaxHeldEventCount ? POLLIN : 0;
     if (::poll(sources.data(), sources.size(), /*timeout=*/-1) < 0 && errno != EINTR) {
       return errno;
     }
@@ -125,10 +129,11 @@ int ReadInterceptor::serve_events() {
       const std::scoped_lock lock(mutex_);
       for (const int descriptor : std::exchange(resumed_descriptors_, {})) {
         allow_read(descriptor);
+        --held_event_count_;
       }
     }
     if (fanotify_event_metadata event{};
-        syscall(SYS_read, group_descriptor_, &event, sizeof(event)) > 0) {
+        held_event_count_ < kMaxHeldEventCount && syscall(SYS_read, group_descriptor_, &event, sizeof(event)) > 0) {
       handle_event(event);
     }
   }
@@ -149,6 +154,7 @@ void ReadInterceptor::handle_event(const fanotify_event_metadata& event) {
   }
   struct statx status{};
   statx(event.fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
+  ++held_event_count_;
   lock.lock();
   new_events_.push_back({event.fd, status.stx_ino});
   loop_.wake();

@@ -5,7 +5,9 @@ import ctypes
 import errno
 import mmap
 import os
+import resource
 import statistics
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -64,6 +66,29 @@ def test_earlier_descriptor_sees_every_acknowledged_write(writer, reader):
                 assert read_contents(file) == contents
             os.pwrite(output.fileno(), b"c" * size, 0)
             assert copy_range(file, copy) == b"c" * size
+
+
+@requires_root
+def test_more_sendfile_calls_can_wait_than_the_reader_has_descriptors(cluster, writer, reader):
+    call_count = 400
+    reader.process.rlimit(resource.RLIMIT_NOFILE, (call_count - 50,) * 2)
+    (writer.path / "file").write_bytes(b"data")
+    barrier = threading.Barrier(call_count + 1)
+    with (
+        open(reader.path / "file", "rb") as file,
+        open(os.devnull, "wb") as sink,
+        ThreadPoolExecutor(call_count) as executor,
+    ):
+
+        def send_data():
+            barrier.wait()
+            return os.sendfile(sink.fileno(), file.fileno(), 0, 4)
+
+        futures = [executor.submit(send_data) for _ in range(call_count)]
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")[:2]):
+            barrier.wait()
+            time.sleep(0.5)
+        assert [future.result() for future in futures] == [4] * call_count
 
 
 def test_changes_are_pushed_to_what_the_kernel_answers_alone(writer, reader):
