@@ -1,11 +1,14 @@
 # Flow control by credits
 
+**Not in the product.** The commit "Replace the senders' windows with credits from the receiver" has all of it, with its tests and
+documentation, and the next commit reverts it. [What remains](#what-remains) says why. Revert that one to continue.
+
 **Problem.** [The windows](overload.md) were on the senders' side, so none could protect a follower's link from 32 leaders.
 On real machines a capped link caused elections and expiries, also in an upgrade. Each symptom had a mechanism of its own.
 
 ## Reproduction
 
-The simulator had no packet loss, so it could not show this. It now has machines whose hosts share a link with a drop-tail buffer of
+The simulator had no packet loss, so it could not show this. That commit gives it machines whose hosts share a link with a drop-tail buffer of
 50 ms, and a Reno-like sender with segments of 60 KB. `CappedLink.*` runs 30 nodes on 5 machines and 108 jobs, each a
 process of its own. One link is cut at once to a quarter of its load, for 16 s. All figures on this page are simulated unless they say otherwise.
 
@@ -58,11 +61,26 @@ Real, three nodes on loopback, on a busy machine, where single runs vary by a th
 1,380 to 770 per second: relayed entries were copied, and so were waiting writes, by a byte loop. A turn now needs
 less than 2 MiB in flight, which keeps frames out of the transport's own queue, and a node admits up to 128 MiB.
 
+Six alternating runs afterwards, with leaders spread evenly: saturated writes of 1 MiB 1,259 to 1,812 per second, against 994 to 1,326 for 0.1.0; p50 of 4 KiB
+at depth 1 21.8 to 23.0 µs, against 21.5 to 31.2. Three earlier runs of nearly the same build had the opposite order: 986 to 1,321 against 1,191 to 1,574, and
+25 to 27 µs against 23 to 25. Saturated 4 KiB, the mix and reads were no slower. NBD and the stalls after faults were not measured. Mixed clusters with nodes and
+clients of 0.1.0, restarts and a capped link had no error or election in four real runs.
+
 ## What remains
 
-- The first seconds after a sudden cap. A process learns of it only from its own first late round trip, so dozens of idle writers each
-  send one whole frame. That still fails in 3 of 30 runs above. Sharing one budget among a machine's processes would remove it.
+These three failures are why it is reverted:
+
+- `test_overload.py --full-size` had 129 expiries in its case with 300 volumes, 4 clients and reads, once, on a busy machine. The cause is unknown, and
+  an imitation in the simulator had none. A guess: a new entry takes turns with the committed backlog of all other groups on its connection.
+- 2 of 4,069 seeds of the last run. In 3120 a write took 10.6 s: the deferral of timeouts credits up to 3 s for one sample, and also starts on a
+  link with much jitter. In 25918 a read waited 4.7 s behind its own channel's writes, which were refused and sent again; reads should pass them.
+  An earlier seed starved a reader with a window of at most 16 KiB on a round trip of 40 ms; that limit is now drawn from 64 KiB.
+- The first seconds after a sudden cap, in 3 of 30 runs above. A process learns of it only from its own first late round trip, so dozens of idle
+  writers each send one whole frame. One budget for all processes of a machine might remove that.
+
+Also open:
+
 - Round trips do not tell the two directions apart, so a full downlink also shrinks the sending budget.
 - Copies use credits, but `CopyWindow` and the chunk sizes still pace them, for the sake of the CPU. The root's connections have no credits.
-- The code is larger than the windows were, and has not run on separate machines.
+- The code is larger than the windows are, and has not run on separate machines.
 - `Leader` is still one class.

@@ -84,9 +84,7 @@ class Connection {
   // Sets has_observed_queue_shrunk the next time that the socket takes bytes.
   void observe_queue() { is_queue_observed_ = true; }
 
-  // See Runtime.
-  bool check_transfer_progress();
-  void disable_backoff() const;
+  bool check_transfer_progress();  // See Runtime.
 
   // Each closes the socket and adds the connection to closed_ids. None calls the handler.
   void close_socket(CloseReason reason);
