@@ -49,3 +49,7 @@ The root's clients and the nodes' sessions have no link table, so a job that sta
 machine's node was declared dead after 20 s. Their common search for the leader now uses the same proxy: if a node names a leader that has been silent for
 0.5 s, the leader is probed through that node, and the path that answers first is used. A busy leader answers the earlier, direct probe first, so
 load does not move sessions to proxies. Forwarding each request in the node agent was not built: it needs its own table of request ids and queue notices.
+
+A link first probed the direct path every 5 s while it had a proxy. One seed then had an election: a second cut, 1.4 s after the repair of the first,
+hit both of a leader's links, since one still went through the other follower. It now probes every 0.5 s, once it has had the proxy for 5 s. A second cut within those 5 s can
+still cause one election.

@@ -18,7 +18,10 @@ constexpr int kMaxIdleScans = 1200;
 constexpr int kSuspectScans = 3;
 constexpr int kOutageScans = 5;
 constexpr std::size_t kProbedProxyCount = 2;
-constexpr Duration kDirectProbeInterval = 5s;  // Of a link that uses a proxy.
+// A link keeps a new proxy for this long, since a broken path may still pass a short probe. Then it
+// probes the direct path often: while it has a proxy, a second path can cut it.
+constexpr Duration kMinProxyDuration = 5s;
+constexpr Duration kDirectProbeInterval = 400ms;
 constexpr Duration kMinBackoff = 1ms;
 constexpr Duration kMaxBackoff = 250ms;
 
@@ -279,7 +282,7 @@ void LinkTable::change_path(Incarnation node, const Path& path) {
     close_link(*link);
   }
   link->path = path;
-  link->direct_probe_time = runtime_.get_time() + kDirectProbeInterval;
+  link->direct_probe_time = runtime_.get_time() + kMinProxyDuration;
 }
 
 void LinkTable::scan_links() {
