@@ -24,7 +24,9 @@ class RootBrokenPath : public testing::TestWithParam<std::pair<bool, bool>>, pub
     ASSERT_OK(create_volume(name, 1 * kMiB, near_node));
     EXPECT_LT(cluster.get_time() - start_time, kMaxJobStartDelay);
     if (!near_node.empty()) {
-      EXPECT_EQ(get_volume(name).leader(), near_node);
+      // A creation may return before the leader's report says that it serves.
+      EXPECT_EQ(cluster.get_leader(VolumeId{get_volume(name).volume_id()}).get_name(), near_node);
+      EXPECT_TRUE(cluster.poll_until([&] { return get_volume(name).leader() == near_node; }, 1s));
     }
     ASSERT_OK(call_root(&RootClient::delete_volume, name));
   }
