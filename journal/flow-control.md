@@ -70,8 +70,9 @@ clients of 0.1.0, restarts and a capped link had no error or election in four re
 
 These three failures are why it is reverted:
 
-- `test_overload.py --full-size` had 129 expiries in its case with 300 volumes, 4 clients and reads, once, on a busy machine. The cause is unknown, and
-  an imitation in the simulator had none. A guess: a new entry takes turns with the committed backlog of all other groups on its connection.
+- `test_overload.py --full-size` failed in two of four runs of its case with 300 volumes, 4 clients and reads, on a busy machine: 129 expiries, and one
+  `no_quorum`. The windows passed both of their runs. The cause is unknown, and an imitation in the simulator had no error. A guess: a new entry takes
+  turns with the committed backlog of all other groups on its connection.
 - 2 of 4,069 seeds of the last run. In 3120 a write took 10.6 s: the deferral of timeouts credits up to 3 s for one sample, and also starts on a
   link with much jitter. In 25918 a read waited 4.7 s behind its own channel's writes, which were refused and sent again; reads should pass them.
   An earlier seed starved a reader with a window of at most 16 KiB on a round trip of 40 ms; that limit is now drawn from 64 KiB.
