@@ -39,7 +39,7 @@ The kernel never reports a mapping, so an inode with an unreleased `O_RDWR` file
 | Writes pages back at any later time | Keeps an mtime that was set while the file was mapped |
 | Holds write-backs beyond `max_background`, while a rename passes | Sets that to 65,535 |
 | Writes single pages, and waits for each, when it invalidates | Answers a write-back before it is acknowledged. `FLUSH` and `FSYNC` wait |
-| Zeroes its pages only after the reply to a punched hole, so a store to other bytes sends the old ones back (the history checker saw 3 in 100,000 writes) | Drops the pages before it replies, and zeroes that range in the write-backs until then. The helper thread that drops them needs the root directory's lock, so after 1 s without it the reply goes first |
+| Zeroes its pages only after the reply to a punched hole, so a store to other bytes sends the old ones back (the history checker saw 3 in 100,000 writes) | Drops the pages before it replies, and zeroes that range in the write-backs until then. See [below](#punched-holes) |
 | Keeps dirty pages when the mount process exits | Has them written back before it stops. If it cannot, the result is `unknown_outcome` |
 
 ### `AUTO_INVAL_DATA` can lose a write
@@ -51,12 +51,33 @@ page again, and its write-back then overwrites the `write`: the first loss again
 `test_write_survives_concurrent_store_to_its_page` reproduces it with a `write` whose second page blocks.
 
 The kernel discards the attributes of a reply if a notification has invalidated them since the request, and `stat` still returns
-the reply's values. So the mount sends that notification before each reply for a modified file. In the default mode, which caches
-no attributes, it always does; the pages then also survive a change of the mtime. A mode that caches attributes does so while
-a descriptor can write, and lets the first reply after that drop the pages. What remains there is a thread that is still dropping
-pages while another opens the file and fills a page, and a third fetches that page before the request is queued. The kernel
-does not say when it has applied a reply, so the mount cannot exclude it. It needs three accesses within microseconds, since a file of
-1 MiB or more [keeps its pages](request-counts.md#files-that-are-read-after-they-were-written), and no history has shown it.
+the reply's values. So in every mode the mount sends that notification before each reply for a modified file, and no such reply drops a page.
+A file stops counting as modified once the reply to a `SETATTR` has carried its mtime and its receiver has sent another request, which proves that it has applied that reply.
+The modes that cache attributes have [a helper thread](request-counts.md#files-that-are-read-after-they-were-written) send that `SETATTR`.
+
+Those modes at first let one reply drop the pages when no descriptor could write. But its receiver can be preempted while it drops them, until another thread
+has opened the file and filled a page. No history showed that. These are the requests of the whole jobs with `--async`, one run each:
+
+| Option | `node` | `cxx` | `python` | Verdict |
+|---|---|---|---|---|
+| One reply drops the pages | 48,300 | 35,100 | 46,800 | Can lose a write |
+| Hold back a writable `OPEN` until that thread has finished | | | | A later request, an exit or a sleep proves it, but nothing does for a thread that only computes. Not built |
+| Always discard; `SETATTR` after 16 discarded replies | 64,400 | | | Too many |
+| The same after 2 | 52,700 | | | The callers wait for the added requests |
+| Always discard; `SETATTR` at the last writable `RELEASE` | 50,700 | 35,400 | 46,900 | Chosen. No caller waits for the helper's requests |
+
+On busy CPUs without root, `node` took 10.6 s (9.8-12.0) against 10.3 s (9.0-11.6) before, in eight alternating runs, and the mount about 0.1 s more CPU time.
+Pinning the helper thread with the mount's thread gained nothing (10.3 s against 10.0 s, three runs), and was dropped. The helper looks all files up under one name,
+which costs a second `LOOKUP` each, because an entry of its own would keep a removed file referenced.
+
+### Punched holes
+
+The helper thread that drops the pages needs the root directory's lock to look the file up. Its holder can be a `rename` or `unlink` that waits for the file's lock,
+which `fallocate` holds. So the mount applies the hole only once the helper has the file. If that takes about 1 s in which the volume answers, the call
+changes nothing and fails with `EINTR`. The lookup then completes, and its cached entry spares a repeated call the lock.
+
+Replying without the drop, as the mount did at first, lets a mapped store undo the hole. A file without an `O_RDWR` descriptor is no exception, since it can be
+opened and mapped between the reply and the kernel's zeroing. A notification would drop the pages without that lock, but can block for good if the mount is killed.
 
 ## Timestamps
 

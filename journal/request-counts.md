@@ -35,7 +35,8 @@ file's pages ([one-copy.md](one-copy.md)). While a descriptor can write, the mou
 `GETATTR`. After the last `close`, a large file was fetched again from the volume.
 
 Only the reply to `SETATTR` changes the kernel's mtime and keeps the pages. So a helper thread sends one that changes nothing: after 16
-discarded replies without a write, and when a file of at least 1 MiB is released. Milliseconds as above, of three runs on loopback:
+discarded replies without a write, and when a file's last writable descriptor is released. The second costs 2,500, 300 and 0 requests
+for `node`, `cxx` and `python` beyond the counts on this page. Milliseconds as above, of three runs on loopback:
 
 | | Probe | Without | With |
 |---|---|---|---|

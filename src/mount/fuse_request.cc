@@ -90,7 +90,7 @@ void FuseRequest::reply_status(const FileStatus& status) const {
 }
 
 void FuseRequest::reply_changed_status(const FileStatus& status) const {
-  record_applied_status(get_mount(), status);
+  record_applied_status(get_mount(), status, get_thread_id());
   send_status(status);
 }
 

@@ -49,6 +49,7 @@ struct MountState {
   std::shared_ptr<VolumeIo> volume;
   std::optional<FileClock> clock;
   KernelInodes kernel_inodes;
+  TimePushes time_pushes;
   std::optional<MemoryReserve> memory_reserve;
   std::unique_ptr<Prefetcher> prefetcher;
   std::optional<ConfirmationTracker> confirmations;  // If the queries of the mount need any.

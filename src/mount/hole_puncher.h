@@ -2,7 +2,8 @@
 //
 // The kernel zeroes its pages only after the reply to FUSE_FALLOCATE, so a store to other bytes of
 // a page could still send the old bytes back. The reply therefore waits until those pages are
-// dropped, and until then their write-backs are zeroed in the hole.
+// dropped, and until then their write-backs are zeroed in the hole. A call whose probe does not get
+// the file in time changes nothing and fails with EINTR.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -25,6 +26,9 @@ class HolePuncher {
   void punch_hole(const Caller& caller, InodeId inode_id, std::uint64_t offset,
                   std::uint64_t length, FileCallback<FileStatus> callback);
 
+  // Must precede the reply to each FUSE_GETATTR of a probe, which makes it drop the pages.
+  void commit_hole(InodeId inode_id);
+
   // Returns `data`, or a copy with zeros in the hole that is valid until the next call.
   Bytes apply_hole(InodeId inode_id, std::uint64_t offset, Bytes data);
 
@@ -32,17 +36,27 @@ class HolePuncher {
   Time poll();
 
  private:
+  // The probe and the timeout race to leave kLookingUp.
+  enum class ProbeState : std::uint8_t { kLookingUp, kHasFile, kCancelled };
+  using SharedProbeState = std::shared_ptr<std::atomic<ProbeState>>;
+
   struct Hole {
+    Caller caller;
     std::uint64_t offset = 0;
     std::uint64_t end = 0;
     FileCallback<FileStatus> callback;
-    std::optional<FileResult<FileStatus>> result;
-    // Set by the probe once it has the file, or by poll() at `deadline`, whichever is first.
-    std::shared_ptr<std::atomic_flag> is_decided = std::make_shared<std::atomic_flag>();
+    SharedProbeState probe_state;
     Time deadline = kNever;
-    bool awaits_probe = true;
+    bool has_awaited_volume = false;
+    bool is_committed = false;
+    std::optional<FileResult<FileStatus>> result;
+    std::optional<int> probe_error;
   };
 
+  static bool end_lookup(std::atomic<ProbeState>& state, ProbeState new_state);
+  // Returns null if the call that `probe_state` belongs to has completed.
+  Hole* find_hole(InodeId inode_id, const SharedProbeState& probe_state);
+  void handle_timeout(InodeId inode_id);
   void complete_if_ready(InodeId inode_id);
 
   EventLoop& loop_;

@@ -132,18 +132,19 @@ int InodeProbe::write_back_pages() const {
 }
 
 int InodeProbe::drop_pages(InodeId inode_id) {
-  return drop_pages_if(inode_id, [] { return true; });
+  return drop_pages_if(inode_id, kMaxRefreshCount, [] { return true; });
 }
 
 // With FUSE_AUTO_INVAL_DATA, the thread that applies another modification time drops the pages. The
 // last request is queued behind the write-backs that had already left them.
-int InodeProbe::drop_pages_if(InodeId inode_id, const std::function<bool()>& predicate) {
+int InodeProbe::drop_pages_if(InodeId inode_id, int max_refresh_count,
+                              const std::function<bool()>& predicate) {
   const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
   if (!file || !predicate()) {
     return file ? ECANCELED : file.error();
   }
   const std::int64_t seconds = modification_seconds_ = next_unique_seconds++;
-  const int error = refresh_until(file->get(), kMaxRefreshCount, [&](const struct statx& status) {
+  const int error = refresh_until(file->get(), max_refresh_count, [&](const struct statx& status) {
     return status.stx_mtime.tv_sec == seconds;
   });
   struct statx status{};
@@ -163,8 +164,9 @@ int InodeProbe::expire_file(InodeId inode_id) {
   return error;
 }
 
+// All files share one name, because its entry would keep a removed file referenced.
 int InodeProbe::request_attribute_change(InodeId inode_id) {
-  const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
+  const FileResult<ThreadDescriptor> file = open_entry(root_, make_private_name(0), inode_id);
   if (!file) {
     return file.error();
   }

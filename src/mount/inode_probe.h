@@ -45,7 +45,8 @@ class InodeProbe {
   int drop_pages(InodeId inode_id);
   // The same, if `predicate` holds once the file is looked up, which waits for the lock of the root
   // directory. The mount has then received every write-back of the dropped pages.
-  int drop_pages_if(InodeId inode_id, const std::function<bool()>& predicate);
+  int drop_pages_if(InodeId inode_id, int max_refresh_count,
+                    const std::function<bool()>& predicate);
   // Also adds a byte to the kernel's size, so that finding the end of the file needs a request.
   int expire_file(InodeId inode_id);
   // Sends a FUSE_SETATTR for the access time, which the mount must answer without applying it.

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
+#include <array>
 #include <vector>
 
 #include "fs/file_types.h"
@@ -16,6 +17,11 @@ struct KernelInode {
   // O_RDWR file counts as mapped: any of its pages can hold stores that the mount has not seen.
   [[nodiscard]] bool is_mapped() const { return read_write_count > 0; }
 
+  void mark_modified() {
+    is_modified = true;
+    applying_thread_id = 0;
+  }
+
   std::uint64_t reference_count = 0;
   std::uint32_t open_count = 0;
   std::uint32_t writable_count = 0;    // Open files with O_WRONLY or O_RDWR.
@@ -24,18 +30,30 @@ struct KernelInode {
   pid_t writing_thread_id = 0;
   // The thread that created it, until the permission check of that same open().
   pid_t creating_thread_id = 0;
-  // Of the last reply that the kernel could apply. It does not say which ones it has applied.
+  // Of the first reply, or of the last one to FUSE_SETATTR.
   Timestamp modification_time;
-  // The kernel may have had another modification time than the current one.
+  // The kernel may have another modification time than that, or the volume has.
   bool is_modified = false;
-  // A probe is giving the kernel the modification time; its reply was the last one to change it.
-  bool is_pushing_time = false;
-  bool has_pushed_time = false;
+  // The receiver of the last reply to FUSE_SETATTR, unless the time has changed since.
+  pid_t applying_thread_id = 0;
   std::uint32_t discarded_reply_count = 0;  // Since the last change of the data.
   // It has read the file since the last change of the data. Only an estimate.
   bool has_pages = false;
   // Its modification time was set while it was mapped, so the write-back of a page must keep it.
   bool has_explicit_time = false;
+};
+
+// The modification times that are on their way to the kernel (writer_pages.h).
+struct TimePushes {
+  // Threads share these slots. A collision only causes more discarded replies.
+  InodeId& get_applied_inode_id(pid_t thread_id) {
+    return applied_inode_ids[thread_id % applied_inode_ids.size()];
+  }
+
+  std::array<InodeId, 256> applied_inode_ids{};  // Of each thread's last FUSE_SETATTR, or 0.
+  std::vector<InodeId> queued_inode_ids;
+  bool is_running = false;
+  pid_t probe_thread_id = 0;
 };
 
 class KernelInodes {

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "mount/fuse_request.h"
+#include "mount/writer_pages.h"
 
 namespace ramvol {
 namespace {
@@ -19,6 +20,7 @@ FileResult<FileStatus> get_kernel_status(const MountState& mount, InodeId inode_
 void handle_lookup_of_any_thread(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
+  record_thread_progress(mount, request.get_thread_id());
   const InodeProbe* probe = find_probe(request);
   const InodeId inode_id = probe == nullptr ? 0 : probe->get_lookup_target();
   if (inode_id == 0) {
@@ -49,8 +51,12 @@ void handle_getattr_of_any_thread(fuse_req_t handle, fuse_ino_t inode_id,
   const FuseRequest request(handle);
   InodeProbe* probe = find_probe(request);
   if (probe == nullptr) {
+    record_thread_progress(request.get_mount(), request.get_thread_id());
     request.get_mount().caller_operations.getattr(handle, inode_id, file_info);
     return;
+  }
+  if (request.get_mount().hole_puncher) {
+    request.get_mount().hole_puncher->commit_hole(inode_id);
   }
   const FileResult<FileStatus> status = probe->take_restart()
                                             ? tl::unexpected(ESTALE)

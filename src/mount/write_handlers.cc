@@ -33,7 +33,7 @@ AttributeChange decode_attribute_change(const struct stat& values, int fields) {
 
 void record_modification(const FuseRequest& request, InodeId inode_id, bool sets_time = false) {
   KernelInode& inode = request.get_mount().kernel_inodes.get_inode(inode_id);
-  inode.has_pages = inode.has_pushed_time = false;
+  inode.has_pages = false;
   inode.discarded_reply_count = 0;
   inode.has_explicit_time = sets_time && inode.is_mapped();
 }
@@ -43,7 +43,7 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
   if (mount.probes && mount.probes->find_probe(request.get_thread_id()) != nullptr) {
-    mount.kernel_inodes.get_inode(inode_id).has_pushed_time = true;
+    mount.time_pushes.probe_thread_id = request.get_thread_id();
     request.make_callback (&FuseRequest::reply_changed_status)(
         mount.file_system->get_known_status(inode_id));
     return;
@@ -107,7 +107,7 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t o
   } else if (mount.refuses_reads) {
     request.reply_error(ENOTCONN);
   } else {
-    mount.kernel_inodes.get_inode(inode_id).is_modified = true;  // The probe gives it another time.
+    mount.kernel_inodes.get_inode(inode_id).mark_modified();  // The probe gives it another time.
     mount.hole_puncher->punch_hole(caller, inode_id, offset, length, reply);
   }
 }

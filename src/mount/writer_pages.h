@@ -10,14 +10,17 @@
 
 namespace ramvol {
 
-// Must precede each of those replies. Lets the kernel drop the pages only if it is to cache the
-// attributes and no descriptor can write.
+// Must precede each of those replies. Has the kernel discard it unless it is known to have the
+// modification time already.
 void protect_pages(MountState& mount, const FileStatus& status);
 
-// For a reply to FUSE_SETATTR, which the kernel always applies, and which drops no page.
-void record_applied_status(MountState& mount, const FileStatus& status);
+// For a reply to FUSE_SETATTR, which `thread_id` always applies, and which drops no page.
+void record_applied_status(MountState& mount, const FileStatus& status, pid_t thread_id);
+// For a later synchronous request of that thread, which proves that it has applied the reply.
+void record_thread_progress(MountState& mount, pid_t thread_id);
 
-// For the release of a writable file. Keeps the pages of a large one for its readers.
+// For the release of a writable file. Gives the kernel its modification time, so that the kernel
+// can cache its attributes.
 void keep_written_pages(MountState& mount, InodeId inode_id);
 
 // Gives the kernel the pages of a small file that is about to be opened for reading. That saves

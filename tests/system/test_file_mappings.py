@@ -45,8 +45,10 @@ def map_new_file(path, size):
 
 
 def punch_hole(descriptor, length):
+    """Return 0 or the errno value."""
     offsets = (ctypes.c_long(0), ctypes.c_long(length))
-    return ctypes.CDLL(None).fallocate(descriptor, PUNCH_HOLE_FLAGS, *offsets)
+    result = ctypes.CDLL(None, use_errno=True).fallocate(descriptor, PUNCH_HOLE_FLAGS, *offsets)
+    return 0 if result == 0 else ctypes.get_errno()
 
 
 def read_saved_file(cluster, name):
@@ -94,13 +96,50 @@ def test_punched_hole_survives_concurrent_store_to_its_page(cluster, writer, rea
 
 @pytest.mark.parametrize("mount_options", [()])
 def test_punching_does_not_deadlock_with_renames(writer):
+    def punch_with_retries():
+        results = (punch_hole(file.fileno(), 1) for _ in range(5))
+        return next(result for result in results if result != errno.EINTR)
+
     (writer.path / "0").write_bytes(b"o" * PAGE_SIZE)
     with open(writer.path / "0", "r+b") as file, ThreadPoolExecutor(1) as executor:
-        future = executor.submit(lambda: [punch_hole(file.fileno(), 1) for _ in range(3)])
+        future = executor.submit(lambda: [punch_with_retries() for _ in range(3)])
         for index in itertools.takewhile(lambda _: not future.done(), itertools.count()):
             os.rename(writer.path / str(index), writer.path / str(index + 1))
         assert future.result() == [0] * 3
         assert file.read(2) == b"\0o"
+
+
+@pytest.mark.parametrize("mount_options", [()])
+def test_hole_is_refused_unless_the_pages_can_be_dropped(writer, reader):
+    """A write from a mapping of the paused reader holds the lock of `blocked`. So its removal holds
+    the lock of the root directory, which the mount needs to drop pages."""
+    for name in ("source", "file"):
+        (writer.path / name).write_bytes(b"old")
+    with open(reader.path / "source", "rb") as file:
+        source = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+    with source, open(writer.path / "blocked", "wb") as blocked, ThreadPoolExecutor() as executor:
+        with open(writer.path / "file", "r+b", buffering=0) as file:
+            with pause_processes(reader.get_processes()):
+                for call in [(os.write, blocked.fileno(), source), (os.unlink, blocked.name)]:
+                    assert not wait([executor.submit(*call)], timeout=0.3).done
+                assert punch_hole(file.fileno(), 1) == errno.EINTR
+            assert (file.read(), (reader.path / "file").read_bytes()) == (b"old", b"old")
+            assert punch_hole(file.fileno(), 1) == 0
+    assert [(mount.path / "file").read_bytes() for mount in (writer, reader)] == [b"\0ld"] * 2
+
+
+@pytest.mark.parametrize("mount_options", [("--async",)])
+def test_punching_completes_beside_stat_calls(writer):
+    def repeat_stat():
+        while not future.done():
+            os.fstat(descriptor)
+
+    with map_new_file(writer.path / "file", PAGE_SIZE) as (descriptor, _):
+        with ThreadPoolExecutor(9) as executor:
+            future = executor.submit(lambda: [punch_hole(descriptor, 1) for _ in range(50)])
+            for _ in range(8):
+                executor.submit(repeat_stat)
+            assert future.result() == [0] * 50
 
 
 def test_mapped_file_has_no_holes_until_it_is_released(writer):

@@ -98,14 +98,15 @@ def test_kernel_answers_nothing_after_the_attachment_is_released(writer):
 
 
 @pytest.mark.parametrize("mount_options", [("--async",)])
-@pytest.mark.parametrize("closes_file", [False, True])
-def test_kernel_keeps_the_pages_of_a_written_file(writer, closes_file):
-    path, contents = writer.path / "file", os.urandom(MIB)
+@pytest.mark.parametrize("closes_file, size", [(False, MIB), (True, MIB), (True, MIB // 4)])
+def test_kernel_keeps_the_pages_of_a_written_file(writer, closes_file, size):
+    """A thread that drops them could be preempted, and then drop the page of a later write."""
+    path, contents = writer.path / "file", os.urandom(size)
 
     def is_read_by_kernel():
         os.fstat(descriptor)
         with ThreadPoolExecutor(1) as executor, pause_processes(writer.get_processes()):
-            future = executor.submit(os.pread, descriptor, MIB, 0)
+            future = executor.submit(os.pread, descriptor, size, 0)
             is_done = bool(wait([future], timeout=0.1).done)
         assert future.result() == contents
         return is_done
@@ -117,7 +118,7 @@ def test_kernel_keeps_the_pages_of_a_written_file(writer, closes_file):
         os.close(descriptor)
         descriptor = os.open(path, os.O_RDONLY)
     statuses = {os.fstat(descriptor) for _ in range(20)}
-    assert count_resident_pages(descriptor) == MIB // mmap.PAGESIZE
+    assert count_resident_pages(descriptor) == size // mmap.PAGESIZE
     wait_until(is_read_by_kernel, "the kernel cached the attributes")
     assert statuses == {os.fstat(descriptor)}
     os.close(descriptor)
