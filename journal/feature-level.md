@@ -32,3 +32,6 @@ the run therefore also deletes it by id. A volume counts as created by this run 
 | An extended attribute | Works on a failed mount, but a handler for `getxattr` makes the kernel ask for `security.capability` on writes |
 | SIGTERM | Only the parent learns the exit code |
 | **An abstract socket**, named by the device number and a random suffix | Both sides check the peer's uid. It does not cross network namespaces |
+
+The device number alone is not enough. Once, in parallel tests, `unmount` returned the result of an earlier mount that had been unmounted and was still
+releasing its volume. The command now asks every listener with that number, and only the one whose FUSE connection is alive answers.

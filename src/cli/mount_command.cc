@@ -43,8 +43,9 @@ Result<void> serve_mount(const CommandContext& context, MountRequest request,
         UnmountListener::create(request.options.directory).map([&](UnmountListener created) {
           listener = std::move(created);
         }));
-    RAMVOL_RETURN_IF_ERROR(volumes.get_loop().watch_descriptor(
-        listener->get_descriptor(), [&] { is_stop_requested |= listener->accept_request(); }));
+    RAMVOL_RETURN_IF_ERROR(volumes.get_loop().watch_descriptor(listener->get_descriptor(), [&] {
+      is_stop_requested |= listener->accept_request(volumes.is_connected());
+    }));
     RAMVOL_RETURN_IF_ERROR(report_ready());
     volumes.serve_until([&] { return is_stop_requested || volumes.find_unmounted_request(); });
     return {};

@@ -1,6 +1,7 @@
 // The volumes that one `ramvol mount` or `ramvol run` has attached and mounted.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -56,6 +57,9 @@ class MountedVolumes {
   Result<void> unmount_all(bool has_job_succeeded = false);
 
   [[nodiscard]] std::vector<JobVolume> list_volumes() const;
+  [[nodiscard]] bool is_connected() const {
+    return std::ranges::all_of(volumes_, &Mount::is_connected, &Volume::mount);
+  }
   // Returns the request of a mount that another process has unmounted, or null.
   [[nodiscard]] const MountRequest* find_unmounted_request() const;
   // Slower, but also finds a mount that is still in use.

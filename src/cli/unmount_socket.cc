@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -66,8 +67,9 @@ bool has_mount_option(const std::vector<std::string>& options, const std::string
 }
 
 // Any user can bind a name with the prefix, so only the mount's owner counts.
-FileDescriptor connect_to_mount(const std::string& device,
-                                const std::vector<std::string>& options) {
+std::vector<FileDescriptor> connect_to_listeners(const std::string& device,
+                                                 const std::vector<std::string>& options) {
+  std::vector<FileDescriptor> sockets;
   std::ifstream file("/proc/net/unix");
   const std::string marker = " @" + get_socket_name_prefix(device);
   for (std::string line; std::getline(file, line);) {
@@ -79,11 +81,34 @@ FileDescriptor connect_to_mount(const std::string& device,
     FileDescriptor socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     if (connect(socket.get(), address.get(), address.length) == 0 &&
         has_mount_option(options, fmt::format("user_id={}", get_peer_uid(socket)))) {
-      fcntl(socket.get(), F_SETFL, 0);
-      return socket;
+      sockets.push_back(std::move(socket));
     }
   }
-  return {};
+  return sockets;
+}
+
+// Returns nothing if every socket is closed without a result.
+std::optional<Result<void>> receive_result(const std::vector<FileDescriptor>& sockets) {
+  std::vector<pollfd> descriptors;
+  descriptors.reserve(sockets.size());
+  for (const FileDescriptor& socket : sockets) {
+    descriptors.push_back({.fd = socket.get(), .events = POLLIN});
+  }
+  while (!descriptors.empty()) {
+    poll(descriptors.data(), descriptors.size(), /*timeout=*/-1);
+    const auto ready = std::ranges::find_if(descriptors, &pollfd::revents);
+    if (ready == descriptors.end()) {
+      continue;
+    }
+    std::array<char, kMaxUnmountResultBytes> message{};
+    if (const ssize_t length = recv(ready->fd, message.data(), message.size(), 0); length > 0) {
+      return message[0] == 0 ? Result<void>()
+                             : make_error(static_cast<ErrorCode>(message[0]), "{}",
+                                          std::string_view(&message[1], length - 1));
+    }
+    descriptors.erase(ready);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -103,9 +128,10 @@ Result<UnmountListener> UnmountListener::create(const std::filesystem::path& dir
   return self;
 }
 
-bool UnmountListener::accept_request() {
+bool UnmountListener::accept_request(bool is_mount_connected) {
   FileDescriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
-  if (const uid_t uid = get_peer_uid(connection); uid != 0 && uid != geteuid()) {
+  if (const uid_t uid = get_peer_uid(connection);
+      !is_mount_connected || (uid != 0 && uid != geteuid())) {
     return false;
   }
   connections_.push_back(std::move(connection));
@@ -113,8 +139,6 @@ bool UnmountListener::accept_request() {
 }
 
 void UnmountListener::send_result(const Result<void>& result) {
-  while (accept_request()) {
-  }
   const std::string message =
       result ? std::string(1, 0) : static_cast<char>(result.error().code) + result.error().message;
   for (const FileDescriptor& connection : connections_) {
@@ -123,6 +147,8 @@ void UnmountListener::send_result(const Result<void>& result) {
 }
 
 Result<void> request_unmount(const std::filesystem::path& directory) {
+  // Keeps the kernel from giving the device number to a later mount meanwhile.
+  const FileDescriptor reference(open(directory.c_str(), O_PATH | O_CLOEXEC));
   const Result<std::string> device = find_mount_device(directory);
   RAMVOL_RETURN_IF_ERROR(device);
   const std::optional<std::vector<std::string>> options = find_mount_options(*device);
@@ -136,19 +162,16 @@ Result<void> request_unmount(const std::filesystem::path& directory) {
   }
   // A mount listens before it answers its first request.
   if (!is_dead_mount(directory)) {
-    const FileDescriptor socket = connect_to_mount(*device, *options);
-    if (!socket.is_valid() && !is_dead_mount(directory)) {
+    if (std::optional<Result<void>> result =
+            receive_result(connect_to_listeners(*device, *options))) {
+      return std::move(*result);
+    }
+    if (!is_dead_mount(directory)) {
+      RAMVOL_RETURN_IF_ERROR(find_mount_device(directory));  // It may have ended by itself.
       return make_error(ErrorCode::kInvalidArgument,
                         "directory={} belongs to `ramvol run`, to a mount of release 0.1.0 or to "
                         "one in another network namespace; send SIGTERM to that process",
                         directory.string());
-    }
-    std::array<char, kMaxUnmountResultBytes> message{};
-    const ssize_t length = recv(socket.get(), message.data(), message.size(), 0);
-    if (length > 0) {
-      return message[0] == 0 ? Result<void>()
-                             : make_error(static_cast<ErrorCode>(message[0]), "{}",
-                                          std::string_view(&message[1], length - 1));
     }
   }
   RAMVOL_RETURN_IF_ERROR(MountDirectory::open(directory, /*creates_missing=*/false));

@@ -2,7 +2,8 @@
 //
 // A request to the file system would not do, because a failed mount cannot be opened. The socket
 // is abstract, so it leaves no file behind. Its name has the mount's device number, and a random
-// part so that no other user can take it first.
+// part so that no other user can take it first. The kernel reuses the number while the process of
+// an earlier mount is still ending, so that one closes the request.
 #pragma once
 
 #include <filesystem>
@@ -19,9 +20,9 @@ class UnmountListener {
   static Result<UnmountListener> create(const std::filesystem::path& directory);
 
   [[nodiscard]] int get_descriptor() const { return listener_.get(); }
-  // Returns whether a request of root or of this user was waiting.
-  bool accept_request();
-  // Answers all requests so far.
+  // Returns whether a request of root or of this user was waiting, and is for this mount.
+  bool accept_request(bool is_mount_connected);
+  // Answers all accepted requests.
   void send_result(const Result<void>& result);
 
  private:

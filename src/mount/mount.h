@@ -31,6 +31,8 @@ class Mount : private Poller {
 
   // Returns whether another process has unmounted the directory.
   [[nodiscard]] bool is_unmounted() const { return state_.session->is_unmounted(); }
+  // Asks the kernel whether the file system still exists, and so holds its device number.
+  [[nodiscard]] bool is_connected() const;
   // Also true after `umount -l` while the mount is still in use. Reads the mount table.
   [[nodiscard]] bool is_detached() const { return state_.session->get_mount_point().is_detached(); }
   // Returns the cause of the latest operation that failed because of the volume.

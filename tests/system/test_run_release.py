@@ -1,5 +1,7 @@
 """How a job ends its volumes: `run --seal`, `run --rm`, `mount --detach` and `ramvol unmount`."""
 
+import contextlib
+import os
 import re
 import subprocess
 from pathlib import Path
@@ -123,6 +125,22 @@ def test_unmount_removes_a_mount_that_dies_while_it_waits(cluster):
             kill_processes([mount.process])
         assert unmount.wait(30) == EXIT_CODES["unknown_outcome"]
         assert not is_mounted(mount.path)
+
+
+def test_unmount_ignores_an_earlier_mount_with_the_same_device_number(cluster):
+    with contextlib.ExitStack() as exit_stack:
+        # Other tests may take some of the numbers that these free.
+        earlier_mounts = [
+            exit_stack.enter_context(mount_volume(cluster, cluster.create_volume(f"old-{index}")))
+            for index in range(4)
+        ]
+        for earlier in earlier_mounts:
+            os.statvfs(earlier.path)  # It listens once it answers.
+            exit_stack.enter_context(pause_processes([earlier.process]))
+            run_command("fusermount3", "-u", earlier.path)
+        mount = exit_stack.enter_context(mount_volume(cluster, cluster.create_volume("new")))
+        cluster.run("unmount", mount.path, timeout=8)
+        assert mount.process.wait(30) == 0 and not is_mounted(mount.path)
 
 
 def test_unmount_leaves_the_mount_of_a_running_job(cluster, tmp_path):

@@ -49,8 +49,8 @@ void SharedPages::open_and_truncate() {
 Change SharedPages::write_word(off_t offset, std::uint64_t word) {
   const int descriptor = file_.get();
   if (word == kZeroTag && random_() % 2 == 0) {
-    check_call(
-        fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, kWordBytes));
+    check_call(TEMP_FAILURE_RETRY(
+        fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, kWordBytes)));
     return {LastCall::kDescriptorCall, descriptor, AccessMethod::kFallocate};
   }
   if (random_() % 2 == 0) {
