@@ -48,10 +48,12 @@ test: all
 	RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" $(PYTHON) -m pytest -n $(TEST_JOBS) tests/system
 
 # Under emulation a test takes up to 30 times as long.
-guest_pytest := $(PYTHON) -m pytest -n 3 --timeout 3000
+guest_pytest := $(PYTHON) -m pytest -q --timeout 3000
 cgroup_tests := tests/system/test_guest_memory_cgroup.py
 mount_tests := $(wildcard $(addprefix tests/system/test_,file_*.py guest_*.py mount*.py run*.py))
-run_in_guests = $(PYTHON) tests/kernels/run_in_guests.py --build $(BUILD) $(GUEST_OPTIONS)
+GUEST_COUNT ?= $(call get_minimum,$(core_count),$(memory_gib) / 3 + 1)
+run_in_guests = $(PYTHON) tests/kernels/run_in_guests.py --build $(BUILD) --guests $(GUEST_COUNT) \
+  $(GUEST_OPTIONS)
 test-kernels: all
 	@scripts/install-packages demo test test-kernels
 	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs

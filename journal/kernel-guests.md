@@ -12,11 +12,30 @@ developer's. Two faults, a poisoned page and a deadlock in reclaim, must not be 
 | No randomized addresses under emulation | A repeated `ramvol --version` took 0.12-0.14 s instead of 0.23-0.28 s, in one comparison on a busy host. |
 | pytest without `-v` | A run with it hung for minutes on a test that fails by comparing large buffers, presumably in their diff. |
 
-Under emulation, a write and a rename through the mount take 50 to 60 ms on a busy host. So stress tests take minutes, and the
-target raises pytest's timeout. One test, which kills a daemon every 0.5 s, cannot keep its schedule at that speed and is skipped there.
+Under emulation, a write and a rename through the mount take 50 to 60 ms on a busy host. So the stress tests repeat their steps a
+tenth as often there, with the same assertions. The history test is limited by time, and runs ten times as long: in 2 s it made under 40 writes.
+One test, which kills a daemon every 0.5 s, cannot keep its schedule at that speed and is skipped there.
 
 Another expected `EIO` from a `close` after the leader's death, and got `ESTALE` whenever the last renewal was over 1.5 s old. The test
 was wrong: that write is never sent, so the lapse is a true refusal. A write that was sent gives `EIO` in either order, which now has its own test.
+
+## Many guests with one CPU
+
+The first design ran three tests at once in one guest with 4 CPUs for each kernel, and never finished. With 5 CPUs and four tests at
+once, 12% of the tests ended in the first 3 minutes. One boot of 6.12 also panicked with `Oops: int3` while the kernel patched its own code,
+presumably because another emulated CPU ran an outdated translation. A tracepoint, which the mount enables, patches code too.
+
+| CPUs of the guest | Wall time of a repeated `ramvol --version` | Of a job that creates 100 files |
+|---|---|---|
+| 4 | 0.44-0.49 s | 6.7-7.3 s |
+| 2 | 0.26-0.27 s | 4.8-7.6 s |
+| 1 | 0.24-0.25 s | 4.2-4.4 s |
+
+These are two samples each, on a busy host. More CPUs gained nothing, so each emulated guest has one, and the tests are dealt to the guests in
+turn. Nine guests for each kernel ran 193 tests in 3.5 to 7 minutes. The cost is that two threads are never inside the old kernels at the same instant.
+
+In that run one writer's attachment lapsed with no fault injected. Its client saw no outage, so neither of its two threads had run for
+7 s. Other tests, whose daemons run at nice -20, shared the host's CPUs, which is the likely cause; it did not recur in 13 repetitions.
 
 ## An expected warning
 

@@ -1,11 +1,12 @@
 #!/usr/bin/python3
-"""Runs a command as root in one QEMU guest for each of Debian 12's kernels, in parallel.
+"""Runs a command as root in QEMU guests with each of Debian 12's kernels, in parallel.
 
 A guest sees the host's files and working directory, keeps its changes in RAM, and has no network
 device. Exits with 1 if the command fails, times out or triggers a kernel warning in any guest.
 """
 
 import argparse
+import dataclasses
 import os
 import re
 import shlex
@@ -28,6 +29,14 @@ KERNEL_FAILURE_PATTERN = (
 )
 
 
+@dataclasses.dataclass
+class Guest:
+    series: str
+    image: KernelImage
+    index: int
+    count: int  # Of the guests with this kernel.
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
@@ -42,7 +51,15 @@ def parse_arguments() -> argparse.Namespace:
         "--cgroup-version", choices=("1", "2"), default="2",
         help="of the memory controller at /sys/fs/cgroup; 6.12 lacks version 1",
     )
-    parser.add_argument("--cpus", type=int, default=min(4, len(os.sched_getaffinity(0))))
+    parser.add_argument(
+        "--guests", type=int, default=1,
+        help="in total, and at least one for each kernel; those of a kernel divide pytest's tests",
+    )
+    # With several emulated CPUs, QEMU 7.2 can panic a kernel that patches its own code, and takes
+    # more CPU time for the same work (journal/kernel-guests.md).
+    parser.add_argument(
+        "--cpus", type=int, default=2 if can_use_kvm() else 1, help="of each guest"
+    )
     parser.add_argument("--memory", default="8G")
     parser.add_argument("--timeout", type=int, default=7200, help="in seconds")
     parser.add_argument("command", nargs=argparse.REMAINDER)
@@ -67,36 +84,38 @@ def get_cpu_options() -> list[str]:
     return ["-accel", "tcg", "-cpu", "Westmere", "-append", command_line]
 
 
-def write_parameters(path: Path, image: KernelImage, arguments: argparse.Namespace) -> None:
+def write_parameters(path: Path, guest: Guest, arguments: argparse.Namespace) -> None:
     environment = {
         "HOME": "/var/tmp",
         "TMPDIR": "/var/tmp",
         "LANG": "C.UTF-8",
         "RAMVOL_BUILD_DIRECTORY": str(arguments.build.resolve()),
+        "RAMVOL_GUEST_INDEX": str(guest.index),
+        "RAMVOL_GUEST_COUNT": str(guest.count),
         **{name: value for name, value in os.environ.items() if name.startswith("RAMVOL_")},
     }
     assignments = [f"{name}={value}" for name, value in environment.items()]
     parameters = {
-        "MODULE_DIRECTORY": str(image.get_module_directory()),
+        "MODULE_DIRECTORY": str(guest.image.get_module_directory()),
         "CGROUP_VERSION": arguments.cgroup_version,
         "COMMAND": shlex.join(["env", f"--chdir={Path.cwd()}", *assignments, *arguments.command]),
     }
     path.write_text("".join(f"{name}={shlex.quote(text)}\n" for name, text in parameters.items()))
 
 
-def run_guest(series: str, arguments: argparse.Namespace) -> bool:
+def run_guest(guest: Guest, arguments: argparse.Namespace) -> bool:
     """Return whether the command succeeded. If not, the guest's /run/shared is kept."""
-    image = prepare_kernel(series, arguments.build.resolve() / "kernels")
-    directory = Path(tempfile.mkdtemp(prefix=f"ramvol-guest-{series}-"))
-    build_initramfs(image, directory / "initramfs")
+    name = f"{guest.series}-{guest.index}" if guest.count > 1 else guest.series
+    directory = Path(tempfile.mkdtemp(prefix=f"ramvol-guest-{name}-"))
+    build_initramfs(guest.image, directory / "initramfs")
     shutil.copy(SOURCE_DIRECTORY / "start", directory)
-    write_parameters(directory / "parameters", image, arguments)
+    write_parameters(directory / "parameters", guest, arguments)
     share_options = "security_model=none,multidevs=remap"
     command = [
         "timeout", "--foreground", str(arguments.timeout), "qemu-system-x86_64",
         *get_cpu_options(), "-smp", str(arguments.cpus), "-m", arguments.memory,
         "-nodefaults", "-display", "none", "-nic", "none", "-no-reboot",
-        "-kernel", str(image.get_kernel_path()), "-initrd", "initramfs",
+        "-kernel", str(guest.image.get_kernel_path()), "-initrd", "initramfs",
         "-serial", "file:console.log",
         "-virtfs", f"local,path=/,mount_tag=host,readonly=on,{share_options}",
         "-virtfs", f"local,path=.,mount_tag=shared,{share_options}",
@@ -108,10 +127,10 @@ def run_guest(series: str, arguments: argparse.Namespace) -> bool:
     ) as qemu:
         assert qemu.stdout
         for line in qemu.stdout:
-            print(f"[{series}] {line.rstrip()}\n", end="", flush=True)
+            print(f"[{name}] {line.rstrip()}\n", end="", flush=True)
 
     if failure := find_failure(directory, qemu.returncode):
-        print(f"[{series}] FAILED: {failure}; the kernel's log is {directory}/console.log")
+        print(f"[{name}] FAILED: {failure}; the kernel's log is {directory}/console.log")
         return False
     shutil.rmtree(directory)
     return True
@@ -129,9 +148,17 @@ def find_failure(directory: Path, qemu_exit_code: int) -> str | None:
 
 def main() -> int:
     arguments = parse_arguments()
-    with ThreadPoolExecutor() as executor:
-        series_list = arguments.kernel or META_PACKAGES
-        results = list(executor.map(lambda series: run_guest(series, arguments), series_list))
+    series_list = arguments.kernel or list(META_PACKAGES)
+    count = max(arguments.guests // len(series_list), 1)
+    kernel_directory = arguments.build.resolve() / "kernels"
+    with ThreadPoolExecutor(count * len(series_list)) as executor:
+        images = executor.map(lambda series: prepare_kernel(series, kernel_directory), series_list)
+        guests = [
+            Guest(series, image, index, count)
+            for series, image in zip(series_list, images)
+            for index in range(count)
+        ]
+        results = list(executor.map(lambda guest: run_guest(guest, arguments), guests))
     return 0 if all(results) else 1
 
 

@@ -15,6 +15,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.front_ends import FrontEnd, mount_volume  # noqa: E402
+from harness.guest import GUEST_COUNT, GUEST_INDEX  # noqa: E402
 from harness.namespace_cluster import NamespaceCluster  # noqa: E402
 
 LOG_TAIL_LINE_COUNT = 30
@@ -39,6 +40,17 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     )
     parser.addoption("--first-seed", type=int, default=1, help="of test_file_random.py")
     parser.addoption("--seed-count", type=int, default=1, help="for each mode of the writer")
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Keep the share of this guest. The variants of a slow test go to different guests."""
+    items[:] = items[GUEST_INDEX::GUEST_COUNT]
+
+
+def pytest_sessionfinish(session: pytest.Session) -> None:
+    if GUEST_INDEX > 0 and session.exitstatus == pytest.ExitCode.NO_TESTS_COLLECTED:
+        session.exitstatus = pytest.ExitCode.OK
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -12,13 +12,14 @@ import pytest
 
 from harness.files import MIB, WRITER_MODES, assert_errno, describe_tree
 from harness.front_ends import is_mounted, mount_volume
+from harness.guest import scale_count
 from harness.processes import kill_processes, pause_processes
 from harness.programs import assert_error, run_command
 from harness.waiting import FAILOVER_SECONDS, assert_duration_below, wait_until
 
 
 def test_reader_sees_each_change_at_once(writer, reader):
-    for index in range(200):
+    for index in range(scale_count(200)):
         assert not (reader.path / "directory/file").exists()
         (writer.path / "directory").mkdir()
         assert os.listdir(reader.path / "directory") == []
@@ -66,7 +67,7 @@ def test_seek_finds_the_end_of_a_file_with_cached_pages(writer, reader):
 
 
 def test_sendfile_copies_a_growing_file_up_to_its_size_before_the_open(writer, reader, tmp_path):
-    content = random.randbytes(300_000)
+    content = random.randbytes(100 * scale_count(3000))
     acknowledged_size = 0
 
     def copy_repeatedly(index):
@@ -97,7 +98,7 @@ def test_sendfile_copies_a_growing_file_up_to_its_size_before_the_open(writer, r
 def test_sendfile_copies_one_version_of_an_overwritten_page(writer, reader, tmp_path):
     def copy_repeatedly(index):
         with open(tmp_path / f"copy-{index}", "w+b", buffering=0) as copy:
-            for _ in range(500):
+            for _ in range(scale_count(500)):
                 with open(reader.path / "file", "rb", buffering=0) as source:
                     copy.seek(0)
                     assert os.sendfile(copy.fileno(), source.fileno(), None, MIB) == 4096
@@ -141,7 +142,7 @@ def test_readers_see_whole_artifacts_in_order(writer, reader):
     with ThreadPoolExecutor(4) as executor:
         futures = [executor.submit(read_artifacts) for _ in range(4)]
         try:
-            for version in range(1, 3000):
+            for version in range(1, scale_count(3000)):
                 (writer.path / "temporary").write_bytes(make_contents(version))
                 (writer.path / "temporary").rename(writer.path / "artifact")
                 published_version = version
@@ -157,7 +158,7 @@ def test_reader_never_sees_part_of_a_write(writer, reader, offset):
     with open(writer.path / "file", "wb", buffering=0) as output, ThreadPoolExecutor(1) as executor:
 
         def overwrite_range():
-            for value in range(256):
+            for value in range(scale_count(256)):
                 os.pwrite(output.fileno(), bytes([value]) * length, offset)
 
         os.pwrite(output.fileno(), b"\0" * length, offset)
@@ -292,7 +293,7 @@ def test_replies_are_intact_while_callers_move_and_mount_pauses(writer, reader):
     def read_ranges(mount, seed):
         generator = random.Random(seed)
         with open(mount.path / "file", "rb", buffering=0) as file:
-            for index in range(1500):
+            for index in range(scale_count(1500)):
                 if index % 100 == 0:
                     os.sched_setaffinity(0, [generator.choice(cpus)])
                 offset, length = generator.randrange(MIB), 1 << generator.randrange(19)

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.files import WRITER_MODES
+from harness.guest import EMULATION_FACTOR
 from harness.history import MOUNT_ENDINGS, ClientSpecification, History
 from harness.waiting import wait_until
 
@@ -27,7 +28,7 @@ def test_no_write_is_lost_beside_mappings(cluster, is_full_size, mode, has_full_
         for index in range(12 if is_full_size else 1):
             ending = MOUNT_ENDINGS[(WRITER_MODES.index(mode) + index) % len(MOUNT_ENDINGS)]
             with record_client(is_writer=True, mode=mode, ending=ending) as writer:
-                time.sleep(2)
+                time.sleep(2 * EMULATION_FACTOR)
                 if has_full_volume:
                     log_path = writer.recorder.log_path
                     wait_until(lambda: "No space" in log_path.read_text(), "the volume was full")

@@ -17,6 +17,7 @@ import pytest
 from harness.async_reads import AioContext, read_with_io_uring
 from harness.files import MIB, assert_errno, get_kernel_version
 from harness.front_ends import mount_volume
+from harness.guest import scale_count
 from harness.processes import kill_processes
 from harness.programs import run_command
 from harness.waiting import assert_duration_below, wait_until
@@ -130,7 +131,7 @@ def test_parent_is_current_while_other_threads_look_up_the_directory(writer, rea
 
     with open_descriptor(reader.path / parents[-1] / "work", os.O_PATH) as work:
         with repeat_in_threads(*[look_up_directory] * 3, lambda: os.stat("..", dir_fd=work)):
-            for index in range(600):
+            for index in range(scale_count(600)):
                 source, target = parents[(index - 1) % 3], parents[index % 3]
                 (writer.path / source / "work").rename(writer.path / target / "work")
                 if index % 4 != 0:
@@ -153,7 +154,7 @@ def test_cached_directory_names_follow_changes(writer, reader):
             os.close(os.open(reader.path / random.choice(paths), os.O_PATH))
 
     with repeat_in_threads(look_up_path, look_up_path):
-        for _ in range(400):
+        for _ in range(scale_count(400)):
             source, target = (writer.path / path for path in generator.sample(paths, 2))
             with contextlib.suppress(OSError):
                 generator.choice([source.mkdir, source.rmdir, lambda: source.rename(target)])()
@@ -181,7 +182,7 @@ def test_size_and_mode_are_current_while_other_threads_ask_for_them(writer, read
     path = reader.path / "file"
     with open(writer.path / "file", "wb") as output, open_descriptor(path) as descriptor:
         with repeat_in_threads(path.stat, path.stat, lambda: copy_with_sendfile(path)):
-            for mode in [0o755, 0o644] * 300:
+            for mode in [0o755, 0o644] * scale_count(300):
                 size = random.randrange(20_000)
                 output.truncate(size)
                 assert os.lseek(descriptor, 0, os.SEEK_END) == size
@@ -204,14 +205,14 @@ def test_splice_copies_one_version_of_a_page_that_grows_and_is_overwritten(write
         for next_index in range(1, 4):
             with open(writer.path / f"file-{next_index}", "wb") as output:
                 index = next_index
-                for size in range(1, mmap.PAGESIZE, 2):
+                for size in range(1, scale_count(mmap.PAGESIZE), 2):
                     os.pwrite(output.fileno(), bytes([size % 255 + 1]) * size, 0)
 
 
 def test_sendfile_invents_no_zeros_after_a_truncation(writer, reader):
     path = reader.path / "file"
     with open(writer.path / "file", "wb") as output, repeat_in_threads(*[path.stat] * 3):
-        for size in [0, 100, 5000] * 40:
+        for size in [0, 100, 5000] * scale_count(40):
             os.pwrite(output.fileno(), b"x" * 20_000, 0)
             with open_descriptor(path) as source, open(os.memfd_create("copy"), "rb") as copy:
                 output.truncate(size)

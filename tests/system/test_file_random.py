@@ -11,6 +11,7 @@ from harness.call_generator import CALL_NAMES, QUERY_NAMES, CallGenerator
 from harness.callers import Credentials, start_caller
 from harness.files import WRITER_MODES, describe_tree, requires_root
 from harness.front_ends import mount_volume
+from harness.guest import scale_count
 from harness.programs import run_command
 
 # The namespace maps the owners 1001 and 1002, but not 0 and 3000.
@@ -29,8 +30,8 @@ CREDENTIALS = [
 ]
 WRITER_CALLS_PER_ROUND = 250
 READER_CALLS_PER_ROUND = 50
-SEALED_CALL_COUNT = 500
-SHORT_ROUND_COUNT = 15
+SEALED_CALL_COUNT = scale_count(500)
+SHORT_ROUND_COUNT = scale_count(15)
 MAX_ROUND_COUNT = 400
 
 

@@ -9,6 +9,7 @@ import pytest
 
 from harness.files import MIB, assert_errno
 from harness.front_ends import mount_volume
+from harness.guest import scale_count
 from harness.waiting import wait_until
 
 VOLUME_BYTES = 8 * MIB
@@ -60,12 +61,14 @@ def test_full_volume_keeps_data_and_recovers(cluster, writer):
 
 
 def test_volume_full_of_small_files_recovers(writer):
+    page_count = VOLUME_BYTES // 4096
+    (writer.path / "filler").write_bytes(bytes((page_count - scale_count(page_count)) * 4096))
     for _ in range(2):
         (writer.path / "tree").mkdir()
         with assert_errno(errno.ENOSPC):
             for index in itertools.count():
                 (writer.path / "tree" / f"{index:0250}").write_bytes(b"x")
-        assert index > 1500
+        assert index > scale_count(1500)
         shutil.rmtree(writer.path / "tree")
 
 

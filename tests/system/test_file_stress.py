@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.files import describe_tree
+from harness.guest import scale_count
 
 MAX_FILE_BYTES = 200_000
 
@@ -51,7 +52,7 @@ def test_mappings_reads_and_writes_agree(mounts, is_full_size):
         path = writer / str(seed)
         expected = bytearray()
         with open(path, "w+b") as output, open(path, "rb") as file:
-            for step in range(10_000 if is_full_size else 500):
+            for step in range(10_000 if is_full_size else scale_count(500)):
                 change_file(generator, output.fileno(), expected)
                 descriptor = generator.choice([output, file]).fileno()
                 if expected and generator.random() < 0.3:
@@ -67,10 +68,11 @@ def test_mappings_reads_and_writes_agree(mounts, is_full_size):
 
 def test_sqlite_with_concurrent_connections(mounts):
     writer, reader = mounts
+    row_count = scale_count(100)
 
     def insert_rows(seed):
         with contextlib.closing(sqlite3.connect(writer / "db", timeout=60)) as connection:
-            for _ in range(100):
+            for _ in range(row_count):
                 with connection:
                     connection.execute("insert into rows values (?, randomblob(3000))", (seed,))
 
@@ -82,7 +84,7 @@ def test_sqlite_with_concurrent_connections(mounts):
         connection.execute("pragma journal_mode=delete")
     with contextlib.closing(sqlite3.connect(f"file:{reader}/db?mode=ro", uri=True)) as connection:
         assert connection.execute("pragma integrity_check").fetchall() == [("ok",)]
-        assert connection.execute("select count(*) from rows").fetchall() == [(400,)]
+        assert connection.execute("select count(*) from rows").fetchall() == [(4 * row_count,)]
 
 
 def test_racing_callers_leave_one_tree(mounts, is_full_size):
@@ -101,7 +103,7 @@ def test_racing_callers_leave_one_tree(mounts, is_full_size):
 
     def run_changes(seed):
         generator = random.Random(seed)
-        for _ in range(30_000 if is_full_size else 1500):
+        for _ in range(30_000 if is_full_size else scale_count(1500)):
             depth = generator.randint(1, 3)
             paths = [writer.joinpath(*generator.choices("abc", k=depth)) for _ in range(2)]
             try:
