@@ -68,3 +68,29 @@ The counts of FUSE requests, from one traced run on loopback, show the cost bett
   cost a round trip. On the network `cxx` was slower in each of the three pairs, by 5 to 24%.
 - `--write-back` pays nothing that these runs can show.
 - `--entry-cache` had no effect at `6e14b90`, so it ran like the default mode. `--lease-reads` has since replaced it.
+
+## `--async` from commit to commit
+
+Multiples of tmpfs time on separate machines, from one to three runs. Different lines ran on different machines.
+[Performance](../docs/performance.md#whole-jobs) has the figures of `b974a6b`.
+
+| Commit, and what it added | Condition | `cxx` | `node` | `python` |
+|---|---|---|---|---|
+| `c1d0550`: the mode | Idle; another benchmark was still running on these machines | 1.21 | 1.39 | 1.29 |
+| | Busy; the same | 1.75 | 1.89 | 1.83 |
+| `e731631`: fewer requests | Idle | 1.18 | 1.35 | 1.22 |
+| `e955bf9` | Busy | 1.32 | 1.69 | 1.28 |
+| `f969b1b`: serving on the caller's CPU | Idle | 1.43 | 1.16 | 1.14 |
+| | Busy | 1.29 | 1.30 | 1.06 |
+| `dfef152` | Idle, with a round trip of 3.6 ms; the polling probe took 1.19, 1.45 and 1.28 | 1.59 | 1.83 | 1.46 |
+| | Busy, without root | 1.53 | 1.19 | 1.35 |
+
+At `b974a6b`, on idle CPUs, the largest excesses over tmpfs were `npm install` (0.7 s) and the first bundle (0.35 s) in `node`, and
+`venv` (0.9 s) and `pip install` (0.6 s) in `python`. Mounting and the final flush took 0.07 to 0.09 s.
+
+The same runs found a regression that no run on a network showed: on idle loopback the default mode takes 1.3 to 1.8 times as long as
+at `049eba2`, in every pair. `6e14b90` was level with it, so it came with the speed work. It was not bisected. The removal of the
+reply threads is the first suspect, since [a reader on idle loopback](scheduling.md#what-it-costs) lost as much by it.
+
+One run of `read-large` failed on SeaweedFS and CephFS, probably because the followers' memory was full of earlier runs' files. That job was
+repeated alone, for all systems.
