@@ -32,10 +32,10 @@ presumably because another emulated CPU ran an outdated translation. A tracepoin
 | 1 | 0.24-0.25 s | 4.2-4.4 s |
 
 These are two samples each, on a busy host. More CPUs gained nothing, so each emulated guest has one, and the tests are dealt to the guests in
-turn. Nine guests for each kernel ran 193 tests in 3.5 to 7 minutes. The cost is that two threads are never inside the old kernels at the same instant.
+turn. With 20 guests the whole target takes 12 minutes, 7 of them for the 197 tests on 6.1 and 6.12. The cost is that two threads are never inside the old kernels at the same instant.
 
-In that run one writer's attachment lapsed with no fault injected. Its client saw no outage, so neither of its two threads had run for
-7 s. Other tests, whose daemons run at nice -20, shared the host's CPUs, which is the likely cause; it did not recur in 13 repetitions.
+In the first such run one writer's attachment lapsed with no fault injected. Its client saw no outage, which suggests that it had not run for
+7 s. Other tests, whose daemons run at nice -20, shared the host's CPUs, which is a likely cause, but not a proven one. It did not recur in 14 repetitions.
 
 ## An expected warning
 
