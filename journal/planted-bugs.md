@@ -20,7 +20,8 @@ a test that merely waited for a third configuration entry.
 
 ## Results
 
-At `2eaa9b6`, all 49 bugs are caught.
+At `2eaa9b6`, all 49 bugs are caught. With `--async`, the prefetcher and shared confirmations there are 59, and all are caught at `b974a6b`.
+Each patch names its check. A prefetched read without a confirmation passed 70 s of recorded histories, so it has a deterministic test.
 
 For each bug we first ran the scenarios that need no root group, and seeds 0 to 599 (40 to 100 s on
 one loaded core). The last column is the first failing seed; it changes with every change of the
