@@ -133,7 +133,8 @@ int ReadInterceptor::serve_events() {
       }
     }
     if (fanotify_event_metadata event{};
-        held_event_count_ < kMaxHeldEventCount && syscall(SYS_read, group_descriptor_, &event, sizeof(event)) > 0) {
+        held_event_count_ < kMaxHeldEventCount &&
+        syscall(SYS_read, group_descriptor_, &event, sizeof(event)) > 0) {
       handle_event(event);
     }
   }

@@ -56,8 +56,8 @@ class ReadInterceptor {
 
   EventLoop& loop_;
   Handler handler_;
-  int group_descriptor_ = -1;  // In the table of the helper thread.
-  FileDescriptor wake_event_;  // Of the helper thread.
+  int group_descriptor_ = -1;         // In the table of the helper thread.
+  FileDescriptor wake_event_;         // Of the helper thread.
   std::size_t held_event_count_ = 0;  // Of the helper thread.
   std::atomic<bool> is_ready_ = false;
   std::atomic<bool> is_stopping_ = false;
