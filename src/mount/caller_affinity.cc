@@ -10,6 +10,8 @@
 #include <charconv>
 #include <filesystem>
 
+#include "mount/mount_users.h"
+
 namespace ramvol {
 namespace {
 
@@ -20,12 +22,6 @@ const cpu_set_t& get_initial_cpus() {
     return cpus;
   }();
   return initial_cpus;
-}
-
-// Requests name threads by their ids in the pid namespace of this process.
-bool is_proc_of_own_namespace() {
-  std::error_code error;
-  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
 }
 
 // Reading /proc/TID/stat waits for a lock that execve() holds while it closes files, so it could

@@ -67,6 +67,11 @@ bool is_in_mount_table(const std::filesystem::path& process_directory, dev_t dev
                    fmt::format("{}:{}", major(device), minor(device)));
 }
 
+bool is_proc_of_own_namespace() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
+}
+
 bool is_used_by_another_process(dev_t device) {
   const std::string own_name = std::to_string(getpid());
   return has_matching_entry("/proc", [&](const std::filesystem::path& path) {

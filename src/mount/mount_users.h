@@ -18,4 +18,8 @@ bool is_in_mount_table(const std::filesystem::path& process_directory, dev_t dev
 // working directory, a descriptor or a mapping on it.
 bool is_used_by_another_process(dev_t device);
 
+// Requests name threads by their ids in the pid namespace of this process. Returns whether /proc
+// uses the same ids.
+bool is_proc_of_own_namespace();
+
 }  // namespace ramvol

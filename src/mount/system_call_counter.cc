@@ -14,6 +14,8 @@
 #include <string>
 #include <vector>
 
+#include "mount/mount_users.h"
+
 namespace ramvol {
 namespace {
 
@@ -54,7 +56,7 @@ std::optional<std::uint64_t> SystemCallCounter::read_tracepoint_id() {
 
 std::optional<SystemCallCounter> SystemCallCounter::open(std::uint64_t tracepoint_id,
                                                          pid_t thread_id) {
-  if (!is_user_thread(thread_id)) {
+  if (!is_proc_of_own_namespace() || !is_user_thread(thread_id)) {
     return std::nullopt;
   }
   perf_event_attr attributes{
