@@ -1,6 +1,6 @@
 # Backpressure on a saturated link
 
-[Credits from the receiver](flow-control.md) are an unfinished replacement for this design.
+[Credits](flow-control.md) have replaced the windows, the priority link and the keepalives that this entry describes. Commit 049eba2 has them.
 
 **Problem.** On 100 machines, 40 and 55 attachments expired although their groups had a majority. All
 used one machine whose link an open loop had saturated. In another run 51 reads failed with `no_quorum`.

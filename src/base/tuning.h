@@ -9,6 +9,66 @@
 
 namespace ramvol {
 
+struct WindowTuning {
+  std::uint64_t min_bytes;
+  std::uint64_t initial_bytes;
+  std::uint64_t max_bytes;
+  Duration target_latency;
+};
+
+// Flow control, on nodes and clients alike. journal/flow-control.md has the measurements.
+struct FlowTuning {
+  // The budgets keep round trips this short: half the buffer of a typical shaper, and above the
+  // scheduling delay of a busy CPU.
+  Duration target_delay = 25ms;
+  Duration max_base_delay = 1s;  // A longer shortest round trip is taken for a queue.
+  // Before a budget first shrinks. With fewer, one slow machine too often holds all pinged peers.
+  int survey_count = 3;
+  // A ping that is this much later than the previous one counts as lost: TCP's shortest timeout is
+  // 200 ms. Its peer holds no part of a budget.
+  Duration silence_timeout = 150ms;
+  Duration max_turn_interval = 4s;  // A backlog that moves less often no longer defers timeouts.
+
+  // The minimums of all processes of a machine must fit into its link's buffer. A node's is larger
+  // than a client's, because renewals commit behind its entries.
+  std::uint64_t min_budget_bytes = 16 * kKiB;
+  std::uint64_t initial_budget_bytes = 128 * kKiB;  // A daemon may restart on a congested link.
+  // Until a round trip shows a queue, each one multiplies a budget up to here, even if it is
+  // unused.
+  std::uint64_t start_budget_bytes = 16 * kMiB;
+  std::uint64_t start_factor = 16;
+  // Gives each of 64 connections a standing credit for the largest frame.
+  std::uint64_t max_budget_bytes = 512 * kMiB;
+  // Delay alone, which a job's own downloads may cause, leaves this much. Each lost ping divides
+  // it, down to the minimum, and it then recovers.
+  std::uint64_t floor_bytes = 64 * kKiB;
+  std::uint64_t floor_loss_divisor = 16;
+  Duration floor_doubling_time = 4s;
+  // Per target_delay. With faster growth, the processes of one machine overflow its buffer
+  // together.
+  std::uint64_t growth_divisor = 16;
+  std::uint64_t shrink_percent = 70;
+  // A budget doubles instead while round trips take less than this part of their target, unless
+  // it has shrunk within congestion_memory.
+  double free_link_load = 0.25;
+  Duration congestion_memory = 1s;
+  std::uint64_t min_grant_bytes = 16 * kKiB;  // Smaller grants would cost more in status frames.
+  std::uint64_t foreground_weight = 8;        // The share of a budget, against 1 for bulk.
+
+  // Limits one slow path, which leaves the budgets alone. Its target is above theirs.
+  WindowTuning connection_window{16 * kKiB, 1 * kMiB, 16 * kMiB, 100ms};
+  // Within a machine, a frame gets its turn only while the socket can take it without a copy. The
+  // larger credit is for relayed entries, which take no turn.
+  std::uint64_t local_turn_bytes = 2 * kMiB;
+  std::uint64_t local_window_bytes = 16 * kMiB;
+  std::uint64_t max_legacy_queue_bytes = 4 * kMiB;  // The only limit for a peer without credits.
+  // The uncommitted writes of all groups that a node leads. A renewal commits behind them.
+  WindowTuning admission_window{64 * kKiB, 512 * kKiB, 128 * kMiB, 250ms};
+  // Of a connection's output, for the frames that take no turn: relayed entries, and those without
+  // a payload. The transport closes a connection at 64 MiB.
+  std::uint64_t max_queued_bytes = 16 * kMiB;
+};
+
 struct Tuning {
   Duration tick_interval = 50ms;
   Duration heartbeat_interval = 250ms;
@@ -31,11 +91,10 @@ struct Tuning {
   // How long a write waits for followers that its quorum does not need. Then it is appended anyway.
   Duration max_throttle_time = 2s;
 
-  std::size_t max_peer_queue_bytes = 4 * kMiB;     // Entries wait in the log while it is exceeded.
-  std::size_t max_client_queue_bytes = 16 * kMiB;  // Reads wait while it is exceeded.
-  std::size_t max_waiting_bytes = 256 * kMiB;      // Requests that wait in memory, on one node.
+  FlowTuning flow;
+  std::size_t max_waiting_bytes = 256 * kMiB;  // Requests that wait in memory, on one node.
   // The shares of one connection: its writes that wait for a log, and its reads of one volume that
-  // wait for max_client_queue_bytes. It is told to retry any further ones.
+  // wait for credit. It is told to retry any further ones.
   std::size_t max_connection_write_bytes = 64 * kMiB;
   std::size_t max_connection_blocked_reads = 1024;
 

@@ -4,7 +4,6 @@
 #include <functional>
 #include <optional>
 
-#include "link/transfer_window.h"
 #include "wire/batch.h"
 #include "wire/client_messages.h"
 
@@ -15,6 +14,12 @@ struct Reply {
   ClientResponse response;
   Bytes trailer;
   Bytes payload;
+};
+
+// A reading of a CallClock.
+struct CallTime {
+  Duration running_time{};
+  Duration queue_time{};
 };
 
 struct Call {
@@ -30,10 +35,8 @@ struct Call {
   Time submit_time{};                     // For the callback's own use.
   std::optional<Time> first_send_time;
 
-  // The rest is set by the channel. Times are in running time.
-  Duration deadline{};
-  Duration priority_time{};  // From then on, a renewal is also sent on the priority link.
-  TransferWindow::Transfer transfer;
+  // The rest is set by the channel.
+  CallTime start_time;
   std::uint64_t batch_id = 0;  // Of the ReadBatch that a read is in, or 0.
 };
 
@@ -46,6 +49,13 @@ inline std::size_t get_transfer_bytes(const Call& call) {
     }
   }
   return total_bytes;
+}
+
+// Returns whether the call may overtake the reads and writes before it.
+inline bool is_control_call(const Call& call) {
+  const RequestType type = call.request.type;
+  return type == RequestType::kGrant || type == RequestType::kRenew ||
+         type == RequestType::kRenewReader || type == RequestType::kRelease;
 }
 
 // Returns whether the call is still sent once its attachment has ended. Only the group knows the

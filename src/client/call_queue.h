@@ -25,10 +25,9 @@ class CallQueue {
 
   void add_call(Call&& call) { calls_.push_back(std::move(call)); }
 
-  // The call must be open. It leaves its window.
+  // The call must be open.
   Call remove_call(std::uint64_t call_id) {
     Call& stored_call = calls_[call_id - first_id_];
-    stored_call.transfer = {};
     auto callback = std::exchange(stored_call.callback, nullptr);
     Call call = std::move(stored_call);
     call.callback = std::move(callback);
@@ -47,22 +46,32 @@ class CallQueue {
   [[nodiscard]] std::uint64_t get_next_unsent_id() const { return next_unsent_id_; }
   void advance_unsent_id() { ++next_unsent_id_; }
 
+  // The same for the control calls, which overtake the others.
+  [[nodiscard]] std::uint64_t find_unsent_control_id() {
+    for (; next_control_id_ < get_end_id(); ++next_control_id_) {
+      if (const Call* call = find_call(next_control_id_);
+          call != nullptr && is_control_call(*call)) {
+        break;
+      }
+    }
+    return next_control_id_;
+  }
+  void advance_control_id() { ++next_control_id_; }
+
   // Increases with each rewind, to tell old requests to retry apart.
   [[nodiscard]] std::uint64_t get_attempt() const { return attempt_; }
 
-  // Makes every open call unsent, and takes it out of its window.
+  // Makes every open call unsent.
   void rewind_calls() {
-    for (Call& call : calls_) {
-      call.transfer = {};
-    }
     ++attempt_;
-    next_unsent_id_ = first_id_;
+    next_unsent_id_ = next_control_id_ = first_id_;
   }
 
  private:
   std::deque<Call> calls_;  // A finished call has no callback. The first is never finished.
   std::uint64_t first_id_ = 1;
   std::uint64_t next_unsent_id_ = 1;
+  std::uint64_t next_control_id_ = 1;
   std::uint64_t attempt_ = 0;
 };
 

@@ -9,13 +9,7 @@
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;  // On one connection, over all channels.
-constexpr Duration kRenewalCheckInterval = 100ms;
 constexpr Duration kMinOutageTime = 1s;
-
-bool is_renewal(const Call& call) {
-  return call.request.type == RequestType::kRenew || call.request.type == RequestType::kRenewReader;
-}
 
 }  // namespace
 
@@ -23,19 +17,18 @@ Channel::Channel(Dispatcher& dispatcher, VolumeRoute route, ReplicaId pinned_id)
     : dispatcher_(dispatcher),
       id_(dispatcher.add_channel(*this)),
       route_(std::move(route)),
-      progress_(dispatcher.get_options().operation_timeout),
-      target_(dispatcher, route_, sender_, progress_, pinned_id) {}
+      clock_(dispatcher.get_options().operation_timeout),
+      target_(dispatcher, route_, sender_, clock_, pinned_id) {}
 
 Channel::~Channel() { dispatcher_.remove_channel(id_, route_.volume_id); }
 
 void Channel::submit_call(Call call) {
   const Duration now = dispatcher_.get_running_time();
   if (is_idle()) {
-    progress_.record_first_call(now);
+    clock_.record_first_call(now);
     target_.request_probes_if_lost();
   }
-  call.deadline = now + dispatcher_.get_options().operation_timeout;
-  call.priority_time = now + kPriorityDelay;
+  call.start_time = clock_.get_time(now);
   calls_.add_call(std::move(call));
   sender_.request_send();
 }
@@ -54,16 +47,21 @@ bool Channel::send_calls(Time now) {
     }
     return connection_id != kNoConnection;
   };
+  for (; calls_.find_unsent_control_id() < calls_.get_end_id() && acquire_connection();
+       calls_.advance_control_id()) {
+    send_to_target(connection_id, *target, calls_.find_unsent_control_id(), now);
+  }
   for (auto& ids = reads_.get_resent_ids(); !ids.empty() && acquire_connection(); ids.pop_front()) {
-    if (!send_to_target(connection_id, *target, ids.front(), now)) {
-      return false;
-    }
+    send_to_target(connection_id, *target, ids.front(), now);
   }
   while (calls_.get_next_unsent_id() < calls_.get_end_id()) {
+    const Call* call = calls_.find_call(calls_.get_next_unsent_id());
+    if (call == nullptr || is_control_call(*call)) {
+      calls_.advance_unsent_id();
+      continue;
+    }
     if (const Member* server = is_holding_calls_ ? nullptr : reads_.select_server(now)) {
-      if (!reads_.send_batch(*server, now)) {
-        return false;
-      }
+      reads_.send_batch(*server, now);
     } else if (!acquire_connection()) {
       break;
     } else if (send_to_target(connection_id, *target, calls_.get_next_unsent_id(), now)) {
@@ -81,35 +79,12 @@ bool Channel::send_to_target(ConnectionId connection_id, const Member& target,
   if (call == nullptr || (is_holding_calls_ && !outlives_attachment(*call))) {
     return true;
   }
-  if ((call->batch.get_payload_bytes() > 0 &&
-       dispatcher_.get_runtime().get_queued_bytes(connection_id) >= kMaxQueuedBytes) ||
-      !sender_.admit_call(target, *call)) {
+  if (!sender_.acquire_turn(connection_id, *call)) {
     return false;
   }
   sender_.send_call(connection_id, target, call_id, calls_.get_attempt(), *call);
   call->first_send_time = call->first_send_time.value_or(now);
   return true;
-}
-
-// A renewal may pass the writes before it, and applies once however often it arrives.
-void Channel::send_late_renewals(Duration now) {
-  const Member* target = target_.find_usable_target();
-  if (now < renewal_check_time_ || target == nullptr || is_holding_calls_) {
-    return;
-  }
-  renewal_check_time_ = now + kRenewalCheckInterval;
-  for (std::uint64_t call_id = calls_.get_first_id(); call_id < calls_.get_end_id(); ++call_id) {
-    Call* call = calls_.find_call(call_id);
-    if (call == nullptr || !is_renewal(*call) || now < call->priority_time) {
-      continue;
-    }
-    const ConnectionId connection_id = dispatcher_.get_priority_links().acquire_connection(*target);
-    if (connection_id != kNoConnection) {
-      mark_rare_branch("client.priority_renewal");
-      call->priority_time = now + kPriorityDelay;
-      send_to_target(connection_id, *target, call_id, dispatcher_.get_runtime().get_time());
-    }
-  }
 }
 
 void Channel::handle_response(Reply reply) {
@@ -124,9 +99,6 @@ void Channel::handle_response(Reply reply) {
   }
   if (response.raft_term != RaftTerm{}) {  // It comes from a replica, not only from its node.
     group_clock_.record_response(response.group_time, dispatcher_.get_runtime().get_time());
-  }
-  if (response.replica_id == target_.get_target_id()) {
-    is_target_congested_ = response.has_flag(ClientResponse::kIsCongested);
   }
   if (ReadBatcher::is_batch_tag(response.tag)) {
     handle_batch_reply(reply);
@@ -169,7 +141,7 @@ void Channel::handle_probe_response(const ClientResponse& response) {
 
 void Channel::handle_call_reply(const Reply& reply) {
   const ClientResponse& response = reply.response;
-  const Call* call = calls_.find_call(response.tag.call_id);
+  Call* call = calls_.find_call(response.tag.call_id);
   if (call == nullptr) {
     return;
   }
@@ -185,7 +157,7 @@ void Channel::handle_call_reply(const Reply& reply) {
     if (has_wrong_target) {
       target_.mark_lost();
     } else {
-      progress_.record_refusal();
+      clock_.record_refusal(*call);
     }
     schedule_retry();
   }
@@ -198,14 +170,14 @@ void Channel::accept_reply(const Reply& reply) {
   const Duration now = dispatcher_.get_running_time();
   const bool is_oldest = response.tag.call_id == calls_.get_first_id();
   if (is_oldest || response.replica_id == target_.get_target_id()) {
-    progress_.record_verdict(now);
+    clock_.record_verdict(now);
+    target_.record_leader_answer(response);
     target_.reset_retry_delay();
   }
   if (is_oldest && call.request.type == RequestType::kWrite &&
       (response.verdict == Verdict::kOk || response.verdict == Verdict::kNoSpace)) {
-    progress_.record_write_verdict(now);
+    clock_.record_write_verdict(now);
   }
-  call.transfer.record_acknowledgement();
   finish_call(response.tag.call_id, reply);
 }
 
@@ -328,27 +300,22 @@ void Channel::look_up_route() {
 void Channel::tick() {
   const auto self = shared_from_this();
   const Duration now = dispatcher_.get_running_time();
-  if (!is_holding_calls_ && !target_.is_lost() &&
-      (is_target_congested_ || sender_.is_path_congested())) {
-    progress_.record_congestion(now);
-  }
-  if (progress_.is_past_deadline(*calls_.find_call(calls_.get_first_id()), now)) {
+  if (clock_.is_past_deadline(*calls_.find_call(calls_.get_first_id()), now)) {
     fail_calls(describe_outage(),
-               [&](const Call& call) { return progress_.has_timed_out(call, now); });
+               [&](const Call& call) { return clock_.has_timed_out(call, now); });
     if (is_idle()) {
       return;
     }
   }
   target_.check_probe_timer(now);
   reads_.check_timeouts(now);
-  send_late_renewals(now);
   if (target_.start_route_lookup(now)) {
     look_up_route();
   }
 }
 
 bool Channel::has_outage() const {
-  return !is_idle() && progress_.get_stall_time(dispatcher_.get_running_time()) >= kMinOutageTime;
+  return !is_idle() && clock_.get_stall_time(dispatcher_.get_running_time()) >= kMinOutageTime;
 }
 
 Error Channel::describe_outage() const {
@@ -356,7 +323,7 @@ Error Channel::describe_outage() const {
       route_, dispatcher_.get_links(),
       {.is_root_lost = is_root_lost_,
        .root_configuration = dispatcher_.get_locator().get_root_configuration(),
-       .has_member_answered = progress_.has_member_answered()});
+       .has_member_answered = clock_.has_member_answered()});
 }
 
 }  // namespace ramvol

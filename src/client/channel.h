@@ -60,7 +60,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   };
   Listing listing;
 
-  // Runs no callback. Returns false if calls wait for a window, or for the connection to drain.
+  // Runs no callback. Returns false if calls wait for credit.
   bool send_calls(Time now);
   void handle_response(Reply reply);
   void handle_link_event(Incarnation node, LinkEvent event);
@@ -71,7 +71,6 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Returns false if the call must wait.
   bool send_to_target(ConnectionId connection_id, const Member& target, std::uint64_t call_id,
                       Time now);
-  void send_late_renewals(Duration now);
 
   void handle_batch_reply(const Reply& reply);
   void handle_probe_response(const ClientResponse& response);
@@ -89,16 +88,14 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::uint64_t id_;
   VolumeRoute route_;
   GroupClock group_clock_;
-  ProgressMonitor progress_;
+  CallClock clock_;
   RequestSender sender_{dispatcher_, id_, route_};
   CallQueue calls_;
   TargetTracker target_;
   ReadBatcher reads_{dispatcher_, route_.configuration, calls_, sender_, target_};
 
   bool is_holding_calls_ = false;
-  bool is_target_congested_ = false;  // As of its latest response.
-  bool is_root_lost_ = false;         // As of the latest look_up_route().
-  Duration renewal_check_time_{};     // In running time.
+  bool is_root_lost_ = false;  // As of the latest look_up_route().
 };
 
 }  // namespace ramvol

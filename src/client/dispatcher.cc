@@ -10,9 +10,6 @@ namespace {
 
 constexpr Duration kTickInterval = 25ms;
 constexpr Duration kMaxRunningStep = 250ms;
-// A small write of another volume waits behind this queue. A write waits here at no cost, whereas a
-// leader would have to copy it.
-constexpr TransferWindow::Options kWindowOptions{.max_bytes = 16 * kMiB, .bulk_queue_time = 15ms};
 
 }  // namespace
 
@@ -20,8 +17,8 @@ Dispatcher::Dispatcher(Runtime& runtime, VolumeLocator& locator, DataClientOptio
     : runtime_(runtime),
       locator_(locator),
       options_(std::move(options)),
-      links_(runtime, *this, {}),
-      priority_links_(runtime, priority_listener_, {}),
+      flow_(runtime, options_.flow_tuning),
+      links_(runtime, flow_, *this, {}, Hello::Role::kClient),
       running_clock_(kMaxRunningStep),
       read_cache_(options_.read_cache_bytes),
       write_watcher_(std::make_unique<WriteWatcher>(*this)) {
@@ -41,10 +38,6 @@ Dispatcher::~Dispatcher() {
     std::exchange(tasks_, {});
     std::exchange(timers_, {});
   }
-}
-
-TransferWindow& Dispatcher::get_window(Incarnation node) {
-  return windows_.try_emplace(node, runtime_, running_clock_, kWindowOptions).first->second;
 }
 
 void Dispatcher::post_task(std::function<void()> task) {
@@ -166,10 +159,11 @@ Time Dispatcher::poll() {
       Channel* channel = find_channel(channel_id);
       return channel == nullptr || !(channel->listing.is_sending = !channel->send_calls(now));
     });
-    runtime_.flush();
     tick_time_ = std::min(tick_time_, now + kTickInterval);
   }
-  const Time link_time = std::min(links_.poll(now), priority_links_.poll(now));
+  const Time flow_time = flow_.poll(now);
+  runtime_.flush();
+  const Time link_time = std::min(flow_time, links_.poll(now));
   return std::min({link_time, tick_time_, timers_.empty() ? kNever : timers_.begin()->first.first});
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 
 #include <functional>
 #include <map>
@@ -12,7 +11,6 @@
 #include "client/data_client.h"
 #include "client/read_cache.h"
 #include "link/link_table.h"
-#include "link/transfer_window.h"
 #include "wire/client_messages.h"
 
 namespace ramvol {
@@ -32,10 +30,7 @@ class Dispatcher final : private Poller, private LinkListener {
   [[nodiscard]] VolumeLocator& get_locator() const { return locator_; }
   [[nodiscard]] const DataClientOptions& get_options() const { return options_; }
   LinkTable& get_links() { return links_; }
-  // These carry no payload, and are opened only for calls that have waited long on the others.
-  LinkTable& get_priority_links() { return priority_links_; }
-  // Returns the window that the reads and writes of all channels share on the way to `node`.
-  TransferWindow& get_window(Incarnation node);
+  FlowController& get_flow() { return flow_; }
   ReadCache& get_read_cache() { return read_cache_; }
   WriteWatcher& get_write_watcher() { return *write_watcher_; }
 
@@ -60,17 +55,6 @@ class Dispatcher final : private Poller, private LinkListener {
   void activate_channel(std::uint64_t channel_id);
 
  private:
-  // Channels repeat what they send on a priority link, so they need none of its events.
-  struct PriorityListener final : LinkListener {
-    explicit PriorityListener(Dispatcher& owner) : dispatcher(owner) {}
-    void handle_link_frame(Incarnation node, const Frame& frame) override {
-      dispatcher.handle_link_frame(node, frame);
-    }
-    void handle_link_event(Incarnation /*node*/, LinkEvent /*event*/) override {}
-
-    Dispatcher& dispatcher;
-  };
-
   Time poll() override;
   void handle_link_frame(Incarnation node, const Frame& frame) override;
   void handle_link_event(Incarnation node, LinkEvent event) override;
@@ -82,11 +66,9 @@ class Dispatcher final : private Poller, private LinkListener {
   Runtime& runtime_;
   VolumeLocator& locator_;
   DataClientOptions options_;
+  FlowController flow_;
   LinkTable links_;
-  PriorityListener priority_listener_{*this};
-  LinkTable priority_links_;
   RunningClock running_clock_;
-  absl::node_hash_map<Incarnation, TransferWindow> windows_;
   ReadCache read_cache_;
   std::unique_ptr<WriteWatcher> write_watcher_;
 

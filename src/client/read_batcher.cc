@@ -66,11 +66,8 @@ const Member* ReadBatcher::select_server(Time now) {
              : nullptr;
 }
 
-bool ReadBatcher::send_batch(const Member& server, Time now) {
+void ReadBatcher::send_batch(const Member& server, Time now) {
   Call* call = calls_.find_call(calls_.get_next_unsent_id());
-  if (!sender_.admit_call(server, *call)) {
-    return false;
-  }
   const auto is_large = [](const Call& read) {
     return count_pages(read) > ReadBatch::kMaxWitnessedPages;
   };
@@ -103,9 +100,8 @@ bool ReadBatcher::send_batch(const Member& server, Time now) {
     calls_.advance_unsent_id();
     call = calls_.find_call(calls_.get_next_unsent_id());
   } while (batch.open_page_count < ReadBatch::kMaxPages && is_new_read(call) && !is_large(*call) &&
-           call->min_log_index.has_value() == is_unconfirmed && sender_.admit_call(server, *call));
+           call->min_log_index.has_value() == is_unconfirmed);
   selector_.add_open_pages(batch.server_id, batch.open_page_count);
-  return true;
 }
 
 void ReadBatcher::remove_from_batch(Call& call) {
@@ -125,7 +121,6 @@ void ReadBatcher::remove_from_batch(Call& call) {
 void ReadBatcher::resend_read(std::uint64_t call_id) {
   Call& call = *calls_.find_call(call_id);
   remove_from_batch(call);
-  call.transfer = {};
   resent_ids_.push_back(call_id);
   sender_.request_send();
 }
@@ -245,8 +240,14 @@ void ReadBatcher::handle_refusal(const ClientResponse& response, ReplicaId serve
 // On a saturated link, a resent read would only add to the load that has delayed it.
 Duration ReadBatcher::estimate_queue_time(ReplicaId replica_id) const {
   const Member* member = configuration_.find_member(replica_id);
-  return member != nullptr ? 2 * dispatcher_.get_window(member->incarnation).get_latency()
-                           : Duration::zero();
+  if (member == nullptr) {
+    return {};
+  }
+  const LinkTable& links = dispatcher_.get_links();
+  const auto state = dispatcher_.get_flow().get_state(links.find_connection(member->incarnation));
+  return links.is_backlog_moving(member->incarnation) && state.ping_age < kStallTime
+             ? dispatcher_.get_options().operation_timeout
+             : 2 * state.round_trip_time;
 }
 
 // The target would only get the same reads twice. If it is silent, the channel looks for another.

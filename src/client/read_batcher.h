@@ -34,8 +34,7 @@ class ReadBatcher {
   // Returns the voter that should serve a batch which starts at the next unsent call. Returns null
   // if that is no new read, or no voter is usable.
   const Member* select_server(Time now);
-  // Sends that batch. Returns false if it must wait for the window of `server`.
-  bool send_batch(const Member& server, Time now);
+  void send_batch(const Member& server, Time now);
 
   // Returns whether the response with `tag` is for one of the next two functions.
   static bool is_batch_tag(const CallTag& tag);

@@ -4,13 +4,8 @@
 
 namespace ramvol {
 
-bool RequestSender::admit_call(const Member& member, Call& call) {
-  auto transfer = dispatcher_.get_window(member.incarnation)
-                      .start_transfer(window_sender_, get_transfer_bytes(call));
-  if (transfer) {
-    call.transfer = std::move(*transfer);
-  }
-  return transfer.has_value();
+bool RequestSender::acquire_turn(ConnectionId connection_id, const Call& call) {
+  return dispatcher_.get_flow().acquire_turn(connection_id, flow_, call.batch.get_payload_bytes());
 }
 
 void RequestSender::send_call(ConnectionId connection_id, const Member& member,
@@ -28,8 +23,18 @@ void RequestSender::send_call(ConnectionId connection_id, const Member& member,
       payload.emplace_back(data, extent.length);
     }
   }
-  dispatcher_.get_runtime().send(connection_id, FrameType::kClientRequest,
-                                 {get_record_bytes(request), call.trailer}, payload);
+  const auto body = {get_record_bytes(request), Bytes(call.trailer)};
+  if (call_id != kProbeCallId && !is_control_call(call)) {
+    dispatcher_.get_flow().send_frame(connection_id, FrameType::kClientRequest, body, payload);
+    return;
+  }
+  Runtime& runtime = dispatcher_.get_runtime();
+  runtime.send(connection_id, FrameType::kClientRequest, body, {});
+  // The late copy of a refused grant could be accepted, and keep other writers out.
+  if (request.type != RequestType::kGrant) {
+    runtime.send(dispatcher_.get_links().find_bypass_connection(member.incarnation),
+                 FrameType::kClientRequest, body, {});
+  }
 }
 
 void RequestSender::send_probe(ConnectionId connection_id, const Member& member,
@@ -38,12 +43,11 @@ void RequestSender::send_probe(ConnectionId connection_id, const Member& member,
             {.request = {.type = RequestType::kProbe}});
 }
 
-bool RequestSender::is_path_congested() const {
-  return std::ranges::any_of(route_.configuration.get_members(), [&](const Member& member) {
-    return (window_sender_.is_waiting() &&
-            dispatcher_.get_window(member.incarnation).is_congested()) ||
-           dispatcher_.get_links().is_congested(member.incarnation);
-  });
+bool RequestSender::is_queue_moving() const {
+  return dispatcher_.get_flow().is_congested() ||
+         std::ranges::any_of(route_.configuration.get_members(), [&](const Member& member) {
+           return dispatcher_.get_links().is_backlog_moving(member.incarnation);
+         });
 }
 
 }  // namespace ramvol

@@ -10,32 +10,28 @@ constexpr Duration kMaxRetryDelay = 25ms;
 constexpr Duration kLookupInterval = 500ms;
 // Under overload every channel stalls, so probes must slow down with the members that answer them.
 constexpr Duration kMinProbeInterval = 50ms;
-constexpr Duration kMaxProbeInterval = 1s;
 constexpr int kRoundTripsPerProbe = 4;
 
 }  // namespace
 
 TargetTracker::TargetTracker(Dispatcher& dispatcher, VolumeRoute& route,
-                             const RequestSender& sender, ProgressMonitor& progress,
-                             ReplicaId pinned_id)
+                             const RequestSender& sender, CallClock& clock, ReplicaId pinned_id)
     : dispatcher_(dispatcher),
       route_(route),
       sender_(sender),
-      progress_(progress),
+      clock_(clock),
       is_pinned_(pinned_id != kNoReplica),
       target_id_(is_pinned_ ? pinned_id : route.leader_hint),
       is_lost_(find_target() == nullptr) {}
 
-// A target that answers on the priority link would be found and lost again in every round trip.
 bool TargetTracker::is_unreachable() const {
   const Member* target = find_target();
   return target != nullptr && !is_lost_ && !is_pinned_ &&
-         dispatcher_.get_links().has_failed(target->incarnation) &&
-         dispatcher_.get_priority_links().find_connection(target->incarnation) == kNoConnection;
+         dispatcher_.get_links().has_failed(target->incarnation);
 }
 
 void TargetTracker::check_probe_timer(Duration now) {
-  if (is_lost_ || (progress_.get_stall_time(now) >= kStallTime && now >= probe_time_)) {
+  if (is_lost_ || (clock_.get_stall_time(now) >= kStallTime && now >= probe_time_)) {
     probe_time_ = now + kMaxProbeInterval;  // An answer shortens it.
     is_probe_due_ = is_probe_unanswered_ = true;
     sender_.request_send();
@@ -52,13 +48,8 @@ void TargetTracker::send_due_probes() {
 void TargetTracker::send_probes() const {
   const auto attempt =
       static_cast<std::uint64_t>(dispatcher_.get_runtime().get_time().time_since_epoch().count());
-  const bool is_late = progress_.get_stall_time(dispatcher_.get_running_time()) >= kPriorityDelay;
   for (const Member& member : route_.configuration.get_members()) {
     sender_.send_probe(dispatcher_.get_links().acquire_connection(member), member, attempt);
-    if (is_late) {
-      sender_.send_probe(dispatcher_.get_priority_links().acquire_connection(member), member,
-                         attempt);
-    }
   }
 }
 
@@ -71,7 +62,7 @@ Duration TargetTracker::get_round_trip_time(const ClientResponse& response) cons
 bool TargetTracker::handle_probe_response(const ClientResponse& response) {
   const Duration now = dispatcher_.get_running_time();
   if (response.verdict == Verdict::kOk) {
-    progress_.record_member_answer(now);
+    clock_.record_member_answer(now);
     if (std::exchange(is_probe_unanswered_, false)) {
       const Duration interval = kRoundTripsPerProbe * get_round_trip_time(response);
       probe_time_ = std::min(probe_time_, now + std::max(kMinProbeInterval, interval));
@@ -85,13 +76,22 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
   if (is_lost_ || target_id_ != response.replica_id) {
     target_id_ = response.replica_id;
     is_lost_ = is_retry_pending_ = false;
+    clock_.record_leader_answer(now, /*is_queue_moving=*/false);
     return true;
   }
   // It is alive, only slow. If it loses its quorum, it steps down and refuses the calls.
-  progress_.record_leader_answer(now);
-  probe_time_ = now + std::clamp(progress_.get_stall_time(now), kStallTime, kMaxProbeInterval);
+  record_leader_answer(response);
+  probe_time_ = now + std::clamp(clock_.get_stall_time(now), kStallTime, kMaxProbeInterval);
   lookup_time_ = probe_time_ + kLookupInterval;
   return false;
+}
+
+void TargetTracker::record_leader_answer(const ClientResponse& response) {
+  const Duration now = dispatcher_.get_running_time();
+  if (clock_.get_answer_age(now) >= kMinProbeInterval) {
+    clock_.record_leader_answer(
+        now, response.has_flag(ClientResponse::kIsCongested) || sender_.is_queue_moving());
+  }
 }
 
 std::optional<Duration> TargetTracker::start_retry_delay() {
@@ -107,7 +107,7 @@ bool TargetTracker::needs_another_retry() const {
 }
 
 bool TargetTracker::start_route_lookup(Duration now) {
-  return progress_.get_stall_time(now) >= (is_lost_ ? kStallTime : kMaxProbeInterval) &&
+  return clock_.get_stall_time(now) >= (is_lost_ ? kStallTime : kMaxProbeInterval) &&
          now >= lookup_time_ && !is_pinned_ && !std::exchange(is_lookup_pending_, true);
 }
 

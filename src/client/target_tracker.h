@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "client/progress_monitor.h"
+#include "client/call_clock.h"
 #include "client/request_sender.h"
 
 namespace ramvol {
@@ -13,7 +13,7 @@ class TargetTracker {
  public:
   // With a `pinned_id`, that replica is always the target, whatever its role.
   TargetTracker(Dispatcher& dispatcher, VolumeRoute& route, const RequestSender& sender,
-                ProgressMonitor& progress, ReplicaId pinned_id);
+                CallClock& clock, ReplicaId pinned_id);
 
   [[nodiscard]] bool is_pinned() const { return is_pinned_; }
   [[nodiscard]] bool is_lost() const { return is_lost_; }
@@ -46,6 +46,8 @@ class TargetTracker {
   // Returns whether a leader has become the target, and so needs every open call.
   bool handle_probe_response(const ClientResponse& response);
 
+  void record_leader_answer(const ClientResponse& response);
+
   // Suspends sending, for a delay that grows while nothing completes. Returns nothing if it is
   // already suspended.
   std::optional<Duration> start_retry_delay();
@@ -62,7 +64,7 @@ class TargetTracker {
   Dispatcher& dispatcher_;
   VolumeRoute& route_;
   const RequestSender& sender_;
-  ProgressMonitor& progress_;
+  CallClock& clock_;
 
   bool is_pinned_;
   ReplicaId target_id_;

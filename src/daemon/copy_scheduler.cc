@@ -25,7 +25,10 @@ void CopyScheduler::add_request(ConnectionId connection_id, const CopyRequest& r
   const auto position = std::ranges::find_if(requests_, [&](const QueuedRequest& queued) {
     return queued.request.is_urgent < request.is_urgent;
   });
-  requests_.insert(position, {connection_id, request});
+  requests_.insert(position,
+                   {connection_id,
+                    request,
+                    {request.is_urgent != 0 ? TrafficClass::kForeground : TrafficClass::kBulk}});
 }
 
 void CopyScheduler::handle_chunk(Bytes body, Bytes payload) {
@@ -80,8 +83,8 @@ bool CopyScheduler::serve_requests() {
   std::size_t sent_bytes = 0;
   for (auto request = requests_.begin();
        request != requests_.end() && sent_bytes < kServeBudgetBytes;) {
-    if (runtime.get_queued_bytes(request->connection_id) <
-        context_.raft.tuning.max_peer_queue_bytes) {
+    // Equal sizes keep the requests of one copy in order.
+    if (context_.raft.flow.acquire_turn(request->connection_id, request->flow, kPageSize)) {
       // A chunk with few pages may have scanned many index entries.
       sent_bytes += std::max(send_chunk(*request), kServeBudgetBytes / 4);
       request = requests_.erase(request);
@@ -104,8 +107,8 @@ std::size_t CopyScheduler::send_chunk(const QueuedRequest& queued_request) {
     chunk = build_copy_chunk(replica->get_raft().get_state(), replica->get_page_guard(), request,
                              parts);
   }
-  context_.raft.runtime.send(queued_request.connection_id, FrameType::kCopyResponse,
-                             {encode_copy_chunk(chunk)}, parts);
+  context_.raft.flow.send_frame(queued_request.connection_id, FrameType::kCopyResponse,
+                                {encode_copy_chunk(chunk)}, parts);
   return parts.size() * kPageSize;
 }
 

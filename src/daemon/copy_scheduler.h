@@ -26,6 +26,7 @@ class CopyScheduler {
   struct QueuedRequest {
     ConnectionId connection_id;
     CopyRequest request;
+    Flow flow;
   };
 
   // Returns when the window admits the next request, or kNever if none is waiting.

@@ -26,20 +26,23 @@ class SegmentDataPlane final : public DataPlane, private Poller {
         options_(std::move(options)),
         segment_(std::move(segment)),
         allocator_(*segment_),
-        peers_(runtime, peer_listener_,
-               {.role = Hello::Role::kPeer, .sender = options_.incarnation}),
-        priority_peers_(runtime, priority_listener_,
-                        {.role = Hello::Role::kPriorityPeer, .sender = options_.incarnation}),
-        copy_links_(runtime, copy_listener_, {}),
-        context_{.raft = {runtime, peers_, priority_peers_, options_.tuning,
-                          segment_->get_header().generation,
-                          RunningClock(2 * options_.tuning.tick_interval)},
-                 .copy_links = copy_links_,
-                 .allocator = allocator_,
-                 .log_pool_pages = get_log_pool_pages(*segment_)},
+        flow_(runtime, options_.tuning.flow),
+        peers_(runtime, flow_, peer_listener_,
+               {.role = Hello::Role::kPeer, .sender = options_.incarnation},
+               Hello::Role::kPeerControl),
+        copy_links_(runtime, flow_, copy_listener_, {}, std::nullopt),
+        context_{
+            .raft = {runtime, flow_, peers_, options_.tuning, segment_->get_header().generation,
+                     RunningClock(2 * options_.tuning.tick_interval)},
+            .copy_links = copy_links_,
+            .allocator = allocator_,
+            .log_pool_pages = get_log_pool_pages(*segment_)},
         replicas_(context_),
         copy_scheduler_(context_, replicas_),
         router_(options_.incarnation, context_, replicas_, copy_scheduler_) {
+    if (context_.raft.generation > 1) {
+      flow_.skip_fast_start();
+    }
     runtime_.add_poller(*this);
     runtime_.request_poll();
   }
@@ -208,7 +211,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
 
  private:
   struct Listener final : LinkListener {
-    enum class Kind : std::uint8_t { kPeer, kPriorityPeer, kCopy };
+    enum class Kind : std::uint8_t { kPeer, kCopy };
 
     Listener(SegmentDataPlane& owner, Kind link_kind) : data_plane(owner), kind(link_kind) {}
 
@@ -219,7 +222,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     void handle_link_event(Incarnation node, LinkEvent event) override {
       if (kind == Kind::kPeer) {
         data_plane.replicas_.handle_peer_event(node, event);
-      } else if (kind == Kind::kCopy && event == LinkEvent::kOpened) {
+      } else if (event == LinkEvent::kOpened) {
         data_plane.replicas_.handle_copy_link_event(node);
       }
     }
@@ -240,11 +243,13 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     context_.raft.running_clock.advance(now);
     Time next_time = std::min(peers_.poll(now), copy_links_.poll(now));
     next_time = std::min(next_time, replicas_.process_replicas(now));
+    context_.write_admission.finish_poll();
     next_time = std::min(next_time, payload_stager_.poll(now));
-    next_time = std::min(next_time, priority_peers_.poll(now));
     runtime_.flush();
     next_time =
         std::min(next_time, copy_scheduler_.poll(now, payload_stager_.take_payload_activity()));
+    next_time = std::min(next_time, flow_.poll(now));
+    runtime_.flush();
     if (replicas_.reclaim_pages()) {
       runtime_.request_poll();
     }
@@ -289,10 +294,9 @@ class SegmentDataPlane final : public DataPlane, private Poller {
   std::unique_ptr<Segment> segment_;
   PageAllocator allocator_;
   Listener peer_listener_{*this, Listener::Kind::kPeer};
-  Listener priority_listener_{*this, Listener::Kind::kPriorityPeer};
   Listener copy_listener_{*this, Listener::Kind::kCopy};
+  FlowController flow_;
   LinkTable peers_;
-  LinkTable priority_peers_;
   LinkTable copy_links_;
   VolumeContext context_;
   ReplicaSet replicas_;

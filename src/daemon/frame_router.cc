@@ -33,15 +33,13 @@ void FrameRouter::handle_close(ConnectionId connection_id, CloseReason reason) {
   connections_.erase(connection_id);
   proxy_.handle_close(connection_id, reason);
   context_.raft.peers.handle_close(connection_id, reason);
-  context_.raft.priority_peers.handle_close(connection_id, reason);
+  context_.raft.flow.remove_connection(connection_id);
 }
 
 void FrameRouter::handle_frame(ConnectionId connection_id, const Frame& frame) {
   const auto found_connection = connections_.find(connection_id);
   if (found_connection == connections_.end()) {
-    // Each table ignores the connections of the other.
     context_.raft.peers.handle_frame(connection_id, frame);
-    context_.raft.priority_peers.handle_frame(connection_id, frame);
     return;
   }
   AcceptedConnection& connection = found_connection->second;
@@ -53,10 +51,12 @@ void FrameRouter::handle_frame(ConnectionId connection_id, const Frame& frame) {
     } else if (frame.type == FrameType::kProxyRequest) {
       handle_proxy_request(connection_id, connection.principal, frame.body);
     }
-  } else if (frame.type == FrameType::kClientRequest) {
-    handle_client_request(connection_id, connection.principal, frame);
-  } else if (connection.principal.has_cluster_secret()) {
-    handle_replica_request(connection_id, frame);
+  } else if (const auto whole_frame = context_.raft.flow.receive_frame(connection_id, frame)) {
+    if (frame.type == FrameType::kClientRequest) {
+      handle_client_request(connection_id, connection.principal, *whole_frame);
+    } else if (connection.principal.has_cluster_secret()) {
+      handle_replica_request(connection_id, *whole_frame);
+    }
   }
 }
 
@@ -67,16 +67,24 @@ void FrameRouter::handle_hello(ConnectionId connection_id, AcceptedConnection& c
   if (!hello) {
     return;
   }
+  const auto options = consume_record<FlowOptions>(body);
   const Hello response{
       .role = Hello::Role::kPeer, .sender = incarnation_, .receiver = hello->sender};
-  context_.raft.runtime.send(connection_id, FrameType::kHello, {get_record_bytes(response)}, {});
+  context_.raft.runtime.send(
+      connection_id, FrameType::kHello,
+      {get_record_bytes(response), options ? get_record_bytes(*options) : Bytes()}, {});
   connection.has_sent_hello = hello->receiver == incarnation_;
+  if (connection.has_sent_hello) {
+    context_.raft.flow.add_connection(connection_id, options);
+  }
   if (connection.has_sent_hello && hello->role != Hello::Role::kClient &&
       connection.principal.has_cluster_secret()) {
     connections_.erase(connection_id);
-    LinkTable& links =
-        hello->role == Hello::Role::kPeer ? context_.raft.peers : context_.raft.priority_peers;
-    links.adopt_connection(connection_id, hello->sender);
+    if (hello->role == Hello::Role::kPeer) {
+      context_.raft.peers.adopt_connection(connection_id, hello->sender);
+    } else {
+      context_.raft.peers.adopt_control_connection(connection_id, hello->sender);
+    }
   }
 }
 
@@ -101,7 +109,9 @@ void FrameRouter::forward_frame(ConnectionId connection_id, const Principal& pri
                                 const Frame& frame) {
   Bytes body = frame.body;
   bool is_frame_allowed = principal.has_cluster_secret() && frame.type != FrameType::kProxyRequest;
-  if (frame.type == FrameType::kHello) {
+  if (frame.type == FrameType::kFlowStatus || frame.type == FrameType::kPayloadChunk) {
+    is_frame_allowed = true;
+  } else if (frame.type == FrameType::kHello) {
     const auto hello = consume_record<Hello>(body);
     is_frame_allowed |= hello && hello->role == Hello::Role::kClient;
   } else if (frame.type == FrameType::kClientRequest) {

@@ -13,10 +13,13 @@ constexpr Duration kScanInterval = 250ms;
 constexpr int kMaxSilentScans = 8;
 constexpr int kMaxReconnectScans = 4;  // A link that was unused for longer stops reconnecting.
 constexpr int kMaxIdleScans = 1200;
+constexpr int kPingScans = 2;  // At least the interval of heartbeats.
+// The control connection is not on the path of a restart or of a short command.
+constexpr Duration kControlDelay = 200ms;
 // A silent node is probed on the direct path, and 0.5 s later through proxies. Two of those include
 // one that a single broken path does not affect. Both repeat every kMaxSilentScans.
-constexpr int kSuspectScans = 3;
-constexpr int kOutageScans = 5;
+constexpr int kSuspectScans = 4;
+constexpr int kOutageScans = 6;
 constexpr std::size_t kProbedProxyCount = 2;
 // A link keeps a new proxy for this long, since a broken path may still pass a short probe. Then it
 // probes the direct path often: while it has a proxy, a second path can cut it.
@@ -30,6 +33,7 @@ constexpr Duration kMaxBackoff = 250ms;
 LinkTable::~LinkTable() {
   for (const auto& [node, link] : links_) {
     runtime_.close(link.connection_id);
+    runtime_.close(link.control_id);
   }
 }
 
@@ -73,6 +77,30 @@ ConnectionId LinkTable::acquire_connection(const Member& member) {
   return link.is_open ? link.connection_id : kNoConnection;
 }
 
+bool LinkTable::is_late(const Link& link) const {
+  return flow_.is_congested() || flow_.is_late(link.connection_id);
+}
+
+ConnectionId LinkTable::find_bypass_connection(Incarnation node) {
+  Link* link = find_link(node);
+  if (link == nullptr || link->control_id == kNoConnection || !is_late(*link)) {
+    return kNoConnection;
+  }
+  mark_rare_branch("link.use_control_connection");
+  link->has_used_control = true;
+  return link->control_id;
+}
+
+bool LinkTable::is_ordered(Incarnation node) const {
+  const Link* link = find_link(node);
+  return link != nullptr && !is_late(*link) && !flow_.has_queued_frames(link->connection_id);
+}
+
+ConnectionId LinkTable::find_control_connection(Incarnation node) const {
+  const Link* link = find_link(node);
+  return link != nullptr ? link->control_id : kNoConnection;
+}
+
 ConnectionId LinkTable::find_connection(Incarnation node) const {
   const Link* link = find_link(node);
   return link != nullptr && link->is_open ? link->connection_id : kNoConnection;
@@ -83,10 +111,11 @@ bool LinkTable::is_transferring(Incarnation node) const {
   return link != nullptr && link->is_awaiting_frame && link->transfer_scan_count > 0;
 }
 
-bool LinkTable::is_congested(Incarnation node) const {
+bool LinkTable::is_backlog_moving(Incarnation node) const {
   const Link* link = find_link(node);
-  return link != nullptr && link->is_open && link->awaiting_scan_count > 1 &&
-         link->transfer_scan_count == kMaxSilentScans;
+  return link != nullptr && link->is_open &&
+         ((link->awaiting_scan_count > 1 && link->transfer_scan_count == kMaxSilentScans) ||
+          flow_.is_backlog_moving(link->connection_id));
 }
 
 bool LinkTable::is_gone(Incarnation node) const {
@@ -104,14 +133,32 @@ bool LinkTable::should_connect(const Link& link) {
          link.idle_scan_count <= kMaxReconnectScans;
 }
 
+FlowOptions LinkTable::get_flow_options(const Link& link, bool is_control) const {
+  return {runtime_.is_local_address(link.path.node_address), is_control};
+}
+
+ConnectionId LinkTable::start_connection(Link& link, bool is_control) {
+  const Hello hello{.role = is_control ? *control_role_ : own_hello_.role,
+                    .sender = own_hello_.sender,
+                    .receiver = link.node};
+  const FlowOptions options = get_flow_options(link, is_control);
+  const ConnectionId connection_id = connect_path(
+      runtime_, link.path, {get_record_bytes(hello), get_record_bytes(options)}, *this);
+  connection_links_[connection_id] = &link;
+  return connection_id;
+}
+
+void LinkTable::close_connection(ConnectionId& connection_id) {
+  runtime_.close(connection_id);
+  flow_.remove_connection(connection_id);
+  connection_links_.erase(std::exchange(connection_id, kNoConnection));
+}
+
 void LinkTable::connect_link(Link& link) {
-  Hello hello = own_hello_;
-  hello.receiver = link.node;
-  link.connection_id = connect_path(runtime_, link.path, hello, *this);
+  link.connection_id = start_connection(link, /*is_control=*/false);
   link.is_inbound = false;
   link.is_awaiting_frame = true;
   link.silent_scan_count = 0;
-  connection_links_[link.connection_id] = &link;
 }
 
 void LinkTable::open_link(Link& link) {
@@ -119,14 +166,14 @@ void LinkTable::open_link(Link& link) {
   link.is_refused = false;
   link.silent_scan_count = link.outage_scan_count = 0;
   link.backoff = {};
+  link.control_time = runtime_.get_time() + kControlDelay;
   listener_.handle_link_event(link.node, LinkEvent::kOpened);
 }
 
 // The first attempt after an open connection is immediate: the anchor accepts it at once.
 void LinkTable::close_link(Link& link) {
-  runtime_.close(link.connection_id);
-  connection_links_.erase(link.connection_id);
-  link.connection_id = kNoConnection;
+  close_connection(link.connection_id);
+  close_connection(link.control_id);
   if (!link.is_open) {
     link.path.proxy_address.reset();
   }
@@ -152,12 +199,19 @@ void LinkTable::adopt_connection(ConnectionId connection_id, Incarnation node) {
       link.outage_scan_count < kOutageScans) {
     return;
   }
-  runtime_.close(link.connection_id);
-  connection_links_.erase(link.connection_id);
+  close_connection(link.connection_id);
+  close_connection(link.control_id);
   link.connection_id = connection_id;
   link.is_inbound = true;
   link.is_gone = false;
   open_link(link);
+}
+
+void LinkTable::adopt_control_connection(ConnectionId connection_id, Incarnation node) {
+  Link& link = find_or_add_link(node);
+  close_connection(link.control_id);
+  link.control_id = connection_id;
+  connection_links_[connection_id] = &link;
 }
 
 void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
@@ -166,7 +220,8 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
     return;
   }
   Link& link = *found_link->second;
-  if (link.connection_id != connection_id && link.outage_scan_count >= kOutageScans) {
+  if (link.connection_id != connection_id && link.control_id != connection_id &&
+      link.outage_scan_count >= kOutageScans) {
     adopt_connection(connection_id, link.node);  // The node has found a path that works.
   }
   if (link.connection_id == connection_id) {
@@ -178,7 +233,12 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
     }
     link.outage_scan_count = 0;
   }
-  listener_.handle_link_frame(link.node, frame);
+  if (link.control_id == connection_id && frame.type == FrameType::kRaftMessage) {
+    flow_.suspect_delay(link.connection_id);  // Only the other end may have noticed it.
+  }
+  if (const std::optional<Frame> whole_frame = flow_.receive_frame(connection_id, frame)) {
+    listener_.handle_link_frame(link.node, *whole_frame);
+  }
 }
 
 void LinkTable::handle_hello(Link& link, const Frame& frame) {
@@ -188,6 +248,10 @@ void LinkTable::handle_hello(Link& link, const Frame& frame) {
     return;
   }
   if (hello->sender == link.node) {
+    flow_.add_connection(link.connection_id,
+                         consume_record<FlowOptions>(body)
+                             ? std::optional(get_flow_options(link, /*is_control=*/false))
+                             : std::nullopt);
     open_link(link);
     return;
   }
@@ -200,10 +264,16 @@ void LinkTable::handle_hello(Link& link, const Frame& frame) {
 
 void LinkTable::handle_close(ConnectionId connection_id, CloseReason reason) {
   const auto entry = connection_links_.extract(connection_id);
-  if (!entry || entry.mapped()->connection_id != connection_id) {
+  if (!entry) {
     return;
   }
   Link& link = *entry.mapped();
+  if (link.control_id == connection_id) {
+    close_connection(link.control_id);
+  }
+  if (link.connection_id != connection_id) {
+    return;
+  }
   const bool is_direct = !link.path.proxy_address;
   close_link(link);
   if (reason == CloseReason::kRefused && is_direct) {
@@ -219,12 +289,34 @@ bool LinkTable::check_silence(Link& link) {
   if (!link.is_awaiting_frame) {
     return false;
   }
-  ++link.awaiting_scan_count;
+  if (++link.awaiting_scan_count % kPingScans == 0) {
+    flow_.send_ping(link.connection_id);
+  }
   if (runtime_.check_transfer_progress(link.connection_id)) {
     link.transfer_scan_count = kMaxSilentScans;
     link.silent_scan_count = link.outage_scan_count = 0;
   }
   return ++link.silent_scan_count > kMaxSilentScans;
+}
+
+// A client on the node's machine needs none: its data connection has no queue that it could pass.
+void LinkTable::scan_control_connection(Link& link) {
+  if (link.control_id == kNoConnection) {
+    const Time now = runtime_.get_time();
+    if (control_role_ && link.is_open && !link.is_inbound && now >= link.control_time &&
+        flow_.get_state(link.connection_id).has_credits &&
+        (own_hello_.role != Hello::Role::kClient ||
+         !runtime_.is_local_address(link.path.node_address))) {
+      link.control_id = start_connection(link, /*is_control=*/true);
+      flow_.add_connection(link.control_id, get_flow_options(link, /*is_control=*/true));
+    }
+  } else if (std::exchange(link.has_used_control, false)) {
+    if (flow_.get_state(link.control_id).ping_age > kMaxSilentScans * kScanInterval) {
+      close_connection(link.control_id);
+    }
+    flow_.send_ping(link.control_id);
+    flow_.send_ping(link.connection_id);  // Shows when it is no longer late.
+  }
 }
 
 // A node on this machine or on that of the link's node has the same path.
@@ -296,6 +388,7 @@ void LinkTable::scan_links() {
     if (is_connected && (link.idle_scan_count > kMaxIdleScans || check_silence(link))) {
       close_link(link);
     }
+    scan_control_connection(link);
     probe_paths(link);
     has_active_link |= is_connected ? link.is_awaiting_frame : should_connect(link);
   }

@@ -2,6 +2,8 @@
 // A link names the node by incarnation, so it never reaches a successor at the same address. It
 // reconnects by itself while it is in use. If the node is silent, the link probes paths through
 // other nodes, and uses the first that works until the direct path works again.
+//
+// From its first scan on, a link also has a control connection, which carries no payload.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -10,6 +12,7 @@
 #include <vector>
 
 #include "base/runtime.h"
+#include "link/flow_controller.h"
 #include "link/path_prober.h"
 #include "wire/configuration.h"
 #include "wire/peer_messages.h"
@@ -34,8 +37,14 @@ class LinkListener {
 class LinkTable final : public ConnectionHandler {
  public:
   // `own_hello` gives the role and the sender of the outbound connections.
-  LinkTable(Runtime& runtime, LinkListener& listener, const Hello& own_hello)
-      : runtime_(runtime), listener_(listener), own_hello_(own_hello) {}
+  // Without `control_role`, the links have no control connections.
+  LinkTable(Runtime& runtime, FlowController& flow, LinkListener& listener, const Hello& own_hello,
+            std::optional<Hello::Role> control_role)
+      : runtime_(runtime),
+        flow_(flow),
+        listener_(listener),
+        own_hello_(own_hello),
+        control_role_(control_role) {}
   ~LinkTable() override;
 
   // Returns the connection to send on, and from then on expects the node to send something. While
@@ -43,15 +52,22 @@ class LinkTable final : public ConnectionHandler {
   // without an address is only reached over an existing connection.
   ConnectionId acquire_connection(const Member& member);
 
+  // Returns the control connection while the data connection is late or this machine's link is
+  // congested, and otherwise kNoConnection. Send a copy of each control message on it: either may
+  // be waiting for a retransmission.
+  ConnectionId find_bypass_connection(Incarnation node);
+  // Returns whether a control message would arrive promptly, and after all earlier frames.
+  [[nodiscard]] bool is_ordered(Incarnation node) const;
+  // Returns the control connection, whatever its state.
+  [[nodiscard]] ConnectionId find_control_connection(Incarnation node) const;
   // Returns the link's connection if it is open. Neither connects nor expects an answer.
   [[nodiscard]] ConnectionId find_connection(Incarnation node) const;
 
   // Returns whether the link awaits a frame, and was seen to move bytes within the last 2 s.
   [[nodiscard]] bool is_transferring(Incarnation node) const;
 
-  // Returns whether the link has awaited a frame for over 250 ms, and is still moving bytes.
-  [[nodiscard]] bool is_congested(Incarnation node) const;
-
+  // Returns whether payloads wait in either direction, for credit or on the way, and are moving.
+  [[nodiscard]] bool is_backlog_moving(Incarnation node) const;
   // Returns whether another incarnation has answered at the node's address.
   [[nodiscard]] bool is_gone(Incarnation node) const;
 
@@ -60,6 +76,7 @@ class LinkTable final : public ConnectionHandler {
 
   // Takes over a connection that the peer `node` opened. The owner must forward its later events.
   void adopt_connection(ConnectionId connection_id, Incarnation node);
+  void adopt_control_connection(ConnectionId connection_id, Incarnation node);
 
   // Reconnects and detects silence. Returns the time of the next call.
   Time poll(Time now);
@@ -72,6 +89,9 @@ class LinkTable final : public ConnectionHandler {
     Incarnation node;
     Path path;  // Of the connections that this side opens.
     ConnectionId connection_id{};
+    ConnectionId control_id{};
+    bool has_used_control = false;  // Since the last scan.
+    Time control_time{};            // When the side that opened the link opens that too.
     bool is_open = false;
     bool is_inbound = false;
     bool is_refused = false;
@@ -93,20 +113,27 @@ class LinkTable final : public ConnectionHandler {
   void erase_unused_link(Link& link);
 
   static bool should_connect(const Link& link);
+  [[nodiscard]] bool is_late(const Link& link) const;
+  [[nodiscard]] FlowOptions get_flow_options(const Link& link, bool is_control) const;
+  ConnectionId start_connection(Link& link, bool is_control);
+  void close_connection(ConnectionId& connection_id);
   void connect_link(Link& link);
   void open_link(Link& link);
   void close_link(Link& link);
   void report_refusal(Link& link);
   void handle_hello(Link& link, const Frame& frame);
   bool check_silence(Link& link);
+  void scan_control_connection(Link& link);
   void scan_links();
   [[nodiscard]] std::vector<Address> select_proxies(const Link& link) const;
   void probe_paths(Link& link);
   void change_path(Incarnation node, const Path& path);
 
   Runtime& runtime_;
+  FlowController& flow_;
   LinkListener& listener_;
   Hello own_hello_;
+  std::optional<Hello::Role> control_role_;
   std::map<Incarnation, Link> links_;  // Ordered, so that a simulation is deterministic.
   // An index of `links_`, in which a lookup costs a cache miss for each level of the tree.
   absl::flat_hash_map<Incarnation, Link*> node_links_;

@@ -2,10 +2,10 @@
 
 namespace ramvol {
 
-ConnectionId connect_path(Runtime& runtime, const Path& path, const Hello& hello,
+ConnectionId connect_path(Runtime& runtime, const Path& path, std::initializer_list<Bytes> hello,
                           ConnectionHandler& handler) {
   const ConnectionId connection_id = open_path(runtime, path, handler);
-  runtime.send(connection_id, FrameType::kHello, {get_record_bytes(hello)}, {});
+  runtime.send(connection_id, FrameType::kHello, hello, {});
   return connection_id;
 }
 
@@ -14,7 +14,8 @@ PathProber::~PathProber() {
 }
 
 void PathProber::start_probe(Incarnation node, const Path& path, Time deadline) {
-  probes_[connect_path(runtime_, path, {.receiver = node}, *this)] = {node, path, deadline};
+  const Hello hello{.receiver = node};
+  probes_[connect_path(runtime_, path, {get_record_bytes(hello)}, *this)] = {node, path, deadline};
 }
 
 bool PathProber::expire_probes(Time now) {

@@ -11,8 +11,8 @@
 
 namespace ramvol {
 
-// Starts a connection on `path`, with `hello` as the first frame that the node gets.
-ConnectionId connect_path(Runtime& runtime, const Path& path, const Hello& hello,
+// Starts a connection on `path`, with a Hello as the first frame that the node gets.
+ConnectionId connect_path(Runtime& runtime, const Path& path, std::initializer_list<Bytes> hello,
                           ConnectionHandler& handler);
 
 // A probe is a connection with a client's Hello, which changes no link of the node.

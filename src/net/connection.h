@@ -84,7 +84,9 @@ class Connection {
   // Sets has_observed_queue_shrunk the next time that the socket takes bytes.
   void observe_queue() { is_queue_observed_ = true; }
 
-  bool check_transfer_progress();  // See Runtime.
+  // See Runtime.
+  bool check_transfer_progress();
+  void disable_backoff() const;
 
   // Each closes the socket and adds the connection to closed_ids. None calls the handler.
   void close_socket(CloseReason reason);

@@ -43,8 +43,8 @@ LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMes
     mark_rare_branch("raft.share_append");
   }
   message.flags |= RaftMessage::kHasEntry;
-  context.runtime.send(connection_id, FrameType::kRaftMessage, {get_record_bytes(message), trailer},
-                       context.payload_parts);
+  context.flow.send_frame(connection_id, FrameType::kRaftMessage,
+                          {get_record_bytes(message), trailer}, context.payload_parts);
   return index;
 }
 

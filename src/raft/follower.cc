@@ -4,12 +4,6 @@
 #include "raft/append_sender.h"
 
 namespace ramvol {
-namespace {
-
-// Relayed entries cannot wait in the log, so they may exceed the usual limit of a link's queue.
-constexpr std::size_t kRelayQueueFactor = 4;
-
-}  // namespace
 
 // Every committed entry is in the log of every leader that this replica can still follow.
 bool Follower::has_entry(LogIndex index, RaftTerm term) const {
@@ -41,16 +35,6 @@ void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes pa
   }
   is_response_due_ |= !message.has_flag(RaftMessage::kIsIdle);
   idle_response_count_ = 2;
-}
-
-// Append responses can wait behind this node's own entries for the leader's node, so the response
-// to a keepalive acknowledges too.
-void Follower::handle_keepalive(const RaftMessage& message) {
-  leader_round_ = std::max(leader_round_, message.read_round);
-  RaftMessage response = create_response();
-  response.type = RaftMessageType::kKeepaliveResponse;
-  response.index = state_.store.is_copying() ? 0 : matched_index_;
-  state_.send_urgent_message(leader_, response);
 }
 
 // One append permits two responses, so that drift between the two timers leaves no gap.
@@ -137,9 +121,14 @@ ConnectionId Follower::find_relay_connection(const Member& target) const {
   if (connection_id == kNoConnection) {
     return context.peers.acquire_connection(target);
   }
-  const std::size_t limit_bytes = kRelayQueueFactor * context.tuning.max_peer_queue_bytes;
-  return context.runtime.get_queued_bytes(connection_id) < limit_bytes ? connection_id
-                                                                       : kNoConnection;
+  // Relayed entries take no turn, so they must not queue on a slow link.
+  const FlowController::State state = context.flow.get_state(connection_id);
+  const FlowTuning& tuning = context.tuning.flow;
+  return state.queued_bytes < tuning.max_queued_bytes &&
+                 std::max(state.round_trip_time, state.ping_age) <
+                     tuning.connection_window.target_latency
+             ? connection_id
+             : kNoConnection;
 }
 
 // Only entries that are known to match the leader's log may be sent in its name.

@@ -16,10 +16,11 @@ class Follower {
   // The replica that the leader last named as the source of copy passes.
   [[nodiscard]] const std::optional<Member>& get_copy_source() const { return copy_source_; }
 
+  [[nodiscard]] LogIndex get_matched_index() const { return matched_index_; }
+
   void handle_append(const RaftMessage& message, Bytes trailer, Bytes payload);
   // Passes entries on to another follower, or refuses. See leader_relay.cc.
   void handle_relay_request(const RaftMessage& request, Bytes trailer) const;
-  void handle_keepalive(const RaftMessage& message);
   void handle_read_index(const RaftMessage& message);
 
   // Tells the leader about the progress of a copy pass.

@@ -37,8 +37,7 @@ void Leader::update_progresses() {
     } else {
       progresses_.push_back({.member = member,
                              .next_index = state_.store.log.get_last_index() + 1,
-                             .response_time = state_.context.get_running_time(),
-                             .append_response_time = state_.context.get_running_time()});
+                             .response_time = state_.context.get_running_time()});
     }
   }
 }
@@ -81,6 +80,17 @@ bool Leader::can_append(std::size_t piece_count) const {
          log.has_space(piece_count + kMaxBatchBytes / kPageSize);
 }
 
+bool Leader::can_commit() const {
+  return has_quorum([&](const Progress& progress) {
+    return progress.mode == Progress::Mode::kStream && progress.is_responsive(state_.context);
+  });
+}
+
+bool Leader::is_quorum_waiting() const {
+  return state_.get_commit_index() < state_.store.log.get_last_index() && can_commit() &&
+         !has_quorum([](const Progress& progress) { return !progress.flow.is_waiting; });
+}
+
 bool Leader::is_throttled() const {
   return std::ranges::any_of(progresses_, [&](const Progress& progress) {
     return progress.credit_pages < 0 && progress.is_throttling(state_);
@@ -113,7 +123,7 @@ void Leader::handle_append_response(const RaftMessage& message) {
     return;
   }
   progress->has_responded = true;
-  progress->response_time = progress->append_response_time = state_.context.get_running_time();
+  progress->response_time = state_.context.get_running_time();
   progress->is_whole = message.has_flag(RaftMessage::kIsWhole);
   progress->acknowledged_round = std::max(progress->acknowledged_round, message.read_round);
   // A source has applied the member's copy floor, so it is committed. Without this, a leader whose
@@ -127,18 +137,6 @@ void Leader::handle_append_response(const RaftMessage& message) {
     handle_rejection(*progress, message);
   } else {
     handle_match(*progress, message.index);
-  }
-}
-
-void Leader::handle_keepalive_response(const RaftMessage& message) {
-  if (Progress* progress = find_progress(message.sender_id); progress != nullptr) {
-    progress->has_responded = true;
-    progress->response_time = state_.context.get_running_time();
-    progress->acknowledged_round = std::max(progress->acknowledged_round, message.read_round);
-    if (progress->mode == Progress::Mode::kStream && message.index > progress->match_index) {
-      mark_rare_branch("raft.keepalive_acknowledges");
-      handle_match(*progress, message.index);
-    }
   }
 }
 
@@ -242,7 +240,6 @@ void Leader::tick(bool is_heartbeat_due) {
     progress.is_heartbeat_due |= is_heartbeat_due;
     progress.is_paused = false;
     progress.rejected_stream_count = 0;
-    send_keepalive(progress);
   }
   if (now >= transfer_deadline_) {
     successor_id_ = kNoReplica;
@@ -253,7 +250,7 @@ void Leader::tick(bool is_heartbeat_due) {
   // The followers of a restarted daemon wait this long for it to reconnect.
   const bool is_reconnecting = context.generation > 1 && now < 2 * context.tuning.election_timeout;
   must_step_down_ |= !is_reconnecting && !has_quorum([&](const Progress& progress) {
-    return now - progress.response_time < context.tuning.election_timeout;
+    return now - progress.response_time < context.get_quorum_timeout();
   });
 }
 

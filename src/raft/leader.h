@@ -31,6 +31,12 @@ class Leader {
   // Returns whether the log has space for an entry with `piece_count` pages of payload.
   [[nodiscard]] bool can_append(std::size_t piece_count) const;
 
+  // Returns whether a quorum takes entries.
+  [[nodiscard]] bool can_commit() const;
+
+  // Returns whether uncommitted entries wait for their turn on every link that a quorum could use.
+  [[nodiscard]] bool is_quorum_waiting() const;
+
   // Returns whether entries with a payload should wait for a member that is falling behind.
   [[nodiscard]] bool is_throttled() const;
 
@@ -49,7 +55,6 @@ class Leader {
   void follow_writer(ReplicaId successor);
 
   void handle_append_response(const RaftMessage& message);
-  void handle_keepalive_response(const RaftMessage& message);
   void handle_read_request(const RaftMessage& message);
   void handle_link_event(Incarnation node, LinkEvent event);
 
@@ -111,14 +116,12 @@ class Leader {
 
   [[nodiscard]] RaftMessage create_leader_message(RaftMessageType type,
                                                   const Member& receiver) const;
-  [[nodiscard]] RaftMessage create_append(Progress& progress) const;
+  [[nodiscard]] RaftMessage create_append(const Progress& progress) const;
   [[nodiscard]] const Member& select_copy_source(const Progress& target) const;
-  [[nodiscard]] bool can_queue_payload(const Progress& progress, ConnectionId connection_id) const;
-  [[nodiscard]] bool can_queue_header(ConnectionId connection_id) const;
+  bool acquire_turn(Progress& progress, ConnectionId connection_id) const;
   bool send_to_member(Progress& progress);
   bool send_entries(Progress& progress);
   void send_heartbeat(Progress& progress);
-  void send_keepalive(Progress& progress);
 
   RaftState& state_;
   std::uint64_t leadership_id_;

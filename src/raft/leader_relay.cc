@@ -74,7 +74,9 @@ void Leader::request_relay(const Member& relay, Progress& progress, LogIndex las
   target.append.commit_index = state_.get_commit_index();
   RaftMessage request = state_.create_message(RaftMessageType::kRelayRequest, relay);
   request.index = last_index;
-  state_.send_message(relay, request, get_record_bytes(target));
+  RaftContext& context = state_.context;
+  context.flow.send_frame(context.peers.acquire_connection(relay), FrameType::kRaftMessage,
+                          {get_record_bytes(request), get_record_bytes(target)});
   progress.relayed_index = last_index;
   progress.next_index = last_index + 1;
 }

@@ -91,10 +91,10 @@ void Leader::update_deferrals(bool is_memory_short) {
     const std::uint64_t committed_lag_pages = log.get_weight(
         progress.match_index, std::max(progress.match_index, state_.get_commit_index()));
     const bool was_deferred = progress.is_deferred;
-    progress.is_deferred = may_defer && progress.is_standby && is_behind &&
-                           progress.match_index >= progress.read_index &&
-                           !progress.is_far_behind(state_) &&
-                           committed_lag_pages < state_.context.tuning.max_standby_lag_pages;
+    progress.is_deferred =
+        may_defer && progress.is_standby && is_behind && !progress.flow.is_waiting &&
+        progress.match_index >= progress.read_index && !progress.is_far_behind(state_) &&
+        committed_lag_pages < state_.context.tuning.max_standby_lag_pages;
     // What it got with a heartbeat, it would otherwise acknowledge only with its own.
     progress.is_heartbeat_due |= was_deferred && !progress.is_deferred && is_behind;
     update_relay(progress, may_defer);

@@ -25,6 +25,7 @@ struct Progress {
   Mode mode = Mode::kProbe;
   LogIndex match_index = 0;
   LogIndex next_index = 0;
+  Flow flow;
   bool is_heartbeat_due = true;
   bool is_paused = false;  // Until the next tick: it could not store an entry, or rejects too many.
   int rejected_stream_count = 0;  // Since the last tick.
@@ -38,8 +39,6 @@ struct Progress {
   bool has_responded = false;  // To this leader, on the current connection.
   bool is_whole = false;
   Duration response_time{};              // In running time. Starts at the leadership's start.
-  Duration append_response_time{};       // The same, without keepalives.
-  Duration keepalive_time{};             // The earliest for the next keepalive.
   std::optional<Duration> advance_time;  // When it last stored entries or copied pages.
 
   std::uint64_t sent_round = 0;
@@ -62,8 +61,8 @@ struct Progress {
            context.get_running_time() - response_time < context.tuning.election_timeout;
   }
 
-  // On a saturated link, streamed entries queue for seconds behind those of other groups, and only
-  // keepalives show that the member runs. One that rejects entries or copies has no such queue.
+  // On a saturated link, streamed entries wait for seconds behind those of other groups, and only
+  // heartbeats show that the member runs. One that rejects entries or copies has no such queue.
   [[nodiscard]] bool is_advancing(const RaftContext& context) const {
     const int timeout_factor = mode == Mode::kStream ? 10 : 2;
     return is_responsive(context) && advance_time &&

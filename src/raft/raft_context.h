@@ -8,21 +8,16 @@
 #include "base/runtime.h"
 #include "base/tuning.h"
 #include "link/link_table.h"
-#include "link/transfer_window.h"
 
 namespace ramvol {
 
 struct RaftContext {
   Runtime& runtime;
+  FlowController& flow;
   LinkTable& peers;
-  // Carries no entries. It is opened only to a peer whose link in `peers` is congested.
-  LinkTable& priority_peers;
   const Tuning& tuning;
   std::uint64_t generation;
   RunningClock running_clock;
-  // The uncommitted writes of all groups that this node leads.
-  TransferWindow write_window{runtime, running_clock, {.max_bytes = 32 * kMiB}};
-
   std::uint64_t election_count = 0;
   std::uint64_t leadership_count = 0;
   Duration mean_quorum_time{};  // From a send until a quorum has answered, over all groups.
@@ -32,6 +27,11 @@ struct RaftContext {
 
   // Failure detection uses this time, which leaves out the daemon's own stalls.
   [[nodiscard]] Duration get_running_time() const { return running_clock.get_elapsed(); }
+
+  // Returns how long a leader waits for a quorum before it steps down.
+  [[nodiscard]] Duration get_quorum_timeout() const {
+    return flow.is_lossy() ? tuning.election_timeout * 3 / 2 : tuning.election_timeout;
+  }
 
   // Returns the start of a counter whose values exceed those of every earlier daemon.
   [[nodiscard]] std::uint64_t get_generation_base() const { return generation << 40; }

@@ -1,4 +1,5 @@
 #include "raft/raft_node.h"
+#include "raft/legacy_keepalive.h"
 
 #include <spdlog/spdlog.h>
 
@@ -39,7 +40,8 @@ RaftNode::RaftNode(RaftContext& context, ReplicaStore& store) : state_(context, 
   leader_live_deadline_ -= silence;
 }
 
-// A restart has closed the link to the leader. A heartbeat takes one message, a reconnection five.
+// A restart has closed the link to the leader, or that link drops packets. A heartbeat takes one
+// message, a reconnection five.
 void RaftNode::extend_timeout() {
   mark_rare_branch("raft.extend_timeout_for_restart");
   has_extended_timeout_ = true;
@@ -127,6 +129,9 @@ void RaftNode::follow_leader(const Member& leader, const RaftMessage& message) {
       has_extended_timeout_ = false;
       reset_election_timer();
       state_.record_contact();
+      if (message.has_flag(RaftMessage::kIsLossy)) {
+        extend_timeout();
+      }
     }
   }
 }
@@ -159,7 +164,7 @@ void RaftNode::request_vote(const Member& voter) {
   request.index = state_.store.log.get_last_index();
   request.index_term = state_.store.log.get_term(request.index);
   request.flags = request_flags_;
-  state_.send_urgent_message(voter, request);
+  state_.send_message(voter, request);
 }
 
 void RaftNode::count_vote(ReplicaId voter_id) {
@@ -192,7 +197,7 @@ void RaftNode::handle_pre_vote_request(const Member& sender, const RaftMessage& 
     response.flags = RaftMessage::kIsRejected;
     has_refused_shorter_log_ |= !is_log_current(message) && get_live_leader_id() == kNoReplica;
   }
-  state_.send_urgent_message(sender, response);
+  state_.send_message(sender, response);
 }
 
 void RaftNode::handle_vote_request(const Member& sender, const RaftMessage& message) {
@@ -204,8 +209,7 @@ void RaftNode::handle_vote_request(const Member& sender, const RaftMessage& mess
     state_.store_election_state(message.term, sender.replica_id, hard_state.leader_id);
     candidacy_ = Candidacy::kNone;
     reset_election_timer();
-    state_.send_urgent_message(sender,
-                               state_.create_message(RaftMessageType::kVoteResponse, sender));
+    state_.send_message(sender, state_.create_message(RaftMessageType::kVoteResponse, sender));
   } else if (candidacy_ == Candidacy::kVote &&
              (!is_log_current(message) || state_.get_own_id() < sender.replica_id)) {
     // Two survivors may have split the vote. One that can win retries without a whole timeout.
@@ -272,9 +276,7 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
     leader_->handle_append_response(message);
   } else if (type == RaftMessageType::kKeepalive) {
     follow_leader(sender, message);
-    follower_->handle_keepalive(message);
-  } else if (type == RaftMessageType::kKeepaliveResponse && leader_) {
-    leader_->handle_keepalive_response(message);
+    answer_keepalive(state_, *follower_, message);
   } else if (type == RaftMessageType::kRelayRequest && follower_) {
     follower_->handle_relay_request(message, trailer);
   } else if (type == RaftMessageType::kRelayRefusal && leader_) {

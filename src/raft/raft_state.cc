@@ -118,15 +118,11 @@ bool RaftState::send_message(const Member& receiver, const RaftMessage& message,
   if (connection_id == kNoConnection) {
     return false;
   }
-  context.runtime.send(connection_id, FrameType::kRaftMessage, {get_record_bytes(message), trailer},
-                       {});
+  const auto body = {get_record_bytes(message), trailer};
+  context.runtime.send(connection_id, FrameType::kRaftMessage, body, {});
+  context.runtime.send(context.peers.find_bypass_connection(receiver.incarnation),
+                       FrameType::kRaftMessage, body, {});
   return true;
-}
-
-void RaftState::send_urgent_message(const Member& receiver, const RaftMessage& message) const {
-  send_message(receiver, message);
-  context.runtime.send(context.priority_peers.find_connection(receiver.incarnation),
-                       FrameType::kRaftMessage, {get_record_bytes(message)}, {});
 }
 
 }  // namespace ramvol

@@ -44,11 +44,9 @@ class RaftState {
   // Returns a message from this replica in its current term.
   [[nodiscard]] RaftMessage create_message(RaftMessageType type, const Member& receiver) const;
 
-  // Returns false, and drops the message, while the link to `receiver` is not open.
+  // Sends a control message, which may overtake entries. Returns false, and drops the message,
+  // while the link to `receiver` is not open.
   bool send_message(const Member& receiver, const RaftMessage& message, Bytes trailer = {}) const;
-
-  // Also sends a copy over the priority link, if that is open.
-  void send_urgent_message(const Member& receiver, const RaftMessage& message) const;
 
   RaftContext& context;
   ReplicaStore& store;

@@ -25,7 +25,8 @@ const Member& CopyTarget::get_source() const {
 bool CopyTarget::is_restart_due() const {
   // On a slow link a chunk may be on its way, and a restart would discard it.
   const bool is_chunk_arriving = !requests_.empty() && retry_time_ != Duration::zero() &&
-                                 context_.copy_links.is_transferring(source_node_);
+                                 (context_.copy_links.is_transferring(source_node_) ||
+                                  context_.copy_links.is_backlog_moving(source_node_));
   return get_source().incarnation != source_node_ ||
          (context_.raft.get_running_time() >= retry_time_ && !is_chunk_arriving);
 }

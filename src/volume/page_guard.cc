@@ -66,8 +66,8 @@ void PageGuard::handle_repair_request(ConnectionId connection_id, const RepairMe
     response.version.checksum = entry->page_checksum;
     page = load_page(*entry).value_or(Bytes());
   }
-  context_.raft.runtime.send(connection_id, FrameType::kRepairResponse,
-                             {get_record_bytes(response)}, {&page, 1});
+  context_.raft.flow.send_frame(connection_id, FrameType::kRepairResponse,
+                                {get_record_bytes(response)}, {&page, 1});
 }
 
 void PageGuard::handle_repair_response(const RepairMessage& response, Bytes payload) {

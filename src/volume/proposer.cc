@@ -25,7 +25,8 @@ void Proposer::check_leadership() {
 
 void Proposer::abort_requests(Verdict verdict) {
   last_proposed_write_ = {};
-  for (const AppendedRequest& request : std::exchange(appended_requests_, {})) {
+  for (AppendedRequest& request : std::exchange(appended_requests_, {})) {
+    context_.write_admission.return_ticket(request.ticket, std::nullopt);
     responder_.send_response(request.requester, verdict);
   }
   while (!waiting_writes_.empty()) {
@@ -98,29 +99,54 @@ bool Proposer::queue_write(const Proposal& proposal) {
   mark_rare_branch("volume.write_waits");
   const std::size_t body_bytes = proposal.body.size();
   auto storage = std::make_unique_for_overwrite<std::byte[]>(body_bytes + proposal.payload.size());
-  std::ranges::copy(proposal.payload, std::ranges::copy(proposal.body, storage.get()).out);
+  std::copy(proposal.payload.begin(), proposal.payload.end(),
+            std::copy(proposal.body.begin(), proposal.body.end(), storage.get()));
   Proposal stored_proposal = proposal;
   stored_proposal.body = {storage.get(), body_bytes};
   stored_proposal.payload = {storage.get() + body_bytes, proposal.payload.size()};
   stored_proposal.queue_time = context_.raft.runtime.get_time();
   waiting_writes_.push_back({stored_proposal, std::move(storage)});
   context_.add_waiting_bytes(waiting_bytes_, get_heap_bytes(proposal));
-  context_.waiting_write_bytes[proposal.requester.connection_id] += get_heap_bytes(proposal);
+  const ConnectionId connection_id = proposal.requester.connection_id;
+  set_waiting_write_bytes(connection_id,
+                          context_.waiting_write_bytes[connection_id] + get_heap_bytes(proposal));
   return true;
 }
 
 void Proposer::pop_waiting_write() {
   const Proposal& proposal = waiting_writes_.front().proposal;
   context_.remove_waiting_bytes(waiting_bytes_, get_heap_bytes(proposal));
-  const auto share = context_.waiting_write_bytes.find(proposal.requester.connection_id);
-  share->second -= get_heap_bytes(proposal);
-  if (share->second == 0) {
-    context_.waiting_write_bytes.erase(share);
-  }
+  const ConnectionId connection_id = proposal.requester.connection_id;
+  set_waiting_write_bytes(connection_id,
+                          context_.waiting_write_bytes[connection_id] - get_heap_bytes(proposal));
   waiting_writes_.pop_front();
 }
 
+// Well before its limit a connection gets no more credit, so that it need not send a write twice.
+void Proposer::set_waiting_write_bytes(ConnectionId connection_id, std::size_t share_bytes) {
+  const Tuning& tuning = context_.raft.tuning;
+  const std::size_t free_bytes =
+      tuning.max_waiting_bytes - std::min(context_.waiting_bytes, tuning.max_waiting_bytes);
+  context_.raft.flow.set_paused(
+      connection_id, share_bytes > std::min(tuning.max_connection_write_bytes, free_bytes) / 2);
+  if (share_bytes == 0) {
+    context_.waiting_write_bytes.erase(connection_id);
+  } else {
+    context_.waiting_write_bytes[connection_id] = share_bytes;
+  }
+}
+
+void Proposer::return_stalled_tickets() {
+  if (const Leader* leader = raft_.get_leader();
+      !appended_requests_.empty() && leader != nullptr && !leader->can_commit()) {
+    for (AppendedRequest& request : appended_requests_) {
+      context_.write_admission.return_ticket(request.ticket, std::nullopt);
+    }
+  }
+}
+
 bool Proposer::append_waiting_writes() {
+  is_waiting_for_admission_ = false;
   while (!waiting_writes_.empty() && append_proposal(waiting_writes_.front().proposal)) {
     pop_waiting_write();
   }
@@ -196,10 +222,18 @@ bool Proposer::append_proposal(Proposal proposal) {
     proposal.body = proposal.payload = {};
   }
   // The root group's entries do not wait for the writes of volumes.
-  auto transfer = context_.raft.write_window.start_transfer(
-      window_sender_,
-      proposal.requester.connection_id == kNoConnection ? 0 : proposal.payload.size());
-  if (!transfer) {
+  std::optional ticket = WriteAdmission::Ticket{};
+  // Nor does one small write of each group, as with the standing credit of a connection.
+  if (proposal.requester.connection_id != kNoConnection &&
+      proposal.payload.size() >
+          (appended_requests_.empty() ? context_.raft.tuning.flow.min_grant_bytes : 0)) {
+    if (!leader.can_commit()) {
+      return false;
+    }
+    ticket = context_.write_admission.admit_write(flow_, proposal.payload.size());
+  }
+  if (!ticket) {
+    is_waiting_for_admission_ = true;
     return false;
   }
   const auto writer_replica_id =
@@ -209,7 +243,7 @@ bool Proposer::append_proposal(Proposal proposal) {
   }
   appended_requests_.push_back({leader.append_entry(header, proposal.body, proposal.payload),
                                 proposal.requester, proposal.payload.size(), proposal.queue_time,
-                                writer_replica_id, std::move(*transfer)});
+                                writer_replica_id, *ticket});
   return true;
 }
 
@@ -217,15 +251,16 @@ void Proposer::handle_applied_entry(LogIndex index, const LogEntry& entry, Verdi
   if (appended_requests_.empty() || appended_requests_.front().index != index) {
     return;
   }
-  const AppendedRequest& request = appended_requests_.front();
-  request.transfer.record_acknowledgement();
+  AppendedRequest& request = appended_requests_.front();
+  const Time now = context_.raft.runtime.get_time();
+  context_.write_admission.return_ticket(request.ticket, now - entry.local_time);
   if (verdict == Verdict::kRetry) {  // A gap that this leader could not yet see.
     last_proposed_write_ = {};
   }
   if (entry.header.kind == EntryKind::kWrite && verdict == Verdict::kOk) {
     ++context_.counters.write_count;
     context_.counters.write_bytes += request.payload_bytes;
-    context_.counters.write_latency.add_sample(context_.raft.runtime.get_time() -
+    context_.counters.write_latency.add_sample(now -
                                                std::min(request.queue_time, entry.local_time));
   }
   // A repeated grant leaves renewal_index unchanged, so an attachment causes at most one transfer.

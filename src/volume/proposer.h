@@ -3,7 +3,7 @@
 // A write that the log cannot take yet waits on the heap, in arrival order, within the limits of
 // the node and of its connection. Beyond them its sender is told to retry, and so is the sender of
 // a write whose predecessor was turned away. A renewal passes the waiting writes, but commits only
-// after the entries before it, so all groups of the node share one window for their entries.
+// after the entries before it, so writes need the node's WriteAdmission.
 #pragma once
 
 #include <deque>
@@ -36,6 +36,11 @@ class Proposer {
   // Returns whether writes are still waiting.
   bool append_waiting_writes();
 
+  [[nodiscard]] bool is_waiting_for_admission() const { return is_waiting_for_admission_; }
+
+  // Keeps a group that cannot commit from holding up the writes of others.
+  void return_stalled_tickets();
+
   // Sends back every request of a leadership that has ended. Call it before applying any entry.
   void check_leadership();
   void abort_requests(Verdict verdict);
@@ -54,7 +59,7 @@ class Proposer {
     std::size_t payload_bytes;
     Time queue_time;
     ReplicaId writer_replica_id;  // Of a grant: the voter on the machine of the writer, if any.
-    TransferWindow::Transfer transfer;
+    WriteAdmission::Ticket ticket;
   };
 
   enum class QuotaVerdict : std::uint8_t { kFits, kExceeds, kUndecided };
@@ -68,6 +73,7 @@ class Proposer {
   [[nodiscard]] bool is_throttled(const Proposal& proposal) const;
   bool queue_write(const Proposal& proposal);
   void pop_waiting_write();
+  void set_waiting_write_bytes(ConnectionId connection_id, std::size_t share_bytes);
 
   VolumeContext& context_;
   RaftNode& raft_;
@@ -78,7 +84,8 @@ class Proposer {
   std::pair<WriterTerm, std::uint64_t> last_proposed_write_;
   std::deque<WaitingWrite> waiting_writes_;
   std::size_t waiting_bytes_ = 0;
-  TransferWindow::Sender window_sender_;
+  Flow flow_;
+  bool is_waiting_for_admission_ = false;
   std::deque<AppendedRequest> appended_requests_;
 };
 

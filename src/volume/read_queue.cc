@@ -19,15 +19,17 @@ bool ReadQueue::can_serve() const {
   return store_.is_whole() && raft_.get_live_leader_id() != kNoReplica;
 }
 
-bool ReadQueue::is_connection_full(const Requester& requester) const {
-  return context_.raft.runtime.get_queued_bytes(requester.connection_id) >=
-         context_.raft.tuning.max_client_queue_bytes;
+bool ReadQueue::acquire_turn(PendingRead& read) const {
+  std::size_t payload_bytes = 0;
+  for (std::size_t index = 0; index < read.request.extent_count; ++index) {
+    payload_bytes += load_record<Extent>(read.extents, index).length;
+  }
+  return context_.raft.flow.acquire_turn(read.requester.connection_id, read.flow, payload_bytes);
 }
 
 // The client counts the quorum, so it must do so in the latest configuration. See
 // client/read_witness.h.
-bool ReadQueue::can_serve_witnessed(const Requester& requester,
-                                    const ClientRequest& request) const {
+bool ReadQueue::can_serve_witnessed(const ClientRequest& request) const {
   const Leader* leader = raft_.get_leader();
   const RaftState& state = raft_.get_state();
   const LogIndex applied_index = store_.get_applied_index();
@@ -35,8 +37,7 @@ bool ReadQueue::can_serve_witnessed(const Requester& requester,
          (leader != nullptr ? leader->is_serving() && applied_index == state.get_commit_index()
                             : applied_index == store_.log.get_last_index()) &&
          state.is_configuration_applied() &&
-         state.get_configuration().version == request.configuration_version &&
-         !is_connection_full(requester);
+         state.get_configuration().version == request.configuration_version;
 }
 
 // The cache misses of the reads that arrive together then overlap.
@@ -53,7 +54,7 @@ void ReadQueue::add_read(const Requester& requester, const ClientRequest& reques
   }
   prefetch_entry(extents);
   PendingRead read{requester, request, BodyBuffer(extents.begin(), extents.end())};
-  if (can_serve_witnessed(requester, request)) {
+  if (can_serve_witnessed(request)) {
     witnessed_reads_.push_back(std::move(read));
   } else {
     wait_for_round(std::move(read));
@@ -89,7 +90,7 @@ bool ReadQueue::serve_reads() {
 bool ReadQueue::serve_witnessed_reads() {
   bool has_requested_round = false;
   for (PendingRead& read : witnessed_reads_) {
-    if (can_serve_witnessed(read.requester, read.request)) {
+    if (can_serve_witnessed(read.request) && acquire_turn(read)) {
       serve_read(read, ClientResponse::kIsWitnessed);
     } else {
       mark_rare_branch("volume.witnessed_read_needs_round");
@@ -115,7 +116,7 @@ bool ReadQueue::serve_confirmed_reads() {
   absl::flat_hash_map<ConnectionId, std::size_t> blocked_counts;
   while (!reads_.empty() && reads_.front().round <= ready_round) {
     PendingRead& read = reads_.front();
-    if (read.extents.empty() || !is_connection_full(read.requester)) {
+    if (acquire_turn(read)) {
       serve_read(read, 0);
       pop_read();
     } else if (++blocked_counts[read.requester.connection_id] >
@@ -123,6 +124,9 @@ bool ReadQueue::serve_confirmed_reads() {
       responder_.send_response(read.requester, Verdict::kRetry);
       pop_read();
     } else {
+      if (context_.raft.flow.is_backlog_moving(read.requester.connection_id)) {
+        read.deadline = context_.raft.get_running_time() + kReadTimeout;
+      }
       blocked_reads.push_back(std::move(read));
       reads_.pop_front();
     }

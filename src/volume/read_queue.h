@@ -36,12 +36,12 @@ class ReadQueue {
     BodyBuffer extents;
     std::uint64_t round = 0;
     Duration deadline{};  // In running time.
+    Flow flow;
   };
 
   [[nodiscard]] bool can_serve() const;
-  [[nodiscard]] bool is_connection_full(const Requester& requester) const;
-  [[nodiscard]] bool can_serve_witnessed(const Requester& requester,
-                                         const ClientRequest& request) const;
+  bool acquire_turn(PendingRead& read) const;
+  [[nodiscard]] bool can_serve_witnessed(const ClientRequest& request) const;
   void prefetch_entry(Bytes extents) const;
   void wait_for_round(PendingRead read);
   bool serve_witnessed_reads();

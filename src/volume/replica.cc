@@ -154,6 +154,7 @@ void Replica::tick(bool is_heartbeat_due) {
   if (is_heartbeat_due) {
     page_guard_.request_repairs();
     proposer_.propose_retirement();
+    proposer_.return_stalled_tickets();
     watch_list_.expire_watches();
   }
 }
@@ -166,8 +167,11 @@ bool Replica::process() {
   bool is_blocked = apply_committed_entries();
   release_log();
   is_blocked |= proposer_.append_waiting_writes();
-  is_blocked |= !raft_.send_messages(context_.is_memory_short());
-  is_blocked |= read_queue_.serve_reads();
+  const bool has_unsent_entries = !raft_.send_messages(context_.is_memory_short());
+  const bool has_unsent_reads = read_queue_.serve_reads();
+  is_blocked |= has_unsent_entries || has_unsent_reads;
+  responder_.set_congested(proposer_.is_waiting_for_admission() || has_unsent_reads ||
+                           (has_unsent_entries && raft_.get_leader()->is_quorum_waiting()));
   is_blocked |= watch_list_.send_notices();
   copy_target_.request_chunk();
   if (page_guard_.advance_verification()) {

@@ -19,7 +19,7 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
   }
   flags |= raft_.get_leader() != nullptr ? ClientResponse::kIsLeader : 0;
   flags |= state.is_sealed != 0 ? ClientResponse::kIsSealed : 0;
-  flags |= context_.raft.write_window.is_congested() ? ClientResponse::kIsCongested : 0;
+  flags |= is_congested_ ? ClientResponse::kIsCongested : 0;
   const ClientResponse response{
       .tag = requester.tag,
       .raft_term = raft_state.get_term(),
@@ -32,8 +32,13 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
       .verdict = verdict,
       .flags = flags,
       .last_log_index = std::max(store.log.get_last_index(), store.copy_state->floor_index)};
-  context_.raft.runtime.send(requester.connection_id, FrameType::kClientResponse,
-                             {get_record_bytes(response), configuration, trailer}, payload);
+  const auto body = {get_record_bytes(response), configuration, trailer};
+  if (payload.empty()) {
+    context_.raft.runtime.send(requester.connection_id, FrameType::kClientResponse, body, {});
+  } else {
+    context_.raft.flow.send_frame(requester.connection_id, FrameType::kClientResponse, body,
+                                  payload);
+  }
 }
 
 }  // namespace ramvol

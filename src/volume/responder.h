@@ -13,9 +13,13 @@ class Responder {
   void send_response(const Requester& requester, Verdict verdict, Bytes trailer = {},
                      std::span<const Bytes> payload = {}, std::uint8_t flags = 0) const;
 
+  // Whether requests of this replica wait for their turn on a link.
+  void set_congested(bool is_congested) { is_congested_ = is_congested; }
+
  private:
   VolumeContext& context_;
   const RaftNode& raft_;
+  bool is_congested_ = false;
 };
 
 }  // namespace ramvol

@@ -95,7 +95,7 @@ struct ClientResponse {
   static constexpr std::uint8_t kIsUnchanged = 4;
   static constexpr std::uint8_t kIsSealed = 8;
   static constexpr std::uint8_t kIsWitnessed = 16;
-  static constexpr std::uint8_t kIsCongested = 32;  // Writes wait for their turn on this node.
+  static constexpr std::uint8_t kIsCongested = 32;  // Its requests wait for their turn on a link.
 
   CallTag tag;
   RaftTerm raft_term{};

@@ -15,6 +15,8 @@ enum class FrameType : std::uint16_t {
   // May precede kHello. The body is the Address of another node, with which the receiver then
   // exchanges all further frames of the connection on the sender's behalf.
   kProxyRequest = 2,
+  kFlowStatus = 3,
+  kPayloadChunk = 4,  // The payload precedes that of the next other frame that has one.
 
   // Between replicas.
   kRaftMessage = 10,

@@ -14,9 +14,10 @@
 namespace ramvol {
 
 // Names both ends of a data connection. If `receiver` is not its own incarnation, the accepting
-// daemon answers with a Hello and ignores everything else on the connection.
+// daemon answers with a Hello and ignores everything else on the connection. May be followed by
+// FlowOptions.
 struct Hello {
-  enum class Role : std::uint32_t { kClient = 0, kPeer = 1, kPriorityPeer = 2 };
+  enum class Role : std::uint32_t { kClient = 0, kPeer = 1, kPeerControl = 2 };
 
   std::uint32_t wire_version = kWireVersion;  // The highest that the sender supports.
   Role role = Role::kClient;
@@ -41,8 +42,7 @@ enum class RaftMessageType : std::uint16_t {
   kReadIndexRequest = 7,
   kReadIndexResponse = 8,  // commit_index: the read index.
   kTimeoutNow = 9,
-  // Stand in for heartbeats that wait behind entries. They go over the priority link, and confirm
-  // nothing. second_index: as in kAppend.
+  // Only version 0.1.0 sends these requests. See raft/legacy_keepalive.h.
   kKeepalive = 10,
   kKeepaliveResponse = 11,
   // Asks a follower to send its entries up to `index` to another. Followed by a RelayTarget.
@@ -64,6 +64,8 @@ struct RaftMessage {
   // follower's own heartbeats, which halves the packets of an idle fleet.
   static constexpr std::uint16_t kIsIdle = 1 << 8;
   static constexpr std::uint16_t kIsRelayed = 1 << 9;  // An append that a follower has passed on.
+  // The leader's link drops packets, so its follower waits longer for the next heartbeat.
+  static constexpr std::uint16_t kIsLossy = 1 << 10;
 
   VolumeId volume_id{};
   ReplicaId sender_id{};

@@ -21,8 +21,14 @@ Tuning draw_tuning(Random& random) {
   tuning.min_hedge_delay = random.draw_duration(1ns, 50ms);
   vary(tuning.max_follower_lag_pages, 2, 128);
   tuning.max_retained_pages = tuning.max_follower_lag_pages * random.draw_log_uniform(1, 8);
-  vary(tuning.max_peer_queue_bytes, 1 * kKiB, 256 * kKiB);
-  vary(tuning.max_client_queue_bytes, 1 * kKiB, 256 * kKiB);
+  FlowTuning& flow = tuning.flow;
+  vary(flow.max_budget_bytes, 32 * kKiB, 4 * kMiB);
+  flow.initial_budget_bytes = std::min(flow.initial_budget_bytes, flow.max_budget_bytes);
+  // A smaller window cannot carry the workload over the longest round trips.
+  vary(flow.connection_window.max_bytes, 64 * kKiB, 512 * kKiB);
+  flow.connection_window.initial_bytes = flow.connection_window.min_bytes;
+  vary(flow.admission_window.max_bytes, flow.admission_window.min_bytes, 1 * kMiB);
+  flow.admission_window.initial_bytes = flow.admission_window.min_bytes;
   vary(tuning.max_waiting_bytes, 64 * kKiB, 4 * kMiB);
   vary(tuning.copy_chunk_pages, 1, 32);
   tuning.scrub_pages_per_second = random.draw_choice({20, 20, 200});
@@ -122,15 +128,15 @@ std::string format_run_options(const RunOptions& options) {
   return fmt::format(
       "fault_profile={} has_root={} node_count={} failure_domain_count={} volume_count={} "
       "max_clock_rate_error={} election_timeout={}s max_uncommitted_pages={} "
-      "max_follower_lag_pages={} max_retained_pages={} max_peer_queue_bytes={} "
-      "max_client_queue_bytes={} max_waiting_bytes={} copy_chunk_pages={} max_latency={}s "
+      "max_follower_lag_pages={} max_retained_pages={} max_budget_bytes={} "
+      "max_window_bytes={} max_waiting_bytes={} copy_chunk_pages={} max_latency={}s "
       "has_retransmission_backoff={} dead_timeout={}s cell_size={} is_heavy={} "
       "has_faulty_memory={} time_scale={}",
       static_cast<int>(options.fault_profile), cluster.has_root, cluster.node_count,
       cluster.failure_domain_count, options.volume_count, cluster.max_clock_rate_error,
       to_seconds(tuning.election_timeout), tuning.max_uncommitted_pages,
-      tuning.max_follower_lag_pages, tuning.max_retained_pages, tuning.max_peer_queue_bytes,
-      tuning.max_client_queue_bytes, tuning.max_waiting_bytes, tuning.copy_chunk_pages,
+      tuning.max_follower_lag_pages, tuning.max_retained_pages, tuning.flow.max_budget_bytes,
+      tuning.flow.connection_window.max_bytes, tuning.max_waiting_bytes, tuning.copy_chunk_pages,
       to_seconds(cluster.network.max_latency), cluster.network.has_retransmission_backoff,
       to_seconds(cluster.control_tuning.dead_timeout), cluster.control_tuning.cell_size,
       options.is_heavy, options.has_faulty_memory, options.time_scale);

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "control/control.pb.h"
+#include "wire/flow_messages.h"
 
 namespace ramvol::sim {
 namespace {
@@ -116,6 +117,12 @@ std::string describe_frame(const Frame& frame) {
     return fmt::format("copy_response volume_id={} request_id={:x} page_count={} is_refused={}",
                        response->volume_id, response->request_id, response->page_count,
                        response->is_refused);
+  }
+  if (const auto status = parse_record<FlowStatus>(frame, FrameType::kFlowStatus)) {
+    return fmt::format(
+        "status sent_bytes={} received_bytes={} credit_limit={} backlog_class={} flags={}",
+        status->sent_bytes, status->received_bytes, status->credit_limit,
+        get_value(status->backlog_class), status->flags);
   }
   if (frame.type == FrameType::kControl) {
     return describe_envelope(frame);

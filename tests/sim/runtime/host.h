@@ -14,6 +14,7 @@ namespace ramvol::sim {
 
 class Network;
 class Process;
+struct MachineLink;
 struct Socket;
 
 // A monotonic clock with its own origin and rate.
@@ -71,6 +72,9 @@ class Host {
   // The end of the latest pause, and of the latest with ClockMode::kFrozen. The maximum during one.
   [[nodiscard]] SimulatedTime get_pause_end_time() const { return pause_end_time_; }
   [[nodiscard]] SimulatedTime get_freeze_end_time() const { return freeze_end_time_; }
+
+  // Hosts with the same link are on one machine. Set it before the host's first connection.
+  MachineLink* machine_link = nullptr;
 
  protected:
   [[nodiscard]] Random& get_random() { return random_; }

@@ -108,6 +108,10 @@ std::vector<const Host*> Network::list_connected_hosts(const Host& host) {
   return hosts;
 }
 
+bool Network::is_on_same_machine(const Host& host, const Address& address) const {
+  return host.machine_link != nullptr && hosts_.at(address)->machine_link == host.machine_link;
+}
+
 Address Network::register_host(Host& host) {
   const std::size_t host_number = hosts_.size() + 1;
   const Address address{
@@ -158,8 +162,13 @@ void Network::transmit_packets(const std::shared_ptr<Socket>& socket) {
 
 bool Network::is_transferring(const Socket& socket) const {
   const Socket& peer = *socket.peer;
-  return std::max(socket.link_idle_time, peer.link_idle_time) > scheduler_.get_time() &&
-         is_reachable(*socket.host, *peer.host) && is_reachable(*peer.host, *socket.host);
+  const auto is_moving = [&](const Socket& sender) {
+    return sender.link_idle_time > scheduler_.get_time() ||
+           (!sender.unsent_packets.empty() &&
+            sender.congestion.arrival_time > scheduler_.get_time() - kRetransmissionTimeout);
+  };
+  return (is_moving(socket) || is_moving(peer)) && is_reachable(*socket.host, *peer.host) &&
+         is_reachable(*peer.host, *socket.host);
 }
 
 Packet Network::read_packet(Socket& socket) {
@@ -202,8 +211,8 @@ Duration Network::draw_latency() {
 
 SimulatedTime Network::occupy_link(SimulatedTime& idle_time, const Packet& packet,
                                    double bytes_per_second) const {
-  const std::chrono::duration<double> transfer_time(
-      static_cast<double>(packet.content.size() + packet.unstored_bytes) / bytes_per_second);
+  const std::chrono::duration<double> transfer_time(static_cast<double>(packet.get_wire_bytes()) /
+                                                    bytes_per_second);
   return idle_time = std::max(idle_time, scheduler_.get_time()) +
                      std::chrono::duration_cast<Duration>(transfer_time);
 }
@@ -296,6 +305,17 @@ void Network::send_close(const std::shared_ptr<Socket>& socket, CloseReason reas
 }
 
 void Network::send_packet(const std::shared_ptr<Socket>& socket, Packet packet) {
+  socket->unread_bytes += packet.content.size();
+  const MachineLink* source_link = socket->host->machine_link;
+  const MachineLink* destination_link = socket->peer->host->machine_link;
+  if (source_link != nullptr && destination_link != nullptr && source_link != destination_link) {
+    socket->unsent_packets.push_back(std::move(packet));
+    // The packets of one flush share their segments.
+    if (socket->unsent_packets.size() == 1) {
+      scheduler_.schedule_after(1ns, [this, socket] { send_segments(socket); });
+    }
+    return;
+  }
   const auto link_rate = link_rates_.find({socket->host, socket->peer->host});
   const double bytes_per_second =
       link_rate == link_rates_.end() ? options_.bytes_per_second : link_rate->second;
@@ -309,8 +329,12 @@ void Network::send_packet(const std::shared_ptr<Socket>& socket, Packet packet) 
       socket->link_idle_time = end_time;
     }
   }
-  packet.arrival_time = end_time + draw_latency();
-  socket->unread_bytes += packet.content.size();
+  schedule_delivery(socket, std::move(packet), end_time + draw_latency());
+}
+
+void Network::schedule_delivery(const std::shared_ptr<Socket>& socket, Packet packet,
+                                SimulatedTime time) {
+  packet.arrival_time = time;
   if (socket->sent_packets.empty()) {
     scheduler_.schedule_at(packet.arrival_time,
                            [this, socket] { deliver_packets(socket, kRetransmissionTimeout); });

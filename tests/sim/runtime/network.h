@@ -13,6 +13,7 @@
 
 #include "base/runtime.h"
 #include "sim/runtime/host.h"
+#include "sim/runtime/machine_link.h"
 
 namespace ramvol::sim {
 
@@ -63,6 +64,7 @@ struct Packet {
   SimulatedTime arrival_time{};
 
   [[nodiscard]] Frame get_frame() const;
+  [[nodiscard]] std::size_t get_wire_bytes() const { return content.size() + unstored_bytes; }
 };
 
 using PacketEditor =
@@ -83,7 +85,9 @@ struct Socket {
 
   std::deque<Packet> queued_packets;  // In the sending process, so lost if that crashes.
   std::size_t queued_bytes = 0;
-  bool is_queue_observed = false;   // The process may be waiting for queued_bytes to shrink.
+  bool is_queue_observed = false;     // The process may be waiting for queued_bytes to shrink.
+  std::deque<Packet> unsent_packets;  // In the kernel, between two machines with links.
+  CongestionState congestion;
   std::deque<Packet> sent_packets;  // In the kernel or on the wire.
   std::size_t unread_bytes = 0;     // Sent and not yet read by the peer's process.
   SimulatedTime link_idle_time{};
@@ -135,6 +139,9 @@ class Network {
   // Returns the other end of each connection of the host's process.
   [[nodiscard]] static std::vector<const Host*> list_connected_hosts(const Host& host);
 
+  // Returns whether the host at `address` has the same MachineLink as `host`.
+  [[nodiscard]] bool is_on_same_machine(const Host& host, const Address& address) const;
+
   // The rest is for Host and Process.
 
   Address register_host(Host& host);
@@ -165,6 +172,8 @@ class Network {
   void send_delayed_frame(std::uint64_t frame_index);
   void send_close(const std::shared_ptr<Socket>& socket, CloseReason reason);
   void send_packet(const std::shared_ptr<Socket>& socket, Packet packet);
+  void send_segments(const std::shared_ptr<Socket>& socket);
+  void schedule_delivery(const std::shared_ptr<Socket>& socket, Packet packet, SimulatedTime time);
   void deliver_packets(const std::shared_ptr<Socket>& socket, Duration retransmission_timeout);
 
   Scheduler& scheduler_;

@@ -163,6 +163,12 @@ bool Process::check_transfer_progress(ConnectionId connection_id) {
   return entry != sockets_.end() && network_.is_transferring(*entry->second);
 }
 
+void Process::disable_backoff(ConnectionId connection_id) {
+  if (const auto entry = sockets_.find(connection_id); entry != sockets_.end()) {
+    entry->second->congestion.linear_timeout_count = 6;  // TCP_THIN_LINEAR_RETRIES of Linux.
+  }
+}
+
 void Process::close(ConnectionId connection_id) {
   if (const auto entry = sockets_.extract(connection_id)) {
     network_.close_socket(entry.mapped());
@@ -170,7 +176,7 @@ void Process::close(ConnectionId connection_id) {
 }
 
 bool Process::is_local_address(const Address& address) {
-  return address == host_.get_address() ||
+  return address == host_.get_address() || network_.is_on_same_machine(host_, address) ||
          (options_.colocated_host != nullptr && address == options_.colocated_host->get_address());
 }
 

@@ -133,6 +133,9 @@ TEST(MajorityLoss, IsNotInferredFromAnOutdatedRoute) {
       scenario.network.partition_hosts(client, node);
     }
   }
+  scenario.filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
+    return frame.type == FrameType::kProxyRequest;
+  });
 
   EXPECT_ERROR(client.start_attach(scenario.volume_id, /*is_writer=*/false).wait_for_result(),
                ErrorCode::kNoQuorum);

@@ -93,6 +93,7 @@ TEST_F(LogRetention, DoesNotWaitForAKilledFollower) {
 TEST_F(LogRetention, DelaysAWriteForAtMostTheThrottleTime) {
   add_writer({0, 1, 2});
   network.set_link_rate(leader, slow_follower, 0.2 * kMiB);
+  network.set_link_rate(cluster.get_node(1), slow_follower, 0.2 * kMiB);
   expect_success(start_writes(8), 2100ms);
   cluster.advance_time(1s);
   for (int count = 0; count < 4; ++count) {

@@ -172,7 +172,7 @@ TEST_F(RootOverloadTest, ABurstWaitsBeyondItsTimeoutAndAnotherClientPassesIt) {
   });
 
   const SimulatedTime start_time = cluster.get_time();
-  const auto results = start_creations("burst", 600);
+  const auto results = start_creations("burst", 900);
   cluster.advance_time(500ms);
   EXPECT_OK(start_creations("job", 1).front().wait_for_result());
   EXPECT_LT(cluster.get_time() - start_time, 7s);

@@ -66,19 +66,30 @@ TEST_P(SaturatedLink, SlowsDownReads) {
 INSTANTIATE_TEST_SUITE_P(ClientCounts, SaturatedLink, testing::Values(1, kVolumeCount));
 
 // Append responses share their connection with the entries of the groups that the followers lead.
-TEST_F(GroupTest, CommitsAndRenewsWhileAppendResponsesAreQueued) {
-  ASSERT_OK(writer.write_bytes(0, "first"));
-  filter_frames(FrameAction::kHold, [](const Host&, const Host&, const Frame& frame) {
-    return is_raft_message(frame, RaftMessageType::kAppendResponse);
-  });
+TEST(QueuedResponses, CauseNoElectionOrExpiry) {
+  GroupScenario scenario({.segment_bytes = 1 * kGiB});
+  scenario.cluster.advance_time(2s);
+  const std::string data(2 * kMiB, 'x');
+  std::vector<Attachment> other_writers;
+  for (const std::size_t leader_index : {1, 2}) {
+    const auto volume_id = scenario.cluster.create_volume(
+        {.size_bytes = 4 * kMiB, .node_indexes = {leader_index, 3 - leader_index, 0}});
+    other_writers.push_back(scenario.cluster.attach_writer(*volume_id).value());
+    for (int count = 0; count < 8; ++count) {  // Widens the windows.
+      ASSERT_OK(other_writers.back().write_bytes(0, data));
+    }
+  }
+  for (const SimulatedNode* follower : {&scenario.node_b, &scenario.node_c}) {
+    scenario.network.set_link_rate(*follower, scenario.node_a, 100 * kKiB);
+  }
+  for (const Attachment& other_writer : other_writers) {
+    ASSERT_OK(other_writer.write_bytes(0, data));  // Its copy occupies the connection for 20 s.
+  }
 
-  cluster.advance_time(12s);
-
-  EXPECT_OK(writer.write_bytes(0, "later"));
-  EXPECT_EQ(read_text(5), "later");
-  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
-  clear_frame_filter();
-  network.release_held_frames();
+  scenario.cluster.advance_time(12s);
+  EXPECT_OK(scenario.writer.start_write(0, "later").wait_for_result(100ms));
+  EXPECT_EQ(scenario.read_text(5), "later");
+  EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1});
 }
 
 }  // namespace

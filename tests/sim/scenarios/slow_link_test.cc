@@ -75,10 +75,9 @@ TEST(SlowLinks, KeepTheSlowerFollowerCloseEnoughToReplaceTheFasterOne) {
 }
 
 TEST(SlowLinks, KeepTheLogForAFollowerThatWasIdleWhileTheLogPoolIsFull) {
-  GroupScenario scenario({.segment_bytes = kLargeSegmentBytes,
-                          .tuning = {.max_peer_queue_bytes = 1 * kMiB},
-                          .network = {.bytes_per_second = 64 * kMiB}},
-                         {.size_bytes = 4 * kMiB});
+  GroupScenario scenario(
+      {.segment_bytes = kLargeSegmentBytes, .network = {.bytes_per_second = 64 * kMiB}},
+      {.size_bytes = 4 * kMiB});
   scenario.network.set_link_rate(scenario.node_a, scenario.node_c, 8 * kMiB);
   int copy_count = 0;
   const RareBranchListener listener(
@@ -96,10 +95,9 @@ TEST(SlowLinks, KeepTheLogForAFollowerThatWasIdleWhileTheLogPoolIsFull) {
 }
 
 TEST(SlowLinks, AreSharedByTheVolumesThatUseThem) {
-  GroupScenario scenario({.segment_bytes = kLargeSegmentBytes,
-                          .tuning = {.max_peer_queue_bytes = 1 * kMiB},
-                          .network = {.bytes_per_second = 16 * kMiB}},
-                         {.size_bytes = 4 * kMiB});
+  GroupScenario scenario(
+      {.segment_bytes = kLargeSegmentBytes, .network = {.bytes_per_second = 16 * kMiB}},
+      {.size_bytes = 4 * kMiB});
   std::vector<Attachment> writers;
   for (int count = 0; count < 4; ++count) {
     const VolumeId volume_id = scenario.cluster.create_volume({.size_bytes = 4 * kMiB}).value();

@@ -40,7 +40,9 @@ struct ProcessWithBacklog final : Process, LinkListener {
 TEST_F(WarmRestart, ConnectsOnlyToThePeersThatWereNotInTheBacklog) {
   Host host(cluster.get_network(), "restarted");
   ProcessWithBacklog process(host, {});
-  LinkTable links(process, process, {.role = Hello::Role::kPeer});
+  const FlowTuning tuning;
+  FlowController flow(process, tuning);
+  LinkTable links(process, flow, process, {.role = Hello::Role::kPeer}, std::nullopt);
   const auto acquire_connection = [&](const SimulatedNode& node) {
     links.acquire_connection(
         {.incarnation = node.get_incarnation(), .address = node.get_address()});
@@ -200,6 +202,15 @@ TEST_F(WarmRestart, DoesNotVoteTwiceInOneTerm) {
   network.partition_hosts(node_b, node_c);
   std::vector<const Host*> vote_receivers;
   std::size_t late_request_count = 0;
+  // B and C become candidates together, so that neither times out during the rest.
+  network.set_frame_filter([&](const Host& source, const Host&, const Frame& frame) {
+    if (&source != &node_a && is_raft_message(frame, RaftMessageType::kPreVoteRequest)) {
+      return FrameAction::kHold;
+    }
+    return parse_raft_message(frame) ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  cluster.advance_time(1600ms);
+  network.release_held_frames();
   network.set_frame_filter([&](const Host& source, const Host& destination, const Frame& frame) {
     const auto message = parse_raft_message(frame);
     if (!message || message->type == RaftMessageType::kPreVoteResponse ||
@@ -270,10 +281,10 @@ TEST_F(WarmRestart, ResendsToALeaderThatSharesItsNodeWithAFormerMember) {
 }
 
 TEST_F(WarmRestart, RepeatsARefusalThatALaterSuccessFollowed) {
-  // Widens the write window, so that both of the next writes are in flight.
+  // Widens the window of the connection, so that both of the next writes are in flight.
   EXPECT_ERROR(writer.write_bytes(0, std::string(2 * kMiB, 'x')), ErrorCode::kNoSpace);
-  filter_frames(FrameAction::kDrop, [&](const Host&, const Host& destination, const Frame&) {
-    return &destination == &writer.get_client();
+  filter_frames(FrameAction::kDrop, [&](const Host&, const Host& destination, const Frame& frame) {
+    return &destination == &writer.get_client() && frame.type == FrameType::kClientResponse;
   });
   const auto refused_write = writer.start_write(0, std::string(2 * kMiB, 'x'));
   const auto accepted_write = writer.start_write(0, "fits");

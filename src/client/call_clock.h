@@ -1,0 +1,68 @@
+// The time in which one channel's calls time out, and the time since its group last answered. All
+// arguments are in running time.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "client/call.h"
+
+namespace ramvol {
+
+// Without a verdict for this long, a channel probes.
+inline constexpr Duration kStallTime = 200ms;
+inline constexpr Duration kMaxProbeInterval = 1s;
+
+// The clock stands still while calls wait in a queue that moves. That counts only up to the
+// leader's latest answer, because a leader without a quorum steps down.
+class CallClock {
+ public:
+  explicit CallClock(Duration timeout) : timeout_(timeout) {}
+
+  // Returns the time since the latest verdict, or since the channel was last idle.
+  [[nodiscard]] Duration get_stall_time(Duration now) const { return now - progress_time_; }
+  [[nodiscard]] Duration get_answer_age(Duration now) const { return now - leader_answer_time_; }
+  // Returns whether any member has answered a probe during that time.
+  [[nodiscard]] bool has_member_answered() const { return member_answer_time_ > progress_time_; }
+
+  void record_first_call(Duration now) { progress_time_ = leader_answer_time_ = now; }
+  void record_verdict(Duration now) { progress_time_ = now; }
+  // The write was the oldest open call, and has consumed its sequence number.
+  void record_write_verdict(Duration now) { write_verdict_time_ = get_time(now); }
+  void record_member_answer(Duration now) { member_answer_time_ = now; }
+  void record_leader_answer(Duration now, bool is_queue_moving) {
+    const Duration interval = now - std::exchange(leader_answer_time_, now);
+    if (is_queue_moving && interval < 3 * kMaxProbeInterval) {
+      queue_time_ += interval;
+    }
+  }
+
+  [[nodiscard]] CallTime get_time(Duration now) const { return {now, queue_time_}; }
+  // A call that is refused again and again does not wait for any queue.
+  void record_refusal(Call& call) const { call.start_time.queue_time = queue_time_; }
+  [[nodiscard]] bool is_past_deadline(const Call& call, Duration now) const {
+    return has_expired(call.start_time, now);
+  }
+  // A write does not time out while the writes before it are getting their verdicts.
+  [[nodiscard]] bool has_timed_out(const Call& call, Duration now) const {
+    return is_past_deadline(call, now) &&
+           (call.request.type != RequestType::kWrite || has_expired(write_verdict_time_, now));
+  }
+
+ private:
+  // The short backlog that any fault leaves does not explain a timeout, so it does not defer one.
+  [[nodiscard]] bool has_expired(const CallTime& start_time, Duration now) const {
+    const Duration queue_time = queue_time_ - start_time.queue_time;
+    return now - start_time.running_time >=
+           timeout_ + (queue_time > timeout_ / 2 ? queue_time : Duration::zero());
+  }
+
+  Duration timeout_;
+  Duration queue_time_{};
+  Duration progress_time_{};
+  CallTime write_verdict_time_;
+  Duration member_answer_time_{};
+  Duration leader_answer_time_{};
+};
+
+}  // namespace ramvol

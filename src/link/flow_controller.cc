@@ -1,0 +1,422 @@
+#include "link/flow_controller.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "link/delay_window.h"
+#include "wire/frame_type.h"
+
+namespace ramvol {
+
+FlowController::Peer* FlowController::find_peer(ConnectionId connection_id) const {
+  const auto peer = peers_.find(connection_id);
+  return peer != peers_.end() ? peer->second.get() : nullptr;
+}
+
+void FlowController::add_connection(ConnectionId connection_id,
+                                    std::optional<FlowOptions> options) {
+  const bool is_local = !options || options->is_local != 0 || options->is_control != 0;
+  Peer& peer =
+      *(peers_[connection_id] = std::make_unique<Peer>(
+            Peer{connection_id, options.has_value(), is_local,
+                 is_local ? tuning_.local_window_bytes : tuning_.connection_window.initial_bytes}));
+  if (!is_local) {
+    remote_peers_.push_back(&peer);
+  }
+  if (options && options->is_control != 0) {
+    runtime_.disable_backoff(connection_id);
+  }
+  send_ping(connection_id);
+}
+
+void FlowController::remove_connection(ConnectionId connection_id) {
+  if (const auto entry = peers_.extract(connection_id)) {
+    Peer& peer = *entry.mapped();
+    output_budget_.remove_share(peer.output);
+    input_budget_.remove_share(peer.input);
+    std::erase(remote_peers_, &peer);
+    std::erase(active_peers_, &peer);
+  }
+}
+
+void FlowController::activate_peer(Peer& peer) {
+  if (!std::exchange(peer.is_active, true)) {
+    active_peers_.push_back(&peer);
+  }
+}
+
+// Makes the next poll correct their standing credits.
+void FlowController::activate_remote_peers() {
+  for (Peer* peer : remote_peers_) {
+    activate_peer(*peer);
+  }
+}
+
+void FlowController::send_ping(ConnectionId connection_id) {
+  if (Peer* peer = find_peer(connection_id); peer != nullptr && peer->has_credits) {
+    peer->due_flags |= FlowStatus::kIsPing;
+    activate_peer(*peer);
+    runtime_.request_poll();
+  }
+}
+
+void FlowController::suspect_delay(ConnectionId connection_id) {
+  if (Peer* peer = find_peer(connection_id);
+      peer != nullptr && peer->has_credits && !std::exchange(peer->is_late, true)) {
+    send_ping(connection_id);
+  }
+}
+
+void FlowController::set_paused(ConnectionId connection_id, bool is_paused) {
+  if (Peer* peer = find_peer(connection_id)) {
+    peer->is_paused = is_paused;
+    activate_peer(*peer);
+  }
+}
+
+// A distant peer may take a quarter longer than its shortest round trip.
+Duration FlowController::get_target(const Peer& peer) const {
+  return std::max(tuning_.target_delay,
+                  std::min(peer.min_round_trip_time, tuning_.max_base_delay) * 5 / 4);
+}
+
+// Returns how many bytes may now be in flight.
+std::uint64_t FlowController::get_send_window(const Peer& peer) const {
+  std::uint64_t limit = peer.received_status.credit_limit;
+  if (!peer.is_local) {
+    limit = std::min(limit, output_budget_.get_limit(peer.output, remote_peers_.size()));
+  }
+  return std::min(limit - std::min(limit, peer.output.arrived_bytes), peer.window_bytes);
+}
+
+// A frame may exceed the window by half, which saves fast connections the copy of its chunks.
+std::uint64_t FlowController::get_sendable_bytes(const Peer& peer) const {
+  const std::uint64_t window_bytes = get_send_window(peer);
+  const std::uint64_t in_flight_bytes = peer.output.sent_bytes - peer.output.arrived_bytes;
+  const std::uint64_t excess_bytes = window_bytes > tuning_.floor_bytes ? window_bytes / 2 : 0;
+  return in_flight_bytes < window_bytes ? window_bytes + excess_bytes - in_flight_bytes : 0;
+}
+
+std::uint64_t FlowController::get_turn_window(const Peer& peer) const {
+  return peer.is_local ? tuning_.local_turn_bytes : get_send_window(peer);
+}
+
+bool FlowController::can_start_frame(const Peer& peer) const {
+  if (!peer.has_credits) {
+    return runtime_.get_queued_bytes(peer.connection_id) < tuning_.max_legacy_queue_bytes;
+  }
+  return peer.frames.empty() && get_sendable_bytes(peer) > 0 &&
+         peer.output.sent_bytes - peer.output.arrived_bytes < get_turn_window(peer);
+}
+
+bool FlowController::acquire_turn(ConnectionId connection_id, Flow& flow,
+                                  std::size_t payload_bytes) {
+  Peer* peer = find_peer(connection_id);
+  if (peer == nullptr || payload_bytes == 0) {
+    return true;
+  }
+  if (peer->flows.acquire_turn(flow, payload_bytes, can_start_frame(*peer))) {
+    peer->frames_class = flow.traffic_class;
+    return true;
+  }
+  mark_rare_branch("link.payload_waits");
+  activate_peer(*peer);
+  return false;
+}
+
+void FlowController::send_frame(ConnectionId connection_id, FrameType type,
+                                std::initializer_list<Bytes> body, std::span<const Bytes> payload) {
+  Peer* peer = find_peer(connection_id);
+  if (peer == nullptr || !peer->has_credits || (payload.empty() && peer->frames.empty())) {
+    return runtime_.send(connection_id, type, body, payload);
+  }
+  activate_peer(*peer);
+  std::size_t payload_bytes = 0;
+  for (const Bytes part : payload) {
+    payload_bytes += part.size();
+  }
+  if (peer->frames.empty() && payload_bytes <= get_sendable_bytes(*peer)) {
+    peer->output.sent_bytes += payload_bytes;
+    return runtime_.send(connection_id, type, body, payload);
+  }
+  QueuedFrame& frame = peer->frames.emplace_back(QueuedFrame{type});
+  const auto append_part = [&](Bytes part) {
+    frame.content.insert(frame.content.end(), part.begin(), part.end());
+  };
+  std::ranges::for_each(body, append_part);
+  frame.body_bytes = frame.content.size();
+  frame.content.reserve(frame.body_bytes + payload_bytes);
+  std::ranges::for_each(payload, append_part);
+  peer->queued_bytes += frame.content.size();
+}
+
+// The chunks precede their frame, which has the end of the payload.
+void FlowController::send_queued_frames(Peer& peer) {
+  while (!peer.frames.empty()) {
+    QueuedFrame& frame = peer.frames.front();
+    const Bytes rest = Bytes(frame.content).subspan(frame.body_bytes + frame.sent_bytes);
+    const Bytes part = rest.first(std::min<std::uint64_t>(rest.size(), get_sendable_bytes(peer)));
+    peer.output.sent_bytes += part.size();
+    if (part.size() < rest.size()) {
+      if (!part.empty()) {
+        mark_rare_branch("link.send_chunk");
+        frame.sent_bytes += part.size();
+        runtime_.send(peer.connection_id, FrameType::kPayloadChunk, {}, {&part, 1});
+      }
+      return;
+    }
+    runtime_.send(peer.connection_id, frame.type, {Bytes(frame.content).first(frame.body_bytes)},
+                  {&part, 1});
+    runtime_.flush();
+    peer.queued_bytes -= frame.content.size();
+    peer.frames.pop_front();
+  }
+}
+
+std::optional<Frame> FlowController::receive_frame(ConnectionId connection_id, const Frame& frame) {
+  Peer* peer = frame.type == FrameType::kFlowStatus || !frame.payload.empty()
+                   ? find_peer(connection_id)
+                   : nullptr;
+  if (peer == nullptr || !peer->has_credits) {
+    return frame;
+  }
+  if (Bytes body = frame.body; frame.type == FrameType::kFlowStatus) {
+    if (const auto status = consume_record<FlowStatus>(body)) {
+      handle_status(*peer, *status);
+    }
+    return std::nullopt;
+  }
+  if (frame.type != FrameType::kPayloadChunk && peer->chunks.empty()) {
+    return frame;
+  }
+  if (peer->chunks.size() + frame.payload.size() > kMaxFramePayloadBytes) {
+    peer->chunks.clear();  // The frame then fails its validation.
+  }
+  peer->chunks.insert(peer->chunks.end(), frame.payload.begin(), frame.payload.end());
+  if (frame.type == FrameType::kPayloadChunk) {
+    return std::nullopt;
+  }
+  joined_payload_ = std::exchange(peer->chunks, {});
+  return Frame{frame.type, frame.body, joined_payload_};
+}
+
+void FlowController::handle_status(Peer& peer, const FlowStatus& status) {
+  activate_peer(peer);
+  const FlowStatus previous = std::exchange(peer.received_status, status);
+  const std::uint64_t arrived_bytes =
+      std::clamp(status.received_bytes, peer.output.arrived_bytes, peer.output.sent_bytes);
+  peer.input.sent_bytes = std::max(status.sent_bytes, peer.input.sent_bytes);
+  if (arrived_bytes > peer.output.arrived_bytes || status.sent_bytes > previous.sent_bytes ||
+      status.backlog_class > previous.backlog_class) {
+    peer.transfer_time = runtime_.get_time();
+  }
+  if (peer.is_local) {
+    peer.output.arrived_bytes = arrived_bytes;
+    peer.input.arrived_bytes = peer.input.sent_bytes;
+  } else {
+    output_budget_.record_arrival(peer.output, arrived_bytes);
+    input_budget_.record_arrival(peer.input, peer.input.sent_bytes);
+  }
+  peer.due_flags |= (status.flags & FlowStatus::kIsPing) != 0 ? FlowStatus::kIsPong : 0;
+  if ((status.flags & FlowStatus::kIsPong) != 0 && peer.ping_time != kNever) {
+    handle_pong(peer);
+  }
+}
+
+void FlowController::handle_pong(Peer& peer) {
+  const Time now = runtime_.get_time();
+  const Time ping_time = std::exchange(peer.ping_time, kNever);
+  peer.round_trip_time = now - ping_time;
+  peer.pong_time = now;
+  peer.min_round_trip_time = std::min(peer.min_round_trip_time, peer.round_trip_time);
+  const Duration target = get_target(peer);
+  const Duration base = std::min(peer.min_round_trip_time, tuning_.max_base_delay);
+  peer.is_late = peer.round_trip_time > target;
+  if (peer.is_local) {
+    return;
+  }
+  pong_time_ = now;
+  is_starting_ &= peer.round_trip_time < tuning_.target_delay * tuning_.free_link_load;
+  if (peer.ping_in_flight_bytes > 0) {
+    peer.window_bytes = adapt_window(tuning_.connection_window, peer.window_bytes,
+                                     peer.ping_in_flight_bytes, peer.round_trip_time - base + 1ns);
+  }
+  if (peer.is_late) {
+    late_target_ = target;
+    return;
+  }
+  clear_time_ = now;
+  survey_time_ = kNever;
+  failed_survey_count_ = 0;
+  if (is_starting_ && input_budget_.grow_start_limit()) {
+    output_budget_.grow_start_limit();
+    activate_remote_peers();
+  }
+  for (Budget* budget : {&output_budget_, &input_budget_}) {
+    budget->grow_limit(ping_time, now,
+                       to_seconds(peer.round_trip_time - base) / to_seconds(target - base));
+  }
+}
+
+// A status costs a packet, so it is sent only if the other end waits for it, or soon would.
+void FlowController::send_status(Peer& peer, Time now) {
+  const FlowStatus& previous = peer.sent_status;
+  const std::uint64_t received_bytes = peer.input.arrived_bytes;
+  std::uint64_t credit_limit = peer.is_local
+                                   ? received_bytes + tuning_.local_window_bytes
+                                   : input_budget_.get_limit(peer.input, remote_peers_.size());
+  credit_limit = peer.is_paused ? std::min(credit_limit, previous.credit_limit) : credit_limit;
+  const std::uint64_t unannounced_bytes = peer.output.sent_bytes - previous.sent_bytes;
+  const bool has_output_news =
+      peer.backlog_class != previous.backlog_class ||
+      unannounced_bytes >
+          (peer.backlog_class != TrafficClass::kNone ? 0 : get_turn_window(peer) / 2);
+  const std::uint64_t unused_bytes =
+      previous.credit_limit - std::min(previous.credit_limit, received_bytes);
+  const bool has_input_news = received_bytes != previous.received_bytes ||
+                              credit_limit + tuning_.min_grant_bytes < previous.credit_limit ||
+                              (credit_limit > previous.credit_limit &&
+                               peer.received_status.backlog_class != TrafficClass::kNone) ||
+                              credit_limit - std::min(credit_limit, received_bytes) >
+                                  4 * unused_bytes + tuning_.min_grant_bytes;
+  std::uint16_t flags = std::exchange(peer.due_flags, 0);
+  if (has_output_news || (has_input_news && !peer.is_local)) {
+    flags |= FlowStatus::kIsPing;
+  }
+  if (peer.ping_time != kNever) {
+    flags &= ~FlowStatus::kIsPing;
+  } else if ((flags & FlowStatus::kIsPing) != 0) {
+    peer.ping_time = now;
+    peer.ping_in_flight_bytes = peer.output.sent_bytes - peer.output.arrived_bytes;
+  }
+  if (flags != 0 || has_output_news || has_input_news) {
+    peer.sent_status = {peer.output.sent_bytes, received_bytes, credit_limit, peer.backlog_class,
+                        flags};
+    runtime_.send(peer.connection_id, FrameType::kFlowStatus, {get_record_bytes(peer.sent_status)},
+                  {});
+  }
+}
+
+// Only this machine's own link delays all peers. So after one late round trip two peers are
+// pinged, among them the one that was recently fastest, and the budgets shrink unless any peer
+// answers in time.
+void FlowController::check_congestion(Time now) {
+  const Duration target = std::exchange(late_target_, {});
+  if (target == Duration::zero() || now - clear_time_ < target) {
+    return;
+  }
+  if (survey_time_ != kNever) {
+    if (now - survey_time_ < target) {
+      return;
+    }
+    if (++failed_survey_count_ >= tuning_.survey_count || is_congested_) {
+      output_budget_.shrink_limit(now - survey_time_, now);
+      input_budget_.shrink_limit(now - survey_time_, now);
+      activate_remote_peers();
+    }
+  }
+  survey_time_ = now;
+  output_budget_.start_measurement();
+  input_budget_.start_measurement();
+  const auto get_rank = [&](const Peer* peer) {
+    return std::pair(peer->ping_time != kNever,
+                     peer->round_trip_time + (now - peer->pong_time) / 64);
+  };
+  send_ping(std::ranges::min(remote_peers_, {}, get_rank)->connection_id);
+  send_ping(remote_peers_[runtime_.generate_random() % remote_peers_.size()]->connection_id);
+}
+
+Time FlowController::poll(Time now) {
+  is_congested_ = output_budget_.has_shrunk_recently(now);
+  is_lossy_ = now - tuning_.floor_doubling_time < loss_time_ &&
+              now - tuning_.congestion_memory / 2 < pong_time_;
+  if (active_peers_.empty()) {
+    return kNever;
+  }
+  Time next_time = kNever;
+  for (Peer* peer : active_peers_) {
+    const TrafficClass waiting_class = peer->flows.finish_poll();
+    peer->backlog_class =
+        peer->frames.empty() ? waiting_class : std::max(waiting_class, peer->frames_class);
+    const Duration ping_age = now - std::min(peer->ping_time, now);
+    peer->is_late |= ping_age > get_target(*peer);
+    if (peer->is_local) {
+      continue;
+    }
+    const bool is_silent = ping_age > peer->round_trip_time + tuning_.silence_timeout;
+    // Without any pong, the link is broken and not full.
+    if (is_silent && !peer->input.is_silent && is_congested_ &&
+        now - tuning_.congestion_memory < pong_time_) {
+      loss_time_ = now;
+      output_budget_.record_loss(now);
+      input_budget_.record_loss(now);
+    }
+    peer->input.is_silent = peer->output.is_silent = is_silent;
+    if (ping_age > get_target(*peer) && !peer->input.is_silent) {
+      late_target_ = get_target(*peer);
+    }
+    const std::uint64_t usable_limit = std::min(peer->received_status.credit_limit,
+                                                peer->output.arrived_bytes + peer->window_bytes);
+    output_budget_.set_backlog(peer->output, peer->output.sent_bytes < usable_limit
+                                                 ? peer->backlog_class
+                                                 : TrafficClass::kNone);
+    input_budget_.set_backlog(
+        peer->input,
+        peer->is_paused ? TrafficClass::kNone
+                        : std::min(peer->received_status.backlog_class, TrafficClass::kForeground));
+  }
+  if (!remote_peers_.empty()) {
+    check_congestion(now);
+  }
+  next_time = std::min(output_budget_.grant_bytes(now), input_budget_.grant_bytes(now));
+  std::erase_if(active_peers_, [&](Peer* peer) {
+    send_queued_frames(*peer);
+    if (peer->has_credits) {
+      send_status(*peer, now);
+    }
+    if (peer->backlog_class != TrafficClass::kNone && peer->frames.empty() &&
+        (peer->flows.is_empty() || can_start_frame(*peer))) {
+      runtime_.request_poll();
+    }
+    const bool is_pinging = peer->ping_time != kNever && !peer->input.is_silent;
+    next_time = is_pinging && !peer->is_local ? std::min(next_time, now + tuning_.target_delay / 2)
+                                              : next_time;
+    peer->is_active = peer->backlog_class != TrafficClass::kNone || is_pinging ||
+                      peer->input.backlog_class != TrafficClass::kNone;
+    return !peer->is_active;
+  });
+  return next_time;
+}
+
+bool FlowController::is_late(ConnectionId connection_id) const {
+  const Peer* peer = find_peer(connection_id);
+  return peer != nullptr && peer->is_late;
+}
+
+bool FlowController::has_queued_frames(ConnectionId connection_id) const {
+  const Peer* peer = find_peer(connection_id);
+  return peer != nullptr && !peer->frames.empty();
+}
+
+bool FlowController::is_backlog_moving(ConnectionId connection_id) const {
+  const Peer* peer = find_peer(connection_id);
+  return peer != nullptr &&
+         (std::max(peer->backlog_class, peer->received_status.backlog_class) !=
+              TrafficClass::kNone ||
+          !peer->chunks.empty()) &&
+         runtime_.get_time() - peer->transfer_time < tuning_.max_turn_interval;
+}
+
+FlowController::State FlowController::get_state(ConnectionId connection_id) const {
+  const Peer* peer = find_peer(connection_id);
+  if (peer == nullptr) {
+    return {};
+  }
+  const Time now = runtime_.get_time();
+  return {.has_credits = peer->has_credits,
+          .ping_age = now - std::min(peer->ping_time, now),
+          .round_trip_time = peer->round_trip_time,
+          .queued_bytes = peer->queued_bytes + runtime_.get_queued_bytes(connection_id)};
+}
+
+}  // namespace ramvol

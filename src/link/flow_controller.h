@@ -1,0 +1,143 @@
+// Schedules the payloads of all connections of one process (journal/flow-control.md).
+//
+// A payload needs credit from its receiver, a grant of this process's own budget, and space in the
+// window of its connection. Until then it waits with its owner, who asks again in every poll. A
+// frame that is larger than its credit is copied, and sent in chunks. Frames without a payload
+// need no credit. No promise about safety depends on any of this.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/runtime.h"
+#include "link/budget.h"
+#include "link/fair_queue.h"
+
+namespace ramvol {
+
+// Every method ignores a connection that was not added, or treats it as unlimited.
+class FlowController {
+ public:
+  FlowController(Runtime& runtime, const FlowTuning& tuning) : runtime_(runtime), tuning_(tuning) {}
+
+  // For a restarted daemon, whose own absence may have emptied the queue of a congested link.
+  void skip_fast_start() { is_starting_ = false; }
+
+  // Without `options` the other end has no credits, and only the connection's queue is limited.
+  void add_connection(ConnectionId connection_id, std::optional<FlowOptions> options);
+  void remove_connection(ConnectionId connection_id);
+
+  // Returns whether `flow` may now send a frame with `payload_bytes`.
+  [[nodiscard]] bool acquire_turn(ConnectionId connection_id, Flow& flow,
+                                  std::size_t payload_bytes);
+  // Like Runtime::send(), and after the earlier frames of this method. Runtime::send() itself may
+  // overtake those, and must not be given a payload.
+  void send_frame(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
+                  std::span<const Bytes> payload = {});
+  // Call it for every received frame. Returns nothing for one of flow control, and joins the chunks
+  // of a payload. The result is valid until the next call.
+  std::optional<Frame> receive_frame(ConnectionId connection_id, const Frame& frame);
+  // While paused, the other end gets no further credit.
+  void set_paused(ConnectionId connection_id, bool is_paused);
+  void send_ping(ConnectionId connection_id);
+  // The connection is late until a ping is answered in time.
+  void suspect_delay(ConnectionId connection_id);
+  // Call it after the owners of payloads have run. Returns the time of the next call.
+  Time poll(Time now);
+
+  // Returns whether this machine's own link has recently delayed all peers.
+  [[nodiscard]] bool is_congested() const { return is_congested_; }
+  // Returns whether it also drops packets, but not all of them.
+  [[nodiscard]] bool is_lossy() const { return is_lossy_; }
+  [[nodiscard]] std::uint64_t get_output_budget_bytes() const {
+    return output_budget_.get_limit_bytes();
+  }
+
+  struct State {
+    bool has_credits = false;
+    Duration ping_age{};  // Of an unanswered ping.
+    Duration round_trip_time{};
+    std::size_t queued_bytes = 0;
+  };
+  [[nodiscard]] State get_state(ConnectionId connection_id) const;
+  // Returns whether payloads wait in either direction, and some have recently arrived.
+  [[nodiscard]] bool is_backlog_moving(ConnectionId connection_id) const;
+  // Returns whether the latest or the pending round trip exceeds the target.
+  [[nodiscard]] bool is_late(ConnectionId connection_id) const;
+  [[nodiscard]] bool has_queued_frames(ConnectionId connection_id) const;
+
+ private:
+  struct QueuedFrame {
+    FrameType type;
+    std::size_t body_bytes;
+    std::vector<std::byte> content;  // The body, then the payload.
+    std::size_t sent_bytes = 0;      // Of the payload.
+  };
+
+  struct Peer {
+    ConnectionId connection_id;
+    bool has_credits;
+    bool is_local;  // It is outside the budgets.
+    std::uint64_t window_bytes;
+    bool is_active = false;  // In active_peers_.
+
+    FairQueue flows;
+    std::deque<QueuedFrame> frames;
+    std::size_t queued_bytes = 0;
+    TrafficClass frames_class = TrafficClass::kForeground;  // Of the flow that had the last turn.
+    TrafficClass backlog_class{};
+    Budget::Share output;
+    Budget::Share input;
+    std::vector<std::byte> chunks;  // The start of the next payload.
+    bool is_paused = false;
+    Time transfer_time{};  // When a backlog began, or payload bytes last arrived at either end.
+
+    FlowStatus sent_status;
+    FlowStatus received_status;
+    std::uint16_t due_flags = 0;
+    Time ping_time = kNever;
+    std::uint64_t ping_in_flight_bytes = 0;
+    Duration round_trip_time{};
+    Duration min_round_trip_time = Duration::max();
+    Time pong_time{};
+    bool is_late = false;
+  };
+
+  [[nodiscard]] Peer* find_peer(ConnectionId connection_id) const;
+  void activate_peer(Peer& peer);
+  void activate_remote_peers();
+  [[nodiscard]] Duration get_target(const Peer& peer) const;
+  [[nodiscard]] std::uint64_t get_send_window(const Peer& peer) const;
+  [[nodiscard]] std::uint64_t get_sendable_bytes(const Peer& peer) const;
+  [[nodiscard]] std::uint64_t get_turn_window(const Peer& peer) const;
+  [[nodiscard]] bool can_start_frame(const Peer& peer) const;
+  void send_queued_frames(Peer& peer);
+  void send_status(Peer& peer, Time now);
+  void handle_status(Peer& peer, const FlowStatus& status);
+  void handle_pong(Peer& peer);
+  void check_congestion(Time now);
+
+  Runtime& runtime_;
+  const FlowTuning& tuning_;
+  absl::flat_hash_map<ConnectionId, std::unique_ptr<Peer>> peers_;
+  std::vector<Peer*> remote_peers_;  // Those that share the budgets.
+  std::vector<Peer*> active_peers_;
+  Budget output_budget_{tuning_};
+  Budget input_budget_{tuning_};
+  std::vector<std::byte> joined_payload_;
+  bool is_starting_ = true;  // No round trip has shown a queue.
+  bool is_congested_ = false;
+  bool is_lossy_ = false;
+  Time loss_time_ = Time::min();
+  Time pong_time_ = Time::min();  // Of the latest from another machine.
+  Time clear_time_{};             // Of the latest short round trip to another machine.
+  Time survey_time_ = kNever;     // Since when several peers have been pinged in vain.
+  int failed_survey_count_ = 0;
+  Duration late_target_{};  // That of a peer that was late in this poll, or zero.
+};
+
+}  // namespace ramvol

@@ -1,0 +1,34 @@
+// The frames of flow control (link/flow_controller.h).
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace ramvol {
+
+// Follows a Hello. A connection uses credits if both its Hellos have one.
+struct FlowOptions {
+  std::uint16_t is_local = 0;    // The initiator is on the machine of the acceptor.
+  std::uint16_t is_control = 0;  // The connection carries no payload.
+};
+
+// Of payloads. Control messages have none, and need no credit.
+enum class TrafficClass : std::uint16_t { kNone = 0, kBulk = 1, kForeground = 2 };
+
+// The counts are of payload bytes since the start of the connection.
+struct FlowStatus {
+  static constexpr std::uint16_t kIsPing = 1;  // Asks for a status with kIsPong.
+  static constexpr std::uint16_t kIsPong = 2;
+
+  std::uint64_t sent_bytes = 0;      // Before this frame.
+  std::uint64_t received_bytes = 0;  // The sent_bytes of the latest status from the other end.
+  std::uint64_t credit_limit = 0;    // For the other end's sent_bytes. It may decrease.
+  TrafficClass backlog_class{};      // The highest that waits to be sent.
+  std::uint16_t flags = 0;
+  std::uint32_t reserved = 0;
+};
+
+static_assert(Record<FlowOptions> && Record<FlowStatus>);
+
+}  // namespace ramvol
