@@ -21,8 +21,6 @@ namespace ramvol {
 struct ClientOptions {
   std::string config_path;  // Empty: the file that the environment variable RAMVOL_CONFIG names.
   std::string holder_name;  // Shown to other writers in kBusy. Empty: "<program>[<pid>]@<host>".
-  // Only for tests of the daemon's fencing: makes the client send writes after its own deadline.
-  bool skips_deadline_check = false;
 };
 
 struct VolumeOptions {

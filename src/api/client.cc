@@ -90,10 +90,14 @@ class SharedClient final : public Client {
 }  // namespace
 
 Result<std::unique_ptr<Client>> Client::open(const ClientOptions& options) {
-  const Result<ClientConfig> config = load_client_config(options.config_path);
+  return open_client(options.config_path, {.holder_name = options.holder_name});
+}
+
+Result<std::unique_ptr<Client>> open_client(const std::string& config_path,
+                                            DataClientOptions options) {
+  const Result<ClientConfig> config = load_client_config(config_path);
   RAMVOL_RETURN_IF_ERROR(config);
-  auto stack = ClientStack::create(*config, {.holder_name = options.holder_name,
-                                             .skips_deadline_check = options.skips_deadline_check});
+  auto stack = ClientStack::create(*config, std::move(options));
   RAMVOL_RETURN_IF_ERROR(stack);
   auto shared_loop = SharedLoop::create((*stack)->get_loop());
   RAMVOL_RETURN_IF_ERROR(shared_loop);

@@ -24,6 +24,10 @@ struct ClientCore {
   }
 };
 
+// Client::open(), with the options that the public header does not have.
+Result<std::unique_ptr<Client>> open_client(const std::string& config_path,
+                                            DataClientOptions options);
+
 // Makes `volume`, which belongs to core->stack, thread-safe.
 std::shared_ptr<Attachment> make_attachment(std::shared_ptr<ClientCore> core,
                                             std::shared_ptr<VolumeIo> volume);

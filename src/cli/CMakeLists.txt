@@ -5,12 +5,10 @@ ramvol_add_library(cli
   ramvol_anchor
   ramvol_base
   ramvol_api
-  ramvol_bench
   ramvol_block
   ramvol_mount
   ramvol_nbd
   ramvol_root_client
-  ramvol_scenario
   CLI11::CLI11
   nlohmann_json::nlohmann_json)
 
@@ -21,4 +19,4 @@ add_executable(ramvol-monitor monitor_main.cc)
 target_link_libraries(ramvol-monitor ramvol_monitor ramvol_cli)
 set_target_properties(ramvol-monitor PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib/ramvol)
-add_dependencies(ramvol ramvol-monitor)
+add_dependencies(ramvol ramvol-bench ramvol-monitor)

@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "anchor/options.h"
 #include "base/error.h"
 #include "base/units.h"
 
@@ -64,6 +65,14 @@ CLI::App& CommandLine::add_command(const std::string& path, const std::string& d
   return command;
 }
 
+void CommandLine::add_external_command(const std::string& name, const std::string& description,
+                                       const std::string& program_name) {
+  program_.add_subcommand(name, description)->preparse_callback([this, program_name](std::size_t) {
+    external_program_name_ = program_name;
+    throw CLI::Success();  // Ends the parsing.
+  });
+}
+
 void CommandLine::add_common_options(CLI::App& command) {
   command.add_option("--config", context_.config_path, "client.toml; default: $RAMVOL_CONFIG")
       ->type_name("FILE")
@@ -86,16 +95,21 @@ std::string CommandLine::describe_usage_error(const CLI::ParseError& error) cons
   return fmt::format("{}; see '{} --help'", cause, path);
 }
 
-int CommandLine::run_command(int argument_count, const char* const* arguments) {
+int CommandLine::run_command(int argument_count, char** arguments) {
   reserve_standard_descriptors();
-  const auto* const end = arguments + argument_count;
-  if (const auto* separator = std::find(arguments, end, std::string_view("--")); separator != end) {
+  char** const end = arguments + argument_count;
+  if (char** separator = std::find(arguments, end, std::string_view("--")); separator != end) {
     context_.trailing_arguments.assign(separator + 1, end);
   }
   try {
     program_.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {
-    return program_.exit(request);
+    if (external_program_name_.empty()) {
+      return program_.exit(request);
+    }
+    const std::string path = get_sibling_program_path("../lib/ramvol/" + external_program_name_);
+    execv(path.c_str(), arguments);
+    return report_error(make_system_error("cannot run " + path).value());
   } catch (const CLI::ParseError& error) {
     return report_error({ErrorCode::kInvalidArgument, describe_usage_error(error)});
   }

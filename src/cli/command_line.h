@@ -41,8 +41,12 @@ class CommandLine {
     return {command, *options};
   }
 
+  // Adds a command that executes lib/ramvol/`program_name`, with all arguments unchanged.
+  void add_external_command(const std::string& name, const std::string& description,
+                            const std::string& program_name);
+
   // Parses the arguments, runs the selected command and returns the process exit code.
-  int run_command(int argument_count, const char* const* arguments);
+  int run_command(int argument_count, char** arguments);
 
  private:
   void add_common_options(CLI::App& command);
@@ -51,6 +55,7 @@ class CommandLine {
   CLI::App program_;
   CommandContext context_;
   Handler selected_handler_;
+  std::string external_program_name_;  // Set if the selected command is external.
 };
 
 // Each adds an option that is parsed as in base/units.h. --help shows a nonzero initial value of

@@ -15,8 +15,12 @@ int main(int argument_count, char** arguments) {
   ramvol::add_mount_commands(command_line);
   ramvol::add_run_command(command_line);
   ramvol::add_nbd_command(command_line);
-  ramvol::add_monitor_command(command_line);
-  ramvol::add_bench_command(command_line);
-  ramvol::add_scenario_commands(command_line);
+  // Jobs do not load these. The HTTP libraries alone would add 2 ms (journal/monitoring.md).
+  command_line.add_external_command("monitor", "Serve Prometheus metrics and a status page",
+                                    "ramvol-monitor");
+  command_line.add_external_command("bench", "Measure block volumes under a checked load",
+                                    "ramvol-bench");
+  command_line.add_external_command("scenario", "Check a cluster under load and faults",
+                                    "ramvol-bench");
   return command_line.run_command(argument_count, arguments);
 }

@@ -3,7 +3,7 @@
 
 #include "base/error.h"
 #include "cli/cluster_client.h"
-#include "cli/monitor_command.h"
+#include "cli/command_line.h"
 #include "cli/status_report.h"
 #include "cli/summary_json.h"
 #include "monitor/http_server.h"
@@ -11,6 +11,11 @@
 
 namespace ramvol {
 namespace {
+
+struct MonitorOptions {
+  std::string listen_address = "127.0.0.1:7401";
+  Duration poll_interval = 2s;
+};
 
 Result<ClusterSample> poll_cluster(ClusterClient& client) {
   auto status = client.get_status();
@@ -64,11 +69,21 @@ Result<void> run_monitor(CommandContext& context, const MonitorOptions& options)
   }
 }
 
+void add_monitor_command(CommandLine& command_line) {
+  auto [command, options] = command_line.add_command(
+      "monitor", "Serve Prometheus metrics and a status page, in the foreground", run_monitor);
+  command.add_option("--listen", options.listen_address, "The HTTP address; port 0 selects a port")
+      ->type_name("HOST:PORT")
+      ->capture_default_str();
+  add_duration_option(command, "--interval", options.poll_interval, "The time between two polls");
+  command.footer("Serves /, /metrics, /healthz and /readyz[?node=NAME], without authentication.");
+}
+
 }  // namespace
 }  // namespace ramvol
 
 int main(int argument_count, char** arguments) {
   ramvol::CommandLine command_line;
-  ramvol::add_monitor_command(command_line, ramvol::run_monitor);
+  ramvol::add_monitor_command(command_line);
   return command_line.run_command(argument_count, arguments);
 }

@@ -79,7 +79,7 @@ class DataClient {
   // Has every replica compute a digest at one log index, and check and repair all its pages.
   void verify_volume(VolumeRoute route, Callback<VerifyResult> callback);
 
-  // Copies the most advanced whole replica of `source` that answers, without a quorum, into
+  // Copies the most advanced complete replica of `source` that answers, without a quorum, into
   // `target`. The copy may lack acknowledged writes. Needs the cluster secret. Returns the log
   // index that was copied.
   void salvage_volume(const VolumeRoute& source, std::shared_ptr<VolumeIo> target,

@@ -73,9 +73,10 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     if (source_) {
       copy_from(kFirstPageKey);
     } else {
-      callback_(make_error(ErrorCode::kLost,
-                           "no whole replica of volume \"{}\" answers, so nothing can be salvaged",
-                           volume_name_));
+      callback_(
+          make_error(ErrorCode::kLost,
+                     "no complete replica of volume \"{}\" answers, so nothing can be salvaged",
+                     volume_name_));
     }
   }
 

@@ -96,7 +96,7 @@ void apply_observation(ClusterState& state, Volume& volume, PlacedReplica& repli
       .raft_term = raft_term,
       .leader_id = ReplicaId{report.leader_id()},
       .is_serving = report.is_serving(),
-      .is_whole = report.is_whole(),
+      .is_complete = report.is_complete(),
       .is_corrupt = report.is_corrupt(),
       .used_bytes = report.used_bytes(),
       .joint_version = report.joint_version(),

@@ -19,7 +19,7 @@ struct Observation {
   RaftTerm raft_term{};
   ReplicaId leader_id{};
   bool is_serving = false;
-  bool is_whole = false;
+  bool is_complete = false;
   bool is_corrupt = false;
   std::uint64_t used_bytes = 0;
   std::uint64_t joint_version = 0;

@@ -92,7 +92,7 @@ std::string_view get_replica_condition(const Volume& volume, const PlacedReplica
   if (!replica.node->is_connected()) {
     return replica.node->is_dead_or_gone() ? "dead" : "silent";
   }
-  if (!replica.observation || !replica.observation->is_whole) {
+  if (!replica.observation || !replica.observation->is_complete) {
     return "behind";
   }
   const PlacedReplica* leader = volume.find_leader();

@@ -74,7 +74,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     }
     ReplicaStore& store = replica->get_store();
     return ReplicaInspection{store.get_applied_index(), store.log.get_last_index(),
-                             store.is_whole(), replica->get_raft().get_leader() != nullptr,
+                             store.is_complete(), replica->get_raft().get_leader() != nullptr,
                              compute_digest(store)};
   }
 

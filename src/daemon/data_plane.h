@@ -22,9 +22,9 @@ struct DataPlaneOptions {
 struct ReplicaInspection {
   LogIndex applied_index = 0;
   LogIndex last_index = 0;
-  bool is_whole = false;
+  bool is_complete = false;
   bool is_leader = false;
-  std::uint64_t digest = 0;  // Equal on whole replicas with the same applied_index.
+  std::uint64_t digest = 0;  // Equal on complete replicas with the same applied_index.
 };
 
 // Registers itself as a poller. Its owner passes it the events of accepted connections, except for

@@ -243,7 +243,7 @@ Time ReplicaSet::process_replicas(Time now) {
     tick_replicas(now, is_heartbeat_due);
   }
   previous_available_count_ = context_.allocator.get_available_count();
-  previous_log_weight_ = context_.log_weight;
+  previous_log_pages_ = context_.log_pages;
   for (const SlotIndex slot_index : deadline_slots_) {
     if (const Slot& slot = slots_[slot_index]; now >= slot.deadline) {
       schedule_slot(slot_index);
@@ -287,7 +287,7 @@ bool ReplicaSet::reclaim_pages() {
   context_.allocator.recycle_freed_pages();
   // A blocked replica may have run before the replica that freed the memory it waits for.
   const bool has_freed_memory =
-      context_.log_weight < previous_log_weight_ ||
+      context_.log_pages < previous_log_pages_ ||
       context_.allocator.get_available_count() > previous_available_count_;
   return has_deleted_pages || (has_freed_memory && !scheduled_slots_.empty());
 }

@@ -77,7 +77,7 @@ class ReplicaSet {
   std::vector<SlotIndex> running_slots_;
   std::vector<SlotIndex> deadline_slots_;
   std::uint64_t previous_available_count_ = 0;
-  std::uint64_t previous_log_weight_ = 0;
+  std::uint64_t previous_log_pages_ = 0;
 
   Time tick_time_{};
   HeartbeatTimer heartbeat_timer_;

@@ -32,7 +32,7 @@ control::ReplicaReport encode_status(const ReplicaStatus& status) {
   report.set_raft_term(get_value(status.raft_term));
   report.set_leader_id(get_value(status.leader_id));
   report.set_is_serving(status.is_serving);
-  report.set_is_whole(status.is_whole);
+  report.set_is_complete(status.is_complete);
   report.set_is_corrupt(status.is_corrupt);
   report.set_is_sealed(status.is_sealed);
   report.set_is_retired(status.is_retired);
@@ -74,7 +74,7 @@ ReplicaReporter::Reports ReplicaReporter::collect_changes(Time now, bool include
   collect_forced(now, reports);
   for (auto entry = reported_statuses_.begin(); entry != reported_statuses_.end();) {
     const auto& [volume_id, status] = *entry++;
-    collect_volume(volume_id, now, includes_progress && !status.is_whole && !status.is_corrupt,
+    collect_volume(volume_id, now, includes_progress && !status.is_complete && !status.is_corrupt,
                    reports);
   }
   return reports;

@@ -37,7 +37,7 @@ LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMes
     append_bytes(trailer, entry.body);
     if (index == last_index || entry.page_ids.empty() ||
         log.get_entry(index + 1).page_ids.empty() ||
-        log.get_weight(message.index, index + 1) > kMaxSharedAppendPages) {
+        log.count_pages(message.index, index + 1) > kMaxSharedAppendPages) {
       break;
     }
     mark_rare_branch("raft.share_append");

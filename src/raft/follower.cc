@@ -176,7 +176,7 @@ RaftMessage Follower::create_response() const {
   RaftMessage response = state_.create_message(RaftMessageType::kAppendResponse, leader_);
   response.read_round = leader_round_;
   response.commit_index = store.copy_state->floor_index;
-  response.flags = store.is_whole() ? RaftMessage::kIsWhole : 0;
+  response.flags = store.is_complete() ? RaftMessage::kIsComplete : 0;
   return response;
 }
 

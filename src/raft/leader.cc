@@ -67,7 +67,7 @@ std::uint64_t Leader::get_quorum_value(std::uint64_t Progress::* field,
 bool Leader::can_append(std::size_t piece_count) const {
   const LogStore& log = state_.store.log;
   const std::uint64_t max_pages = state_.context.tuning.max_uncommitted_pages;
-  const std::uint64_t pages = log.get_weight(state_.get_commit_index(), log.get_last_index());
+  const std::uint64_t pages = log.count_pages(state_.get_commit_index(), log.get_last_index());
   if (no_op_index_ == 0 || successor_id_ != kNoReplica || !log.has_space(piece_count)) {
     return false;
   }
@@ -107,12 +107,12 @@ LogIndex Leader::append_entry(EntryHeader header, Bytes body, Bytes payload) {
   if (header.kind == EntryKind::kConfiguration) {
     update_progresses();
   }
-  const auto weight = static_cast<std::int64_t>(log.get_weight(index - 1, index));
+  const auto page_count = static_cast<std::int64_t>(log.count_pages(index - 1, index));
   for (Progress& progress : progresses_) {
     if (progress.match_index + 1 == index) {  // Until now it had nothing to store.
       progress.advance_time = state_.context.get_running_time();
     }
-    progress.credit_pages = progress.is_throttling(state_) ? progress.credit_pages - weight : 0;
+    progress.credit_pages = progress.is_throttling(state_) ? progress.credit_pages - page_count : 0;
   }
   return index;
 }
@@ -124,7 +124,7 @@ void Leader::handle_append_response(const RaftMessage& message) {
   }
   progress->has_responded = true;
   progress->response_time = state_.context.get_running_time();
-  progress->is_whole = message.has_flag(RaftMessage::kIsWhole);
+  progress->is_complete = message.has_flag(RaftMessage::kIsComplete);
   progress->acknowledged_round = std::max(progress->acknowledged_round, message.read_round);
   // A source has applied the member's copy floor, so it is committed. Without this, a leader whose
   // only live follower is copying could never commit, nor become a source for that follower.
@@ -185,7 +185,7 @@ void Leader::handle_match(Progress& progress, LogIndex match_index) {
   const LogStore& log = state_.store.log;
   RAMVOL_CHECK(match_index <= log.get_last_index(), "match_index={}", match_index);
   if (match_index > progress.match_index) {
-    add_credit(progress, log.get_weight(progress.match_index, match_index));
+    add_credit(progress, log.count_pages(progress.match_index, match_index));
     progress.match_index = match_index;
   }
   if (progress.mode == Progress::Mode::kStream) {
@@ -199,7 +199,7 @@ void Leader::handle_match(Progress& progress, LogIndex match_index) {
     progress.next_index = progress.match_index + 1;
     progress.is_heartbeat_due = true;
   }
-  if (progress.is_whole && progress.match_index >= state_.get_commit_index()) {
+  if (progress.is_complete && progress.match_index >= state_.get_commit_index()) {
     progress.pass_count = 0;
   }
 }

@@ -51,7 +51,7 @@ bool Leader::relay_entries(Progress& progress) {
     return false;
   }
   if (!progress.has_relayed_entries()) {
-    if (log.get_weight(previous_index, log.get_last_index()) <
+    if (log.count_pages(previous_index, log.get_last_index()) <
         state_.context.tuning.min_relay_pages) {
       return false;
     }

@@ -88,7 +88,7 @@ void Leader::update_deferrals(bool is_memory_short) {
   for (Progress& progress : progresses_) {
     const bool is_behind = progress.match_index < log.get_last_index() ||
                            progress.acknowledged_round < state_.read_rounds.get_started_round();
-    const std::uint64_t committed_lag_pages = log.get_weight(
+    const std::uint64_t committed_lag_pages = log.count_pages(
         progress.match_index, std::max(progress.match_index, state_.get_commit_index()));
     const bool was_deferred = progress.is_deferred;
     progress.is_deferred =

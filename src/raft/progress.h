@@ -37,7 +37,7 @@ struct Progress {
   Duration relay_start_time{};  // In running time: when relayed entries last began to be in flight.
 
   bool has_responded = false;  // To this leader, on the current connection.
-  bool is_whole = false;
+  bool is_complete = false;
   Duration response_time{};              // In running time. Starts at the leadership's start.
   std::optional<Duration> advance_time;  // When it last stored entries or copied pages.
 
@@ -71,12 +71,12 @@ struct Progress {
   }
 
   [[nodiscard]] bool is_current(const RaftState& state) const {
-    return is_responsive(state.context) && is_whole && mode != Mode::kCopy &&
+    return is_responsive(state.context) && is_complete && mode != Mode::kCopy &&
            match_index >= state.store.log.get_base_index();
   }
 
   [[nodiscard]] std::uint64_t get_lag_pages(const LogStore& log) const {
-    return log.get_weight(match_index, log.get_last_index());
+    return log.count_pages(match_index, log.get_last_index());
   }
 
   // If the other follower is lost, writes wait for this lag. So it is bounded in time too.

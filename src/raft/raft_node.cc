@@ -71,7 +71,7 @@ bool RaftNode::can_campaign() const {
     const Member* member = configuration.find_member(state_.get_own_id());
     return member != nullptr && member->is_voter();
   };
-  return state_.store.is_whole() &&
+  return state_.store.is_complete() &&
          (has_refused_shorter_log_ || is_voter(state_.get_configuration()) ||
           is_voter(*state_.store.configuration));
 }

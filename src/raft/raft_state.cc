@@ -11,7 +11,7 @@ RaftState::RaftState(RaftContext& raft_context, ReplicaStore& replica_store)
 
 // An entry is applied only after it commits, so the apply state is also the stored commit index.
 // The entries up to the copy floor are committed too: a pass empties the log, and every later
-// leader holds them. Without them, the replica with the longest log might never be whole and
+// leader holds them. Without them, the replica with the longest log might never be complete and
 // campaign.
 void RaftState::reload_position() {
   const bool is_partly_applied = store.apply_state->operation_cursor != 0;

@@ -44,8 +44,8 @@ LogBounds LogStore::create_bounds(ReplicaPages& pages, LogIndex base_index, Raft
 }
 
 LogStore::LogStore(ReplicaPages& pages, const CheckedCell<LogBounds>& bounds,
-                   std::uint64_t& node_weight)
-    : pages_(pages), bounds_(pages, bounds), node_weight_(node_weight) {
+                   std::uint64_t& node_log_pages)
+    : pages_(pages), bounds_(pages, bounds), node_log_pages_(node_log_pages) {
   LogPosition position = bounds_->head;
   for (LogIndex index = get_base_index() + 1; index <= get_last_index(); ++index) {
     load_entry(index, position);
@@ -70,9 +70,10 @@ void LogStore::load_entry(LogIndex index, LogPosition& position) {
 }
 
 void LogStore::cache_entry(LogEntry&& entry) {
-  const std::uint64_t weight = std::max<std::uint64_t>(entry.page_ids.size(), 1);
-  entry.total_weight = (entries_.empty() ? base_weight_ : entries_.back().total_weight) + weight;
-  node_weight_ += weight;
+  const std::uint64_t page_count = std::max<std::uint64_t>(entry.page_ids.size(), 1);
+  entry.cumulative_pages =
+      (entries_.empty() ? base_pages_ : entries_.back().cumulative_pages) + page_count;
+  node_log_pages_ += page_count;
   entries_.push_back(std::move(entry));
 }
 
@@ -155,7 +156,7 @@ void LogStore::release_payload(const LogEntry& entry) {
   for (const PageId page_id : entry.page_ids) {
     pages_.remove_reference(page_id);
   }
-  node_weight_ -= std::max<std::uint64_t>(entry.page_ids.size(), 1);
+  node_log_pages_ -= std::max<std::uint64_t>(entry.page_ids.size(), 1);
 }
 
 void LogStore::remove_after(LogIndex index) {
@@ -184,7 +185,7 @@ void LogStore::remove_through(LogIndex index) {
         release_payload(entry);
         bounds.base_term = entry.header.term;
         ++bounds.base_index;
-        base_weight_ = entry.total_weight;
+        base_pages_ = entry.cumulative_pages;
         entries_.pop_front();
         const LogPosition head = entries_.empty() ? bounds.tail : entries_.front().position;
         while (bounds.head.page_id != head.page_id) {

@@ -37,7 +37,8 @@ struct LogEntry {
   BodyBuffer body;
   PageIdList page_ids;  // One for each piece.
   LogPosition position;
-  std::uint64_t total_weight = 0;  // Of this entry and all before it. See LogStore::get_weight().
+  std::uint64_t cumulative_pages =
+      0;  // Of this entry and all before it. See LogStore::count_pages().
 
   [[nodiscard]] BatchView get_batch() const { return {body, header.operation_count}; }
 };
@@ -48,9 +49,11 @@ class LogStore {
   // Allocates an empty log.
   static LogBounds create_bounds(ReplicaPages& pages, LogIndex base_index, RaftTerm base_term);
 
-  // Loads the entries. Keeps the log's weight added to `node_weight` for as long as it exists.
-  LogStore(ReplicaPages& pages, const CheckedCell<LogBounds>& bounds, std::uint64_t& node_weight);
-  ~LogStore() { node_weight_ -= get_weight(get_base_index(), get_last_index()); }
+  // Loads the entries. Keeps the log's page count added to `node_log_pages` for as long as it
+  // exists.
+  LogStore(ReplicaPages& pages, const CheckedCell<LogBounds>& bounds,
+           std::uint64_t& node_log_pages);
+  ~LogStore() { node_log_pages_ -= count_pages(get_base_index(), get_last_index()); }
   LogStore(const LogStore&) = delete;
   LogStore& operator=(const LogStore&) = delete;
 
@@ -70,8 +73,8 @@ class LogStore {
 
   // Returns the payload pages of the stored entries in (after_index, last_index], counting at least
   // one for each entry.
-  [[nodiscard]] std::uint64_t get_weight(LogIndex after_index, LogIndex last_index) const {
-    return get_total_weight(last_index) - get_total_weight(after_index);
+  [[nodiscard]] std::uint64_t count_pages(LogIndex after_index, LogIndex last_index) const {
+    return get_cumulative_pages(last_index) - get_cumulative_pages(after_index);
   }
 
   // Returns whether the segment can take an entry and still keep pages for the index to grow.
@@ -100,8 +103,8 @@ class LogStore {
   void free_tail() { pages_.remove_reference(bounds_->tail.page_id); }
 
  private:
-  [[nodiscard]] std::uint64_t get_total_weight(LogIndex index) const {
-    return index <= get_base_index() ? base_weight_ : get_entry(index).total_weight;
+  [[nodiscard]] std::uint64_t get_cumulative_pages(LogIndex index) const {
+    return index <= get_base_index() ? base_pages_ : get_entry(index).cumulative_pages;
   }
 
   void load_entry(LogIndex index, LogPosition& position);
@@ -113,9 +116,9 @@ class LogStore {
 
   ReplicaPages& pages_;
   CheckedValue<LogBounds> bounds_;
-  std::uint64_t& node_weight_;
+  std::uint64_t& node_log_pages_;
   std::deque<LogEntry> entries_;
-  std::uint64_t base_weight_ = 0;
+  std::uint64_t base_pages_ = 0;
 };
 
 }  // namespace ramvol

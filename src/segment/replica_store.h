@@ -61,7 +61,7 @@ struct ReplicaHeader {
 
 // Constructing it recovers the replica, in time proportional to its log.
 struct ReplicaStore {
-  ReplicaStore(PageAllocator& allocator, SlotIndex slot_index, std::uint64_t& node_log_weight)
+  ReplicaStore(PageAllocator& allocator, SlotIndex slot_index, std::uint64_t& node_log_pages)
       : pages(allocator, slot_index),
         header(pages.get_page_as<ReplicaHeader>(
             allocator.get_segment().get_regions().slots[slot_index].header_page_id)),
@@ -71,7 +71,7 @@ struct ReplicaStore {
         configuration(pages, header.configuration),
         copy_state(pages, header.copy_state),
         index(pages, header.index_root),
-        log(pages, header.log_bounds, node_log_weight),
+        log(pages, header.log_bounds, node_log_pages),
         staged_payload(pages, header.staged_payload) {}
 
   void commit() const { pages.get_segment().commit(); }
@@ -81,7 +81,7 @@ struct ReplicaStore {
   [[nodiscard]] bool is_copying() const { return copy_state->is_copying != 0; }
 
   // Returns whether the pages are exactly the volume at the applied index.
-  [[nodiscard]] bool is_whole() const {
+  [[nodiscard]] bool is_complete() const {
     return !is_copying() && get_applied_index() >= std::max<LogIndex>(copy_state->floor_index, 1);
   }
 

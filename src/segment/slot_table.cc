@@ -95,7 +95,7 @@ bool SlotTable::erase_store(SlotIndex slot_index) {
   const ReplicaSlot& slot = get_slots()[slot_index];
   if (!deleted_store_) {
     ReplicaPages(allocator_, slot_index).verify_ownership(slot.header_page_id);
-    deleted_store_ = std::make_unique<ReplicaStore>(allocator_, slot_index, deleted_log_weight_);
+    deleted_store_ = std::make_unique<ReplicaStore>(allocator_, slot_index, deleted_log_pages_);
   }
   ReplicaStore& store = *deleted_store_;
   store.log.remove_through(

@@ -47,7 +47,7 @@ class SlotTable {
 
   // The progress of the deletion of the first of deleted_slots_.
   std::optional<SlotIndex> reclaimed_slot_;
-  std::uint64_t deleted_log_weight_ = 0;
+  std::uint64_t deleted_log_pages_ = 0;
   std::unique_ptr<ReplicaStore> deleted_store_;
   PageKey next_key_;
   std::uint64_t next_page_ = 0;

@@ -4,7 +4,8 @@
 // pass fetches the pages written after the applied index and drops the absent ones, and raises the
 // floor to each source's applied index before it stores that source's pages. Its end installs the
 // state that its first chunk captured. Replaying the log from there to the floor then makes the
-// replica whole. The position is in the segment, so a pass survives restarts and changes of source.
+// replica complete. The position is in the segment, so a pass survives restarts and changes of
+// source.
 //
 // The pages that the source has discarded may have higher keys than its new ones. So a target that
 // exceeds its quota interrupts the pass for a sweep, whose chunks carry no pages and only name the

@@ -57,12 +57,13 @@ void PageGuard::request_repairs() {
   }
 }
 
-// A replica that is not whole may hold bytes that are newer than a page's write_index.
+// A replica that is not complete may hold bytes that are newer than a page's write_index.
 void PageGuard::handle_repair_request(ConnectionId connection_id, const RepairMessage& request) {
   RepairMessage response = request;
   Bytes page;
   const IndexEntry* entry = store_.index.find_entry(request.version.key);
-  if (store_.is_whole() && entry != nullptr && entry->write_index == request.version.write_index) {
+  if (store_.is_complete() && entry != nullptr &&
+      entry->write_index == request.version.write_index) {
     response.version.checksum = entry->page_checksum;
     page = load_page(*entry).value_or(Bytes());
   }
@@ -130,7 +131,7 @@ bool PageGuard::advance_verification() {
 
 VerifyReport PageGuard::get_verify_report(LogIndex index) const {
   if (!verification_ || verification_->index != index) {
-    const bool is_pending = store_.is_whole() && store_.get_applied_index() < index;
+    const bool is_pending = store_.is_complete() && store_.get_applied_index() < index;
     return {.state = is_pending ? VerifyReport::State::kRunning : VerifyReport::State::kMissed};
   }
   VerifyReport report = verification_->report;

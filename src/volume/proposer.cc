@@ -165,7 +165,7 @@ Proposer::QuotaVerdict Proposer::check_quota(const Proposal& proposal) const {
   const std::uint64_t limit_pages = parameters.size_bytes / kPageSize;
   const std::uint64_t used_pages = store_.index.get_page_count();
   const std::uint64_t pending_pages =
-      store_.log.get_weight(store_.get_applied_index(), store_.log.get_last_index());
+      store_.log.count_pages(store_.get_applied_index(), store_.log.get_last_index());
   if (used_pages + pending_pages + batch.get_piece_count() <= limit_pages) {
     return QuotaVerdict::kFits;
   }
@@ -190,7 +190,7 @@ bool Proposer::is_throttled(const Proposal& proposal) const {
   const LogStore& log = store_.log;
   const bool exceeds_pool =
       context_.is_log_pool_full() &&
-      log.get_weight(log.get_base_index(), log.get_last_index()) > tuning.min_retained_pages;
+      log.count_pages(log.get_base_index(), log.get_last_index()) > tuning.min_retained_pages;
   if (!exceeds_pool && !raft_.get_leader()->is_throttled()) {
     return false;
   }

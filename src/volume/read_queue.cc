@@ -16,7 +16,7 @@ constexpr std::array<std::byte, kPageSize> kZeroPage{};
 }  // namespace
 
 bool ReadQueue::can_serve() const {
-  return store_.is_whole() && raft_.get_live_leader_id() != kNoReplica;
+  return store_.is_complete() && raft_.get_live_leader_id() != kNoReplica;
 }
 
 bool ReadQueue::acquire_turn(PendingRead& read) const {
@@ -33,7 +33,7 @@ bool ReadQueue::can_serve_witnessed(const ClientRequest& request) const {
   const Leader* leader = raft_.get_leader();
   const RaftState& state = raft_.get_state();
   const LogIndex applied_index = store_.get_applied_index();
-  return (request.flags & ClientRequest::kIsWitnessed) != 0 && store_.is_whole() &&
+  return (request.flags & ClientRequest::kIsWitnessed) != 0 && store_.is_complete() &&
          (leader != nullptr ? leader->is_serving() && applied_index == state.get_commit_index()
                             : applied_index == store_.log.get_last_index()) &&
          state.is_configuration_applied() &&
@@ -109,7 +109,7 @@ bool ReadQueue::serve_witnessed_reads() {
 bool ReadQueue::serve_confirmed_reads() {
   const std::uint64_t ready_round =
       raft_.get_state().read_rounds.get_ready_round(store_.get_applied_index());
-  if (reads_.empty() || !store_.is_whole()) {
+  if (reads_.empty() || !store_.is_complete()) {
     return false;
   }
   std::vector<PendingRead> blocked_reads;

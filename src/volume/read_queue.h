@@ -1,5 +1,5 @@
-// Holds reads until their round is confirmed, then answers them from the pages. Any whole replica
-// that knows a leader serves reads.
+// Holds reads until their round is confirmed, then answers them from the pages. Any complete
+// replica that knows a leader serves reads.
 #pragma once
 
 #include <deque>

@@ -10,7 +10,7 @@ namespace ramvol {
 
 Replica::Replica(VolumeContext& context, SlotIndex slot_index)
     : context_(context),
-      store_(context.allocator, slot_index, context.log_weight),
+      store_(context.allocator, slot_index, context.log_pages),
       raft_(context.raft, store_),
       responder_(context, raft_),
       page_guard_(context, raft_.get_state()),
@@ -198,7 +198,7 @@ bool Replica::apply_committed_entries() {
     if (entry.header.kind == EntryKind::kWrite) {
       context_.record_applied_write(entry.page_ids.size());
     }
-    if (entry.header.kind == EntryKind::kVerify && store_.is_whole()) {
+    if (entry.header.kind == EntryKind::kVerify && store_.is_complete()) {
       page_guard_.start_verification();
     }
     proposer_.handle_applied_entry(index, entry, verdict);
@@ -223,7 +223,7 @@ void Replica::release_log() {
   index = std::clamp(index, log.get_base_index(), applied_index);
   const auto shorten_log = [&](std::uint64_t max_pages, LogIndex max_index) {
     while (index < std::min(max_index, applied_index) &&
-           log.get_weight(index, log.get_last_index()) > max_pages) {
+           log.count_pages(index, log.get_last_index()) > max_pages) {
       ++index;
     }
   };
@@ -253,7 +253,7 @@ ReplicaStatus Replica::get_status() const {
       .raft_term = raft_state.get_term(),
       .leader_id = raft_.get_live_leader_id(),
       .is_serving = leader != nullptr && leader->is_serving(),
-      .is_whole = store_.is_whole(),
+      .is_complete = store_.is_complete(),
       .is_sealed = state.is_sealed != 0,
       .is_retired = state.is_retired != 0,
       .writer_term = state.writer.term,

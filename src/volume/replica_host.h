@@ -33,7 +33,7 @@ struct ReplicaSpec {
 struct MemberStatus {
   ReplicaId replica_id{};
   bool is_responsive = false;  // Answered within the election timeout.
-  bool is_current = false;     // Responsive, whole, and within the leader's log.
+  bool is_current = false;     // Responsive, complete, and within the leader's log.
 
   bool operator==(const MemberStatus&) const = default;
 };
@@ -43,10 +43,10 @@ struct ReplicaStatus {
   VolumeId volume_id{};
   ReplicaId replica_id{};
   RaftTerm raft_term{};
-  ReplicaId leader_id{};    // None while no leader is known.
-  bool is_serving = false;  // Leads, has committed its no-op, and receives from a majority.
-  bool is_whole = false;    // False until copy passes and the replay after them are complete.
-  bool is_corrupt = false;  // Has bad metadata and takes no part in its group. Replace it.
+  ReplicaId leader_id{};     // None while no leader is known.
+  bool is_serving = false;   // Leads, has committed its no-op, and receives from a majority.
+  bool is_complete = false;  // False until copy passes and the replay after them are complete.
+  bool is_corrupt = false;   // Has bad metadata and takes no part in its group. Replace it.
   bool is_sealed = false;
   bool is_retired = false;  // The group has committed the end of its ttl. Delete the volume.
   WriterTerm writer_term{};

@@ -28,9 +28,9 @@ struct VolumeContext {
   LinkTable& copy_links;  // Separate from the peers' links, so that copies never delay heartbeats.
   PageAllocator& allocator;
 
-  // The pages of the segment that are set aside for logs, and the weight of all logs.
+  // The pages of the segment that are set aside for logs, and those that all logs hold.
   std::uint64_t log_pool_pages = 0;
-  std::uint64_t log_weight = 0;
+  std::uint64_t log_pages = 0;
   std::size_t waiting_bytes = 0;  // Of the requests that wait on the heap.
   absl::flat_hash_map<ConnectionId, std::size_t> waiting_write_bytes;  // Has no zero values.
   WriteAdmission write_admission{raft.runtime, raft.flow, raft.tuning.flow.admission_window};
@@ -50,11 +50,11 @@ struct VolumeContext {
 
   // Then logs keep only min_retained_pages, and what a responsive member has yet to store.
   [[nodiscard]] bool is_memory_short() const {
-    return log_weight > log_pool_pages / 2 || allocator.get_available_count() < log_pool_pages / 2;
+    return log_pages > log_pool_pages / 2 || allocator.get_available_count() < log_pool_pages / 2;
   }
 
   // Then leaders throttle writes, which leaves the last quarter of the pool to followers.
-  [[nodiscard]] bool is_log_pool_full() const { return log_weight >= log_pool_pages * 3 / 4; }
+  [[nodiscard]] bool is_log_pool_full() const { return log_pages >= log_pool_pages * 3 / 4; }
 
   // Then logs keep no applied entry. So the entries that one node keeps for another never prevent
   // it from storing that node's, and full nodes cannot wait for each other.

@@ -57,7 +57,7 @@ struct RaftMessage {
   static constexpr std::uint16_t kHasCopySource = 1 << 3;  // Start copy passes on a mismatch.
   static constexpr std::uint16_t kHasQuorum = 1 << 4;      // The leader receives from a majority.
   static constexpr std::uint16_t kIsCopying = 1 << 5;
-  static constexpr std::uint16_t kIsWhole = 1 << 6;
+  static constexpr std::uint16_t kIsComplete = 1 << 6;
   static constexpr std::uint16_t kCannotStore = 1 << 7;  // No free page, or a bad payload checksum.
 
   // A heartbeat, or an entry in its place, that waits for nothing. It is answered with the

@@ -9,6 +9,7 @@
 #include <iostream>
 #include <sstream>
 
+#include "api/client_core.h"
 #include "base/check.h"
 #include "base/error.h"
 #include "ramvol/client.h"
@@ -75,7 +76,7 @@ Result<std::string> run_command(Client& client, std::shared_ptr<Attachment>& att
 int main(int argc, char** argv) {
   const bool skips_deadline_check =
       argc > 1 && std::string_view(argv[1]) == "--skip-deadline-check";
-  const auto client = ramvol::Client::open({.skips_deadline_check = skips_deadline_check});
+  const auto client = ramvol::open_client("", {.skips_deadline_check = skips_deadline_check});
   RAMVOL_CHECK(client, "{}", ramvol::format_error(client.error()));
   std::shared_ptr<ramvol::Attachment> attachment;
   for (std::string text; std::getline(std::cin, text);) {

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <random>
 
+#include "api/client_core.h"
 #include "base/error.h"
 #include "format/history_file.h"
 #include "ramvol/client.h"
@@ -138,7 +139,7 @@ class ApiTarget : public Target {
 }  // namespace
 
 Result<std::unique_ptr<Target>> open_api_target(const TargetOptions& options) {
-  const auto client = Client::open({.skips_deadline_check = options.skips_deadline_check});
+  const auto client = open_client("", {.skips_deadline_check = options.skips_deadline_check});
   RAMVOL_RETURN_IF_ERROR(client);
   const auto attachment = (*client)->attach(
       options.location, {.mode = options.is_writer ? AttachMode::kWrite : AttachMode::kRead,

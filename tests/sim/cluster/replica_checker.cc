@@ -9,10 +9,10 @@ namespace {
 
 std::string format_status(const ReplicaStatus& status) {
   std::string text = fmt::format(
-      "volume_id={} replica_id={} raft_term={} leader_id={} is_serving={} is_whole={} "
+      "volume_id={} replica_id={} raft_term={} leader_id={} is_serving={} is_complete={} "
       "is_corrupt={} writer_term={} is_attached={} configuration_version={} members=",
       status.volume_id, status.replica_id, status.raft_term, status.leader_id, status.is_serving,
-      status.is_whole, status.is_corrupt, status.writer_term, status.is_attached,
+      status.is_complete, status.is_corrupt, status.writer_term, status.is_attached,
       status.configuration.version);
   for (const Member& member : status.configuration.get_members()) {
     text += fmt::format("{}/{} ", member.replica_id, member.flags);
@@ -44,7 +44,7 @@ void ReplicaChecker::check_statuses(SimulatedNode& node) {
       check_status(node, *status);
       ReplicaRecord& replica = groups_[volume_id].replicas[status->replica_id];
       const LogIndex applied_index =
-          status->is_whole ? data_plane.get_usage(volume_id)->applied_index : 0;
+          status->is_complete ? data_plane.get_usage(volume_id)->applied_index : 0;
       if (applied_index != replica.compared_index ||
           node.get_crash_count() != replica.compared_crash_count) {
         replica.compared_index = applied_index;
@@ -82,7 +82,7 @@ void ReplicaChecker::check_digest(const SimulatedNode& node, VolumeId volume_id)
     return;
   }
   const auto inspection = node.get_data_plane()->inspect_replica(volume_id);
-  if (!inspection || !inspection->is_whole) {
+  if (!inspection || !inspection->is_complete) {
     return;
   }
   const auto [index, digest] =

@@ -16,7 +16,7 @@ class ReplicaChecker {
 
   // For every step: a term has one leader, a configuration version has one value, voters change
   // only through a joint configuration, a replica id has one incarnation, the term of a replica
-  // never decreases, and whole replicas with the same applied index have the same digest.
+  // never decreases, and complete replicas with the same applied index have the same digest.
   void check_statuses(SimulatedNode& node);
 
   // For every frame: a replica gives one vote in a term.

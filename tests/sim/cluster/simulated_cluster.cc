@@ -221,7 +221,7 @@ bool SimulatedCluster::is_converged(VolumeId volume_id) {
       continue;
     }
     const auto status = node->get_status(volume_id);
-    if (!status || !status->is_whole) {
+    if (!status || !status->is_complete) {
       return false;
     }
     const LogIndex index = node->get_data_plane()->get_usage(volume_id)->applied_index;

@@ -123,7 +123,8 @@ class SimulatedCluster {
   [[nodiscard]] bool has_lost_root();
   // Returns null if the anchor of `member` is gone.
   [[nodiscard]] SimulatedNode* find_node(const Member& member);
-  // Returns whether every member that still has its anchor runs, is whole and has applied the same.
+  // Returns whether every member that still has its anchor runs, is complete and has applied the
+  // same.
   [[nodiscard]] bool is_converged(VolumeId volume_id);
 
   // Checks the statuses and digests of the running replicas, and each node's page accounting.

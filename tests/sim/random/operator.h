@@ -31,8 +31,8 @@ std::unique_ptr<Operator> create_root_operator(SimulatedCluster& cluster, Worklo
 
 VolumeOptions draw_volume_options(Random& random, const ClusterOptions& options);
 
-// Returns whether the volume has three voters and no learner, all whole and at one log index, and
-// no other node has a replica of it.
+// Returns whether the volume has three voters and no learner, all complete and at one log index,
+// and no other node has a replica of it.
 bool is_fully_replicated(SimulatedCluster& cluster, VolumeId volume_id);
 
 }  // namespace ramvol::sim

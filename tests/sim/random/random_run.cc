@@ -121,7 +121,7 @@ class RandomRun {
     for (const SimulatedNode* follower : cluster_.get_followers(volume_id)) {
       const auto has_caught_up = [&] {
         const ReplicaInspection replica = inspect_replica(*follower);
-        return replica.is_whole && replica.applied_index >= index;
+        return replica.is_complete && replica.applied_index >= index;
       };
       if (!cluster_.poll_until(has_caught_up, kFailoverBound)) {
         get_scheduler().report_violation("{} does not reach applied_index={} of volume_id={}",

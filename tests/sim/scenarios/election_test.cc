@@ -63,7 +63,8 @@ TEST_F(Elections, AreRepeatedSoonAfterASplitVote) {
 }
 
 // B finishes a copy pass whose pages are newer than its base, and crashes at one store of the
-// replay that would make it whole. Then A is lost. Returns whether the replay had that many stores.
+// replay that would make it complete. Then A is lost. Returns whether the replay had that many
+// stores.
 bool lose_leader_during_replay(std::uint64_t store_count) {
   SCOPED_TRACE(fmt::format("store_count={}", store_count));
   GroupScenario scenario({.tuning = {.max_retained_pages = 8, .copy_chunk_pages = 1}});
@@ -108,7 +109,7 @@ bool lose_leader_during_replay(std::uint64_t store_count) {
   return true;
 }
 
-TEST(ElectionAfterCopy, SucceedsWhenTheLongestLogIsOnAReplicaThatIsNotYetWhole) {
+TEST(ElectionAfterCopy, SucceedsWhenTheLongestLogIsOnAReplicaThatIsNotYetComplete) {
   std::uint64_t store_count = 1;
   while (lose_leader_during_replay(store_count)) {
     ++store_count;

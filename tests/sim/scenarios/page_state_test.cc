@@ -61,7 +61,7 @@ TEST_F(PageState, LosesTheDiscardedPagesInACopyPass) {
   EXPECT_EQ(get_usage(node_c).used_bytes, kPageSize);
 }
 
-TEST_F(PageState, IsNotWholeUntilTheLogIsReplayedOverTheCopy) {
+TEST_F(PageState, IsNotCompleteUntilTheLogIsReplayedOverTheCopy) {
   make_replica_need_copy(node_c);
   int request_count = 0;
   filter_frames(FrameAction::kHold, [&](const Host&, const Host&, const Frame& frame) {
@@ -82,7 +82,7 @@ TEST_F(PageState, IsNotWholeUntilTheLogIsReplayedOverTheCopy) {
   cluster.advance_time(100ms);
 
   ASSERT_EQ(get_usage(node_c).applied_index, write_index - 1);
-  EXPECT_FALSE(node_c.get_status(volume_id)->is_whole);  // One page is old, and one is new.
+  EXPECT_FALSE(node_c.get_status(volume_id)->is_complete);  // One page is old, and one is new.
   clear_frame_filter();
   EXPECT_TRUE(wait_for_convergence());
 }
@@ -138,7 +138,7 @@ TEST(CopyTarget, AdoptsTheTermOfItsSource) {
   target.resume_host();
   cluster.advance_time(100ms);
 
-  ASSERT_TRUE(target.get_status(scenario.volume_id)->is_whole);
+  ASSERT_TRUE(target.get_status(scenario.volume_id)->is_complete);
   EXPECT_EQ(target.get_status(scenario.volume_id)->raft_term,
             cluster.get_raft_term(scenario.volume_id));
 }

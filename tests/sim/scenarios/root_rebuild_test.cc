@@ -17,11 +17,11 @@ bool is_member(SimulatedCluster& cluster, VolumeId volume_id, const SimulatedNod
   return std::ranges::count(members, node.get_incarnation(), &Member::incarnation) > 0;
 }
 
-// Runs until a node has a replica of the volume that is not yet whole, and returns that node.
+// Runs until a node has a replica of the volume that is not yet complete, and returns that node.
 SimulatedNode& wait_for_learner(SimulatedCluster& cluster, VolumeId volume_id) {
   const auto find_learner = [&] {
     return std::ranges::find_if(cluster.get_nodes(), [&](const SimulatedNode& node) {
-      return !node.get_status(volume_id).value_or(ReplicaStatus{.is_whole = true}).is_whole;
+      return !node.get_status(volume_id).value_or(ReplicaStatus{.is_complete = true}).is_complete;
     });
   };
   if (!cluster.wait_until([&] { return find_learner() != cluster.get_nodes().end(); }, 30s)) {

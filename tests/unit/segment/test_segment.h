@@ -51,7 +51,7 @@ class TestSegment {
     slots.emplace(*allocator);
     if (!slots->get_slots().empty() && slots->get_slots()[0].flags == 0 &&
         slots->load_identity(0)) {
-      store.emplace(*allocator, 0, log_weight_);
+      store.emplace(*allocator, 0, log_pages_);
     }
   }
 
@@ -64,7 +64,7 @@ class TestSegment {
 
  private:
   MutableBytes memory_;
-  std::uint64_t log_weight_ = 0;
+  std::uint64_t log_pages_ = 0;
 
  public:
   std::optional<int> stores_until_crash;

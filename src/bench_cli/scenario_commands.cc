@@ -3,10 +3,10 @@
 
 #include "base/error.h"
 #include "base/small_file.h"
-#include "cli/bench_options.h"
-#include "cli/commands.h"
-#include "cli/local_cluster_faults.h"
-#include "cli/scenario_report.h"
+#include "bench_cli/bench_options.h"
+#include "bench_cli/commands.h"
+#include "bench_cli/local_cluster_faults.h"
+#include "bench_cli/scenario_report.h"
 #include "scenario/node_faults.h"
 #include "scenario/result_formats.h"
 

@@ -1,4 +1,4 @@
-#include "cli/local_cluster_faults.h"
+#include "bench_cli/local_cluster_faults.h"
 
 #include <csignal>
 

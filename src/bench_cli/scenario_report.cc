@@ -1,4 +1,4 @@
-#include "cli/scenario_report.h"
+#include "bench_cli/scenario_report.h"
 
 #include <fmt/format.h>
 

@@ -1,8 +1,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "cli/bench_options.h"
-#include "cli/commands.h"
+#include "bench_cli/bench_options.h"
+#include "bench_cli/commands.h"
 #include "cli/output.h"
 
 namespace ramvol {

@@ -1,4 +1,4 @@
-#include "cli/bench_options.h"
+#include "bench_cli/bench_options.h"
 
 #include <cstdio>
 
