@@ -42,6 +42,10 @@ bool CheckpointEncoder::scan_inodes() {
     for (const auto& [end_page, first_page] : inode->pages.get_ranges()) {
       add_scanned_record(RecordType::kAddPages, PageRecord{inode_id, first_page, end_page});
     }
+    for (const auto& [name, value] : inode->extended_attributes.get_values()) {
+      add_scanned_record(RecordType::kSetExtendedAttribute, inode_id,
+                         encode_extended_attribute(name, value));
+    }
     if (inode->unlink_time != kNoUnlinkTime) {
       add_scanned_record(RecordType::kUnlinkTime,
                          UnlinkTimeRecord{inode_id, inode->unlink_time.count()});

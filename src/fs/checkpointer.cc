@@ -125,7 +125,8 @@ void Checkpointer::switch_epoch() {
   const std::uint64_t end_page = std::max<std::uint64_t>(count_pages(state_.journal_bytes), 1);
   const std::uint64_t kept_count = std::max(count_pages(written_bytes_) / 2, kMinRetiredPages);
   retired_pages_ = {end_page - std::min(end_page, kept_count), end_page};
-  state_.superblock = make_superblock(state_.superblock.epoch + 1, written_bytes_);
+  state_.superblock =
+      make_superblock(state_.superblock.version, state_.superblock.epoch + 1, written_bytes_);
   const RetiredJournalHeader header{
       .next_epoch = state_.superblock.epoch,
       .first_offset = std::max(retired_pages_.first * kPageSize, sizeof(RetiredJournalHeader)),

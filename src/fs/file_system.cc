@@ -224,6 +224,19 @@ void FileSystem::read_link(Caller caller, InodeId inode_id, FileCallback<std::st
       std::move(callback));
 }
 
+void FileSystem::get_extended_attributes(Caller caller, InodeId inode_id,
+                                         std::optional<std::string> name,
+                                         FileCallback<ExtendedAttributes::Values> callback) {
+  auto evaluate = [inode_id, name = std::move(name)](const FileTree& tree) {
+    return copy_extended_attributes(tree, inode_id, name);
+  };
+  if (!writer_ && caller.has_confirmed && reader_.is_current()) {
+    callback(evaluate(get_tree()));
+  } else {
+    run_inode_query(caller, inode_id, std::move(evaluate), std::move(callback));
+  }
+}
+
 void FileSystem::list_directory(InodeId inode_id, std::uint64_t cookie, std::size_t max_count,
                                 FileCallback<std::vector<DirectoryEntry>> callback) {
   run_query<std::vector<DirectoryEntry>>(
@@ -253,7 +266,8 @@ void FileSystem::get_usage(FileCallback<FileSystemUsage> callback) {
         }
         const SpaceBudget budget{channel_.get_info().size_bytes / kPageSize, size.page_count,
                                  size.metadata_bytes};
-        return FileSystemUsage{budget.total_pages, budget.get_free_pages(), size.inode_count};
+        return FileSystemUsage{budget.total_pages, budget.get_free_pages(),
+                               budget.get_free_data_pages(), size.inode_count};
       },
       std::move(callback));
 }
@@ -305,6 +319,18 @@ void FileSystem::create_inode(const Caller& caller, const EntryName& entry,
       std::move(callback));
 }
 
+void FileSystem::create_unnamed_file(const Caller& caller, InodeId parent_id, std::uint32_t mode,
+                                     ChangeCallback callback) {
+  run_change(
+      caller, [&](const Planner& planner) { return planner.plan_unnamed_file(parent_id, mode); },
+      [this, callback = std::move(callback)](const FileResult<FileStatus>& status) {
+        if (status) {
+          writer_->add_unnamed_file(status->inode_id);
+        }
+        callback(status);
+      });
+}
+
 void FileSystem::link_inode(const Caller& caller, InodeId inode_id, const EntryName& entry,
                             ChangeCallback callback) {
   run_change(
@@ -322,8 +348,39 @@ void FileSystem::remove_entry(const Caller& caller, const EntryName& entry, bool
 void FileSystem::rename_entry(const Caller& caller, const EntryName& source,
                               const EntryName& target, RenameMode mode, ChangeCallback callback) {
   run_change(
-      caller, [&](const Planner& planner) { return planner.plan_rename(source, target, mode); },
+      caller,
+      [&](const Planner& planner) {
+        return planner.plan_rename(source, target, mode, /*leaves_whiteout=*/false);
+      },
       std::move(callback));
+}
+
+void FileSystem::rename_with_whiteout(const Caller& caller, const EntryName& source,
+                                      const EntryName& target, RenameMode mode,
+                                      ChangeCallback callback) {
+  run_change(
+      caller,
+      [&](const Planner& planner) {
+        return planner.plan_rename(source, target, mode, /*leaves_whiteout=*/true);
+      },
+      std::move(callback));
+}
+
+void FileSystem::change_extended_attribute(const Caller& caller, InodeId inode_id,
+                                           const ExtendedAttributeChange& change,
+                                           ChangeCallback callback) {
+  run_change(
+      caller,
+      [&](const Planner& planner) {
+        return planner.plan_extended_attribute_change(inode_id, change);
+      },
+      std::move(callback));
+}
+
+void FileSystem::delete_orphans(bool keeps_recent_orphans) {
+  if (writer_) {
+    writer_->delete_orphans(keeps_recent_orphans);
+  }
 }
 
 void FileSystem::change_attributes(const Caller& caller, InodeId inode_id,

@@ -38,6 +38,9 @@ class FileSystem {
   void look_up_entry(Caller caller, EntryName entry, FileCallback<FileStatus> callback);
   void get_status(Caller caller, InodeId inode_id, FileCallback<FileStatus> callback);
   void read_link(Caller caller, InodeId inode_id, FileCallback<std::string> callback);
+  // The attributes are a copy. With a `name` they are at most that one.
+  void get_extended_attributes(Caller caller, InodeId inode_id, std::optional<std::string> name,
+                               FileCallback<ExtendedAttributes::Values> callback);
   void list_directory(InodeId inode_id, std::uint64_t cookie, std::size_t max_count,
                       FileCallback<std::vector<DirectoryEntry>> callback);
   // Returns fewer bytes only at the end of the file. They are valid only during the callback.
@@ -63,12 +66,22 @@ class FileSystem {
   using ChangeCallback = FileCallback<FileStatus>;
   void create_inode(const Caller& caller, const EntryName& entry, const NewInode& new_inode,
                     ChangeCallback callback);
+  // For O_TMPFILE. The file is deleted once it is unused after the callback, unless link_inode()
+  // gives it a name first.
+  void create_unnamed_file(const Caller& caller, InodeId parent_id, std::uint32_t mode,
+                           ChangeCallback callback);
   void link_inode(const Caller& caller, InodeId inode_id, const EntryName& entry,
                   ChangeCallback callback);
   void remove_entry(const Caller& caller, const EntryName& entry, bool is_directory,
                     ChangeCallback callback);
   void rename_entry(const Caller& caller, const EntryName& source, const EntryName& target,
                     RenameMode mode, ChangeCallback callback);
+  // Also creates a character device with the number 0 at `source`, which is a whiteout for
+  // overlayfs.
+  void rename_with_whiteout(const Caller& caller, const EntryName& source, const EntryName& target,
+                            RenameMode mode, ChangeCallback callback);
+  void change_extended_attribute(const Caller& caller, InodeId inode_id,
+                                 const ExtendedAttributeChange& change, ChangeCallback callback);
   void change_attributes(const Caller& caller, InodeId inode_id, const AttributeChange& change,
                          ChangeCallback callback);
   // Copies `data`, which has at most kMaxTransferBytes. Of a mapped file, only the pages beyond its
@@ -77,6 +90,10 @@ class FileSystem {
                   ChangeCallback callback);
   void allocate_range(const Caller& caller, InodeId inode_id, std::uint64_t offset,
                       std::uint64_t length, AllocateMode mode, ChangeCallback callback);
+
+  // Frees the unlinked files that are not open on this writer, before a seal makes them permanent.
+  // `keeps_recent_orphans` excepts those within orphan_grace_period. await_changes() sends this.
+  void delete_orphans(bool keeps_recent_orphans);
 
   // Completes once all changes so far are acknowledged. This and await_inode() fail if the writer
   // has ended.

@@ -28,6 +28,7 @@ bool decode_and_apply(Bytes bytes, Apply apply) {
 std::uint64_t get_inode_metadata_bytes(const Inode& inode) {
   return get_record_size<InodeAttributes>(inode.link_target.size()) +
          inode.pages.get_ranges().size() * get_record_size<PageRecord>() +
+         inode.extended_attributes.get_record_bytes() +
          (inode.unlink_time == kNoUnlinkTime ? 0 : get_record_size<UnlinkTimeRecord>());
 }
 
@@ -145,6 +146,11 @@ bool FileTree::apply_record(RecordType type, Bytes body, std::uint64_t version) 
     case RecordType::kUnlinkTime:
       return decode_and_apply<UnlinkTimeRecord>(
           body, [&](const auto& record, auto) { return set_unlink_time(record); });
+    case RecordType::kSetExtendedAttribute:
+    case RecordType::kRemoveExtendedAttribute:
+      return decode_and_apply<InodeId>(body, [&](InodeId inode_id, auto text) {
+        return change_extended_attribute(inode_id, text, type == RecordType::kSetExtendedAttribute);
+      });
   }
   return false;
 }
@@ -262,6 +268,31 @@ bool FileTree::change_pages(const PageRecord& record, bool is_addition) {
     inode->pages.add_range({record.first_page, record.end_page});
   } else {
     inode->pages.remove_range({record.first_page, record.end_page});
+  }
+  select_size(*inode).add_inode(*inode);
+  return true;
+}
+
+bool FileTree::change_extended_attribute(InodeId inode_id, std::string_view text,
+                                         bool is_addition) {
+  Inode* inode = find_mutable_inode(inode_id);
+  const std::string_view name = text.substr(0, text.find('\0'));
+  const bool has_value = name.size() < text.size();
+  if (inode == nullptr || !ExtendedAttributes::is_valid_name(name) || has_value != is_addition) {
+    return false;
+  }
+  ExtendedAttributes& attributes = inode->extended_attributes;
+  const std::string_view value = text.substr(name.size() + (has_value ? 1 : 0));
+  if (is_addition
+          ? value.size() > kMaxExtendedAttributeValueBytes || !attributes.has_space(name, value)
+          : attributes.find_value(name) == nullptr) {
+    return false;
+  }
+  select_size(*inode).subtract_inode(*inode);
+  if (is_addition) {
+    attributes.set_value(name, value);
+  } else {
+    attributes.remove_value(name);
   }
   select_size(*inode).add_inode(*inode);
   return true;

@@ -14,6 +14,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "fs/extended_attributes.h"
 #include "fs/file_types.h"
 #include "fs/format.h"
 #include "fs/page_set.h"
@@ -45,6 +46,8 @@ struct Inode {
   [[nodiscard]] bool is_regular_file() const { return S_ISREG(attributes.mode); }
   // An orphan has no name, and keeps its data until the writer deletes it.
   [[nodiscard]] bool is_orphan() const { return parent_ids.empty() && get_id() != kRootInodeId; }
+  // Returns whether it was created without a name, and has had none since.
+  [[nodiscard]] bool is_unnamed() const { return is_orphan() && unlink_time == kNoUnlinkTime; }
   [[nodiscard]] FileStatus get_status() const;
   // Returns how many of the bytes [offset, offset + length) are before the end of the file.
   [[nodiscard]] std::uint64_t clamp_length(std::uint64_t offset, std::uint64_t length) const;
@@ -53,6 +56,7 @@ struct Inode {
   absl::InlinedVector<InodeId, 2> parent_ids;  // One for each name.
   PageSet pages;                               // Written, or reserved by fallocate.
   std::string link_target;
+  ExtendedAttributes extended_attributes;
   std::unique_ptr<Directory> directory;  // Null unless the inode is a directory.
   std::uint64_t version = 0;             // Of the last record that changed the attributes.
   Duration unlink_time = kNoUnlinkTime;  // Of an orphan, on the volume's clock.
@@ -110,6 +114,7 @@ class FileTree {
   bool remove_entry(InodeId parent_id, std::string_view name, std::uint64_t version);
   bool change_pages(const PageRecord& record, bool is_addition);
   bool set_unlink_time(const UnlinkTimeRecord& record);
+  bool change_extended_attribute(InodeId inode_id, std::string_view text, bool is_addition);
   Inode* find_mutable_inode(InodeId inode_id);
   TreeSize& select_size(const Inode& inode) {
     return inode.is_orphan() ? orphan_size_ : named_size_;

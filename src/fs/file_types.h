@@ -1,6 +1,8 @@
 // The vocabulary of the file system: inode ids, attributes, callers and limits.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -20,6 +22,10 @@ inline constexpr InodeId kFirstInodeId = 16;  // Lower stream ids are reserved f
 inline constexpr std::size_t kMaxNameBytes = 255;
 inline constexpr std::size_t kMaxLinkTargetBytes = 4095;
 inline constexpr std::size_t kMaxLinkCount = 65000;
+// The record of a value must fit into the journal space that SpaceBudget reserves for any change.
+inline constexpr std::size_t kMaxExtendedAttributeValueBytes = 16 * kKiB;
+// Of the records of one inode. The list of their names is then within the kernel's limit.
+inline constexpr std::size_t kMaxExtendedAttributeBytes = 64 * kKiB;
 inline constexpr std::size_t kMaxTransferBytes = 1 * kMiB;  // Of one read or write.
 inline constexpr std::uint64_t kMaxFileBytes = kMaxStreamBytes;
 
@@ -101,6 +107,11 @@ struct TimeChange {
   Timestamp value;
 };
 
+// Returns the bits of `mode` that would give privileges to whoever executes the file.
+constexpr std::uint32_t get_set_id_bits(std::uint32_t mode) {
+  return S_ISDIR(mode) ? 0 : mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+}
+
 struct AttributeChange {
   std::optional<std::uint32_t> mode;
   std::optional<std::uint32_t> uid;
@@ -108,6 +119,14 @@ struct AttributeChange {
   std::optional<std::uint64_t> size;
   TimeChange access_time;
   TimeChange modification_time;
+  bool clears_set_id_bits = false;  // Those of get_set_id_bits().
+};
+
+struct ExtendedAttributeChange {
+  std::string name;
+  std::optional<std::string> value;  // None removes the attribute.
+  bool must_exist = false;
+  bool must_not_exist = false;
 };
 
 enum class RenameMode : std::uint8_t { kReplace, kNoReplace, kExchange };
@@ -116,6 +135,7 @@ enum class AllocateMode : std::uint8_t { kExtendSize, kKeepSize, kPunchHole };
 struct FileSystemUsage {
   std::uint64_t total_pages = 0;
   std::uint64_t free_pages = 0;
+  std::uint64_t free_data_pages = 0;  // Without the reserve for metadata.
   std::uint64_t inode_count = 0;
 };
 

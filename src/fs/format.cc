@@ -16,8 +16,9 @@ std::uint32_t compute_superblock_checksum(Superblock superblock) {
 
 }  // namespace
 
-Superblock make_superblock(std::uint64_t epoch, std::uint64_t checkpoint_bytes) {
-  Superblock superblock{kMagic, kFileFormatVersion, 0, epoch, checkpoint_bytes};
+Superblock make_superblock(std::uint32_t version, std::uint64_t epoch,
+                           std::uint64_t checkpoint_bytes) {
+  Superblock superblock{kMagic, version, 0, epoch, checkpoint_bytes};
   superblock.checksum = compute_superblock_checksum(superblock);
   return superblock;
 }
@@ -30,10 +31,11 @@ Result<Superblock> decode_superblock(Bytes bytes) {
   if (superblock.magic != kMagic) {
     return make_error(ErrorCode::kInvalidArgument, "stream 0 holds no file system superblock");
   }
-  if (superblock.version != kFileFormatVersion) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "file system format version={} is unknown; this program supports version={}",
-                      superblock.version, kFileFormatVersion);
+  if (superblock.version < kBaseFormatVersion || superblock.version > kLatestFormatVersion) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "file system format version={} is unknown; this program supports versions up to {}",
+        superblock.version, kLatestFormatVersion);
   }
   if (superblock.checksum != compute_superblock_checksum(superblock)) {
     return make_error(ErrorCode::kInvalidArgument, "the superblock has a wrong checksum");

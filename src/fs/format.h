@@ -14,7 +14,11 @@
 
 namespace ramvol {
 
-inline constexpr std::uint32_t kFileFormatVersion = 1;
+// A volume has the base version until its first record of a later one, so that older programs can
+// mount it for as long as possible. The version never decreases.
+inline constexpr std::uint32_t kBaseFormatVersion = 1;
+inline constexpr std::uint32_t kExtendedAttributeFormatVersion = 2;
+inline constexpr std::uint32_t kLatestFormatVersion = 2;
 inline constexpr std::uint64_t kSuperblockStreamId = 0;
 
 constexpr std::uint64_t get_journal_stream_id(std::uint64_t epoch) { return 2 + epoch % 2; }
@@ -27,7 +31,8 @@ struct Superblock {
   std::uint64_t checkpoint_bytes = 0;  // The journal is at least this long.
 };
 
-Superblock make_superblock(std::uint64_t epoch, std::uint64_t checkpoint_bytes);
+Superblock make_superblock(std::uint32_t version, std::uint64_t epoch,
+                           std::uint64_t checkpoint_bytes);
 
 // Returns a superblock with version 0 for zero bytes, and kInvalidArgument for an unknown version
 // or a bad checksum. `bytes` has the size of a Superblock.
@@ -59,6 +64,9 @@ enum class RecordType : std::uint16_t {
   kRemovePages = 7,  // PageRecord.
   kNextInodeId = 8,  // InodeId.
   kUnlinkTime = 9,   // UnlinkTimeRecord.
+  // Since version 2.
+  kSetExtendedAttribute = 10,     // An InodeId, followed by the name, a zero byte and the value.
+  kRemoveExtendedAttribute = 11,  // An InodeId, followed by the name.
 };
 
 struct RecordHeader {
@@ -87,6 +95,16 @@ struct UnlinkTimeRecord {
 template <Record Body>
 constexpr std::size_t get_record_size(std::size_t text_length = 0) {
   return sizeof(RecordHeader) + sizeof(Body) + text_length;
+}
+
+constexpr std::size_t get_extended_attribute_record_size(std::string_view name,
+                                                         std::string_view value) {
+  return get_record_size<InodeId>(name.size() + 1 + value.size());
+}
+
+// Returns the text of a kSetExtendedAttribute record.
+inline std::string encode_extended_attribute(std::string_view name, std::string_view value) {
+  return std::string(name).append(1, '\0').append(value);
 }
 
 // Encodes records into frames, and starts a new frame when one is full.

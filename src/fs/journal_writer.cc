@@ -31,7 +31,7 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
       checkpointer_(state_, pipeline_, options),
       orphans_(state_.tree, options, channel.get_volume().estimate_volume_time()) {
   if (state_.superblock.version == 0) {
-    state_.superblock = make_superblock(/*epoch=*/0, /*checkpoint_bytes=*/0);
+    state_.superblock = make_superblock(kBaseFormatVersion, /*epoch=*/0, /*checkpoint_bytes=*/0);
     InodeAttributes root = get_tree().get_inode(kRootInodeId).attributes;
     root.access_time = root.modification_time = root.change_time = options_.get_wall_time();
     root.uid = options_.root_uid;
@@ -93,12 +93,15 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
     ++count;
   }
   apply_transaction(transaction);
+  if (transaction.names_inode) {
+    orphans_.remove_unnamed_file(transaction.inode_id);
+  }
   return {};
 }
 
 // Deletes the oldest orphans that are not open, until `transaction` fits.
 bool JournalWriter::reclaim_space(const Transaction& transaction) {
-  while (!get_budget_after(transaction).is_within_quota()) {
+  while (!get_budget_after(transaction).is_within_quota(transaction.added_page_count > 0)) {
     if (!delete_oldest_orphan(transaction.inode_id)) {
       return false;
     }
@@ -123,6 +126,13 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
   checkpointer_.prepare_change(get_budget_after(transaction), frames.size());
   const Inode* inode = get_tree().find_inode(transaction.inode_id);
   const std::uint64_t old_size = inode == nullptr ? 0 : inode->attributes.size;
+  if (Superblock& superblock = state_.superblock; transaction.format_version > superblock.version) {
+    // In the batch of the record, so a reader that cannot decode that one finds the version first.
+    superblock =
+        make_superblock(transaction.format_version, superblock.epoch, superblock.checkpoint_bytes);
+    transaction.operations.push_back(
+        make_stream_write(kSuperblockStreamId, 0, get_record_bytes(superblock)));
+  }
   add_to_pipeline(transaction, frames);
   if (pipeline_.get_last_sequence() != last_sequence_) {
     last_sequence_ = pipeline_.get_last_sequence();
@@ -213,6 +223,15 @@ void JournalWriter::delete_private_orphans() {
   while (const std::optional<InodeId> inode_id = orphans_.take_private_orphan()) {
     mark_rare_branch("fs.private_orphan_deleted");
     delete_orphan(*inode_id);
+  }
+}
+
+void JournalWriter::delete_orphans(bool keeps_recent_orphans) {
+  if (!check_failure()) {
+    return;
+  }
+  for (const InodeId inode_id : orphans_.take_closed_orphans(keeps_recent_orphans)) {
+    delete_orphan(inode_id);
   }
 }
 

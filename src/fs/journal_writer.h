@@ -27,6 +27,11 @@ class JournalWriter {
   // Fails with ENOSPC, and then applies nothing of `transaction`.
   FileResult<void> commit_transaction(Transaction& transaction);
 
+  // Lets the writer delete a new unnamed file as soon as it is unused.
+  void add_unnamed_file(InodeId inode_id) { orphans_.add_unnamed_file(inode_id); }
+  // See OrphanQueue::take_closed_orphans().
+  void delete_orphans(bool keeps_recent_orphans);
+
   // Calls `callback` once all transactions so far are acknowledged.
   void await_changes(Callback<void> callback);
   // Like await_changes(), for the transactions up to the last one that changed `inode`.

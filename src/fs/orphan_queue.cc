@@ -1,6 +1,7 @@
 #include "fs/orphan_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ramvol {
 
@@ -12,6 +13,10 @@ OrphanQueue::OrphanQueue(const FileTree& tree, const FileSystemOptions& options,
   constexpr Duration kMaxAge = std::chrono::years(10);
   const Time grace_end_time = options_.get_time() + options_.orphan_grace_period;
   for (const InodeId inode_id : tree_.get_orphan_ids()) {
+    if (tree_.get_inode(inode_id).is_unnamed()) {
+      unnamed_ids_.insert(inode_id);
+      continue;
+    }
     const Duration unlink_time =
         std::clamp(tree_.get_inode(inode_id).unlink_time, volume_time - kMaxAge, volume_time);
     recent_orphans_.emplace(grace_end_time - (volume_time - unlink_time), inode_id);
@@ -29,6 +34,26 @@ void OrphanQueue::add_orphan(InodeId inode_id, bool is_private) {
   }
 }
 
+void OrphanQueue::add_unnamed_file(InodeId inode_id) {
+  unnamed_ids_.insert(inode_id);
+  open_ids_.insert(inode_id);
+}
+
+void OrphanQueue::remove_unnamed_file(InodeId inode_id) {
+  unnamed_ids_.erase(inode_id);
+  open_ids_.erase(inode_id);
+}
+
+std::optional<InodeId> OrphanQueue::take_unnamed_file(InodeUse max_use, InodeId excluded_id) {
+  for (const InodeId inode_id : unnamed_ids_) {
+    if (inode_id != excluded_id && options_.get_inode_use(inode_id) <= max_use) {
+      remove_unnamed_file(inode_id);
+      return inode_id;
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<InodeId> OrphanQueue::take_private_orphan() {
   while (!private_orphans_.empty()) {
     const AgeKey key = private_orphans_.back();
@@ -38,11 +63,14 @@ std::optional<InodeId> OrphanQueue::take_private_orphan() {
       return key.second;
     }
   }
-  return std::nullopt;
+  return take_unnamed_file(InodeUse::kUnused);
 }
 
 std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id) {
-  std::optional<InodeId> inode_id;
+  std::optional<InodeId> inode_id = take_unnamed_file(InodeUse::kReferenced, excluded_id);
+  if (inode_id) {
+    return inode_id;
+  }
   const auto old = std::ranges::find_if(
       old_page_counts_, [&](const auto& entry) { return entry.first.second != excluded_id; });
   if (old != old_page_counts_.end()) {
@@ -60,6 +88,27 @@ std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id) {
     open_ids_.erase(*inode_id);
   }
   return inode_id;
+}
+
+std::vector<InodeId> OrphanQueue::take_closed_orphans(bool keeps_recent_orphans) {
+  std::vector<InodeId> inode_ids;
+  while (const std::optional<InodeId> inode_id = take_unnamed_file(InodeUse::kReferenced)) {
+    inode_ids.push_back(*inode_id);
+  }
+  for (const auto& [key, page_count] : std::exchange(old_page_counts_, {})) {
+    inode_ids.push_back(key.second);
+  }
+  old_orphans_by_size_.clear();
+  const Time max_end_time = keeps_recent_orphans ? options_.get_time() : kNever;
+  absl::erase_if(recent_orphans_, [&](const AgeKey& key) {
+    if (key.first > max_end_time || options_.get_inode_use(key.second) == InodeUse::kOpen) {
+      return false;
+    }
+    open_ids_.erase(key.second);
+    inode_ids.push_back(key.second);
+    return true;
+  });
+  return inode_ids;
 }
 
 Time OrphanQueue::get_excess_time() const {

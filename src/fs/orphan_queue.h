@@ -25,6 +25,10 @@ class OrphanQueue {
   // An orphan is private if no reader can have seen a name of it.
   void add_orphan(InodeId inode_id, bool is_private = false);
 
+  // A file that was created without a name stays private until it gets one.
+  void add_unnamed_file(InodeId inode_id);
+  void remove_unnamed_file(InodeId inode_id);
+
   // Each of these removes an orphan from the queue, and the caller must delete it.
 
   // Returns an unused private orphan. Those that it finds in use count as public from then on.
@@ -35,6 +39,10 @@ class OrphanQueue {
   // It examines one orphan, which may leave none to delete.
   std::optional<InodeId> take_excess_orphan();
 
+  // Returns all orphans that are not open. `keeps_recent_orphans` excepts those within their grace
+  // period.
+  std::vector<InodeId> take_closed_orphans(bool keeps_recent_orphans);
+
   // Returns when take_excess_orphan() has work to do.
   [[nodiscard]] Time get_excess_time() const;
   // Returns the orphans that have been open since their unlink.
@@ -44,10 +52,13 @@ class OrphanQueue {
   using AgeKey = std::pair<Time, InodeId>;           // The time is the end of the grace period.
   using SizeKey = std::pair<std::uint64_t, AgeKey>;  // Starts with the page count.
 
+  std::optional<InodeId> take_unnamed_file(InodeUse max_use, InodeId excluded_id = 0);
+
   const FileTree& tree_;
   const FileSystemOptions& options_;
   absl::btree_set<AgeKey> recent_orphans_;
   std::vector<AgeKey> private_orphans_;
+  absl::btree_set<InodeId> unnamed_ids_;
   absl::btree_map<AgeKey, std::uint64_t> old_page_counts_;  // The kernel does not use these.
   absl::btree_set<SizeKey> old_orphans_by_size_;
   absl::btree_set<InodeId> open_ids_;  // May include orphans that were closed since.

@@ -44,10 +44,8 @@ FileResult<ResolvedEntry> Planner::resolve_new_entry(const EntryName& entry) con
   return resolved;
 }
 
-FileResult<Transaction> Planner::plan_create(const EntryName& entry,
-                                             const NewInode& new_inode) const {
-  const FileResult<ResolvedEntry> resolved = resolve_new_entry(entry);
-  RAMVOL_RETURN_IF_ERROR(resolved);
+FileResult<InodeId> Planner::add_inode(const Inode& parent, const NewInode& new_inode,
+                                       Transaction& transaction) const {
   RAMVOL_RETURN_IF_ERROR(check_counter(tree_.get_next_inode_id()));
   InodeAttributes attributes{.inode_id = tree_.get_next_inode_id(),
                              .size = new_inode.link_target.size(),
@@ -65,14 +63,33 @@ FileResult<Transaction> Planner::plan_create(const EntryName& entry,
       S_ISLNK(attributes.mode) == new_inode.link_target.empty()) {
     return tl::unexpected(EINVAL);
   }
-  if (const InodeAttributes& parent = resolved->parent->attributes; (parent.mode & S_ISGID) != 0) {
-    attributes.gid = parent.gid;
+  if ((parent.attributes.mode & S_ISGID) != 0) {
+    attributes.gid = parent.attributes.gid;
     attributes.mode |= S_ISDIR(attributes.mode) ? S_ISGID : 0;
   }
-  Transaction transaction{.inode_id = attributes.inode_id};
   transaction.create_inode(attributes, new_inode.link_target);
-  transaction.add_entry(entry, attributes.inode_id, resolved->cookie);
+  return attributes.inode_id;
+}
+
+FileResult<Transaction> Planner::plan_create(const EntryName& entry,
+                                             const NewInode& new_inode) const {
+  const FileResult<ResolvedEntry> resolved = resolve_new_entry(entry);
+  RAMVOL_RETURN_IF_ERROR(resolved);
+  Transaction transaction{.inode_id = tree_.get_next_inode_id()};
+  RAMVOL_RETURN_IF_ERROR(add_inode(*resolved->parent, new_inode, transaction));
+  transaction.add_entry(entry, transaction.inode_id, resolved->cookie);
   transaction.update_inode(mark_modified(*resolved->parent));
+  return transaction;
+}
+
+FileResult<Transaction> Planner::plan_unnamed_file(InodeId parent_id, std::uint32_t mode) const {
+  const FileResult<const Inode*> parent = access_inode(tree_, parent_id);
+  RAMVOL_RETURN_IF_ERROR(parent);
+  if (!(*parent)->directory) {
+    return tl::unexpected(ENOTDIR);
+  }
+  Transaction transaction{.inode_id = tree_.get_next_inode_id()};
+  RAMVOL_RETURN_IF_ERROR(add_inode(**parent, {S_IFREG | mode}, transaction));
   return transaction;
 }
 
@@ -84,10 +101,13 @@ FileResult<Transaction> Planner::plan_link(InodeId inode_id, const EntryName& en
   if ((*inode)->directory) {
     return tl::unexpected(EPERM);
   }
-  if ((*inode)->is_orphan() || (*inode)->parent_ids.size() >= kMaxLinkCount) {
-    return tl::unexpected((*inode)->is_orphan() ? ENOENT : EMLINK);
+  if ((*inode)->is_orphan() && !(*inode)->is_unnamed()) {
+    return tl::unexpected(ENOENT);
   }
-  Transaction transaction{.inode_id = inode_id};
+  if ((*inode)->parent_ids.size() >= kMaxLinkCount) {
+    return tl::unexpected(EMLINK);
+  }
+  Transaction transaction{.inode_id = inode_id, .names_inode = (*inode)->is_unnamed()};
   transaction.add_entry(entry, inode_id, resolved->cookie);
   transaction.update_inode(mark_changed(**inode));
   transaction.update_inode(mark_modified(*resolved->parent));
@@ -126,7 +146,10 @@ FileResult<void> Planner::check_rename(const ResolvedEntry& source, const Resolv
 }
 
 FileResult<Transaction> Planner::plan_rename(const EntryName& source, const EntryName& target,
-                                             RenameMode mode) const {
+                                             RenameMode mode, bool leaves_whiteout) const {
+  if (leaves_whiteout && mode == RenameMode::kExchange) {
+    return tl::unexpected(EINVAL);
+  }
   const FileResult<ResolvedEntry> from = resolve_entry(tree_, source);
   RAMVOL_RETURN_IF_ERROR(from);
   const FileResult<ResolvedEntry> to = resolve_entry(tree_, target);
@@ -153,6 +176,11 @@ FileResult<Transaction> Planner::plan_rename(const EntryName& source, const Entr
     } else {
       transaction.orphaned_id = get_id_if_last_name(*to->inode);
     }
+  }
+  if (leaves_whiteout) {
+    const FileResult<InodeId> whiteout_id = add_inode(*from->parent, {S_IFCHR}, transaction);
+    RAMVOL_RETURN_IF_ERROR(whiteout_id);
+    transaction.add_entry(source, *whiteout_id, from->cookie);
   }
   // A replaced name keeps its cookie, so a concurrent listing returns it exactly once.
   transaction.add_entry(target, from->inode->get_id(), to->cookie);

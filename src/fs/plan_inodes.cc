@@ -81,12 +81,39 @@ FileResult<Transaction> Planner::plan_attribute_change(InodeId inode_id,
   if (change.mode) {
     attributes.mode = (attributes.mode & S_IFMT) | (*change.mode & ALLPERMS);
   }
+  if (change.clears_set_id_bits) {
+    attributes.mode &= ~get_set_id_bits(attributes.mode);
+  }
   apply_time_change(change.access_time, now_, attributes.access_time);
   apply_time_change(change.modification_time, now_, attributes.modification_time);
   if (!are_attributes_valid(attributes)) {
     return tl::unexpected(EINVAL);
   }
   transaction.update_inode(attributes);
+  return transaction;
+}
+
+FileResult<Transaction> Planner::plan_extended_attribute_change(
+    InodeId inode_id, const ExtendedAttributeChange& change) const {
+  const FileResult<const Inode*> inode = access_inode(tree_, inode_id);
+  RAMVOL_RETURN_IF_ERROR(inode);
+  if (!ExtendedAttributes::is_valid_name(change.name)) {
+    return tl::unexpected(ERANGE);
+  }
+  if (change.value && change.value->size() > kMaxExtendedAttributeValueBytes) {
+    return tl::unexpected(E2BIG);
+  }
+  const ExtendedAttributes& attributes = (*inode)->extended_attributes;
+  const bool exists = attributes.find_value(change.name) != nullptr;
+  if (exists ? change.must_not_exist : change.must_exist || !change.value) {
+    return tl::unexpected(exists ? EEXIST : ENODATA);
+  }
+  if (change.value && !attributes.has_space(change.name, *change.value)) {
+    return tl::unexpected(ENOSPC);
+  }
+  Transaction transaction{.inode_id = inode_id};
+  transaction.change_extended_attribute(**inode, change.name, change.value);
+  transaction.update_inode(mark_changed(**inode));
   return transaction;
 }
 

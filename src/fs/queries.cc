@@ -57,6 +57,16 @@ FileResult<std::vector<DirectoryEntry>> list_entries(const FileTree& tree, Inode
   return entries;
 }
 
+FileResult<ExtendedAttributes::Values> copy_extended_attributes(
+    const FileTree& tree, InodeId inode_id, const std::optional<std::string>& name) {
+  return access_inode(tree, inode_id).map([&](const Inode* inode) {
+    const ExtendedAttributes::Values& values = inode->extended_attributes.get_values();
+    const auto [first, end] =
+        name ? values.equal_range(*name) : std::pair(values.begin(), values.end());
+    return ExtendedAttributes::Values(first, end);
+  });
+}
+
 FileResult<std::uint64_t> find_hole_or_data(const Inode& inode, std::uint64_t offset,
                                             bool is_hole) {
   const std::uint64_t size = inode.attributes.size;

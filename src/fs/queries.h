@@ -21,6 +21,10 @@ FileResult<ResolvedEntry> resolve_entry(const FileTree& tree, const EntryName& e
 FileResult<std::vector<DirectoryEntry>> list_entries(const FileTree& tree, InodeId inode_id,
                                                      std::uint64_t cookie, std::size_t max_count);
 
+// Returns the attribute `name` if it exists, or without a `name` all of them.
+FileResult<ExtendedAttributes::Values> copy_extended_attributes(
+    const FileTree& tree, InodeId inode_id, const std::optional<std::string>& name);
+
 // Implements lseek with SEEK_HOLE or SEEK_DATA.
 FileResult<std::uint64_t> find_hole_or_data(const Inode& inode, std::uint64_t offset, bool is_hole);
 

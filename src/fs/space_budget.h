@@ -3,6 +3,7 @@
 // has to be undone.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "fs/format.h"
@@ -31,8 +32,20 @@ struct SpaceBudget {
     return total_pages - std::min(total_pages, get_charged_pages());
   }
 
-  [[nodiscard]] constexpr bool is_within_quota() const {
-    return get_charged_pages() <= total_pages && metadata_bytes <= kMaxMetadataBytes;
+  // Data leaves these pages free. Tools such as ccache survive a failed write, but not a failure to
+  // create an empty file (journal/metadata-reserve.md).
+  [[nodiscard]] constexpr std::uint64_t get_metadata_reserve_pages() const {
+    return std::min(total_pages / 32, 4 * kMiB / kPageSize);
+  }
+
+  [[nodiscard]] constexpr std::uint64_t get_free_data_pages() const {
+    return get_free_pages() - std::min(get_free_pages(), get_metadata_reserve_pages());
+  }
+
+  // Returns whether a change may leave a tree of this size.
+  [[nodiscard]] constexpr bool is_within_quota(bool adds_data) const {
+    return get_charged_pages() + (adds_data ? get_metadata_reserve_pages() : 0) <= total_pages &&
+           metadata_bytes <= kMaxMetadataBytes;
   }
 
   // Returns the pages that remain beside a journal of `journal_bytes` and one more checkpoint.

@@ -45,6 +45,21 @@ void Transaction::set_unlink_time(Duration volume_time) {
   added_metadata_bytes += static_cast<std::int64_t>(get_record_size<UnlinkTimeRecord>());
 }
 
+void Transaction::change_extended_attribute(const Inode& inode, std::string_view name,
+                                            std::optional<std::string_view> value) {
+  format_version = kExtendedAttributeFormatVersion;
+  added_metadata_bytes -=
+      static_cast<std::int64_t>(inode.extended_attributes.get_record_bytes(name));
+  if (value) {
+    encoder.add_record(RecordType::kSetExtendedAttribute, inode.get_id(),
+                       encode_extended_attribute(name, *value));
+    added_metadata_bytes +=
+        static_cast<std::int64_t>(get_extended_attribute_record_size(name, *value));
+  } else {
+    encoder.add_record(RecordType::kRemoveExtendedAttribute, inode.get_id(), name);
+  }
+}
+
 void Transaction::reserve_pages(const Inode& inode, PageRange range) {
   const std::uint64_t missing_count = range.end - range.first - inode.pages.count_present(range);
   if (missing_count > 0) {

@@ -33,6 +33,9 @@ struct Transaction {
   void remove_entry(const EntryName& entry);
   // Must follow the removal of the last name of `orphaned_id`.
   void set_unlink_time(Duration volume_time);
+  // Without a `value` it removes the attribute, which must exist.
+  void change_extended_attribute(const Inode& inode, std::string_view name,
+                                 std::optional<std::string_view> value);
   void reserve_pages(const Inode& inode, PageRange range);
   // Does not copy `data`, which must not be empty.
   void write_data(const Inode& inode, std::uint64_t offset, Bytes data);
@@ -43,7 +46,9 @@ struct Transaction {
   FrameEncoder encoder;
   absl::InlinedVector<StreamOperation, 4> operations;
   std::optional<InodeId> orphaned_id;  // An inode that loses its last name.
+  bool names_inode = false;            // An unnamed inode gets its first name.
   bool is_append = false;              // No byte before the previous end of the file changes.
+  std::uint32_t format_version = kBaseFormatVersion;  // The lowest that has all of its records.
   // Upper bounds of the growth of the tree.
   std::int64_t added_page_count = 0;
   std::int64_t added_metadata_bytes = 0;

@@ -116,7 +116,8 @@ void handle_statfs(fuse_req_t handle, fuse_ino_t /*inode_id*/) {
         struct statvfs result{};
         result.f_bsize = result.f_frsize = kPageSize;
         result.f_blocks = usage.total_pages;
-        result.f_bfree = result.f_bavail = usage.free_pages;
+        result.f_bfree = usage.free_pages;
+        result.f_bavail = usage.free_data_pages;
         result.f_ffree = result.f_favail = usage.free_pages * kInodesPerPage;
         result.f_files = usage.inode_count + result.f_ffree;
         result.f_namemax = kMaxNameBytes;

@@ -55,7 +55,8 @@ void add_record(FuzzReader& reader, FrameEncoder& encoder) {
 
 // The frames have valid checksums, which the fuzzer could not guess. Arbitrary bytes may follow.
 void store_journal(FuzzReader& reader, MemoryVolume& volume) {
-  const Superblock superblock = make_superblock(reader.read_number({0}), reader.read_number({0}));
+  const Superblock superblock =
+      make_superblock(kLatestFormatVersion, reader.read_number({0}), reader.read_number({0}));
   const Bytes suffix = reader.read_bytes(reader.read_byte() / 16);
   FrameEncoder encoder;
   for (int count = 0; count < kMaxRecordCount && !reader.is_empty(); ++count) {

@@ -13,6 +13,8 @@ from harness.guest import scale_count
 from harness.waiting import wait_until
 
 VOLUME_BYTES = 8 * MIB
+METADATA_RESERVE_BYTES = VOLUME_BYTES // 32
+DATA_BYTES = VOLUME_BYTES - METADATA_RESERVE_BYTES
 
 
 @pytest.fixture
@@ -44,7 +46,7 @@ def test_full_volume_keeps_data_and_recovers(cluster, writer):
     path = writer.path / "filler"
     for _ in range(3):
         contents = fill_file(path)
-        assert len(contents) >= 0.99 * VOLUME_BYTES
+        assert len(contents) >= 0.99 * DATA_BYTES
         assert get_free_bytes(writer.path) == 0
 
         contents[5:MIB] = os.urandom(MIB - 5)
@@ -61,7 +63,7 @@ def test_full_volume_keeps_data_and_recovers(cluster, writer):
 
 
 def test_volume_full_of_small_files_recovers(writer):
-    page_count = VOLUME_BYTES // 4096
+    page_count = DATA_BYTES // 4096
     (writer.path / "filler").write_bytes(bytes((page_count - scale_count(page_count)) * 4096))
     for _ in range(2):
         (writer.path / "tree").mkdir()

@@ -151,7 +151,8 @@ FileResult<Transaction> plan_random_change(const FileTree& tree, std::mt19937_64
     return planner.plan_allocate(inode.get_id(), random() % 8 * kPageSize, kPageSize,
                                  static_cast<AllocateMode>(random() % 3));
   }
-  return planner.plan_rename(draw_entry(), draw_entry(), static_cast<RenameMode>(random() % 3));
+  return planner.plan_rename(draw_entry(), draw_entry(), static_cast<RenameMode>(random() % 3),
+                             /*leaves_whiteout=*/random() % 8 == 0);
 }
 
 // Covers the moves and removals of directories, which the model test does not make.

@@ -20,15 +20,15 @@ TEST(Format, TreatsZeroVolumeAsEmpty) {
 
 TEST(Format, RefusesUnknownVersionWithoutWriting) {
   MemoryVolume volume(kMiB);
-  Superblock superblock = make_superblock(0, 0);
-  superblock.version = 2;
+  Superblock superblock = make_superblock(kBaseFormatVersion, 0, 0);
+  superblock.version = 99;
   volume.overwrite_bytes(kSuperblockStreamId, 0, get_record_bytes(superblock));
   const std::uint64_t log_index = volume.get_log_index();
 
   const TestMount writer(volume, /*is_writer=*/true);
   volume.run_until_idle();
   ASSERT_FALSE(writer.load_result);
-  EXPECT_THAT(writer.load_result.error().message, HasSubstr("version=2"));
+  EXPECT_THAT(writer.load_result.error().message, HasSubstr("version=99"));
   EXPECT_EQ(volume.get_log_index(), log_index);
 }
 
@@ -80,13 +80,16 @@ TEST(Format, KeepsTreeValidForRandomRecords) {
       const std::string name(1, static_cast<char>('a' + random() % 3));
       const std::uint32_t mode = random() % 2 == 0 ? S_IFDIR : S_IFREG;
       FrameEncoder encoder;
-      const auto type = static_cast<RecordType>(random() % 9);
+      const auto type = static_cast<RecordType>(random() % 12);
       if (type == RecordType::kAddEntry) {
         encoder.add_record(type, EntryRecord{generate_id(), generate_id(), 3U + step}, name);
       } else if (type == RecordType::kAddPages || type == RecordType::kRemovePages) {
         encoder.add_record(type, PageRecord{generate_id(), random() % 9, random() % 9});
       } else if (type == RecordType::kCreateInode || type == RecordType::kUpdateInode) {
         encoder.add_record(type, InodeAttributes{.inode_id = generate_id(), .mode = mode});
+      } else if (type == RecordType::kSetExtendedAttribute) {
+        encoder.add_record(type, generate_id(),
+                           encode_extended_attribute(name, std::string(random() % 3, 'v')));
       } else {
         encoder.add_record(type, generate_id(), name);
       }

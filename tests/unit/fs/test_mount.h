@@ -75,7 +75,7 @@ class TestMount {
 
   std::uint64_t get_free_pages() {
     return wait_for<FileResult<FileSystemUsage>>([&](auto done) { file_system.get_usage(done); })
-        ->free_pages;
+        ->free_data_pages;
   }
 
   TreeContents read_tree(InodeId directory_id = kRootInodeId, const std::string& prefix = "/") {
