@@ -29,8 +29,11 @@ class Client:
 
     def create_volume(self, kind: str, size_mib: int) -> str:
         name = self.generate_volume_name()
-        self.run_ramvol("volume", "create", name, "--kind", kind, "--size", f"{size_mib}MiB")
+        self.create_named_volume(name, kind, f"{size_mib}MiB")
         return name
+
+    def create_named_volume(self, name: str, kind: str, size: str, *options: object) -> None:
+        self.run_ramvol("volume", "create", name, "--kind", kind, "--size", size, *options)
 
 
 class Cluster(Client):

@@ -290,6 +290,9 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
   } else if (type == RaftMessageType::kVoteResponse && candidacy_ == Candidacy::kVote) {
     count_vote(sender.replica_id);
   } else if (type == RaftMessageType::kTimeoutNow && follower_ && can_campaign()) {
+    spdlog::info("volume_id={} replica_id={} campaigns by transfer in raft_term={}",
+                 state_.store.identity->volume_id, state_.get_own_id(),
+                 get_next(state_.get_term()));
     start_campaign(Candidacy::kVote, RaftMessage::kIsTransfer);
   }
 }

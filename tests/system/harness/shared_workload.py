@@ -30,7 +30,7 @@ def open_workload(arguments: argparse.Namespace) -> tuple[Cluster, Workload]:
 
 def run_reference(arguments: argparse.Namespace) -> None:
     cluster, workload = open_workload(arguments)
-    workload.create_volumes(cluster)
+    workload.create_volumes(cluster, arguments.near)
     print("serving", flush=True)
     serve_clock(arguments.reference)
 
@@ -132,6 +132,9 @@ def main() -> None:
         command.add_argument("--prefix", default="history", help="of the volumes' names")
         command.add_argument("--seconds", type=float, default=600)
         command.add_argument("--rate", type=float, default=200, help="operations/s of one client")
+    commands.choices["reference"].add_argument(
+        "--near", type=lambda text: text.split(","), default=[], help="the volumes' first leaders"
+    )
     command = commands.add_parser("check", help="merge the outputs of `record`, and check them")
     command.set_defaults(function=check_histories)
     command.add_argument("--output", type=Path, required=True, help="a directory to create")

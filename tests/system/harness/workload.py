@@ -13,7 +13,7 @@ import json
 import random
 import secrets
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -75,10 +75,11 @@ class Workload:
     def get_volume_names(self) -> list[str]:
         return list(self._volumes)
 
-    def create_volumes(self, cluster: Cluster) -> None:
+    def create_volumes(self, cluster: Cluster, near_nodes: Sequence[str] = ()) -> None:
+        near_options = itertools.cycle([["--near", node] for node in near_nodes] or [[]])
         for name, volume in self._volumes.items():
             size = "2MiB" if volume.is_filled else "32MiB"
-            cluster.create_volume(name, kind=volume.kind, size=size)
+            cluster.create_volume(name, *next(near_options), kind=volume.kind, size=size)
             if volume.writer_count == 1:
                 self._history.add_event("no_successor", 0, 0, f"*.{name}.*")
 

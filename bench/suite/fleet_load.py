@@ -1,0 +1,170 @@
+"""The load of one machine in a fleet run. Each function blocks, and returns its records."""
+
+import contextlib
+import itertools
+import json
+import math
+import os
+import sys
+import time
+from pathlib import Path
+
+from suite.cluster import Client
+from suite.environment import BenchmarkError, wait_until
+from suite.fleet_machine import FIRST_PORT, Machine
+from suite.fleet_plan import COORDINATOR_INDEX, HISTORY_PREFIX, JsonObject, Layout, sleep_until
+from suite.job_definitions import JOBS
+from suite.job_runner import Runner
+from suite.network import REPLICA_COUNT, create_loopback_network
+from suite.ramvol_storage import RamvolVolume
+from suite.storage import Storage, Volume, create_public_directory
+
+HARNESS_DIRECTORY = Path(__file__).resolve().parents[2] / "tests" / "system"
+CLOCK_PORT = FIRST_PORT - 1
+READS_PER_WRITE = 0.1
+LOAD_VOLUME_KIB = 64
+FILL_VOLUMES_PER_NODE = 16
+FILL_ROUND_SECONDS = 0.4  # All machines create in step, so that the nodes of a cell stay level.
+JOB_VOLUME_SIZE = "96MiB"
+CREATION_STEP_SECONDS = 5
+HISTORY_RATE = 50
+SNAPSHOT_SECONDS = 5  # The volumes outlive the last phase by this time.
+
+
+def run_reporting_command(machine: Machine, name: str, *arguments: object) -> JsonObject:
+    """`ramvol bench` and `ramvol scenario` also print their report after a failed operation."""
+    path = machine.directory / f"{name}.json"
+    with path.open("wb") as file:
+        exit_code = machine.start_process(
+            name, *machine.client.build_command(*arguments, "--json"), stdout=file).wait()
+    if not (text := path.read_text()):
+        raise BenchmarkError(f"{name} exited with code {exit_code}: "
+                             f"{path.with_suffix('.log').read_text()[-500:]}")
+    path.unlink()
+    return dict(json.loads(text))
+
+
+def run_bench(machine: Machine, name: str, write_rate: float, *options: object) -> JsonObject:
+    seconds = math.ceil(machine.end_time + SNAPSHOT_SECONDS - time.time())
+    report = run_reporting_command(
+        machine, name, "bench", *options, "--zipf", 0, "--rate", write_rate * (1 + READS_PER_WRITE),
+        "--read-ratio", READS_PER_WRITE / (1 + READS_PER_WRITE), "--warm-up", 0,
+        "--duration", seconds, "--series", "1s", "--per-volume")
+    report["volumes"] = [volume for volume in report["volumes"] if volume["error_count"]]
+    return report
+
+
+def run_block_load(machine: Machine, layout: Layout) -> JsonObject:
+    """Half of the volumes are led by this machine, and half by its neighbor."""
+    sleep_until(machine.phases[2].start_time)
+    nodes = [*layout.list_nodes(machine.index),
+             *layout.list_nodes(layout.find_neighbor(machine.index))]
+    return run_bench(machine, "load", machine.arguments.write_rate, "--near", ",".join(nodes),
+                     "--volumes", machine.arguments.volumes,
+                     "--volume-size", f"{LOAD_VOLUME_KIB}KiB")
+
+
+def fill_cells(machine: Machine, layout: Layout) -> JsonObject:
+    """Fill the cells of the fault machine with real pages, and read those back at the end."""
+    arguments = machine.arguments
+    nodes = [name for name in layout.list_nodes(machine.index)
+             if layout.cells_by_node[name] in layout.get_cells(layout.fault_index)]
+    if not nodes or not arguments.fill_percent:
+        return {}
+    leader_kib = (arguments.segment_mib * 1024 * arguments.fill_percent / 100 / REPLICA_COUNT
+                  - arguments.volumes / arguments.nodes * LOAD_VOLUME_KIB)
+    volume_kib = math.ceil(leader_kib / FILL_VOLUMES_PER_NODE / 4) * 4
+    options = []
+    for round_index in range(FILL_VOLUMES_PER_NODE):
+        sleep_until(machine.phases[1].start_time + round_index * FILL_ROUND_SECONDS)
+        for node in nodes:
+            name = f"bench-fill-{node}-{round_index}"
+            machine.client.create_named_volume(name, "block", f"{volume_kib}KiB", "--near", node)
+            options += ["--volume", name]
+    return run_bench(machine, "fill", len(nodes), *options, "--overwrite")
+
+
+def create_volumes_at_rate(machine: Machine, layout: Layout) -> JsonObject:
+    """Each is written, read and deleted. The steps of the ramp only divide the report by time."""
+    observers = layout.list_observers(machine.arguments.observers)
+    if machine.index not in observers or not machine.arguments.creation_rate:
+        return {}
+    sleep_until(machine.phases[2].end_time)
+    step_count = max(1, int((machine.end_time - time.time()) / CREATION_STEP_SECONDS) - 1)
+    report = run_reporting_command(
+        machine, "creations", "scenario", "peak", "--volumes", 50, "--hot-readers", 0,
+        "--volume-size", f"{LOAD_VOLUME_KIB}KiB", "--working-set", 0, "--write-rate", 10,
+        "--job-rate", machine.arguments.creation_rate / len(observers), "--warm-up", 0,
+        "--duration", CREATION_STEP_SECONDS, "--step", CREATION_STEP_SECONDS,
+        "--ramp", ",".join(["10"] * step_count), "--recovery", 1)
+    steps = [{"time": report["start_unix_seconds"] + phase["start_seconds"]
+              + phase["duration_seconds"] / 2,
+              "count": phase["jobs"]["count"], "max_us": phase["jobs"]["max_us"]}
+             for phase in report["phases"]]
+    return {"steps": steps, "counts": report["counts"], "first_errors": report["first_errors"]}
+
+
+class JobStorage(Storage):
+    def __init__(self, client: Client, name: str) -> None:
+        super().__init__()
+        self._client = client
+        self._name = name
+
+    def create_volume(self, stack: contextlib.ExitStack, options: list[str]) -> Volume:
+        return RamvolVolume(self._client, self._name,
+                            ["--async", "--size", JOB_VOLUME_SIZE, "--ttl", "30s"], user_id=0)
+
+
+def repeat_jobs(machine: Machine, _layout: Layout) -> list[JsonObject]:
+    """One job at a time. It also fails if its artifact is wrong, or its volume's deletion fails."""
+    records: list[JsonObject] = []
+    runner = Runner(create_loopback_network(1, sorted(os.sched_getaffinity(0))), is_busy=False,
+                    has_root=True, is_traced=False)
+    with contextlib.ExitStack() as input_stack:
+        inputs = {name: create_public_directory(input_stack) for name in machine.arguments.jobs}
+        jobs = [(name, JOBS[name](directory, 0)) for name, directory in inputs.items()]
+        sleep_until(machine.phases[2].start_time)
+        for name, job in itertools.islice(itertools.cycle(jobs), machine.index, None):
+            if time.time() >= machine.end_time:
+                break
+            volume_name = f"bench-job-{machine.index}-{len(records)}"
+            records.append({"name": name, "volume": volume_name, "start_time": time.time()})
+            try:
+                with contextlib.ExitStack() as stack:
+                    sample = runner.take_sample(
+                        job, inputs[name], JobStorage(machine.client, volume_name), [], stack)
+                records[-1] |= {"seconds": sample["total_s"],
+                                "mount_seconds": sample["mount/seconds"]}
+                machine.client.run_ramvol("volume", "delete", volume_name)
+            except (BenchmarkError, OSError) as error:
+                records[-1]["error"] = str(error)[-1000:]
+                time.sleep(1)
+            records[-1]["end_time"] = time.time()
+    return records
+
+
+def record_history(machine: Machine, layout: Layout) -> JsonObject:
+    """Each volume of the history starts with its leader on the fault machine."""
+    if machine.index not in layout.list_observers(machine.arguments.observers):
+        return {}
+    module = (sys.executable, "-m", "harness.shared_workload")
+    options = ("--config", machine.config_path, "--prefix", HISTORY_PREFIX,
+               "--reference", f"{machine.addresses[COORDINATOR_INDEX]}:{CLOCK_PORT}")
+    environment = {**os.environ, "RAMVOL_BUILD_DIRECTORY": str(machine.arguments.build)}
+    if machine.index == COORDINATOR_INDEX:
+        machine.start_process(
+            "reference", *module, "reference", *options,
+            "--output", machine.directory / "reference",
+            "--near", ",".join(layout.list_nodes(layout.fault_index)),
+            cwd=HARNESS_DIRECTORY, env=environment)
+        wait_until(lambda: "serving" in (machine.directory / "reference.log").read_text(),
+                   "the volumes of the history existed")
+    sleep_until(machine.phases[2].start_time)
+    directory = machine.directory / f"history-{machine.index}"
+    exit_code = machine.start_process(
+        "history", *module, "record", *options, "--output", directory, "--rate", HISTORY_RATE,
+        "--seconds", machine.end_time - time.time(), cwd=HARNESS_DIRECTORY, env=environment).wait()
+    if exit_code != 0:
+        raise BenchmarkError(f"the history workload exited with code {exit_code}: "
+                             f"{(machine.directory / 'history.log').read_text()[-1500:]}")
+    return dict(json.loads((directory / "counts.json").read_text()))

@@ -1,0 +1,228 @@
+"""Merges the results of a fleet run's machines into one row per phase, and a list of failures."""
+
+import gzip
+import json
+import math
+import statistics
+from collections.abc import Iterable
+from operator import itemgetter
+from pathlib import Path
+
+from suite.fleet_load import READS_PER_WRITE
+from suite.fleet_plan import (COORDINATOR_INDEX, HISTORY_PREFIX, SETUP_STEPS, JsonObject, Layout,
+                              Phase)
+
+RESULT_NAME = "result.json.gz"
+ROOT_NAME = "(root)"
+MAX_LISTED_FAILURES = 8  # Of each phase and kind.
+
+
+def get_quantile(values: Iterable[float], share: float) -> float:
+    ordered = sorted(values)
+    return ordered[math.ceil(share * len(ordered)) - 1] if ordered else math.nan
+
+
+class FleetReport:
+    def __init__(self, directories: list[Path]) -> None:
+        results = [json.loads(gzip.decompress((directory / RESULT_NAME).read_bytes()))
+                   for directory in directories]
+        self.results: dict[int, JsonObject] = {result["index"]: result for result in results}
+        coordinator = self.results[COORDINATOR_INDEX]
+        self.phases = [Phase(**phase) for phase in coordinator["phases"]]
+        self.layout = Layout(coordinator["machine_count"], coordinator["cells_by_node"])
+        self.snapshots: list[JsonObject] = coordinator.get("snapshots", [])
+        self.volumes: JsonObject = self.snapshots[0]["volumes"] if self.snapshots else {}
+        self.faults = self._list_records("faults")
+        self.events = sorted(self._list_records("events"), key=itemgetter("time"))
+        self.transfers = {tuple(event["arguments"]) for event in self.events
+                          if event["kind"] == "transfer"}
+        self.nodes_by_name = {volume["name"]: set(volume["nodes"])
+                              for volume in self.volumes.values()}
+        for event in self.events:
+            if event["kind"] == "rebuild" and event["arguments"][0] in self.nodes_by_name:
+                self.nodes_by_name[event["arguments"][0]] |= set(event["arguments"][1].split(", "))
+        self.failures: dict[str, list[str]] = {}
+        # The fault machine's own operations do not count from then.
+        self.loss_time = (self.phases[-1].start_time if "lose" in self.phases[-1].list_faults()
+                          else math.inf)
+
+    def _list_records(self, key: str) -> list[JsonObject]:
+        return [{**record, "machine": index} for index, result in self.results.items()
+                for record in result.get(key, [])]
+
+    def _is_lost(self, machine_index: int, unix_seconds: float) -> bool:
+        return machine_index == self.layout.fault_index and unix_seconds >= self.loss_time
+
+    def _add_failure(self, kind: str, message: str) -> None:
+        self.failures.setdefault(kind, []).append(message)
+
+    def _list_intervals(self, phase: Phase, key: str) -> list[JsonObject]:
+        return [{**interval, "machine": index}
+                for index, result in self.results.items() if (report := result.get(key))
+                for interval in report["series"]
+                if phase.contains_time(time := report["start_unix_seconds"]
+                                       + interval["start_seconds"] + 0.5)
+                and not self._is_lost(index, time + 0.5)]
+
+    def summarize_load(self, phase: Phase) -> JsonObject:
+        intervals = self._list_intervals(phase, "load")
+        errors: dict[int, int] = {}
+        for interval in intervals + self._list_intervals(phase, "fill"):
+            if count := interval["error_count"]:
+                errors[interval["machine"]] = errors.get(interval["machine"], 0) + count
+        for index, count in errors.items():
+            self._add_failure(f"{phase.name}: errors", f"machine={index} error_count={count}")
+        fault_cells = {cell for fault in self.faults if fault["start_time"] == phase.start_time
+                       and fault["fault"] != "upgrade"
+                       for cell in self.layout.get_cells(fault["machine"])}
+        distant_indexes = {index for index in self.results
+                           if not self.layout.get_cells(index) & fault_cells}
+        active = [interval for interval in intervals if interval["count"]]
+        slowest = max(active, key=itemgetter("max_us"), default=None)
+        return {
+            "writes/s": sum(interval["count"] for interval in intervals)
+            / (1 + READS_PER_WRITE) / phase.get_seconds(),
+            "p50 ms": get_quantile((interval["p50_us"] / 1e3 for interval in active), 0.5),
+            "p99 ms": get_quantile((interval["p99_us"] / 1e3 for interval in active), 0.5),
+            "other cells' p99 ms": get_quantile(
+                (interval["p99_us"] / 1e3 for interval in active
+                 if interval["machine"] in distant_indexes), 0.5),
+            "slowest s (machine)": slowest and
+            f"{slowest['max_us'] / 1e6:.2f} ({slowest['machine']})",
+            "errors": sum(errors.values()),
+            "CPU %": get_quantile((sample["cpu_percent"] for result in self.results.values()
+                                   for sample in result["samples"]
+                                   if phase.contains_time(sample["time"])), 0.5),
+        }
+
+    def summarize_events(self, phase: Phase) -> JsonObject:
+        """An election or a rebuild needs a paused or lost replica. A cut pair may move a leader.
+
+        The replicas of a volume that was created after the first snapshot are not known.
+        """
+        faults = [fault for fault in self.faults if fault["start_time"] == phase.start_time]
+        lost_nodes = {name for fault in self.faults if fault["fault"] in ("kill-root", "lose")
+                      and fault["start_time"] <= phase.start_time
+                      for name in fault.get("nodes", [])}
+        failed_nodes = {name for fault in faults for name in fault.get("nodes", [])}
+        cut_nodes = {name for fault in faults if "peer" in fault
+                     for index in (fault["machine"], fault["peer"])
+                     for name in self.layout.list_nodes(index)}
+        counts = dict.fromkeys(("election", "root election", "rebuild", "suspect", "dead"), 0)
+        forbidden_count = 0
+        for event in self.events:
+            if not phase.contains_time(event["time"]) or self._is_lost(event["machine"],
+                                                                       event["time"]):
+                continue
+            kind, name = event["kind"], event["arguments"][0]
+            if kind == "election":
+                name = self.volumes.get(name, {}).get("name", name)
+                follows_writer = tuple(event["arguments"]) in self.transfers and (
+                    phase.name in SETUP_STEPS or name.startswith(HISTORY_PREFIX)
+                    or name not in self.nodes_by_name or name.startswith("bench-job"))
+                if event["arguments"][1] == "1" or follows_writer:
+                    continue
+                kind = "root election" if name == ROOT_NAME else kind
+            causes = {"rebuild": lost_nodes, "dead": lost_nodes}.get(kind, failed_nodes | cut_nodes)
+            nodes = {name} if kind == "dead" else self.nodes_by_name.get(name, causes)
+            if kind in counts:
+                counts[kind] += 1
+            if kind == "crash" or (kind not in ("suspect", "transfer") and not nodes & causes):
+                forbidden_count += 1
+                self._add_failure(
+                    f"{phase.name}: {kind}",
+                    f"+{event['time'] - phase.start_time:.1f}s node={event['node']} {name} "
+                    f"{event['arguments']} replicas={sorted(nodes)}")
+        return {**counts, "forbidden": forbidden_count}
+
+    def summarize_jobs(self, phase: Phase) -> JsonObject:
+        """A job's time counts in each phase that it overlaps, and its failure in the last."""
+        jobs = [job for job in self._list_records("jobs")
+                if job["start_time"] < phase.end_time and job["end_time"] >= phase.start_time
+                and not self._is_lost(job["machine"], job["end_time"])]
+        failed_jobs = [job for job in jobs if "error" in job
+                       and (job["end_time"] < phase.end_time or phase == self.phases[-1])]
+        for job in failed_jobs:
+            self._add_failure(f"{phase.name}: jobs",
+                              f"+{job['end_time'] - phase.start_time:.1f}s {job['volume']} "
+                              f"{job['name']}: {job['error'][-300:]}")
+        timed_jobs = [job for job in jobs if "seconds" in job]
+        steps = [step for result in self.results.values()
+                 for step in result.get("creations", {}).get("steps", [])
+                 if phase.contains_time(step["time"])]
+        return {
+            "jobs": len(jobs), "failed": len(failed_jobs),
+            "job p50 s": get_quantile((job["seconds"] for job in timed_jobs), 0.5),
+            "job p99 s": get_quantile((job["seconds"] for job in timed_jobs), 0.99),
+            "slowest mount s": get_quantile((job["mount_seconds"] for job in timed_jobs
+                                             if phase.contains_time(job["start_time"])), 1),
+            "creations/s": sum(step["count"] for step in steps) / phase.get_seconds(),
+            "slowest creation s": get_quantile((step["max_us"] / 1e6 for step in steps), 1),
+        }
+
+    def check_machines(self) -> None:
+        for index in range(self.layout.machine_count):
+            result = self.results.get(index, {"errors": {"result": "is missing"}})
+            for key, message in result["errors"].items():
+                self._add_failure(f"incomplete {key}", f"machine={index}: {message}")
+            for key in ("load", "fill"):
+                report = result.get(key) or {}
+                if report.get("violation_count"):
+                    self._add_failure("wrong reads", f"machine={index} {report['violations']}")
+                if report.get("error_count") and not self._is_lost(index, math.inf):
+                    self._add_failure(f"{key} errors", f"machine={index} {report['errors']} on "
+                                                       f"{len(report['volumes'])} volumes")
+            counts = result.get("creations", {}).get("counts", {})
+            if any(counts.get(f"{name}_count") for name in ("error", "wrong_read", "disagreement")):
+                self._add_failure("creations", f"machine={index} {counts} "
+                                               f"{result['creations']['first_errors']}")
+        for fault in self.faults:
+            if "error" in fault:
+                self._add_failure("faults", str(fault))
+
+    def describe_snapshots(self) -> list[str]:
+        lines = []
+        for snapshot in self.snapshots:
+            shares = [100 * node["used_bytes"] / node["segment_bytes"] for node in snapshot["nodes"]
+                      if node["cell"] in self.layout.get_cells(self.layout.fault_index)
+                      and node["state"] == "up"]
+            volumes = snapshot["volumes"].values()
+            lines.append(
+                f"{len(snapshot['nodes'])} nodes; {len(volumes)} volumes, "
+                f"{sum(volume['attached'] for volume in volumes)} attached, "
+                f"{sum(volume['state'] != 'healthy' for volume in volumes)} not healthy; the fault "
+                f"machine's cells are {statistics.mean(shares):.1f}% full ({min(shares):.1f} to "
+                f"{max(shares):.1f})")
+        return lines
+
+    def format_history_faults(self) -> str:
+        """No fault takes a majority, so none permits an error."""
+        return "".join(sorted({
+            f"{'slow_link' if fault['fault'].startswith('cap') else 'fault'} "
+            f"{fault['start_time']} {math.ceil(fault['end_time'])} *\n" for fault in self.faults}))
+
+    def format_report(self) -> str:
+        lines = []
+        for summarize in (self.summarize_load, self.summarize_events, self.summarize_jobs):
+            rows = [{"phase": f"{phase.name}:{phase.get_seconds():.0f}", **summarize(phase)}
+                    for phase in self.phases[1:] if phase.get_seconds()]
+            cells = [list(rows[0]), *([format_cell(value) for value in row.values()]
+                                      for row in rows)]
+            widths = [max(map(len, column)) for column in zip(*cells)]
+            lines += [" | ".join(map(str.rjust, row, widths)) for row in cells] + [""]
+        self.check_machines()
+        lines += self.describe_snapshots()
+        for fault in self.faults:
+            if fault["fault"] != "pause" or fault["machine"] == self.layout.fault_index:
+                details = {key: value for key, value in fault.items() if "_time" not in key}
+                lines.append(f"{fault['end_time'] - fault['start_time']:.0f} s: {details}")
+        for kind, messages in self.failures.items():
+            lines += [f"FAILED {kind}: {len(messages)}",
+                      *(f"  {message}" for message in messages[:MAX_LISTED_FAILURES])]
+        return "\n".join(lines)
+
+
+def format_cell(value: object) -> str:
+    if isinstance(value, float):
+        return "-" if math.isnan(value) else f"{value:.{0 if value >= 100 else 1}f}"
+    return "-" if value is None else str(value)
