@@ -51,11 +51,16 @@ void handle_symlink(fuse_req_t handle, const char* target, fuse_ino_t parent_id,
 void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode,
                    fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  request.get_file_system().create_inode(
-      request.get_caller(/*defers_acknowledgement=*/true), {parent_id, name}, {mode},
+  const Caller caller = request.get_caller(/*defers_acknowledgement=*/true);
+  const auto reply =
       request.make_callback([flags = file_info->flags](FuseRequest request, const auto& status) {
         request.reply_created_file(status, flags);
-      }));
+      });
+  if (name == kUnnamedFileName) {
+    request.get_file_system().create_unnamed_file(caller, parent_id, mode, reply);
+  } else {
+    request.get_file_system().create_inode(caller, {parent_id, name}, {mode}, reply);
+  }
 }
 
 void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, const char* name) {
@@ -74,15 +79,17 @@ void handle_remove(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
 void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* source_name,
                    fuse_ino_t target_parent_id, const char* target_name, unsigned int flags) {
   const FuseRequest request(handle);
-  if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) {
+  const unsigned int mode_flags = flags & ~RENAME_WHITEOUT;
+  if (mode_flags != 0 && mode_flags != RENAME_NOREPLACE && mode_flags != RENAME_EXCHANGE) {
     request.reply_error(EINVAL);
     return;
   }
-  const RenameMode mode = flags == 0                  ? RenameMode::kReplace
-                          : flags == RENAME_NOREPLACE ? RenameMode::kNoReplace
+  const RenameMode mode = mode_flags == 0                  ? RenameMode::kReplace
+                          : mode_flags == RENAME_NOREPLACE ? RenameMode::kNoReplace
                                                       : RenameMode::kExchange;
-  request.get_file_system().rename_entry(request.get_caller(), {source_parent_id, source_name},
-                                         {target_parent_id, target_name}, mode,
+  std::invoke(flags == mode_flags ? &FileSystem::rename_entry : &FileSystem::rename_with_whiteout,
+              request.get_file_system(), request.get_caller(), EntryName{source_parent_id, source_name},
+                                         EntryName{target_parent_id, target_name}, mode,
                                          request.make_callback(&FuseRequest::reply_success));
 }
 

@@ -13,8 +13,7 @@
 namespace ramvol {
 namespace {
 
-// Without FUSE_CAP_HANDLE_KILLPRIV and FUSE_CAP_ATOMIC_O_TRUNC the kernel clears the setuid and
-// setgid bits itself.
+// Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC is a FUSE_SETATTR that can clear the set-id bits.
 void handle_init(void* user_data, fuse_conn_info* connection) {
   const MountState& mount = FuseSession::get_context<MountState>(user_data);
   unsigned int capabilities =

@@ -78,6 +78,11 @@ class FuseRequest {
   [[nodiscard]] bool is_from_thread(pid_t thread_id) const {
     return thread_id != 0 && thread_id == get_thread_id();
   }
+  // fchmod, fchown, futimens, fsetxattr and O_TRUNC come without their descriptor, so the thread
+  // that has opened the file for writing identifies them.
+  [[nodiscard]] bool is_from_writing_thread(InodeId inode_id) const {
+    return is_from_thread(get_mount().kernel_inodes.get_inode(inode_id).writing_thread_id);
+  }
   [[nodiscard]] struct stat make_stat(const FileStatus& status) const;
   // Returns the pages that st_blocks counts. Tools skip the holes that it implies.
   [[nodiscard]] std::uint64_t count_reported_pages(const FileStatus& status) const;
@@ -130,6 +135,7 @@ class FuseRequest {
 
 // Each sets the handlers that one source file defines.
 void add_entry_handlers(fuse_lowlevel_ops& operations);
+void add_extended_attribute_handlers(fuse_lowlevel_ops& operations);
 void add_file_handlers(fuse_lowlevel_ops& operations, const MountState& mount);
 void add_write_handlers(fuse_lowlevel_ops& operations, const MountState& mount);
 // Replaces some of those, for a mount with an InodeUpdater.

@@ -107,10 +107,14 @@ void FuseSession::store_pages(fuse_ino_t inode_id, Bytes contents) {
   fuse_lowlevel_notify_store(session_, inode_id, /*offset=*/0, &buffers, FUSE_BUF_NO_SPLICE);
 }
 
-// libfuse 3.14 cannot request two capabilities, so these hooks add them to its FUSE_INIT reply.
+// libfuse 3.14 cannot request three capabilities, so these hooks add them to its FUSE_INIT reply.
+// Nor does it know FUSE_TMPFILE, which is a FUSE_CREATE of kUnnamedFileName.
 ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size, void* session) {
   const ssize_t length = read(descriptor, buffer, size);
-  const auto* header = static_cast<const fuse_in_header*>(buffer);
+  auto* header = static_cast<fuse_in_header*>(buffer);
+  if (length > 0 && header->opcode == FUSE_TMPFILE) {
+    header->opcode = FUSE_CREATE;
+  }
   if (length > 0 && header->opcode == FUSE_INIT) {
     auto& self = *static_cast<FuseSession*>(session);
     const auto* request = reinterpret_cast<const fuse_init_in*>(header + 1);
@@ -126,7 +130,8 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   if (self.is_init_pending_ && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     self.is_init_pending_ = false;
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    reply.flags |= FUSE_INIT_EXT;
+    // Without FUSE_HANDLE_KILLPRIV_V2, every write would first ask for the file's capabilities.
+    reply.flags |= FUSE_INIT_EXT | FUSE_HANDLE_KILLPRIV_V2;
     reply.flags2 |= kRequestTimeoutFlag | (self.can_map_direct_files_ ? kDirectIoAllowMmap : 0);
     const auto seconds = static_cast<std::uint16_t>(self.request_timeout_.count());
     std::memcpy(static_cast<char*>(parts[1].iov_base) + kRequestTimeoutOffset, &seconds,

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/bytes.h"
 #include "mount/caller_affinity.h"
@@ -13,6 +14,9 @@
 #include "ramvol/error.h"
 
 namespace ramvol {
+
+// The name that the operation `create` gets for O_TMPFILE.
+inline constexpr std::string_view kUnnamedFileName = "/";
 
 class FuseSession {
  public:

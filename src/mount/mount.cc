@@ -82,6 +82,7 @@ Result<void> Mount::start() {
   state_.cache = select_kernel_cache(state_.options, *state_.file_system);
   fuse_lowlevel_ops operations{};
   add_entry_handlers(operations);
+  add_extended_attribute_handlers(operations);
   add_file_handlers(operations, state_);
   add_write_handlers(operations, state_);
   const bool needs_updater = !state_.file_system->is_writer() && !state_.is_everything_cached();

@@ -28,7 +28,8 @@ AttributeChange decode_attribute_change(const struct stat& values, int fields) {
           .size = decode_field(FUSE_SET_ATTR_SIZE, static_cast<std::uint64_t>(values.st_size)),
           .access_time = decode_time(FUSE_SET_ATTR_ATIME, FUSE_SET_ATTR_ATIME_NOW, values.st_atim),
           .modification_time =
-              decode_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim)};
+              decode_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim),
+ .clears_set_id_bits = fields == 0 || (fields & FUSE_SET_ATTR_KILL_SUID) != 0};
 }
 
 void record_modification(const FuseRequest& request, InodeId inode_id, bool sets_time = false) {
@@ -36,6 +37,15 @@ void record_modification(const FuseRequest& request, InodeId inode_id, bool sets
   inode.has_pages = false;
   inode.discarded_reply_count = 0;
   inode.has_explicit_time = sets_time && inode.is_mapped();
+}
+
+// A FUSE_SETATTR without fields precedes a write or fallocate that must clear the set-id bits. But
+// chown(-1, -1) sends the same request, and the kernel does not check who calls that.
+bool may_clear_set_id_bits(const FuseRequest& request, InodeId inode_id) {
+  const FileResult<FileStatus> status = request.get_file_system().get_known_status(inode_id);
+  const std::uint32_t uid = request.get_caller().uid;
+  return !status || get_set_id_bits(status->mode) == 0 || uid == 0 || uid == status->uid ||
+         request.get_mount().kernel_inodes.get_inode(inode_id).writable_count > 0;
 }
 
 void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values, int fields,
@@ -48,17 +58,19 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
         mount.file_system->get_known_status(inode_id));
     return;
   }
+  if (fields == 0 && !may_clear_set_id_bits(request, inode_id)) {
+    request.reply_error(EPERM);
+    return;
+  }
   const AttributeChange change = decode_attribute_change(*values, fields);
   const bool sets_time = change.modification_time.kind != TimeChange::Kind::kKeep;
   if (change.size || sets_time) {
     record_modification(request, inode_id, sets_time);
   }
-  // fchmod, fchown, futimens and O_TRUNC come without their descriptor, so the thread identifies
-  // them.
   const bool is_through_descriptor =
       file_info != nullptr ||
       (change.size.value_or(0) == 0 &&
-       request.is_from_thread(mount.kernel_inodes.get_inode(inode_id).writing_thread_id));
+       request.is_from_writing_thread(inode_id));
   request.get_file_system().change_attributes(
       request.get_caller(/*defers_acknowledgement=*/is_through_descriptor), inode_id, change,
       request.make_callback(&FuseRequest::reply_changed_status));

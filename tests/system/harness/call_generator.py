@@ -9,6 +9,7 @@ import stat
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from harness.files import get_kernel_version
 from harness.system_calls import (
     DESCRIPTOR_COUNT, MAPPING_COUNT, MAX_EXPLICIT_TIME_NS, Location, SystemCalls
 )
@@ -19,7 +20,7 @@ NAMES = "abcde"
 UTIME_NOW, UTIME_OMIT = (1 << 30) - 1, (1 << 30) - 2
 AT_EACCESS = 0x200
 FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
-RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
+RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2  # With RENAME_WHITEOUT, the flags are below 8.
 COMMON_MODES = (0o777,) * 6 + (0o1777, 0o1777, 0o2777, 0o6777, 0o4777, 0o755, 0o770, 0o700, 0o666)
 OPEN_FLAG_PROBABILITIES = {
     os.O_CREAT: 0.6, os.O_EXCL: 0.05, os.O_TRUNC: 0.1, os.O_APPEND: 0.1, os.O_NOFOLLOW: 0.1,
@@ -30,7 +31,7 @@ WEIGHTS = {
     "call_chown": 2, "call_mkdir": 2, "call_unlink": 3, "call_rename": 4, "query_stat": 4,
     "query_fstat": 3, "call_close": 0.3, "call_munmap": 0.3, "call_umask": 0.2,
     "call_rmdir": 3, "call_symlink": 0.5, "call_mknod": 0.5, "call_bind": 0.5, "call_link": 3,
-    "call_connect": 2,
+    "call_connect": 2, "call_setxattr": 3, "query_getxattr": 2, "call_link_descriptor": 2,
 }
 
 PARAMETER_NAMES = {
@@ -42,14 +43,24 @@ CALL_NAMES = list(PARAMETER_NAMES)
 QUERY_NAMES = [name for name in CALL_NAMES if name.startswith("query_")]
 
 
+def list_comparable_attribute_names() -> list[str]:
+    """tmpfs has no user attributes before Linux 6.6."""
+    user_names = ["user.a", "user.a", "user.b", "user."] if get_kernel_version() >= (6, 6) else []
+    return ["trusted.a", "trusted.a", "trusted.b", "trusted.", "unknown.a", *user_names]
+
+
 class CallGenerator:
     def __init__(self, seed: int) -> None:
         self.random = random.Random(seed)
         self._proc_directory = Path()
         choose = self.random.choice
+        attribute_names = list_comparable_attribute_names()
         self._draw_functions: dict[str, Callable[[], object]] = {
             "access_flags": lambda: choose([0, AT_EACCESS]),
             "access_mode": lambda: self.random.randrange(8),
+            "attribute_flags": lambda: choose([0, 0, 0, os.XATTR_CREATE, os.XATTR_REPLACE]),
+            "attribute_name": lambda: choose(attribute_names),
+            "attribute_size": lambda: choose([0, 1, 100, self.random.randrange(4000)]),
             "fallocate_mode": lambda: choose(
                 [0, FALLOC_FL_KEEP_SIZE, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE]
             ),
@@ -69,7 +80,9 @@ class CallGenerator:
             "other_index": lambda: self.random.randrange(DESCRIPTOR_COUNT),
             "path": lambda: self._draw_path(choose(["root", "cwd"]), 0.05),
             "read_flags": lambda: choose([0, 0, 0, os.O_PATH, os.O_DIRECTORY, os.O_NOFOLLOW]),
-            "rename_flags": lambda: choose([0, 0, RENAME_NOREPLACE, RENAME_EXCHANGE]),
+            "rename_flags": lambda: choose(
+                [0, 0, 0, RENAME_NOREPLACE, RENAME_EXCHANGE, self.random.randrange(8)]
+            ),
             "size": self._draw_size,
             "times": lambda: (*self._draw_time(), *self._draw_time()),
             "uid": lambda: choose([-1, -1, -1, *UIDS]),

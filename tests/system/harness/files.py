@@ -69,6 +69,11 @@ def describe_status(status: os.stat_result) -> tuple[object, ...]:
     return stat.filemode(status.st_mode), status.st_nlink, status.st_uid, status.st_gid, size
 
 
+def read_extended_attributes(path: Path) -> dict[str, bytes]:
+    names = os.listxattr(path, follow_symlinks=False)
+    return {name: os.getxattr(path, name, follow_symlinks=False) for name in names}
+
+
 def describe_tree(path: Path) -> tuple[object, ...]:
     """Return the status and contents of `path` and of everything below it."""
     status = path.lstat()
@@ -79,4 +84,4 @@ def describe_tree(path: Path) -> tuple[object, ...]:
         contents = os.readlink(path)
     elif stat.S_ISREG(status.st_mode):
         contents = path.read_bytes()
-    return *describe_status(status), contents
+    return *describe_status(status), read_extended_attributes(path), contents

@@ -22,7 +22,7 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 LIBC.mmap.restype = ctypes.c_long
 AT_FDCWD = -100
 AT_SYMLINK_NOFOLLOW, AT_EMPTY_PATH, AT_STATX_DONT_SYNC = 0x100, 0x1000, 0x4000
-STATX_MODE_OFFSET = 28
+STATX_UID_OFFSET, STATX_MODE_OFFSET = 20, 28
 MS_SYNC = 4
 DESCRIPTOR_COUNT = 4
 MAPPING_COUNT = 2
@@ -59,6 +59,15 @@ def get_file_type(descriptor: int) -> int:
     status = ctypes.create_string_buffer(256)
     check_result(LIBC.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 1, status))
     return stat.S_IFMT(struct.unpack_from("H", status, STATX_MODE_OFFSET)[0])
+
+
+def skip_foreign_set_id_file(directory: int, path: str, flags: int) -> None:
+    """A mount does not know whether the caller of chown has CAP_FOWNER (docs/files.md)."""
+    status = ctypes.create_string_buffer(256)
+    if LIBC.statx(directory, path.encode(), flags | AT_STATX_DONT_SYNC, 1, status) == 0:
+        uid, _, mode = struct.unpack_from("IIH", status, STATX_UID_OFFSET)
+        if mode & (stat.S_ISUID | stat.S_ISGID) and not stat.S_ISDIR(mode) and uid != os.geteuid():
+            raise OSError(errno.ECANCELED, "")
 
 
 def generate_data(size: int) -> bytes:
@@ -169,6 +178,11 @@ class SystemCalls:
             os.close(descriptor)
         else:
             self._store_descriptor(index, descriptor)
+
+    def call_open_unnamed(self, index: int, path: str, open_flags: int, mode: int) -> None:
+        flags = open_flags & ~os.O_CREAT | os.O_TMPFILE
+        location = None, os.path.dirname(path) or "."
+        self._store_descriptor(index, self._open_location(location, flags, mode))
 
     def call_close(self, index: int) -> None:
         descriptor = self._get_descriptor(index)
@@ -310,9 +324,11 @@ class SystemCalls:
 
     def call_chown(self, location: Location, uid: int, gid: int, follows: bool) -> None:
         directory = self._get_directory(location)
+        skip_foreign_set_id_file(directory, location[1], 0 if follows else AT_SYMLINK_NOFOLLOW)
         os.chown(location[1], uid, gid, dir_fd=directory, follow_symlinks=follows)
 
     def call_fchown(self, index: int, uid: int, gid: int) -> None:
+        skip_foreign_set_id_file(self._get_descriptor(index), "", AT_EMPTY_PATH)
         os.fchown(self._get_descriptor(index), uid, gid)
 
     def call_utimensat(self, location: Location, times: tuple[int, ...], follows: bool) -> None:
@@ -325,6 +341,35 @@ class SystemCalls:
 
     def call_umask(self, umask: int) -> None:
         os.umask(umask)
+
+    # Extended attributes
+
+    def call_setxattr(
+        self, path: str, attribute_name: str, attribute_size: int, attribute_flags: int,
+        follows: bool,
+    ) -> None:
+        value = generate_data(attribute_size)
+        os.setxattr(path, attribute_name, value, attribute_flags, follow_symlinks=follows)
+
+    def call_fsetxattr(self, index: int, attribute_name: str, attribute_size: int) -> None:
+        os.setxattr(self._get_descriptor(index), attribute_name, generate_data(attribute_size))
+
+    def call_removexattr(self, path: str, attribute_name: str, follows: bool) -> None:
+        os.removexattr(path, attribute_name, follow_symlinks=follows)
+
+    def query_getxattr(self, path: str, attribute_name: str, follows: bool) -> object:
+        return describe_data(os.getxattr(path, attribute_name, follow_symlinks=follows))
+
+    def query_read_extended_attributes(self, index: int) -> object:
+        """A mount lists trusted attributes for uid 0, even if that may not read them."""
+        descriptor, attributes = self._get_descriptor(index), {}
+        for name in os.listxattr(descriptor):
+            try:
+                attributes[name] = describe_data(os.getxattr(descriptor, name))
+            except OSError as error:
+                if (error.errno, os.geteuid()) != (errno.ENODATA, 0):
+                    raise
+        return attributes
 
     # Names
 
@@ -360,6 +405,10 @@ class SystemCalls:
         source, target = self._get_directory(location), self._get_directory(new_location)
         paths = location[1], new_location[1]
         os.link(*paths, src_dir_fd=source, dst_dir_fd=target, follow_symlinks=follows)
+
+    def call_link_descriptor(self, index: int, new_location: Location) -> None:
+        target = self._get_directory(new_location), new_location[1].encode()
+        check_result(LIBC.linkat(self._get_regular_file(index), b"", *target, AT_EMPTY_PATH))
 
     def call_rename(self, location: Location, new_location: Location, rename_flags: int) -> None:
         source = self._get_directory(location), location[1].encode()

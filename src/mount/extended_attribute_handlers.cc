@@ -1,0 +1,126 @@
+// The FUSE requests for extended attributes. The kernel has checked their permissions.
+// journal/extended-attributes.md has its rules.
+#include <sys/xattr.h>
+
+#include <cerrno>
+#include <string_view>
+
+#include "mount/fuse_request.h"
+
+namespace ramvol {
+namespace {
+
+constexpr std::string_view kUserPrefix = "user.";
+constexpr std::string_view kTrustedPrefix = "trusted.";
+constexpr std::string_view kCapabilityName = "security.capability";
+
+// Returns 0 if the mount stores the attribute `name`. Nothing would enforce an ACL or a security
+// label. After EOPNOTSUPP, `ls` stops asking for them.
+int check_attribute_name(std::string_view name) {
+  if (name == kUserPrefix || name == kTrustedPrefix) {
+    return EINVAL;
+  }
+  return name.starts_with(kUserPrefix) || name.starts_with(kTrustedPrefix) ||
+                 name == kCapabilityName
+             ? 0
+             : EOPNOTSUPP;
+}
+
+// A `capacity` of 0 asks for the length.
+void reply_text(FuseRequest request, std::string_view text, std::size_t capacity) {
+  if (capacity == 0) {
+    fuse_reply_xattr(request.get_handle(), text.size());
+  } else if (text.size() > capacity) {
+    request.reply_error(ERANGE);
+  } else {
+    request.reply_data(to_bytes(text));
+  }
+}
+
+// The kernel asks for the length of the capabilities before it writes, truncates or chowns a file.
+// That change is fenced itself, so it needs no confirmation.
+bool is_known_to_lack_capabilities(FileSystem& file_system, InodeId inode_id) {
+  const Inode* inode = file_system.get_tree().find_inode(inode_id);
+  return file_system.is_writer() && inode != nullptr &&
+         inode->extended_attributes.find_value(kCapabilityName) == nullptr &&
+         file_system.check_failure();
+}
+
+void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
+                     std::size_t capacity) {
+  const FuseRequest request(handle);
+  if (const int error = check_attribute_name(name); error != 0) {
+    request.reply_error(error);
+    return;
+  }
+  if (capacity == 0 && name == kCapabilityName &&
+      is_known_to_lack_capabilities(request.get_file_system(), inode_id)) {
+    request.reply_error(ENODATA);
+    return;
+  }
+  // For a user attribute the kernel has just checked the read permission, which confirms.
+  const bool has_confirmed = std::string_view(name).starts_with(kUserPrefix) ||
+                             request.track_confirmation(nullptr).has_confirmed;
+  request.get_file_system().get_extended_attributes(
+      {.has_confirmed = has_confirmed}, inode_id, name,
+      request.make_callback([capacity](FuseRequest request, const auto& values) {
+        if (values.empty()) {
+          request.reply_error(ENODATA);
+        } else {
+          reply_text(request, values.begin()->second, capacity);
+        }
+      }));
+}
+
+// A local file system lists trusted attributes for CAP_SYS_ADMIN, but a request has only a uid.
+void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, std::size_t capacity) {
+  const FuseRequest request(handle);
+  request.get_file_system().get_extended_attributes(
+      {.has_confirmed = request.track_confirmation(nullptr).has_confirmed}, inode_id, std::nullopt,
+      request.make_callback([capacity](FuseRequest request, const auto& values) {
+        std::string names;
+        for (const auto& [name, value] : values) {
+          if (check_attribute_name(name) == 0 &&
+              (request.get_caller().uid == 0 || !name.starts_with(kTrustedPrefix))) {
+            names.append(name).push_back('\0');
+          }
+        }
+        reply_text(request, names, capacity);
+      }));
+}
+
+void change_extended_attribute(fuse_req_t handle, InodeId inode_id,
+                               const ExtendedAttributeChange& change) {
+  const FuseRequest request(handle);
+  if (const int error = check_attribute_name(change.name); error != 0) {
+    request.reply_error(error);
+    return;
+  }
+  request.get_file_system().change_extended_attribute(
+      request.get_caller(/*defers_acknowledgement=*/request.is_from_writing_thread(inode_id)),
+      inode_id, change, request.make_callback(&FuseRequest::reply_success));
+}
+
+void handle_setxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name, const char* value,
+                     std::size_t length, int flags) {
+  change_extended_attribute(handle, inode_id,
+                            {.name = name,
+                             .value = std::string(value, length),
+                             .must_exist = (flags & XATTR_REPLACE) != 0,
+                             .must_not_exist = (flags & XATTR_CREATE) != 0});
+}
+
+void handle_removexattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name) {
+  change_extended_attribute(handle, inode_id, {.name = name});
+}
+
+}  // namespace
+
+void add_extended_attribute_handlers(fuse_lowlevel_ops& operations) {
+  operations.getxattr = handle_getxattr;
+  operations.listxattr = handle_listxattr;
+  operations.setxattr = handle_setxattr;
+  operations.removexattr = handle_removexattr;
+}
+
+}  // namespace ramvol
