@@ -152,12 +152,4 @@ std::optional<ReceivedMessage> receive_message(int channel, int flags) {
   return message;
 }
 
-Result<std::pair<FileDescriptor, FileDescriptor>> create_socket_pair() {
-  std::array<int, 2> sockets{};
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
-    return make_system_error("socketpair");
-  }
-  return std::pair(FileDescriptor(sockets[0]), FileDescriptor(sockets[1]));
-}
-
 }  // namespace ramvol

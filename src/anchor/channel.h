@@ -75,7 +75,4 @@ struct ReceivedMessage : ChannelMessage {
 // `flags` are those of recvmsg(). Returns nothing if no message is queued, or at end of stream.
 std::optional<ReceivedMessage> receive_message(int channel, int flags);
 
-// Returns two connected sockets that keep message boundaries, and are closed on exec.
-Result<std::pair<FileDescriptor, FileDescriptor>> create_socket_pair();
-
 }  // namespace ramvol

@@ -12,6 +12,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/socket_pair.h"
 #include "base/thread_priority.h"
 
 namespace ramvol {

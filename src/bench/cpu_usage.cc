@@ -1,7 +1,6 @@
 #include "bench/cpu_usage.h"
 
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -9,15 +8,11 @@
 #include <fstream>
 #include <map>
 #include <string>
-#include <vector>
+
+#include "base/process_stat.h"
 
 namespace ramvol::bench {
 namespace {
-
-// Indexes of the fields of /proc/PID/stat that follow the program name. See proc(5).
-constexpr std::size_t kParentPidIndex = 1;
-constexpr std::size_t kFirstTimeIndex = 11;  // utime, stime, cutime, cstime.
-constexpr std::size_t kTimeFieldCount = 4;
 
 std::int64_t parse_integer(const std::string& text) {
   std::int64_t value = 0;
@@ -37,15 +32,12 @@ std::map<pid_t, ProcessUsage> read_processes() {
     if (pid == 0 || !std::getline(std::ifstream(entry.path() / "stat"), line)) {
       continue;
     }
-    const std::vector<std::string> fields =
-        absl::StrSplit(line.substr(line.rfind(')') + 1), ' ', absl::SkipEmpty());
-    if (fields.size() < kFirstTimeIndex + kTimeFieldCount) {
-      continue;
-    }
     ProcessUsage& process = processes[pid];
-    process.parent_pid = static_cast<pid_t>(parse_integer(fields[kParentPidIndex]));
-    for (std::size_t index = 0; index < kTimeFieldCount; ++index) {
-      process.tick_count += parse_integer(fields[kFirstTimeIndex + index]);
+    process.parent_pid =
+        static_cast<pid_t>(parse_stat_field(line, StatField::kParentId).value_or(0));
+    for (const StatField field : {StatField::kUserTime, StatField::kSystemTime,
+                                  StatField::kChildUserTime, StatField::kChildSystemTime}) {
+      process.tick_count += parse_stat_field(line, field).value_or(0);
     }
   }
   return processes;

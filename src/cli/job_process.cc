@@ -14,10 +14,10 @@
 #include <iterator>
 #include <set>
 
-#include "anchor/channel.h"
 #include "api/client_config.h"
 #include "base/error.h"
 #include "base/signals.h"
+#include "base/socket_pair.h"
 #include "net/boot_clock.h"
 
 namespace ramvol {

@@ -4,8 +4,8 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-#include "anchor/channel.h"
 #include "base/error.h"
+#include "base/socket_pair.h"
 #include "cli/commands.h"
 #include "cli/job_process.h"
 #include "cli/mounted_volumes.h"

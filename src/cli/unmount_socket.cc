@@ -6,6 +6,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/un.h>
 
 #include <algorithm>
@@ -17,6 +18,7 @@
 #include "base/error.h"
 #include "base/listener.h"
 #include "cli/mount_directory.h"
+#include "mount/mount_users.h"
 
 namespace ramvol {
 namespace {
@@ -24,23 +26,22 @@ namespace {
 // A result is one message: the ErrorCode or 0, and then the error's text.
 constexpr std::size_t kMaxUnmountResultBytes = 4096;
 
-// Returns "MAJOR:MINOR". With an empty mask the kernel sends no request, and checks no permission.
-Result<std::string> find_mount_device(const std::filesystem::path& directory) {
-  struct statx status{};
-  if (statx(AT_FDCWD, directory.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &status) != 0) {
+Result<dev_t> find_mount_device(const std::filesystem::path& directory) {
+  const std::optional<struct statx> status = read_cached_status(AT_FDCWD, directory.c_str());
+  if (!status) {
     return make_error(errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kInvalidArgument,
                       "directory={}: {}", directory.string(),
                       std::generic_category().message(errno));
   }
-  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
+  if ((status->stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
     return make_error(ErrorCode::kNotFound, "nothing is mounted on directory={}",
                       directory.string());
   }
-  return fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor);
+  return makedev(status->stx_dev_major, status->stx_dev_minor);
 }
 
-std::string get_socket_name_prefix(const std::string& device) {
-  return fmt::format("ramvol-mount/{}/", device);
+std::string get_socket_name_prefix(dev_t device) {
+  return fmt::format("ramvol-mount/{}/", format_device(device));
 }
 
 uid_t get_peer_uid(const FileDescriptor& socket) {
@@ -51,15 +52,12 @@ uid_t get_peer_uid(const FileDescriptor& socket) {
 }
 
 // Returns the options of the ramvol file system with that device number.
-std::optional<std::vector<std::string>> find_mount_options(const std::string& device) {
-  std::ifstream file("/proc/self/mountinfo");
-  for (std::string line; std::getline(file, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (fields.at(2) == device && absl::StrContains(line, " - fuse.ramvol ")) {
-      return absl::StrSplit(fields.back(), ',');
-    }
+std::optional<std::vector<std::string>> find_mount_options(dev_t device) {
+  const std::optional<std::string> line = find_mount_table_line("/proc/self", device);
+  if (!line || !absl::StrContains(*line, " - fuse.ramvol ")) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return absl::StrSplit(line->substr(line->rfind(' ') + 1), ',');
 }
 
 bool has_mount_option(const std::vector<std::string>& options, const std::string& option) {
@@ -67,7 +65,7 @@ bool has_mount_option(const std::vector<std::string>& options, const std::string
 }
 
 // Any user can bind a name with the prefix, so only the mount's owner counts.
-std::vector<FileDescriptor> connect_to_listeners(const std::string& device,
+std::vector<FileDescriptor> connect_to_listeners(dev_t device,
                                                  const std::vector<std::string>& options) {
   std::vector<FileDescriptor> sockets;
   std::ifstream file("/proc/net/unix");
@@ -114,7 +112,7 @@ std::optional<Result<void>> receive_result(const std::vector<FileDescriptor>& so
 }  // namespace
 
 Result<UnmountListener> UnmountListener::create(const std::filesystem::path& directory) {
-  const Result<std::string> device = find_mount_device(directory);
+  const Result<dev_t> device = find_mount_device(directory);
   RAMVOL_RETURN_IF_ERROR(device);
   std::random_device random;
   const SocketAddress address = to_abstract_socket_address(
@@ -149,7 +147,7 @@ void UnmountListener::send_result(const Result<void>& result) {
 Result<void> request_unmount(const std::filesystem::path& directory) {
   // Keeps the kernel from giving the device number to a later mount meanwhile.
   const FileDescriptor reference(open(directory.c_str(), O_PATH | O_CLOEXEC));
-  const Result<std::string> device = find_mount_device(directory);
+  const Result<dev_t> device = find_mount_device(directory);
   RAMVOL_RETURN_IF_ERROR(device);
   const std::optional<std::vector<std::string>> options = find_mount_options(*device);
   if (!options) {

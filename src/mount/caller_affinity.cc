@@ -7,9 +7,9 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <filesystem>
 
+#include "base/process_stat.h"
 #include "mount/mount_users.h"
 
 namespace ramvol {
@@ -92,8 +92,6 @@ void CallerAffinity::update_affinity() {
 }
 
 std::optional<int> CallerAffinity::read_caller_cpu(pid_t thread_id) {
-  constexpr int kNameField = 2;  // As numbered in proc_pid_stat(5). The name may contain spaces.
-  constexpr int kCpuField = 39;
   if (std::exchange(stat_thread_id_, thread_id) != thread_id) {
     stat_file_ = FileDescriptor(
         open(fmt::format("/proc/{0}/task/{0}/stat", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
@@ -101,14 +99,7 @@ std::optional<int> CallerAffinity::read_caller_cpu(pid_t thread_id) {
   std::array<char, 1024> buffer{};
   const ssize_t length = pread(stat_file_.get(), buffer.data(), buffer.size(), 0);
   const std::string_view text(buffer.data(), std::max<ssize_t>(length, 0));
-  std::size_t position = text.rfind(')');
-  for (int field = kNameField; field < kCpuField && position != std::string_view::npos; ++field) {
-    position = text.find(' ', position + 1);
-  }
-  int cpu = -1;
-  if (position != std::string_view::npos) {
-    std::from_chars(text.data() + position + 1, text.data() + text.size(), cpu);
-  }
+  const auto cpu = static_cast<int>(parse_stat_field(text, StatField::kCpu).value_or(-1));
   return cpu >= 0 && CPU_ISSET(cpu, &get_initial_cpus()) ? std::optional(cpu) : std::nullopt;
 }
 

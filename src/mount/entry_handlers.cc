@@ -86,11 +86,11 @@ void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* s
   }
   const RenameMode mode = mode_flags == 0                  ? RenameMode::kReplace
                           : mode_flags == RENAME_NOREPLACE ? RenameMode::kNoReplace
-                                                      : RenameMode::kExchange;
+                                                           : RenameMode::kExchange;
   std::invoke(flags == mode_flags ? &FileSystem::rename_entry : &FileSystem::rename_with_whiteout,
-              request.get_file_system(), request.get_caller(), EntryName{source_parent_id, source_name},
-                                         EntryName{target_parent_id, target_name}, mode,
-                                         request.make_callback(&FuseRequest::reply_success));
+              request.get_file_system(), request.get_caller(),
+              EntryName{source_parent_id, source_name}, EntryName{target_parent_id, target_name},
+              mode, request.make_callback(&FuseRequest::reply_success));
 }
 
 void handle_readlink(fuse_req_t handle, fuse_ino_t inode_id) {

@@ -92,7 +92,7 @@ Time MountAccess::poll() {
     return next_check_time_;
   }
   next_check_time_ = kNever;
-  if (directory_.is_valid() && !is_in_mount_table("/proc/self", device_)) {
+  if (directory_.is_valid() && !find_mount_table_line("/proc/self", device_)) {
     if (is_used_by_another_process(device_)) {
       next_check_time_ = loop_.get_time() + kUsageCheckInterval;
     } else {

@@ -14,8 +14,9 @@
 namespace ramvol {
 namespace {
 
-// Returns whether a line of the file has `value` as its field number `field_index`.
-bool has_field(const std::filesystem::path& path, int field_index, const std::string& value) {
+// Returns the first line of the file that has `value` as its field number `field_index`.
+std::optional<std::string> find_line(const std::filesystem::path& path, int field_index,
+                                     const std::string& value) {
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
     std::istringstream fields(line);
@@ -24,10 +25,10 @@ bool has_field(const std::filesystem::path& path, int field_index, const std::st
       fields >> field;
     }
     if (field == value) {
-      return true;
+      return line;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 // An error ends the search, because a process can exit at any time.
@@ -49,22 +50,32 @@ bool is_used_by_process(const std::filesystem::path& process_directory, dev_t de
   };
   return is_on_device(process_directory / "cwd") ||
          has_matching_entry(process_directory / "fd", is_on_device) ||
-         is_in_mount_table(process_directory, device) ||
-         has_field(process_directory / "maps", 3,
+         find_mount_table_line(process_directory, device) ||
+         find_line(process_directory / "maps", 3,
                    fmt::format("{:02x}:{:02x}", major(device), minor(device)));
 }
 
 }  // namespace
 
-dev_t read_device(int directory, const char* path) {
+std::optional<struct statx> read_cached_status(int directory, const char* path) {
   struct statx status{};
-  statx(directory, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, /*mask=*/0, &status);
-  return makedev(status.stx_dev_major, status.stx_dev_minor);
+  return statx(directory, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, /*mask=*/0, &status) == 0
+             ? std::optional(status)
+             : std::nullopt;
 }
 
-bool is_in_mount_table(const std::filesystem::path& process_directory, dev_t device) {
-  return has_field(process_directory / "mountinfo", 2,
-                   fmt::format("{}:{}", major(device), minor(device)));
+dev_t read_device(int directory, const char* path) {
+  const std::optional<struct statx> status = read_cached_status(directory, path);
+  return status ? makedev(status->stx_dev_major, status->stx_dev_minor) : 0;
+}
+
+std::string format_device(dev_t device) {
+  return fmt::format("{}:{}", major(device), minor(device));
+}
+
+std::optional<std::string> find_mount_table_line(const std::filesystem::path& process_directory,
+                                                 dev_t device) {
+  return find_line(process_directory / "mountinfo", 2, format_device(device));
 }
 
 bool is_proc_of_own_namespace() {

@@ -1,18 +1,26 @@
 // Finds the processes that refer to a file system. No function sends it a FUSE request.
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
+#include <string>
 
 namespace ramvol {
 
-// Returns the device of `path`, or of `directory` itself if that is empty. Returns 0 after an
-// error.
+// Both concern `path`, or `directory` itself if that is empty, and check no permission on it. After
+// an error they set errno, and return nothing or 0.
+std::optional<struct statx> read_cached_status(int directory, const char* path);
 dev_t read_device(int directory, const char* path);
 
-// `process_directory` is /proc/PID.
-bool is_in_mount_table(const std::filesystem::path& process_directory, dev_t device);
+// Returns "MAJOR:MINOR".
+std::string format_device(dev_t device);
+
+// Returns the first line of mountinfo for `device`. `process_directory` is /proc/PID.
+std::optional<std::string> find_mount_table_line(const std::filesystem::path& process_directory,
+                                                 dev_t device);
 
 // Returns whether another process of this user has the file system in its mount namespace, or has a
 // working directory, a descriptor or a mapping on it.

@@ -1,7 +1,6 @@
 #include "mount/system_call_counter.h"
 
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/perf_event.h>
@@ -12,16 +11,15 @@
 
 #include <array>
 #include <string>
-#include <vector>
 
+#include "base/process_stat.h"
 #include "mount/mount_users.h"
 
 namespace ramvol {
 namespace {
 
 // PF_IO_WORKER, PF_USER_WORKER and PF_KTHREAD.
-constexpr std::uint64_t kWorkerFlags = 0x10 | 0x4000 | 0x200000;
-constexpr std::size_t kFlagsFieldIndex = 7;  // In /proc/TID/stat, counted from the end of the name.
+constexpr std::int64_t kWorkerFlags = 0x10 | 0x4000 | 0x200000;
 
 // Returns an empty string after an error.
 std::string read_short_text(int directory, const std::string& path) {
@@ -34,11 +32,7 @@ std::string read_short_text(int directory, const std::string& path) {
 bool is_user_thread(pid_t thread_id) {
   const std::string status =
       read_short_text(AT_FDCWD, fmt::format("/proc/{0}/task/{0}/stat", thread_id));
-  const std::vector<std::string> fields =
-      absl::StrSplit(status.substr(std::min(status.rfind(')'), status.size())), ' ');
-  std::uint64_t flags = 0;
-  return fields.size() > kFlagsFieldIndex && absl::SimpleAtoi(fields[kFlagsFieldIndex], &flags) &&
-         (flags & kWorkerFlags) == 0;
+  return (parse_stat_field(status, StatField::kFlags).value_or(kWorkerFlags) & kWorkerFlags) == 0;
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ AttributeChange decode_attribute_change(const struct stat& values, int fields) {
           .access_time = decode_time(FUSE_SET_ATTR_ATIME, FUSE_SET_ATTR_ATIME_NOW, values.st_atim),
           .modification_time =
               decode_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim),
- .clears_set_id_bits = fields == 0 || (fields & FUSE_SET_ATTR_KILL_SUID) != 0};
+          .clears_set_id_bits = fields == 0 || (fields & FUSE_SET_ATTR_KILL_SUID) != 0};
 }
 
 void record_modification(const FuseRequest& request, InodeId inode_id, bool sets_time = false) {
@@ -69,8 +69,7 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
   }
   const bool is_through_descriptor =
       file_info != nullptr ||
-      (change.size.value_or(0) == 0 &&
-       request.is_from_writing_thread(inode_id));
+      (change.size.value_or(0) == 0 && request.is_from_writing_thread(inode_id));
   request.get_file_system().change_attributes(
       request.get_caller(/*defers_acknowledgement=*/is_through_descriptor), inode_id, change,
       request.make_callback(&FuseRequest::reply_changed_status));

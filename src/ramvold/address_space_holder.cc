@@ -11,9 +11,9 @@
 #include <atomic>
 #include <csignal>
 
-#include "anchor/channel.h"
 #include "base/clone_process.h"
 #include "base/error.h"
+#include "base/socket_pair.h"
 
 namespace ramvol {
 namespace {

@@ -5,10 +5,10 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
-#include "anchor/channel.h"
 #include "anchor/logging.h"
 #include "anchor/options.h"
 #include "base/error.h"
+#include "base/socket_pair.h"
 #include "net/boot_clock.h"
 #include "ramvold/page_populator.h"
 
