@@ -24,7 +24,7 @@ std::string_view read_text(FuzzReader& reader) {
 }
 
 void add_record(FuzzReader& reader, FrameEncoder& encoder) {
-  const RecordType type{static_cast<std::uint16_t>(reader.read_byte() % 11)};
+  const RecordType type{static_cast<std::uint16_t>(reader.read_byte() % 13)};
   const InodeId inode_id = read_inode_id(reader);
   switch (type) {
     case RecordType::kCreateInode:
@@ -48,6 +48,12 @@ void add_record(FuzzReader& reader, FrameEncoder& encoder) {
       return encoder.add_record(
           type, UnlinkTimeRecord{inode_id,
                                  static_cast<std::int64_t>(reader.read_number({0, INT64_MAX}))});
+    case RecordType::kSetExtendedAttribute: {
+      const std::string_view name = read_text(reader);
+      const std::string value(
+          reader.read_number({0, kMaxExtendedAttributeValueBytes}) % (32 * kKiB), 'v');
+      return encoder.add_record(type, inode_id, encode_extended_attribute(name, value));
+    }
     default:
       return encoder.add_record(type, inode_id, read_text(reader));
   }
@@ -75,6 +81,9 @@ void describe_tree(TestMount& mount, InodeId directory_id, std::string& descript
     const FileStatus status = mount.look_up(entry.name, directory_id).value();
     description +=
         fmt::format("{} {} {} {} (", entry.name, status.inode_id, status.size, status.page_count);
+    for (const auto& [name, value] : mount.read_extended_attributes(status.inode_id)) {
+      description += fmt::format("{}={} ", name, value.size());
+    }
     if (S_ISDIR(status.mode)) {
       describe_tree(mount, status.inode_id, description);
     } else if (S_ISREG(status.mode)) {
@@ -96,9 +105,14 @@ void change_tree(TestMount& writer) {
   for (const DirectoryEntry& entry : writer.list(kRootInodeId)) {
     std::ignore = writer.write(entry.status.inode_id, 1, "data");
     std::ignore = writer.create("child", S_IFREG, entry.status.inode_id);
-    std::ignore = writer.call(&FileSystem::rename_entry, EntryName{kRootInodeId, entry.name},
-                              EntryName{kRootInodeId, "renamed"}, RenameMode::kReplace);
+    std::ignore = writer.call(&FileSystem::change_extended_attribute, entry.status.inode_id,
+                              ExtendedAttributeChange{entry.name, "value"});
+    std::ignore = writer.call(
+        entry.cookie % 2 == 0 ? &FileSystem::rename_entry : &FileSystem::rename_with_whiteout,
+        EntryName{kRootInodeId, entry.name}, EntryName{kRootInodeId, "renamed"},
+        RenameMode::kReplace);
   }
+  std::ignore = writer.call(&FileSystem::create_unnamed_file, kRootInodeId, 0U);
   std::ignore = writer.create("new");
   std::ignore = writer.unlink("renamed");
   writer.advance_time(1h);

@@ -58,11 +58,42 @@ void check_tree(TestMount& mount, const std::string& name) {
             "../target");
 }
 
-std::string create_image() {
+// The features of format version 2.
+void create_tree_with_attributes(TestMount& mount, const std::string& name) {
+  const InodeId directory_id = mount.create(name, S_IFDIR | 0750)->inode_id;
+  const InodeId file_id = mount.create("whiteout", S_IFREG | 0644, directory_id)->inode_id;
+  for (const ExtendedAttributeChange& change :
+       std::vector<ExtendedAttributeChange>{{"user.binary", "old"},
+                                            {"user.binary", std::string("a\0b", 3)},
+                                            {"trusted.empty", ""},
+                                            {"user.removed", "value"},
+                                            {"user.removed", std::nullopt}}) {
+    ASSERT_TRUE(mount.call(&FileSystem::change_extended_attribute, file_id, change));
+  }
+  ASSERT_TRUE(mount.call(&FileSystem::rename_with_whiteout, EntryName{directory_id, "whiteout"},
+                         EntryName{directory_id, "file"}, RenameMode::kReplace));
+}
+
+void check_tree_with_attributes(TestMount& mount, const std::string& name) {
+  const InodeId directory_id = mount.look_up(name).value().inode_id;
+  EXPECT_EQ(mount.look_up("whiteout", directory_id).value().mode, S_IFCHR);
+  EXPECT_EQ(
+      mount.read_extended_attributes(mount.look_up("file", directory_id).value().inode_id),
+      (ExtendedAttributes::Values{{"trusted.empty", ""}, {"user.binary", std::string("a\0b", 3)}}));
+}
+
+struct ImageKind {
+  std::string file_name;
+  std::uint32_t format_version;
+  void (*create_tree)(TestMount& mount, const std::string& name);
+  void (*check_tree)(TestMount& mount, const std::string& name);
+};
+
+std::string create_image(const ImageKind& kind) {
   MemoryVolume volume(kVolumeBytes);
   {
     TestMount mount(volume, /*is_writer=*/true, {.checkpoint_interval_bytes = 1});
-    create_tree(mount, "checkpoint");
+    kind.create_tree(mount, "checkpoint");
     // Only garbage makes the journal longer than twice a checkpoint.
     for (int count = 0; count < 1000; ++count) {
       EXPECT_TRUE(
@@ -72,23 +103,25 @@ std::string create_image() {
     volume.run_until_idle();
   }
   TestMount mount(volume, /*is_writer=*/true);
-  create_tree(mount, "journal");
+  kind.create_tree(mount, "journal");
   std::string image;
   for (const auto& [key, page] : volume.get_pages()) {
     image += to_string_view(get_record_bytes(PageHeader{key.first, key.second}));
     image += to_string_view(page);
   }
   const Bytes first_page = volume.get_pages().at({kSuperblockStreamId, 0});
-  EXPECT_GT(decode_superblock(first_page.first(sizeof(Superblock)))->checkpoint_bytes, 500);
+  const Superblock superblock = decode_superblock(first_page.first(sizeof(Superblock))).value();
+  EXPECT_GT(superblock.checkpoint_bytes, 500);
+  EXPECT_EQ(superblock.version, kind.format_version);
   return image;
 }
 
-TEST(FileSystemImage, OfEveryVersionIsReadableAndWritable) {
-  store_current_image("files.pages", create_image());
-  for (const std::filesystem::path& directory : list_image_directories()) {
+void check_images(const ImageKind& kind) {
+  store_current_image(kind.file_name, create_image(kind));
+  for (const std::filesystem::path& directory : list_image_directories(kind.file_name)) {
     SCOPED_TRACE(directory);
     MemoryVolume volume(kVolumeBytes);
-    const std::string image = load_image(directory / "files.pages");
+    const std::string image = load_image(directory / kind.file_name);
     for (Bytes input = to_bytes(image); const auto header = consume_record<PageHeader>(input);
          input = input.subspan(kPageSize)) {
       volume.overwrite_bytes(header->stream_id, header->page_number * kPageSize,
@@ -96,15 +129,20 @@ TEST(FileSystemImage, OfEveryVersionIsReadableAndWritable) {
     }
     TestMount reader(volume, /*is_writer=*/false);
     ASSERT_TRUE(reader.load_result);
-    check_tree(reader, "checkpoint");
-    check_tree(reader, "journal");
+    kind.check_tree(reader, "checkpoint");
+    kind.check_tree(reader, "journal");
 
     TestMount writer(volume, /*is_writer=*/true);
-    create_tree(writer, "new");
+    kind.create_tree(writer, "new");
     for (const std::string name : {"checkpoint", "journal", "new"}) {
-      check_tree(reader, name);
+      kind.check_tree(reader, name);
     }
   }
+}
+
+TEST(FileSystemImage, OfEveryVersionIsReadableAndWritable) {
+  check_images({"files.pages", 1, create_tree, check_tree});
+  check_images({"attributes.pages", 2, create_tree_with_attributes, check_tree_with_attributes});
 }
 
 }  // namespace

@@ -22,9 +22,13 @@ inline std::string load_image(const std::filesystem::path& path) {
   return read_small_file(path, "image", std::size_t{1} << 28).value();
 }
 
-inline std::vector<std::filesystem::path> list_image_directories() {
+// An archive need not repeat the images whose format has not changed.
+inline std::vector<std::filesystem::path> list_image_directories(const std::string& image_name) {
   const std::filesystem::directory_iterator entries(RAMVOL_IMAGE_DIRECTORY);
   std::vector<std::filesystem::path> directories(begin(entries), end(entries));
+  std::erase_if(directories, [&](const auto& directory) {
+    return !std::filesystem::exists(directory / image_name);
+  });
   EXPECT_GE(directories.size(), 2) << "no archive was extracted";
   return directories;
 }

@@ -55,7 +55,7 @@ void restore_images(SimulatedCluster& cluster, const std::filesystem::path& dire
 
 TEST(SegmentImage, OfEveryVersionRecoversWarm) {
   create_images();
-  for (const std::filesystem::path& directory : list_image_directories()) {
+  for (const std::filesystem::path& directory : list_image_directories("node-0.segment")) {
     SCOPED_TRACE(directory);
     SimulatedCluster cluster(kClusterOptions);
     restore_images(cluster, directory);

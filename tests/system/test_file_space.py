@@ -10,6 +10,7 @@ import pytest
 from harness.files import MIB, assert_errno
 from harness.front_ends import mount_volume
 from harness.guest import scale_count
+from harness.programs import run_command
 from harness.waiting import wait_until
 
 VOLUME_BYTES = 8 * MIB
@@ -108,3 +109,17 @@ def test_truncated_file_returns_memory_to_nodes(cluster):
         )
         os.truncate(mount.path / "file", 0)
         wait_until(lambda: get_used_bytes() < initial_bytes + 9 * MIB, "memory returned", 60, 1)
+
+
+def test_full_cache_fails_no_compilation(cluster, writer):
+    fill_file(writer.path / "filler")
+    directory = cluster.make_path("build")
+    directory.mkdir()
+    environment = os.environ | {
+        "CCACHE_DIR": str(writer.path), "CCACHE_TEMPDIR": str(directory / "temporary")
+    }
+    for index in range(scale_count(40)):
+        (directory / "source.c").write_text(f"int value_{index};\n")
+        run_command("ccache", "cc", "-c", "source.c", cwd=directory, env=environment)
+        assert b"value_%d\0" % index in (directory / "source.o").read_bytes()
+    assert len(os.listdir(writer.path)) > 2

@@ -1,6 +1,7 @@
 """The upgrade from the last release. `make test-upgrade` builds that release and runs this."""
 
 import contextlib
+import errno
 import itertools
 import os
 import shutil
@@ -10,8 +11,8 @@ import pytest
 
 from harness.clients import attach_client
 from harness.cluster import Cluster
-from harness.files import describe_tree
-from harness.front_ends import mount_volume
+from harness.files import assert_errno, describe_tree
+from harness.front_ends import StartError, mount_volume
 from harness.history import run_checked_load
 from harness.programs import RAMVOLD, REPOSITORY_DIRECTORY, assert_error, run_command
 from harness.stored_data import MIB, StoredData, assert_replicas_agree
@@ -123,3 +124,23 @@ def test_finalization_is_refused_while_one_node_is_old(old_cluster):
     result = cluster.run("cluster", "upgrade", "--finalize", check=False)
     assert "node-5" in assert_error(result, "invalid_argument")
     cluster.run("cluster", "upgrade", "--daemon", RELEASED_DAEMON)  # No segment was marked.
+
+
+def test_old_mounts_read_a_volume_until_its_first_extended_attribute(old_cluster):
+    cluster = old_cluster.use_current_program()
+    name = cluster.create_volume("files")
+    with mount_volume(old_cluster, name, "--read-only") as old_reader:
+        with mount_volume(cluster, name) as writer:
+            with open(os.open(writer.path, os.O_TMPFILE | os.O_WRONLY), "wb", 0) as file:
+                file.write(b"data")
+                source = f"/proc/self/fd/{file.fileno()}"
+                os.link(source, writer.path / "file", src_dir_fd=file.fileno())
+            assert (old_reader.path / "file").read_bytes() == b"data"
+            os.setxattr(writer.path / "file", "user.name", b"value")
+            with assert_errno(errno.EINVAL):
+                (old_reader.path / "file").read_bytes()
+        wait_until(lambda: "version=2" in old_reader.log_path.read_text(), "the reader said why")
+    for options in ((), ("--read-only",)):
+        with pytest.raises(StartError, match="format version=2 is unknown"):
+            with mount_volume(old_cluster, name, *options):
+                pass

@@ -73,6 +73,13 @@ class TestMount {
         .value();
   }
 
+  ExtendedAttributes::Values read_extended_attributes(InodeId inode_id) {
+    return wait_for<FileResult<ExtendedAttributes::Values>>([&](auto done) {
+             file_system.get_extended_attributes({}, inode_id, std::nullopt, done);
+           })
+        .value();
+  }
+
   std::uint64_t get_free_pages() {
     return wait_for<FileResult<FileSystemUsage>>([&](auto done) { file_system.get_usage(done); })
         ->free_data_pages;
