@@ -2,6 +2,7 @@
 // promise about safety depends on any of them.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
@@ -17,10 +18,39 @@ struct ControlTuning {
   // another.
   Duration create_timeout = 500ms;
 
+  // A node that has lost its session is suspect after this, which covers a daemon restart.
+  Duration reconnect_timeout = 250ms;
+  Duration first_session_timeout = 1s;  // The same, from a new leader's first invitation.
+  Duration placement_backoff = 1s;      // A node that has failed to create a replica gets none.
+  // Of a probe, with its handshake. A busy node answers within it.
+  Duration probe_timeout = 2s;
+
+  // A new root leader connects to the nodes, and pulls their inventories, at its own rate. These
+  // bound its work in one iteration of the event loop to about 10 ms, and the inventories in flight
+  // to 256 KiB (journal/root-failover.md).
+  std::uint32_t max_active_invitations = 32;
+  std::uint32_t max_active_inventory_pages = 16;
+  std::uint32_t inventory_page_replicas = 64;
+  Duration paced_step_timeout = 500ms;  // Then a silent node no longer counts against those limits.
+  // A node without a session waits for an invitation for half to all of this per node of the
+  // cluster, before it searches for the leader. The limit keeps that within dead_timeout.
+  Duration invitation_wait_per_node = 16ms;
+  Duration max_invitation_wait = 12s;
+
+  // The record of a deleted volume answers the retries of its creation for longer than a client
+  // retries. The count bounds those records to about 400 KiB, or 20 s at 200 deletions per second.
+  Duration deleted_record_retention = 30s;
+  std::uint32_t max_deleted_record_count = 4096;
+
   std::uint32_t cell_size = 33;            // Unless `cluster init` has set one.
   std::uint32_t max_copies_per_node = 16;  // Rebuilds that have one node as their target.
   // Applies while more than 2 nodes, and more than a tenth of all nodes, are silent.
   double mass_silence_rebuilds_per_second = 10;
+
+  [[nodiscard]] constexpr Duration get_invitation_wait(std::size_t node_count) const {
+    return std::min(invitation_wait_per_node * static_cast<std::int64_t>(node_count),
+                    max_invitation_wait);
+  }
 };
 
 }  // namespace ramvol

@@ -98,10 +98,6 @@ bool merge_view(control::ClusterView& view, const control::ClusterView& other) {
   return true;
 }
 
-Duration get_reconnect_spread(std::size_t node_count) {
-  return 1ms * static_cast<std::int64_t>(node_count);
-}
-
 Duration generate_random_delay(Runtime& runtime, Duration limit) {
   return Duration(runtime.generate_random() % (static_cast<std::uint64_t>(limit.count()) + 1));
 }

@@ -60,9 +60,6 @@ constexpr VolumeId get_root_volume_id(std::uint64_t epoch) {
 // changed. Ignores a view of another cluster.
 bool merge_view(control::ClusterView& view, const control::ClusterView& other);
 
-// Returns the period over which the nodes spread their reconnections to a root leader.
-Duration get_reconnect_spread(std::size_t node_count);
-
 // Returns a duration from 0 to `limit`.
 Duration generate_random_delay(Runtime& runtime, Duration limit);
 

@@ -17,6 +17,7 @@ constexpr Duration kProxyDelay = 500ms;
 constexpr Duration kMinBackoff = 4ms;
 constexpr Duration kMaxClientBackoff = 100ms;
 constexpr Duration kMaxNodeBackoff = 1s;
+constexpr Duration kSearchSpreadPerNode = 2ms;
 constexpr Duration kRefusalTimeout = 1s;  // Anchors that are just starting refuse connections.
 // Long enough to learn of newer root members, and shorter than a volume operation's timeout.
 constexpr Duration kLossTimeout = 4s;
@@ -122,7 +123,7 @@ Duration LeaderFinder::get_backoff() {
   }
   const Duration backoff = std::clamp(get_search_duration() / 4, kMinBackoff,
                                       options_.is_node ? kMaxNodeBackoff : kMaxClientBackoff);
-  const Duration spread = options_.is_node ? 2 * get_reconnect_spread(view_.node_count()) : 0s;
+  const Duration spread = options_.is_node ? kSearchSpreadPerNode * view_.node_count() : 0s;
   return backoff + generate_random_delay(runtime_, backoff + spread);
 }
 

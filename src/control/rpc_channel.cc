@@ -12,6 +12,12 @@ constexpr std::size_t kMaxIdleConnectionCount = 32;
 
 }  // namespace
 
+RpcFailure get_rpc_failure(CloseReason reason) {
+  return reason == CloseReason::kRefused           ? RpcFailure::kRefused
+         : reason == CloseReason::kUnauthenticated ? RpcFailure::kUnauthenticated
+                                                   : RpcFailure::kUnanswered;
+}
+
 RpcChannel::~RpcChannel() {
   for (const auto& [connection_id, connection] : connections_) {
     runtime_.close(connection_id);
@@ -52,10 +58,7 @@ void RpcChannel::handle_frame(ConnectionId connection_id, const Frame& frame) {
 }
 
 void RpcChannel::handle_close(ConnectionId connection_id, CloseReason reason) {
-  close_connection(connection_id, reason == CloseReason::kRefused ? RpcFailure::kRefused
-                                  : reason == CloseReason::kUnauthenticated
-                                      ? RpcFailure::kUnauthenticated
-                                      : RpcFailure::kUnanswered);
+  close_connection(connection_id, get_rpc_failure(reason));
 }
 
 void RpcChannel::schedule_timeout(ConnectionId connection_id, std::uint64_t request_id,

@@ -21,6 +21,8 @@ enum class RpcFailure : std::uint8_t {
 
 using RpcResult = tl::expected<control::Response, RpcFailure>;
 
+RpcFailure get_rpc_failure(CloseReason reason);
+
 // Destroying the channel drops the pending callbacks.
 class RpcChannel final : private ConnectionHandler {
  public:

@@ -92,6 +92,7 @@ void ClusterState::load_volume(RecordLocation location, const control::VolumeRec
             .configuration_intent_id = record.configuration_intent_id(),
             .next_replica_id = record.next_replica_id(),
             .location = location};
+  volume.answers_retries = record.answers_retries();
   volume.replicas.reserve(record.replicas_size());
   for (const control::ReplicaRecord& stored : record.replicas()) {
     // The record of the node may be on a later page.
@@ -128,6 +129,7 @@ void ClusterState::store_volume(Volume& volume) {
   record.set_parameters(encode_record(volume.parameters));
   record.set_request_key(volume.request_key);
   record.set_phase(volume.phase);
+  record.set_answers_retries(volume.answers_retries);
   record.set_intent_id(volume.intent_id);
   record.set_configuration_version(volume.configuration_version);
   record.set_configuration_intent_id(volume.configuration_intent_id);
@@ -290,6 +292,14 @@ Volume* ClusterState::find_volume_by_name(const std::string& name) {
   return find_pointer(volumes_by_name_, name);
 }
 
+Volume* ClusterState::find_deleted_volume(const std::string& request_key, const std::string& name) {
+  const auto entry = deleted_request_keys_.lower_bound({request_key, {}});
+  Volume* volume = entry == deleted_request_keys_.end() || entry->first != request_key
+                       ? nullptr
+                       : find_volume(entry->second);
+  return volume != nullptr && volume->get_name() == name ? volume : nullptr;
+}
+
 const Volume& ClusterState::get_root_volume() { return volumes_.at(get_root_volume_id(epoch_)); }
 
 Volume& ClusterState::add_volume(Volume volume) {
@@ -304,6 +314,11 @@ Volume& ClusterState::add_volume(Volume volume) {
 void ClusterState::account_volume(Volume& volume, int sign) {
   if (!volume.is_root() && volume.phase != control::PHASE_DELETED) {
     update_index(volumes_by_name_, volume.get_name(), &volume, sign);
+  }
+  if (volume.answers_retries && sign > 0) {
+    deleted_request_keys_.emplace(volume.request_key, volume.volume_id);
+  } else if (volume.answers_retries) {
+    deleted_request_keys_.erase({volume.request_key, volume.volume_id});
   }
   account_leader(volume, sign);
   const std::uint64_t reservation_bytes =
@@ -349,7 +364,9 @@ void ClusterState::erase_volume(Volume& volume) {
 
 void ClusterState::mark_dirty(Volume& volume) {
   if (!std::exchange(volume.is_dirty, true)) {
-    dirty_volume_ids_.push_back(volume.volume_id);
+    const bool is_active = volume.phase == control::PHASE_ACTIVE;
+    dirty_volume_ids_[get_value(is_active ? WorkClass::kBulk : WorkClass::kForeground)].push_back(
+        volume.volume_id);
   }
 }
 
@@ -359,10 +376,11 @@ void ClusterState::mark_volumes_dirty(const Node& node) {
   }
 }
 
-Volume* ClusterState::take_dirty_volume() {
-  while (!dirty_volume_ids_.empty()) {
-    Volume* volume = find_volume(dirty_volume_ids_.front());
-    dirty_volume_ids_.pop_front();
+Volume* ClusterState::take_dirty_volume(WorkClass work_class) {
+  std::deque<VolumeId>& volume_ids = dirty_volume_ids_[get_value(work_class)];
+  while (!volume_ids.empty()) {
+    Volume* volume = find_volume(volume_ids.front());
+    volume_ids.pop_front();
     if (volume != nullptr) {
       volume->is_dirty = false;
       return volume;

@@ -3,10 +3,12 @@
 // thread-safe.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "controller/placement.h"
@@ -23,6 +25,9 @@ struct NodeCounts {
   std::size_t silent_count = 0;                            // Suspect or dead.
   std::map<std::string, std::size_t> available_by_domain;  // See Node::is_available(). No zeros.
 };
+
+// Clients wait for the creations and deletions. A failover makes every other volume dirty.
+enum class WorkClass : std::uint8_t { kForeground, kBulk };
 
 class ClusterState {
  public:
@@ -81,6 +86,8 @@ class ClusterState {
   }
   Volume* find_volume(VolumeId volume_id);
   Volume* find_volume_by_name(const std::string& name);
+  // Returns the deleted volume that the request with `request_key` has created, if it is on record.
+  Volume* find_deleted_volume(const std::string& request_key, const std::string& name);
   const Volume& get_root_volume();
   Volume& add_volume(Volume volume);
 
@@ -96,8 +103,13 @@ class ClusterState {
   // A dirty volume is one that the reconciler has to look at.
   void mark_dirty(Volume& volume);
   void mark_volumes_dirty(const Node& node);
-  [[nodiscard]] bool has_dirty_volumes() const { return !dirty_volume_ids_.empty(); }
-  Volume* take_dirty_volume();  // Returns null if there is none.
+  [[nodiscard]] bool has_dirty_volumes(WorkClass work_class) const {
+    return !dirty_volume_ids_[get_value(work_class)].empty();
+  }
+  [[nodiscard]] bool has_dirty_volumes() const {
+    return has_dirty_volumes(WorkClass::kForeground) || has_dirty_volumes(WorkClass::kBulk);
+  }
+  Volume* take_dirty_volume(WorkClass work_class);  // Returns null if there is none.
 
   // Returns what a replica of the root group takes from its node's capacity.
   [[nodiscard]] std::uint64_t get_root_bytes() const {
@@ -129,7 +141,8 @@ class ClusterState {
 
   std::map<VolumeId, Volume> volumes_;
   std::map<std::string, Volume*> volumes_by_name_;
-  std::deque<VolumeId> dirty_volume_ids_;
+  std::set<std::pair<std::string, VolumeId>> deleted_request_keys_;
+  std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;  // By WorkClass.
 };
 
 // Returns "<name>.<the first half of the incarnation>".

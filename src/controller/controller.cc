@@ -17,6 +17,7 @@ constexpr std::size_t kMaxActiveVolumeRequests = 128;
 constexpr std::size_t kMaxActiveListings = 2;
 // Of each kind of work in one poll. Then the other kinds and the event loop get their turn.
 constexpr Duration kTimeSlice = 2ms;
+constexpr Duration kLoadTimeSlice = 20ms;  // Every job waits for the load.
 
 }  // namespace
 
@@ -50,7 +51,12 @@ Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning&
       listing_requests_(context_, kMaxActiveListings) {}
 
 void Controller::load_next_records() {
-  if (state_.load_next_records()) {
+  const Time deadline = context_.runtime.get_time() + kLoadTimeSlice;
+  bool has_all_records = false;
+  do {
+    has_all_records = state_.load_next_records();
+  } while (!has_all_records && context_.runtime.get_time() < deadline);
+  if (has_all_records) {
     apply_root_configuration(state_, decode_configuration(initial_view_.configuration()));
     state_.raise_feature_level(initial_view_.feature_level());
     parts_.emplace(context_, initial_view_).membership.view_observer = view_observer_;
@@ -65,7 +71,10 @@ Time Controller::poll() {
     return kNever;
   }
   parts_->membership.advance_clock();
-  parts_->reconciler.reconcile_dirty_volumes(context_.runtime.get_time() + kTimeSlice);
+  for (const WorkClass work_class : {WorkClass::kForeground, WorkClass::kBulk}) {
+    parts_->reconciler.reconcile_dirty_volumes(work_class,
+                                               context_.runtime.get_time() + kTimeSlice);
+  }
   parts_->refresher.run_ready_functions(context_.runtime.get_time() + kTimeSlice);
   start_queued_requests(listing_requests_);
   start_queued_requests(volume_requests_);
@@ -123,8 +132,8 @@ void Controller::handle_close(ConnectionId connection_id) {
 
 void Controller::start_queued_requests(RequestQueue& queue) {
   // While the reconciler is behind, one request per poll lets it catch up.
-  const Time deadline =
-      context_.runtime.get_time() + (state_.has_dirty_volumes() ? 0s : kTimeSlice);
+  const Time deadline = context_.runtime.get_time() +
+                        (state_.has_dirty_volumes(WorkClass::kForeground) ? 0s : kTimeSlice);
   while (const std::optional<RequestQueue::Entry> entry = queue.take_request()) {
     start_request(entry->origin, entry->request);
     context_.runtime.request_poll();

@@ -18,6 +18,9 @@ void ControllerContext::send_command(const Node& node, control::NodeCommand comm
 }
 
 void ControllerContext::send_creation(const Volume& volume, const PlacedReplica& replica) {
+  if (!replica.node->accepts_commands()) {
+    return expedite_session(*replica.node);
+  }
   control::NodeCommand command;
   control::CreateReplica& create = *command.mutable_create_replica();
   create.set_command_sequence(replica.command_sequence);
@@ -55,13 +58,17 @@ void ControllerContext::respond_with_route(const RequestOrigin& origin, const Vo
   route.set_parameters(encode_record(volume.parameters));
   route.set_configuration(encode_configuration(volume.get_configuration()));
   route.set_leader_hint(get_value(volume.leader_hint));
-  route.set_is_lost(assess_volume(volume, runtime.get_time()) == control::VOLUME_LOST);
+  route.set_is_lost(volume.phase == control::PHASE_ACTIVE &&
+                    assess_volume(volume, runtime.get_time()) == control::VOLUME_LOST);
   route.set_is_created(is_created);
   respond(origin, std::move(response));
 }
 
 void ControllerContext::delete_volume(Volume& volume) {
-  state.update_volume(volume, [&] { volume.phase = control::PHASE_DELETED; });
+  state.update_volume(volume, [&] {
+    volume.answers_retries |= volume.phase == control::PHASE_ACTIVE && !volume.request_key.empty();
+    volume.phase = control::PHASE_DELETED;
+  });
 }
 
 PlacementRequest ControllerContext::make_placement_request(

@@ -15,7 +15,8 @@ struct ControllerContext {
   // nothing if the node has no session. A node executes the commands of a session in call order.
   void send_command(const Node& node, control::NodeCommand command);
 
-  // A node skips every sequence below its watermark, so send its creations in sequence order.
+  // A node skips every sequence below its watermark, so send its creations in sequence order. A
+  // node without a session is invited at once, and gets the creation when it registers.
   void send_creation(const Volume& volume, const PlacedReplica& replica);
 
   // Answers a request once all changes so far have committed and the leadership is confirmed.
@@ -35,7 +36,8 @@ struct ControllerContext {
   TimerQueue& timers;
   RecordStore& store;
   ClusterState& state;
-  std::set<RequestOrigin> open_requests;  // Received and not yet answered.
+  std::function<void(Node&)> expedite_session;  // Set by Membership.
+  std::set<RequestOrigin> open_requests;        // Received and not yet answered.
   std::set<RequestOrigin>
       unplaced_requests;  // Creations among them that have had to wait for nodes.
 };

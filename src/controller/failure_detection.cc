@@ -4,20 +4,20 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/coverage.h"
 #include "controller/membership.h"
+#include "controller/peer_survey.h"
 
 namespace ramvol {
 namespace {
 
-constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kMinCheckDelay = 10ms;
 
 }  // namespace
 
-void Membership::watch_node(Node& node, Duration reconnect_timeout, Duration check_delay) {
+void Membership::watch_node(Node& node) {
   node.last_report_time = clock_.get_elapsed();
-  node.reconnect_deadline = clock_.get_elapsed() + reconnect_timeout;
-  schedule_check(node, check_delay);
+  schedule_check(node, 0s);
 }
 
 void Membership::schedule_check(Node& node, Duration delay) {
@@ -44,46 +44,77 @@ void Membership::check_node(Node& node) {
     return;
   }
   const Duration silence = get_silence(node);
-  const Duration reconnect_time_left = node.reconnect_deadline - clock_.get_elapsed();
-  if (silence >= tuning.dead_timeout) {
-    close_session(node);
-    set_liveness(node, Liveness::kDead);
-  } else if (node.is_connected() ? silence >= tuning.suspect_timeout : reconnect_time_left <= 0s) {
+  const Duration reconnect_time_left =
+      node.reconnect_deadline ? *node.reconnect_deadline - clock_.get_elapsed() : Duration::max();
+  if (node.is_reporting() ? silence >= tuning.suspect_timeout : reconnect_time_left <= 0s) {
     mark_suspect(node);
   }
+  if (node.liveness == Liveness::kSuspect && confirm_death(node)) {
+    close_session(node);
+    set_liveness(node, Liveness::kDead);
+  }
 
-  Duration delay = tuning.suspect_timeout - silence;
-  if (!node.is_connected()) {
-    probe_node(node);
-    delay = tuning.heartbeat_interval;
-    if (node.liveness != Liveness::kDead) {
-      delay =
-          std::min(delay, node.liveness == Liveness::kReconnecting ? reconnect_time_left
-                                                                   : tuning.dead_timeout - silence);
-    }
+  Duration delay = tuning.heartbeat_interval;
+  if (node.is_reporting()) {
+    delay = tuning.suspect_timeout - silence;
+  } else if (node.liveness == Liveness::kReconnecting) {
+    invitations_.enqueue_first(node);
+    delay = std::min(delay, reconnect_time_left);
+  } else {
+    invitations_.enqueue_last(node);
+    delay = silence < tuning.dead_timeout ? std::min(delay, tuning.dead_timeout - silence) : delay;
   }
   schedule_check(node, std::max(delay, kMinCheckDelay));
 }
 
-void Membership::probe_node(Node& node) {
-  if (std::exchange(node.is_being_probed, true)) {
-    return;
+bool Membership::confirm_death(Node& node) {
+  const Duration silence =
+      std::min(get_silence(node), clock_.get_elapsed() - node.last_peer_contact_time);
+  if (silence < context_.tuning.dead_timeout / 2) {
+    return false;
   }
-  control::Request request;
-  *request.mutable_probe()->mutable_view() = get_view();
-  request.mutable_probe()->set_is_invitation(true);
-  channel_.send_request({node.address}, std::move(request), kProbeTimeout,
-                        [this, &node](const RpcResult& result) {
-                          node.is_being_probed = false;
-                          handle_probe_result(node, result);
-                        });
+  const bool has_survey =
+      start_peer_survey(context_, node, decode_record<Address>(view_.leader_address()));
+  return silence >= context_.tuning.dead_timeout &&
+         (!has_survey || node.failed_peer_probe_count >= kSurveyedPeerCount);
+}
+
+void Membership::record_peer_result(const control::PeerProbeResult& result) {
+  Node* node = state_.find_node(decode_record<Incarnation>(result.incarnation()));
+  if (node != nullptr && result.has_answered()) {
+    mark_rare_branch("root.peer_reaches_silent_node");
+    node->last_peer_contact_time = clock_.get_elapsed();
+    node->failed_peer_probe_count = 0;
+  } else if (node != nullptr) {
+    ++node->failed_peer_probe_count;
+  }
+}
+
+void Membership::expedite_session(Node& node) {
+  if (node.session_id == kNoConnection) {
+    invitations_.start_step(node);
+  }
+}
+
+bool Membership::invite_node(Node& node) {
+  if (node.is_reporting() || node.is_gone() || std::exchange(node.is_being_probed, true)) {
+    return false;
+  }
+  if (!node.reconnect_deadline) {
+    node.reconnect_deadline = clock_.get_elapsed() + context_.tuning.first_session_timeout;
+    schedule_check(node, context_.tuning.first_session_timeout);
+  }
+  inviter_.invite_node(node, get_view());
+  return true;
 }
 
 void Membership::handle_probe_result(Node& node, const RpcResult& result) {
+  node.is_being_probed = false;
+  invitations_.finish_step(node);
   if (node.is_gone()) {
     return;
   }
-  node.is_refusing = !result && result.error() == RpcFailure::kRefused && !node.is_connected();
+  node.is_refusing = !result && result.error() == RpcFailure::kRefused && !node.is_reporting();
   if (node.is_refusing) {
     mark_suspect(node);
   }
@@ -95,7 +126,7 @@ void Membership::handle_probe_result(Node& node, const RpcResult& result) {
   // The node existed before the probe was sent, and another anchor held its address after that. A
   // node that still reports shares its advertised address by mistake.
   const auto incarnation = decode_record<Incarnation>(probe.incarnation());
-  if (incarnation != node.incarnation && !node.is_connected() &&
+  if (incarnation != node.incarnation && !node.is_reporting() &&
       probe.address() == node.record.address()) {
     spdlog::warn("node={} incarnation={} is gone: incarnation={} has replaced it at address={}",
                  node.get_name(), node.incarnation, incarnation, node.address);

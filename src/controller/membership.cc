@@ -14,24 +14,29 @@
 namespace ramvol {
 namespace {
 
-constexpr Duration kReconnectTimeout = 250ms;  // Covers a daemon restart.
-constexpr Duration kWarmUpTimeout = 1s;
-constexpr Duration kPlacementBackoff = 1s;
 constexpr std::size_t kAddressSampleSize = 16;
 
 }  // namespace
 
 Membership::Membership(ControllerContext& context, control::ClusterView view)
-    : context_(context), state_(context.state), channel_(context.runtime), view_(std::move(view)) {
+    : context_(context),
+      state_(context.state),
+      inviter_(context, {std::bind_front(&Membership::handle_probe_result, this),
+                         std::bind_front(&Membership::handle_report, this),
+                         std::bind_front(&Membership::handle_close, this)}),
+      invitations_(context, context.tuning.max_active_invitations,
+                   std::bind_front(&Membership::invite_node, this)),
+      inventory_pages_(context, context.tuning.max_active_inventory_pages,
+                       std::bind_front(&Membership::request_inventory_page, this)),
+      view_(std::move(view)) {
   advance_clock();
-  const Duration spread = get_reconnect_spread(state_.get_node_counts().total_count);
-  const Duration warm_up_timeout = kWarmUpTimeout + 2 * spread;
-  warm_up_deadline_ = clock_.get_elapsed() + warm_up_timeout;
-  // Most nodes find a new leader by themselves. The probe is for those that wait for a silent one.
+  const Duration wait = context.tuning.get_invitation_wait(state_.get_node_counts().total_count);
+  warm_up_deadline_ = clock_.get_elapsed() + context.tuning.first_session_timeout + wait / 3;
   for (auto& [incarnation, node] : state_.get_nodes()) {
-    watch_node(node, warm_up_timeout, spread + generate_random_delay(context_.runtime, spread));
+    watch_node(node);
   }
-  state_.node_observer = [this](Node& node) { watch_node(node, kWarmUpTimeout, 10ms); };
+  state_.node_observer = std::bind_front(&Membership::watch_node, this);
+  context.expedite_session = std::bind_front(&Membership::expedite_session, this);
 }
 
 const control::ClusterView& Membership::get_view() {
@@ -70,6 +75,10 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
     return;
   }
   node->last_report_time = clock_.get_elapsed();
+  node->failed_peer_probe_count = 0;
+  for (const control::PeerProbeResult& result : report.peer_results()) {
+    record_peer_result(result);
+  }
   for (const control::ReplicaReport& replica : report.replicas()) {
     apply_replica_report(state_, *node, replica);
   }
@@ -84,12 +93,15 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   }
   node->refresh_id = std::max(node->refresh_id, report.refresh_id());
   if (report.has_failed_creation()) {
-    node->placement_backoff_time = context_.runtime.get_time() + kPlacementBackoff;
+    node->placement_backoff_time = context_.runtime.get_time() + context_.tuning.placement_backoff;
+  }
+  if (!std::exchange(node->has_watermark, true)) {
+    resend_creations(*node);
   }
   if (!node->has_inventory) {
-    complete_inventory(*node);
+    update_inventory(*node, report);
   }
-  set_liveness(*node, Liveness::kConnected);
+  set_liveness(*node, node->has_inventory ? Liveness::kConnected : Liveness::kReconnecting);
   if (node->view_version != state_.get_view_version()) {
     send_view(*node);
   } else if (report.is_heartbeat()) {
@@ -132,7 +144,7 @@ Node* Membership::open_session(ConnectionId connection_id,
   sessions_[connection_id] = &node;
   node.session_id = connection_id;
   node.registration = registration;
-  node.has_inventory = false;
+  node.has_watermark = node.has_inventory = node.is_inventory_page_due = false;
   node.is_refusing = false;
   node.view_version = 0;
   node.refresh_id = refresh_count_;  // The inventory is newer than every refresh so far.
@@ -143,8 +155,8 @@ Node* Membership::open_session(ConnectionId connection_id,
       }
     }
   }
-  if (node.is_connected()) {
-    node.reconnect_deadline = clock_.get_elapsed() + kReconnectTimeout;
+  if (node.liveness <= Liveness::kReconnecting) {
+    node.reconnect_deadline = clock_.get_elapsed() + context_.tuning.reconnect_timeout;
     set_liveness(node, Liveness::kReconnecting);
   }
   return &node;
@@ -161,7 +173,7 @@ std::optional<std::string> Membership::admit_node(const control::Registration& r
   // The answer to a probe does, and the probe also invites the node to register again.
   for (Node* other : state_.find_nodes_by_address(address)) {
     if (other->incarnation != incarnation) {
-      probe_node(*other);
+      invitations_.start_step(*other);
       return fmt::format("address={} still belongs to node={} incarnation={}", address,
                          other->get_name(), other->incarnation);
     }
@@ -194,13 +206,13 @@ std::optional<std::string> Membership::admit_node(const control::Registration& r
     node.record.set_capacity_bytes(registration.capacity_bytes());
     node.record.set_max_replica_count(registration.max_replica_count());
   });
+  node.is_joining = true;
   spdlog::info("node={} joined: incarnation={} address={} failure_domain={}", node.get_name(),
                incarnation, address, node.get_domain());
   return std::nullopt;
 }
 
-void Membership::complete_inventory(Node& node) {
-  node.has_inventory = true;
+void Membership::resend_creations(Node& node) {
   std::map<std::uint64_t, std::pair<const Volume*, const PlacedReplica*>> missing_replicas;
   for (const VolumeId volume_id : node.volume_ids) {
     const Volume& volume = *state_.find_volume(volume_id);
@@ -215,8 +227,31 @@ void Membership::complete_inventory(Node& node) {
     mark_rare_branch("root.resend_creation");
     context_.send_creation(*missing.first, *missing.second);
   }
-  state_.mark_volumes_dirty(node);
-  registration_observer(node);
+}
+
+void Membership::update_inventory(Node& node, const control::NodeReport& report) {
+  if (report.is_inventory_page()) {
+    inventory_pages_.finish_step(node);
+  }
+  if (!report.has_unlisted_replicas()) {
+    node.has_inventory = true;
+    node.is_joining = false;
+    state_.mark_volumes_dirty(node);
+    registration_observer(node);
+  } else if (report.is_inventory_page() || report.has_registration()) {
+    node.is_inventory_page_due = true;
+    inventory_pages_.enqueue_first(node);
+  }
+}
+
+bool Membership::request_inventory_page(Node& node) {
+  if (!std::exchange(node.is_inventory_page_due, false)) {
+    return false;
+  }
+  control::NodeCommand command;
+  command.mutable_list_replicas();
+  send_node_command(context_.runtime, node.session_id, std::move(command));
+  return true;
 }
 
 void Membership::send_view(Node& node) {
@@ -258,8 +293,8 @@ void Membership::handle_close(ConnectionId connection_id) {
   advance_clock();
   Node& node = *session.mapped();
   node.session_id = kNoConnection;
-  if (node.is_connected()) {
-    node.reconnect_deadline = clock_.get_elapsed() + kReconnectTimeout;
+  if (node.liveness <= Liveness::kReconnecting) {
+    node.reconnect_deadline = clock_.get_elapsed() + context_.tuning.reconnect_timeout;
     set_liveness(node, Liveness::kReconnecting);
   }
   schedule_check(node, 0s);
@@ -273,10 +308,12 @@ void Membership::end_sessions() {
   }
 }
 
-std::uint64_t Membership::request_refresh(const Node& node, std::optional<VolumeId> volume_id) {
+std::uint64_t Membership::request_refresh(Node& node, std::optional<VolumeId> volume_id) {
   control::NodeCommand command;
   command.mutable_refresh()->set_refresh_id(++refresh_count_);
   if (volume_id) {
+    expedite_session(node);
+    inventory_pages_.start_step(node);
     command.mutable_refresh()->set_volume_id(get_value(*volume_id));
   }
   context_.send_command(node, std::move(command));

@@ -1,13 +1,15 @@
-// The root leader's sessions with the nodes: registration, reports and failure detection. Each
-// node has one timer, so no step takes time in proportion to the fleet. Not thread-safe.
+// The root leader's sessions with the nodes: registration, reports and failure detection. It
+// invites the nodes and pulls their inventories at its own rate, and each node has one timer, so no
+// step takes time in proportion to the fleet. Not thread-safe.
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <string>
 
-#include "control/rpc_channel.h"
 #include "controller/controller_context.h"
+#include "controller/inviter.h"
+#include "controller/node_pacer.h"
 
 namespace ramvol {
 
@@ -36,7 +38,7 @@ class Membership {
   [[nodiscard]] bool is_warming_up() const;
 
   // Asks the node for a report, whose refresh_id is then at least the returned one.
-  std::uint64_t request_refresh(const Node& node, std::optional<VolumeId> volume_id);
+  std::uint64_t request_refresh(Node& node, std::optional<VolumeId> volume_id);
 
   // Leaves the node out of placements until its next report.
   void mark_suspect(Node& node);
@@ -52,22 +54,29 @@ class Membership {
   Node* open_session(ConnectionId connection_id, const control::Registration& registration);
   // Returns why the node cannot join now, if anything.
   std::optional<std::string> admit_node(const control::Registration& registration);
-  void complete_inventory(Node& node);
+  void resend_creations(Node& node);
+  void update_inventory(Node& node, const control::NodeReport& report);
+  bool request_inventory_page(Node& node);
   void close_session(Node& node);
   void reject_session(ConnectionId connection_id, const std::string& reason, bool is_permanent);
   void send_view(Node& node);
 
-  void watch_node(Node& node, Duration reconnect_timeout, Duration check_delay);
+  void watch_node(Node& node);
   void schedule_check(Node& node, Duration delay);
   void check_node(Node& node);
-  void probe_node(Node& node);
+  [[nodiscard]] bool confirm_death(Node& node);
+  void record_peer_result(const control::PeerProbeResult& result);
+  void expedite_session(Node& node);
+  bool invite_node(Node& node);
   void handle_probe_result(Node& node, const RpcResult& result);
   void set_liveness(Node& node, Liveness liveness);
   [[nodiscard]] Duration get_silence(const Node& node) const;
 
   ControllerContext& context_;
   ClusterState& state_;
-  RpcChannel channel_;
+  Inviter inviter_;
+  NodePacer invitations_;
+  NodePacer inventory_pages_;
   RunningClock clock_{kMaxClockStep};
   Duration warm_up_deadline_;
   std::map<ConnectionId, Node*> sessions_;

@@ -14,8 +14,8 @@
 namespace ramvol {
 
 enum class Liveness : std::uint8_t {
-  kConnected,     // Has a session, and reported recently.
-  kReconnecting,  // Has just lost its session, as in a daemon restart or a root failover.
+  kConnected,     // Has a session, has sent its inventory, and reported recently.
+  kReconnecting,  // Is on its way there, as in a daemon restart or a root failover.
   kSuspect,
   kDead,  // Silent for so long that its replicas are rebuilt. It may still return.
   kGone,  // Its memory is gone for good.
@@ -37,8 +37,10 @@ struct Node {
   bool has_root_replica = false;
 
   // From the latest session.
-  ConnectionId session_id{};   // None once it is closed.
-  bool has_inventory = false;  // The replicas' reports and command_watermark are complete.
+  ConnectionId session_id{};           // None once it is closed.
+  bool has_watermark = false;          // And it was sent the creations that it has missed.
+  bool has_inventory = false;          // The replicas' reports are complete too.
+  bool is_inventory_page_due = false;  // The last one was answered, and the next is not requested.
   control::Registration registration;
   std::uint64_t command_watermark = 0;
   std::uint64_t used_bytes = 0;
@@ -46,11 +48,15 @@ struct Node {
   std::uint64_t refresh_id = 0;
   std::uint64_t view_version = 0;  // Of the last view that it was sent.
 
+  // It has just joined. After a recovery of the root, it may have replicas that no record has.
+  bool is_joining = false;
   Time placement_backoff_time{};  // It has failed to create a replica, and gets none until then.
 
   // Failure detection.
-  Duration last_report_time{};  // On the controller's RunningClock.
-  Duration reconnect_deadline{};
+  Duration last_report_time{};              // On the controller's RunningClock.
+  Duration last_peer_contact_time{};        // When another node last said that it had reached it.
+  std::size_t failed_peer_probe_count = 0;  // Since the later of those two times.
+  std::optional<Duration> reconnect_deadline;  // Empty until a new leader has invited it.
   TimerId check_timer;
   bool is_being_probed = false;
   bool is_refusing = false;  // Nothing listened at its address at the last probe.
@@ -61,7 +67,10 @@ struct Node {
   [[nodiscard]] bool is_gone() const { return liveness == Liveness::kGone; }
   [[nodiscard]] bool is_dead_or_gone() const { return liveness >= Liveness::kDead; }
   [[nodiscard]] bool accepts_commands() const {
-    return session_id != kNoConnection && has_inventory;
+    return session_id != kNoConnection && has_watermark;
+  }
+  [[nodiscard]] bool is_reporting() const {
+    return accepts_commands() && liveness <= Liveness::kReconnecting;
   }
 
   // False for a node that is known only from a group's configuration.

@@ -12,9 +12,10 @@ enum class Horizon : std::uint8_t { kNow, kAfterRelease };
 
 bool can_take_replica(const Node& node, const PlacementRequest& request, Horizon horizon) {
   const bool is_now = horizon == Horizon::kNow;
-  if (!node.is_available() ||
-      (is_now && (!node.is_connected() || request.now < node.placement_backoff_time ||
-                  node.copy_count >= request.max_copy_count))) {
+  // A job waits for a new volume, and its nodes need not have sent their inventories.
+  const bool is_ready = node.is_connected() || (!request.volume_id && !node.is_joining);
+  if (!node.is_available() || (is_now && (!is_ready || request.now < node.placement_backoff_time ||
+                                          node.copy_count >= request.max_copy_count))) {
     return false;
   }
   const std::uint64_t needed_bytes =
@@ -53,7 +54,8 @@ std::vector<Node*> choose_in_scope(std::span<Node* const> scope, const Placement
         (node->incarnation.low ^ request.random_seed) * 0x9e3779b97f4a7c15;
     // The target with the most copies decides how long a rebuild takes.
     const std::uint32_t copy_count = request.kept_nodes.empty() ? 0 : node->copy_count;
-    return std::tuple(node != request.near_node, count_nodes_in_domain(members, *node), copy_count,
+    return std::tuple(node != request.near_node, count_nodes_in_domain(members, *node),
+                      !node->is_connected() && !node->accepts_commands(), copy_count,
                       get_reserved_share(*node), tie_breaker);
   };
   for (std::size_t count = 0; count < request.node_count; ++count) {

@@ -180,7 +180,8 @@ tl::expected<RebuildPlan, PlanFailure> plan_replacement(const ControllerContext&
 std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
                                              const Volume& volume) {
   const PlacedReplica* leader = volume.find_leader();
-  if (leader == nullptr || volume.phase != control::PHASE_ACTIVE) {
+  if (leader == nullptr || volume.phase != control::PHASE_ACTIVE ||
+      volume.counted_state == control::VOLUME_LOST) {  // Its leader has yet to notice that.
     return std::nullopt;
   }
   const Targets targets = classify_targets(context, volume, *leader);

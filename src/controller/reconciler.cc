@@ -26,11 +26,18 @@ bool has_outlived_loss(const Volume& volume, Time now) {
          assess_volume(volume, now) == control::VOLUME_LOST;
 }
 
+// Until such a node's inventory has arrived, its replica may be the leader.
+bool has_reconnecting_node(const Volume& volume) {
+  return std::ranges::any_of(volume.replicas, [](const PlacedReplica& replica) {
+    return replica.node->liveness == Liveness::kReconnecting;
+  });
+}
+
 }  // namespace
 
-void Reconciler::reconcile_dirty_volumes(Time deadline) {
+void Reconciler::reconcile_dirty_volumes(WorkClass work_class, Time deadline) {
   for (std::size_t count = 0; count < kMaxVolumesPerStep; ++count) {
-    Volume* volume = state_.take_dirty_volume();
+    Volume* volume = state_.take_dirty_volume(work_class);
     if (volume == nullptr) {
       return;
     }
@@ -63,7 +70,7 @@ void Reconciler::reconcile_volume(Volume& volume) {
   // The record of a volume from an earlier epoch stays, because a node that has not reported since
   // the recovery may have a replica that would otherwise be adopted again.
   if (volume.replicas.empty() && volume.volume_id > get_root_volume_id(state_.get_epoch())) {
-    state_.erase_volume(volume);
+    deleted_records_.release_record(volume);
   }
 }
 
@@ -91,7 +98,7 @@ void Reconciler::update_state(Volume& volume) {
   const Time now = context_.runtime.get_time();
   if (volume.find_leader() != nullptr) {
     volume.leaderless_time.reset();
-  } else if (!volume.leaderless_time) {
+  } else if (!volume.leaderless_time && !has_reconnecting_node(volume)) {
     volume.leaderless_time = now;
     grace_deadlines_.emplace_back(now + kElectionGracePeriod, volume.volume_id);
     schedule_revisit();
@@ -117,7 +124,7 @@ void Reconciler::update_state(Volume& volume) {
   const bool is_failing = state >= control::VOLUME_UNAVAILABLE;
   const control::VolumeState logged_state = is_failing ? state : control::VOLUME_HEALTHY;
   if (logged_state != volume.logged_state &&
-      (!is_in_grace_period || state == control::VOLUME_LOST)) {
+      (volume.is_stalled || volume.find_leader() != nullptr || state == control::VOLUME_LOST)) {
     volume.logged_state = logged_state;
     spdlog::log(is_failing ? spdlog::level::err : spdlog::level::info, "volume={} is {}{}{}",
                 volume.get_name(), get_state_name(state), is_failing ? ": " : " again",

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "controller/controller_context.h"
+#include "controller/deleted_records.h"
 #include "controller/rebuilder.h"
 #include "controller/volume_creator.h"
 
@@ -18,7 +19,7 @@ class Reconciler {
       : context_(context), state_(context.state), creator_(creator), rebuilder_(rebuilder) {}
 
   // Reconciles a bounded number of volumes, and stops at `deadline`. Some may stay dirty.
-  void reconcile_dirty_volumes(Time deadline);
+  void reconcile_dirty_volumes(WorkClass work_class, Time deadline);
 
   // The active volumes in `state` as of their last reconciliation, without the root group.
   [[nodiscard]] const std::set<VolumeId>& get_volume_ids(control::VolumeState state) const {
@@ -39,6 +40,7 @@ class Reconciler {
   ClusterState& state_;
   VolumeCreator& creator_;
   Rebuilder& rebuilder_;
+  DeletedRecords deleted_records_{context_};
   std::array<std::set<VolumeId>, control::VolumeState_ARRAYSIZE> volume_ids_by_state_;
   std::set<VolumeId> revisited_ids_;  // Volumes whose command may have to be repeated.
   std::deque<std::pair<Time, VolumeId>> grace_deadlines_;  // Of volumes without a leader.

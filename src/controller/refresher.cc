@@ -15,7 +15,7 @@ void Refresher::run_after_refresh(const std::vector<Node*>& nodes,
   Wait& wait = waits_.emplace_back(Wait{.is_fleet_wide = nodes.empty(),
                                         .deadline = context_.runtime.get_time() + kRefreshTimeout,
                                         .function = std::move(function)});
-  for (const Node* node : nodes) {
+  for (Node* node : nodes) {
     if (node->liveness <= Liveness::kReconnecting) {
       wait.refresh_ids.emplace_back(node->incarnation,
                                     membership_.request_refresh(*node, volume_id));

@@ -71,6 +71,7 @@ struct Volume {
   std::uint64_t configuration_intent_id = 0;
   std::uint32_t next_replica_id = 1;
   std::vector<PlacedReplica> replicas;
+  bool answers_retries = false;  // See DeletedRecords.
 
   // Not stored.
   RecordLocation location;
@@ -80,8 +81,9 @@ struct Volume {
   bool is_attached = false;
   bool is_sealed = false;
   bool is_retired = false;
-  bool is_stalled = false;  // Has had no leader for a while, so its copies make no progress.
-  bool is_dirty = false;    // Queued for reconciliation.
+  bool is_stalled = false;   // Has had no leader for a while, so its copies make no progress.
+  bool is_dirty = false;     // Queued for reconciliation.
+  bool is_retained = false;  // By DeletedRecords.
   std::optional<control::VolumeState> counted_state;
   control::VolumeState logged_state = control::VOLUME_HEALTHY;
   std::optional<Time> leaderless_time;     // Since when no replica is known to serve.

@@ -58,6 +58,12 @@ void VolumeCreator::create_volume(const RequestOrigin& origin,
     context_.respond_done(origin, validation);
     return;
   }
+  if (const Volume* volume =
+          state_.find_deleted_volume(request.request_key(), request.label().name())) {
+    mark_rare_branch("root.answer_for_deleted_volume");
+    context_.respond_with_route(origin, *volume, /*is_created=*/true);
+    return;
+  }
   const Time now = context_.runtime.get_time();
   const Duration time_limit =
       std::min(std::max(timeout - kResponseMargin, timeout / 2), kMaxCreationTime);
@@ -114,7 +120,7 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
       clock_.get_elapsed() - *creation.first_report_time >= context_.tuning.create_timeout;
   bool has_failed_node = false;
   for (const PlacedReplica& replica : volume.replicas) {
-    if (!replica.observation && is_overdue && replica.node->is_connected()) {
+    if (!replica.observation && is_overdue) {
       membership_.mark_suspect(*replica.node);
     }
     has_failed_node |= !replica.observation && !replica.node->is_available();
@@ -134,9 +140,6 @@ Placement VolumeCreator::choose_initial_nodes(const control::CreateVolumeRequest
       context_.make_placement_request(decode_record<VolumeParameters>(request.parameters()));
   placement.node_count = kReplicaCount;
   placement.near_node = find_near_node(state_, request);
-  if (placement.near_node != nullptr && placement.near_node->liveness == Liveness::kReconnecting) {
-    return {.should_wait = true};
-  }
   return choose_nodes(state_.get_topology(), placement);
 }
 

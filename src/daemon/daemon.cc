@@ -39,6 +39,8 @@ void Daemon::handle_accept(ConnectionId connection_id, const Principal& principa
 
 void Daemon::handle_frame(ConnectionId connection_id, const Frame& frame) {
   if (frame.type == FrameType::kControl && agent_->has_connection(connection_id)) {
+    // The agent may close the connection, and the data plane would not be told.
+    data_plane_->handle_close(connection_id, CloseReason::kBroken);
     agent_->handle_frame(connection_id, frame);
     return;
   }

@@ -64,7 +64,7 @@ void NodeAgent::update_controller() {
   // The observer is how a root group that was replaced in its absence learns of its successor.
   controller_ = std::make_unique<Controller>(
       runtime_, host_, options_.tuning, *leadership_id, local_state_.get_view(),
-      [this](const control::ClusterView& view) { session_.learn_view(view, false); });
+      [this](const control::ClusterView& view) { session_.learn_view(view); });
   if (const Result<void> result = controller_->read_pages(); !result) {
     spdlog::warn("cannot load the root records yet: {}", format_error(result.error()));
     controller_.reset();
@@ -76,7 +76,10 @@ void NodeAgent::handle_accept(ConnectionId connection_id, const Principal& princ
   principals_[connection_id] = principal;
 }
 
-void NodeAgent::handle_close(ConnectionId connection_id, CloseReason /*reason*/) {
+void NodeAgent::handle_close(ConnectionId connection_id, CloseReason reason) {
+  if (connection_id == session_.get_connection_id()) {
+    session_.handle_close(connection_id, reason);
+  }
   principals_.erase(connection_id);
   if (controller_ && controller_->is_loaded()) {
     controller_->handle_close(connection_id);
@@ -84,6 +87,9 @@ void NodeAgent::handle_close(ConnectionId connection_id, CloseReason /*reason*/)
 }
 
 void NodeAgent::handle_frame(ConnectionId connection_id, const Frame& frame) {
+  if (connection_id == session_.get_connection_id()) {
+    return session_.handle_frame(connection_id, frame);
+  }
   const auto entry = principals_.find(connection_id);
   if (entry == principals_.end()) {
     return;
@@ -137,7 +143,7 @@ void NodeAgent::answer_probe(const RequestOrigin& origin, const Principal& princ
   control::ProbeResponse& probe = *response.mutable_probe();
   probe.set_incarnation(encode_record(options_.node.incarnation));
   if (principal.has_cluster_secret()) {
-    session_.learn_view(request.view(), request.is_invitation());
+    session_.learn_view(request.view());
     probe.set_address(encode_record(options_.node.address));
     probe.set_failure_domain(options_.node.failure_domain);
     probe.set_claimed_epoch(local_state_.get_claimed_epoch());
@@ -149,8 +155,19 @@ void NodeAgent::answer_probe(const RequestOrigin& origin, const Principal& princ
   if (controller != nullptr && !request.is_invitation()) {
     probe.set_is_leader(true);
     controller->respond_as_leader(origin, std::move(response));
-  } else {
-    send_response(runtime_, origin, std::move(response));
+    return;
+  }
+  const bool is_accepted = request.is_invitation() && principal.has_cluster_secret() &&
+                           session_.should_accept_invitation(request.view());
+  const bool takes_connection = is_accepted && request.offers_connection();
+  probe.set_takes_connection(takes_connection);
+  send_response(runtime_, origin, std::move(response));
+  if (takes_connection) {
+    principals_.erase(origin.connection_id);
+  }
+  if (is_accepted) {
+    session_.accept_invitation(request.view(),
+                               takes_connection ? origin.connection_id : kNoConnection);
   }
 }
 

@@ -25,7 +25,7 @@ class NodeAgent final : public ConnectionHandler, private Poller {
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
 
   [[nodiscard]] bool has_connection(ConnectionId connection_id) const {
-    return principals_.contains(connection_id);
+    return principals_.contains(connection_id) || connection_id == session_.get_connection_id();
   }
 
  private:

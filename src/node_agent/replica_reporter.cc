@@ -53,13 +53,18 @@ control::ReplicaReport encode_status(const ReplicaStatus& status) {
 
 }  // namespace
 
-ReplicaReporter::Reports ReplicaReporter::collect_inventory(Time now) {
+void ReplicaReporter::start_inventory() {
   reported_statuses_.clear();
+  watch_deadlines_.clear();
   forced_ids_.clear();
-  std::vector<VolumeId> volume_ids = host_.list_volumes();
-  std::ranges::sort(volume_ids);
+  unlisted_ids_ = host_.list_volumes();
+  std::ranges::sort(unlisted_ids_, std::greater());
+}
+
+ReplicaReporter::Reports ReplicaReporter::collect_inventory(Time now, std::size_t max_count) {
   Reports reports;
-  for (const VolumeId volume_id : volume_ids) {
+  for (; !unlisted_ids_.empty() && reports.size() < max_count; unlisted_ids_.pop_back()) {
+    const VolumeId volume_id = unlisted_ids_.back();
     collect_volume(volume_id, now, true, reports);
     if (const std::optional<ReplicaUsage> usage = host_.get_usage(volume_id)) {
       reports.back().set_parameters(encode_record(usage->parameters));
@@ -71,7 +76,6 @@ ReplicaReporter::Reports ReplicaReporter::collect_inventory(Time now) {
 
 ReplicaReporter::Reports ReplicaReporter::collect_changes(Time now, bool includes_progress) {
   Reports reports;
-  collect_forced(now, reports);
   for (auto entry = reported_statuses_.begin(); entry != reported_statuses_.end();) {
     const auto& [volume_id, status] = *entry++;
     collect_volume(volume_id, now, includes_progress && !status.is_complete && !status.is_corrupt,
@@ -82,7 +86,6 @@ ReplicaReporter::Reports ReplicaReporter::collect_changes(Time now, bool include
 
 ReplicaReporter::Reports ReplicaReporter::collect_watched_changes(Time now) {
   Reports reports;
-  collect_forced(now, reports);
   std::erase_if(watch_deadlines_, [&](const auto& entry) {
     return entry.second <= now && !has_copying_learner(reported_statuses_[entry.first]);
   });

@@ -16,8 +16,11 @@ class ReplicaReporter {
 
   explicit ReplicaReporter(ReplicaHost& host) : host_(host) {}
 
-  // Returns every replica, with its parameters and label. Later changes are relative to this.
-  Reports collect_inventory(Time now);
+  // Forgets all earlier reports. The changes of a replica are collected once it has been reported.
+  void start_inventory();
+  // Returns up to `max_count` further replicas, with their parameters and labels.
+  Reports collect_inventory(Time now, std::size_t max_count);
+  [[nodiscard]] bool has_unlisted_replicas() const { return !unlisted_ids_.empty(); }
 
   // Returns the replicas that changed. With `includes_progress`, also those being copied.
   Reports collect_changes(Time now, bool includes_progress);
@@ -28,17 +31,18 @@ class ReplicaReporter {
   Reports collect_watched_changes(Time now);
   [[nodiscard]] bool has_watched_replicas() const { return !watch_deadlines_.empty(); }
 
-  // Makes the next collection include the volume, even if it has no replica here.
+  // Makes the next collect_forced() include the volume, even if it has no replica here.
   void force_report(VolumeId volume_id) { forced_ids_.insert(volume_id); }
+  void collect_forced(Time now, Reports& reports);
 
  private:
-  void collect_forced(Time now, Reports& reports);
   void collect_volume(VolumeId volume_id, Time now, bool is_forced, Reports& reports);
 
   ReplicaHost& host_;
   std::map<VolumeId, ReplicaStatus> reported_statuses_;
   std::map<VolumeId, Time> watch_deadlines_;
   std::set<VolumeId> forced_ids_;
+  std::vector<VolumeId> unlisted_ids_;  // In descending order.
 };
 
 }  // namespace ramvol

@@ -46,7 +46,7 @@ RootSession::RootSession(Runtime& runtime, ReplicaHost& host, LocalState& local_
       channel_(runtime),
       finder_(runtime, channel_,
               {.is_node = true,
-               .handle_view = [this](const auto& view) { learn_view(view, false); },
+               .handle_view = [this](const auto& view) { learn_view(view); },
                .handle_leader = [this](const Path& path) { handle_leader(path); }}),
       reporter_(host),
       marker_(runtime, host) {
@@ -56,25 +56,31 @@ RootSession::RootSession(Runtime& runtime, ReplicaHost& host, LocalState& local_
   if (!local_state_.get_rejection().empty()) {
     spdlog::error("this node is not in its cluster: {}", local_state_.get_rejection());
   }
-  search_leader(0s);
+  search_leader(generate_invitation_wait());
 }
 
 RootSession::~RootSession() { runtime_.close(connection_id_); }
 
-void RootSession::learn_view(const control::ClusterView& view, bool is_invitation) {
+void RootSession::learn_view(const control::ClusterView& view) {
   if (local_state_.learn_view(view)) {
     close_session();
     search_leader(0s);
   }
+}
+
+bool RootSession::should_accept_invitation(const control::ClusterView& view) {
   const control::ClusterView& own_view = local_state_.get_view();
-  const auto address = decode_record<Address>(view.leader_address());
   const bool is_better_leader =
-      connection_id_ == kNoConnection ||
-      (address != leader_path_.node_address && (!is_accepted_ || view.raft_term() > leader_term_));
-  if (is_invitation && is_better_leader && view.cluster_id() == own_view.cluster_id() &&
-      view.epoch() == own_view.epoch()) {
-    open_session({address});
-  }
+      decode_record<Address>(view.leader_address()) == leader_path_.node_address
+          ? is_session_broken()
+          : !is_accepted_ || view.raft_term() > leader_term_;
+  return (connection_id_ == kNoConnection || is_better_leader) &&
+         local_state_.get_rejection().empty() && view.cluster_id() == own_view.cluster_id() &&
+         view.epoch() == own_view.epoch();
+}
+
+void RootSession::accept_invitation(const control::ClusterView& view, ConnectionId offered_id) {
+  open_session({decode_record<Address>(view.leader_address())}, offered_id);
 }
 
 void RootSession::search_leader(Duration delay) {
@@ -106,14 +112,17 @@ void RootSession::log_warning(const std::string& message) {
 
 void RootSession::handle_leader(const Path& path) {
   // A leader that answers a probe may only be busy, and a new session would add to its load.
-  const ControlTuning& tuning = options_.tuning;
-  const bool is_broken = unanswered_scan_count_ * tuning.scan_interval > 2 * tuning.suspect_timeout;
-  if (connection_id_ == kNoConnection || path != leader_path_ || is_broken) {
+  if (connection_id_ == kNoConnection || path != leader_path_ || is_session_broken()) {
     open_session(path);
   }
 }
 
-void RootSession::open_session(const Path& path) {
+bool RootSession::is_session_broken() const {
+  const ControlTuning& tuning = options_.tuning;
+  return unanswered_scan_count_ * tuning.scan_interval > 2 * tuning.suspect_timeout;
+}
+
+void RootSession::open_session(const Path& path, ConnectionId offered_id) {
   close_session();
   finder_.stop_search();
   timers_.cancel(reconnect_timer_);
@@ -121,13 +130,17 @@ void RootSession::open_session(const Path& path) {
     return;
   }
   leader_path_ = path;
-  connection_id_ = open_path(runtime_, path, *this);
+  const bool is_offered = offered_id != kNoConnection;
+  connection_id_ = is_offered ? offered_id : open_path(runtime_, path, *this);
   heartbeat_time_ = runtime_.get_time();
   unanswered_scan_count_ = 1;
   marker_.mark_segment(local_state_.get_view().feature_level());
   control::NodeReport report;
   *report.mutable_registration() = make_registration();
-  send_reports(reporter_.collect_inventory(heartbeat_time_), std::move(report));
+  reporter_.start_inventory();
+  // A leader that has not offered its connection may be of release 0.1.0, which does not pull.
+  send_reports(reporter_.collect_inventory(heartbeat_time_, is_offered ? 0 : SIZE_MAX),
+               std::move(report));
   scan_timer_ = timers_.schedule(options_.tuning.scan_interval, [this] { run_scan(); });
 }
 
@@ -162,23 +175,25 @@ control::Registration RootSession::make_registration() {
   registration.set_max_replica_count(usage.max_replica_count);
   registration.set_max_feature_level(kMaxFeatureLevel);
   registration.set_segment_feature_level(usage.feature_level);
+  registration.set_can_probe_peers(true);
   return registration;
 }
 
-Duration RootSession::generate_reconnect_delay() {
-  return generate_random_delay(runtime_,
-                               get_reconnect_spread(local_state_.get_view().node_count()));
+Duration RootSession::generate_invitation_wait() {
+  const Duration wait = options_.tuning.get_invitation_wait(local_state_.get_view().node_count());
+  return wait / 2 + generate_random_delay(runtime_, wait / 2);
 }
 
 void RootSession::handle_close(ConnectionId /*connection_id*/, CloseReason /*reason*/) {
   close_session();
-  search_leader(generate_reconnect_delay());
+  search_leader(generate_invitation_wait());
 }
 
 void RootSession::handle_frame(ConnectionId /*connection_id*/, const Frame& frame) {
   if (const auto envelope = parse_envelope(frame); envelope && envelope->has_command()) {
     unanswered_scan_count_ = 0;
     finder_.stop_search();
+    timers_.cancel(reconnect_timer_);
     execute_command(envelope->command());
   }
 }
@@ -196,7 +211,7 @@ void RootSession::execute_command(const control::NodeCommand& command) {
     case control::NodeCommand::kRedirect:
       local_state_.learn_view(command.redirect());
       close_session();
-      return search_leader(generate_reconnect_delay());
+      return search_leader(generate_invitation_wait());
     case control::NodeCommand::kRejection:
       return handle_rejection(command.rejection());
     case control::NodeCommand::kCreateReplica:
@@ -227,6 +242,15 @@ void RootSession::execute_command(const control::NodeCommand& command) {
     case control::NodeCommand::kMarkFeatureLevel:
       marker_.mark_segment(command.mark_feature_level());
       break;
+    case control::NodeCommand::kListReplicas: {
+      control::NodeReport report;
+      report.set_is_inventory_page(true);
+      return send_reports(
+          reporter_.collect_inventory(runtime_.get_time(), options_.tuning.inventory_page_replicas),
+          std::move(report));
+    }
+    case control::NodeCommand::kProbePeer:
+      return probe_peer(command.probe_peer());
     case control::NodeCommand::BODY_NOT_SET:
       return;
   }
@@ -244,6 +268,26 @@ void RootSession::handle_rejection(const control::Rejection& rejection) {
   marker_.mark_segment(rejection.feature_level());
   log_warning("the root leader refused this node for now: " + rejection.reason());
   search_leader(options_.tuning.heartbeat_interval);
+}
+
+// A daemon that is too old for the cluster cannot follow its groups, so its answer does not count.
+void RootSession::probe_peer(const control::ProbePeer& command) {
+  control::Request request;
+  request.mutable_probe();
+  channel_.send_request(
+      {decode_record<Address>(command.address())}, std::move(request),
+      std::min(options_.tuning.probe_timeout, options_.tuning.dead_timeout / 8),
+      [this, session_id = connection_id_, command](const RpcResult& result) {
+        control::NodeReport report;
+        control::PeerProbeResult& peer = *report.add_peer_results();
+        peer.set_incarnation(command.incarnation());
+        peer.set_has_answered(result && result->probe().incarnation() == command.incarnation() &&
+                              std::max(result->probe().max_feature_level(), kInitialFeatureLevel) >=
+                                  local_state_.get_view().feature_level());
+        if (session_id == connection_id_) {
+          send_reports({}, std::move(report));
+        }
+      });
 }
 
 void RootSession::create_replica(const control::CreateReplica& command) {
@@ -286,9 +330,11 @@ void RootSession::run_scan() {
   const Time now = runtime_.get_time();
   scan_timer_ = timers_.schedule(tuning.scan_interval, [this] { run_scan(); });
   // Counting scans instead of time keeps a daemon that was paused from suspecting the leader.
-  if (unanswered_scan_count_ > 0 && ++unanswered_scan_count_ * tuning.scan_interval >
-                                        tuning.suspect_timeout - tuning.heartbeat_interval) {
-    search_leader(0s);
+  if (unanswered_scan_count_ > 0 &&
+      ++unanswered_scan_count_ * tuning.scan_interval >
+          tuning.suspect_timeout - tuning.heartbeat_interval &&
+      !timers_.is_pending(reconnect_timer_)) {
+    search_leader(generate_invitation_wait());
   }
   control::NodeReport report;
   if (now - heartbeat_time_ >= tuning.heartbeat_interval) {
@@ -309,7 +355,10 @@ void RootSession::schedule_prompt_report(Duration delay) {
   });
 }
 
+// The watermark proves the absence of every replica that it has passed and that was not reported,
+// so each report includes the replicas of all commands so far.
 void RootSession::send_reports(ReplicaReporter::Reports replicas, control::NodeReport report) {
+  reporter_.collect_forced(runtime_.get_time(), replicas);
   if (reporter_.has_watched_replicas() && !timers_.is_pending(prompt_timer_)) {
     schedule_prompt_report(kWatchInterval);
   }
@@ -328,12 +377,13 @@ void RootSession::send_reports(ReplicaReporter::Reports replicas, control::NodeR
     *part.add_replicas() = std::move(replica);
   }
   part.set_has_more(false);
+  part.set_has_unlisted_replicas(reporter_.has_unlisted_replicas());
   part.set_command_watermark(host_.get_command_watermark());
   const SegmentUsage usage = host_.get_segment_usage();
   part.set_used_bytes(usage.used_bytes);
   part.set_segment_feature_level(usage.feature_level);
   part.set_has_failed_creation(std::exchange(has_failed_creation_, false));
-  part.set_refresh_id(refresh_id_);
+  part.set_refresh_id(is_full_scan_due_ ? 0 : refresh_id_);
   send_envelope(runtime_, connection_id_, envelope);
 }
 

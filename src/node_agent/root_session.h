@@ -26,14 +26,23 @@ class RootSession final : private ConnectionHandler {
               const NodeAgentOptions& options);
   ~RootSession() override;
 
-  // Takes a view that came from any node. An invitation is one that came from the root leader.
-  void learn_view(const control::ClusterView& view, bool is_invitation);
+  // Takes a view that came from any node.
+  void learn_view(const control::ClusterView& view);
 
- private:
+  // Returns whether the leader that has sent `view` should get this node's session.
+  [[nodiscard]] bool should_accept_invitation(const control::ClusterView& view);
+  // Starts a session with that leader, on `offered_id` unless that is kNoConnection. The caller
+  // must then pass that connection's events here, and forget it: this class closes it.
+  void accept_invitation(const control::ClusterView& view, ConnectionId offered_id);
+  [[nodiscard]] ConnectionId get_connection_id() const { return connection_id_; }
+
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
 
-  void open_session(const Path& path);
+ private:
+  void open_session(const Path& path, ConnectionId offered_id = kNoConnection);
+  [[nodiscard]] bool is_session_broken() const;
+  void probe_peer(const control::ProbePeer& command);
   void close_session();
   void search_leader(Duration delay);
   void log_search_failure();
@@ -49,7 +58,7 @@ class RootSession final : private ConnectionHandler {
   void schedule_prompt_report(Duration delay);
   void send_reports(ReplicaReporter::Reports replicas, control::NodeReport report = {});
   [[nodiscard]] control::Registration make_registration();
-  [[nodiscard]] Duration generate_reconnect_delay();
+  [[nodiscard]] Duration generate_invitation_wait();
 
   Runtime& runtime_;
   ReplicaHost& host_;

@@ -1,0 +1,16 @@
+// Asks other nodes whether they reach a node that the root leader does not hear. The leader's own
+// link or path may be at fault, and a false death would rebuild all the node's replicas.
+#pragma once
+
+#include "controller/controller_context.h"
+
+namespace ramvol {
+
+// The number of nodes that one survey asks, and of failed probes that confirm a node's silence.
+inline constexpr std::size_t kSurveyedPeerCount = 2;
+
+// Asks random nodes, of the cell of `node` if possible, to probe it. Their reports have the
+// results. Returns false if the only nodes to ask run release 0.1.0, which cannot.
+bool start_peer_survey(ControllerContext& context, const Node& node, const Address& own_address);
+
+}  // namespace ramvol
