@@ -13,6 +13,8 @@ the code of its time; [docs](../docs) describe the current product.
 - [Pages and paths that a mount's kernel keeps](reader-page-cache.md)
 - [Pushing changes to readers](pushed-changes.md)
 - [One confirmation for each system call](shared-confirmations.md)
+- [Extended attributes without a request for each write](extended-attributes.md)
+- [A reserve for metadata](metadata-reserve.md)
 - [Unlinked files and listings under change](orphans-and-listings.md)
 - [Checkpoints and renewals that block nothing](checkpoints.md)
 - [A mount in its job's memory cgroup: reserve the memory first](memory-cgroups.md)

@@ -19,7 +19,7 @@ directory, which is a `GETATTR` in the same call. `LOOKUP` and `OPEN` always fol
 | `stat`; any call on a missing name | `n` + 1; `n` | The same |
 | `open` by root; by others | `n`; `n` + 1 | `n` + 1 |
 | Create, `mkdir`, `unlink` | `n` + 1 | `n` + 2: the kernel checks the directory again for writing |
-| `chown` | `n` + 1 | `n` + 2 |
+| `chown` | `n` + 1 | `n` + 2, and `n` + 1 again with `HANDLE_KILLPRIV_V2` |
 | A page fault or `exec`, after the first `open` | 1 for each read-ahead | 0 |
 
 A `GETATTR` cannot skip its confirmation, because `fstat` sends exactly that request and nothing else. The one exception is the
@@ -31,7 +31,9 @@ check of a new file, which the creating thread always sends next.
 |---|---|
 | `HANDLE_KILLPRIV` | The mount decides, and does not know `CAP_FSETID` |
 | `HANDLE_KILLPRIV_V2` | The kernel sets a flag for `write`, `truncate` and `chown`. But it skips the check that only the owner may change the mode, and `chown(-1, -1)` by anybody arrives as an empty `SETATTR` |
-| Neither (chosen) | The kernel computes the mode, after one more `GETATTR` for each `chown` |
+| Neither | The kernel computes the mode, after one more `GETATTR` for each `chown` |
+
+The last was chosen first. [Extended attributes](extended-attributes.md) then needed the second.
 
 With `ATOMIC_O_TRUNC` the kernel would drop that change of the mode, so `O_TRUNC` is now a `SETATTR` after the `OPEN`. One difference from tmpfs
 remains: `fuse_setattr` clears `S_ISGID` only together with `S_IXGRP`. Without that bit it grants nothing.

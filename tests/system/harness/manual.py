@@ -3,6 +3,8 @@
 import re
 from pathlib import Path
 
+import yaml
+
 from harness.programs import REPOSITORY_DIRECTORY, run_command
 
 
@@ -19,6 +21,14 @@ def read_commands(page_name: str) -> str:
     return "".join(read_command_blocks(page_name))
 
 
+def read_workflow_commands(page_name: str) -> str:
+    """Return the `run` steps of the page's GitHub Actions workflow as one script."""
+    text = (REPOSITORY_DIRECTORY / page_name).read_text()
+    (workflow,) = re.findall(r"^```yaml\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
+    jobs = yaml.safe_load(workflow)["jobs"].values()
+    return "\n".join(step["run"] for job in jobs for step in job["steps"] if "run" in step)
+
+
 def run_script(script: str, directory: Path, environment: dict[str, str]) -> str:
     """Return the output of `script`, every command of which must succeed."""
     command = ("bash", "-euxo", "pipefail", "-c", script)
@@ -32,6 +42,8 @@ def check_recipes(directory: Path, environment: dict[str, str]) -> None:
     (directory / "Makefile").write_text("app: app.o\n")
     script = read_commands("docs/recipes.md")
     run_script(script, directory, environment)
+    workflow_script = read_workflow_commands("docs/recipes.md")
+    run_script(workflow_script, directory, environment | {"GITHUB_RUN_ID": "42"})
 
     # The next job of the branch finds the object file in the cache.
     ccache_script = script[: script.index("ramvol run --volume artifacts")]
