@@ -27,7 +27,8 @@ LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMes
   const Time now = context.runtime.get_time();
   absl::InlinedVector<std::byte, 2 * kKiB> trailer;
   context.payload_parts.clear();
-  LogIndex index = message.index + 1;
+  const LogIndex previous_index = message.get_body<Append>().previous_index;
+  LogIndex index = previous_index + 1;
   for (;; ++index) {
     const LogEntry& entry = log.get_entry(index);
     const AppendedEntry record{entry.header, now - entry.local_time,
@@ -37,7 +38,7 @@ LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMes
     append_bytes(trailer, entry.body);
     if (index == last_index || entry.page_ids.empty() ||
         log.get_entry(index + 1).page_ids.empty() ||
-        log.count_pages(message.index, index + 1) > kMaxSharedAppendPages) {
+        log.count_pages(previous_index, index + 1) > kMaxSharedAppendPages) {
       break;
     }
     mark_rare_branch("raft.share_append");

@@ -5,8 +5,8 @@
 
 namespace ramvol {
 
-// Sends `message` with the stored entry after message.index. Following entries up to `last_index`
-// share the append while their payloads are small. Returns the last index that was sent.
+// Sends `message` with the stored entry after its previous_index. Following entries up to
+// `last_index` share the append while their payloads are small. Returns the last index sent.
 LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMessage message,
                      LogIndex last_index);
 

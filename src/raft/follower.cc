@@ -22,14 +22,15 @@ void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes pa
     is_response_due_ = true;
     return;
   }
-  if (!has_entry(message.index, message.index_term)) {
-    handle_mismatch(message);
+  const auto append = message.get_body<Append>();
+  if (!has_entry(append.previous_index, append.previous_term)) {
+    handle_mismatch(append.previous_index, message.has_flag(RaftMessage::kHasCopySource));
     return;
   }
-  matched_index_ = std::max(matched_index_, message.index);
-  const bool has_stored_all =
-      !message.has_flag(RaftMessage::kHasEntry) || store_entries(message.index, trailer, payload);
-  commit_matched_entries(message.commit_index);
+  matched_index_ = std::max(matched_index_, append.previous_index);
+  const bool has_stored_all = !message.has_flag(RaftMessage::kHasEntry) ||
+                              store_entries(append.previous_index, trailer, payload);
+  commit_matched_entries(append.commit_index);
   if (!has_stored_all) {
     return;
   }
@@ -46,19 +47,19 @@ void Follower::handle_heartbeat_tick() {
   }
 }
 
-void Follower::handle_mismatch(const RaftMessage& message) {
+void Follower::handle_mismatch(LogIndex previous_index, bool has_copy_source) {
   ReplicaStore& store = state_.store;
-  if (!message.has_flag(RaftMessage::kHasCopySource)) {
+  if (!has_copy_source) {
     const LogIndex last_index = store.log.get_last_index();
-    reject_append(message.index,
-                  message.index > last_index ? last_index : state_.get_commit_index(), 0);
+    reject_append(previous_index,
+                  previous_index > last_index ? last_index : state_.get_commit_index(), 0);
     return;
   }
   // The leader's log starts at a committed entry that this log lacks. So nothing that this replica
   // has acknowledged at or after that index can commit, and a copy from there on loses nothing.
   mark_rare_branch("raft.start_copy");
   store.copy_state.update([&](CopyState& copy) {
-    copy = {.floor_index = std::max(copy.floor_index, message.index), .is_copying = 1};
+    copy = {.floor_index = std::max(copy.floor_index, previous_index), .is_copying = 1};
   });
   store.commit();
   is_response_due_ = true;
@@ -134,35 +135,38 @@ ConnectionId Follower::find_relay_connection(const Member& target) const {
 // Only entries that are known to match the leader's log may be sent in its name.
 bool Follower::relay_entries(const RelayTarget& target, LogIndex last_index) const {
   const LogStore& log = state_.store.log;
-  RaftMessage append = target.append;
-  if (state_.store.is_copying() || append.index < log.get_base_index() ||
+  RaftMessage message = target.append;
+  auto append = message.get_body<Append>();
+  if (state_.store.is_copying() || append.previous_index < log.get_base_index() ||
       last_index > std::min(matched_index_, log.get_last_index())) {
     return false;
   }
-  append.flags |= RaftMessage::kIsRelayed;
-  while (append.index < last_index) {
+  message.flags |= RaftMessage::kIsRelayed;
+  while (append.previous_index < last_index) {
     const ConnectionId connection_id = find_relay_connection(target.member);
     if (connection_id == kNoConnection) {
       return false;
     }
-    append.index_term = log.get_term(append.index);
-    append.index = send_append(state_, connection_id, append, last_index);
+    append.previous_term = log.get_term(append.previous_index);
+    message.set_body(append);
+    append.previous_index = send_append(state_, connection_id, message, last_index);
   }
   return true;
 }
 
 void Follower::handle_relay_request(const RaftMessage& request, Bytes trailer) const {
   const auto target = consume_record<RelayTarget>(trailer);
-  if (!target || !relay_entries(*target, request.index)) {
+  if (!target || !relay_entries(*target, request.get_body<RelayRequest>().last_index)) {
     mark_rare_branch("raft.refuse_relay");
     state_.send_message(leader_, state_.create_message(RaftMessageType::kRelayRefusal, leader_));
   }
 }
 
 void Follower::handle_read_index(const RaftMessage& message) {
-  state_.read_rounds.confirm_round(message.read_round, message.commit_index);
+  const LogIndex read_index = message.get_body<ReadIndex>().read_index;
+  state_.read_rounds.confirm_round(message.read_round, read_index);
   if (!state_.store.is_copying()) {
-    commit_matched_entries(message.commit_index);
+    commit_matched_entries(read_index);
   }
 }
 
@@ -171,40 +175,36 @@ void Follower::add_copied_pages(std::uint32_t page_count) {
   is_response_due_ = true;
 }
 
-RaftMessage Follower::create_response() const {
+template <typename Body>
+void Follower::send_response(Body body, std::uint16_t flags) const {
   const ReplicaStore& store = state_.store;
   RaftMessage response = state_.create_message(RaftMessageType::kAppendResponse, leader_);
+  body.floor_index = store.copy_state->floor_index;
+  response.set_body(body);
   response.read_round = leader_round_;
-  response.commit_index = store.copy_state->floor_index;
-  response.flags = store.is_complete() ? RaftMessage::kIsComplete : 0;
-  return response;
+  response.copied_page_count = copied_page_count_;
+  response.flags = flags | (store.is_complete() ? RaftMessage::kIsComplete : 0);
+  state_.send_message(leader_, response);
 }
 
 void Follower::reject_append(LogIndex rejected_index, LogIndex probe_index, std::uint16_t flags) {
-  if (std::exchange(has_rejected_, true)) {
-    return;
+  if (!std::exchange(has_rejected_, true)) {
+    send_response(AppendRejection{.probe_index = probe_index, .rejected_index = rejected_index},
+                  RaftMessage::kIsRejected | flags);
   }
-  RaftMessage response = create_response();
-  response.index = probe_index;
-  response.second_index = rejected_index;
-  response.flags |= RaftMessage::kIsRejected | flags;
-  state_.send_message(leader_, response);
 }
 
 void Follower::send_messages() {
   has_rejected_ = false;
-  if (std::exchange(is_response_due_, false)) {
-    const ReplicaStore& store = state_.store;
-    RaftMessage response = create_response();
-    if (store.is_copying()) {
-      response.flags |= RaftMessage::kIsCopying;
-      response.second_index = store.copy_state->pending_state.volume.applied_index;
-      response.copied_page_count = copied_page_count_;
-    } else {
-      response.index = std::max(matched_index_, state_.get_commit_index());
-    }
-    state_.send_message(leader_, response);
+  const ReplicaStore& store = state_.store;
+  if (is_response_due_ && store.is_copying()) {
+    send_response(
+        CopyReport{.pass_base_index = store.copy_state->pending_state.volume.applied_index},
+        RaftMessage::kIsCopying);
+  } else if (is_response_due_) {
+    send_response(AppendMatch{std::max(matched_index_, state_.get_commit_index())}, 0);
   }
+  is_response_due_ = false;
   // One request is outstanding at a time, so that reads which arrive meanwhile share the next.
   ReadRounds& rounds = state_.read_rounds;
   const bool is_retry_due = std::exchange(is_read_retry_due_, false);

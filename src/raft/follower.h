@@ -19,7 +19,7 @@ class Follower {
   [[nodiscard]] LogIndex get_matched_index() const { return matched_index_; }
 
   void handle_append(const RaftMessage& message, Bytes trailer, Bytes payload);
-  // Passes entries on to another follower, or refuses. See leader_relay.cc.
+  // Passes entries on to another follower, or refuses. See RelayRoute.
   void handle_relay_request(const RaftMessage& request, Bytes trailer) const;
   void handle_read_index(const RaftMessage& message);
 
@@ -37,14 +37,15 @@ class Follower {
 
  private:
   [[nodiscard]] bool has_entry(LogIndex index, RaftTerm term) const;
-  void handle_mismatch(const RaftMessage& message);
+  void handle_mismatch(LogIndex previous_index, bool has_copy_source);
   bool store_entries(LogIndex previous_index, Bytes trailer, Bytes payload);
   bool store_entry(LogIndex index, const EntryHeader& header, Bytes body, Bytes payload,
                    Time local_time);
   void commit_matched_entries(LogIndex leader_commit_index);
   [[nodiscard]] ConnectionId find_relay_connection(const Member& target) const;
   [[nodiscard]] bool relay_entries(const RelayTarget& target, LogIndex last_index) const;
-  [[nodiscard]] RaftMessage create_response() const;
+  template <typename Body>
+  void send_response(Body body, std::uint16_t flags) const;
   void reject_append(LogIndex rejected_index, LogIndex probe_index, std::uint16_t flags);
 
   RaftState& state_;

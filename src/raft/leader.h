@@ -1,27 +1,29 @@
-// A replica's side of log replication while it leads one term, in one daemon.
+// A replica's side of log replication while it leads one term, in one daemon. It alone appends and
+// commits; its parts only read the RaftState.
 //
 // A restarted leader builds a new Leader for the same term. That is safe because an entry is in the
 // segment before any byte of it is sent, and because the new Leader serves nothing before its own
 // no-op commits. See docs/warm-restart.md.
 #pragma once
 
-#include <algorithm>
-#include <optional>
 #include <span>
-#include <vector>
 
-#include "raft/progress.h"
-#include "raft/raft_state.h"
+#include "raft/follower_reads.h"
+#include "raft/leadership_transfer.h"
+#include "raft/replicator_set.h"
+#include "raft/standby_selector.h"
 
 namespace ramvol {
 
 class Leader {
  public:
   explicit Leader(RaftState& state);
+  Leader(const Leader&) = delete;
+  Leader& operator=(const Leader&) = delete;
 
   // Unique on this node, across restarts.
   [[nodiscard]] std::uint64_t get_leadership_id() const { return leadership_id_; }
-  [[nodiscard]] std::span<const Progress> get_progresses() const { return progresses_; }
+  [[nodiscard]] const ReplicatorSet& get_replicators() const { return replicators_; }
 
   // Returns whether the no-op is applied, so that the state holds every committed entry.
   [[nodiscard]] bool is_serving() const {
@@ -45,21 +47,14 @@ class Leader {
 
   void reconfigure(std::uint64_t intent_id, std::span<const Member> target);
 
-  // Stops appending, and asks `successor` (or the best voter) to campaign once it has the whole
-  // log.
-  void transfer_leadership(ReplicaId successor);
-
-  // Transfers the leadership to the voter on the writer's machine, which saves each write a round
-  // trip. Does nothing unless that voter is current, soon after a member has restarted, or while
-  // a member needs entries that the successor may have released.
-  void follow_writer(ReplicaId successor);
+  // See LeadershipTransfer.
+  void transfer_leadership(ReplicaId successor) { transfer_.start_transfer(successor); }
+  void follow_writer(ReplicaId successor) { transfer_.follow_writer(successor); }
 
   void handle_append_response(const RaftMessage& message);
   void handle_read_request(const RaftMessage& message);
+  void handle_relay_refusal();
   void handle_link_event(Incarnation node, LinkEvent event);
-
-  // Sends all entries directly for a while, including those that were relayed and are unanswered.
-  void suspend_relay();
 
   void tick(bool is_heartbeat_due);
 
@@ -76,81 +71,28 @@ class Leader {
   bool send_messages(bool is_memory_short);
 
   // Returns when send_messages() must run even if no event arrives, or kNever.
-  [[nodiscard]] Time get_hedge_time() const { return hedge_time_; }
+  [[nodiscard]] Time get_hedge_time() const { return standbys_.get_hedge_time(); }
 
   // Returns the index through which no member needs the log. If `is_memory_short`, members that are
   // silent, copying or unable to store are not considered.
   [[nodiscard]] LogIndex get_releasable_index(bool is_memory_short) const;
 
  private:
-  Progress* find_progress(ReplicaId replica_id);
-  void update_progresses();
-
-  // Returns the highest value that a quorum has reached. This replica's own is `own_value`.
-  [[nodiscard]] std::uint64_t get_quorum_value(std::uint64_t Progress::* field,
-                                               std::uint64_t own_value) const;
-  template <typename Predicate>
-  [[nodiscard]] bool has_quorum(const Predicate& predicate) const;
-
-  void handle_copy_progress(Progress& progress, const RaftMessage& message);
-  void handle_rejection(Progress& progress, const RaftMessage& message);
-  void handle_match(Progress& progress, LogIndex match_index);
-  void add_credit(Progress& progress, std::uint64_t stored_pages);
-
-  void clear_standbys();
-  // Call it when a quorum has newly reached `value`.
-  void record_quorum(std::uint64_t Progress::* field, std::uint64_t value);
-  [[nodiscard]] bool is_group_steady() const;
-  // Starts the hedge timer if a commit or a read round is awaited, and stops it otherwise.
-  bool is_hedge_due();
-  void update_deferrals(bool is_memory_short);
-
-  void update_relay(Progress& progress, bool may_defer);
-  // Returns false if the member's next entries are to be sent directly.
-  bool relay_entries(Progress& progress);
-  void request_relay(const Member& relay, Progress& progress, LogIndex last_index);
-
+  [[nodiscard]] bool can_change_configuration() const;
   void advance_membership();
-  void advance_transfer();
+  void check_payload(LogIndex index);
   void confirm_reads();
-
-  [[nodiscard]] RaftMessage create_leader_message(RaftMessageType type,
-                                                  const Member& receiver) const;
-  [[nodiscard]] RaftMessage create_append(const Progress& progress) const;
-  [[nodiscard]] const Member& select_copy_source(const Progress& target) const;
-  bool acquire_turn(Progress& progress, ConnectionId connection_id) const;
-  bool send_to_member(Progress& progress);
-  bool send_entries(Progress& progress);
-  void send_heartbeat(Progress& progress);
+  void update_deferrals(bool is_memory_short);
 
   RaftState& state_;
   std::uint64_t leadership_id_;
   LogIndex no_op_index_ = 0;
-  std::vector<Progress> progresses_;  // Every member of the latest configuration except this one.
-  Member own_member_;
-  bool must_step_down_ = false;
   LogIndex corrupt_index_ = 0;  // A committed entry that cannot be sent, and must leave the log.
-
-  int quorums_until_selection_ = 0;  // Zero while no member is on standby.
-  Time wait_start_time_ = kNever;    // Of the present wait for a quorum.
-  Time hedge_time_ = kNever;
-  Duration relay_resume_time_{};  // In running time.
-
-  Duration settle_time_{};  // In running time. Follows the last restart that this leader noticed.
-  ReplicaId successor_id_{};
-  Duration transfer_deadline_{};
-  bool has_sent_timeout_now_ = false;
+  bool must_step_down_ = false;
+  ReplicatorSet replicators_{state_};
+  StandbySelector standbys_{replicators_, state_.context.hedge_delay};
+  FollowerReads follower_reads_;
+  LeadershipTransfer transfer_{state_, replicators_};
 };
-
-// This replica satisfies every predicate, but counts only while it is a voter.
-template <typename Predicate>
-bool Leader::has_quorum(const Predicate& predicate) const {
-  return state_.get_configuration().has_quorum([&](const Member& member) {
-    return member.replica_id == state_.get_own_id() ||
-           std::ranges::any_of(progresses_, [&](const Progress& progress) {
-             return progress.member.replica_id == member.replica_id && predicate(progress);
-           });
-  });
-}
 
 }  // namespace ramvol

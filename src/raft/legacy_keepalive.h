@@ -12,7 +12,7 @@ inline void answer_keepalive(const RaftState& state, const Follower& follower,
   RaftMessage response =
       state.create_message(RaftMessageType::kKeepaliveResponse, follower.get_leader());
   response.read_round = keepalive.read_round;
-  response.index = state.store.is_copying() ? 0 : follower.get_matched_index();
+  response.set_body(AppendMatch{state.store.is_copying() ? 0 : follower.get_matched_index()});
   RaftContext& context = state.context;
   context.runtime.send(context.peers.find_control_connection(follower.get_leader().incarnation),
                        FrameType::kRaftMessage, {get_record_bytes(response)}, {});

@@ -49,4 +49,13 @@ Configuration advance_configuration(const Configuration& current) {
   return next;
 }
 
+bool can_advance_configuration(const Configuration& current,
+                               absl::FunctionRef<bool(const Member&)> is_ready) {
+  const auto is_voter_or_ready = [&](const Member& member) {
+    return member.is_voter() || is_ready(member);
+  };
+  return current.is_joint() || (std::ranges::all_of(current.get_members(), is_voter_or_ready) &&
+                                advance_configuration(current).has_quorum(is_ready));
+}
+
 }  // namespace ramvol

@@ -5,6 +5,8 @@
 // The target is recorded in the configuration, so any leader can take the next step.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -24,5 +26,9 @@ bool is_target_reached(const Configuration& current);
 
 // Returns the joint configuration after a plan, or the final one after a joint configuration.
 Configuration advance_configuration(const Configuration& current);
+
+// Returns whether the next configuration could commit with the members that are ready now.
+bool can_advance_configuration(const Configuration& current,
+                               absl::FunctionRef<bool(const Member&)> is_ready);
 
 }  // namespace ramvol

@@ -8,6 +8,7 @@
 #include "base/runtime.h"
 #include "base/tuning.h"
 #include "link/link_table.h"
+#include "raft/hedge_delay.h"
 
 namespace ramvol {
 
@@ -20,7 +21,7 @@ struct RaftContext {
   RunningClock running_clock;
   std::uint64_t election_count = 0;
   std::uint64_t leadership_count = 0;
-  Duration mean_quorum_time{};  // From a send until a quorum has answered, over all groups.
+  HedgeDelay hedge_delay{tuning};
   // The lowest node whose periodic heartbeat has arrived since the last poll.
   std::optional<Member> heartbeat_sender;
   std::vector<Bytes> payload_parts;  // Scratch space for one send.

@@ -78,7 +78,8 @@ bool RaftNode::can_campaign() const {
 
 bool RaftNode::is_log_current(const RaftMessage& request) const {
   const LogStore& log = state_.store.log;
-  return std::pair(request.index_term, request.index) >=
+  const auto candidate = request.get_body<VoteRequest>();
+  return std::pair(candidate.last_term, candidate.last_index) >=
          std::pair(log.get_term(log.get_last_index()), log.get_last_index());
 }
 
@@ -117,7 +118,7 @@ void RaftNode::follow_leader(const Member& leader, const RaftMessage& message) {
   if (!follower_) {
     follower_.emplace(state_, leader);
   }
-  leader_base_index_ = message.second_index;
+  leader_base_index_ = message.get_body<Append>().base_index;
   has_refused_shorter_log_ = false;
   if (is_new_leader || message.has_flag(RaftMessage::kHasQuorum)) {
     const RaftContext& context = state_.context;
@@ -161,8 +162,8 @@ void RaftNode::request_vote(const Member& voter) {
   RaftMessage request = state_.create_message(
       is_pre_vote ? RaftMessageType::kPreVoteRequest : RaftMessageType::kVoteRequest, voter);
   request.term = is_pre_vote ? get_next(request.term) : request.term;
-  request.index = state_.store.log.get_last_index();
-  request.index_term = state_.store.log.get_term(request.index);
+  const LogStore& log = state_.store.log;
+  request.set_body(VoteRequest{log.get_last_index(), log.get_term(log.get_last_index())});
   request.flags = request_flags_;
   state_.send_message(voter, request);
 }
@@ -280,7 +281,7 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
   } else if (type == RaftMessageType::kRelayRequest && follower_) {
     follower_->handle_relay_request(message, trailer);
   } else if (type == RaftMessageType::kRelayRefusal && leader_) {
-    leader_->suspend_relay();
+    leader_->handle_relay_refusal();
   } else if (type == RaftMessageType::kReadIndexRequest && leader_) {
     leader_->handle_read_request(message);
   } else if (type == RaftMessageType::kReadIndexResponse && follower_) {

@@ -264,7 +264,8 @@ ReplicaStatus Replica::get_status() const {
   }
   if (leader != nullptr) {
     status.members.push_back({status.replica_id, true, true});
-    for (const Progress& progress : leader->get_progresses()) {
+    for (const Replicator& replicator : leader->get_replicators()) {
+      const Progress& progress = replicator.get_progress();
       status.members.push_back({progress.member.replica_id, progress.is_responsive(context_.raft),
                                 progress.is_current(raft_state)});
     }

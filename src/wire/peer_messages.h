@@ -2,6 +2,9 @@
 // FrameType.
 #pragma once
 
+#include <array>
+#include <bit>
+#include <cstddef>
 #include <cstdint>
 
 #include "base/ids.h"
@@ -25,29 +28,71 @@ struct Hello {
   Incarnation receiver;
 };
 
+// The comments name the body of a RaftMessage of that type, if it has one.
 enum class RaftMessageType : std::uint16_t {
-  // index, index_term: the candidate's last entry. For a pre-vote, `term` is the proposed term.
-  kPreVoteRequest = 1,
+  kPreVoteRequest = 1,  // VoteRequest. `term` is the proposed term.
   kPreVoteResponse = 2,
-  kVoteRequest = 3,
+  kVoteRequest = 3,  // VoteRequest.
   kVoteResponse = 4,
-  // index, index_term: the entry before the first one. second_index: the start of the leader's log.
-  // Followed by AppendedEntries (kHasEntry), or by a Member (kHasCopySource) and optionally the
-  // leader's Address.
+  // Append. Followed by AppendedEntries (kHasEntry), or by a Member (kHasCopySource) and optionally
+  // the leader's Address.
   kAppend = 5,
-  // index: the last entry known to match, or the next one to probe if kIsRejected.
-  // commit_index: the follower's copy floor. second_index: the rejected index, or the base of the
-  // running pass if kIsCopying.
+  // CopyReport if kIsCopying, AppendRejection if kIsRejected, and otherwise AppendMatch.
   kAppendResponse = 6,
   kReadIndexRequest = 7,
-  kReadIndexResponse = 8,  // commit_index: the read index.
+  kReadIndexResponse = 8,  // ReadIndex.
   kTimeoutNow = 9,
   // Only version 0.1.0 sends these requests. See raft/legacy_keepalive.h.
-  kKeepalive = 10,
-  kKeepaliveResponse = 11,
-  // Asks a follower to send its entries up to `index` to another. Followed by a RelayTarget.
-  kRelayRequest = 12,
+  kKeepalive = 10,          // Append.
+  kKeepaliveResponse = 11,  // AppendMatch.
+  kRelayRequest = 12,       // RelayRequest. Followed by a RelayTarget.
   kRelayRefusal = 13,
+};
+
+struct VoteRequest {
+  LogIndex last_index = 0;
+  RaftTerm last_term{};
+  std::array<std::uint64_t, 2> reserved{};
+};
+
+struct Append {
+  LogIndex previous_index = 0;  // Of the entry before the first one.
+  RaftTerm previous_term{};
+  LogIndex commit_index = 0;
+  LogIndex base_index = 0;  // The start of the leader's log.
+};
+
+// The three responses to an append. Each has the follower's copy floor.
+struct AppendMatch {
+  LogIndex match_index = 0;
+  std::uint64_t reserved = 0;
+  LogIndex floor_index = 0;
+  std::uint64_t padding = 0;
+};
+
+struct AppendRejection {
+  LogIndex probe_index = 0;  // The next entry to compare.
+  std::uint64_t reserved = 0;
+  LogIndex floor_index = 0;
+  LogIndex rejected_index = 0;
+};
+
+struct CopyReport {
+  std::array<std::uint64_t, 2> reserved{};
+  LogIndex floor_index = 0;
+  LogIndex pass_base_index = 0;  // Of the running pass.
+};
+
+struct ReadIndex {
+  std::array<std::uint64_t, 2> reserved{};
+  LogIndex read_index = 0;
+  std::uint64_t padding = 0;
+};
+
+// Asks a follower to send its entries to another.
+struct RelayRequest {
+  LogIndex last_index = 0;
+  std::array<std::uint64_t, 3> reserved{};
 };
 
 struct RaftMessage {
@@ -72,17 +117,26 @@ struct RaftMessage {
   ReplicaId receiver_id{};
   RaftTerm term{};
   GroupTime group_time{};
-  LogIndex index = 0;
-  RaftTerm index_term{};
-  LogIndex commit_index = 0;
-  LogIndex second_index = 0;
+  std::array<std::uint64_t, 4> body{};  // See RaftMessageType.
   std::uint64_t read_round = 0;         // Echoed in the response. See ReadRounds.
-  std::uint32_t copied_page_count = 0;  // A running total, if kIsCopying.
+  std::uint32_t copied_page_count = 0;  // In an append response: the follower's running total.
   RaftMessageType type{};
   std::uint16_t flags = 0;
 
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (flags & flag) != 0; }
+
+  template <Record Body>
+  [[nodiscard]] Body get_body() const {
+    return std::bit_cast<Body>(body);
+  }
+  void set_body(const Record auto& value) { body = std::bit_cast<decltype(body)>(value); }
 };
+
+inline LogIndex get_floor_index(const RaftMessage& append_response) {
+  static_assert(offsetof(AppendMatch, floor_index) == offsetof(AppendRejection, floor_index) &&
+                offsetof(AppendMatch, floor_index) == offsetof(CopyReport, floor_index));
+  return append_response.get_body<AppendMatch>().floor_index;
+}
 
 // One of the consecutive entries of an append. Followed by its body. The frame's payload is that of
 // all entries.

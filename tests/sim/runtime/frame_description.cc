@@ -31,11 +31,11 @@ std::optional<T> parse_record(const Frame& frame, FrameType expected_type) {
 
 std::string describe_raft_message(const RaftMessage& message, const Frame& frame) {
   std::string text = fmt::format(
-      "{} volume_id={} {}->{} term={} index={}/{} commit_index={} second_index={} round={:x} "
+      "{} volume_id={} {}->{} term={} body={} round={:x} "
       "flags={:#x}",
       kRaftMessageNames.at(get_value(message.type)), message.volume_id, message.sender_id,
-      message.receiver_id, message.term, message.index, message.index_term, message.commit_index,
-      message.second_index, message.read_round, message.flags);
+      message.receiver_id, message.term, fmt::join(message.body, ","), message.read_round,
+      message.flags);
   if (const auto entry = parse_entry_header(frame)) {
     text += fmt::format(" entry: kind={} writer_term={} argument={} flags={} payload_bytes={}",
                         entry->kind, entry->writer_term, entry->argument, entry->flags,

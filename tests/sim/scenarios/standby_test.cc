@@ -58,7 +58,7 @@ TEST_F(Standby, GetsALargeEntryAsSoonAsItIsCommitted) {
   std::vector<LogIndex> commit_indexes;
   filter_frames(FrameAction::kDeliver, [&](const Host&, const Host& receiver, const Frame& frame) {
     if (&receiver == &standby && frame.payload.size() == 256 * kKiB) {
-      commit_indexes.push_back(parse_raft_message(frame)->commit_index);
+      commit_indexes.push_back(parse_raft_message(frame)->get_body<Append>().commit_index);
     }
     return false;
   });

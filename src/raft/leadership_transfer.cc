@@ -1,0 +1,76 @@
+#include "raft/leadership_transfer.h"
+
+#include "base/coverage.h"
+
+namespace ramvol {
+namespace {
+
+// After one daemon's restart, that of another is likely: a rolling upgrade may be under way.
+constexpr Duration kSettleTime = 3s;
+
+}  // namespace
+
+LeadershipTransfer::LeadershipTransfer(const RaftState& state, const ReplicatorSet& replicators)
+    : state_(state),
+      replicators_(replicators),
+      settle_time_(state.context.generation > 1 ? kSettleTime : Duration::zero()) {}
+
+void LeadershipTransfer::start_transfer(ReplicaId successor_id) {
+  const Progress* best = nullptr;
+  for (const Replicator& replicator : replicators_) {
+    const Progress& progress = replicator.get_progress();
+    const bool is_candidate = successor_id == kNoReplica
+                                  ? (progress.member.flags & Member::kTarget) != 0
+                                  : progress.member.replica_id == successor_id;
+    if (is_candidate && (progress.member.flags & Member::kVoter) != 0 &&
+        progress.is_current(state_) &&
+        (best == nullptr || progress.match_index > best->match_index)) {
+      best = &progress;
+    }
+  }
+  // After a failed attempt, writes get an election timeout without another one.
+  const Duration now = state_.context.get_running_time();
+  const Tuning& tuning = state_.context.tuning;
+  if (best != nullptr && !is_running() &&
+      (deadline_ == Duration::zero() || now >= deadline_ + tuning.election_timeout)) {
+    successor_id_ = best->member.replica_id;
+    deadline_ = now + tuning.heartbeat_interval;
+    has_sent_timeout_now_ = false;
+  }
+}
+
+void LeadershipTransfer::follow_writer(ReplicaId successor_id) {
+  const RaftContext& context = state_.context;
+  const auto is_lagging = [&](const Progress& progress) {
+    return progress.member.replica_id != successor_id && progress.is_advancing(context) &&
+           progress.get_lag_pages(state_.store.log) > context.tuning.min_retained_pages;
+  };
+  if (context.get_running_time() >= settle_time_ &&
+      std::ranges::none_of(replicators_, is_lagging, &Replicator::get_progress)) {
+    start_transfer(successor_id);
+  }
+}
+
+void LeadershipTransfer::record_restart() {
+  settle_time_ = state_.context.get_running_time() + kSettleTime;
+}
+
+void LeadershipTransfer::check_timeout() {
+  if (state_.context.get_running_time() >= deadline_) {
+    successor_id_ = kNoReplica;
+  }
+}
+
+void LeadershipTransfer::send_messages() {
+  for (const Replicator& replicator : replicators_) {
+    const Member& member = replicator.get_member();
+    if (member.replica_id == successor_id_ && !has_sent_timeout_now_ &&
+        replicator.get_progress().match_index == state_.store.log.get_last_index()) {
+      mark_rare_branch("raft.transfer_leadership");
+      has_sent_timeout_now_ =
+          state_.send_message(member, state_.create_message(RaftMessageType::kTimeoutNow, member));
+    }
+  }
+}
+
+}  // namespace ramvol

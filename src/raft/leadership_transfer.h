@@ -1,0 +1,37 @@
+// Hands a leadership to another voter, by asking it to campaign once it has the whole log. The
+// leader appends nothing meanwhile.
+#pragma once
+
+#include "raft/replicator_set.h"
+
+namespace ramvol {
+
+class LeadershipTransfer {
+ public:
+  LeadershipTransfer(const RaftState& state, const ReplicatorSet& replicators);
+
+  [[nodiscard]] bool is_running() const { return successor_id_ != kNoReplica; }
+
+  // With kNoReplica, selects the best voter. Does nothing unless the successor is current.
+  void start_transfer(ReplicaId successor_id);
+
+  // The same for the voter on the writer's machine, which saves each write a round trip. Does
+  // nothing soon after a member has restarted, or while a member needs entries that the successor
+  // may have released.
+  void follow_writer(ReplicaId successor_id);
+
+  void record_restart();
+  void check_timeout();
+  void send_messages();
+
+ private:
+  const RaftState& state_;
+  const ReplicatorSet& replicators_;
+  ReplicaId successor_id_{};
+  bool has_sent_timeout_now_ = false;
+  // In running time.
+  Duration deadline_{};
+  Duration settle_time_{};  // Follows the last restart that this leader noticed.
+};
+
+}  // namespace ramvol
