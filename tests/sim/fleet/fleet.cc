@@ -46,6 +46,9 @@ void FleetReport::require_at_most(const std::string& name, double limit) {
 
 Fleet::Fleet(const FleetOptions& options)
     : options(options), cluster(make_cluster_options(options)) {
+  for (const Job& job : load.get_jobs()) {
+    unstored_pages.stored_keys[job.volume_id] = {.page_number = load.get_stored_page_number()};
+  }
   cluster.get_network().set_packet_editor(
       std::bind_front(&UnstoredPages::edit_packet, &unstored_pages));
   if (options.prints_progress) {
@@ -79,7 +82,18 @@ SimulatedNode& Fleet::draw_plain_node() {
   }
 }
 
-void Fleet::mark_affected_jobs(const Nodes& nodes) {
+SimulatedClient& Fleet::get_client(const SimulatedNode& node) {
+  const auto& nodes = cluster.get_nodes();
+  return load.get_client(std::ranges::find(nodes, node.get_name(), &Host::get_name) -
+                         nodes.begin());
+}
+
+MachineLink* Fleet::add_link() {
+  links.emplace_back().set_rate(options.link_bytes_per_second);
+  return &links.back();
+}
+
+void Fleet::mark_affected_jobs(const Nodes& nodes, HotLoad hot_load) {
   std::map<VolumeId, std::size_t> replica_counts;
   for (const SimulatedNode* node : nodes) {
     for (const VolumeId volume_id : node->get_data_plane()->list_volumes()) {
@@ -92,7 +106,15 @@ void Fleet::mark_affected_jobs(const Nodes& nodes) {
                  : count <= kReplicaCount / 2 ? Impact::kMinority
                                               : Impact::kInterrupted;
   }
-  load.start_hot_load();
+  load.start_hot_load(hot_load);
+}
+
+void Fleet::mark_jobs_of_reader(const SimulatedClient& client) {
+  for (Job& job : load.get_jobs()) {
+    if (&job.reader.get_client() == &client) {
+      job.impact = Impact::kMinority;
+    }
+  }
 }
 
 Duration Fleet::wait_for_status(const std::function<bool(const control::ClusterStatus&)>& condition,
@@ -153,9 +175,10 @@ void Fleet::finish_scenario() {
   report_operations("root", load.root_results);
   report.set_figure("root_refused_creation_count", load.refused_creation_count);
   load.finish_load();
-  for (const OperationResults* results : {&load.results_by_impact[get_value(Impact::kNone)],
-                                          &load.results_by_impact[get_value(Impact::kMinority)],
-                                          &load.root_results, &load.takeover_results}) {
+  for (const OperationResults* results :
+       {&load.results_by_impact[get_value(Impact::kNone)],
+        &load.results_by_impact[get_value(Impact::kMinority)], &load.root_results,
+        &load.burst_results, &load.takeover_results}) {
     if (!results->errors.empty()) {
       report.failures.push_back(fmt::format("error_count={}, first: {}", results->errors.size(),
                                             format_error(results->errors.front())));
@@ -163,6 +186,13 @@ void Fleet::finish_scenario() {
   }
   report_reservations();
   check_agreement();
+}
+
+void Fleet::require_unchanged_groups() {
+  for (const char* name :
+       {"root_election_count", "affected_election_count", "affected_rebuild_count"}) {
+    report.require_at_most(name, 0);
+  }
 }
 
 void Fleet::print_progress() {
@@ -199,6 +229,8 @@ void Fleet::report_group_changes() {
   for (const Job& job : load.get_jobs()) {
     const bool is_rebuilt = positions.at(job.volume_id).configuration_version !=
                             start_positions_.at(job.volume_id).configuration_version;
+    double& max_election_count = report.figures["max_elections_of_one_volume"];
+    max_election_count = std::max(max_election_count, count_elections(job.volume_id));
     for (const bool is_affected : {false, true}) {
       const std::string prefix = is_affected ? "affected" : "unaffected";
       const double weight = (job.impact != Impact::kNone) == is_affected ? 1 : 0;

@@ -1,6 +1,7 @@
 // A simulated fleet under load, with what all of its scenarios measure and check.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -35,8 +36,14 @@ class Fleet {
   // Returns a node that has no replica of the root group.
   SimulatedNode& draw_plain_node();
 
+  SimulatedClient& get_client(const SimulatedNode& node);
+  // Returns a link with the fleet's rate, which lives as long as the cluster.
+  MachineLink* add_link();
+
   // Sets the impact of every job, for a fault of `nodes`.
-  void mark_affected_jobs(const Nodes& nodes);
+  void mark_affected_jobs(const Nodes& nodes, HotLoad hot_load = HotLoad::kLimited);
+  // Also counts the jobs that `client` reads as affected.
+  void mark_jobs_of_reader(const SimulatedClient& client);
 
   // Runs the simulation until the root's status satisfies `condition`, and returns how long that
   // took. A timeout is a violation.
@@ -51,7 +58,11 @@ class Fleet {
   // segment, agreement of the root and the groups, and linearizable histories.
   void finish_scenario();
 
+  // After finish_scenario(): requires no election and no rebuild of any group.
+  void require_unchanged_groups();
+
   const FleetOptions options;
+  std::deque<MachineLink> links;
   Random random{options.seed};
   UnstoredPages unstored_pages;
   SimulatedCluster cluster;

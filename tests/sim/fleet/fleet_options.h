@@ -15,6 +15,8 @@ struct FleetOptions {
   std::uint64_t volume_bytes = 2'000'000'000;
   double fill_share = 0.85;            // Of each segment. It determines the segments' size.
   double link_bytes_per_second = 1e9;  // Of each node, in each direction.
+  Duration link_fault_duration = 60s;  // Of a cap or a cut.
+  Duration max_operation_duration = 10s;
   ControlTuning control_tuning;
   bool prints_progress = false;  // The simulated time, on standard error.
 };

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "sim/fleet/link_faults.h"
 
 namespace ramvol::sim {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kPauseDuration = 12s;
 constexpr Duration kFailoverTime = 5s;  // Its stalls do not count as the latency before a rebuild.
 constexpr double kMaxTakeoverMs = 10'000;
+constexpr double kMaxCreationMs = 3000;  // While the root fails over.
+constexpr std::size_t kBurstCreationsPerNode = 30;
 
 // Reports the share of node pairs whose loss would take the majority of some volume.
 void report_shared_pairs(Fleet& fleet) {
@@ -61,10 +64,13 @@ void run_upgrade(Fleet& fleet, Duration duration) {
                           }));
   fleet.report_traffic();
   fleet.finish_scenario();
-  for (const char* name : {"upgrade_missed_node_count", "root_election_count",
-                           "affected_election_count", "affected_rebuild_count"}) {
-    fleet.report.require_at_most(name, 0);
-  }
+  fleet.report.require_at_most("upgrade_missed_node_count", 0);
+  fleet.require_unchanged_groups();
+}
+
+void run_capped_upgrade(Fleet& fleet) {
+  run_with_capped_link(fleet, fleet.draw_plain_node(),
+                       [&] { run_upgrade(fleet, fleet.options.link_fault_duration); });
 }
 
 // The paused client's clock is frozen, so that only the daemons can refuse its stale writes.
@@ -197,9 +203,35 @@ void run_rack_loss(Fleet& fleet) {
   run_loss(fleet, nodes, AnchorLoss::kPowerLoss);
 }
 
+void fail_node(Fleet& fleet, SimulatedNode& node, bool is_pause) {
+  is_pause ? run_pause(fleet, {&node}) : run_loss(fleet, {&node}, AnchorLoss::kKill);
+}
+
+void run_root_failure(Fleet& fleet, bool is_pause) {
+  fail_node(fleet, fleet.get_root_leader(), is_pause);
+  fleet.report.require_at_most("root_max_ms", kMaxCreationMs);
+}
+
+// The root leader fails once it has answered a third of the burst.
+void run_root_failure_in_burst(Fleet& fleet, bool is_pause) {
+  const std::size_t creation_count = kBurstCreationsPerNode * fleet.options.node_count;
+  SimulatedNode& leader = fleet.get_root_leader();
+  const OperationResults& results = fleet.load.burst_results;
+  fleet.load.start_creation_burst(kBurstCreationsPerNode);
+  if (!fleet.cluster.wait_until([&] { return results.latencies.size() * 3 >= creation_count; },
+                                1min)) {
+    throw Violation(fmt::format("only {} creations of the burst ended", results.latencies.size()));
+  }
+  fleet.report.set_figure("burst_open_count_at_failure", creation_count - results.latencies.size());
+  fail_node(fleet, leader, is_pause);
+  fleet.report.set_figure("burst_created_count", results.latencies.size());
+  fleet.report.set_figure("burst_max_ms", results.compute_latency_ms(1));
+}
+
 struct Scenario {
   std::string_view name;
   void (*run)(Fleet& fleet);
+  bool delays_payloads = false;  // An operation may then wait until the fault ends.
 };
 
 constexpr auto kScenarios = std::to_array<Scenario>({
@@ -207,13 +239,23 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"pause-daemon", [](Fleet& fleet) { run_pause(fleet, {&fleet.draw_plain_node()}); }},
     {"pause-writer", [](Fleet& fleet) { run_writer_pause(fleet, /*pauses_daemon=*/false); }},
     {"pause-both", [](Fleet& fleet) { run_writer_pause(fleet, /*pauses_daemon=*/true); }},
-    {"pause-root", [](Fleet& fleet) { run_pause(fleet, {&fleet.get_root_leader()}); }},
+    {"pause-root", [](Fleet& fleet) { run_root_failure(fleet, /*is_pause=*/true); }},
+    {"burst-pause-root", [](Fleet& fleet) { run_root_failure_in_burst(fleet, /*is_pause=*/true); }},
     {"pause-5-percent", run_mass_pause},
     {"lose-node",
      [](Fleet& fleet) { run_loss(fleet, {&fleet.draw_plain_node()}, AnchorLoss::kPowerLoss); }},
-    {"lose-root",
-     [](Fleet& fleet) { run_loss(fleet, {&fleet.get_root_leader()}, AnchorLoss::kKill); }},
+    {"lose-root", [](Fleet& fleet) { run_root_failure(fleet, /*is_pause=*/false); }},
+    {"burst-lose-root", [](Fleet& fleet) { run_root_failure_in_burst(fleet, /*is_pause=*/false); }},
     {"lose-rack", run_rack_loss},
+    {"cap-node", [](Fleet& fleet) { run_link_cap(fleet, fleet.draw_plain_node()); }, true},
+    {"cap-root", [](Fleet& fleet) { run_link_cap(fleet, fleet.get_root_leader()); }, true},
+    {"cap-upgrade", run_capped_upgrade, true},
+    {"cut-pair",
+     [](Fleet& fleet) { run_pair_cut(fleet, fleet.draw_plain_node(), /*is_one_way=*/false); }},
+    {"cut-one-way",
+     [](Fleet& fleet) { run_pair_cut(fleet, fleet.draw_plain_node(), /*is_one_way=*/true); }},
+    {"cut-root",
+     [](Fleet& fleet) { run_pair_cut(fleet, fleet.get_root_leader(), /*is_one_way=*/false); }},
     {"upgrade-1min", [](Fleet& fleet) { run_upgrade(fleet, 1min); }},
     {"upgrade-10min", [](Fleet& fleet) { run_upgrade(fleet, 10min); }},
 });
@@ -229,10 +271,14 @@ std::vector<std::string> list_fleet_scenarios() {
   return names;
 }
 
-FleetReport run_fleet_scenario(const std::string& name, const FleetOptions& options) {
+FleetReport run_fleet_scenario(const std::string& name, FleetOptions options) {
+  const Scenario& scenario = *std::ranges::find(kScenarios, name, &Scenario::name);
+  if (scenario.delays_payloads) {
+    options.max_operation_duration += options.link_fault_duration;
+  }
   try {
     Fleet fleet(options);
-    std::ranges::find(kScenarios, name, &Scenario::name)->run(fleet);
+    scenario.run(fleet);
     return fleet.report;
   } catch (const Violation& violation) {
     return {.failures = {violation.what()}};

@@ -13,6 +13,7 @@ constexpr Duration kMinHotWriteInterval = 100ms;  // Of one volume.
 constexpr Duration kCreationInterval = 5s;        // For one node.
 constexpr Duration kTemporaryVolumeLifetime = 1s;
 constexpr Duration kBusyTimeout = 30s;
+constexpr int kMaxOpenHotOperations = 16;  // Of one job.
 
 template <typename T>
 Result<void> discard_value(const Result<T>& result) {
@@ -50,7 +51,8 @@ JobLoad::JobLoad(SimulatedCluster& cluster, const FleetOptions& options)
       stored_extent_{0, (options.volume_bytes / kPageSize - 1) * kPageSize, kPageSize},
       creating_client_(cluster.add_client()) {
   for (const SimulatedNode& node : cluster.get_nodes()) {
-    clients_.push_back(&cluster.add_client({.colocated_node = &node}));
+    clients_.push_back(&cluster.add_client(
+        {.colocated_node = &node, .max_operation_duration = options.max_operation_duration}));
   }
   while (jobs_.size() < options.volume_count) {
     create_jobs(std::min(clients_.size(), options.volume_count - jobs_.size()));
@@ -86,16 +88,33 @@ void JobLoad::create_jobs(std::size_t job_count) {
   }
 }
 
-void JobLoad::start_hot_load() {
-  for (const Job& job : jobs_) {
+void JobLoad::start_hot_load(HotLoad hot_load) {
+  for (Job& job : jobs_) {
     if (job.impact == Impact::kMinority) {
       hot_jobs_.push_back(&job);
     }
   }
   if (!hot_jobs_.empty()) {
-    repeat_action(
-        std::max<Duration>(kWriteInterval / jobs_.size(), kMinHotWriteInterval / hot_jobs_.size()),
-        [this] { start_write_and_read(*random_.draw_element(hot_jobs_)); });
+    const Duration min_interval =
+        hot_load == HotLoad::kPeak ? Duration{} : Duration(kWriteInterval / jobs_.size());
+    repeat_action(std::max<Duration>(min_interval, kMinHotWriteInterval / hot_jobs_.size()),
+                  [this] {
+                    if (Job& job = *random_.draw_element(hot_jobs_);
+                        job.open_operation_count < kMaxOpenHotOperations) {
+                      start_write_and_read(job);
+                    }
+                  });
+  }
+}
+
+void JobLoad::start_creation_burst(std::size_t count_per_client) {
+  for (std::size_t index = 0; index < count_per_client * clients_.size(); ++index) {
+    SimulatedClient* client = clients_[index % clients_.size()];
+    client->post_task([=, callback = open_operation(burst_results)] {
+      client->get_root_client().create_volume(
+          {fmt::format("burst-{}", index), {kPageSize, {}, VolumeKind::kBlock}},
+          [callback](const auto& route) { callback(discard_value(route)); });
+    });
   }
 }
 
@@ -168,13 +187,20 @@ void JobLoad::start_write(const Attachment& writer,
   });
 }
 
-void JobLoad::start_write_and_read(const Job& job) {
-  OperationResults& results = results_by_impact[get_value(job.impact)];
-  start_write(job.writer, open_operation(results));
+void JobLoad::start_write_and_read(Job& job) {
+  const auto open_job_operation = [this, &job] {
+    ++job.open_operation_count;
+    return [&job, callback = open_operation(results_by_impact[get_value(job.impact)])](
+               const Result<void>& result) {
+      --job.open_operation_count;
+      callback(result);
+    };
+  };
+  start_write(job.writer, open_job_operation());
   if (job.reader.get_client().is_paused()) {
     return;
   }
-  job.reader.get_client().post_task([this, &job, callback = open_operation(results)] {
+  job.reader.get_client().post_task([this, &job, callback = open_job_operation()] {
     job.reader.get_volume_io()->read_async(
         {.extents = {stored_extent_}},
         [callback](const auto& result) { callback(discard_value(result)); });

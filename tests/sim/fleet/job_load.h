@@ -20,11 +20,17 @@ enum class Impact : std::uint8_t {
   kInterrupted,  // It hits a majority or the writer, so the attachment lapses.
 };
 
+enum class HotLoad : std::uint8_t {
+  kLimited,  // At most the rate of the whole fleet's other load.
+  kPeak,     // 10 writes and 10 reads per volume and second.
+};
+
 struct Job {
   VolumeId volume_id{};
   Attachment writer;
   Attachment reader;
   Impact impact = Impact::kNone;
+  int open_operation_count = 0;
 };
 
 struct OperationResults {
@@ -46,8 +52,17 @@ class JobLoad {
     return *clients_[node_index];
   }
 
-  // Directs the additional load to the jobs whose impact is kMinority.
-  void start_hot_load();
+  [[nodiscard]] std::uint64_t get_stored_page_number() const {
+    return stored_extent_.offset / kPageSize;
+  }
+  [[nodiscard]] SimulatedClient& get_creating_client() { return creating_client_; }
+
+  // Directs the additional load to the jobs whose impact is kMinority. It skips a job with many
+  // open operations, as a writer with a bounded pipeline would.
+  void start_hot_load(HotLoad hot_load);
+
+  // Every node's client creates that many small volumes at once.
+  void start_creation_burst(std::size_t count_per_client);
 
   // Attaches the reader's client as the job's writer once the volume is free, and writes.
   void start_takeover(Job& job);
@@ -58,7 +73,8 @@ class JobLoad {
   void finish_load();
 
   std::array<OperationResults, 3> results_by_impact;
-  OperationResults root_results;      // Creations and deletions.
+  OperationResults root_results;  // Creations and deletions.
+  OperationResults burst_results;
   OperationResults takeover_results;  // From start_takeover() to the acknowledged write.
   OperationResults former_writer_results;
   std::size_t refused_creation_count = 0;  // As kNoSpace, which is no error on a full fleet.
@@ -70,7 +86,7 @@ class JobLoad {
   // Returns a callback that records one operation, which starts now.
   std::function<void(const Result<void>&)> open_operation(OperationResults& results);
   void start_write(const Attachment& writer, std::function<void(const Result<void>&)> callback);
-  void start_write_and_read(const Job& job);
+  void start_write_and_read(Job& job);
   void start_temporary_volume();
 
   SimulatedCluster& cluster_;
@@ -80,7 +96,7 @@ class JobLoad {
   std::vector<SimulatedClient*> clients_;
   SimulatedClient& creating_client_;
   std::deque<Job> jobs_;
-  std::vector<const Job*> hot_jobs_;
+  std::vector<Job*> hot_jobs_;
   std::vector<Attachment> former_writers_;
   std::size_t open_operation_count_ = 0;
   std::size_t temporary_volume_count_ = 0;

@@ -6,10 +6,7 @@ namespace ramvol::sim {
 
 void UnstoredPages::edit_packet(const Host& source, const Host& destination, Packet& packet) {
   if (packet.frame_type == FrameType::kCopyRequest) {
-    const auto request = load_record<CopyRequest>(packet.get_frame().body);
-    if (request.base_index == 0 && !is_root_volume(request.volume_id)) {
-      requests_[{&source, request.request_id}] = request;
-    }
+    edit_request(source, packet);
   } else if (packet.frame_type == FrameType::kCopyResponse) {
     edit_response(destination, packet);
     sent_bytes[&source] += packet.unstored_bytes;
@@ -17,28 +14,38 @@ void UnstoredPages::edit_packet(const Host& source, const Host& destination, Pac
   }
 }
 
-void UnstoredPages::edit_response(const Host& target, Packet& packet) {
-  const Frame frame = packet.get_frame();
-  CopyChunk chunk = decode_copy_chunk(frame.body, frame.payload).value();
-  const auto request = requests_.extract({&target, chunk.response.request_id});
-  if (!request || chunk.response.is_refused != 0) {
+void UnstoredPages::edit_request(const Host& target, Packet& packet) {
+  auto request = load_record<CopyRequest>(packet.get_frame().body);
+  const auto entry = stored_keys.find(request.volume_id);
+  if (request.base_index != 0 || entry == stored_keys.end()) {
     return;
   }
-  PageKey& stored_key = stored_keys_[chunk.response.volume_id];
-  if (!chunk.versions.empty()) {
-    stored_key = chunk.versions.front().key;
+  const PageKey stored_key = entry->second;
+  const PageKey first_key = request.first_key.advance(request.skipped_page_count);
+  const std::uint64_t page_count = std::min<std::uint64_t>(
+      std::max(stored_key, first_key).page_number - first_key.page_number, request.max_page_count);
+  const bool is_replaced = page_count == request.max_page_count;
+  chunks_[{&target, request.request_id}] = {first_key, page_count, is_replaced};
+  if (is_replaced) {
+    request.first_key = stored_key.advance(1);
+    packet.content = to_string_view(get_record_bytes(request));
   }
-  const PageKey first_key = request.mapped().first_key.advance(request.mapped().skipped_page_count);
-  const std::uint64_t max_page_count = request.mapped().max_page_count;
-  const std::uint64_t page_count =
-      std::min(std::max(stored_key, first_key).page_number - first_key.page_number, max_page_count);
+}
+
+void UnstoredPages::edit_response(const Host& target, Packet& packet) {
+  const Frame frame = packet.get_frame();
+  const auto response = load_record<CopyResponse>(frame.body);
+  const auto entry = chunks_.extract({&target, response.request_id});
+  if (!entry || response.is_refused != 0) {
+    return;
+  }
+  const auto& [first_key, page_count, is_replaced] = entry.mapped();
   packet.unstored_bytes = page_count * (kPageSize + sizeof(PageVersion));
-  if (page_count == max_page_count) {
+  if (is_replaced) {
+    CopyChunk chunk = decode_copy_chunk(frame.body, frame.payload).value();
     chunk.response.first_key = first_key;
     chunk.response.end_key = first_key.advance(page_count);
-    const BodyBuffer body = encode_copy_chunk({chunk.response, chunk.snapshot});
-    packet.content = to_string_view(body);
-    packet.body_bytes = body.size();
+    packet.content = to_string_view(encode_copy_chunk(chunk));
   }
 }
 

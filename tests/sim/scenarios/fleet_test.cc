@@ -12,7 +12,8 @@ constexpr FleetOptions kSmallFleet{.node_count = 30,
                                    .rack_count = 15,
                                    .volume_count = 100,
                                    .volume_bytes = 16 * kMiB,
-                                   .fill_share = 0.7};
+                                   .fill_share = 0.7,
+                                   .link_fault_duration = 8s};
 
 Figures run_scenario(const std::string& name, const FleetOptions& options = kSmallFleet) {
   const FleetReport report = run_fleet_scenario(name, options);
@@ -26,6 +27,16 @@ TEST(Fleet, UpgradesEveryDaemonUnderLoad) {
 
 TEST(Fleet, ReplacesAPausedRootLeader) {
   EXPECT_GE(run_scenario("pause-root").at("root_election_count"), 1);
+}
+
+TEST(Fleet, CompletesABurstOfCreationsAcrossAPauseOfTheRootLeader) {
+  const Figures figures = run_scenario("burst-pause-root");
+  EXPECT_GT(figures.at("burst_open_count_at_failure"), 100);
+  EXPECT_EQ(figures.at("burst_created_count"), 900);
+}
+
+TEST(Fleet, ServesEveryVolumeAcrossACutPair) {
+  EXPECT_GT(run_scenario("cut-pair").at("affected_operation_count"), 100);
 }
 
 TEST(Fleet, KeepsItsAttachmentsWhileFivePercentOfTheDaemonsPause) {
