@@ -89,7 +89,7 @@ def create_volumes_at_rate(machine: Machine, layout: Layout) -> JsonObject:
     observers = layout.list_observers(machine.arguments.observers)
     if machine.index not in observers or not machine.arguments.creation_rate:
         return {}
-    sleep_until(machine.phases[2].end_time)
+    sleep_until(machine.phases[2].end_time - CREATION_STEP_SECONDS)
     step_count = max(1, int((machine.end_time - time.time()) / CREATION_STEP_SECONDS) - 1)
     report = run_reporting_command(
         machine, "creations", "scenario", "peak", "--volumes", 50, "--hot-readers", 0,
@@ -137,7 +137,7 @@ def repeat_jobs(machine: Machine, _layout: Layout) -> list[JsonObject]:
                                 "mount_seconds": sample["mount/seconds"]}
                 machine.client.run_ramvol("volume", "delete", volume_name)
             except (BenchmarkError, OSError) as error:
-                records[-1]["error"] = str(error)[-1000:]
+                records[-1]["error"] = str(error).rpartition("` ")[2]
                 time.sleep(1)
             records[-1]["end_time"] = time.time()
     return records

@@ -103,8 +103,12 @@ class Layout:
         return list(dict.fromkeys(indexes))[:count]
 
     def list_paused_nodes(self) -> list[str]:
-        """All of the fault machine's, and one of each other cell, so every majority remains."""
-        fault_cells = self.get_cells(self.fault_index)
+        """Half of the fault machine's, and one of each other cell, so every majority remains.
+
+        The other half keeps its leaders for the later faults.
+        """
+        fault_nodes = self.list_nodes(self.fault_index)[::2]
+        fault_cells = {self.cells_by_node[name] for name in fault_nodes}
         other_nodes = {cell: name for name, cell in sorted(self.cells_by_node.items())
-                       if cell not in fault_cells}
-        return [*self.list_nodes(self.fault_index), *other_nodes.values()]
+                       if cell not in fault_cells and get_machine_index(name) != self.fault_index}
+        return [*fault_nodes, *other_nodes.values()]

@@ -1,5 +1,6 @@
 """Merges the results of a fleet run's machines into one row per phase, and a list of failures."""
 
+import collections
 import gzip
 import json
 import math
@@ -14,6 +15,8 @@ from suite.fleet_plan import (COORDINATOR_INDEX, HISTORY_PREFIX, SETUP_STEPS, Js
 
 RESULT_NAME = "result.json.gz"
 ROOT_NAME = "(root)"
+TRANSFER_SECONDS = 0.5  # A transfer takes a second term if it meets a voter's restart.
+CREATION_FAILURES = ("error", "wrong_read", "expiry", "disagreement", "overflow")
 MAX_LISTED_FAILURES = 8  # Of each phase and kind.
 
 
@@ -34,8 +37,12 @@ class FleetReport:
         self.volumes: JsonObject = self.snapshots[0]["volumes"] if self.snapshots else {}
         self.faults = self._list_records("faults")
         self.events = sorted(self._list_records("events"), key=itemgetter("time"))
-        self.transfers = {tuple(event["arguments"]) for event in self.events
-                          if event["kind"] == "transfer"}
+        transfer_times: dict[tuple[str, str], float] = {}
+        for event in self.events:
+            key = (event["node"], event["arguments"][0])
+            if event["kind"] == "transfer":
+                transfer_times[key] = event["time"]
+            event["is_transfer"] = event["time"] - transfer_times.get(key, 0) < TRANSFER_SECONDS
         self.nodes_by_name = {volume["name"]: set(volume["nodes"])
                               for volume in self.volumes.values()}
         for event in self.events:
@@ -66,12 +73,11 @@ class FleetReport:
 
     def summarize_load(self, phase: Phase) -> JsonObject:
         intervals = self._list_intervals(phase, "load")
-        errors: dict[int, int] = {}
+        errors: collections.Counter[int] = collections.Counter()
         for interval in intervals + self._list_intervals(phase, "fill"):
-            if count := interval["error_count"]:
-                errors[interval["machine"]] = errors.get(interval["machine"], 0) + count
-        for index, count in errors.items():
-            self._add_failure(f"{phase.name}: errors", f"machine={index} error_count={count}")
+            errors[interval["machine"]] += interval["error_count"]
+        if +errors:
+            self._add_failure("errors by machine", f"{phase.name}: {dict(+errors)}")
         fault_cells = {cell for fault in self.faults if fault["start_time"] == phase.start_time
                        and fault["fault"] != "upgrade"
                        for cell in self.layout.get_cells(fault["machine"])}
@@ -117,7 +123,7 @@ class FleetReport:
             kind, name = event["kind"], event["arguments"][0]
             if kind == "election":
                 name = self.volumes.get(name, {}).get("name", name)
-                follows_writer = tuple(event["arguments"]) in self.transfers and (
+                follows_writer = event["is_transfer"] and (
                     phase.name in SETUP_STEPS or name.startswith(HISTORY_PREFIX)
                     or name not in self.nodes_by_name or name.startswith("bench-job"))
                 if event["arguments"][1] == "1" or follows_writer:
@@ -145,7 +151,7 @@ class FleetReport:
         for job in failed_jobs:
             self._add_failure(f"{phase.name}: jobs",
                               f"+{job['end_time'] - phase.start_time:.1f}s {job['volume']} "
-                              f"{job['name']}: {job['error'][-300:]}")
+                              f"{job['name']}: {job['error']!r}")
         timed_jobs = [job for job in jobs if "seconds" in job]
         steps = [step for result in self.results.values()
                  for step in result.get("creations", {}).get("steps", [])
@@ -173,8 +179,9 @@ class FleetReport:
                     self._add_failure(f"{key} errors", f"machine={index} {report['errors']} on "
                                                        f"{len(report['volumes'])} volumes")
             counts = result.get("creations", {}).get("counts", {})
-            if any(counts.get(f"{name}_count") for name in ("error", "wrong_read", "disagreement")):
-                self._add_failure("creations", f"machine={index} {counts} "
+            if failed_counts := {name: count for name in CREATION_FAILURES
+                                 if (count := counts.get(f"{name}_count"))}:
+                self._add_failure("creations", f"machine={index} {failed_counts} "
                                                f"{result['creations']['first_errors']}")
         for fault in self.faults:
             if "error" in fault:
