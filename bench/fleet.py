@@ -87,7 +87,9 @@ def run_machine(arguments: argparse.Namespace) -> int:
         sleep_until(arguments.start_at)
         machine.start_nodes()
         result = run_tasks(machine)
-        (arguments.output / RESULT_NAME).write_bytes(gzip.compress(json.dumps(result).encode()))
+        partial_path = arguments.output / f"{RESULT_NAME}.partial"
+        partial_path.write_bytes(gzip.compress(json.dumps(result).encode()))
+        partial_path.rename(arguments.output / RESULT_NAME)
         report_progress(f"the result was written {time.time() - machine.end_time:.1f} s after the "
                         "last phase")
         sleep_until(machine.end_time + arguments.linger)

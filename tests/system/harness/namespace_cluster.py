@@ -45,7 +45,7 @@ class NamespaceCluster(Cluster):
         self._seeds = [f"{get_ip_address(name)}:{PORT}" for name in node_names]
         self._secret_path.touch(mode=0o600)
         self._secret_path.write_text(secrets.token_hex(32) + "\n")
-        self._create_network(node_names)
+        self.create_network(node_names)
         for name in node_names:
             self.launch_anchor(name)
         self.run("cluster", "init")
@@ -110,7 +110,7 @@ class NamespaceCluster(Cluster):
         wait_until(lambda: holder.name() == "sleep", "the namespace existed", interval=0.002)
         return holder
 
-    def _create_network(self, node_names: list[str]) -> None:
+    def create_network(self, node_names: list[str]) -> None:
         bridge = self._create_namespace()
         run_ip_commands(
             bridge,
