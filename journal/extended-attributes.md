@@ -19,13 +19,13 @@ is answered from memory.
 
 Times with `--async` on loopback, in alternating runs on a loaded machine: the median, and the range.
 
-| Option | 20,000 writes of 100 bytes, ms | 5,000 files of one write, ms | `cxx`, s | `node`, s |
-|---|---|---|---|---|
-| No attributes | 396 (386-401) | 525 (452-635) | 5.89 (5.45-6.31) | 6.61 (6.59-7.33) |
-| Answer each request | 664 (629-732) | 577 (482-722) | | |
-| `FUSE_HANDLE_KILLPRIV_V2` | 396 (389-419) | 581 (539-728) | 5.85 (5.55-6.34) | 7.07 (6.51-7.28) |
+| Option | 20,000 writes of 100 bytes, ms | 5,000 files of one write, ms | `cxx`, s | `node`, s | `python`, s |
+|---|---|---|---|---|---|
+| No attributes | 396 (386-401) | 525 (452-635) | 5.89 (5.45-6.31) | 6.61 (6.59-7.33) | 9.82 (8.71-10.14) |
+| Answer each request | 664 (629-732) | 577 (482-722) | | | |
+| `FUSE_HANDLE_KILLPRIV_V2` | 396 (389-419) | 581 (539-728) | 5.85 (5.55-6.34) | 7.07 (6.51-7.28) | 9.78 (9.76-10.47) |
 
-So a file costs about 11 µs more, which would be 0.3% of `cxx` and 0.7% of `node`. Three runs of a job cannot resolve that.
+So a file costs about 11 µs more, which would be 0.3% to 0.7% of these jobs. Three runs of a job cannot resolve that.
 
 Only that flag lets the kernel remember that a file has no capability (`S_NOSEC`), until the next reply with its attributes. Nothing avoids
 the first request. `ENOSYS` lasts for the connection, so a mount cannot start without attributes and gain them at their first use.
@@ -39,7 +39,7 @@ are preceded by a `SETATTR` without fields, so the mount acts on that. Two other
 - `chown(-1, -1)`, for which the kernel no longer checks the owner. It gets `EPERM` unless the caller is the owner or has uid 0, or the file is open for writing.
 - A `write` that only has to remove a capability. So such a file loses its set-id bits also to a writer with `CAP_FSETID`.
 
-Neither leaves a bit that ext4 would clear. The differential test skips `chown` of another user's set-id file.
+Neither leaves a bit that ext4 would clear. Truncation through overlayfs does: its request has no flag, and no empty one precedes it. The differential test skips `chown` of another user's set-id file.
 
 ## ACLs and labels
 
