@@ -11,6 +11,7 @@
 
 #include "base/process_stat.h"
 #include "mount/mount_users.h"
+#include "net/spin_policy.h"
 
 namespace ramvol {
 namespace {
@@ -49,6 +50,12 @@ bool is_sent_outside_exec(const fuse_in_header& header) {
   }
 }
 
+bool is_awaited(const fuse_in_header& header) {
+  return header.opcode != FUSE_FORGET && header.opcode != FUSE_BATCH_FORGET &&
+         header.opcode != FUSE_RELEASE && header.opcode != FUSE_RELEASEDIR &&
+         header.opcode != FUSE_INTERRUPT;
+}
+
 Duration read_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -66,6 +73,7 @@ void CallerAffinity::reset_inherited_affinity() {
 
 void CallerAffinity::record_request(const fuse_in_header& header) {
   const auto thread_id = static_cast<pid_t>(header.pid);
+  awaited_request_id_ = is_awaited(header) ? header.unique : awaited_request_id_;
   if (is_enabled_ && std::ranges::count(companion_ids_, thread_id) == 0 &&
       policy_.record_request(thread_id, thread_id != 0 && is_sent_outside_exec(header))) {
     policy_.record_sample(
@@ -73,22 +81,43 @@ void CallerAffinity::record_request(const fuse_in_header& header) {
   }
 }
 
-void CallerAffinity::update_affinity() {
-  if (policy_.get_cpu() == pinned_cpu_) {
-    return;
+void CallerAffinity::record_reply(std::uint64_t request_id) {
+  if (request_id == awaited_request_id_) {
+    awaited_request_id_ = 0;
+    update_polling_mode();
   }
-  pinned_cpu_ = policy_.get_cpu();
-  // Polling would keep the CPU from the caller.
-  loop_.set_polling_enabled(!pinned_cpu_);
+}
+
+void CallerAffinity::update_affinity() {
+  if (std::exchange(pinned_cpu_, policy_.get_cpu()) != policy_.get_cpu()) {
+    for (const pid_t thread_id : companion_ids_) {
+      apply_affinity(thread_id);
+    }
+    apply_affinity(0);
+  }
+  update_polling_mode();
+}
+
+void CallerAffinity::add_companion(pid_t thread_id) {
+  companion_ids_.push_back(thread_id);
+  apply_affinity(thread_id);
+}
+
+void CallerAffinity::apply_affinity(pid_t thread_id) const {
   cpu_set_t cpus = get_initial_cpus();
   if (pinned_cpu_) {
     CPU_ZERO(&cpus);
     CPU_SET(*pinned_cpu_, &cpus);
   }
-  for (const pid_t thread_id : companion_ids_) {
-    sched_setaffinity(thread_id, sizeof(cpus), &cpus);
-  }
-  sched_setaffinity(0, sizeof(cpus), &cpus);
+  sched_setaffinity(thread_id, sizeof(cpus), &cpus);
+}
+
+// A pinned thread may poll only while its caller is blocked.
+void CallerAffinity::update_polling_mode() {
+  using net::PollingMode;
+  loop_.set_polling_mode(!pinned_cpu_               ? PollingMode::kYielding
+                         : awaited_request_id_ != 0 ? PollingMode::kExclusive
+                                                    : PollingMode::kDisabled);
 }
 
 std::optional<int> CallerAffinity::read_caller_cpu(pid_t thread_id) {

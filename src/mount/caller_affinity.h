@@ -19,13 +19,15 @@ class CallerAffinity {
 
   // Call it for each request, before the reply. The request's body must follow `header`.
   void record_request(const fuse_in_header& header);
+  // Call it for each reply, with the field `unique` of its request.
+  void record_reply(std::uint64_t request_id);
   // Call it after the request's handler. A reply from a CPU at which this thread has just arrived
   // would send the caller to another one.
   void update_affinity();
 
   // A companion is a thread of this process that takes part in a caller's system calls. It is
   // pinned with the loop's thread, and does not count as a caller.
-  void add_companion(pid_t thread_id) { companion_ids_.push_back(thread_id); }
+  void add_companion(pid_t thread_id);
   void remove_companion(pid_t thread_id) { std::erase(companion_ids_, thread_id); }
 
   // Gives a thread that the loop's thread has started the CPUs that the process had at first.
@@ -33,11 +35,14 @@ class CallerAffinity {
 
  private:
   std::optional<int> read_caller_cpu(pid_t thread_id);
+  void apply_affinity(pid_t thread_id) const;
+  void update_polling_mode();
 
   EventLoop& loop_;
   bool is_enabled_;
   AffinityPolicy policy_;
   std::optional<int> pinned_cpu_;
+  std::uint64_t awaited_request_id_ = 0;  // The last one that blocks its sender, until its reply.
   std::vector<pid_t> companion_ids_;
   pid_t stat_thread_id_ = 0;
   FileDescriptor stat_file_;  // Of stat_thread_id_.

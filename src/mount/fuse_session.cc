@@ -53,8 +53,8 @@ void close_without_unmount(int descriptor) {
 
 Result<std::unique_ptr<FuseSession>> FuseSession::mount(const Options& options,
                                                         const fuse_lowlevel_ops& operations,
-                                                        void* context) {
-  std::unique_ptr<FuseSession> self(new FuseSession(context));
+                                                        void* context, CallerAffinity& affinity) {
+  std::unique_ptr<FuseSession> self(new FuseSession(context, affinity));
   self->request_timeout_ = options.request_timeout;
   self->session_ = create_session(options, operations, self.get());
   if (self->session_ == nullptr ||
@@ -84,13 +84,13 @@ FuseSession::~FuseSession() {
   std::free(buffer_.mem);
 }
 
-bool FuseSession::handle_request(CallerAffinity& affinity) {
+bool FuseSession::handle_request() {
   if (fuse_session_receive_buf(session_, &buffer_) <= 0) {
     return false;
   }
-  affinity.record_request(*static_cast<const fuse_in_header*>(buffer_.mem));
+  affinity_.record_request(*static_cast<const fuse_in_header*>(buffer_.mem));
   fuse_session_process_buf(session_, &buffer_);
-  affinity.update_affinity();
+  affinity_.update_affinity();
   return true;
 }
 
@@ -137,6 +137,7 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
     std::memcpy(static_cast<char*>(parts[1].iov_base) + kRequestTimeoutOffset, &seconds,
                 sizeof(seconds));
   }
+  self.affinity_.record_reply(static_cast<const fuse_out_header*>(parts[0].iov_base)->unique);
   return writev(descriptor, parts, part_count);
 }
 

@@ -32,7 +32,7 @@ class FuseSession {
   // `operations` receive `context` from get_context().
   static Result<std::unique_ptr<FuseSession>> mount(const Options& options,
                                                     const fuse_lowlevel_ops& operations,
-                                                    void* context);
+                                                    void* context, CallerAffinity& affinity);
   // Unmounts, unless another mount is on top. Processes that still use the mount get ENOTCONN.
   ~FuseSession();
 
@@ -43,7 +43,7 @@ class FuseSession {
   }
 
   // Passes one request to the operations. Returns false if none is queued.
-  bool handle_request(CallerAffinity& affinity);
+  bool handle_request();
 
   // Makes the kernel ask for the attributes of `inode_id` again, and discard those in the
   // replies to its earlier requests. Does not wait.
@@ -58,12 +58,13 @@ class FuseSession {
   [[nodiscard]] const MountPoint& get_mount_point() const { return *mount_point_; }
 
  private:
-  explicit FuseSession(void* context) : context_(context) {}
+  FuseSession(void* context, CallerAffinity& affinity) : context_(context), affinity_(affinity) {}
 
   static ssize_t read_request(int descriptor, void* buffer, std::size_t size, void* session);
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* session);
 
   void* context_;
+  CallerAffinity& affinity_;
   fuse_session* session_ = nullptr;
   fuse_buf buffer_{};
   std::optional<MountPoint> mount_point_;

@@ -103,7 +103,7 @@ Result<void> Mount::start() {
        .volume_name = state_.volume->get_info().volume_name,
        .is_read_only = !state_.file_system->is_writer(),
        .request_timeout = state_.memory_reserve ? MemoryReserve::kRequestTimeout : 0s},
-      operations, &state_);
+      operations, &state_, affinity_);
   RAMVOL_RETURN_IF_ERROR(session);
   state_.session = std::move(*session);
   if (needs_probes) {
@@ -130,7 +130,7 @@ Result<void> Mount::start() {
 }
 
 void Mount::handle_request() {
-  state_.session->handle_request(affinity_);
+  state_.session->handle_request();
   is_queue_paused_ = state_.memory_reserve && state_.memory_reserve->is_exhausted();
   if (is_unmounted() || is_queue_paused_) {
     loop_.unwatch_descriptor(state_.session->get_descriptor());
@@ -186,7 +186,7 @@ Result<void> Mount::drain_requests() {
   Result<void> result;
   for (int drain_count = 0; drain_count < kDrainCount; ++drain_count) {
     for (int count = 0;
-         count < kMaxRequestsPerDrain && state_.session->handle_request(affinity_);) {
+         count < kMaxRequestsPerDrain && state_.session->handle_request();) {
       ++count;
     }
     result = run_until_complete([this](Callback<void> callback) {

@@ -80,8 +80,10 @@ std::span<const epoll_event> Epoll::spin_for_events(Time deadline) {
   Duration longest_yield{};
   Time now;
   while (events.empty() && (now = read_boot_clock()) < deadline) {
-    sched_yield();  // The sender of the next event may be waiting for this core.
-    longest_yield = std::max(longest_yield, read_boot_clock() - now);
+    if (spin_policy_.get_mode() == PollingMode::kYielding) {
+      sched_yield();  // The sender of the next event may be waiting for this core.
+      longest_yield = std::max(longest_yield, read_boot_clock() - now);
+    }
     events = collect_events();
   }
   if (longest_yield > Duration::zero()) {

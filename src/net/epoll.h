@@ -47,7 +47,7 @@ class Epoll {
   // concurrently with the other methods.
   std::span<const epoll_event> wait_for_events(Duration timeout);
 
-  void set_polling_enabled(bool is_enabled) { spin_policy_.set_enabled(is_enabled); }
+  void set_polling_mode(PollingMode mode) { spin_policy_.set_mode(mode); }
 
   // Reports the input of `rings` under `key` until they are idle. Only for the thread that waits.
   void poll_rings(const std::shared_ptr<SharedRings>& rings, EventKey key);

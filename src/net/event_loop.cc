@@ -123,7 +123,7 @@ void EventLoop::run() {
   is_stop_requested_ = false;
 }
 
-void EventLoop::set_polling_enabled(bool is_enabled) { epoll_->set_polling_enabled(is_enabled); }
+void EventLoop::set_polling_mode(net::PollingMode mode) { epoll_->set_polling_mode(mode); }
 
 void EventLoop::stop() {
   is_stop_requested_ = true;

@@ -20,6 +20,7 @@ namespace ramvol {
 namespace net {
 class Epoll;
 class Transport;
+enum class PollingMode : std::uint8_t;
 }  // namespace net
 
 class EventLoop final : public Runtime {
@@ -48,8 +49,8 @@ class EventLoop final : public Runtime {
   // Repeats run_once() until stop(). May be called again afterwards.
   void run();
 
-  // While disabled, a wait sleeps at once. Only for the thread that waits.
-  void set_polling_enabled(bool is_enabled);
+  // Only for the thread that waits.
+  void set_polling_mode(net::PollingMode mode);
 
   // Both are thread-safe and async-signal-safe. wake() ends the current or the next wait.
   void stop();

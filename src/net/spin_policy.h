@@ -16,17 +16,30 @@
 
 namespace ramvol::net {
 
+enum class PollingMode : std::uint8_t {
+  kYielding,  // A poll lets other threads of its core run.
+  // A poll keeps its core. So a blocked thread that is still in the core's run queue stays there,
+  // and is later woken without an interrupt (journal/scheduling.md).
+  kExclusive,
+  kDisabled,
+};
+
 class SpinPolicy {
  public:
   explicit SpinPolicy(Duration max_spin) : max_spin_(max_spin) {}
 
-  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
+  void set_mode(PollingMode mode) { mode_ = mode; }
+  [[nodiscard]] PollingMode get_mode() const { return mode_; }
 
   // Returns how long to poll before sleeping.
   [[nodiscard]] Duration get_spin_duration(Time now) const {
+    if (mode_ != PollingMode::kYielding) {
+      return mode_ == PollingMode::kExclusive && exclusive_skip_count_ == 0 ? max_spin_
+                                                                            : Duration::zero();
+    }
     const int confidence = is_inside_frame_ ? frame_confidence_ : confidences_[history_];
-    return is_enabled_ && now >= resume_time_ && confidence >= kSpinConfidence ? get_spin_limit()
-                                                                               : Duration::zero();
+    return now >= resume_time_ && confidence >= kSpinConfidence ? get_spin_limit()
+                                                                : Duration::zero();
   }
 
   // Call it before every wait, with whether a connection has just received part of a frame. Its
@@ -36,6 +49,10 @@ class SpinPolicy {
 
   // Call it after every wait, whether it polled or slept.
   void record_wait(Duration duration) {
+    if (mode_ == PollingMode::kExclusive) {
+      record_exclusive_wait(duration);
+      return;
+    }
     const bool is_short = duration < get_spin_limit();
     int& confidence = is_inside_frame_ ? frame_confidence_ : confidences_[history_];
     confidence = std::clamp(confidence + (is_short ? 1 : -2), 0, kMaxConfidence);
@@ -85,13 +102,29 @@ class SpinPolicy {
   static constexpr std::uint32_t kBulkWindowWaitCount = 32;
   static constexpr int kGroupConnectionCount = 3;  // Of a leader: the writer and two followers.
   static constexpr Duration kWakeUpCost = 25us;
+  static constexpr int kMaxExclusiveSkipCount = 255;
+
+  // The sender of the event may need this core, so a short sleep does not predict a short poll.
+  // After each poll that fails, a growing number of waits sleep.
+  void record_exclusive_wait(Duration duration) {
+    if (exclusive_skip_count_ > 0) {
+      --exclusive_skip_count_;
+    } else if (duration < max_spin_) {
+      next_exclusive_skip_count_ /= 2;
+    } else {
+      exclusive_skip_count_ = next_exclusive_skip_count_;
+      next_exclusive_skip_count_ = std::min(exclusive_skip_count_ * 2 + 1, kMaxExclusiveSkipCount);
+    }
+  }
 
   [[nodiscard]] Duration get_spin_limit() const {
     return is_inside_frame_ ? max_spin_ : spin_limit_;
   }
 
   Duration max_spin_;
-  bool is_enabled_ = true;
+  PollingMode mode_ = PollingMode::kYielding;
+  int exclusive_skip_count_ = 0;
+  int next_exclusive_skip_count_ = 0;
   Duration spin_limit_ = max_spin_;
   std::size_t history_ = 0;  // One bit for each recent wait, set if it was short.
   std::array<int, 16> confidences_{};

@@ -20,6 +20,23 @@ TEST(SpinPolicy, LearnsToPollOnlyForTheShortWaitsOfAPattern) {
   }
 }
 
+TEST(SpinPolicy, PollsExclusivelyOnlyRarelyWhileThoseWaitsAreLong) {
+  SpinPolicy policy(kMaxSpin);
+  policy.set_mode(PollingMode::kExclusive);
+  const auto count_polls = [&](Duration polled_wait, Duration slept_wait) {
+    int poll_count = 0;
+    for (int round = 0; round < 1000; ++round) {
+      const bool is_polled = policy.get_spin_duration(kNow) > Duration::zero();
+      poll_count += is_polled ? 1 : 0;
+      policy.record_wait(is_polled ? polled_wait : slept_wait);
+    }
+    return poll_count;
+  };
+  EXPECT_EQ(count_polls(30us, 30us), 1000);
+  EXPECT_LT(count_polls(/*polled_wait=*/250us, /*slept_wait=*/30us), 15);
+  EXPECT_GT(count_polls(30us, 30us), 700);
+}
+
 TEST(SpinPolicy, SleepsForAWhileAfterLosingItsCore) {
   SpinPolicy policy(kMaxSpin);
   for (int round = 0; round < 10; ++round) {
