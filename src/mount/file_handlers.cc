@@ -33,6 +33,12 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
   Caller caller = request.get_caller();
+  if (mount.time_pusher && mount.time_pusher->is_push_due(inode_id)) {
+    mount.time_pusher->push_time(inode_id, [=] {
+      request.get_file_system().get_status(caller, inode_id, request.make_status_callback({}));
+    });
+    return;
+  }
   if (KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
       request.is_from_thread(inode.creating_thread_id)) {
     inode.creating_thread_id = 0;
@@ -70,8 +76,8 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   request.get_mount().kernel_inodes.remove_open_file(inode_id, file_info->flags);
-  if ((file_info->flags & O_ACCMODE) != O_RDONLY) {
-    keep_written_pages(request.get_mount(), inode_id);
+  if (request.get_mount().time_pusher && (file_info->flags & O_ACCMODE) != O_RDONLY) {
+    request.get_mount().time_pusher->record_use(inode_id);
   }
   request.reply_error(0);
 }

@@ -16,6 +16,7 @@
 #include "mount/inode_updater.h"
 #include "mount/kernel_inodes.h"
 #include "mount/memory_reserve.h"
+#include "mount/time_pusher.h"
 
 namespace ramvol {
 
@@ -49,7 +50,8 @@ struct MountState {
   std::shared_ptr<VolumeIo> volume;
   std::optional<FileClock> clock;
   KernelInodes kernel_inodes;
-  TimePushes time_pushes;
+  AppliedStatuses applied_statuses;
+  std::optional<TimePusher> time_pusher;  // Only with KernelCache::kAllUntilDeadline.
   std::optional<MemoryReserve> memory_reserve;
   std::unique_ptr<Prefetcher> prefetcher;
   std::optional<ConfirmationTracker> confirmations;  // If the queries of the mount need any.

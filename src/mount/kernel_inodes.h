@@ -36,24 +36,19 @@ struct KernelInode {
   bool is_modified = false;
   // The receiver of the last reply to FUSE_SETATTR, unless the time has changed since.
   pid_t applying_thread_id = 0;
-  std::uint32_t discarded_reply_count = 0;  // Since the last change of the data.
+  std::uint32_t discarded_reply_count = 0;  // Since the last change of the data, or push.
   // It has read the file since the last change of the data. Only an estimate.
   bool has_pages = false;
   // Its modification time was set while it was mapped, so the write-back of a page must keep it.
   bool has_explicit_time = false;
 };
 
-// The modification times that are on their way to the kernel (writer_pages.h).
-struct TimePushes {
+// The inode of each thread's last FUSE_SETATTR, or 0 (writer_pages.h).
+struct AppliedStatuses {
   // Threads share these slots. A collision only causes more discarded replies.
-  InodeId& get_applied_inode_id(pid_t thread_id) {
-    return applied_inode_ids[thread_id % applied_inode_ids.size()];
-  }
+  InodeId& get_inode_id(pid_t thread_id) { return inode_ids[thread_id % inode_ids.size()]; }
 
-  std::array<InodeId, 256> applied_inode_ids{};  // Of each thread's last FUSE_SETATTR, or 0.
-  std::vector<InodeId> queued_inode_ids;
-  bool is_running = false;
-  pid_t probe_thread_id = 0;
+  std::array<InodeId, 256> inode_ids{};
 };
 
 class KernelInodes {

@@ -124,6 +124,9 @@ Result<void> Mount::start() {
   if (state_.file_system->is_writer()) {
     state_.hole_puncher = std::make_unique<HolePuncher>(loop_, *state_.file_system, *state_.probes);
   }
+  if (state_.cache == KernelCache::kAllUntilDeadline) {
+    state_.time_pusher.emplace(loop_, state_);
+  }
   loop_.add_poller(*this);
   is_serving_ = true;
   return {};
@@ -151,6 +154,7 @@ Time Mount::poll() {
     poll_memory_reserve();
   }
   return std::min({state_.file_system->poll(), state_.probes ? state_.probes->poll() : kNever,
+                   state_.time_pusher ? state_.time_pusher->poll() : kNever,
                    state_.hole_puncher ? state_.hole_puncher->poll() : kNever,
                    state_.inode_updater ? state_.inode_updater->poll() : kNever,
                    state_.confirmations ? state_.confirmations->poll() : kNever});

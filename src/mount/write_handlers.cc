@@ -53,7 +53,6 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
   if (mount.probes && mount.probes->find_probe(request.get_thread_id()) != nullptr) {
-    mount.time_pushes.probe_thread_id = request.get_thread_id();
     request.make_callback (&FuseRequest::reply_changed_status)(
         mount.file_system->get_known_status(inode_id));
     return;

@@ -1,41 +1,9 @@
 #include "mount/writer_pages.h"
 
-#include <utility>
-
 namespace ramvol {
 namespace {
 
-constexpr std::uint32_t kMaxDiscardedReplyCount = 16;
 constexpr std::uint64_t kMaxStoredBytes = 128 * kKiB;
-
-// Has a probe send a FUSE_SETATTR that changes nothing for each queued inode. Its reply carries the
-// modification time. One task runs at a time, so that a burst of files starts only one thread.
-void push_queued_times(MountState& mount) {
-  TimePushes& pushes = mount.time_pushes;
-  if (pushes.is_running || pushes.queued_inode_ids.empty() || mount.refuses_reads) {
-    return;
-  }
-  pushes.is_running = true;
-  mount.probes->submit_task(
-      [inode_ids = std::exchange(pushes.queued_inode_ids, {})](InodeProbe& probe) {
-        for (const InodeId inode_id : inode_ids) {
-          probe.request_attribute_change(inode_id);
-        }
-        return 0;
-      },
-      [&mount](int /*error*/) {
-        record_thread_progress(mount, mount.time_pushes.probe_thread_id);
-        mount.time_pushes.is_running = false;
-        push_queued_times(mount);
-      });
-}
-
-void push_modification_time(MountState& mount, InodeId inode_id) {
-  if (mount.is_everything_cached()) {
-    mount.time_pushes.queued_inode_ids.push_back(inode_id);
-    push_queued_times(mount);
-  }
-}
 
 }  // namespace
 
@@ -49,9 +17,9 @@ void protect_pages(MountState& mount, const FileStatus& status) {
   }
   if (inode.is_modified) {
     mount.session->invalidate_attributes(status.inode_id);
-    // Otherwise each read() through a descriptor that has written would send a request.
-    if (++inode.discarded_reply_count % kMaxDiscardedReplyCount == 0) {
-      push_modification_time(mount, status.inode_id);
+    ++inode.discarded_reply_count;
+    if (mount.time_pusher) {
+      mount.time_pusher->record_use(status.inode_id);
     }
   }
 }
@@ -63,12 +31,12 @@ void record_applied_status(MountState& mount, const FileStatus& status, pid_t th
   inode.modification_time = status.modification_time;
   inode.applying_thread_id = thread_id;
   if (inode.is_modified) {
-    mount.time_pushes.get_applied_inode_id(thread_id) = status.inode_id;
+    mount.applied_statuses.get_inode_id(thread_id) = status.inode_id;
   }
 }
 
 void record_thread_progress(MountState& mount, pid_t thread_id) {
-  InodeId& inode_id = mount.time_pushes.get_applied_inode_id(thread_id);
+  InodeId& inode_id = mount.applied_statuses.get_inode_id(thread_id);
   if (inode_id == 0 || thread_id == 0) {
     return;
   }
@@ -76,15 +44,6 @@ void record_thread_progress(MountState& mount, pid_t thread_id) {
       inode.applying_thread_id == thread_id) {
     inode.is_modified = false;
     inode_id = 0;
-  }
-}
-
-void keep_written_pages(MountState& mount, InodeId inode_id) {
-  const KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
-  const FileResult<FileStatus> status = mount.file_system->get_known_status(inode_id);
-  if (status && status->link_count > 0 && inode.reference_count > 0 && inode.writable_count == 0 &&
-      inode.modification_time != status->modification_time) {
-    push_modification_time(mount, inode_id);
   }
 }
 

@@ -19,10 +19,6 @@ void record_applied_status(MountState& mount, const FileStatus& status, pid_t th
 // For a later synchronous request of that thread, which proves that it has applied the reply.
 void record_thread_progress(MountState& mount, pid_t thread_id);
 
-// For the release of a writable file. Gives the kernel its modification time, so that the kernel
-// can cache its attributes.
-void keep_written_pages(MountState& mount, InodeId inode_id);
-
 // Gives the kernel the pages of a small file that is about to be opened for reading. That saves
 // FUSE_READ, and the FUSE_GETATTR after it, since a read invalidates the access time.
 void store_pages(MountState& mount, const FileStatus& status);
