@@ -106,16 +106,23 @@ class Machine:
 
     def record_samples(self) -> None:
         """Each sample describes the second before its time."""
-        previous = psutil.net_io_counters(pernic=True)[self.interface]
+        previous = self._read_counters()
         while (now := time.time()) < self.end_time:
             sleep_until(int(now) + 1)
-            counters = psutil.net_io_counters(pernic=True)[self.interface]
+            counters = self._read_counters()
             self.samples.append({
                 "time": round(time.time(), 2), "cpu_percent": psutil.cpu_percent(),
-                "sent_bytes": counters.bytes_sent - previous.bytes_sent,
-                "received_bytes": counters.bytes_recv - previous.bytes_recv,
+                **{name: count - previous[name] for name, count in counters.items()},
                 "available_mib": psutil.virtual_memory().available >> 20})
             previous = counters
+
+    def _read_counters(self) -> dict[str, int]:
+        link = psutil.net_io_counters(pernic=True)[self.interface]
+        tcp = dict(zip(*(line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
+                         if line.startswith("Tcp:"))))
+        return {"sent_bytes": link.bytes_sent, "received_bytes": link.bytes_recv,
+                "retransmissions": int(tcp["RetransSegs"]),
+                "stolen_ms": round(1000 * psutil.cpu_times().steal)}
 
     def read_events(self) -> Iterator[JsonObject]:
         for name in self.anchors:
