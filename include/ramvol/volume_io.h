@@ -74,6 +74,8 @@ struct ReadRequest {
   std::vector<Extent> extents;
   // If no write was applied after this log index, the result has is_unchanged set and no data.
   std::optional<std::uint64_t> unchanged_since_index;
+  // On a full link the data yields to other reads and to writes. For a read that nobody waits for.
+  bool is_prefetch = false;
 };
 
 struct ReadResult {

@@ -138,9 +138,6 @@ class Runtime {
   // complete.
   virtual bool check_transfer_progress(ConnectionId connection_id) = 0;
 
-  // For a connection with few, short frames: repeats a lost packet without exponential backoff.
-  virtual void disable_backoff(ConnectionId connection_id) = 0;
-
   // Drops queued frames. Does nothing on a closed connection.
   virtual void close(ConnectionId connection_id) = 0;
 

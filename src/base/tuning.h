@@ -33,10 +33,8 @@ struct FlowTuning {
   // than a client's, because renewals commit behind its entries.
   std::uint64_t min_budget_bytes = 16 * kKiB;
   std::uint64_t initial_budget_bytes = 128 * kKiB;  // A daemon may restart on a congested link.
-  // Until a round trip shows a queue, each one multiplies a budget up to here, even if it is
-  // unused.
+  // If the first round trip shows no queue. It saves a new process's large frames a round trip.
   std::uint64_t start_budget_bytes = 16 * kMiB;
-  std::uint64_t start_factor = 16;
   // Gives each of 64 connections a standing credit for the largest frame.
   std::uint64_t max_budget_bytes = 512 * kMiB;
   // Delay alone, which a job's own downloads may cause, leaves this much. Each lost ping divides
@@ -53,7 +51,10 @@ struct FlowTuning {
   double free_link_load = 0.25;
   Duration congestion_memory = 1s;
   std::uint64_t min_grant_bytes = 16 * kKiB;  // Smaller grants would cost more in status frames.
-  std::uint64_t foreground_weight = 8;        // The share of a budget, against 1 for bulk.
+  // Waiting payloads within this many bytes of their turn go at once, so each needs no poll.
+  static constexpr std::int64_t kTurnSlackBytes = 64 * kKiB;
+  // The share of each other class, against 1 for bulk.
+  static constexpr std::int64_t kForegroundWeight = 8;
 
   // Limits one slow path, which leaves the budgets alone. Its target is above theirs.
   WindowTuning connection_window{16 * kKiB, 1 * kMiB, 16 * kMiB, 100ms};
@@ -64,6 +65,8 @@ struct FlowTuning {
   std::uint64_t max_legacy_queue_bytes = 4 * kMiB;  // The only limit for a peer without credits.
   // The uncommitted writes of all groups that a node leads. A renewal commits behind them.
   WindowTuning admission_window{64 * kKiB, 512 * kKiB, 128 * kMiB, 250ms};
+  // Of each group, beyond that window: a small write does not wait for the large ones of others.
+  std::uint64_t max_unadmitted_pages = 4;
   // Of a connection's output, for the frames that take no turn: relayed entries, and those without
   // a payload. The transport closes a connection at 64 MiB.
   std::uint64_t max_queued_bytes = 16 * kMiB;

@@ -34,6 +34,7 @@ struct Call {
   std::optional<LogIndex> min_log_index;  // Of a read that needs no confirmation.
   Time submit_time{};                     // For the callback's own use.
   std::optional<Time> first_send_time;
+  bool is_bulk = false;  // Of a read.
 
   // The rest is set by the channel.
   CallTime start_time;
@@ -51,11 +52,14 @@ inline std::size_t get_transfer_bytes(const Call& call) {
   return total_bytes;
 }
 
-// Returns whether the call may overtake the reads and writes before it.
-inline bool is_control_call(const Call& call) {
+// Only the calls of one lane are sent in order, so writes that wait for credit delay nothing else.
+enum class Lane : std::uint8_t { kControl, kWrite, kRead };
+
+inline Lane get_lane(const Call& call) {
   const RequestType type = call.request.type;
-  return type == RequestType::kGrant || type == RequestType::kRenew ||
-         type == RequestType::kRenewReader || type == RequestType::kRelease;
+  return type == RequestType::kWrite  ? Lane::kWrite
+         : type == RequestType::kRead ? Lane::kRead
+                                      : Lane::kControl;
 }
 
 // Returns whether the call is still sent once its attachment has ended. Only the group knows the

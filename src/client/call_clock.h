@@ -32,7 +32,8 @@ class CallClock {
   void record_member_answer(Duration now) { member_answer_time_ = now; }
   void record_leader_answer(Duration now, bool is_queue_moving) {
     const Duration interval = now - std::exchange(leader_answer_time_, now);
-    if (is_queue_moving && interval < 3 * kMaxProbeInterval) {
+    if (std::exchange(was_queue_moving_, is_queue_moving) && is_queue_moving &&
+        interval < 3 * kMaxProbeInterval) {
       queue_time_ += interval;
     }
   }
@@ -58,6 +59,7 @@ class CallClock {
   }
 
   Duration timeout_;
+  bool was_queue_moving_ = false;  // At leader_answer_time_.
   Duration queue_time_{};
   Duration progress_time_{};
   CallTime write_verdict_time_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <utility>
 
@@ -35,28 +36,28 @@ class CallQueue {
       calls_.pop_front();
       ++first_id_;
     }
-    next_unsent_id_ = std::max(next_unsent_id_, first_id_);
     return call;
   }
 
   // Destroys the calls without running their callbacks.
   void drop_calls() { std::exchange(calls_, {}); }
 
-  // Returns get_end_id() if all calls have been sent in this attempt.
-  [[nodiscard]] std::uint64_t get_next_unsent_id() const { return next_unsent_id_; }
-  void advance_unsent_id() { ++next_unsent_id_; }
-
-  // The same for the control calls, which overtake the others.
-  [[nodiscard]] std::uint64_t find_unsent_control_id() {
-    for (; next_control_id_ < get_end_id(); ++next_control_id_) {
-      if (const Call* call = find_call(next_control_id_);
-          call != nullptr && is_control_call(*call)) {
-        break;
+  // Returns null if all calls of `lane` have been sent in this attempt.
+  [[nodiscard]] Call* find_unsent_call(Lane lane) {
+    std::uint64_t& call_id = unsent_ids_[static_cast<std::size_t>(lane)];
+    for (call_id = std::max(call_id, first_id_); call_id < get_end_id(); ++call_id) {
+      if (Call* call = find_call(call_id); call != nullptr && get_lane(*call) == lane) {
+        return call;
       }
     }
-    return next_control_id_;
+    return nullptr;
   }
-  void advance_control_id() { ++next_control_id_; }
+
+  // These two refer to the latest result of find_unsent_call().
+  [[nodiscard]] std::uint64_t get_unsent_id(Lane lane) const {
+    return unsent_ids_[static_cast<std::size_t>(lane)];
+  }
+  void mark_sent(Lane lane) { ++unsent_ids_[static_cast<std::size_t>(lane)]; }
 
   // Increases with each rewind, to tell old requests to retry apart.
   [[nodiscard]] std::uint64_t get_attempt() const { return attempt_; }
@@ -64,14 +65,13 @@ class CallQueue {
   // Makes every open call unsent.
   void rewind_calls() {
     ++attempt_;
-    next_unsent_id_ = next_control_id_ = first_id_;
+    unsent_ids_ = {};
   }
 
  private:
   std::deque<Call> calls_;  // A finished call has no callback. The first is never finished.
   std::uint64_t first_id_ = 1;
-  std::uint64_t next_unsent_id_ = 1;
-  std::uint64_t next_control_id_ = 1;
+  std::array<std::uint64_t, 3> unsent_ids_{};  // By lane.
   std::uint64_t attempt_ = 0;
 };
 

@@ -47,26 +47,30 @@ bool Channel::send_calls(Time now) {
     }
     return connection_id != kNoConnection;
   };
-  for (; calls_.find_unsent_control_id() < calls_.get_end_id() && acquire_connection();
-       calls_.advance_control_id()) {
-    send_to_target(connection_id, *target, calls_.find_unsent_control_id(), now);
+  const auto send_next_call = [&](Lane lane) {
+    const bool is_sent = send_to_target(connection_id, *target, calls_.get_unsent_id(lane), now);
+    if (is_sent) {
+      calls_.mark_sent(lane);
+    }
+    return is_sent;
+  };
+  while (calls_.find_unsent_call(Lane::kControl) != nullptr && acquire_connection()) {
+    send_next_call(Lane::kControl);
   }
   for (auto& ids = reads_.get_resent_ids(); !ids.empty() && acquire_connection(); ids.pop_front()) {
     send_to_target(connection_id, *target, ids.front(), now);
   }
-  while (calls_.get_next_unsent_id() < calls_.get_end_id()) {
-    const Call* call = calls_.find_call(calls_.get_next_unsent_id());
-    if (call == nullptr || is_control_call(*call)) {
-      calls_.advance_unsent_id();
-      continue;
-    }
+  while (calls_.find_unsent_call(Lane::kRead) != nullptr) {
     if (const Member* server = is_holding_calls_ ? nullptr : reads_.select_server(now)) {
       reads_.send_batch(*server, now);
-    } else if (!acquire_connection()) {
-      break;
-    } else if (send_to_target(connection_id, *target, calls_.get_next_unsent_id(), now)) {
-      calls_.advance_unsent_id();
+    } else if (acquire_connection()) {
+      send_next_call(Lane::kRead);
     } else {
+      break;
+    }
+  }
+  while (calls_.find_unsent_call(Lane::kWrite) != nullptr && acquire_connection()) {
+    if (!send_next_call(Lane::kWrite)) {
       return false;
     }
   }

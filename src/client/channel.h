@@ -1,4 +1,4 @@
-// Delivers calls to one volume's group, in order, until each has a verdict or times out.
+// Delivers calls to one volume's group, the writes in order, until each has a verdict or times out.
 //
 // Calls go to one target replica. When that replica refuses, its link breaks or it falls silent,
 // the TargetTracker finds the leader and every open call is sent again. The group detects

@@ -18,9 +18,7 @@ std::size_t count_pages(const Call& call) {
   return std::max<std::size_t>(get_transfer_bytes(call) / kPageSize, 1);
 }
 
-bool is_new_read(const Call* call) {
-  return call != nullptr && call->request.type == RequestType::kRead && !call->first_send_time;
-}
+bool is_new_read(const Call* call) { return call != nullptr && !call->first_send_time; }
 
 bool is_final_read_reply(const Call& call, const Reply& reply) {
   return !is_misdirected(reply.response) && !needs_retry(call, reply);
@@ -50,7 +48,7 @@ bool ReadBatcher::are_followers_behind() const {
 }
 
 const Member* ReadBatcher::select_server(Time now) {
-  if (!is_new_read(calls_.find_call(calls_.get_next_unsent_id())) || target_.is_pinned()) {
+  if (!is_new_read(calls_.find_unsent_call(Lane::kRead)) || target_.is_pinned()) {
     return nullptr;
   }
   if (selector_.check_survey(now)) {
@@ -67,7 +65,7 @@ const Member* ReadBatcher::select_server(Time now) {
 }
 
 void ReadBatcher::send_batch(const Member& server, Time now) {
-  Call* call = calls_.find_call(calls_.get_next_unsent_id());
+  Call* call = calls_.find_unsent_call(Lane::kRead);
   const auto is_large = [](const Call& read) {
     return count_pages(read) > ReadBatch::kMaxWitnessedPages;
   };
@@ -95,10 +93,10 @@ void ReadBatcher::send_batch(const Member& server, Time now) {
     batch.open_page_count += count_pages(*call);
     call->batch_id = batch_id;
     call->first_send_time = now;
-    sender_.send_call(connection_id, server, calls_.get_next_unsent_id(),
+    sender_.send_call(connection_id, server, calls_.get_unsent_id(Lane::kRead),
                       batch_id | kBatchAttemptBit, *call, flags);
-    calls_.advance_unsent_id();
-    call = calls_.find_call(calls_.get_next_unsent_id());
+    calls_.mark_sent(Lane::kRead);
+    call = calls_.find_unsent_call(Lane::kRead);
   } while (batch.open_page_count < ReadBatch::kMaxPages && is_new_read(call) && !is_large(*call) &&
            call->min_log_index.has_value() == is_unconfirmed);
   selector_.add_open_pages(batch.server_id, batch.open_page_count);
@@ -127,7 +125,7 @@ void ReadBatcher::resend_read(std::uint64_t call_id) {
 
 void ReadBatcher::resend_batches(absl::FunctionRef<bool(const ReadBatch&)> predicate) {
   for (std::uint64_t call_id = calls_.get_first_id();
-       call_id < calls_.get_next_unsent_id() && !batches_.empty(); ++call_id) {
+       call_id < calls_.get_unsent_id(Lane::kRead) && !batches_.empty(); ++call_id) {
     const Call* call = calls_.find_call(call_id);
     const ReadBatch* batch = call != nullptr ? find_batch(call->batch_id) : nullptr;
     if (batch != nullptr && predicate(*batch)) {

@@ -12,7 +12,7 @@ void RequestSender::send_call(ConnectionId connection_id, const Member& member,
                               std::uint64_t call_id, std::uint64_t attempt, const Call& call,
                               std::uint8_t flags) const {
   ClientRequest request = call.request;
-  request.flags |= flags;
+  request.flags |= flags | (call.is_bulk ? ClientRequest::kIsBulk : 0);
   request.tag = {channel_id_, call_id, attempt};
   request.volume_id = route_.volume_id;
   request.replica_id = member.replica_id;
@@ -24,14 +24,15 @@ void RequestSender::send_call(ConnectionId connection_id, const Member& member,
     }
   }
   const auto body = {get_record_bytes(request), Bytes(call.trailer)};
-  if (call_id != kProbeCallId && !is_control_call(call)) {
+  if (get_lane(call) == Lane::kWrite) {
     dispatcher_.get_flow().send_frame(connection_id, FrameType::kClientRequest, body, payload);
     return;
   }
   Runtime& runtime = dispatcher_.get_runtime();
   runtime.send(connection_id, FrameType::kClientRequest, body, {});
   // The late copy of a refused grant could be accepted, and keep other writers out.
-  if (request.type != RequestType::kGrant) {
+  if (request.type == RequestType::kProbe || request.type == RequestType::kRenew ||
+      request.type == RequestType::kRenewReader || request.type == RequestType::kRelease) {
     runtime.send(dispatcher_.get_links().find_bypass_connection(member.incarnation),
                  FrameType::kClientRequest, body, {});
   }

@@ -340,6 +340,7 @@ void Session::read_since_async(ReadRequest request, std::optional<std::uint64_t>
     call->request.flags = ClientRequest::kIsConditional | ClientRequest::kComparesPages;
     call->request.argument = copy.log_index;
   }
+  call->is_bulk = request.is_prefetch;
   call->callback = [self = shared_from_this(), copy = std::move(copy),
                     callback = std::move(callback)](const Call& read, const Result<Reply>& reply) {
     self->handle_read_reply(read, reply, copy, callback);

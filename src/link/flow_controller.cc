@@ -22,9 +22,8 @@ void FlowController::add_connection(ConnectionId connection_id,
                  is_local ? tuning_.local_window_bytes : tuning_.connection_window.initial_bytes}));
   if (!is_local) {
     remote_peers_.push_back(&peer);
-  }
-  if (options && options->is_control != 0) {
-    runtime_.disable_backoff(connection_id);
+    output_budget_.add_share(peer.output);
+    input_budget_.add_share(peer.input);
   }
   send_ping(connection_id);
 }
@@ -84,7 +83,7 @@ Duration FlowController::get_target(const Peer& peer) const {
 std::uint64_t FlowController::get_send_window(const Peer& peer) const {
   std::uint64_t limit = peer.received_status.credit_limit;
   if (!peer.is_local) {
-    limit = std::min(limit, output_budget_.get_limit(peer.output, remote_peers_.size()));
+    limit = std::min(limit, output_budget_.get_credit_limit(peer.output, limit_.get_bytes()));
   }
   return std::min(limit - std::min(limit, peer.output.arrived_bytes), peer.window_bytes);
 }
@@ -92,7 +91,7 @@ std::uint64_t FlowController::get_send_window(const Peer& peer) const {
 // A frame may exceed the window by half, which saves fast connections the copy of its chunks.
 std::uint64_t FlowController::get_sendable_bytes(const Peer& peer) const {
   const std::uint64_t window_bytes = get_send_window(peer);
-  const std::uint64_t in_flight_bytes = peer.output.sent_bytes - peer.output.arrived_bytes;
+  const std::uint64_t in_flight_bytes = peer.output.get_in_flight_bytes();
   const std::uint64_t excess_bytes = window_bytes > tuning_.floor_bytes ? window_bytes / 2 : 0;
   return in_flight_bytes < window_bytes ? window_bytes + excess_bytes - in_flight_bytes : 0;
 }
@@ -106,7 +105,7 @@ bool FlowController::can_start_frame(const Peer& peer) const {
     return runtime_.get_queued_bytes(peer.connection_id) < tuning_.max_legacy_queue_bytes;
   }
   return peer.frames.empty() && get_sendable_bytes(peer) > 0 &&
-         peer.output.sent_bytes - peer.output.arrived_bytes < get_turn_window(peer);
+         peer.output.get_in_flight_bytes() < get_turn_window(peer);
 }
 
 bool FlowController::acquire_turn(ConnectionId connection_id, Flow& flow,
@@ -202,21 +201,19 @@ std::optional<Frame> FlowController::receive_frame(ConnectionId connection_id, c
 
 void FlowController::handle_status(Peer& peer, const FlowStatus& status) {
   activate_peer(peer);
-  const FlowStatus previous = std::exchange(peer.received_status, status);
   const std::uint64_t arrived_bytes =
       std::clamp(status.received_bytes, peer.output.arrived_bytes, peer.output.sent_bytes);
-  peer.input.sent_bytes = std::max(status.sent_bytes, peer.input.sent_bytes);
-  if (arrived_bytes > peer.output.arrived_bytes || status.sent_bytes > previous.sent_bytes ||
-      status.backlog_class > previous.backlog_class) {
+  const std::uint64_t sent_bytes = std::max(status.sent_bytes, peer.input.sent_bytes);
+  const std::uint64_t moved_bytes =
+      std::max(arrived_bytes - peer.output.arrived_bytes, sent_bytes - peer.input.sent_bytes);
+  if (moved_bytes > 0 || status.backlog_class > peer.received_status.backlog_class) {
     peer.transfer_time = runtime_.get_time();
   }
-  if (peer.is_local) {
-    peer.output.arrived_bytes = arrived_bytes;
-    peer.input.arrived_bytes = peer.input.sent_bytes;
-  } else {
-    output_budget_.record_arrival(peer.output, arrived_bytes);
-    input_budget_.record_arrival(peer.input, peer.input.sent_bytes);
-  }
+  limit_.record_arrival(peer.is_local ? 0 : moved_bytes);
+  peer.output.arrived_bytes = arrived_bytes;
+  peer.input.arrived_bytes = peer.input.sent_bytes = sent_bytes;
+  peer.received_status = status;
+  peer.received_status.backlog_class = std::min(status.backlog_class, TrafficClass::kUncommitted);
   peer.due_flags |= (status.flags & FlowStatus::kIsPing) != 0 ? FlowStatus::kIsPong : 0;
   if ((status.flags & FlowStatus::kIsPong) != 0 && peer.ping_time != kNever) {
     handle_pong(peer);
@@ -225,8 +222,7 @@ void FlowController::handle_status(Peer& peer, const FlowStatus& status) {
 
 void FlowController::handle_pong(Peer& peer) {
   const Time now = runtime_.get_time();
-  const Time ping_time = std::exchange(peer.ping_time, kNever);
-  peer.round_trip_time = now - ping_time;
+  peer.round_trip_time = now - std::exchange(peer.ping_time, kNever);
   peer.pong_time = now;
   peer.min_round_trip_time = std::min(peer.min_round_trip_time, peer.round_trip_time);
   const Duration target = get_target(peer);
@@ -235,27 +231,17 @@ void FlowController::handle_pong(Peer& peer) {
   if (peer.is_local) {
     return;
   }
-  pong_time_ = now;
-  is_starting_ &= peer.round_trip_time < tuning_.target_delay * tuning_.free_link_load;
   if (peer.ping_in_flight_bytes > 0) {
     peer.window_bytes = adapt_window(tuning_.connection_window, peer.window_bytes,
                                      peer.ping_in_flight_bytes, peer.round_trip_time - base + 1ns);
   }
-  if (peer.is_late) {
-    late_target_ = target;
-    return;
-  }
-  clear_time_ = now;
-  survey_time_ = kNever;
-  failed_survey_count_ = 0;
-  if (is_starting_ && input_budget_.grow_start_limit()) {
-    output_budget_.grow_start_limit();
+  const double load = to_seconds(peer.round_trip_time - base) / to_seconds(target - base);
+  const std::uint64_t previous_bytes = limit_.get_bytes();
+  limit_.record_round_trip(peer.round_trip_time, load, now);
+  if (limit_.get_bytes() >= 2 * previous_bytes) {
     activate_remote_peers();
   }
-  for (Budget* budget : {&output_budget_, &input_budget_}) {
-    budget->grow_limit(ping_time, now,
-                       to_seconds(peer.round_trip_time - base) / to_seconds(target - base));
-  }
+  is_survey_due_ |= peer.is_late && limit_.record_late_ping(target, now);
 }
 
 // A status costs a packet, so it is sent only if the other end waits for it, or soon would.
@@ -264,7 +250,7 @@ void FlowController::send_status(Peer& peer, Time now) {
   const std::uint64_t received_bytes = peer.input.arrived_bytes;
   std::uint64_t credit_limit = peer.is_local
                                    ? received_bytes + tuning_.local_window_bytes
-                                   : input_budget_.get_limit(peer.input, remote_peers_.size());
+                                   : input_budget_.get_credit_limit(peer.input, limit_.get_bytes());
   credit_limit = peer.is_paused ? std::min(credit_limit, previous.credit_limit) : credit_limit;
   const std::uint64_t unannounced_bytes = peer.output.sent_bytes - previous.sent_bytes;
   const bool has_output_news =
@@ -287,7 +273,7 @@ void FlowController::send_status(Peer& peer, Time now) {
     flags &= ~FlowStatus::kIsPing;
   } else if ((flags & FlowStatus::kIsPing) != 0) {
     peer.ping_time = now;
-    peer.ping_in_flight_bytes = peer.output.sent_bytes - peer.output.arrived_bytes;
+    peer.ping_in_flight_bytes = peer.output.get_in_flight_bytes();
   }
   if (flags != 0 || has_output_news || has_input_news) {
     peer.sent_status = {peer.output.sent_bytes, received_bytes, credit_limit, peer.backlog_class,
@@ -297,27 +283,26 @@ void FlowController::send_status(Peer& peer, Time now) {
   }
 }
 
-// Only this machine's own link delays all peers. So after one late round trip two peers are
-// pinged, among them the one that was recently fastest, and the budgets shrink unless any peer
-// answers in time.
-void FlowController::check_congestion(Time now) {
-  const Duration target = std::exchange(late_target_, {});
-  if (target == Duration::zero() || now - clear_time_ < target) {
+void FlowController::check_ping(Peer& peer, Time now) {
+  const Duration ping_age = now - std::min(peer.ping_time, now);
+  const Duration target = get_target(peer);
+  peer.is_late |= ping_age > target;
+  if (peer.is_local) {
     return;
   }
-  if (survey_time_ != kNever) {
-    if (now - survey_time_ < target) {
-      return;
-    }
-    if (++failed_survey_count_ >= tuning_.survey_count || is_congested_) {
-      output_budget_.shrink_limit(now - survey_time_, now);
-      input_budget_.shrink_limit(now - survey_time_, now);
-      activate_remote_peers();
-    }
+  const bool is_silent = ping_age > peer.round_trip_time + tuning_.silence_timeout;
+  if (is_silent && !peer.input.is_silent) {
+    limit_.record_lost_ping(now);
   }
-  survey_time_ = now;
-  output_budget_.start_measurement();
-  input_budget_.start_measurement();
+  peer.input.is_silent = peer.output.is_silent = is_silent;
+  is_survey_due_ |= ping_age > target && !is_silent && limit_.record_late_ping(target, now);
+}
+
+// Pings the peer that was recently fastest, and a random one.
+void FlowController::start_survey(Time now) {
+  if (limit_.is_congested(now)) {
+    activate_remote_peers();
+  }
   const auto get_rank = [&](const Peer* peer) {
     return std::pair(peer->ping_time != kNever,
                      peer->round_trip_time + (now - peer->pong_time) / 64);
@@ -327,62 +312,48 @@ void FlowController::check_congestion(Time now) {
 }
 
 Time FlowController::poll(Time now) {
-  is_congested_ = output_budget_.has_shrunk_recently(now);
-  is_lossy_ = now - tuning_.floor_doubling_time < loss_time_ &&
-              now - tuning_.congestion_memory / 2 < pong_time_;
+  is_congested_ = limit_.is_congested(now);
+  is_lossy_ = limit_.is_lossy(now);
   if (active_peers_.empty()) {
     return kNever;
   }
-  Time next_time = kNever;
   for (Peer* peer : active_peers_) {
     const TrafficClass waiting_class = peer->flows.finish_poll();
     peer->backlog_class =
         peer->frames.empty() ? waiting_class : std::max(waiting_class, peer->frames_class);
-    const Duration ping_age = now - std::min(peer->ping_time, now);
-    peer->is_late |= ping_age > get_target(*peer);
+    check_ping(*peer, now);
     if (peer->is_local) {
       continue;
     }
-    const bool is_silent = ping_age > peer->round_trip_time + tuning_.silence_timeout;
-    // Without any pong, the link is broken and not full.
-    if (is_silent && !peer->input.is_silent && is_congested_ &&
-        now - tuning_.congestion_memory < pong_time_) {
-      loss_time_ = now;
-      output_budget_.record_loss(now);
-      input_budget_.record_loss(now);
-    }
-    peer->input.is_silent = peer->output.is_silent = is_silent;
-    if (ping_age > get_target(*peer) && !peer->input.is_silent) {
-      late_target_ = get_target(*peer);
-    }
     const std::uint64_t usable_limit = std::min(peer->received_status.credit_limit,
                                                 peer->output.arrived_bytes + peer->window_bytes);
-    output_budget_.set_backlog(peer->output, peer->output.sent_bytes < usable_limit
-                                                 ? peer->backlog_class
-                                                 : TrafficClass::kNone);
-    input_budget_.set_backlog(
-        peer->input,
-        peer->is_paused ? TrafficClass::kNone
-                        : std::min(peer->received_status.backlog_class, TrafficClass::kForeground));
+    const TrafficClass output_class =
+        peer->output.sent_bytes < usable_limit ? peer->backlog_class : TrafficClass::kNone;
+    const TrafficClass input_class =
+        peer->is_paused ? TrafficClass::kNone : peer->received_status.backlog_class;
+    output_budget_.set_backlog(peer->output, output_class);
+    input_budget_.set_backlog(peer->input, input_class);
   }
-  if (!remote_peers_.empty()) {
-    check_congestion(now);
+  if (std::exchange(is_survey_due_, false) && !remote_peers_.empty()) {
+    start_survey(now);
   }
-  next_time = std::min(output_budget_.grant_bytes(now), input_budget_.grant_bytes(now));
+  Time next_time = std::min(output_budget_.grant_bytes(limit_.get_bytes(), now),
+                            input_budget_.grant_bytes(limit_.get_bytes(), now));
   std::erase_if(active_peers_, [&](Peer* peer) {
+    const bool had_frames = !peer->frames.empty();
     send_queued_frames(*peer);
     if (peer->has_credits) {
       send_status(*peer, now);
     }
     if (peer->backlog_class != TrafficClass::kNone && peer->frames.empty() &&
-        (peer->flows.is_empty() || can_start_frame(*peer))) {
+        (had_frames || can_start_frame(*peer))) {
       runtime_.request_poll();
     }
     const bool is_pinging = peer->ping_time != kNever && !peer->input.is_silent;
     next_time = is_pinging && !peer->is_local ? std::min(next_time, now + tuning_.target_delay / 2)
                                               : next_time;
     peer->is_active = peer->backlog_class != TrafficClass::kNone || is_pinging ||
-                      peer->input.backlog_class != TrafficClass::kNone;
+                      peer->input.backlog.traffic_class != TrafficClass::kNone;
     return !peer->is_active;
   });
   return next_time;

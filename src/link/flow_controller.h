@@ -15,7 +15,7 @@
 
 #include "base/runtime.h"
 #include "link/budget.h"
-#include "link/fair_queue.h"
+#include "link/congestion_limit.h"
 
 namespace ramvol {
 
@@ -24,8 +24,7 @@ class FlowController {
  public:
   FlowController(Runtime& runtime, const FlowTuning& tuning) : runtime_(runtime), tuning_(tuning) {}
 
-  // For a restarted daemon, whose own absence may have emptied the queue of a congested link.
-  void skip_fast_start() { is_starting_ = false; }
+  void skip_fast_start() { limit_.skip_fast_start(); }
 
   // Without `options` the other end has no credits, and only the connection's queue is limited.
   void add_connection(ConnectionId connection_id, std::optional<FlowOptions> options);
@@ -53,9 +52,7 @@ class FlowController {
   [[nodiscard]] bool is_congested() const { return is_congested_; }
   // Returns whether it also drops packets, but not all of them.
   [[nodiscard]] bool is_lossy() const { return is_lossy_; }
-  [[nodiscard]] std::uint64_t get_output_budget_bytes() const {
-    return output_budget_.get_limit_bytes();
-  }
+  [[nodiscard]] std::uint64_t get_limit_bytes() const { return limit_.get_bytes(); }
 
   struct State {
     bool has_credits = false;
@@ -85,7 +82,7 @@ class FlowController {
     std::uint64_t window_bytes;
     bool is_active = false;  // In active_peers_.
 
-    FairQueue flows;
+    FairQueue flows{FlowTuning::kTurnSlackBytes};
     std::deque<QueuedFrame> frames;
     std::size_t queued_bytes = 0;
     TrafficClass frames_class = TrafficClass::kForeground;  // Of the flow that had the last turn.
@@ -119,25 +116,21 @@ class FlowController {
   void send_status(Peer& peer, Time now);
   void handle_status(Peer& peer, const FlowStatus& status);
   void handle_pong(Peer& peer);
-  void check_congestion(Time now);
+  void check_ping(Peer& peer, Time now);
+  void start_survey(Time now);
 
   Runtime& runtime_;
   const FlowTuning& tuning_;
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Peer>> peers_;
   std::vector<Peer*> remote_peers_;  // Those that share the budgets.
   std::vector<Peer*> active_peers_;
+  CongestionLimit limit_{tuning_};
   Budget output_budget_{tuning_};
   Budget input_budget_{tuning_};
   std::vector<std::byte> joined_payload_;
-  bool is_starting_ = true;  // No round trip has shown a queue.
   bool is_congested_ = false;
   bool is_lossy_ = false;
-  Time loss_time_ = Time::min();
-  Time pong_time_ = Time::min();  // Of the latest from another machine.
-  Time clear_time_{};             // Of the latest short round trip to another machine.
-  Time survey_time_ = kNever;     // Since when several peers have been pinged in vain.
-  int failed_survey_count_ = 0;
-  Duration late_target_{};  // That of a peer that was late in this poll, or zero.
+  bool is_survey_due_ = false;
 };
 
 }  // namespace ramvol

@@ -378,8 +378,6 @@ bool Connection::check_transfer_progress() {
           checked_counters_.acknowledged_bytes > previous.acknowledged_bytes);
 }
 
-void Connection::disable_backoff() const { enable_linear_timeouts(socket_.get()); }
-
 void Connection::set_blocked(bool is_blocked) {
   if (std::exchange(is_blocked_, is_blocked) != is_blocked && !close_reason_ && !rings_) {
     epoll_->modify_descriptor(socket_.get(), get_event_key(),

@@ -86,7 +86,6 @@ class Connection {
 
   // See Runtime.
   bool check_transfer_progress();
-  void disable_backoff() const;
 
   // Each closes the socket and adds the connection to closed_ids. None calls the handler.
   void close_socket(CloseReason reason);

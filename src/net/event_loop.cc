@@ -194,10 +194,6 @@ bool EventLoop::check_transfer_progress(ConnectionId connection_id) {
   return transport_->check_transfer_progress(connection_id);
 }
 
-void EventLoop::disable_backoff(ConnectionId connection_id) {
-  transport_->disable_backoff(connection_id);
-}
-
 void EventLoop::close(ConnectionId connection_id) { transport_->close(connection_id); }
 
 bool EventLoop::is_local_address(const Address& address) {

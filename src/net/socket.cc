@@ -65,6 +65,8 @@ void configure_socket(int descriptor, int family, bool is_peer_local) {
   }
   // TCP sizes its buffers itself, which setting them would disable.
   set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  // With few packets in flight, a few losses in a row would otherwise exceed an election timeout.
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   if (is_peer_local) {
     // There is no network to protect, and pacing by BBR is slow (journal/transport.md).
     constexpr std::string_view kAlgorithm = "reno";  // Every user may select this one.
@@ -75,10 +77,6 @@ void configure_socket(int descriptor, int family, bool is_peer_local) {
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 3);
-}
-
-void enable_linear_timeouts(int descriptor) {
-  set_socket_option(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
 }
 
 std::vector<Address> list_interface_addresses() {

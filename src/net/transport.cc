@@ -162,12 +162,6 @@ bool Transport::check_transfer_progress(ConnectionId connection_id) {
   return connection != nullptr && connection->check_transfer_progress();
 }
 
-void Transport::disable_backoff(ConnectionId connection_id) {
-  if (const Connection* connection = find_open_connection(connection_id)) {
-    connection->disable_backoff();
-  }
-}
-
 void Transport::close(ConnectionId connection_id) {
   if (const auto position = connections_.find(connection_id); position != connections_.end()) {
     position->second->set_handler(nullptr);

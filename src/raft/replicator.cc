@@ -174,10 +174,14 @@ RaftMessage Replicator::create_append(const Append& append) const {
 // rest of the log again.
 bool Replicator::acquire_turn(ConnectionId connection_id) {
   const RaftContext& context = state_->context;
-  const std::size_t page_count = state_->store.log.get_entry(next_index_).page_ids.size();
-  return page_count > 0 ? context.flow.acquire_turn(connection_id, flow_, page_count * kPageSize)
-                        : context.flow.get_state(connection_id).queued_bytes <
-                              2 * context.tuning.flow.max_queued_bytes;
+  const LogEntry& entry = state_->store.log.get_entry(next_index_);
+  if (entry.page_ids.empty()) {
+    return context.flow.get_state(connection_id).queued_bytes <
+           2 * context.tuning.flow.max_queued_bytes;
+  }
+  flow_.traffic_class = next_index_ > state_->get_commit_index() ? TrafficClass::kUncommitted
+                                                                 : TrafficClass::kCommitted;
+  return context.flow.acquire_turn(connection_id, flow_, entry.page_ids.size() * kPageSize);
 }
 
 bool Replicator::send_messages(const Replicator* relay, CopySourceFinder find_copy_source) {

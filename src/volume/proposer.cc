@@ -191,7 +191,9 @@ bool Proposer::is_throttled(const Proposal& proposal) const {
   const bool exceeds_pool =
       context_.is_log_pool_full() &&
       log.count_pages(log.get_base_index(), log.get_last_index()) > tuning.min_retained_pages;
-  if (!exceeds_pool && !raft_.get_leader()->is_throttled()) {
+  // Every job waits for the root group, and a copy of its state is small.
+  const bool is_root = proposal.requester.connection_id == kNoConnection;
+  if (!exceeds_pool && (is_root || !raft_.get_leader()->is_throttled())) {
     return false;
   }
   // Uncommitted entries cannot be released, so they must not grow past a full pool.
@@ -221,12 +223,12 @@ bool Proposer::append_proposal(Proposal proposal) {
     header.operation_count = 0;
     proposal.body = proposal.payload = {};
   }
-  // The root group's entries do not wait for the writes of volumes.
+  // The root group's entries need no ticket, and neither do the first few pages of a group.
   std::optional ticket = WriteAdmission::Ticket{};
-  // Nor does one small write of each group, as with the standing credit of a connection.
-  if (proposal.requester.connection_id != kNoConnection &&
-      proposal.payload.size() >
-          (appended_requests_.empty() ? context_.raft.tuning.flow.min_grant_bytes : 0)) {
+  if (proposal.requester.connection_id != kNoConnection && !proposal.payload.empty() &&
+      store_.log.count_pages(store_.get_applied_index(), store_.log.get_last_index()) +
+              piece_count >
+          context_.raft.tuning.flow.max_unadmitted_pages) {
     if (!leader.can_commit()) {
       return false;
     }

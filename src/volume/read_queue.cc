@@ -54,6 +54,9 @@ void ReadQueue::add_read(const Requester& requester, const ClientRequest& reques
   }
   prefetch_entry(extents);
   PendingRead read{requester, request, BodyBuffer(extents.begin(), extents.end())};
+  if ((request.flags & ClientRequest::kIsBulk) != 0) {
+    read.flow.traffic_class = TrafficClass::kBulk;
+  }
   if (can_serve_witnessed(request)) {
     witnessed_reads_.push_back(std::move(read));
   } else {

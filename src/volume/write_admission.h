@@ -43,7 +43,7 @@ class WriteAdmission {
   // The budget notices a congested link long before a slow commit does.
   [[nodiscard]] bool has_space() const {
     return admitted_bytes_ < limit_bytes_ &&
-           (!flow_.is_congested() || admitted_bytes_ < 4 * flow_.get_output_budget_bytes());
+           (!flow_.is_congested() || admitted_bytes_ < 4 * flow_.get_limit_bytes());
   }
 
   Runtime& runtime_;
@@ -51,7 +51,7 @@ class WriteAdmission {
   const WindowTuning& tuning_;
   std::uint64_t limit_bytes_;
   std::uint64_t admitted_bytes_ = 0;
-  FairQueue flows_;
+  FairQueue flows_{FlowTuning::kTurnSlackBytes};
 };
 
 }  // namespace ramvol

@@ -57,6 +57,7 @@ struct ClientRequest {
   // On a read: the replica sends a whole page with its stored checksum, and leaves the check to the
   // client. After a mismatch the client repeats the read without the flag, which starts a repair.
   static constexpr std::uint8_t kSkipsPageCheck = 16;
+  static constexpr std::uint8_t kIsBulk = 128;  // On a read: its reply is of TrafficClass::kBulk.
 
   CallTag tag;
   VolumeId volume_id{};

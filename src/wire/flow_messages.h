@@ -14,7 +14,14 @@ struct FlowOptions {
 };
 
 // Of payloads. Control messages have none, and need no credit.
-enum class TrafficClass : std::uint16_t { kNone = 0, kBulk = 1, kForeground = 2 };
+enum class TrafficClass : std::uint16_t {
+  kNone = 0,
+  kBulk = 1,        // Prefetched reads, and copies that no quorum needs.
+  kForeground = 2,  // Writes to a leader, read replies and other copies.
+  kCommitted = 3,   // Entries for a follower that their quorum did not need.
+  kUncommitted = 4,
+};
+inline constexpr std::size_t kTrafficClassCount = 5;
 
 // The counts are of payload bytes since the start of the connection.
 struct FlowStatus {

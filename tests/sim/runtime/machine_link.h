@@ -52,6 +52,7 @@ struct CongestionState {
   // As with jumbo frames or segmentation offload, so few segments fill a buffer.
   static constexpr std::size_t kSegmentBytes = 60'000;
   static constexpr std::size_t kHeaderBytes = 66;
+  static constexpr int kLinearTimeoutCount = 6;  // These do not double: TCP_THIN_LINEAR_TIMEOUTS.
 
   void record_acknowledgement() {
     if (in_flight_count-- + 1 > window) {
@@ -69,8 +70,7 @@ struct CongestionState {
   double window = 10;  // In segments.
   double slow_start_threshold = 1e9;
   int in_flight_count = 0;
-  int timeout_count = 0;         // Since the last segment that was not dropped.
-  int linear_timeout_count = 0;  // These first ones do not double.
+  int timeout_count = 0;  // Since the last segment that was not dropped.
   bool is_retransmission_pending = false;
   std::size_t front_offset = 0;                       // The sent bytes of the first unsent packet.
   SimulatedTime arrival_time = SimulatedTime::min();  // Of the latest segment.

@@ -36,7 +36,8 @@ void Network::send_segments(const std::shared_ptr<Socket>& socket) {
       const Duration timeout =
           state.record_loss()
               ? (kMinSegmentTimeout + round_trip_time) *
-                    (1 << std::clamp(state.timeout_count++ - state.linear_timeout_count, 0, 8))
+                    (1 << std::clamp(state.timeout_count++ - CongestionState::kLinearTimeoutCount,
+                                     0, 8))
               : round_trip_time;
       state.is_retransmission_pending = true;
       scheduler_.schedule_after(random_.draw_duration(timeout, timeout * 9 / 8), [this, socket] {

@@ -163,12 +163,6 @@ bool Process::check_transfer_progress(ConnectionId connection_id) {
   return entry != sockets_.end() && network_.is_transferring(*entry->second);
 }
 
-void Process::disable_backoff(ConnectionId connection_id) {
-  if (const auto entry = sockets_.find(connection_id); entry != sockets_.end()) {
-    entry->second->congestion.linear_timeout_count = 6;  // TCP_THIN_LINEAR_RETRIES of Linux.
-  }
-}
-
 void Process::close(ConnectionId connection_id) {
   if (const auto entry = sockets_.extract(connection_id)) {
     network_.close_socket(entry.mapped());

@@ -60,7 +60,6 @@ class Process : public Runtime {
   void flush() override;
   std::size_t get_queued_bytes(ConnectionId connection_id) override;
   bool check_transfer_progress(ConnectionId connection_id) override;
-  void disable_backoff(ConnectionId connection_id) override;
   void close(ConnectionId connection_id) override;
   bool is_local_address(const Address& address) override;
 
