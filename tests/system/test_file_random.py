@@ -7,7 +7,7 @@ import os
 import pytest
 
 from harness import callers
-from harness.call_generator import CALL_NAMES, QUERY_NAMES, CallGenerator
+from harness.call_generator import CALL_NAMES, OPTIONAL_CALL_NAMES, QUERY_NAMES, CallGenerator
 from harness.callers import Credentials, start_caller
 from harness.files import WRITER_MODES, describe_tree, requires_root
 from harness.front_ends import mount_volume
@@ -64,7 +64,8 @@ class Comparison:
         self._log_path = log_path
 
     def get_unsuccessful_call_names(self):
-        return [name for name in CALL_NAMES if self._outcome_counts[name, "ok"] == 0]
+        required_names = [name for name in CALL_NAMES if name not in OPTIONAL_CALL_NAMES]
+        return [name for name in required_names if self._outcome_counts[name, "ok"] == 0]
 
     def compare_calls(self, role, caller_pairs, call_names, call_count):
         for _ in range(call_count):

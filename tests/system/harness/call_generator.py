@@ -42,11 +42,13 @@ PARAMETER_NAMES = {
 CALL_NAMES = list(PARAMETER_NAMES)
 QUERY_NAMES = [name for name in CALL_NAMES if name.startswith("query_")]
 
-
-def list_comparable_attribute_names() -> list[str]:
-    """tmpfs has no user attributes before Linux 6.6."""
-    user_names = ["user.a", "user.a", "user.b", "user."] if get_kernel_version() >= (6, 6) else []
-    return ["trusted.a", "trusted.a", "trusted.b", "trusted.", "unknown.a", *user_names]
+# Before Linux 6.6 tmpfs has no user attributes. Only one caller may use the others, so finding one
+# would take a guest many minutes.
+HAS_USER_ATTRIBUTES = get_kernel_version() >= (6, 6)
+ATTRIBUTE_NAMES = ["trusted.a", "trusted.a", "trusted.b", "trusted.", "unknown.a"] + (
+    ["user.a", "user.a", "user.b", "user."] if HAS_USER_ATTRIBUTES else []
+)
+OPTIONAL_CALL_NAMES = () if HAS_USER_ATTRIBUTES else ("call_removexattr", "query_getxattr")
 
 
 class CallGenerator:
@@ -54,12 +56,11 @@ class CallGenerator:
         self.random = random.Random(seed)
         self._proc_directory = Path()
         choose = self.random.choice
-        attribute_names = list_comparable_attribute_names()
         self._draw_functions: dict[str, Callable[[], object]] = {
             "access_flags": lambda: choose([0, AT_EACCESS]),
             "access_mode": lambda: self.random.randrange(8),
             "attribute_flags": lambda: choose([0, 0, 0, os.XATTR_CREATE, os.XATTR_REPLACE]),
-            "attribute_name": lambda: choose(attribute_names),
+            "attribute_name": lambda: choose(ATTRIBUTE_NAMES),
             "attribute_size": lambda: choose([0, 1, 100, self.random.randrange(4000)]),
             "fallocate_mode": lambda: choose(
                 [0, FALLOC_FL_KEEP_SIZE, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE]
