@@ -25,6 +25,14 @@ groups:
           summary: A volume or the root group has lacked a replica for 10 minutes
           runbook: /usr/share/doc/ramvol/docs/runbooks.md#ramvolvolumedegraded
 
+      - alert: RamvolVolumeNearlyFull
+        expr: ramvol_nearly_full_volumes > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes use 90% of their size or more"
+          runbook: /usr/share/doc/ramvol/docs/runbooks.md#ramvolvolumenearlyfull
+
       - alert: RamvolRebuildReserveLow
         expr: |
           ramvol_reserved_bytes / ramvol_capacity_bytes > 0.88

@@ -9,8 +9,9 @@
 namespace ramvol {
 namespace {
 
-// The text is the prefix and, in base64url: a CRC32C of the rest, a TokenHeader, the members and
-// the volume name. Only the volume id and is_read_only are authenticated; the rest is a hint.
+// The text is the prefix and, in base64url: a CRC32C of the rest, a TokenHeader, the members, a
+// TokenLayer and the members for each layer, and the volume name. Only the volume id, is_read_only
+// and the layers' ids are authenticated; the rest is a hint.
 constexpr const char* kTokenPrefix = "ramvol1_";
 
 struct TokenHeader {
@@ -23,13 +24,44 @@ struct TokenHeader {
   std::uint16_t is_read_only = 0;
 };
 
+struct TokenLayer {
+  LayerKey key;
+  VolumeId volume_id{};
+  std::uint64_t stored_bytes = 0;
+  std::uint64_t configuration_version = 0;
+  std::uint64_t member_count = 0;
+};
+
+bool consume_members(Bytes& input, std::uint64_t member_count, Configuration& configuration) {
+  if (member_count > kMaxMembers || input.size() < member_count * sizeof(Member)) {
+    return false;
+  }
+  while (configuration.member_count < member_count) {
+    configuration.add_member(*consume_record<Member>(input));
+  }
+  return true;
+}
+
+bool consume_layer(Bytes& input, VolumeRoute& route) {
+  const auto layer = consume_record<TokenLayer>(input);
+  if (!layer) {
+    return false;
+  }
+  route = {.volume_id = layer->volume_id,
+           .name = fmt::format("volume_id={}", layer->volume_id),
+           .configuration = {.version = layer->configuration_version},
+           .stored_bytes = layer->stored_bytes,
+           .layer_key = layer->key};
+  return consume_members(input, layer->member_count, route.configuration);
+}
+
 std::optional<Token> decode_records(Bytes input) {
   const auto checksum = consume_record<std::uint32_t>(input);
   if (checksum != compute_crc32c(input)) {
     return std::nullopt;
   }
   const auto header = consume_record<TokenHeader>(input);
-  if (!header || header->member_count > kMaxMembers) {
+  if (!header) {
     return std::nullopt;
   }
   Token token{.credential = {{header->volume_id, header->is_read_only != 0}, header->key},
@@ -37,12 +69,11 @@ std::optional<Token> decode_records(Bytes input) {
                         .parameters = header->parameters,
                         .configuration = {.version = header->configuration_version},
                         .leader_hint = header->leader_hint}};
-  for (std::size_t index = 0; index < header->member_count; ++index) {
-    const auto member = consume_record<Member>(input);
-    if (!member) {
-      return std::nullopt;
-    }
-    token.route.configuration.add_member(*member);
+  token.route.layers.resize(header->parameters.layer_count);
+  if (!consume_members(input, header->member_count, token.route.configuration) ||
+      !std::ranges::all_of(token.route.layers,
+                           [&](VolumeRoute& layer) { return consume_layer(input, layer); })) {
+    return std::nullopt;
   }
   token.route.name = to_string_view(input);
   return token;
@@ -51,16 +82,22 @@ std::optional<Token> decode_records(Bytes input) {
 }  // namespace
 
 std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_read_only) {
-  const TokenHeader header{
-      .key = derive_credential(secret, {route.volume_id, is_read_only}).key,
-      .volume_id = route.volume_id,
-      .parameters = route.parameters,
-      .configuration_version = route.configuration.version,
-      .leader_hint = route.leader_hint,
-      .member_count = static_cast<std::uint16_t>(route.configuration.member_count),
-      .is_read_only = is_read_only};
+  TokenHeader header{.key = derive_credential(secret, {route.volume_id, is_read_only}).key,
+                     .volume_id = route.volume_id,
+                     .parameters = route.parameters,
+                     .configuration_version = route.configuration.version,
+                     .leader_hint = route.leader_hint,
+                     .member_count = static_cast<std::uint16_t>(route.configuration.member_count),
+                     .is_read_only = is_read_only};
+  header.parameters.layer_count = static_cast<std::uint8_t>(route.layers.size());
   std::string records(to_string_view(get_record_bytes(header)));
   records += to_string_view(std::as_bytes(route.configuration.get_members()));
+  for (const VolumeRoute& layer : route.layers) {
+    records += to_string_view(get_record_bytes(TokenLayer{
+        derive_layer_key(secret, route.volume_id, layer.volume_id), layer.volume_id,
+        layer.stored_bytes, layer.configuration.version, layer.configuration.member_count}));
+    records += to_string_view(std::as_bytes(layer.configuration.get_members()));
+  }
   records += route.name;
   const std::uint32_t checksum = compute_crc32c(to_bytes(records));
   records.insert(0, to_string_view(get_record_bytes(checksum)));

@@ -11,6 +11,8 @@ namespace ramvol {
 inline constexpr std::uint32_t kInitialFeatureLevel = 1;
 // The holder of the write attachment can seal or retire the volume.
 inline constexpr std::uint32_t kHolderActionFeatureLevel = 2;
+// Clones, caches, and changes to the parameters of a volume.
+inline constexpr std::uint32_t kCloneFeatureLevel = 2;
 inline constexpr std::uint32_t kMaxFeatureLevel = kHolderActionFeatureLevel;
 
 }  // namespace ramvol

@@ -62,6 +62,8 @@ struct RandomId {
 using Incarnation = RandomId<struct IncarnationTag>;
 using ClusterId = RandomId<struct ClusterIdTag>;
 using AttachmentId = RandomId<struct AttachmentIdTag>;
+// Proves that a volume is a layer of a token's volume. A request has it in place of an attachment.
+using LayerKey = AttachmentId;
 
 }  // namespace ramvol
 

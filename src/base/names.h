@@ -13,6 +13,6 @@ inline constexpr std::size_t kMaxNodeNameLength = 63;  // Also for a failure dom
 // A name consists of ASCII letters, digits, '.', '_' and '-', and starts with a letter or a digit.
 // `parameter` names the value in the error.
 Result<void> validate_name(std::string_view parameter, std::string_view name,
-                           std::size_t max_length);
+                           std::size_t max_length, bool allows_slash = false);
 
 }  // namespace ramvol

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <initializer_list>
 #include <optional>
 #include <span>
@@ -40,6 +41,8 @@ struct Frame {
 struct Principal {
   std::optional<VolumeId> token_volume_id;  // Empty for a holder of the cluster secret.
   bool is_read_only = false;
+  // On the accepting side of a token: returns the key that shows a volume to be one of its layers.
+  std::function<LayerKey(VolumeId layer_id)> derive_layer_key;
 
   [[nodiscard]] bool has_cluster_secret() const { return !token_volume_id; }
 };

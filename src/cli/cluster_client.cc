@@ -1,6 +1,7 @@
 #include "cli/cluster_client.h"
 
 #include "base/error.h"
+#include "cli/output.h"
 
 namespace ramvol {
 
@@ -50,6 +51,27 @@ void ClusterClient::run_for(Duration duration) {
   for (Duration left = duration; left > 0s; left = end_time - loop.get_time()) {
     loop.run_once(left);
   }
+}
+
+Result<void> delete_each(CommandContext& context, const std::vector<std::string>& names,
+                         const DeletionTarget& target) {
+  for (const std::string& name : names) {
+    RAMVOL_RETURN_IF_ERROR(target.validate_name(name));
+  }
+  auto client = ClusterClient::open(context);
+  RAMVOL_RETURN_IF_ERROR(client);
+  for (const std::string& name : names) {
+    const Result<void> result = client->call_root<void>(target.delete_by_name, name);
+    if (result) {
+      print_result(context, {{target.json_field, name}, {"deleted", true}},
+                   fmt::format("Deleted {} {}", target.noun, name));
+    } else if (result.error().code == ErrorCode::kNotFound) {
+      context.exit_code = report_error(result.error());
+    } else {
+      return result;
+    }
+  }
+  return {};
 }
 
 }  // namespace ramvol

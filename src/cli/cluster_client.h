@@ -51,4 +51,16 @@ class ClusterClient {
   std::unique_ptr<ClientStack> stack_;
 };
 
+struct DeletionTarget {
+  std::string noun;
+  std::string json_field;
+  Result<void> (*validate_name)(std::string_view name);
+  void (RootClient::*delete_by_name)(const std::string& name, Callback<void> callback);
+};
+
+// Deletes and reports each of `names`. A missing one sets the exit code, and does not keep the
+// others. Any other error would only repeat.
+Result<void> delete_each(CommandContext& context, const std::vector<std::string>& names,
+                         const DeletionTarget& target);
+
 }  // namespace ramvol

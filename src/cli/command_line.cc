@@ -141,4 +141,14 @@ CLI::Option* add_wait_option(CLI::App& command, Duration& busy_timeout) {
                              "Wait this long for another writer instead of failing with busy");
 }
 
+void add_placement_options(CLI::App& command, std::string& near_node, Duration& ttl) {
+  command.add_option("--near", near_node, "Put one replica here if there is space")
+      ->type_name("NODE");
+  add_duration_option(command, "--ttl", ttl,
+                      "Delete the volume this long after its last attachment ends")
+      ->check([](const std::string& text) {
+        return parse_duration(text) == 0s ? "must not be 0; omit it to keep the volume" : "";
+      });
+}
+
 }  // namespace ramvol

@@ -68,4 +68,7 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Dur
 // Adds --wait, for a command that needs the write attachment.
 CLI::Option* add_wait_option(CLI::App& command, Duration& busy_timeout);
 
+// Adds --near and --ttl, for a command that creates a volume.
+void add_placement_options(CLI::App& command, std::string& near_node, Duration& ttl);
+
 }  // namespace ramvol

@@ -6,6 +6,8 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "control/limits.h"
+#include "wire/clocked_volume_io.h"
 
 namespace ramvol {
 namespace {
@@ -100,16 +102,62 @@ Result<void> run_verify(CommandContext& context, const RepairOptions& options) {
   return verdict;
 }
 
+// The copy of a layer is sealed, and only a replica that has applied the seal has all its pages.
 Result<LogIndex> copy_replica(ClusterClient& client, const VolumeRoute& source,
-                              const VolumeRoute& target) {
+                              const VolumeRoute& target, bool is_layer) {
   const auto attachment = client.call_data<std::shared_ptr<VolumeIo>>(
       &DataClient::attach, AttachRequest{.route = target, .is_writer = true});
   RAMVOL_RETURN_IF_ERROR(attachment);
-  auto log_index = client.call_data<LogIndex>(&DataClient::salvage_volume, source, *attachment);
+  auto log_index = client.call_data<LogIndex>(&DataClient::salvage_volume, source,
+                                              /*needs_seal=*/is_layer, *attachment);
+  const bool seals = is_layer && log_index;
+  const auto release = client.get_stack().wait_for_result<void>([&](Callback<void> callback) {
+    dynamic_cast<ClockedVolumeIo&>(**attachment)
+        .release_with_action(seals ? ReleaseAction::kSeal : ReleaseAction::kKeep,
+                             std::move(callback));
+  });
   // The copy is acknowledged. After a failed release the attachment lapses.
-  static_cast<void>(client.get_stack().wait_for_result<void>(
-      [&](Callback<void> callback) { (*attachment)->release_async(std::move(callback)); }));
-  return log_index;
+  return seals && !release ? tl::unexpected(release.error()) : log_index;
+}
+
+// Returns the layers of `source`, with a copy in place of each lost one. Appends the copies to
+// `copy_ids`. They have a ttl, in case this process ends before it deletes them.
+Result<std::vector<VolumeId>> salvage_layers(ClusterClient& client, const VolumeRoute& source,
+                                             std::vector<VolumeId>& copy_ids) {
+  std::vector<VolumeId> layer_ids;
+  for (const VolumeRoute& layer : source.layers) {
+    if (!layer.is_lost) {
+      layer_ids.push_back(layer.volume_id);
+      continue;
+    }
+    const CreateVolumeOptions request{
+        .name = fmt::format("salvage.{:016x}", client.get_stack().get_loop().generate_random()),
+        .parameters = {.size_bytes = layer.parameters.size_bytes, .ttl = 1h}};
+    const auto copy = client.call_root<VolumeRoute>(&RootClient::create_volume, request);
+    RAMVOL_RETURN_IF_ERROR(copy);
+    copy_ids.push_back(layer_ids.emplace_back(copy->volume_id));
+    RAMVOL_RETURN_IF_ERROR(copy_replica(client, layer, *copy, /*is_layer=*/true));
+  }
+  return layer_ids;
+}
+
+Result<VolumeRoute> create_salvage_target(ClusterClient& client, const VolumeRoute& source,
+                                          const std::string& name) {
+  RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
+  std::vector<VolumeId> copy_ids;
+  auto target = salvage_layers(client, source, copy_ids).and_then([&](const auto& layer_ids) {
+    return client.call_root<VolumeRoute>(
+        &RootClient::create_volume,
+        CreateVolumeOptions{.name = name,
+                            .parameters = {.size_bytes = source.parameters.size_bytes,
+                                           .kind = source.parameters.kind},
+                            .possibly_incomplete = true,
+                            .layer_ids = layer_ids});
+  });
+  for (const VolumeId copy_id : copy_ids) {  // They remain as layers of the target.
+    static_cast<void>(client.call_root<void>(&RootClient::delete_volume_by_id, copy_id));
+  }
+  return target;
 }
 
 Result<void> run_salvage(CommandContext& context, const RepairOptions& options) {
@@ -117,13 +165,9 @@ Result<void> run_salvage(CommandContext& context, const RepairOptions& options) 
   RAMVOL_RETURN_IF_ERROR(client);
   const auto source = client->find_route(options.volume_name);
   RAMVOL_RETURN_IF_ERROR(source);
-  const CreateVolumeOptions request{
-      .name = options.new_volume_name,
-      .parameters = {.size_bytes = source->parameters.size_bytes, .kind = source->parameters.kind},
-      .possibly_incomplete = true};
-  const auto target = client->call_root<VolumeRoute>(&RootClient::create_volume, request);
+  const auto target = create_salvage_target(*client, *source, options.new_volume_name);
   RAMVOL_RETURN_IF_ERROR(target);
-  auto log_index = copy_replica(*client, *source, *target);
+  auto log_index = copy_replica(*client, *source, *target, /*is_layer=*/false);
   if (!log_index && !client->call_root<void>(&RootClient::delete_volume, target->name)) {
     log_index.error().message += fmt::format("; delete the partial copy volume={}", target->name);
   }

@@ -125,7 +125,8 @@ std::optional<fs::path> find_covered_working_directory(const std::vector<MountRe
 
 // A job that takes over a volume of --rm is told of its ttl even without --ttl.
 void warn_of_other_parameters(const JobVolume& volume, const RunOptions& options) {
-  const auto& [size_bytes, ttl, kind, reserved] = volume.route.parameters;
+  const std::uint64_t size_bytes = volume.route.parameters.size_bytes;
+  const Duration ttl = volume.route.parameters.ttl;
   const bool has_other_size =
       options.size_option->count() > 0 && size_bytes != options.creation.size_bytes;
   const bool has_other_ttl = !options.deletes_volumes && ttl != options.creation.ttl &&

@@ -133,6 +133,17 @@ std::vector<TableRow> summarize_cluster(const control::ClusterStatus& status) {
   if (status.rebuild().active_count() + status.rebuild().waiting_count() != 0) {
     rows.push_back({"Rebuild", describe_rebuild(status.rebuild())});
   }
+  if (const std::uint64_t count = status.nearly_full_volume_count(); count != 0) {
+    std::vector<std::string> names;
+    for (const auto& volume : status.nearly_full_volumes()) {
+      if (names.size() < kMaxListedNames) {
+        names.push_back(volume.name());
+      }
+    }
+    rows.push_back({"Nearly full",
+                    fmt::format("{} ({}{})", format_count(count, "volume"),
+                                absl::StrJoin(names, ", "), count > names.size() ? ", ..." : "")});
+  }
   if (const auto& upgrade = status.upgrade(); upgrade.state() == control::UPGRADE_RUNNING) {
     rows.push_back(
         {"Upgrade", fmt::format("{} of {} nodes run {}{}{}", upgrade.upgraded_count(),

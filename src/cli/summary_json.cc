@@ -1,7 +1,9 @@
 #include "cli/summary_json.h"
 
+#include <fmt/chrono.h>
+
 #include "base/feature_level.h"
-#include "base/time.h"
+#include "base/units.h"
 #include "control/state_names.h"
 
 namespace ramvol {
@@ -11,6 +13,12 @@ Json convert_empty_to_null(const std::string& text) { return text.empty() ? Json
 
 // A script that passed an unknown pid of 0 to kill(2) would signal its own process group.
 Json convert_zero_to_null(std::uint64_t value) { return value == 0 ? Json() : Json(value); }
+
+// The cluster has no wall clock, so this machine's is used.
+std::string format_last_use(std::int64_t idle_ns) {
+  const auto time = std::chrono::system_clock::now() - Duration(idle_ns);
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
 
 Json convert_rebuild_to_json(const control::RebuildStatus& rebuild) {
   return {{"active_count", rebuild.active_count()},
@@ -27,6 +35,12 @@ Json convert_rebuild_to_json(const control::RebuildStatus& rebuild) {
 
 std::string get_kind_name(const control::VolumeSummary& volume) {
   return static_cast<VolumeKind>(volume.kind()) == VolumeKind::kBlock ? "block" : "files";
+}
+
+std::string format_idle_time(std::int64_t idle_ns) {
+  const Duration time(idle_ns);
+  const Duration unit = time >= 48h ? 24h : time >= 2h ? 1h : time >= 2min ? Duration(1min) : 1s;
+  return format_duration(time - time % unit);
 }
 
 Json convert_to_json(const control::NodeSummary& node) {
@@ -63,6 +77,9 @@ Json convert_to_json(const control::VolumeSummary& volume) {
       {"name", volume.name()},
       {"kind", get_kind_name(volume)},
       {"size_bytes", volume.size_bytes()},
+      {"used_bytes", volume.used_bytes()},
+      {"stored_bytes", volume.stored_bytes()},
+      {"last_used", volume.has_idle_ns() ? Json(format_last_use(volume.idle_ns())) : Json()},
       {"state", get_state_name(volume.state())},
       {"reason", convert_empty_to_null(volume.reason())},
       {"leader", convert_empty_to_null(volume.leader())},
@@ -72,8 +89,23 @@ Json convert_to_json(const control::VolumeSummary& volume) {
       {"volume_id", volume.volume_id()},
       {"attached", volume.attached()},
       {"sealed", volume.sealed()},
+      {"layers", std::vector(volume.layers().begin(), volume.layers().end())},
+      {"deleted", volume.deleted()},
+      {"cache_key", convert_empty_to_null(volume.cache_key())},
       {"possibly_incomplete", volume.possibly_incomplete()},
       {"ttl_seconds", volume.ttl_ns() == 0 ? Json() : Json(to_seconds(Duration(volume.ttl_ns())))}};
+}
+
+Json convert_to_json(const control::CacheSummary& cache) {
+  const control::VolumeSummary& version = cache.version();
+  return {{"key", cache.key()},
+          {"volume", version.name()},
+          {"used_bytes", version.used_bytes()},
+          {"last_used", format_last_use(cache.idle_ns())},
+          {"size_bytes", version.size_bytes()},
+          {"state", get_state_name(version.state())},
+          {"layers", std::vector(version.layers().begin(), version.layers().end())},
+          {"ttl_seconds", to_seconds(Duration(cache.ttl_ns()))}};
 }
 
 Json convert_to_json(const control::UpgradeStatus& upgrade) {
@@ -106,7 +138,9 @@ Json convert_to_json(const control::ClusterStatus& status) {
           {"failure_domain_count", status.failure_domain_count()},
           {"rebuild", convert_rebuild_to_json(status.rebuild())},
           {"upgrade", convert_to_json(status.upgrade())},
-          {"unhealthy_volumes", convert_to_json_array(status.unhealthy_volumes())}};
+          {"unhealthy_volumes", convert_to_json_array(status.unhealthy_volumes())},
+          {"nearly_full_volume_count", status.nearly_full_volume_count()},
+          {"nearly_full_volumes", convert_to_json_array(status.nearly_full_volumes())}};
 }
 
 }  // namespace ramvol

@@ -12,8 +12,12 @@ namespace ramvol {
 // Returns "files" or "block".
 std::string get_kind_name(const control::VolumeSummary& volume);
 
+// Rounds down to a single unit, such as "5m".
+std::string format_idle_time(std::int64_t idle_ns);
+
 Json convert_to_json(const control::NodeSummary& node);
 Json convert_to_json(const control::VolumeSummary& volume);
+Json convert_to_json(const control::CacheSummary& cache);
 Json convert_to_json(const control::UpgradeStatus& upgrade);
 Json convert_to_json(const control::ClusterStatus& status);
 

@@ -43,6 +43,15 @@ std::string format_attributes(const control::VolumeSummary& volume) {
   if (volume.sealed()) {
     attributes.emplace_back("sealed");
   }
+  if (!volume.layers().empty()) {
+    attributes.push_back(fmt::format("layers={}", volume.layers_size()));
+  }
+  if (volume.deleted()) {
+    attributes.emplace_back("deleted");
+  }
+  if (!volume.cache_key().empty()) {
+    attributes.push_back("cache=" + volume.cache_key());
+  }
   if (volume.possibly_incomplete()) {
     attributes.emplace_back("possibly-incomplete");
   }
@@ -59,9 +68,7 @@ Result<void> run_info(CommandContext& context, const NamedVolumeOptions& options
       client->call_root<control::VolumeSummary>(&RootClient::get_volume_info, options.volume_name);
   RAMVOL_RETURN_IF_ERROR(volume);
   if (context.is_json) {
-    Json report = convert_to_json(*volume);
-    report["used_bytes"] = volume->used_bytes();
-    print_json(report);
+    print_json(convert_to_json(*volume));
     return {};
   }
   print_table({{"Name", volume->name()},
@@ -71,6 +78,8 @@ Result<void> run_info(CommandContext& context, const NamedVolumeOptions& options
                {"State", fmt::format("{}{}{}", get_state_name(volume->state()),
                                      volume->reason().empty() ? "" : ": ", volume->reason())},
                {"Attributes", format_attributes(*volume)},
+               {"Layers", absl::StrJoin(volume->layers(), ", ")},
+               {"Idle", volume->has_idle_ns() ? format_idle_time(volume->idle_ns()) : ""},
                {"Raft term", std::to_string(volume->raft_term())},
                {"Writer term", std::to_string(volume->writer_term())}});
   print_line("");
@@ -118,33 +127,21 @@ Result<void> run_volume_list(CommandContext& context, const ListOptions& options
     print_json(convert_to_json_array(*volumes));
     return {};
   }
-  std::vector<TableRow> rows{{"NAME", "KIND", "SIZE", "STATE", "LEADER", "ATTRIBUTES"}};
+  std::vector<TableRow> rows{
+      {"NAME", "KIND", "SIZE", "USED", "STATE", "LEADER", "IDLE", "ATTRIBUTES"}};
   for (const control::VolumeSummary& volume : *volumes) {
     rows.push_back({volume.name(), get_kind_name(volume), format_size(volume.size_bytes()),
-                    get_state_name(volume.state()), volume.leader(), format_attributes(volume)});
+                    format_size(volume.used_bytes()), get_state_name(volume.state()),
+                    volume.leader(), volume.has_idle_ns() ? format_idle_time(volume.idle_ns()) : "",
+                    format_attributes(volume)});
   }
   print_table(rows);
   return {};
 }
 
-// A missing volume does not keep the others. Any other error would only repeat.
 Result<void> run_delete(CommandContext& context, const DeleteOptions& options) {
-  for (const std::string& name : options.volume_names) {
-    RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
-  }
-  auto client = ClusterClient::open(context);
-  RAMVOL_RETURN_IF_ERROR(client);
-  for (const std::string& name : options.volume_names) {
-    const Result<void> result = client->call_root<void>(&RootClient::delete_volume, name);
-    if (result) {
-      print_result(context, {{"name", name}, {"deleted", true}}, "Deleted volume " + name);
-    } else if (result.error().code == ErrorCode::kNotFound) {
-      context.exit_code = report_error(result.error());
-    } else {
-      return result;
-    }
-  }
-  return {};
+  return delete_each(context, options.volume_names,
+                     {"volume", "name", validate_volume_name, &RootClient::delete_volume});
 }
 
 Result<void> run_seal(CommandContext& context, const NamedVolumeOptions& options) {
@@ -181,13 +178,7 @@ void add_create_command(CommandLine& command_line) {
       .add_option("--kind", options.kind, "files for mount and run; block for write, read and nbd")
       ->transform(CLI::IsMember({"files", "block"}, CLI::ignore_case))
       ->capture_default_str();
-  command.add_option("--near", options.volume.near_node, "Put one replica here if there is space")
-      ->type_name("NODE");
-  add_duration_option(command, "--ttl", options.volume.ttl,
-                      "Delete the volume this long after its last attachment ends")
-      ->check([](const std::string& text) {
-        return parse_duration(text) == 0s ? "must not be 0; omit it to keep the volume" : "";
-      });
+  add_placement_options(command, options.volume.near_node, options.volume.ttl);
 }
 
 auto add_named_command(CommandLine& command_line, const std::string& path,

@@ -11,6 +11,15 @@ namespace {
 
 constexpr Duration kMinOutageTime = 1s;
 
+// A token may locate only its own volume, whose route has those of the layers.
+Result<VolumeRoute> find_layer_route(const VolumeRoute& clone, VolumeId layer_id) {
+  const auto layer = std::ranges::find(clone.layers, layer_id, &VolumeRoute::volume_id);
+  if (layer == clone.layers.end()) {
+    return make_error(ErrorCode::kNotFound, "volume_id={} is no longer a layer", layer_id);
+  }
+  return *layer;
+}
+
 }  // namespace
 
 Channel::Channel(Dispatcher& dispatcher, VolumeRoute route, ReplicaId pinned_id)
@@ -100,6 +109,13 @@ void Channel::handle_response(Reply reply) {
       return;
     }
     update_route(*configuration);
+  }
+  if (response.has_flag(ClientResponse::kHasParameters)) {
+    // Either side may be the stale one. A renewal that no ttl needs does no harm.
+    const auto parameters =
+        consume_record<VolumeParameters>(reply.trailer).value_or(route_.parameters);
+    route_.parameters.size_bytes = std::max(route_.parameters.size_bytes, parameters.size_bytes);
+    route_.parameters.ttl = std::max(route_.parameters.ttl, parameters.ttl);
   }
   if (response.raft_term != RaftTerm{}) {  // It comes from a replica, not only from its node.
     group_clock_.record_response(response.group_time, dispatcher_.get_runtime().get_time());
@@ -281,10 +297,14 @@ void Channel::schedule_retry() {
 
 void Channel::look_up_route() {
   dispatcher_.get_locator().locate_volume(
-      route_.volume_id, [weak_self = weak_from_this()](const Result<VolumeRoute>& route) {
+      route_.is_layer() ? route_.clone_id : route_.volume_id,
+      [weak_self = weak_from_this()](Result<VolumeRoute> route) {
         const auto self = weak_self.lock();
         if (!self) {
           return;
+        }
+        if (route && self->route_.is_layer()) {
+          route = find_layer_route(*route, self->route_.volume_id);
         }
         self->target_.end_route_lookup();
         self->is_root_lost_ = !route && route.error().code == ErrorCode::kLost;

@@ -36,6 +36,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // From now on, every voter serves reads, not only the target.
   void spread_reads() { reads_.spread_reads(); }
 
+  // Starts connecting to all members.
+  void open_links() { target_.send_probes(); }
+
   // Ignores a configuration that is not newer than the channel's.
   void update_route(const Configuration& configuration);
 

@@ -15,6 +15,17 @@ Time compute_deadline(Dispatcher& dispatcher, Duration timeout) {
   return now + std::min(timeout, kNever - now);
 }
 
+Result<void> check_layers(const VolumeRoute& route) {
+  const auto lost_layer = std::ranges::find_if(route.layers, &VolumeRoute::is_lost);
+  if (lost_layer != route.layers.end()) {
+    return make_error(ErrorCode::kLost,
+                      "volume \"{}\" depends on its layer \"{}\", which has lost a majority of its "
+                      "anchors for good; `ramvol volume salvage {}` copies what is left",
+                      route.name, lost_layer->name, route.name);
+  }
+  return {};
+}
+
 }  // namespace
 
 DataClient::DataClient(Runtime& runtime, VolumeLocator& locator, DataClientOptions options)
@@ -24,6 +35,14 @@ DataClient::~DataClient() = default;
 
 void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo>> callback) {
   Dispatcher& dispatcher = *dispatcher_;
+  const Result<void> layer_check = check_layers(request.route);
+  if (!layer_check) {
+    dispatcher.post_task([error = layer_check.error(), callback = std::move(callback)] {
+      callback(tl::unexpected(error));
+    });
+    return;
+  }
+  LayerReader layers(dispatcher, request.route);
   const auto channel = request.is_writer || request.route.is_lost
                            ? std::make_shared<Channel>(dispatcher, std::move(request.route))
                            : dispatcher.acquire_reader_channel(std::move(request.route));
@@ -33,26 +52,29 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
     });
     return;
   }
-  auto start_session = [&dispatcher, channel, callback = std::move(callback)](
-                           const Call& call, const Result<Reply>& reply) {
+  auto start_session = [&dispatcher, channel, layers = std::move(layers),
+                        callback = std::move(callback)](const Call& call,
+                                                        const Result<Reply>& reply) {
     callback(check_verdict(channel->get_route(), reply).map([&](const Reply& ok) {
       const bool is_writer = call.request.type == RequestType::kGrant;
       const Grant grant{is_writer ? ok.response.writer_term : WriterTerm{},
                         call.request.attachment_id, *call.first_send_time};
-      auto session = std::make_shared<Session>(dispatcher, channel, grant);
+      auto session = std::make_shared<Session>(dispatcher, channel, grant, layers);
       session->start_renewal();
       return std::shared_ptr<VolumeIo>(std::move(session));
     }));
   };
   if (request.is_writer) {
-    submit_exclusive_call(dispatcher, channel, {.type = RequestType::kGrant},
+    submit_exclusive_call(dispatcher, channel,
+                          {.type = RequestType::kGrant, .flags = ClientRequest::kAsksForParameters},
                           compute_deadline(dispatcher, request.busy_timeout), start_session);
     return;
   }
   // A reader's first request shows that the volume is available.
   const bool has_ttl = channel->get_route().parameters.ttl > Duration::zero();
   channel->submit_call(
-      {.request = {.type = has_ttl ? RequestType::kRenewReader : RequestType::kRead},
+      {.request = {.type = has_ttl ? RequestType::kRenewReader : RequestType::kRead,
+                   .flags = ClientRequest::kAsksForParameters},
        .callback = std::move(start_session)});
 }
 
@@ -90,9 +112,9 @@ void DataClient::verify_volume(VolumeRoute route, Callback<VerifyResult> callbac
   start_verification(*dispatcher_, std::move(route), std::move(callback));
 }
 
-void DataClient::salvage_volume(const VolumeRoute& source, std::shared_ptr<VolumeIo> target,
-                                Callback<LogIndex> callback) {
-  start_salvage(*dispatcher_, source, std::move(target), std::move(callback));
+void DataClient::salvage_volume(const VolumeRoute& source, bool needs_seal,
+                                std::shared_ptr<VolumeIo> target, Callback<LogIndex> callback) {
+  start_salvage(*dispatcher_, source, needs_seal, std::move(target), std::move(callback));
 }
 
 }  // namespace ramvol

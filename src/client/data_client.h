@@ -81,8 +81,8 @@ class DataClient {
 
   // Copies the most advanced complete replica of `source` that answers, without a quorum, into
   // `target`. The copy may lack acknowledged writes. Needs the cluster secret. Returns the log
-  // index that was copied.
-  void salvage_volume(const VolumeRoute& source, std::shared_ptr<VolumeIo> target,
+  // index that was copied. With `needs_seal`, only a replica that has applied the seal is copied.
+  void salvage_volume(const VolumeRoute& source, bool needs_seal, std::shared_ptr<VolumeIo> target,
                       Callback<LogIndex> callback);
 
  private:

@@ -17,6 +17,11 @@ void RequestSender::send_call(ConnectionId connection_id, const Member& member,
   request.volume_id = route_.volume_id;
   request.replica_id = member.replica_id;
   request.configuration_version = route_.configuration.version;
+  if (route_.is_layer()) {
+    request.flags |= ClientRequest::kIsLayerRead;
+    request.writer_term = {};
+    request.attachment_id = route_.layer_key;
+  }
   absl::InlinedVector<Bytes, 8> payload;
   for (const auto& [extent, data] : call.batch.get_operations()) {
     if (data != nullptr) {

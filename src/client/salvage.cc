@@ -11,8 +11,12 @@ constexpr Duration kSelectionTime = 500ms;
 
 class Salvage : public std::enable_shared_from_this<Salvage> {
  public:
-  Salvage(Dispatcher& dispatcher, std::shared_ptr<VolumeIo> target, Callback<LogIndex> callback)
-      : dispatcher_(dispatcher), target_(std::move(target)), callback_(std::move(callback)) {}
+  Salvage(Dispatcher& dispatcher, bool needs_seal, std::shared_ptr<VolumeIo> target,
+          Callback<LogIndex> callback)
+      : dispatcher_(dispatcher),
+        needs_seal_(needs_seal),
+        target_(std::move(target)),
+        callback_(std::move(callback)) {}
 
   void select_source(const VolumeRoute& route) {
     volume_name_ = route.name;
@@ -43,7 +47,8 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
 
   Result<CopyChunk> decode_chunk(const Reply& reply) const {
     auto chunk = decode_copy_chunk(reply.trailer, reply.payload);
-    if (!chunk || chunk->response.is_refused != 0) {
+    if (!chunk || chunk->response.is_refused != 0 ||
+        (needs_seal_ && chunk->snapshot.state.is_sealed == 0)) {
       return make_error(ErrorCode::kLost,
                         "replica_id={} of volume \"{}\" is incomplete or has a corrupt page",
                         reply.response.replica_id, volume_name_);
@@ -119,6 +124,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   }
 
   Dispatcher& dispatcher_;
+  bool needs_seal_;
   std::shared_ptr<VolumeIo> target_;
   Callback<LogIndex> callback_;
   std::string volume_name_;
@@ -130,9 +136,9 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
 
 }  // namespace
 
-void start_salvage(Dispatcher& dispatcher, const VolumeRoute& source,
+void start_salvage(Dispatcher& dispatcher, const VolumeRoute& source, bool needs_seal,
                    std::shared_ptr<VolumeIo> target, Callback<LogIndex> callback) {
-  std::make_shared<Salvage>(dispatcher, std::move(target), std::move(callback))
+  std::make_shared<Salvage>(dispatcher, needs_seal, std::move(target), std::move(callback))
       ->select_source(source);
 }
 

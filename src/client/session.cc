@@ -21,15 +21,19 @@ Error convert_to_refusal(const Error& end_error) {
 }
 
 RequestType get_release_request_type(ReleaseAction action) {
-  return action == ReleaseAction::kKeep   ? RequestType::kRelease
-         : action == ReleaseAction::kSeal ? RequestType::kSealByHolder
-                                          : RequestType::kRetireByHolder;
+  return action == ReleaseAction::kKeep     ? RequestType::kRelease
+         : action == ReleaseAction::kRetire ? RequestType::kRetireByHolder
+                                            : RequestType::kSealByHolder;
 }
 
 }  // namespace
 
-Session::Session(Dispatcher& dispatcher, std::shared_ptr<Channel> channel, const Grant& grant)
-    : dispatcher_(dispatcher), channel_(std::move(channel)), grant_(grant) {
+Session::Session(Dispatcher& dispatcher, std::shared_ptr<Channel> channel, const Grant& grant,
+                 LayerReader layers)
+    : dispatcher_(dispatcher),
+      channel_(std::move(channel)),
+      grant_(grant),
+      layers_(std::move(layers)) {
   renewal_record_->record_renewal(grant.send_time, *channel_);
   update_deadline();
 }
@@ -322,13 +326,30 @@ Result<Call> Session::prepare_read(const ReadRequest& request) {
   return call;
 }
 
+void Session::post_read_error(const Error& error, Callback<ReadResult> callback) {
+  dispatcher_.post_task(
+      [callback = std::move(callback), error] { callback(tl::unexpected(error)); });
+}
+
+void Session::read_layer_async(std::size_t layer_index, ReadRequest request,
+                               Callback<ReadResult> callback) {
+  auto call = prepare_read(request);
+  if (layer_index >= layers_.get_count()) {
+    call = make_error(ErrorCode::kInvalidArgument, "volume \"{}\" has no layer_index={}",
+                      channel_->get_route().name, layer_index);
+  }
+  if (call) {
+    layers_.submit_read(layer_index, std::move(*call), std::move(callback));
+  } else {
+    post_read_error(call.error(), std::move(callback));
+  }
+}
+
 void Session::read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
                                Callback<ReadResult> callback) {
   auto call = prepare_read(request);
   if (!call) {
-    dispatcher_.post_task([callback = std::move(callback), error = call.error()] {
-      callback(tl::unexpected(error));
-    });
+    post_read_error(call.error(), std::move(callback));
     return;
   }
   call->min_log_index = min_log_index;
@@ -408,6 +429,7 @@ void Session::advance_release() {
       }
     } else {
       Call call{create_request(get_release_request_type(release_action_))};
+      call.request.argument = release_action_ == ReleaseAction::kSealWithoutLayers ? 1 : 0;
       call.callback = [self = shared_from_this()](const Call& release, const Result<Reply>& reply) {
         self->release_result_ = check_final_verdict(self->channel_->get_route(), release, reply);
         self->advance_release();

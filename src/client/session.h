@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/layer_reader.h"
 #include "client/renewal.h"
 #include "wire/clocked_volume_io.h"
 
@@ -14,7 +15,8 @@ namespace ramvol {
 // Create it with std::make_shared. Calls in flight keep it alive; its timer does not.
 class Session final : public ClockedVolumeIo, public std::enable_shared_from_this<Session> {
  public:
-  Session(Dispatcher& dispatcher, std::shared_ptr<Channel> channel, const Grant& grant);
+  Session(Dispatcher& dispatcher, std::shared_ptr<Channel> channel, const Grant& grant,
+          LayerReader layers);
   ~Session() override { stop_renewal(); }
 
   // Starts the renewals. A reader renews only to keep a volume with a ttl alive.
@@ -25,6 +27,9 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   [[nodiscard]] AttachmentInfo get_info() const override;
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
   void read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
+                        Callback<ReadResult> callback) override;
+  [[nodiscard]] std::vector<LayerInfo> get_layers() const override { return layers_.get_layers(); }
+  void read_layer_async(std::size_t layer_index, ReadRequest request,
                         Callback<ReadResult> callback) override;
   void release_with_action(ReleaseAction action, Callback<void> callback) override;
   Result<void> check_attachment() override;
@@ -47,6 +52,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   [[nodiscard]] Result<Call> prepare_read(const ReadRequest& request);
   [[nodiscard]] Result<void> check_usable();
 
+  void post_read_error(const Error& error, Callback<ReadResult> callback);
   void fill_pipeline();
   void handle_write_reply(std::uint64_t write_id, const Call& call, const Result<Reply>& reply);
   [[nodiscard]] bool is_cacheable(const Call& call) const;
@@ -68,6 +74,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   Dispatcher& dispatcher_;
   std::shared_ptr<Channel> channel_;
   Grant grant_;
+  LayerReader layers_;
 
   std::shared_ptr<RenewalRecord> renewal_record_ = std::make_shared<RenewalRecord>();
   Time deadline_ = kNever;  // As of the last update_deadline().

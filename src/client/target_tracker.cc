@@ -12,6 +12,10 @@ constexpr Duration kLookupInterval = 500ms;
 constexpr Duration kMinProbeInterval = 50ms;
 constexpr int kRoundTripsPerProbe = 4;
 
+Time get_probe_send_time(const ClientResponse& response) {
+  return Time(Duration(static_cast<Duration::rep>(response.tag.attempt)));
+}
+
 }  // namespace
 
 TargetTracker::TargetTracker(Dispatcher& dispatcher, VolumeRoute& route,
@@ -54,11 +58,31 @@ void TargetTracker::send_probes() const {
 }
 
 Duration TargetTracker::get_round_trip_time(const ClientResponse& response) const {
-  const Time send_time{Duration(static_cast<Duration::rep>(response.tag.attempt))};
-  return dispatcher_.get_runtime().get_time() - send_time;
+  return dispatcher_.get_runtime().get_time() - get_probe_send_time(response);
 }
 
 // The stale leader of an older term may still claim to lead, and must not take the target back.
+// Every replica that serves a layer is as good as the target, so it replaces only a silent one.
+bool TargetTracker::can_be_target(const ClientResponse& response) {
+  if (!route_.is_layer()) {
+    return response.has_flag(ClientResponse::kIsLeader) && response.raft_term >= leader_term_;
+  }
+  if (response.verdict != Verdict::kOk) {
+    return false;
+  }
+  const Time send_time = get_probe_send_time(response);
+  if (is_lost_ || response.replica_id == target_id_ ||
+      send_time - kStallTime >= first_unanswered_time_) {
+    answered_probe_time_ = send_time;
+    first_unanswered_time_ = kNever;
+    return true;
+  }
+  if (send_time > answered_probe_time_) {
+    first_unanswered_time_ = std::min(first_unanswered_time_, send_time);
+  }
+  return false;
+}
+
 bool TargetTracker::handle_probe_response(const ClientResponse& response) {
   const Duration now = dispatcher_.get_running_time();
   if (response.verdict == Verdict::kOk) {
@@ -68,7 +92,7 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
       probe_time_ = std::min(probe_time_, now + std::max(kMinProbeInterval, interval));
     }
   }
-  if (!response.has_flag(ClientResponse::kIsLeader) || response.raft_term < leader_term_) {
+  if (!can_be_target(response)) {
     return false;
   }
   leader_term_ = response.raft_term;

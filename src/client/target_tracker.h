@@ -61,6 +61,8 @@ class TargetTracker {
   void end_route_lookup();
 
  private:
+  [[nodiscard]] bool can_be_target(const ClientResponse& response);
+
   Dispatcher& dispatcher_;
   VolumeRoute& route_;
   const RequestSender& sender_;
@@ -77,6 +79,9 @@ class TargetTracker {
   Duration retry_delay_{};
   Duration probe_time_{};   // In running time.
   Duration lookup_time_{};  // In running time.
+  // Of a layer: the send times of the last probe that the target answered, and of the next one.
+  Time answered_probe_time_{};
+  Time first_unanswered_time_ = kNever;
 };
 
 }  // namespace ramvol

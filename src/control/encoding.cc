@@ -102,4 +102,13 @@ Duration generate_random_delay(Runtime& runtime, Duration limit) {
   return Duration(runtime.generate_random() % (static_cast<std::uint64_t>(limit.count()) + 1));
 }
 
+std::vector<VolumeId> decode_volume_ids(
+    const google::protobuf::RepeatedField<std::uint64_t>& values) {
+  std::vector<VolumeId> volume_ids;
+  for (const std::uint64_t value : values) {
+    volume_ids.push_back(VolumeId{value});
+  }
+  return volume_ids;
+}
+
 }  // namespace ramvol

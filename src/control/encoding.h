@@ -63,4 +63,10 @@ bool merge_view(control::ClusterView& view, const control::ClusterView& other);
 // Returns a duration from 0 to `limit`.
 Duration generate_random_delay(Runtime& runtime, Duration limit);
 
+// In a Refresh: every replica whose status or usage has changed.
+inline constexpr VolumeId kEveryVolume{UINT64_MAX};
+
+std::vector<VolumeId> decode_volume_ids(
+    const google::protobuf::RepeatedField<std::uint64_t>& values);
+
 }  // namespace ramvol

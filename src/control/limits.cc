@@ -7,8 +7,32 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "control/encoding.h"
+#include "wire/layers.h"
 
 namespace ramvol {
+namespace {
+
+Result<void> validate_clone_source(const control::CloneSource& source) {
+  if (source.cache_keys_size() > kMaxCacheKeyCount) {
+    return make_error(ErrorCode::kInvalidArgument, "cache_key_count={} exceeds the limit of {}",
+                      source.cache_keys_size(), kMaxCacheKeyCount);
+  }
+  for (const std::string& key : source.cache_keys()) {
+    RAMVOL_RETURN_IF_ERROR(validate_cache_key(key));
+  }
+  if (!source.layer_ids().empty() &&
+      (source.size_bytes() == 0 || source.layer_ids_size() > static_cast<int>(kMaxLayerCount))) {
+    return make_error(ErrorCode::kInvalidArgument, "layer_count={} exceeds {}, or size_bytes is 0",
+                      source.layer_ids_size(), kMaxLayerCount);
+  }
+  if (!source.parent_name().empty()) {
+    RAMVOL_RETURN_IF_ERROR(validate_volume_name(source.parent_name()));
+  }
+  return source.size_bytes() == 0 ? Result<void>()
+                                  : validate_volume_parameters({.size_bytes = source.size_bytes()});
+}
+
+}  // namespace
 
 Result<void> validate_node_names(std::string_view name, std::string_view failure_domain) {
   RAMVOL_RETURN_IF_ERROR(validate_name("node name", name, kMaxNodeNameLength));
@@ -17,6 +41,18 @@ Result<void> validate_node_names(std::string_view name, std::string_view failure
 
 Result<void> validate_volume_name(std::string_view name) {
   return validate_name("volume name", name, kMaxVolumeNameLength);
+}
+
+Result<void> validate_cache_key(std::string_view key) {
+  return validate_name("cache key", key, kMaxVolumeNameLength, /*allows_slash=*/true);
+}
+
+Result<void> validate_ttl(Duration ttl) {
+  if (ttl != Duration::zero() && (ttl < kMinTtl || ttl > kMaxTtl)) {
+    return make_error(ErrorCode::kInvalidArgument, "ttl={}s is outside the range {} to {}",
+                      to_seconds(ttl), format_duration(kMinTtl), format_duration(kMaxTtl));
+  }
+  return {};
 }
 
 Result<void> validate_volume_parameters(const VolumeParameters& parameters) {
@@ -32,13 +68,7 @@ Result<void> validate_volume_parameters(const VolumeParameters& parameters) {
                       parameters.size_bytes, is_block ? "block" : "files", format_size(min_bytes),
                       format_size(kMaxVolumeBytes));
   }
-  if (parameters.ttl != Duration::zero() &&
-      (parameters.ttl < kMinTtl || parameters.ttl > kMaxTtl)) {
-    return make_error(ErrorCode::kInvalidArgument, "ttl={}s is outside the range {} to {}",
-                      to_seconds(parameters.ttl), format_duration(kMinTtl),
-                      format_duration(kMaxTtl));
-  }
-  return {};
+  return validate_ttl(parameters.ttl);
 }
 
 Result<void> validate_create_request(const control::CreateVolumeRequest& request) {
@@ -50,7 +80,20 @@ Result<void> validate_create_request(const control::CreateVolumeRequest& request
     return make_error(ErrorCode::kInvalidArgument, "near_address_count={} exceeds {}",
                       request.near_addresses_size(), kMaxNearAddressCount);
   }
-  return validate_volume_parameters(decode_record<VolumeParameters>(request.parameters()));
+  const auto parameters = decode_record<VolumeParameters>(request.parameters());
+  if (parameters != VolumeParameters{parameters.size_bytes, parameters.ttl, parameters.kind}) {
+    return make_error(ErrorCode::kInvalidArgument, "only the size, ttl and kind may be requested");
+  }
+  RAMVOL_RETURN_IF_ERROR(validate_volume_parameters(parameters));
+  return request.has_source() ? validate_clone_source(request.source()) : Result<void>();
+}
+
+Result<void> validate_publish_request(const control::PublishCacheRequest& request) {
+  RAMVOL_RETURN_IF_ERROR(validate_cache_key(request.key()));
+  if (request.ttl_ns() == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "cache key={} needs a ttl", request.key());
+  }
+  return validate_ttl(Duration(request.ttl_ns()));
 }
 
 Result<void> validate_upgrade_request(const control::StartUpgradeRequest& request) {
@@ -67,6 +110,14 @@ Result<void> validate_upgrade_request(const control::StartUpgradeRequest& reques
                       request.nodes_per_second(), kMinUpgradeRate);
   }
   return {};
+}
+
+tl::unexpected<Error> make_feature_level_error(std::string_view feature,
+                                               std::uint32_t feature_level) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} needs a cluster with feature_level={}; upgrade every daemon, and run "
+                    "`ramvol cluster upgrade --finalize`",
+                    feature, feature_level);
 }
 
 }  // namespace ramvol

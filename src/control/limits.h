@@ -21,6 +21,8 @@ inline constexpr std::uint64_t kMinFilesVolumeBytes = 1 * kMiB;
 inline constexpr std::uint64_t kMaxVolumeBytes = std::uint64_t{1} << 40;
 inline constexpr Duration kMinTtl = 1s;
 inline constexpr Duration kMaxTtl = 24h * 36500;
+inline constexpr int kMaxCacheKeyCount = 16;  // Of one clone.
+inline constexpr Duration kDefaultCacheTtl = 24h * 7;
 inline constexpr double kMinUpgradeRate = 0.0001;  // Nodes per second.
 
 constexpr std::size_t get_root_voter_count(std::size_t node_count) {
@@ -31,10 +33,21 @@ Result<void> validate_node_names(std::string_view name, std::string_view failure
 
 Result<void> validate_volume_name(std::string_view name);
 
+// A key follows the rule for volume names, and may also contain '/'.
+Result<void> validate_cache_key(std::string_view key);
+
+// Accepts zero, which means no ttl.
+Result<void> validate_ttl(Duration ttl);
+
 Result<void> validate_volume_parameters(const VolumeParameters& parameters);
 
 Result<void> validate_create_request(const control::CreateVolumeRequest& request);
 
+Result<void> validate_publish_request(const control::PublishCacheRequest& request);
+
 Result<void> validate_upgrade_request(const control::StartUpgradeRequest& request);
+
+[[nodiscard]] tl::unexpected<Error> make_feature_level_error(std::string_view feature,
+                                                             std::uint32_t feature_level);
 
 }  // namespace ramvol

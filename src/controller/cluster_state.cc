@@ -61,6 +61,8 @@ bool ClusterState::load_next_records() {
       load_node(location, record.node());
     } else if (record.has_volume()) {
       load_volume(location, record.volume());
+    } else if (record.has_cache()) {
+      caches_.load_record(location, record.cache());
     }
   });
 }
@@ -91,6 +93,7 @@ void ClusterState::load_volume(RecordLocation location, const control::VolumeRec
             .configuration_version = record.configuration_version(),
             .configuration_intent_id = record.configuration_intent_id(),
             .next_replica_id = record.next_replica_id(),
+            .lineage = record.lineage(),
             .location = location};
   volume.answers_retries = record.answers_retries();
   volume.replicas.reserve(record.replicas_size());
@@ -134,6 +137,9 @@ void ClusterState::store_volume(Volume& volume) {
   record.set_configuration_version(volume.configuration_version);
   record.set_configuration_intent_id(volume.configuration_intent_id);
   record.set_next_replica_id(volume.next_replica_id);
+  if (volume.lineage.ByteSizeLong() != 0) {
+    *record.mutable_lineage() = volume.lineage;
+  }
   for (const PlacedReplica& replica : volume.replicas) {
     control::ReplicaRecord& stored = *record.add_replicas();
     stored.set_incarnation(replica.node->record.incarnation());
@@ -297,7 +303,9 @@ Volume* ClusterState::find_deleted_volume(const std::string& request_key, const 
   Volume* volume = entry == deleted_request_keys_.end() || entry->first != request_key
                        ? nullptr
                        : find_volume(entry->second);
-  return volume != nullptr && volume->get_name() == name ? volume : nullptr;
+  return volume != nullptr && (volume->get_name() == name || volume->parameters.is_deleted != 0)
+             ? volume
+             : nullptr;
 }
 
 const Volume& ClusterState::get_root_volume() { return volumes_.at(get_root_volume_id(epoch_)); }
@@ -321,8 +329,16 @@ void ClusterState::account_volume(Volume& volume, int sign) {
     deleted_request_keys_.erase({volume.request_key, volume.volume_id});
   }
   account_leader(volume, sign);
+  for (const VolumeId layer_id : volume.get_layer_ids()) {
+    std::set<VolumeId>& clone_ids = clone_ids_by_layer_[layer_id];
+    if (sign > 0) {
+      clone_ids.insert(volume.volume_id);
+    } else if (clone_ids.erase(volume.volume_id); clone_ids.empty()) {
+      clone_ids_by_layer_.erase(layer_id);
+    }
+  }
   const std::uint64_t reservation_bytes =
-      volume.is_root() ? 0 : get_reservation_bytes(volume.parameters.size_bytes);
+      volume.is_root() ? 0 : get_reservation_bytes(volume.parameters);
   for (const PlacedReplica& replica : volume.replicas) {
     Node& node = *replica.node;
     const bool is_removed = volume.is_removed(replica);
@@ -342,12 +358,30 @@ void ClusterState::account_volume(Volume& volume, int sign) {
 }
 
 void ClusterState::update_volume(Volume& volume, const std::function<void()>& change) {
+  const VolumeParameters previous_parameters = volume.parameters;
+  const std::vector<VolumeId> previous_layer_ids = volume.get_layer_ids();
   account_volume(volume, -1);
   change();
   account_volume(volume, 1);
+  for (const VolumeId layer_id : previous_layer_ids) {
+    if (Volume* layer = find_volume(layer_id); layer && !clone_ids_by_layer_.contains(layer_id)) {
+      mark_dirty(*layer);
+    }
+  }
+  if (volume.parameters != previous_parameters) {
+    for (PlacedReplica& replica : volume.replicas) {
+      replica.update_session_id = kNoConnection;
+    }
+  }
   store_volume(volume);
   mark_dirty(volume);
   view_version_ += volume.is_root() ? 1 : 0;
+}
+
+const std::set<VolumeId>& ClusterState::get_clone_ids(VolumeId layer_id) const {
+  static const std::set<VolumeId> kNone;
+  const auto entry = clone_ids_by_layer_.find(layer_id);
+  return entry == clone_ids_by_layer_.end() ? kNone : entry->second;
 }
 
 void ClusterState::set_leader_hint(Volume& volume, ReplicaId leader_hint) {

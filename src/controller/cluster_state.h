@@ -11,6 +11,7 @@
 #include <set>
 #include <string>
 
+#include "controller/cache_table.h"
 #include "controller/placement.h"
 #include "controller/record_store.h"
 #include "controller/volume.h"
@@ -37,6 +38,9 @@ class ClusterState {
   bool load_next_records();
 
   [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
+  [[nodiscard]] bool is_from_earlier_epoch(VolumeId volume_id) const {
+    return get_value(volume_id) >> kRootEpochShift < epoch_;
+  }
 
   // Returns a number that this cluster has never used, and that exceeds all earlier ones.
   std::uint64_t allocate_sequence();
@@ -95,6 +99,11 @@ class ClusterState {
   // as dirty.
   void update_volume(Volume& volume, const std::function<void()>& change);
 
+  // Returns the volumes that have `layer_id` in their list of layers.
+  [[nodiscard]] const std::set<VolumeId>& get_clone_ids(VolumeId layer_id) const;
+
+  CacheTable& get_caches() { return caches_; }
+
   void set_leader_hint(Volume& volume, ReplicaId leader_hint);
 
   // The volume must have no replicas.
@@ -142,7 +151,9 @@ class ClusterState {
   std::map<VolumeId, Volume> volumes_;
   std::map<std::string, Volume*> volumes_by_name_;
   std::set<std::pair<std::string, VolumeId>> deleted_request_keys_;
-  std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;  // By WorkClass.
+  std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;       // By WorkClass.
+  std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;  // Has no empty sets.
+  CacheTable caches_{store_};
 };
 
 // Returns "<name>.<the first half of the incarnation>".

@@ -6,7 +6,9 @@
 
 #include "base/error.h"
 #include "control/limits.h"
+#include "controller/cache_publisher.h"
 #include "controller/replica_reports.h"
+#include "controller/volume_lifetime.h"
 
 namespace ramvol {
 namespace {
@@ -71,6 +73,8 @@ Time Controller::poll() {
     return kNever;
   }
   parts_->membership.advance_clock();
+  delete_expired_caches(state_);
+  pending_answers_.answer_ready_requests();
   for (const WorkClass work_class : {WorkClass::kForeground, WorkClass::kBulk}) {
     parts_->reconciler.reconcile_dirty_volumes(work_class,
                                                context_.runtime.get_time() + kTimeSlice);
@@ -112,9 +116,14 @@ void Controller::handle_request(const RequestOrigin& origin, const Principal& pr
       return respond_with_route(origin, principal, find_active_volume(request.find_volume_name()));
     case control::Request::kCreateVolume:
     case control::Request::kDeleteVolumeId:
+    case control::Request::kCloneVolume:
+    case control::Request::kUpdateVolume:
+    case control::Request::kPublishCache:
+    case control::Request::kDeleteCache:
     case control::Request::kInspectVolumeName:
       return volume_requests_.add_request({origin, request});
     case control::Request::kListVolumesAfter:
+    case control::Request::kListCachesAfter:
     case control::Request::kListNodes:
     case control::Request::kListNodeCounters:
     case control::Request::kGetStatus:
@@ -145,21 +154,26 @@ void Controller::start_queued_requests(RequestQueue& queue) {
 
 void Controller::start_request(const RequestOrigin& origin, const control::Request& request) {
   Parts& parts = *parts_;
+  const Duration timeout = std::clamp<Duration>(Duration(request.timeout_ns()), 0s, 1h);
   switch (request.body_case()) {
     case control::Request::kCreateVolume:
-      return parts.creator.create_volume(origin, request.create_volume(),
-                                         Duration(std::max<std::int64_t>(0, request.timeout_ns())));
+      return parts.creator.create_volume(origin, request.create_volume(), timeout);
+    case control::Request::kCloneVolume:
+    case control::Request::kUpdateVolume:
+    case control::Request::kPublishCache:
+    case control::Request::kDeleteCache:
+    case control::Request::kFindCacheKey:
+    case control::Request::kListCachesAfter:
+      return start_clone_request(origin, request, timeout);
     case control::Request::kDeleteVolumeId:
       if (const auto volume = find_active_volume(VolumeId{request.delete_volume_id()})) {
-        context_.delete_volume(**volume);
+        delete_volume_on_request(state_, **volume);
       }
       return context_.respond_done(origin, {});
     case control::Request::kInspectVolumeName:
       return inspect_volume(origin, request.inspect_volume_name());
     case control::Request::kListVolumesAfter:
-      return respond_after_refresh(origin, {}, [&, name = request.list_volumes_after()](auto& out) {
-        *out.mutable_volume_page() = parts.summarizer.list_volumes_after(name);
-      });
+      return list_volumes(origin, request.list_volumes_after());
     case control::Request::kListNodes:
       return respond_after_refresh(origin, state_.list_nodes(), [&](auto& out) {
         *out.mutable_node_list() = parts.summarizer.list_nodes();
@@ -234,7 +248,7 @@ void Controller::respond_with_route(const RequestOrigin& origin, const Principal
   if (principal.token_volume_id && (!volume || (*volume)->volume_id != principal.token_volume_id)) {
     context_.respond_done(origin, make_token_error());
   } else if (volume) {
-    context_.respond_with_route(origin, **volume);
+    context_.respond_with_route(origin, context_.make_route(**volume));
   } else {
     context_.respond(origin, encode_error(volume.error()));
   }
@@ -255,7 +269,16 @@ void Controller::inspect_volume(const RequestOrigin& origin, const std::string& 
     }
     control::Response response;
     *response.mutable_volume() = parts_->summarizer.summarize_volume(**volume);
-    response.mutable_volume()->set_used_bytes((*volume)->get_used_bytes());
+    context_.respond(origin, std::move(response));
+  });
+}
+
+// Nodes report a change of usage only on request, which the first page makes.
+void Controller::list_volumes(const RequestOrigin& origin, const std::string& previous_name) {
+  const auto nodes = previous_name.empty() ? state_.list_nodes() : std::vector<Node*>();
+  parts_->refresher.run_after_refresh(nodes, kEveryVolume, [this, origin, previous_name] {
+    control::Response response;
+    *response.mutable_volume_page() = parts_->summarizer.list_volumes_after(previous_name);
     context_.respond(origin, std::move(response));
   });
 }

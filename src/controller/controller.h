@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "controller/pending_answers.h"
 #include "controller/refresher.h"
 #include "controller/request_queue.h"
 #include "controller/summarizer.h"
@@ -67,9 +68,20 @@ class Controller {
   void respond_with_route(const RequestOrigin& origin, const Principal& principal,
                           const Result<Volume*>& volume);
   void inspect_volume(const RequestOrigin& origin, const std::string& name);
+  void list_volumes(const RequestOrigin& origin, const std::string& previous_name);
   void remove_node(const RequestOrigin& origin, const std::string& name);
   void respond_after_refresh(const RequestOrigin& origin, const std::vector<Node*>& nodes,
                              std::function<void(control::Response&)> fill_response);
+
+  // In clone_requests.cc.
+  void start_clone_request(const RequestOrigin& origin, const control::Request& request,
+                           Duration timeout);
+  void clone_volume(const RequestOrigin& origin, const control::CreateVolumeRequest& request,
+                    Duration timeout);
+  void update_volume(const RequestOrigin& origin, const control::UpdateVolumeRequest& request,
+                     Duration timeout);
+  void publish_cache(const RequestOrigin& origin, const control::PublishCacheRequest& request,
+                     Duration timeout);
 
   LeadershipId leadership_id_;
   control::ClusterView initial_view_;
@@ -80,6 +92,7 @@ class Controller {
   ControllerContext context_;
   RequestQueue volume_requests_;
   RequestQueue listing_requests_;
+  PendingAnswers pending_answers_{context_};
   std::optional<Parts> parts_;
 };
 

@@ -5,9 +5,24 @@
 #include <utility>
 
 #include "base/error.h"
+#include "controller/layer_health.h"
 #include "controller/volume_health.h"
+#include "wire/layers.h"
 
 namespace ramvol {
+namespace {
+
+control::Route encode_own_route(const Volume& volume) {
+  control::Route route;
+  route.set_volume_id(get_value(volume.volume_id));
+  route.set_name(volume.get_name());
+  route.set_parameters(encode_record(volume.parameters));
+  route.set_configuration(encode_configuration(volume.get_configuration()));
+  route.set_leader_hint(get_value(volume.leader_hint));
+  return route;
+}
+
+}  // namespace
 
 void ControllerContext::send_command(const Node& node, control::NodeCommand command) {
   if (node.session_id != kNoConnection) {
@@ -28,7 +43,13 @@ void ControllerContext::send_creation(const Volume& volume, const PlacedReplica&
   create.set_replica_id(get_value(replica.replica_id));
   create.set_parameters(encode_record(volume.parameters));
   create.set_label(volume.label.SerializeAsString());
+  for (const VolumeId layer_id : volume.get_layer_ids()) {
+    create.add_layer_ids(get_value(layer_id));
+  }
   if (volume.phase == control::PHASE_CREATING) {
+    if (volume.parameters.layer_count > 0) {
+      create.set_initial_page(encode_initial_page({volume.lineage.inherited_bytes()}));
+    }
     create.set_configuration(encode_configuration(volume.get_configuration()));
     create.set_initial_leader(get_value(volume.replicas.front().replica_id));
   }
@@ -49,31 +70,35 @@ void ControllerContext::respond_done(const RequestOrigin& origin, const Result<v
   respond(origin, result ? response : encode_error(result.error()));
 }
 
-void ControllerContext::respond_with_route(const RequestOrigin& origin, const Volume& volume,
-                                           bool is_created) {
-  control::Response response;
-  control::Route& route = *response.mutable_route();
-  route.set_volume_id(get_value(volume.volume_id));
-  route.set_name(volume.get_name());
-  route.set_parameters(encode_record(volume.parameters));
-  route.set_configuration(encode_configuration(volume.get_configuration()));
-  route.set_leader_hint(get_value(volume.leader_hint));
+control::Route ControllerContext::make_route(const Volume& volume) const {
+  const Time now = runtime.get_time();
+  control::Route route = encode_own_route(volume);
   route.set_is_lost(volume.phase == control::PHASE_ACTIVE &&
-                    assess_volume(volume, runtime.get_time()) == control::VOLUME_LOST);
-  route.set_is_created(is_created);
-  respond(origin, std::move(response));
+                    assess_volume(volume, now) == control::VOLUME_LOST);
+  for (const VolumeId layer_id : volume.get_layer_ids()) {
+    control::Route& layer_route = *route.add_layers();
+    if (const Volume* layer = state.find_volume(layer_id)) {
+      const std::uint64_t page_count = layer->parameters.sealed_page_count;
+      layer_route = encode_own_route(*layer);
+      layer_route.set_stored_bytes(page_count != 0 ? page_count * kPageSize
+                                                   : layer->get_used_bytes());
+    }
+    layer_route.set_volume_id(get_value(layer_id));
+    layer_route.set_name(get_layer_name(state, layer_id));
+    layer_route.set_is_lost(assess_layer(state, layer_id, now) == control::VOLUME_LOST);
+  }
+  return route;
 }
 
-void ControllerContext::delete_volume(Volume& volume) {
-  state.update_volume(volume, [&] {
-    volume.answers_retries |= volume.phase == control::PHASE_ACTIVE && !volume.request_key.empty();
-    volume.phase = control::PHASE_DELETED;
-  });
+void ControllerContext::respond_with_route(const RequestOrigin& origin, control::Route route) {
+  control::Response response;
+  *response.mutable_route() = std::move(route);
+  respond(origin, std::move(response));
 }
 
 PlacementRequest ControllerContext::make_placement_request(
     const VolumeParameters& parameters) const {
-  return {.reservation_bytes = get_reservation_bytes(parameters.size_bytes),
+  return {.reservation_bytes = get_reservation_bytes(parameters),
           .domain_count = state.get_required_domain_count(),
           .root_bytes = state.get_root_bytes(),
           .random_seed = runtime.generate_random(),

@@ -22,11 +22,10 @@ struct ControllerContext {
   // Answers a request once all changes so far have committed and the leadership is confirmed.
   void respond(const RequestOrigin& origin, control::Response response);
   void respond_done(const RequestOrigin& origin, const Result<void>& result);
-  void respond_with_route(const RequestOrigin& origin, const Volume& volume,
-                          bool is_created = false);
+  void respond_with_route(const RequestOrigin& origin, control::Route route);
 
-  // Marks the volume as deleted, which frees its name. The reconciler deletes its replicas.
-  void delete_volume(Volume& volume);
+  // Includes the routes of the volume's layers.
+  [[nodiscard]] control::Route make_route(const Volume& volume) const;
 
   // Returns a request with the fields that every placement shares.
   [[nodiscard]] PlacementRequest make_placement_request(const VolumeParameters& parameters) const;

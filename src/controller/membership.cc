@@ -80,7 +80,7 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
     record_peer_result(result);
   }
   for (const control::ReplicaReport& replica : report.replicas()) {
-    apply_replica_report(state_, *node, replica);
+    apply_replica_report(state_, *node, replica, context_.runtime.get_time());
   }
   if (report.has_more()) {
     return;

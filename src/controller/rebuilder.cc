@@ -209,7 +209,7 @@ std::string Rebuilder::describe_blockage(const Volume& volume, const QueueEntry&
   return fmt::format(
       "no space for a new replica: no other node that is up has {} unreserved{}; add a node or "
       "delete volumes",
-      format_size(get_reservation_bytes(volume.parameters.size_bytes)),
+      format_size(get_reservation_bytes(volume.parameters)),
       entry.is_caused_by_silence && is_mass_silence()
           ? " (while many nodes are silent, half of the rebuild reserve is held back)"
           : "");

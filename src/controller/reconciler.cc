@@ -6,7 +6,10 @@
 #include <utility>
 
 #include "control/state_names.h"
+#include "controller/layer_health.h"
 #include "controller/volume_health.h"
+#include "controller/volume_lifetime.h"
+#include "controller/volume_parameters.h"
 #include "wire/volume_state.h"
 
 namespace ramvol {
@@ -22,7 +25,8 @@ Duration get_retention_after_loss(const Volume& volume) {
 }
 
 bool has_outlived_loss(const Volume& volume, Time now) {
-  return volume.lost_time && now - *volume.lost_time >= get_retention_after_loss(volume) &&
+  return volume.lost_time && volume.parameters.ttl > Duration::zero() &&
+         now - *volume.lost_time >= get_retention_after_loss(volume) &&
          assess_volume(volume, now) == control::VOLUME_LOST;
 }
 
@@ -53,14 +57,18 @@ void Reconciler::reconcile_volume(Volume& volume) {
     creator_.advance_creation(std::string(volume.get_name()));
     return;
   }
-  if (volume.phase == control::PHASE_ACTIVE &&
+  if (volume.phase == control::PHASE_ACTIVE) {
+    collect_garbage(state_, volume);
+  }
+  if (volume.phase == control::PHASE_ACTIVE && volume.parameters.is_deleted == 0 &&
       (volume.is_retired || has_outlived_loss(volume, context_.runtime.get_time()))) {
     spdlog::info("volume={} is deleted: its ttl has ended", volume.get_name());
-    context_.delete_volume(volume);
+    delete_volume(state_, volume);
   }
   release_removed_replicas(volume);
   if (volume.phase == control::PHASE_ACTIVE) {
     update_state(volume);
+    reconcile_parameters(context_, volume);
     drive_intent(volume);
     rebuilder_.update_volume(volume);
     return;
@@ -111,7 +119,14 @@ void Reconciler::update_state(Volume& volume) {
     state_.update_volume(volume, [&] { volume.is_stalled = is_stalled; });
   }
   const control::VolumeState state = assess_volume(volume, now);
-  set_counted_state(volume, state);
+  set_counted_state(volume, volume.parameters.layer_count == 0
+                                ? state
+                                : assess_with_layers(state_, volume, now).state);
+  if (std::exchange(volume.own_state, state) != state) {
+    for (const VolumeId clone_id : state_.get_clone_ids(volume.volume_id)) {
+      mark_dirty(clone_id);
+    }
+  }
   if (state != control::VOLUME_LOST) {
     volume.lost_time.reset();
   } else if (!volume.lost_time && volume.parameters.ttl > Duration::zero()) {
@@ -133,6 +148,11 @@ void Reconciler::update_state(Volume& volume) {
 }
 
 void Reconciler::set_counted_state(Volume& volume, std::optional<control::VolumeState> state) {
+  if (state && volume.is_nearly_full) {
+    nearly_full_ids_.insert(volume.volume_id);
+  } else {
+    nearly_full_ids_.erase(volume.volume_id);
+  }
   if (volume.is_root() || volume.counted_state == state) {
     return;
   }

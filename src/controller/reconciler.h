@@ -25,6 +25,7 @@ class Reconciler {
   [[nodiscard]] const std::set<VolumeId>& get_volume_ids(control::VolumeState state) const {
     return volume_ids_by_state_[state];
   }
+  [[nodiscard]] const std::set<VolumeId>& get_nearly_full_ids() const { return nearly_full_ids_; }
 
  private:
   void reconcile_volume(Volume& volume);
@@ -42,6 +43,7 @@ class Reconciler {
   Rebuilder& rebuilder_;
   DeletedRecords deleted_records_{context_};
   std::array<std::set<VolumeId>, control::VolumeState_ARRAYSIZE> volume_ids_by_state_;
+  std::set<VolumeId> nearly_full_ids_;
   std::set<VolumeId> revisited_ids_;  // Volumes whose command may have to be repeated.
   std::deque<std::pair<Time, VolumeId>> grace_deadlines_;  // Of volumes without a leader.
   TimerId revisit_timer_;

@@ -57,6 +57,7 @@ class RecordStore {
   // The leadership has ended. Load a new store under the next one.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
+  [[nodiscard]] GroupTime get_group_time() const { return host_.get_group_time(volume_id_); }
   [[nodiscard]] std::uint64_t get_stored_bytes() const { return pages_.size() * kPageSize; }
 
  private:

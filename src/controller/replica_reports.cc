@@ -98,6 +98,11 @@ void apply_observation(ClusterState& state, Volume& volume, PlacedReplica& repli
       .is_serving = report.is_serving(),
       .is_complete = report.is_complete(),
       .is_corrupt = report.is_corrupt(),
+      .is_sealed = report.is_sealed(),
+      .parameters =
+          report.current_parameters().empty()
+              ? std::nullopt
+              : std::optional(decode_record<VolumeParameters>(report.current_parameters())),
       .used_bytes = report.used_bytes(),
       .joint_version = report.joint_version(),
       .responsive_ids = {report.responsive_ids().begin(), report.responsive_ids().end()},
@@ -111,6 +116,7 @@ void apply_observation(ClusterState& state, Volume& volume, PlacedReplica& repli
     state.set_leader_hint(volume, ReplicaId{report.leader_id()});
     if (report.is_serving()) {
       volume.is_attached = report.is_attached();
+      volume.is_nearly_full = report.is_nearly_full();
     }
   }
   volume.writer_term = std::max(volume.writer_term, WriterTerm{report.writer_term()});
@@ -118,9 +124,43 @@ void apply_observation(ClusterState& state, Volume& volume, PlacedReplica& repli
   volume.is_retired |= report.is_retired();
 }
 
+// Whoever knows of the seal thus knows the final list of layers.
+void apply_lineage(ClusterState& state, Volume& volume, const Observation& observation,
+                   const control::ReplicaReport& report) {
+  VolumeParameters parameters = volume.parameters;
+  // The previous root may have updated only some replicas.
+  if (observation.parameters && state.is_from_earlier_epoch(volume.volume_id)) {
+    parameters = merge_parameters(*observation.parameters, parameters);
+  }
+  if (report.has_dropped_layers()) {
+    parameters.layer_count = 0;
+  }
+  const bool learns_layers = volume.lineage.layer_ids().empty() && !report.layer_ids().empty();
+  if (parameters != volume.parameters || learns_layers) {
+    state.update_volume(volume, [&] {
+      volume.parameters = parameters;
+      if (learns_layers) {
+        *volume.lineage.mutable_layer_ids() = report.layer_ids();
+      }
+    });
+  }
+}
+
+void apply_usage(Volume& volume, const control::ReplicaReport& report, Time now) {
+  if (!report.has_live_bytes()) {
+    return;
+  }
+  if (volume.is_sealed ? report.is_sealed() : report.is_serving() || !volume.find_leader()) {
+    volume.live_bytes = report.live_bytes();
+  }
+  const Time use_time = now - Duration(report.idle_ns());
+  volume.use_time = std::max(volume.use_time.value_or(use_time), use_time);
+}
+
 }  // namespace
 
-void apply_replica_report(ClusterState& state, Node& node, const control::ReplicaReport& report) {
+void apply_replica_report(ClusterState& state, Node& node, const control::ReplicaReport& report,
+                          Time now) {
   const VolumeId volume_id{report.volume_id()};
   const ReplicaId replica_id{report.replica_id()};
   Volume* volume = state.find_volume(volume_id);
@@ -148,6 +188,8 @@ void apply_replica_report(ClusterState& state, Node& node, const control::Replic
   }
   if (PlacedReplica& replica = *volume->find_replica(replica_id); replica.node == &node) {
     apply_observation(state, *volume, replica, report);
+    apply_lineage(state, *volume, *replica.observation, report);
+    apply_usage(*volume, report, now);
   }
 }
 

@@ -7,7 +7,8 @@
 namespace ramvol {
 
 // A report with parameters, of an unknown volume from an earlier root epoch, adds that volume.
-void apply_replica_report(ClusterState& state, Node& node, const control::ReplicaReport& report);
+void apply_replica_report(ClusterState& state, Node& node, const control::ReplicaReport& report,
+                          Time now);
 
 // Adds the record of the root group itself if there is none, and updates its configuration.
 void apply_root_configuration(ClusterState& state, const Configuration& configuration);

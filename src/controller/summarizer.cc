@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ranges>
 #include <set>
 
+#include "controller/layer_health.h"
 #include "controller/volume_health.h"
 
 namespace ramvol {
@@ -54,6 +56,22 @@ control::NodeSummary summarize_node(const Node& node, const Volume& root, bool h
   return summary;
 }
 
+// Calls add_item(value), which returns the bytes that it has added, for the entries after
+// `previous_key` until the page is full. Returns whether entries remain.
+template <typename Map, typename AddItem>
+bool fill_page(const Map& entries, const std::string& previous_key, const AddItem& add_item) {
+  auto entry = entries.upper_bound(previous_key);
+  std::size_t page_bytes = 0;
+  for (int item_count = 0;
+       entry != entries.end() && item_count < kMaxPageVolumeCount && page_bytes < kMaxPageBytes;
+       ++entry) {
+    const std::size_t item_bytes = add_item(entry->second);
+    page_bytes += item_bytes;
+    item_count += item_bytes != 0 ? 1 : 0;
+  }
+  return entry != entries.end();
+}
+
 }  // namespace
 
 control::VolumeSummary Summarizer::summarize_volume(const Volume& volume) const {
@@ -62,9 +80,11 @@ control::VolumeSummary Summarizer::summarize_volume(const Volume& volume) const 
   summary.set_volume_id(get_value(volume.volume_id));
   summary.set_kind(get_value(volume.parameters.kind));
   summary.set_size_bytes(volume.parameters.size_bytes);
-  summary.set_state(assess_volume(volume, context_.runtime.get_time()));
-  summary.set_reason(describe_volume_state(volume, summary.state()));
-  if (summary.state() == control::VOLUME_DEGRADED) {
+  const Time now = context_.runtime.get_time();
+  const LayeredState worst = assess_with_layers(state_, volume, now);
+  summary.set_state(worst.state);
+  summary.set_reason(describe_layered_state(state_, volume, worst));
+  if (summary.state() == control::VOLUME_DEGRADED && !worst.layer_id) {
     if (const std::string rebuild = rebuilder_.describe_rebuild(volume); !rebuild.empty()) {
       *summary.mutable_reason() += "; " + rebuild;
     }
@@ -89,22 +109,43 @@ control::VolumeSummary Summarizer::summarize_volume(const Volume& volume) const 
   summary.set_sealed(volume.is_sealed);
   summary.set_possibly_incomplete(volume.label.possibly_incomplete());
   summary.set_ttl_ns(volume.parameters.ttl.count());
+  summary.set_stored_bytes(volume.get_used_bytes());
+  summary.set_used_bytes(volume.live_bytes.value_or(summary.stored_bytes()));
+  if (volume.use_time) {
+    summary.set_idle_ns(summary.attached() ? 0 : (now - *volume.use_time).count());
+  }
+  for (const VolumeId layer_id : volume.get_layer_ids()) {
+    summary.add_layers(get_layer_name(state_, layer_id));
+  }
+  summary.set_deleted(volume.parameters.is_deleted != 0);
+  if (const std::string* key = state_.get_caches().find_key(volume.volume_id)) {
+    summary.set_cache_key(*key);
+  }
   return summary;
 }
 
 control::VolumePage Summarizer::list_volumes_after(const std::string& name) const {
   control::VolumePage page;
-  std::size_t page_bytes = 0;
-  const auto& volumes = state_.get_volumes_by_name();
-  for (auto entry = volumes.upper_bound(name); entry != volumes.end(); ++entry) {
-    if (page.volumes_size() == kMaxPageVolumeCount || page_bytes >= kMaxPageBytes) {
-      page.set_has_more(true);
-      break;
-    }
-    if (entry->second->phase == control::PHASE_ACTIVE) {
-      page_bytes += (*page.add_volumes() = summarize_volume(*entry->second)).ByteSizeLong();
-    }
-  }
+  page.set_has_more(fill_page(state_.get_volumes_by_name(), name, [&](const Volume* volume) {
+    return volume->phase == control::PHASE_ACTIVE
+               ? (*page.add_volumes() = summarize_volume(*volume)).ByteSizeLong()
+               : 0;
+  }));
+  return page;
+}
+
+control::CachePage Summarizer::list_caches_after(const std::string& key) const {
+  control::CachePage page;
+  const CacheTable& caches = state_.get_caches();
+  page.set_has_more(fill_page(caches.get_entries(), key, [&](const CacheTable::Entry& entry) {
+    control::CacheSummary& cache = *page.add_caches();
+    cache.set_key(entry.record.key());
+    *cache.mutable_version() =
+        summarize_volume(*state_.find_volume(VolumeId{entry.record.volume_id()}));
+    cache.set_idle_ns(caches.get_idle_time(entry.record).count());
+    cache.set_ttl_ns(entry.record.ttl_ns());
+    return cache.ByteSizeLong();
+  }));
   return page;
 }
 
@@ -159,6 +200,11 @@ control::ClusterStatus Summarizer::summarize_cluster(const control::ClusterView&
       }
       *status.add_unhealthy_volumes() = summarize_volume(*state_.find_volume(volume_id));
     }
+  }
+  status.set_nearly_full_volume_count(reconciler_.get_nearly_full_ids().size());
+  for (const VolumeId volume_id :
+       reconciler_.get_nearly_full_ids() | std::views::take(kMaxUnhealthyVolumeCount)) {
+    *status.add_nearly_full_volumes() = summarize_volume(*state_.find_volume(volume_id));
   }
   *status.mutable_rebuild() = rebuilder_.get_status();
   *status.mutable_upgrade() = upgrader_.get_status();

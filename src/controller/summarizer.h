@@ -20,6 +20,7 @@ class Summarizer {
 
   [[nodiscard]] control::VolumeSummary summarize_volume(const Volume& volume) const;
   [[nodiscard]] control::VolumePage list_volumes_after(const std::string& name) const;
+  [[nodiscard]] control::CachePage list_caches_after(const std::string& key) const;
   // With `has_counters`, each node has its counters instead of its daemon_path.
   [[nodiscard]] control::NodeList list_nodes(bool has_counters = false) const;
   [[nodiscard]] control::ClusterStatus summarize_cluster(const control::ClusterView& view) const;

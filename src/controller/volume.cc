@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/encoding.h"
+
 namespace ramvol {
 namespace {
 
@@ -13,6 +15,12 @@ Member make_member(const PlacedReplica& replica, std::uint16_t flags) {
 }
 
 }  // namespace
+
+std::vector<VolumeId> Volume::get_layer_ids() const {
+  return phase == control::PHASE_DELETED || parameters.layer_count == 0
+             ? std::vector<VolumeId>()
+             : decode_volume_ids(lineage.layer_ids());
+}
 
 const PlacedReplica* Volume::find_replica(ReplicaId replica_id) const {
   const auto replica = std::ranges::find(replicas, replica_id, &PlacedReplica::replica_id);

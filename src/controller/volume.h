@@ -21,6 +21,8 @@ struct Observation {
   bool is_serving = false;
   bool is_complete = false;
   bool is_corrupt = false;
+  bool is_sealed = false;
+  std::optional<VolumeParameters> parameters;  // Release 0.1.0 does not report them.
   std::uint64_t used_bytes = 0;
   std::uint64_t joint_version = 0;
   absl::InlinedVector<std::uint32_t, 4> responsive_ids;  // These two only on a leader.
@@ -38,6 +40,7 @@ struct PlacedReplica {
   // Not stored.
   std::optional<Observation> observation;
   ConnectionId deletion_session_id{};  // The session on which its deletion was last sent.
+  ConnectionId update_session_id{};    // The same for the current parameters.
 
   [[nodiscard]] bool is_target() const { return dropped_intent_id == 0; }
   [[nodiscard]] bool is_voter() const {
@@ -71,6 +74,7 @@ struct Volume {
   std::uint64_t configuration_intent_id = 0;
   std::uint32_t next_replica_id = 1;
   std::vector<PlacedReplica> replicas;
+  control::Lineage lineage;
   bool answers_retries = false;  // See DeletedRecords.
 
   // Not stored.
@@ -81,6 +85,10 @@ struct Volume {
   bool is_attached = false;
   bool is_sealed = false;
   bool is_retired = false;
+  bool is_nearly_full = false;
+  std::optional<std::uint64_t> live_bytes;  // See VolumeSummary::used_bytes.
+  std::optional<Time> use_time;
+  std::optional<control::VolumeState> own_state;  // Without its layers'.
   bool is_stalled = false;   // Has had no leader for a while, so its copies make no progress.
   bool is_dirty = false;     // Queued for reconciliation.
   bool is_retained = false;  // By DeletedRecords.
@@ -93,6 +101,9 @@ struct Volume {
 
   [[nodiscard]] const std::string& get_name() const { return label.name(); }
   [[nodiscard]] bool is_root() const { return is_root_volume(volume_id); }
+
+  // Returns the layers to which it refers: none once it is deleted.
+  [[nodiscard]] std::vector<VolumeId> get_layer_ids() const;
 
   // Returns null if no replica has `replica_id`.
   [[nodiscard]] const PlacedReplica* find_replica(ReplicaId replica_id) const;

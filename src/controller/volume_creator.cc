@@ -9,12 +9,16 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "control/limits.h"
+#include "controller/clone_source.h"
+#include "controller/volume_lifetime.h"
 
 namespace ramvol {
 namespace {
 
 constexpr Duration kMaxCreationTime = 6s;
 constexpr Duration kResponseMargin = 500ms;
+constexpr Duration kPlanTime =
+    1500ms;  // What a clone keeps of its time while it waits for a parent.
 
 bool has_observation(const PlacedReplica& replica) { return replica.observation.has_value(); }
 
@@ -61,7 +65,9 @@ void VolumeCreator::create_volume(const RequestOrigin& origin,
   if (const Volume* volume =
           state_.find_deleted_volume(request.request_key(), request.label().name())) {
     mark_rare_branch("root.answer_for_deleted_volume");
-    context_.respond_with_route(origin, *volume, /*is_created=*/true);
+    control::Route route = context_.make_route(*volume);
+    route.set_is_created(true);
+    context_.respond_with_route(origin, std::move(route));
     return;
   }
   const Time now = context_.runtime.get_time();
@@ -131,7 +137,7 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
   if (should_replace || std::ranges::any_of(volume.replicas, &PlacedReplica::is_destroyed) ||
       (creation.waiters.empty() && now - creation.plan_time >= kMaxCreationTime)) {
     mark_rare_branch("root.abort_creation");
-    context_.delete_volume(volume);
+    delete_volume(state_, volume);
   }
 }
 
@@ -144,10 +150,20 @@ Placement VolumeCreator::choose_initial_nodes(const control::CreateVolumeRequest
 }
 
 bool VolumeCreator::start_plan(Creation& creation) {
-  const Waiter& waiter = creation.waiters.front();
+  Waiter& waiter = creation.waiters.front();
   const std::string& near_name = waiter.request.near_node();
+  const Time now = context_.runtime.get_time();
+  const auto lineage = resolve_clone_source(state_, waiter.request,
+                                            {.now = now,
+                                             .is_warming_up = membership_.is_warming_up(),
+                                             .may_wait = now + kPlanTime < waiter.deadline});
   Result<void> refusal;
-  if (!near_name.empty() && state_.find_node_by_name(near_name) == nullptr) {
+  if (!lineage) {
+    refusal = tl::unexpected(lineage.error());
+  } else if (!*lineage) {
+    context_.unplaced_requests.insert(waiter.origin);
+    return false;
+  } else if (!near_name.empty() && state_.find_node_by_name(near_name) == nullptr) {
     refusal = make_unknown_node_error(near_name);
   } else if (state_.get_volumes_by_name().size() >= kMaxVolumeCount) {
     refusal = make_error(ErrorCode::kNoSpace, "the cluster has its maximum of {} volumes",
@@ -159,7 +175,7 @@ bool VolumeCreator::start_plan(Creation& creation) {
                          voter->get_name());
   } else if (const Placement placement = choose_initial_nodes(waiter.request);
              !placement.nodes.empty()) {
-    add_plan(creation, placement.nodes);
+    add_plan(creation, placement.nodes, **lineage);
     return false;
   } else {
     const NodeCounts& counts = state_.get_node_counts();
@@ -178,7 +194,8 @@ bool VolumeCreator::start_plan(Creation& creation) {
   return true;
 }
 
-void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes) {
+void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes,
+                             const control::Lineage& lineage) {
   const control::CreateVolumeRequest& request = creation.waiters.front().request;
   const std::uint64_t sequence = state_.allocate_sequence();
   Volume volume{.volume_id = VolumeId{sequence},
@@ -187,7 +204,8 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
                 .phase = control::PHASE_CREATING,
                 .intent_id = sequence,
                 .configuration_version = 1,
-                .configuration_intent_id = sequence};
+                .configuration_intent_id = sequence,
+                .lineage = lineage};
   volume.label.set_name(request.label().name());
   volume.label.set_possibly_incomplete(request.label().possibly_incomplete());
 
@@ -217,7 +235,11 @@ void VolumeCreator::answer_waiters(Creation& creation, const Volume& volume) {
   for (const Waiter& waiter : std::exchange(creation.waiters, {})) {
     const bool is_created = waiter.request.request_key() == volume.request_key;
     if (is_created || waiter.request.accepts_existing()) {
-      context_.respond_with_route(waiter.origin, volume, is_created);
+      control::Route route = context_.make_route(volume);
+      route.set_is_created(is_created);
+      describe_restoration(state_, waiter.request.source(), volume, context_.runtime.get_time(),
+                           route);
+      context_.respond_with_route(waiter.origin, std::move(route));
     } else {
       context_.respond_done(waiter.origin,
                             make_error(ErrorCode::kAlreadyExists,
@@ -245,7 +267,7 @@ void VolumeCreator::expire_waiters(Creation& creation, const std::string& name) 
       }
     }
     if (volume->request_key == waiter.request.request_key()) {
-      context_.delete_volume(*volume);
+      delete_volume(state_, *volume);
     }
     context_.respond_done(waiter.origin,
                           make_error(ErrorCode::kNoQuorum,

@@ -45,7 +45,8 @@ class VolumeCreator {
   // Returns whether the next waiter should be tried.
   bool start_plan(Creation& creation);
   [[nodiscard]] Placement choose_initial_nodes(const control::CreateVolumeRequest& request);
-  void add_plan(Creation& creation, const std::vector<Node*>& nodes);
+  void add_plan(Creation& creation, const std::vector<Node*>& nodes,
+                const control::Lineage& lineage);
   void answer_waiters(Creation& creation, const Volume& volume);
   void expire_waiters(Creation& creation, const std::string& name);
   [[nodiscard]] Error describe_placement_failure(const control::CreateVolumeRequest& request);

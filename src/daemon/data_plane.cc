@@ -124,6 +124,10 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     }
   }
 
+  void update_replica(VolumeId volume_id, const VolumeParameters& parameters) override {
+    replicas_.update_replica(volume_id, parameters);
+  }
+
   [[nodiscard]] std::vector<VolumeId> list_volumes() const override {
     return replicas_.list_volumes();
   }
@@ -149,6 +153,10 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     if (Replica* replica = replicas_.find_replica(volume_id); replica != nullptr) {
       usage.used_bytes = replica->get_store().index.get_page_count() * kPageSize;
       usage.applied_index = replica->get_store().get_applied_index();
+      const LayerIds& layer_ids = replica->get_store().header.layer_ids.value;
+      usage.layer_ids.assign(layer_ids.begin(), layer_ids.begin() + usage.parameters.layer_count);
+      usage.live_bytes = replica->get_live_bytes();
+      usage.idle_time = replica->get_idle_time();
     }
     return usage;
   }
@@ -171,6 +179,11 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     const Leader* leader = replica != nullptr ? replica->get_raft().get_leader() : nullptr;
     return leader != nullptr && leader->is_serving() ? std::optional(leader->get_leadership_id())
                                                      : std::nullopt;
+  }
+
+  [[nodiscard]] GroupTime get_group_time(VolumeId volume_id) const override {
+    Replica* replica = replicas_.find_replica(volume_id);
+    return replica != nullptr ? replica->get_raft().get_state().get_group_time() : GroupTime{};
   }
 
   void propose_write(VolumeId volume_id, LeadershipId leadership_id, WriteBatch batch,

@@ -1,6 +1,18 @@
 #include "daemon/frame_router.h"
 
 namespace ramvol {
+namespace {
+
+// The comparison takes the same time wherever the keys differ.
+bool has_layer_key(const Principal& principal, const ClientRequest& request) {
+  if (!principal.derive_layer_key) {
+    return false;
+  }
+  const LayerKey key = principal.derive_layer_key(request.volume_id);
+  return ((key.high ^ request.attachment_id.high) | (key.low ^ request.attachment_id.low)) == 0;
+}
+
+}  // namespace
 
 bool is_allowed(const Principal& principal, const ClientRequest& request) {
   if (is_root_volume(request.volume_id)) {
@@ -8,6 +20,9 @@ bool is_allowed(const Principal& principal, const ClientRequest& request) {
   }
   if (principal.has_cluster_secret()) {
     return true;
+  }
+  if ((request.flags & ClientRequest::kIsLayerRead) != 0) {
+    return has_layer_key(principal, request);
   }
   switch (request.type) {
     case RequestType::kProbe:
@@ -136,8 +151,9 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
   const bool is_request_allowed = is_allowed(principal, *request);
   Replica* replica = is_request_allowed ? replicas_.activate_replica(request->volume_id) : nullptr;
   if (replica != nullptr && replica->get_store().identity->replica_id == request->replica_id) {
-    replica->handle_request({connection_id, request->tag, request->configuration_version}, *request,
-                            trailer, frame.payload);
+    replica->handle_request({connection_id, request->tag, request->configuration_version,
+                             (request->flags & ClientRequest::kAsksForParameters) != 0},
+                            *request, trailer, frame.payload);
     return;
   }
   const ClientResponse response{

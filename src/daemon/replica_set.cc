@@ -39,7 +39,7 @@ void ReplicaSet::open_slot(SlotIndex slot_index) {
   }
   slot.identity = std::make_unique<ReplicaIdentity>(*identity);
   slot_indexes_[slot.identity->volume_id] = slot_index;
-  reserved_bytes_ += get_reservation_bytes(slot.identity->parameters.size_bytes);
+  reserved_bytes_ += get_reservation_bytes(slot.identity->parameters);
   if (is_root_volume(slot.identity->volume_id)) {
     root_slot_indexes_.push_back(slot_index);
   }
@@ -134,7 +134,11 @@ Result<void> ReplicaSet::create_replica(const ReplicaSpec& spec, std::uint64_t c
                       "volume_id={} exists, or command_sequence={} is not above watermark={}",
                       spec.volume_id, command_sequence, watermark);
   }
-  RAMVOL_CHECK(spec.label.size() <= kMaxReplicaLabelBytes);
+  RAMVOL_CHECK(spec.label.size() <= kMaxReplicaLabelBytes &&
+               spec.initial_page.size() <= kPageSize && spec.layer_ids.size() <= kMaxLayerCount &&
+               spec.layer_ids.size() == spec.parameters.layer_count);
+  LayerIds layer_ids{};
+  std::ranges::copy(spec.layer_ids, layer_ids.begin());
   ReplicaIdentity identity{spec.volume_id, spec.parameters, spec.replica_id,
                            static_cast<std::uint32_t>(spec.label.size())};
   std::ranges::copy(spec.label, identity.label.begin());
@@ -147,9 +151,10 @@ Result<void> ReplicaSet::create_replica(const ReplicaSpec& spec, std::uint64_t c
                              .last_contact_time = now};
 
   const SegmentUsage usage = get_segment_usage();
-  const std::uint64_t reservation_bytes = get_reservation_bytes(spec.parameters.size_bytes);
+  const std::uint64_t reservation_bytes = get_reservation_bytes(spec.parameters);
   const auto slot_index = usage.reserved_bytes + reservation_bytes <= usage.capacity_bytes
-                              ? slot_table_.create_slot(identity, hard_state, spec.configuration)
+                              ? slot_table_.create_slot(identity, hard_state, spec.configuration,
+                                                        layer_ids, to_bytes(spec.initial_page))
                               : std::nullopt;
   if (!slot_index) {
     return make_error(ErrorCode::kNoSpace,
@@ -164,13 +169,27 @@ Result<void> ReplicaSet::create_replica(const ReplicaSpec& spec, std::uint64_t c
   return {};
 }
 
+void ReplicaSet::update_replica(VolumeId volume_id, const VolumeParameters& parameters) {
+  Replica* replica = find_replica(volume_id);
+  if (replica == nullptr) {
+    return;
+  }
+  VolumeParameters& current = slots_[slot_indexes_.at(volume_id)].identity->parameters;
+  reserved_bytes_ -= get_reservation_bytes(current);
+  current = merge_parameters(current, parameters);
+  reserved_bytes_ += get_reservation_bytes(current);
+  ReplicaStore& store = replica->get_store();
+  store.identity.update([&](ReplicaIdentity& identity) { identity.parameters = current; });
+  store.commit();
+}
+
 void ReplicaSet::delete_replica(VolumeId volume_id) {
   const SlotIndex slot_index = slot_indexes_.extract(volume_id).mapped();
   Slot& slot = slots_[slot_index];
   if (slot.replica) {
     slot.replica->abort_requests();
   }
-  reserved_bytes_ -= get_reservation_bytes(slot.identity->parameters.size_bytes);
+  reserved_bytes_ -= get_reservation_bytes(slot.identity->parameters);
   std::erase(root_slot_indexes_, slot_index);
   slot.replica.reset();
   slot.identity.reset();

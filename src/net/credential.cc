@@ -30,4 +30,9 @@ Credential derive_credential(const Key& secret, const Principal& principal) {
                        {get_record_bytes(*principal.token_volume_id)})};
 }
 
+LayerKey derive_layer_key(const Key& secret, VolumeId clone_id, VolumeId layer_id) {
+  return load_record<LayerKey>(
+      compute_hmac(secret, "layer", {get_record_bytes(clone_id), get_record_bytes(layer_id)}));
+}
+
 }  // namespace ramvol

@@ -21,4 +21,7 @@ Key compute_hmac(const Key& key, std::string_view label, std::initializer_list<B
 // Returns the credential of `principal`. A token key reveals neither `secret` nor another key.
 Credential derive_credential(const Key& secret, const Principal& principal);
 
+// Returns the key with which a token for `clone_id` reads its layer `layer_id`.
+LayerKey derive_layer_key(const Key& secret, VolumeId clone_id, VolumeId layer_id);
+
 }  // namespace ramvol

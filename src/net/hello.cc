@@ -43,6 +43,9 @@ Credential derive_claimed_credential(const Hello& hello, const Key& secret) {
   Principal principal;
   if (hello.access != Access::kCluster) {
     principal = {hello.token_volume_id, hello.access == Access::kReadOnlyToken};
+    principal.derive_layer_key = [secret, clone_id = hello.token_volume_id](VolumeId layer_id) {
+      return derive_layer_key(secret, clone_id, layer_id);
+    };
   }
   return derive_credential(secret, principal);
 }

@@ -9,6 +9,7 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kWatchDuration = 200ms;
+constexpr Duration kUseTimeResolution = 1s;
 
 bool is_settled(const ReplicaStatus& status) {
   if (status.leader_id != status.replica_id) {
@@ -40,6 +41,8 @@ control::ReplicaReport encode_status(const ReplicaStatus& status) {
   report.set_writer_term(get_value(status.writer_term));
   report.set_configuration(encode_configuration(status.configuration));
   report.set_joint_version(status.joint_version);
+  report.set_has_dropped_layers(status.has_dropped_layers);
+  report.set_is_nearly_full(status.is_nearly_full);
   for (const MemberStatus& member : status.members) {
     if (member.is_responsive) {
       report.add_responsive_ids(get_value(member.replica_id));
@@ -51,11 +54,24 @@ control::ReplicaReport encode_status(const ReplicaStatus& status) {
   return report;
 }
 
+void encode_usage(const ReplicaUsage& usage, control::ReplicaReport& report) {
+  report.set_used_bytes(usage.used_bytes);
+  report.set_current_parameters(encode_record(usage.parameters));
+  for (const VolumeId layer_id : usage.layer_ids) {
+    report.add_layer_ids(get_value(layer_id));
+  }
+  if (report.is_complete()) {
+    report.set_live_bytes(usage.live_bytes);
+    report.set_idle_ns(usage.idle_time.count());
+  }
+}
+
 }  // namespace
 
 void ReplicaReporter::start_inventory() {
   reported_statuses_.clear();
   watch_deadlines_.clear();
+  reported_usages_.clear();
   forced_ids_.clear();
   unlisted_ids_ = host_.list_volumes();
   std::ranges::sort(unlisted_ids_, std::greater());
@@ -96,9 +112,23 @@ ReplicaReporter::Reports ReplicaReporter::collect_watched_changes(Time now) {
 }
 
 void ReplicaReporter::collect_forced(Time now, Reports& reports) {
+  if (forced_ids_.erase(kEveryVolume) != 0) {
+    for (auto entry = reported_statuses_.begin(); entry != reported_statuses_.end();) {
+      const auto& [volume_id, status] = *entry++;
+      collect_volume(volume_id, now, has_usage_changed(status, now), reports);
+    }
+  }
   for (const VolumeId volume_id : std::exchange(forced_ids_, {})) {
     collect_volume(volume_id, now, true, reports);
   }
+}
+
+// Only the leader reports the bytes. Any replica may have served the last read.
+bool ReplicaReporter::has_usage_changed(const ReplicaStatus& status, Time now) {
+  const ReplicaUsage usage = host_.get_usage(status.volume_id).value_or(ReplicaUsage{});
+  const ReportedUsage& reported = reported_usages_[status.volume_id];
+  return (status.is_serving && usage.live_bytes != reported.live_bytes) ||
+         (!status.is_attached && now - usage.idle_time >= reported.use_time + kUseTimeResolution);
 }
 
 void ReplicaReporter::collect_volume(VolumeId volume_id, Time now, bool is_forced,
@@ -106,6 +136,7 @@ void ReplicaReporter::collect_volume(VolumeId volume_id, Time now, bool is_force
   std::optional<ReplicaStatus> status = host_.get_status(volume_id);
   if (!status) {
     reported_statuses_.erase(volume_id);
+    reported_usages_.erase(volume_id);
     watch_deadlines_.erase(volume_id);
     reports.emplace_back().set_volume_id(get_value(volume_id));
     return;
@@ -114,7 +145,9 @@ void ReplicaReporter::collect_volume(VolumeId volume_id, Time now, bool is_force
   const bool has_changed = *status != reported_status;
   if (has_changed || is_forced) {
     reports.push_back(encode_status(*status));
-    reports.back().set_used_bytes(host_.get_usage(volume_id).value_or(ReplicaUsage{}).used_bytes);
+    const ReplicaUsage usage = host_.get_usage(volume_id).value_or(ReplicaUsage{});
+    encode_usage(usage, reports.back());
+    reported_usages_[volume_id] = {usage.live_bytes, now - usage.idle_time};
   }
   if (has_changed) {
     if (is_settled(*status)) {

@@ -37,9 +37,16 @@ class ReplicaReporter {
 
  private:
   void collect_volume(VolumeId volume_id, Time now, bool is_forced, Reports& reports);
+  bool has_usage_changed(const ReplicaStatus& status, Time now);
+
+  struct ReportedUsage {
+    std::uint64_t live_bytes = 0;
+    Time use_time{};
+  };
 
   ReplicaHost& host_;
   std::map<VolumeId, ReplicaStatus> reported_statuses_;
+  std::map<VolumeId, ReportedUsage> reported_usages_;
   std::map<VolumeId, Time> watch_deadlines_;
   std::set<VolumeId> forced_ids_;
   std::vector<VolumeId> unlisted_ids_;  // In descending order.

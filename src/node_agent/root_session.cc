@@ -220,6 +220,11 @@ void RootSession::execute_command(const control::NodeCommand& command) {
     case control::NodeCommand::kDeleteReplica:
       delete_replica(command.delete_replica());
       break;
+    case control::NodeCommand::kUpdateReplica:
+      host_.update_replica(VolumeId{command.update_replica().volume_id()},
+                           decode_record<VolumeParameters>(command.update_replica().parameters()));
+      reporter_.force_report(VolumeId{command.update_replica().volume_id()});
+      break;
     case control::NodeCommand::kReconfigure: {
       const Configuration target = decode_configuration(command.reconfigure().configuration());
       return host_.reconfigure(VolumeId{command.reconfigure().volume_id()}, target.intent_id,
@@ -302,7 +307,9 @@ void RootSession::create_replica(const control::CreateReplica& command) {
                             .parameters = decode_record<VolumeParameters>(command.parameters()),
                             .configuration = decode_configuration(command.configuration()),
                             .initial_leader = ReplicaId{command.initial_leader()},
-                            .label = command.label().substr(0, kMaxReplicaLabelBytes)},
+                            .label = command.label().substr(0, kMaxReplicaLabelBytes),
+                            .layer_ids = decode_volume_ids(command.layer_ids()),
+                            .initial_page = command.initial_page()},
                            command.command_sequence());
   if (!result) {
     spdlog::warn("cannot create a replica of volume_id={}: {}", volume_id,

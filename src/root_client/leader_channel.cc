@@ -16,7 +16,9 @@ constexpr Duration kLeaderConfirmationTimeout = 500ms;
 bool is_mutation(const control::Request& request) {
   return request.has_create_volume() || request.has_delete_volume_id() ||
          request.has_drain_node() || request.has_remove_node_name() ||
-         request.has_start_upgrade() || request.has_cancel_upgrade();
+         request.has_start_upgrade() || request.has_cancel_upgrade() ||
+         request.has_clone_volume() || request.has_update_volume() || request.has_publish_cache() ||
+         request.has_delete_cache();
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "control/encoding.h"
 #include "control/limits.h"
 #include "root_client/leader_channel.h"
@@ -19,15 +20,27 @@ std::vector<control::NodeSummary> convert_nodes(control::Response&& response) {
   return {nodes.begin(), nodes.end()};
 }
 
-VolumeRoute convert_route(control::Response&& response) {
-  const control::Route& route = response.route();
+VolumeRoute decode_route(const control::Route& route) {
+  std::vector<VolumeRoute> layers;
+  std::ranges::transform(route.layers(), std::back_inserter(layers), decode_route);
   return {.volume_id = VolumeId{route.volume_id()},
           .name = route.name(),
           .parameters = decode_record<VolumeParameters>(route.parameters()),
           .configuration = decode_configuration(route.configuration()),
           .leader_hint = ReplicaId{route.leader_hint()},
           .is_lost = route.is_lost(),
-          .is_created = route.is_created()};
+          .is_created = route.is_created(),
+          .layers = std::move(layers),
+          .stored_bytes = route.stored_bytes()};
+}
+
+VolumeRoute convert_route(control::Response&& response) { return decode_route(response.route()); }
+
+CacheClone convert_cache_clone(control::Response&& response) {
+  const control::Route& route = response.route();
+  return {decode_route(route),
+          route.has_restored_key() ? std::optional(route.restored_key()) : std::nullopt,
+          {route.warnings().begin(), route.warnings().end()}};
 }
 
 void discard_response(control::Response&& /*response*/) {}
@@ -68,6 +81,55 @@ class RootClient::Implementation {
                                     std::move(callback));
   }
 
+  // Like call_leader(). The root of release 0.1.0 does not know the request, nor why that is so.
+  template <typename T, typename Convert>
+  void call_clone_feature(const std::string& feature, const Result<void>& validation,
+                          control::Request request, Convert convert, Callback<T> callback) {
+    call_leader<T>(
+        validation, std::move(request), convert,
+        [=, this, callback = std::move(callback)](Result<T> result) {
+          if (result || !validation || result.error().code != ErrorCode::kInvalidArgument) {
+            callback(std::move(result));
+            return;
+          }
+          check_feature_level(kCloneFeatureLevel, feature, [=](const Result<void>& check) {
+            const bool is_too_low = !check && check.error().code == result.error().code;
+            callback(tl::unexpected(is_too_low ? check.error() : result.error()));
+          });
+        });
+  }
+
+  // The root of release 0.1.0 refuses the request itself with kInvalidArgument.
+  void check_feature_level(std::uint32_t feature_level, const std::string& feature,
+                           Callback<void> callback) {
+    control::Request request;
+    request.mutable_get_feature_level();
+    call_leader<std::uint32_t>(
+        {}, std::move(request),
+        [](control::Response&& response) { return response.feature_level(); },
+        [=, callback = std::move(callback)](const Result<std::uint32_t>& level) {
+          if (level ? *level < feature_level : level.error().code == ErrorCode::kInvalidArgument) {
+            callback(make_feature_level_error(feature, feature_level));
+          } else {
+            callback(level.map([](std::uint32_t) {}));
+          }
+        });
+  }
+
+  control::CreateVolumeRequest encode_creation(const CreateVolumeOptions& options) {
+    control::CreateVolumeRequest create;
+    create.set_request_key(encode_record(runtime.generate_random()));
+    create.mutable_label()->set_name(options.name);
+    create.mutable_label()->set_possibly_incomplete(options.possibly_incomplete);
+    create.set_parameters(encode_record(options.parameters));
+    create.set_near_node(options.near_node);
+    for (const Address& address : options.near_addresses | std::views::take(kMaxNearAddressCount)) {
+      create.add_near_addresses(encode_record(address));
+    }
+    create.set_accepts_existing(options.accepts_existing);
+    return create;
+  }
+
   void list_remaining_volumes(std::vector<control::VolumeSummary> volumes,
                               Callback<std::vector<control::VolumeSummary>> callback) {
     control::Request request;
@@ -87,6 +149,28 @@ class RootClient::Implementation {
                              callback(std::move(volumes));
                            }
                          });
+  }
+
+  void list_remaining_caches(std::vector<control::CacheSummary> caches,
+                             Callback<std::vector<control::CacheSummary>> callback) {
+    control::Request request;
+    request.set_list_caches_after(caches.empty() ? "" : caches.back().key());
+    call_clone_feature<control::CachePage>(
+        "a cache", {}, std::move(request),
+        [](control::Response&& response) { return response.cache_page(); },
+        [this, caches = std::move(caches), callback = std::move(callback)](const auto& page) {
+          if (!page) {
+            callback(tl::unexpected(page.error()));
+            return;
+          }
+          auto all_caches = caches;
+          all_caches.insert(all_caches.end(), page->caches().begin(), page->caches().end());
+          if (page->has_more()) {
+            list_remaining_caches(std::move(all_caches), callback);
+          } else {
+            callback(std::move(all_caches));
+          }
+        });
   }
 
   Runtime& runtime;
@@ -135,18 +219,89 @@ void RootClient::recover_root(Callback<std::uint64_t> callback) {
 
 void RootClient::create_volume(const CreateVolumeOptions& options, Callback<VolumeRoute> callback) {
   control::Request request;
-  control::CreateVolumeRequest& create = *request.mutable_create_volume();
-  create.set_request_key(encode_record(implementation_->runtime.generate_random()));
-  create.mutable_label()->set_name(options.name);
-  create.mutable_label()->set_possibly_incomplete(options.possibly_incomplete);
-  create.set_parameters(encode_record(options.parameters));
-  create.set_near_node(options.near_node);
-  for (const Address& address : options.near_addresses | std::views::take(kMaxNearAddressCount)) {
-    create.add_near_addresses(encode_record(address));
+  control::CreateVolumeRequest create = implementation_->encode_creation(options);
+  if (options.parent_name.empty() && options.layer_ids.empty()) {
+    const Result<void> validation = validate_create_request(create);
+    *request.mutable_create_volume() = std::move(create);
+    implementation_->call_leader(validation, std::move(request), convert_route,
+                                 std::move(callback));
+    return;
   }
-  create.set_accepts_existing(options.accepts_existing);
+  control::CloneSource& source = *create.mutable_source();
+  source.set_parent_name(options.parent_name);
+  source.set_size_bytes(options.parameters.size_bytes);
+  for (const VolumeId layer_id : options.layer_ids) {
+    source.add_layer_ids(get_value(layer_id));
+  }
+  create.set_parameters(
+      encode_record(VolumeParameters{kMinFilesVolumeBytes, options.parameters.ttl}));
   const Result<void> validation = validate_create_request(create);
-  implementation_->call_leader(validation, std::move(request), convert_route, std::move(callback));
+  *request.mutable_clone_volume() = std::move(create);
+  implementation_->call_clone_feature("a clone", validation, std::move(request), convert_route,
+                                      std::move(callback));
+}
+
+void RootClient::update_volume(VolumeId volume_id, const VolumeUpdate& update,
+                               Callback<void> callback) {
+  control::Request request;
+  control::UpdateVolumeRequest& body = *request.mutable_update_volume();
+  body.set_volume_id(get_value(volume_id));
+  if (update.size_bytes) {
+    body.set_size_bytes(*update.size_bytes);
+  }
+  if (update.ttl) {
+    body.set_ttl_ns(update.ttl->count());
+  }
+  implementation_->call_clone_feature("`volume update`", {}, std::move(request), discard_response,
+                                      std::move(callback));
+}
+
+void RootClient::clone_cache(const CloneCacheOptions& options, Callback<CacheClone> callback) {
+  control::Request request;
+  control::CreateVolumeRequest& create = *request.mutable_clone_volume() =
+      implementation_->encode_creation(
+          {.name = fmt::format("cache.{:016x}", implementation_->runtime.generate_random()),
+           .parameters = {options.size_bytes != 0 ? options.size_bytes : options.default_size_bytes,
+                          options.ttl},
+           .near_node = options.near_node,
+           .near_addresses = options.near_addresses});
+  create.mutable_source()->mutable_cache_keys()->Add(options.keys.begin(), options.keys.end());
+  create.mutable_source()->set_size_bytes(options.size_bytes);
+  const Result<void> validation = validate_create_request(create);
+  implementation_->call_clone_feature("a cache", validation, std::move(request),
+                                      convert_cache_clone, std::move(callback));
+}
+
+void RootClient::publish_cache(const std::string& key, VolumeId volume_id, Duration key_ttl,
+                               Callback<void> callback) {
+  control::Request request;
+  control::PublishCacheRequest& publish = *request.mutable_publish_cache();
+  publish.set_key(key);
+  publish.set_volume_id(get_value(volume_id));
+  publish.set_ttl_ns(key_ttl.count());
+  const Result<void> validation = validate_publish_request(publish);
+  implementation_->call_clone_feature("a cache", validation, std::move(request), discard_response,
+                                      std::move(callback));
+}
+
+// A retried deletion by key alone could delete a later publication.
+void RootClient::delete_cache(const std::string& key, Callback<void> callback) {
+  control::Request lookup;
+  lookup.set_find_cache_key(key);
+  implementation_->call_clone_feature<std::uint64_t>(
+      "a cache", validate_cache_key(key), std::move(lookup),
+      [](control::Response&& response) { return response.publication_id(); },
+      [this, key, callback = std::move(callback)](const Result<std::uint64_t>& publication_id) {
+        control::Request request;
+        request.mutable_delete_cache()->set_key(key);
+        request.mutable_delete_cache()->set_max_publication_id(publication_id.value_or(0));
+        implementation_->call_leader(publication_id.map([](std::uint64_t) {}), std::move(request),
+                                     discard_response, callback);
+      });
+}
+
+void RootClient::list_caches(Callback<std::vector<control::CacheSummary>> callback) {
+  implementation_->list_remaining_caches({}, std::move(callback));
 }
 
 void RootClient::delete_volume(const std::string& name, Callback<void> callback) {
@@ -245,23 +400,9 @@ void RootClient::start_upgrade(const std::string& daemon_path, double nodes_per_
       [upgrade_id](control::Response&& /*response*/) { return upgrade_id; }, std::move(callback));
 }
 
-// The root of release 0.1.0 refuses the request itself with kInvalidArgument.
 void RootClient::check_feature_level(std::uint32_t feature_level, const std::string& feature,
                                      Callback<void> callback) {
-  control::Request request;
-  request.mutable_get_feature_level();
-  implementation_->call_leader<std::uint32_t>(
-      {}, std::move(request), [](control::Response&& response) { return response.feature_level(); },
-      [=, callback = std::move(callback)](const Result<std::uint32_t>& level) {
-        if (level ? *level < feature_level : level.error().code == ErrorCode::kInvalidArgument) {
-          callback(make_error(ErrorCode::kInvalidArgument,
-                              "{} needs a cluster with feature_level={}; upgrade every daemon, and "
-                              "run `ramvol cluster upgrade --finalize`",
-                              feature, feature_level));
-        } else {
-          callback(level.map([](std::uint32_t) {}));
-        }
-      });
+  implementation_->check_feature_level(feature_level, feature, std::move(callback));
 }
 
 void RootClient::finalize_upgrade(Callback<control::Finalization> callback) {

@@ -14,6 +14,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,29 @@ struct CreateVolumeOptions {
   bool possibly_incomplete = false;  // A permanent mark, for the target of a salvage.
   // Without a near_node, a node with one of these IP addresses takes its role, if there is one.
   std::vector<Address> near_addresses;
+  // Makes a clone of this sealed volume. A size_bytes of 0 then means the size of the parent.
+  std::string parent_name;
+  std::vector<VolumeId> layer_ids;  // Instead of a parent, for the target of a salvage.
+};
+
+struct CloneCacheOptions {
+  std::vector<std::string> keys;
+  std::uint64_t size_bytes = 0;  // 0: that of the version, or without one default_size_bytes.
+  std::uint64_t default_size_bytes = 0;
+  Duration ttl{};  // Of the clone. It must leave time to publish across a failover of the root.
+  std::string near_node;
+  std::vector<Address> near_addresses;
+};
+
+struct CacheClone {
+  VolumeRoute route;
+  std::optional<std::string> restored_key;  // Without it, the volume is empty and has no layers.
+  std::vector<std::string> warnings;        // For the user, such as why a version was skipped.
+};
+
+struct VolumeUpdate {
+  std::optional<std::uint64_t> size_bytes;
+  std::optional<Duration> ttl;  // Zero removes it.
 };
 
 class RootClient : public VolumeLocator {
@@ -67,6 +91,19 @@ class RootClient : public VolumeLocator {
   void delete_volume(const std::string& name, Callback<void> callback);
   // Also succeeds if the volume is already deleted.
   void delete_volume_by_id(VolumeId volume_id, Callback<void> callback);
+
+  // These, and a creation with layers, fail with kInvalidArgument below kCloneFeatureLevel.
+
+  // Succeeds once every replica has the new parameters. The ttl counts from the last attachment.
+  void update_volume(VolumeId volume_id, const VolumeUpdate& update, Callback<void> callback);
+  // Clones the version of the first key that has a usable one, under a generated name.
+  void clone_cache(const CloneCacheOptions& options, Callback<CacheClone> callback);
+  // Points `key` at the sealed volume. A repetition succeeds, and does not move the key again.
+  void publish_cache(const std::string& key, VolumeId volume_id, Duration key_ttl,
+                     Callback<void> callback);
+  void delete_cache(const std::string& key, Callback<void> callback);
+  // Ordered by key.
+  void list_caches(Callback<std::vector<control::CacheSummary>> callback);
 
   void find_volume(const std::string& name, Callback<VolumeRoute> callback);
   void locate_volume(VolumeId volume_id, Callback<VolumeRoute> callback) override;

@@ -8,6 +8,7 @@
 #include "segment/log_store.h"
 #include "segment/page_index.h"
 #include "segment/staged_payload.h"
+#include "wire/layers.h"
 #include "wire/volume_state.h"
 
 namespace ramvol {
@@ -57,6 +58,7 @@ struct ReplicaHeader {
   CheckedCell<LogBounds> log_bounds;
   CheckedCell<IndexRoot> index_root;
   CheckedCell<StagedPayload::Root> staged_payload;
+  CheckedCell<LayerIds> layer_ids;  // Never initialized by release 0.1.0, whose layer_count is 0.
 };
 
 // Constructing it recovers the replica, in time proportional to its log.
@@ -72,7 +74,10 @@ struct ReplicaStore {
         copy_state(pages, header.copy_state),
         index(pages, header.index_root),
         log(pages, header.log_bounds, node_log_pages),
-        staged_payload(pages, header.staged_payload) {}
+        staged_payload(pages, header.staged_payload) {
+    pages.verify_metadata(identity->parameters.layer_count == 0 || header.layer_ids.is_intact(),
+                          "list of layers");
+  }
 
   void commit() const { pages.get_segment().commit(); }
 

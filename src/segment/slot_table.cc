@@ -37,11 +37,12 @@ std::optional<ReplicaIdentity> SlotTable::load_identity(SlotIndex slot_index) co
 
 std::optional<SlotIndex> SlotTable::create_slot(const ReplicaIdentity& identity,
                                                 const HardState& hard_state,
-                                                const Configuration& configuration) {
+                                                const Configuration& configuration,
+                                                const LayerIds& layer_ids, Bytes initial_page) {
   const auto slots = get_slots();
   const std::size_t slot_index =
       std::ranges::find(slots, kNoPage, &ReplicaSlot::header_page_id) - slots.begin();
-  if (slot_index == kMaxReplicaSlots || allocator_.get_available_count() < 3) {
+  if (slot_index == kMaxReplicaSlots || allocator_.get_available_count() < 4) {
     return std::nullopt;
   }
   segment_.modify(segment_.get_header().slot_count) = std::max(slots.size(), slot_index + 1);
@@ -54,13 +55,25 @@ std::optional<SlotIndex> SlotTable::create_slot(const ReplicaIdentity& identity,
   const ReplicaHeader header{
       CheckedCell<ReplicaIdentity>::create(identity),
       CheckedCell<HardState>::create(hard_state),
-      CheckedCell<ApplyState>::create({{.applied_index = base_index, .applied_term = base_term}}),
+      CheckedCell<ApplyState>::create(
+          {{.applied_index = base_index,
+            .applied_term = base_term,
+            .last_write_index = initial_page.empty() ? 0 : base_index}}),
       CheckedCell<Configuration>::create(configuration),
       CheckedCell<CopyState>::create({}),
       CheckedCell<LogBounds>::create(LogStore::create_bounds(pages, base_index, base_term)),
       CheckedCell<IndexRoot>::create(PageIndex::create_root(pages)),
-      CheckedCell<StagedPayload::Root>::create({})};
-  segment_.get_unpublished(pages.get_page_as<ReplicaHeader>(header_page_id)) = header;
+      CheckedCell<StagedPayload::Root>::create({}),
+      CheckedCell<LayerIds>::create(layer_ids)};
+  const auto& stored_header = pages.get_page_as<ReplicaHeader>(header_page_id);
+  segment_.get_unpublished(stored_header) = header;
+  if (!initial_page.empty()) {
+    const PageId page_id = pages.allocate_page();
+    const MutableBytes page = segment_.get_unpublished(pages.get_page(page_id));
+    std::fill(copy_bytes(initial_page, page.data()), page.data() + page.size(), std::byte{});
+    PageIndex(pages, stored_header.index_root)
+        .put_page(kFirstPageKey, page_id, base_index, compute_crc32c(page));
+  }
   return pages.get_slot_index();
 }
 

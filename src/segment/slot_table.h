@@ -23,10 +23,11 @@ class SlotTable {
   [[nodiscard]] std::optional<ReplicaIdentity> load_identity(SlotIndex slot_index) const;
 
   // Joins the open transaction. An initial member starts at log index 1 of term 1, so that a
-  // replica that joins later, at index 0, always starts with a copy. Returns nothing if no slot or
-  // page is free.
+  // replica that joins later, at index 0, always starts with a copy. `initial_page` starts stream 0
+  // at that index. Returns nothing if no slot or page is free.
   std::optional<SlotIndex> create_slot(const ReplicaIdentity& identity, const HardState& hard_state,
-                                       const Configuration& configuration);
+                                       const Configuration& configuration,
+                                       const LayerIds& layer_ids = {}, Bytes initial_page = {});
 
   // Commits. No ReplicaStore may be open on the slot.
   void delete_slot(SlotIndex slot_index);

@@ -161,8 +161,7 @@ Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
     const Duration previous_age = volume.attachment_age;
     RAMVOL_CHECK(header.stamp >= volume.applied_stamp, "stamp decreases at index={}", index);
     if (header.kind != EntryKind::kWrite) {
-      decision.verdict =
-          apply_attachment_entry(volume, index, header, entry.body, store.identity->parameters.ttl);
+      decision.verdict = apply_attachment_entry(volume, index, header, entry.body);
     } else if (decision.is_new) {
       record_write(volume, index, header, decision.verdict);
     }

@@ -79,7 +79,12 @@ Verdict apply_holder_action(VolumeState& state, const EntryHeader& header) {
   if (is_live(state, header)) {
     mark_rare_branch("volume.holder_action");
     end_attachment(state, header.stamp);
-    (is_seal ? state.is_sealed : state.is_retired) = 1;
+    if (is_seal) {
+      state.is_sealed = 1;
+      state.has_dropped_layers = header.argument != 0 ? 1 : 0;
+    } else {
+      state.is_retired = 1;
+    }
     return Verdict::kOk;
   }
   return is_seal && state.is_sealed != 0 &&
@@ -152,7 +157,7 @@ void record_write(VolumeState& state, LogIndex index, const EntryHeader& header,
 }
 
 Verdict apply_attachment_entry(VolumeState& state, LogIndex index, const EntryHeader& header,
-                               Bytes body, Duration ttl) {
+                               Bytes body) {
   if (state.is_retired != 0) {
     return Verdict::kRetired;
   }
@@ -180,7 +185,7 @@ Verdict apply_attachment_entry(VolumeState& state, LogIndex index, const EntryHe
       state.reader_expiry_time = header.stamp + kAttachmentDuration;
       return Verdict::kOk;
     case EntryKind::kRetire:
-      if (is_writer_absent(state, header) && is_ttl_over(state, ttl, header.stamp)) {
+      if (is_writer_absent(state, header)) {
         end_attachment(state, header.stamp);
         state.is_retired = 1;
       }

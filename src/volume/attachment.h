@@ -37,6 +37,6 @@ void record_write(VolumeState& state, LogIndex index, const EntryHeader& header,
 
 // Applies a grant, renewal, release, seal or retirement. Any other entry is kOk and has no effect.
 Verdict apply_attachment_entry(VolumeState& state, LogIndex index, const EntryHeader& header,
-                               Bytes body, Duration ttl);
+                               Bytes body);
 
 }  // namespace ramvol

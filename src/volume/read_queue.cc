@@ -16,7 +16,8 @@ constexpr std::array<std::byte, kPageSize> kZeroPage{};
 }  // namespace
 
 bool ReadQueue::can_serve() const {
-  return store_.is_complete() && raft_.get_live_leader_id() != kNoReplica;
+  return store_.is_complete() && (is_layer_ ? store_.get_volume_state().is_sealed != 0
+                                            : raft_.get_live_leader_id() != kNoReplica);
 }
 
 bool ReadQueue::acquire_turn(PendingRead& read) const {
@@ -57,7 +58,7 @@ void ReadQueue::add_read(const Requester& requester, const ClientRequest& reques
   if ((request.flags & ClientRequest::kIsBulk) != 0) {
     read.flow.traffic_class = TrafficClass::kBulk;
   }
-  if (can_serve_witnessed(request)) {
+  if (!is_layer_ && can_serve_witnessed(request)) {
     witnessed_reads_.push_back(std::move(read));
   } else {
     wait_for_round(std::move(read));
@@ -72,7 +73,7 @@ void ReadQueue::wait_for_round(PendingRead read) {
     responder_.send_response(read.requester, Verdict::kRetry);
     return;
   }
-  read.round = raft_.get_state().read_rounds.request_round();
+  read.round = is_layer_ ? 0 : raft_.get_state().read_rounds.request_round();
   read.deadline = context_.raft.get_running_time() + kReadTimeout;
   reads_.push_back(std::move(read));
   context_.add_waiting_bytes(waiting_bytes_, heap_bytes);
@@ -143,7 +144,7 @@ void ReadQueue::serve_read(const PendingRead& read, std::uint8_t flags) {
   const Requester& requester = read.requester;
   const ClientRequest& request = read.request;
   const VolumeState& state = store_.get_volume_state();
-  if (state.is_retired != 0) {
+  if (state.is_retired != 0 && !is_layer_) {
     responder_.send_response(requester, Verdict::kRetired);
     return;
   }

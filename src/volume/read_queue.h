@@ -11,13 +11,19 @@ namespace ramvol {
 
 class ReadQueue {
  public:
+  // kLayer serves a sealed volume to its clones, with no confirmation and no leader.
+  enum class Mode : std::uint8_t { kAttachment, kLayer };
+
   ReadQueue(VolumeContext& context, RaftNode& raft, const Responder& responder,
-            PageGuard& page_guard)
+            PageGuard& page_guard, Mode mode = Mode::kAttachment)
       : context_(context),
         raft_(raft),
         store_(raft.get_state().store),
         responder_(responder),
-        page_guard_(page_guard) {}
+        page_guard_(page_guard),
+        is_layer_(mode == Mode::kLayer) {}
+
+  [[nodiscard]] bool can_serve() const;
 
   // `extents` must be valid.
   void add_read(const Requester& requester, const ClientRequest& request, Bytes extents);
@@ -39,7 +45,6 @@ class ReadQueue {
     Flow flow;
   };
 
-  [[nodiscard]] bool can_serve() const;
   bool acquire_turn(PendingRead& read) const;
   [[nodiscard]] bool can_serve_witnessed(const ClientRequest& request) const;
   void prefetch_entry(Bytes extents) const;
@@ -57,6 +62,7 @@ class ReadQueue {
   ReplicaStore& store_;
   const Responder& responder_;
   PageGuard& page_guard_;
+  bool is_layer_;
   std::deque<PendingRead> reads_;  // By round.
   std::size_t waiting_bytes_ = 0;
   std::vector<PendingRead> witnessed_reads_;  // Only until the end of this batch of events.

@@ -7,6 +7,16 @@
 #include "volume/copy_source.h"
 
 namespace ramvol {
+namespace {
+
+constexpr std::uint64_t kNearlyFullPercent = 90;
+
+bool needs_attachment(RequestType type) {
+  return type == RequestType::kRead || type == RequestType::kGrant ||
+         type == RequestType::kRenewReader;
+}
+
+}  // namespace
 
 Replica::Replica(VolumeContext& context, SlotIndex slot_index)
     : context_(context),
@@ -18,15 +28,22 @@ Replica::Replica(VolumeContext& context, SlotIndex slot_index)
       read_queue_(context, raft_, responder_, page_guard_),
       copy_target_(context, raft_) {
   apply_committed_entries();
+  load_usage_record();
 }
 
 void Replica::handle_request(const Requester& requester, const ClientRequest& request,
                              Bytes trailer, Bytes payload) {
+  if ((request.flags & ClientRequest::kIsLayerRead) != 0) {
+    return handle_layer_request(requester, request, trailer);
+  }
+  if (store_.identity->parameters.is_deleted != 0 && needs_attachment(request.type)) {
+    return responder_.send_response(requester, Verdict::kRetired);
+  }
   switch (request.type) {
     case RequestType::kProbe:
       return responder_.send_response(requester, Verdict::kOk);
     case RequestType::kRead:
-      return handle_read(requester, request, trailer);
+      return handle_read(read_queue_, requester, request, trailer);
     case RequestType::kWrite:
       return handle_write(requester, request, trailer, payload);
     case RequestType::kGrant:
@@ -97,7 +114,24 @@ void Replica::propose_unfenced_write(const Requester& requester, const WriteBatc
   proposer_.propose_entry({requester, header, body, payload});
 }
 
-void Replica::handle_read(const Requester& requester, const ClientRequest& request, Bytes extents) {
+void Replica::handle_layer_request(const Requester& requester, const ClientRequest& request,
+                                   Bytes trailer) {
+  if (!layer_read_queue_) {
+    layer_read_queue_ = std::make_unique<ReadQueue>(context_, raft_, responder_, page_guard_,
+                                                    ReadQueue::Mode::kLayer);
+  }
+  if (request.type == RequestType::kRead) {
+    handle_read(*layer_read_queue_, requester, request, trailer);
+  } else if (request.type == RequestType::kProbe) {
+    responder_.send_response(requester,
+                             layer_read_queue_->can_serve() ? Verdict::kOk : Verdict::kNotLeader);
+  } else {
+    responder_.send_response(requester, Verdict::kInvalid);
+  }
+}
+
+void Replica::handle_read(ReadQueue& queue, const Requester& requester,
+                          const ClientRequest& request, Bytes extents) {
   bool is_valid = request.extent_count <= kMaxBatchExtents &&
                   extents.size() == request.extent_count * sizeof(Extent);
   std::uint64_t total_bytes = 0;
@@ -108,7 +142,8 @@ void Replica::handle_read(const Requester& requester, const ClientRequest& reque
         is_inside_volume(store_.identity->parameters, extent) && total_bytes <= kMaxBatchBytes;
   }
   if (is_valid) {
-    read_queue_.add_read(requester, request, extents);
+    read_time_ = raft_.get_state().get_group_time();
+    queue.add_read(requester, request, extents);
   } else {
     responder_.send_response(requester, Verdict::kInvalid);
   }
@@ -151,11 +186,15 @@ void Replica::handle_salvage(const Requester& requester, Bytes trailer) {
 void Replica::tick(bool is_heartbeat_due) {
   raft_.tick(is_heartbeat_due);
   read_queue_.expire_reads();
+  if (layer_read_queue_) {
+    layer_read_queue_->expire_reads();
+  }
   if (is_heartbeat_due) {
     page_guard_.request_repairs();
     proposer_.propose_retirement();
     proposer_.return_stalled_tickets();
     watch_list_.expire_watches();
+    load_usage_record();
   }
 }
 
@@ -165,10 +204,15 @@ bool Replica::process() {
     leader->advance_commit_index();
   }
   bool is_blocked = apply_committed_entries();
+  if (store_.get_volume_state().renewal_index ==
+      0) {  // Else each heartbeat does, off the hot path.
+    load_usage_record();
+  }
   release_log();
   is_blocked |= proposer_.append_waiting_writes();
   const bool has_unsent_entries = !raft_.send_messages(context_.is_memory_short());
-  const bool has_unsent_reads = read_queue_.serve_reads();
+  bool has_unsent_reads = read_queue_.serve_reads();
+  has_unsent_reads |= layer_read_queue_ && layer_read_queue_->serve_reads();
   is_blocked |= has_unsent_entries || has_unsent_reads;
   responder_.set_congested(proposer_.is_waiting_for_admission() || has_unsent_reads ||
                            (has_unsent_entries && raft_.get_leader()->is_quorum_waiting()));
@@ -240,10 +284,44 @@ void Replica::release_log() {
 void Replica::abort_requests() {
   proposer_.abort_requests(Verdict::kNoReplica);
   read_queue_.abort_reads(Verdict::kNoReplica);
+  if (layer_read_queue_) {
+    layer_read_queue_->abort_reads(Verdict::kNoReplica);
+  }
   watch_list_.abort_watches();
 }
 
+// The record is only displayed, so its page is not verified.
+void Replica::load_usage_record() {
+  const LogIndex write_index = store_.get_volume_state().last_write_index;
+  if (store_.identity->parameters.kind == VolumeKind::kFiles &&
+      !is_root_volume(store_.identity->volume_id) &&
+      std::exchange(usage_record_index_, write_index) != write_index) {
+    const IndexEntry* entry = store_.index.find_entry(kFirstPageKey);
+    usage_record_ = entry == nullptr
+                        ? UsageRecord{}
+                        : load_record<UsageRecord>(
+                              store_.pages.get_page(entry->page_id).subspan(kUsageRecordOffset));
+  }
+}
+
+std::uint64_t Replica::get_live_bytes() const {
+  const std::uint64_t size_bytes = store_.identity->parameters.size_bytes;
+  const std::uint64_t stored_bytes = store_.index.get_page_count() * kPageSize;
+  const std::uint64_t live_bytes = stored_bytes -
+                                   std::min(usage_record_.reclaimable_bytes, stored_bytes) +
+                                   std::min(usage_record_.inherited_bytes, size_bytes);
+  return std::min(live_bytes, std::max(size_bytes, stored_bytes));
+}
+
+Duration Replica::get_idle_time() const {
+  const VolumeState& state = store_.get_volume_state();
+  const GroupTime use_time =
+      std::max({state.expiry_time, state.reader_expiry_time - kAttachmentDuration, read_time_});
+  return std::max(raft_.get_state().get_group_time() - use_time, Duration::zero());
+}
+
 ReplicaStatus Replica::get_status() const {
+  const VolumeParameters& parameters = store_.identity->parameters;
   const RaftState& raft_state = raft_.get_state();
   const VolumeState& state = store_.get_volume_state();
   const Leader* leader = raft_.get_leader();
@@ -255,6 +333,11 @@ ReplicaStatus Replica::get_status() const {
       .is_serving = leader != nullptr && leader->is_serving(),
       .is_complete = store_.is_complete(),
       .is_sealed = state.is_sealed != 0,
+      .has_dropped_layers = state.has_dropped_layers != 0,
+      .is_nearly_full = leader != nullptr && parameters.kind == VolumeKind::kFiles &&
+                        state.is_sealed == 0 && parameters.size_bytes != 0 &&
+                        get_live_bytes() * 100 >= parameters.size_bytes * kNearlyFullPercent,
+      .parameters = parameters,
       .is_retired = state.is_retired != 0,
       .writer_term = state.writer.term,
       .is_attached = state.renewal_index != 0 && raft_state.get_group_time() < state.expiry_time,

@@ -45,10 +45,17 @@ class Replica {
 
   [[nodiscard]] ReplicaStatus get_status() const;
 
+  // See ReplicaUsage.
+  [[nodiscard]] std::uint64_t get_live_bytes() const;
+  [[nodiscard]] Duration get_idle_time() const;
+
  private:
   void handle_write(const Requester& requester, const ClientRequest& request, Bytes body,
                     Bytes payload);
-  void handle_read(const Requester& requester, const ClientRequest& request, Bytes extents);
+  void handle_read(ReadQueue& queue, const Requester& requester, const ClientRequest& request,
+                   Bytes extents);
+  void handle_layer_request(const Requester& requester, const ClientRequest& request,
+                            Bytes trailer);
   void handle_attachment_request(const Requester& requester, const ClientRequest& request,
                                  EntryKind kind, Bytes body);
   void handle_salvage(const Requester& requester, Bytes trailer);
@@ -56,6 +63,7 @@ class Replica {
   // Returns whether a committed entry is waiting for a free page.
   bool apply_committed_entries();
   void release_log();
+  void load_usage_record();
 
   VolumeContext& context_;
   ReplicaStore store_;
@@ -64,6 +72,10 @@ class Replica {
   PageGuard page_guard_;
   Proposer proposer_;
   ReadQueue read_queue_;
+  std::unique_ptr<ReadQueue> layer_read_queue_;  // From the first read as a layer.
+  GroupTime read_time_{};
+  UsageRecord usage_record_;
+  LogIndex usage_record_index_ = 0;  // The last write that it reflects.
   WatchList watch_list_{context_, raft_, responder_};
   CopyTarget copy_target_;
 };

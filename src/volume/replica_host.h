@@ -25,8 +25,10 @@ struct ReplicaSpec {
   // For an initial member: version 1, the same on all of them, with kVoter | kTarget on each
   // member. For a replica that joins an existing group: empty.
   Configuration configuration;
-  ReplicaId initial_leader{};  // Leads term 1 without an election. None when joining.
-  std::string label;           // Opaque. Stored with the replica, and returned by get_usage().
+  ReplicaId initial_leader{};       // Leads term 1 without an election. None when joining.
+  std::string label;                // Opaque. Stored with the replica, and returned by get_usage().
+  std::vector<VolumeId> layer_ids;  // parameters.layer_count of them.
+  std::string initial_page;         // The start of stream 0 of an initial member.
 };
 
 // One member, as its leader sees it.
@@ -48,6 +50,9 @@ struct ReplicaStatus {
   bool is_complete = false;  // False until copy passes and the replay after them are complete.
   bool is_corrupt = false;   // Has bad metadata and takes no part in its group. Replace it.
   bool is_sealed = false;
+  bool has_dropped_layers = false;
+  bool is_nearly_full = false;  // Only on a leader.
+  VolumeParameters parameters;
   bool is_retired = false;  // The group has committed the end of its ttl. Delete the volume.
   WriterTerm writer_term{};
   bool is_attached = false;     // A write attachment is live.
@@ -64,6 +69,9 @@ struct ReplicaUsage {
   std::uint64_t used_bytes = 0;  // Stored pages. On a replica that is not whole: copied so far.
   LogIndex applied_index = 0;
   std::string label;
+  std::vector<VolumeId> layer_ids;
+  std::uint64_t live_bytes = 0;  // used_bytes, corrected by the volume's UsageRecord.
+  Duration idle_time{};          // Since the last attachment ended, or this replica served a read.
 };
 
 struct SegmentUsage {
@@ -111,6 +119,10 @@ class ReplicaHost {
   // has no such replica.
   virtual void delete_replica(VolumeId volume_id, ReplicaId replica_id) = 0;
 
+  // Stores merge_parameters(), and changes the reservation, which the caller has checked. Does
+  // nothing if the node has no intact replica of the volume.
+  virtual void update_replica(VolumeId volume_id, const VolumeParameters& parameters) = 0;
+
   [[nodiscard]] virtual std::vector<VolumeId> list_volumes() const = 0;
   [[nodiscard]] virtual std::optional<ReplicaStatus> get_status(VolumeId volume_id) const = 0;
   [[nodiscard]] virtual std::optional<ReplicaUsage> get_usage(VolumeId volume_id) const = 0;
@@ -131,6 +143,9 @@ class ReplicaHost {
   // Returns an id while this replica leads and has applied its no-op. The pages then hold every
   // committed write. The id changes whenever leadership was interrupted.
   [[nodiscard]] virtual std::optional<LeadershipId> get_leadership(VolumeId volume_id) const = 0;
+
+  // Returns the group's own time, which does not decrease when its leader changes.
+  [[nodiscard]] virtual GroupTime get_group_time(VolumeId volume_id) const = 0;
 
   // Appends the batch if `leadership_id` is current, with no quota check. Batches commit in call
   // order. After an error the batch and all later ones may or may not commit, and the id has

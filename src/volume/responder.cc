@@ -17,6 +17,11 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
     flags |= ClientResponse::kHasConfiguration;
     configuration = get_record_bytes(*store.configuration);
   }
+  Bytes parameters;
+  if (requester.asks_for_parameters) {
+    flags |= ClientResponse::kHasParameters;
+    parameters = get_record_bytes(store.identity->parameters);
+  }
   flags |= raft_.get_leader() != nullptr ? ClientResponse::kIsLeader : 0;
   flags |= state.is_sealed != 0 ? ClientResponse::kIsSealed : 0;
   flags |= is_congested_ ? ClientResponse::kIsCongested : 0;
@@ -32,7 +37,7 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
       .verdict = verdict,
       .flags = flags,
       .last_log_index = std::max(store.log.get_last_index(), store.copy_state->floor_index)};
-  const auto body = {get_record_bytes(response), configuration, trailer};
+  const auto body = {get_record_bytes(response), configuration, parameters, trailer};
   if (payload.empty()) {
     context_.raft.runtime.send(requester.connection_id, FrameType::kClientResponse, body, {});
   } else {

@@ -21,6 +21,7 @@ struct Requester {
   ConnectionId connection_id{};
   CallTag tag;
   std::uint64_t configuration_version = 0;
+  bool asks_for_parameters = false;
 };
 
 struct VolumeContext {

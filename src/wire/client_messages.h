@@ -30,7 +30,7 @@ enum class RequestType : std::uint8_t {
   // that the client should wait before its next watch. Release 0.1.0 refuses the request.
   kWatch = 11,
   // A client sends these two only to a cluster with kHolderActionFeatureLevel.
-  kSealByHolder = 20,
+  kSealByHolder = 20,  // Argument: 1 to empty the list of layers.
   kRetireByHolder = 21,
 };
 
@@ -57,6 +57,11 @@ struct ClientRequest {
   // On a read: the replica sends a whole page with its stored checksum, and leaves the check to the
   // client. After a mismatch the client repeats the read without the flag, which starts a repair.
   static constexpr std::uint8_t kSkipsPageCheck = 16;
+  // On an attach, whose route may come from a token that is older than a `volume update`.
+  static constexpr std::uint8_t kAsksForParameters = 32;
+  // On a read or probe of a layer: a complete replica that has applied the seal answers alone, also
+  // after the volume's deletion, and any other with kNotLeader. attachment_id holds the LayerKey.
+  static constexpr std::uint8_t kIsLayerRead = 64;
   static constexpr std::uint8_t kIsBulk = 128;  // On a read: its reply is of TrafficClass::kBulk.
 
   CallTag tag;
@@ -89,7 +94,8 @@ enum class Verdict : std::uint8_t {
   kDenied = 11,
 };
 
-// Followed by a Configuration if kHasConfiguration, and then by what RequestType describes.
+// Followed by a Configuration if kHasConfiguration, VolumeParameters if kHasParameters, and then by
+// what RequestType describes.
 struct ClientResponse {
   static constexpr std::uint8_t kIsLeader = 1;
   static constexpr std::uint8_t kHasConfiguration = 2;
@@ -97,6 +103,7 @@ struct ClientResponse {
   static constexpr std::uint8_t kIsSealed = 8;
   static constexpr std::uint8_t kIsWitnessed = 16;
   static constexpr std::uint8_t kIsCongested = 32;  // Its requests wait for their turn on a link.
+  static constexpr std::uint8_t kHasParameters = 64;
 
   CallTag tag;
   RaftTerm raft_term{};

@@ -3,11 +3,13 @@
 
 #include "base/time.h"
 #include "ramvol/volume_io.h"
+#include "wire/layers.h"
 
 namespace ramvol {
 
 // What happens to the volume in the log entry that ends a write attachment.
-enum class ReleaseAction : std::uint8_t { kKeep, kSeal, kRetire };
+// kSealWithoutLayers also empties the list of layers, so the volume must hold a complete copy.
+enum class ReleaseAction : std::uint8_t { kKeep, kSeal, kRetire, kSealWithoutLayers };
 
 class ClockedVolumeIo : public VolumeIo {
  public:
@@ -31,6 +33,14 @@ class ClockedVolumeIo : public VolumeIo {
   void read_async(ReadRequest request, Callback<ReadResult> callback) final {
     read_since_async(std::move(request), std::nullopt, std::move(callback));
   }
+
+  // Returns the layers as of the attach, in the order of wire/layers.h. Performs no I/O.
+  [[nodiscard]] virtual std::vector<LayerInfo> get_layers() const = 0;
+
+  // Like read_async(), on the streams of get_layers()[layer_index]. It confirms no attachment. A
+  // layer that cannot be read gives an error, never zeros.
+  virtual void read_layer_async(std::size_t layer_index, ReadRequest request,
+                                Callback<ReadResult> callback) = 0;
 
   // Calls `callback` once, and never inside this call, when a write after `log_index` may have been
   // applied, or else within 1 s. It is a hint: only a read shows whether the volume has changed.

@@ -35,4 +35,18 @@ std::uint64_t get_reservation_bytes(std::uint64_t size_bytes) {
   return (page_count + page_count / kDataPagesPerIndexPage + kFixedPageCount) * kPageSize;
 }
 
+std::uint64_t get_reservation_bytes(const VolumeParameters& parameters) {
+  return get_reservation_bytes(parameters.sealed_page_count != 0
+                                   ? parameters.sealed_page_count * kPageSize
+                                   : parameters.size_bytes);
+}
+
+VolumeParameters merge_parameters(const VolumeParameters& current, VolumeParameters update) {
+  update.size_bytes = std::max(update.size_bytes, current.size_bytes);
+  update.layer_count = std::min(update.layer_count, current.layer_count);
+  update.is_deleted |= current.is_deleted;
+  update.sealed_page_count = std::max(update.sealed_page_count, current.sealed_page_count);
+  return update;
+}
+
 }  // namespace ramvol

@@ -1,4 +1,4 @@
-// The members of a group and the immutable parameters of its volume. The structs are part of the
+// The members of a group and the parameters of its volume. The structs are part of the
 // wire and segment formats.
 #pragma once
 
@@ -74,8 +74,18 @@ struct VolumeParameters {
   std::uint64_t size_bytes = 0;
   Duration ttl{};  // Zero: the volume is kept until it is deleted.
   VolumeKind kind = VolumeKind::kFiles;
-  std::array<std::uint8_t, 7> reserved{};
+  // The root sets the rest, and only with kCloneFeatureLevel.
+  std::uint8_t layer_count = 0;
+  std::uint16_t is_deleted = 0;  // It remains only as a layer.
+  // Once every replica has applied the seal: the pages that stay reserved, at least 1. Else 0.
+  std::uint32_t sealed_page_count = 0;
+
+  bool operator==(const VolumeParameters&) const = default;
 };
+
+// Returns `update`, except for the changes that can only be stale: a volume never shrinks, and
+// never regains its layers, its name or its reservation.
+VolumeParameters merge_parameters(const VolumeParameters& current, VolumeParameters update);
 
 static_assert(Record<Configuration> && Record<VolumeParameters>);
 
@@ -84,5 +94,6 @@ std::optional<Configuration> consume_configuration(Bytes& input);
 
 // Returns the segment bytes that one full replica can occupy, with its index.
 std::uint64_t get_reservation_bytes(std::uint64_t size_bytes);
+std::uint64_t get_reservation_bytes(const VolumeParameters& parameters);
 
 }  // namespace ramvol

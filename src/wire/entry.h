@@ -22,11 +22,13 @@ enum class EntryKind : std::uint8_t {
   kWrite = 5,          // Body: a batch (see batch.h). Argument: the sequence number.
   kSeal = 6,           // Argument: the aged renewal index.
   kReaderRenewal = 7,  // Keeps a volume with a ttl alive for a read attachment.
-  kRetire = 8,         // Ends a volume whose ttl has passed. Argument: the aged renewal index.
+  // Ends a volume whose ttl has passed. The leader decides that with all earlier entries applied,
+  // because replicas learn a new ttl at different indexes. Argument: the aged renewal index.
+  kRetire = 8,
   kVerify = 9,
   // These two need kHolderActionFeatureLevel. Each ends a live attachment, and is refused
   // otherwise.
-  kSealByHolder = 10,
+  kSealByHolder = 10,  // Argument: 1 to empty the list of layers.
   kRetireByHolder = 11,
 };
 

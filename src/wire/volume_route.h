@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "wire/configuration.h"
 
@@ -13,8 +14,16 @@ struct VolumeRoute {
   VolumeParameters parameters;
   Configuration configuration;  // May be stale.
   ReplicaId leader_hint{};
-  bool is_lost = false;     // The root has proof that a majority of the members is gone.
-  bool is_created = false;  // By the request that returned this route.
+  bool is_lost = false;             // The root has proof that a majority of the members is gone.
+  bool is_created = false;          // By the request that returned this route.
+  std::vector<VolumeRoute> layers;  // See wire/layers.h.
+
+  // These are set only in the route of a layer.
+  std::uint64_t stored_bytes = 0;
+  LayerKey layer_key;   // Only from a token.
+  VolumeId clone_id{};  // Set by the LayerReader of that clone.
+
+  [[nodiscard]] bool is_layer() const { return clone_id != VolumeId{}; }
 };
 
 class VolumeLocator {

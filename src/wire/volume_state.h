@@ -45,7 +45,8 @@ struct VolumeState {
   GroupTime reader_expiry_time{};  // Only maintained for a volume with a ttl.
 
   std::array<char, kMaxHolderNameBytes + 1> holder_name{};  // Zero-terminated.
-  std::uint32_t is_sealed = 0;
+  std::uint16_t is_sealed = 0;
+  std::uint16_t has_dropped_layers = 0;  // With the seal.
   std::uint32_t is_retired = 0;
 };
 

@@ -27,6 +27,18 @@ class RecordingVolumeIo : public ClockedVolumeIo {
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
   void read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
                         Callback<ReadResult> callback) override;
+  [[nodiscard]] std::vector<LayerInfo> get_layers() const override {
+    return volume_io_ ? dynamic_cast<ClockedVolumeIo&>(*volume_io_).get_layers()
+                      : std::vector<LayerInfo>();
+  }
+  // A layer's contents are not part of this volume's history.
+  void read_layer_async(std::size_t layer_index, ReadRequest request,
+                        Callback<ReadResult> callback) override {
+    if (volume_io_) {
+      dynamic_cast<ClockedVolumeIo&>(*volume_io_)
+          .read_layer_async(layer_index, std::move(request), std::move(callback));
+    }
+  }
   void release_with_action(ReleaseAction action, Callback<void> callback) override;
   [[nodiscard]] Result<void> check_attachment() override;
   [[nodiscard]] Duration get_remaining_time() override {

@@ -60,7 +60,7 @@ class ClusterStateTest : public testing::Test {
   }
 
   void apply_report(const control::ReplicaReport& report) {
-    apply_replica_report(state, get_node(report.replica_id()), report);
+    apply_replica_report(state, get_node(report.replica_id()), report, Time());
   }
 
   void set_liveness(std::uint64_t number, Liveness liveness) {

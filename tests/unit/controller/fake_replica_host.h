@@ -55,6 +55,8 @@ class FakeReplicaHost : public ReplicaHost {
   void advance_command_watermark(std::uint64_t) override {}
   Result<void> create_replica(const ReplicaSpec&, std::uint64_t) override { return {}; }
   void delete_replica(VolumeId, ReplicaId) override {}
+  void update_replica(VolumeId, const VolumeParameters&) override {}
+  GroupTime get_group_time(VolumeId) const override { return {}; }
   std::vector<VolumeId> list_volumes() const override { return {}; }
   std::optional<ReplicaStatus> get_status(VolumeId) const override { return {}; }
   std::optional<ReplicaUsage> get_usage(VolumeId) const override { return {}; }

@@ -37,6 +37,13 @@ class MemoryVolume::Attachment : public ClockedVolumeIo {
          callback = std::move(callback)] { volume.execute_read(request, term, callback); });
   }
 
+  [[nodiscard]] std::vector<LayerInfo> get_layers() const override { return {}; }
+
+  void read_layer_async(std::size_t /*layer_index*/, ReadRequest /*request*/,
+                        Callback<ReadResult> /*callback*/) override {
+    std::abort();
+  }
+
   void release_with_action(ReleaseAction /*action*/, Callback<void> callback) override {
     volume_.applied_writes_.emplace_back([callback = std::move(callback)] { callback({}); });
   }

@@ -12,10 +12,10 @@ class AttachmentTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_EQ(apply_grant(kFirstId, 0s), Verdict::kOk); }
 
-  Verdict apply_entry(EntryHeader header, Duration stamp, Duration ttl = {}, Bytes body = {}) {
+  Verdict apply_entry(EntryHeader header, Duration stamp, Bytes body = {}) {
     header.stamp = GroupTime(stamp);
     if (header.kind != EntryKind::kWrite) {
-      return apply_attachment_entry(state_, ++index_, header, body, ttl);
+      return apply_attachment_entry(state_, ++index_, header, body);
     }
     const WriteDecision decision = decide_write(state_, header);
     if (decision.is_new) {
@@ -40,7 +40,7 @@ class AttachmentTest : public testing::Test {
   Verdict apply_renewal(Duration send_time, Duration stamp) {
     const auto argument = static_cast<std::uint64_t>(send_time.count());
     return apply_entry({{}, {}, WriterTerm{1}, kFirstId, argument, EntryKind::kRenewal}, stamp,
-                       /*ttl=*/{}, get_record_bytes(send_time));
+                       get_record_bytes(send_time));
   }
 
   VolumeState state_;
@@ -106,9 +106,11 @@ TEST_F(AttachmentTest, ForgetsVerdictsOutsideTheWindow) {
 TEST_F(AttachmentTest, RetiresOnlyAfterTheLastAttachmentAndTheTtl) {
   const EntryHeader retirement{.argument = state_.renewal_index, .kind = EntryKind::kRetire};
   apply_entry({.kind = EntryKind::kReaderRenewal}, 5s);
-  apply_entry(retirement, 15s, /*ttl=*/1s);
+  apply_entry(retirement, 9s);
   EXPECT_EQ(state_.is_retired, 0);
-  apply_entry(retirement, 16s, /*ttl=*/1s);
+  EXPECT_FALSE(is_ttl_over(state_, /*ttl=*/1s, GroupTime(15s)));
+  EXPECT_TRUE(is_ttl_over(state_, /*ttl=*/1s, GroupTime(16s)));
+  apply_entry(retirement, 16s);
   EXPECT_EQ(apply_grant(kSecondId, 16s), Verdict::kRetired);
 }
 

@@ -1,0 +1,46 @@
+#include "client/layer_reader.h"
+
+#include "client/verdict_error.h"
+
+namespace ramvol {
+
+LayerReader::LayerReader(Dispatcher& dispatcher, const VolumeRoute& clone) {
+  for (VolumeRoute layer : clone.layers) {
+    layer.clone_id = clone.volume_id;
+    layer.name = fmt::format("{} (a layer of {})", layer.name, clone.name);
+    // The first reads precede the measurements, and those of many clients must not meet at one
+    // replica.
+    if (const auto members = layer.configuration.get_members(); !members.empty()) {
+      layer.leader_hint =
+          members[dispatcher.get_runtime().generate_random() % members.size()].replica_id;
+    }
+    Channel& channel = *channels_.emplace_back(std::make_shared<Channel>(dispatcher, layer));
+    channel.spread_reads();
+    channel.open_links();
+  }
+}
+
+std::vector<LayerInfo> LayerReader::get_layers() const {
+  std::vector<LayerInfo> layers;
+  for (const auto& channel : channels_) {
+    layers.push_back({channel->get_route().volume_id, channel->get_route().stored_bytes});
+  }
+  return layers;
+}
+
+void LayerReader::submit_read(std::size_t layer_index, Call read, Callback<ReadResult> callback) {
+  const std::shared_ptr<Channel>& channel = channels_.at(layer_index);
+  read.min_log_index = 0;
+  read.callback = [channel, callback = std::move(callback)](const Call&, const auto& reply) {
+    callback(check_verdict(channel->get_route(), reply).map([](const Reply& ok) {
+      return ReadResult{.log_index = ok.response.log_index,
+                        .used_bytes = ok.response.used_bytes,
+                        .is_unchanged = ok.response.has_flag(ClientResponse::kIsUnchanged),
+                        .is_sealed = true,
+                        .data = ok.payload};
+    }));
+  };
+  channel->submit_call(std::move(read));
+}
+
+}  // namespace ramvol

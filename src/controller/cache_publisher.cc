@@ -1,0 +1,95 @@
+#include "controller/cache_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+#include "base/error.h"
+#include "control/limits.h"
+#include "controller/volume_lifetime.h"
+
+namespace ramvol {
+namespace {
+
+constexpr int kMaxExpiriesPerStep = 128;
+
+// The mark must be stored before the key's record changes. Else a failover between the two could
+// leave a version that has neither a key nor a ttl.
+void release_version(ClusterState& state, const std::string& key) {
+  if (const control::CacheRecord* record = state.get_caches().find_record(key)) {
+    Volume& version = *state.find_volume(VolumeId{record->volume_id()});
+    mark_published(state, version);
+    state.mark_dirty(version);
+  }
+}
+
+void erase_cache(ClusterState& state, const std::string& key) {
+  release_version(state, key);
+  state.get_caches().erase_key(key);
+}
+
+}  // namespace
+
+std::optional<Result<void>> publish_version(ClusterState& state,
+                                            const control::PublishCacheRequest& request,
+                                            bool is_overdue) {
+  Volume* volume = state.find_volume(VolumeId{request.volume_id()});
+  if (volume != nullptr && (volume->lineage.is_published() ||
+                            state.get_caches().find_key(volume->volume_id) != nullptr)) {
+    mark_rare_branch("root.repeated_publication");
+    return Result<void>();
+  }
+  if (volume == nullptr || volume->phase != control::PHASE_ACTIVE ||
+      volume->parameters.is_deleted != 0) {
+    return make_error(ErrorCode::kNotFound,
+                      "volume_id={} was deleted, so it cannot become the version of cache key={}",
+                      request.volume_id(), request.key());
+  }
+  if (volume->parameters.kind != VolumeKind::kFiles || (!volume->is_sealed && is_overdue)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume={} cannot become the version of cache key={}: no replica has "
+                      "reported that it is a sealed files volume",
+                      volume->get_name(), request.key());
+  }
+  if (!volume->is_sealed) {
+    return std::nullopt;
+  }
+  release_version(state, request.key());
+  control::CacheRecord record;
+  record.set_key(request.key());
+  record.set_volume_id(request.volume_id());
+  record.set_publication_id(state.allocate_sequence());
+  record.set_ttl_ns(request.ttl_ns());
+  state.get_caches().put_record(std::move(record));
+  mark_published(state, *volume);
+  return Result<void>();
+}
+
+Result<const control::CacheRecord*> find_cache(ClusterState& state, const std::string& key) {
+  RAMVOL_RETURN_IF_ERROR(validate_cache_key(key));
+  if (const control::CacheRecord* record = state.get_caches().find_record(key)) {
+    return record;
+  }
+  return make_error(ErrorCode::kNotFound, "cache key={} does not exist; see `ramvol cache list`",
+                    key);
+}
+
+void delete_cache(ClusterState& state, const control::DeleteCacheRequest& request) {
+  const control::CacheRecord* record = state.get_caches().find_record(request.key());
+  if (record != nullptr && record->publication_id() <= request.max_publication_id()) {
+    erase_cache(state, request.key());
+  }
+}
+
+void delete_expired_caches(ClusterState& state) {
+  for (int count = 0; count < kMaxExpiriesPerStep; ++count) {
+    const std::string* key = state.get_caches().find_expired_key();
+    if (key == nullptr) {
+      return;
+    }
+    mark_rare_branch("root.cache_expired");
+    spdlog::info("cache key={} is deleted: its ttl has ended", *key);
+    erase_cache(state, std::string(*key));
+  }
+}
+
+}  // namespace ramvol

@@ -1,0 +1,23 @@
+// When a volume's data may be freed. Deletion always ends a volume's name and attachments, but the
+// volume stays active, under another name, for as long as a clone or a cache may need it. Every
+// decision follows from the root's records and from reports of committed entries, never from the
+// absence of a report.
+#pragma once
+
+#include "controller/cluster_state.h"
+
+namespace ramvol {
+
+// Idempotent. Unless the volume is needed, the reconciler then deletes its replicas.
+void delete_volume(ClusterState& state, Volume& volume);
+
+// Also frees a sealed volume from before a recovery of the root, unless a known clone needs it.
+void delete_volume_on_request(ClusterState& state, Volume& volume);
+
+// Idempotent. From now on the volume has no ttl, and lives as long as its key.
+void mark_published(ClusterState& state, Volume& volume);
+
+// Deletes an active volume that was deleted while it was needed, or has lost its key.
+void collect_garbage(ClusterState& state, Volume& volume);
+
+}  // namespace ramvol

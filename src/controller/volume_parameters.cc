@@ -1,0 +1,142 @@
+#include "controller/volume_parameters.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "base/error.h"
+#include "base/feature_level.h"
+#include "base/units.h"
+#include "control/limits.h"
+
+namespace ramvol {
+namespace {
+
+Result<void> check_growth(const Volume& volume, const VolumeParameters& parameters) {
+  const std::string& name = volume.get_name();
+  if (parameters.size_bytes < volume.parameters.size_bytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "size_bytes={} is less than the {} of volume={}; a volume only grows",
+                      parameters.size_bytes, volume.parameters.size_bytes, name);
+  }
+  if (volume.is_sealed) {
+    return make_error(ErrorCode::kReadOnly,
+                      "volume={} is sealed, so it cannot grow; give its clone a larger --size",
+                      name);
+  }
+  const std::uint64_t added_bytes =
+      get_reservation_bytes(parameters) - get_reservation_bytes(volume.parameters);
+  for (const PlacedReplica& replica : volume.replicas) {
+    const Node& node = *replica.node;
+    const std::uint64_t limit_bytes = get_limit_bytes(node, SpaceLimit::kNewVolume);
+    if (!node.is_gone() && !volume.is_removed(replica) &&
+        node.reserved_bytes + added_bytes > limit_bytes) {
+      return make_error(ErrorCode::kNoSpace,
+                        "volume={} needs another {} on node={}, which has {} left below 90% of its "
+                        "segment; use a smaller --size, or delete volumes",
+                        name, format_size(added_bytes), node.get_name(),
+                        format_size(limit_bytes - std::min(limit_bytes, node.reserved_bytes)));
+    }
+  }
+  return {};
+}
+
+bool has_current_parameters(const Volume& volume, const PlacedReplica& replica) {
+  return replica.observation && replica.observation->parameters == volume.parameters;
+}
+
+// A replica that has not applied the seal may need the full size to replay its log.
+void shrink_reservation(ClusterState& state, Volume& volume) {
+  std::uint64_t stored_bytes = kPageSize;
+  for (const PlacedReplica& replica : volume.replicas) {
+    if (volume.is_removed(replica)) {
+      continue;
+    }
+    const std::optional<Observation>& observation = replica.observation;
+    if (!observation || !observation->is_sealed || !observation->is_complete) {
+      return;
+    }
+    stored_bytes = std::max(stored_bytes, observation->used_bytes);
+  }
+  state.update_volume(volume, [&] {
+    volume.parameters.sealed_page_count = static_cast<std::uint32_t>(stored_bytes / kPageSize);
+  });
+}
+
+}  // namespace
+
+Result<void> start_update(ClusterState& state, Volume& volume,
+                          const control::UpdateVolumeRequest& request) {
+  if (volume.parameters.is_deleted != 0 || volume.lineage.is_published()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "volume={} cannot be updated: it is a layer or the version of a cache, and is "
+        "deleted when nothing refers to it",
+        volume.get_name());
+  }
+  VolumeParameters parameters = volume.parameters;
+  parameters.size_bytes = request.has_size_bytes() ? request.size_bytes() : parameters.size_bytes;
+  parameters.ttl = request.has_ttl_ns() ? Duration(request.ttl_ns()) : parameters.ttl;
+  RAMVOL_RETURN_IF_ERROR(validate_volume_parameters(parameters));
+  if (parameters.size_bytes != volume.parameters.size_bytes) {
+    RAMVOL_RETURN_IF_ERROR(check_growth(volume, parameters));
+  }
+  if (parameters.ttl != volume.parameters.ttl) {
+    volume.lost_time.reset();
+  }
+  state.update_volume(volume, [&] { volume.parameters = parameters; });
+  return {};
+}
+
+// Any replica that may yet lead would retire the volume at its old ttl. With an old size it would
+// only refuse writes, explicitly, until it reconnects.
+std::optional<Result<void>> check_update(const Volume& volume,
+                                         const control::UpdateVolumeRequest& request,
+                                         bool is_overdue) {
+  const bool has_majority = volume.has_quorum(
+      [&](const PlacedReplica& replica) { return has_current_parameters(volume, replica); });
+  std::vector<std::string> node_names;
+  for (const PlacedReplica& replica : volume.replicas) {
+    const bool may_lag = has_majority && !request.has_ttl_ns() && !replica.node->is_connected();
+    if (!volume.is_removed(replica) && !replica.is_destroyed() && !may_lag &&
+        !has_current_parameters(volume, replica)) {
+      node_names.push_back(replica.node->get_name());
+    }
+  }
+  if (node_names.empty()) {
+    return Result<void>();
+  }
+  if (!is_overdue) {
+    return std::nullopt;
+  }
+  return make_error(
+      ErrorCode::kUnknownOutcome,
+      "the update of volume={} is stored, but has not reached {}, where the old values "
+      "apply until the node returns or is replaced; repeat the command to confirm it",
+      volume.get_name(), fmt::join(node_names, ", "));
+}
+
+void reconcile_parameters(ControllerContext& context, Volume& volume) {
+  if (volume.is_root() || context.state.get_feature_level() < kCloneFeatureLevel) {
+    return;
+  }
+  if (volume.is_sealed && volume.parameters.sealed_page_count == 0) {
+    shrink_reservation(context.state, volume);
+  }
+  for (PlacedReplica& replica : volume.replicas) {
+    const Node& node = *replica.node;
+    if (!replica.is_reachable() || !replica.observation->parameters || volume.is_removed(replica) ||
+        has_current_parameters(volume, replica) || !node.accepts_commands() ||
+        std::exchange(replica.update_session_id, node.session_id) == node.session_id) {
+      continue;
+    }
+    mark_rare_branch("root.update_replica");
+    // The command waits for the commit of this change, so a deposed leader sends no old ttl.
+    context.state.allocate_sequence();
+    control::NodeCommand command;
+    command.mutable_update_replica()->set_volume_id(get_value(volume.volume_id));
+    command.mutable_update_replica()->set_parameters(encode_record(volume.parameters));
+    context.send_command(*replica.node, std::move(command));
+  }
+}
+
+}  // namespace ramvol

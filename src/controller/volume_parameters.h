@@ -1,0 +1,23 @@
+// Changes to the parameters of a volume. The root's record is their authority, and each replica
+// gets them by a command that is repeated until its report agrees. Not thread-safe.
+#pragma once
+
+#include <optional>
+
+#include "controller/controller_context.h"
+
+namespace ramvol {
+
+// Changes the record, or nothing at all. Idempotent.
+Result<void> start_update(ClusterState& state, Volume& volume,
+                          const control::UpdateVolumeRequest& request);
+
+// Returns nothing while a replica lacks the update, unless `is_overdue`.
+std::optional<Result<void>> check_update(const Volume& volume,
+                                         const control::UpdateVolumeRequest& request,
+                                         bool is_overdue);
+
+// Gives back the reservation that a sealed volume does not use, and updates the replicas.
+void reconcile_parameters(ControllerContext& context, Volume& volume);
+
+}  // namespace ramvol
