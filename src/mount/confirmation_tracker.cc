@@ -9,10 +9,11 @@
 namespace ramvol {
 namespace {
 
-// Tracing starts once confirmations have cost a few times what it adds to the exit of the mount.
-constexpr Duration kMinTotalWait = 400ms;
-// A confirmation within an idle machine takes less, and is not worth saving.
-constexpr Duration kIgnoredWait = 100us;
+// Tracing starts once confirmations have cost a few times what it adds to the exit of the mount,
+// and ends once fast ones have made up for that.
+constexpr Duration kMaxExcessWait = 400ms;
+// A confirmation within an idle machine takes less. Tracing then costs more than it saves.
+constexpr Duration kBreakEvenWait = 150us;
 constexpr Duration kTracingIdleTimeout = 5s;
 // A slower call confirms again. No promise depends on this; it only limits the effect of a counter
 // that has stopped unnoticed.
@@ -82,9 +83,9 @@ void ConfirmationTracker::record_success(const Request& request) {
   if (const auto thread = threads_.find(request.thread_id); thread != threads_.end()) {
     thread->second.has_confirmed = true;
     thread->second.last_use_time = now;
-  } else if (!tracing_) {
-    total_wait_ += std::max<Duration>(now - request.start_time - kIgnoredWait, {});
   }
+  excess_wait_ = std::clamp<Duration>(excess_wait_ + (now - request.start_time) - kBreakEvenWait,
+                                      {}, kMaxExcessWait);
 }
 
 // The end of a transition matters only to the next request, which makes the loop poll.
@@ -97,13 +98,13 @@ Time ConfirmationTracker::poll() {
   if (is_ready(closing_)) {
     closing_.get();
   }
-  if (tracing_ && runtime_.get_time() >= idle_deadline_) {
+  if (tracing_ && (excess_wait_ == Duration::zero() || runtime_.get_time() >= idle_deadline_)) {
     threads_.clear();
-    total_wait_ = {};
+    excess_wait_ = {};
     closing_ =
         run_on_thread([tracing = std::exchange(tracing_, {})]() mutable { tracing.reset(); });
   }
-  if (!tracing_ && total_wait_ >= kMinTotalWait && !is_refused_ && !opening_.valid() &&
+  if (!tracing_ && excess_wait_ == kMaxExcessWait && !is_refused_ && !opening_.valid() &&
       !closing_.valid()) {
     opening_ = run_on_thread([thread_id = gettid()] { return open_tracing(thread_id); });
   }

@@ -54,7 +54,7 @@ class ConfirmationTracker {
   bool is_tracing_alive();
 
   Runtime& runtime_;
-  Duration total_wait_{};  // For confirmations, while there is no tracing.
+  Duration excess_wait_{};  // Of the recent confirmations, beyond kBreakEvenWait each.
   bool is_refused_ = false;
   std::future<std::optional<Tracing>> opening_;
   std::future<void> closing_;
