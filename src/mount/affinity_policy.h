@@ -18,7 +18,7 @@ class AffinityPolicy {
  public:
   struct Sample {
     std::optional<int> caller_cpu;  // Empty if this thread cannot run there.
-    Duration cpu_time{};            // Of the mount's thread, since its start.
+    Duration cpu_time{};            // Of the mount's thread, since its start, without its polls.
   };
 
   // Returns whether to call record_sample() for this request, which needs `can_sample`.

@@ -76,8 +76,8 @@ void CallerAffinity::record_request(const fuse_in_header& header) {
   awaited_request_id_ = is_awaited(header) ? header.unique : awaited_request_id_;
   if (is_enabled_ && std::ranges::count(companion_ids_, thread_id) == 0 &&
       policy_.record_request(thread_id, thread_id != 0 && is_sent_outside_exec(header))) {
-    policy_.record_sample(
-        {.caller_cpu = read_caller_cpu(thread_id), .cpu_time = read_thread_cpu_time()});
+    policy_.record_sample({.caller_cpu = read_caller_cpu(thread_id),
+                           .cpu_time = read_thread_cpu_time() - loop_.get_polling_time()});
   }
 }
 

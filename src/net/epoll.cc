@@ -63,6 +63,7 @@ std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
   if (spin_duration > Duration::zero()) {
     events = spin_for_events(start_time + spin_duration);
     end_time = read_boot_clock();
+    polling_time_ += end_time - start_time;
   }
   if (events.empty()) {
     const Time deadline = start_time + std::min(timeout, kNever - start_time);

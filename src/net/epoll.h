@@ -48,6 +48,7 @@ class Epoll {
   std::span<const epoll_event> wait_for_events(Duration timeout);
 
   void set_polling_mode(PollingMode mode) { spin_policy_.set_mode(mode); }
+  [[nodiscard]] Duration get_polling_time() const { return polling_time_; }
 
   // Reports the input of `rings` under `key` until they are idle. Only for the thread that waits.
   void poll_rings(const std::shared_ptr<SharedRings>& rings, EventKey key);
@@ -75,6 +76,7 @@ class Epoll {
   std::atomic<std::uint64_t> bulk_connection_mask_ = 0;  // Since the last wait.
   std::atomic<bool> has_partial_frame_ = false;          // Likewise.
   std::uint32_t wait_count_ = 0;
+  Duration polling_time_{};
   std::vector<epoll_event> events_;
 };
 

@@ -125,6 +125,8 @@ void EventLoop::run() {
 
 void EventLoop::set_polling_mode(net::PollingMode mode) { epoll_->set_polling_mode(mode); }
 
+Duration EventLoop::get_polling_time() const { return epoll_->get_polling_time(); }
+
 void EventLoop::stop() {
   is_stop_requested_ = true;
   wake();

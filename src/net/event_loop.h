@@ -49,8 +49,9 @@ class EventLoop final : public Runtime {
   // Repeats run_once() until stop(). May be called again afterwards.
   void run();
 
-  // Only for the thread that waits.
+  // Both are only for the thread that waits. The second returns the total duration of its polls.
   void set_polling_mode(net::PollingMode mode);
+  [[nodiscard]] Duration get_polling_time() const;
 
   // Both are thread-safe and async-signal-safe. wake() ends the current or the next wait.
   void stop();

@@ -110,7 +110,7 @@ class SpinPolicy {
     if (exclusive_skip_count_ > 0) {
       --exclusive_skip_count_;
     } else if (duration < max_spin_) {
-      next_exclusive_skip_count_ /= 2;
+      next_exclusive_skip_count_ = std::max(next_exclusive_skip_count_ - 1, 0);
     } else {
       exclusive_skip_count_ = next_exclusive_skip_count_;
       next_exclusive_skip_count_ = std::min(exclusive_skip_count_ * 2 + 1, kMaxExclusiveSkipCount);
