@@ -19,7 +19,7 @@ from suite.ceph import Ceph
 from suite.environment import (WORK_DIRECTORY, BenchmarkError, enter_namespaces, get_program,
                                report_progress)
 from suite.glusterfs import GlusterFs
-from suite.job_definitions import JOBS, WHOLE_JOBS
+from suite.job_definitions import FULL_FILE_COUNT, JOBS, WHOLE_JOBS
 from suite.job_runner import Runner
 from suite.job_table import format_job
 from suite.network import REPLICA_COUNT, Network
@@ -54,8 +54,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--other-build", type=parse_build, action="append", default=[], metavar="NAME=DIRECTORY",
         help="defines the system NAME as another build of ramvol; may be repeated")
     add("--runs", type=parse_count, default=3, help="runs of each system (default: %(default)s)")
-    add("--files", type=parse_count, default=2500,
-        help="files in the tree of the read jobs (default: %(default)s)")
+    add("--files", type=parse_count, default=FULL_FILE_COUNT,
+        help="files in the tree of the read jobs; scales the whole jobs too (default: %(default)s)")
     add("--round-trip-us", type=int, default=1500,
         help="the emulated round trip between hosts; with 0, all servers use loopback and the "
              "job's CPUs (default: %(default)s)")

@@ -13,7 +13,7 @@ from suite.cluster import Client
 from suite.environment import BenchmarkError, wait_until
 from suite.fleet_machine import FIRST_PORT, Machine
 from suite.fleet_plan import COORDINATOR_INDEX, HISTORY_PREFIX, JsonObject, Layout, sleep_until
-from suite.job_definitions import JOBS
+from suite.job_definitions import FULL_FILE_COUNT, JOBS
 from suite.job_runner import Runner
 from suite.network import REPLICA_COUNT, create_loopback_network
 from suite.ramvol_storage import RamvolVolume
@@ -122,7 +122,8 @@ def repeat_jobs(machine: Machine, _layout: Layout) -> list[JsonObject]:
                     has_root=True, is_traced=False)
     with contextlib.ExitStack() as input_stack:
         inputs = {name: create_public_directory(input_stack) for name in machine.arguments.jobs}
-        jobs = [(name, JOBS[name](directory, 0)) for name, directory in inputs.items()]
+        jobs = [(name, JOBS[name](directory, FULL_FILE_COUNT))
+                for name, directory in inputs.items()]
         sleep_until(machine.phases[2].start_time)
         for name, job in itertools.islice(itertools.cycle(jobs), machine.index, None):
             if time.time() >= machine.end_time:

@@ -2,6 +2,7 @@
 
 import functools
 import io
+import math
 import os
 import sys
 import tarfile
@@ -13,6 +14,7 @@ from suite import job_inputs
 from suite.environment import BenchmarkError, run_command
 from suite.job_inputs import Files, TextGenerator, add_prefix
 
+FULL_FILE_COUNT = 2500
 LARGE_FILE_BYTES = 500_000_000
 READ_TREE_SCRIPT = "find . -type f -exec cksum {} +"
 # $IS_LENIENT is the command true or false. On GlusterFS and CephFS, tar reports that files changed
@@ -58,6 +60,10 @@ def check_lines(expected_text: str, output: bytes) -> None:
                              f"lines, such as {min(difference)!r}")
 
 
+def scale_count(count: int, file_count: int) -> int:
+    return math.ceil(count * file_count / FULL_FILE_COUNT)
+
+
 def create_whole_job(inputs: Path, sources: Files, steps: dict[str, str], directories: str,
                      dependencies: Files, result: int) -> Job:
     """Add the steps that all whole jobs have. One of `steps` must write `result` to ./result."""
@@ -76,7 +82,8 @@ def create_whole_job(inputs: Path, sources: Files, steps: dict[str, str], direct
 def create_cxx_job(inputs: Path, file_count: int) -> Job:
     generator = TextGenerator()
     sources, headers, result = job_inputs.generate_cxx_project(
-        generator, unit_count=20, header_count=1000, includes_per_unit=40)
+        generator, unit_count=scale_count(20, file_count),
+        header_count=scale_count(1000, file_count), includes_per_unit=scale_count(40, file_count))
     job_inputs.write_archive(inputs / "dependencies.tar.gz", add_prefix("dependencies", headers))
     steps = {
         "install": 'tar -xf "$INPUTS/dependencies.tar.gz" --no-same-owner',
@@ -86,14 +93,15 @@ def create_cxx_job(inputs: Path, file_count: int) -> Job:
         "rebuild": "ninja -C build clean >&2; ninja -C build >&2",
         "run": "build/program >result",
     }
-    return create_whole_job(inputs, sources | generator.generate_tree("docs", 300), steps,
-                            "source dependencies build", add_prefix("dependencies", headers),
-                            result)
+    sources |= generator.generate_tree("docs", scale_count(300, file_count))
+    return create_whole_job(inputs, sources, steps, "source dependencies build",
+                            add_prefix("dependencies", headers), result)
 
 
 def create_node_job(inputs: Path, file_count: int) -> Job:
     generator = TextGenerator()
-    sources, modules, result = job_inputs.create_node_project(inputs, generator, package_count=50)
+    sources, modules, result = job_inputs.create_node_project(
+        inputs, generator, package_count=scale_count(50, file_count))
     npm = "npm --prefix source --cache npm-cache --offline --no-update-notifier"
     steps = {
         "install": f"{npm} install --no-audit --no-fund >&2",
@@ -101,14 +109,15 @@ def create_node_job(inputs: Path, file_count: int) -> Job:
         "rebuild": f"rm -r source/dist; {npm} run build >&2",
         "run": f"{npm} test --silent >result",
     }
-    return create_whole_job(inputs, sources | generator.generate_tree("src", 300), steps,
-                            "--exclude .cache source", add_prefix("source/node_modules", modules),
-                            result)
+    sources |= generator.generate_tree("src", scale_count(300, file_count))
+    return create_whole_job(inputs, sources, steps, "--exclude .cache source",
+                            add_prefix("source/node_modules", modules), result)
 
 
 def create_python_job(inputs: Path, file_count: int) -> Job:
     generator = TextGenerator()
-    sources, modules, result = job_inputs.create_python_project(inputs, generator, package_count=30)
+    sources, modules, result = job_inputs.create_python_project(
+        inputs, generator, package_count=scale_count(30, file_count))
     steps = {
         "venv": f"{sys.executable} -m venv venv",
         "install": "venv/bin/pip install -q --disable-pip-version-check --no-compile --no-index "
@@ -117,9 +126,9 @@ def create_python_job(inputs: Path, file_count: int) -> Job:
         "run": "venv/bin/python -m unittest discover -q -s source >result",
     }
     site_packages = "venv/lib/python{}.{}/site-packages".format(*sys.version_info)
-    return create_whole_job(inputs, sources | generator.generate_tree("docs", 300), steps,
-                            f"source {site_packages}/package_*", add_prefix(site_packages, modules),
-                            result)
+    sources |= generator.generate_tree("docs", scale_count(300, file_count))
+    return create_whole_job(inputs, sources, steps, f"source {site_packages}/package_*",
+                            add_prefix(site_packages, modules), result)
 
 
 def create_tree_read(inputs: Path, file_count: int, is_sealed: bool, stride: int = 1) -> Job:
@@ -148,7 +157,8 @@ def create_large_transfer(inputs: Path, file_count: int, is_read: bool) -> Job:
 
 
 WHOLE_JOBS = ("cxx", "node", "python")
-# Each generates its inputs in an empty directory. The count of files applies to the tree reads.
+# Each generates its inputs in an empty directory. The count of files is that of the tree reads,
+# and scales the whole jobs.
 JOBS: dict[str, Callable[[Path, int], Job]] = {
     "cxx": create_cxx_job,
     "node": create_node_job,

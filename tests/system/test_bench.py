@@ -62,19 +62,20 @@ def test_comparison_runs_a_fault(tmp_path):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="bench/jobs.py needs root")
-def test_job_benchmark_times_and_checks_a_tree_read(tmp_path):
+@pytest.mark.parametrize("job_name, references", [("read-sealed", ["plain TCP"]), ("cxx", [])])
+def test_job_benchmark_times_and_checks_a_small_job(tmp_path, job_name, references):
     result = run_command(
         REPOSITORY_DIRECTORY / "bench" / "jobs.py", "--build", BUILD_DIRECTORY, "--runs", 1,
-        "--jobs", "read-sealed", "--files", 100, "--round-trip-us", 0,
+        "--jobs", job_name, "--files", 100, "--round-trip-us", 0,
         "--systems", "tmpfs,ramvol:async", "--json", tmp_path / "samples.json",
     )
 
     assert "| ramvol:async " in result.stdout.decode()
     report = json.loads((tmp_path / "samples.json").read_text())
     assert report["failures"] == []
-    results = report["results"]["read-sealed"]
-    assert list(results) == ["tmpfs", "ramvol:async", "plain TCP"]
+    results = report["results"][job_name]
+    assert list(results) == ["tmpfs", "ramvol:async", *references]
     [sample] = results["ramvol:async"]
-    step_seconds = [sample[f"{step}/seconds"] for step in ("mount", "read", "unmount")]
-    assert min(step_seconds) > 0
+    step_seconds = [value for name, value in sample.items() if name.endswith("/seconds")]
+    assert len(step_seconds) >= 3 and min(step_seconds) > 0
     assert sum(step_seconds) == pytest.approx(sample["total_s"])
