@@ -67,10 +67,6 @@ Duration read_thread_cpu_time() {
 CallerAffinity::CallerAffinity(EventLoop& loop)
     : loop_(loop), is_enabled_(CPU_COUNT(&get_initial_cpus()) > 1 && is_proc_of_own_namespace()) {}
 
-void CallerAffinity::reset_inherited_affinity() {
-  sched_setaffinity(0, sizeof(cpu_set_t), &get_initial_cpus());
-}
-
 void CallerAffinity::record_request(const fuse_in_header& header) {
   const auto thread_id = static_cast<pid_t>(header.pid);
   awaited_request_id_ = is_awaited(header) ? header.unique : awaited_request_id_;

@@ -25,13 +25,10 @@ class CallerAffinity {
   // would send the caller to another one.
   void update_affinity();
 
-  // A companion is a thread of this process that takes part in a caller's system calls. It is
+  // A companion is a thread of this process that sends requests for a caller's sake. It is
   // pinned with the loop's thread, and does not count as a caller.
   void add_companion(pid_t thread_id);
   void remove_companion(pid_t thread_id) { std::erase(companion_ids_, thread_id); }
-
-  // Gives a thread that the loop's thread has started the CPUs that the process had at first.
-  static void reset_inherited_affinity();
 
  private:
   std::optional<int> read_caller_cpu(pid_t thread_id);

@@ -9,7 +9,6 @@
 
 #include "base/check.h"
 #include "base/thread_priority.h"
-#include "mount/caller_affinity.h"
 
 namespace ramvol {
 namespace {
@@ -52,7 +51,6 @@ FileResult<std::unique_ptr<HelperThread>> HelperThread::start(EventLoop& loop,
   std::unique_ptr<HelperThread> self(new HelperThread(loop));
   try {
     self->thread_ = std::jthread([self = self.get(), descriptors](const std::stop_token& token) {
-      CallerAffinity::reset_inherited_affinity();
       raise_thread_priority();
       self->thread_id_ = gettid();
       self->result_ = unshare_descriptors(descriptors);

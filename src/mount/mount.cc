@@ -110,7 +110,7 @@ Result<void> Mount::start() {
     Result<std::unique_ptr<MountAccess>> access =
         MountAccess::create(loop_, state_.session->get_descriptor(), state_.options.directory);
     RAMVOL_RETURN_IF_ERROR(access);
-    state_.probes = std::make_unique<ProbePool>(loop_, std::move(*access));
+    state_.probes = std::make_unique<ProbePool>(loop_, affinity_, std::move(*access));
   }
   RAMVOL_RETURN_IF_ERROR(
       loop_.watch_descriptor(state_.session->get_descriptor(), [this] { handle_request(); }));

@@ -20,6 +20,7 @@ void ProbePool::submit_task(Task task, HelperThread::Completion completion) {
       completion(thread.error());
       return;
     }
+    affinity_.add_companion((*thread)->get_thread_id());
     worker = workers_.insert(
         workers_.end(), {std::make_unique<InodeProbe>(*access_, descriptor), std::move(*thread)});
   }
@@ -39,7 +40,7 @@ Time ProbePool::poll() {
     return deadline;
   }
   const Time now = loop_.get_time();
-  std::erase_if(workers_, [now](const Worker& worker) { return now >= worker.exit_time; });
+  end_idle_threads(now);
   for (Worker& worker : workers_) {
     if (worker.thread->is_idle()) {
       worker.exit_time = std::min(worker.exit_time, now + kIdleThreadTimeout);
@@ -47,6 +48,15 @@ Time ProbePool::poll() {
     }
   }
   return deadline;
+}
+
+void ProbePool::end_idle_threads(Time now) {
+  std::erase_if(workers_, [&](const Worker& worker) {
+    if (now >= worker.exit_time) {
+      affinity_.remove_companion(worker.thread->get_thread_id());
+    }
+    return now >= worker.exit_time;
+  });
 }
 
 InodeProbe* ProbePool::find_probe(pid_t thread_id) const {

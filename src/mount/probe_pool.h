@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "mount/caller_affinity.h"
 #include "mount/inode_probe.h"
 
 namespace ramvol {
@@ -14,8 +15,10 @@ class ProbePool {
   // Returns 0 or an errno value.
   using Task = std::function<int(InodeProbe&)>;
 
-  ProbePool(EventLoop& loop, std::unique_ptr<MountAccess> access)
-      : loop_(loop), access_(std::move(access)) {}
+  // The threads are companions in `affinity`.
+  ProbePool(EventLoop& loop, CallerAffinity& affinity, std::unique_ptr<MountAccess> access)
+      : loop_(loop), affinity_(affinity), access_(std::move(access)) {}
+  ~ProbePool() { end_idle_threads(kNever); }
 
   // `completion` is called by poll(), or inside this call if no thread can be started.
   void submit_task(Task task, HelperThread::Completion completion);
@@ -37,7 +40,10 @@ class ProbePool {
     Time exit_time = kNever;
   };
 
+  void end_idle_threads(Time now);
+
   EventLoop& loop_;
+  CallerAffinity& affinity_;
   std::unique_ptr<MountAccess> access_;
   std::vector<Worker> workers_;
 };
