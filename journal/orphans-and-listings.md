@@ -17,6 +17,9 @@ Only the last was built. A volume reserves its whole size, so the orphans take n
 The cost is that `used_bytes` no longer falls after an unlink. Space is taken from the oldest orphan first,
 because a reader that has just opened a file is the most likely to need it.
 
+A seal would keep the orphans for good. `run --seal` cannot know the readers either, so it deletes only those past the 30 s. `volume seal` has no
+mount, and deletes none.
+
 `statfs` subtracted each orphan from the usage, which no longer scales. The tree now keeps the sums.
 
 ## Listings

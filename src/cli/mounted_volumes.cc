@@ -210,6 +210,11 @@ Result<void> MountedVolumes::release_volume(const Volume& volume, bool may_seal)
 }
 
 Result<void> MountedVolumes::unmount_all(bool has_job_succeeded) {
+  for (const Volume& volume : volumes_) {
+    if (has_job_succeeded && volume.request.release_action == ReleaseAction::kSeal) {
+      volume.mount->delete_old_orphans();
+    }
+  }
   Result<void> result;
   for (const Volume& volume : volumes_) {
     result = combine_results(result, volume.mount->stop());

@@ -29,6 +29,10 @@ class Mount : private Poller {
   // be called once, also if start() failed. Returns the gravest error that ended a writer.
   Result<void> stop();
 
+  // Call it before stop() if the volume is to be sealed, which would keep them for good. Readers
+  // keep the files that were unlinked within the grace period.
+  void delete_old_orphans() { state_.file_system->delete_orphans(/*keeps_recent_orphans=*/true); }
+
   // Returns whether another process has unmounted the directory.
   [[nodiscard]] bool is_unmounted() const { return state_.session->is_unmounted(); }
   // Asks the kernel whether the file system still exists, and so holds its device number.

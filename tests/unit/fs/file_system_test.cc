@@ -155,6 +155,24 @@ TEST_F(FileSystemTest, KeepsOpenOrphanEvenIfVolumeIsFull) {
   EXPECT_EQ(writer.get_free_pages(), kMiB / kPageSize);
 }
 
+TEST_F(FileSystemTest, DeletesClosedOrphansBeforeSeal) {
+  const InodeId old_id = create_file("old", "old");
+  const InodeId open_id = create_file("open", "open");
+  const InodeId recent_id = create_file("recent", "recent");
+  inode_uses[open_id] = InodeUse::kOpen;
+  ASSERT_TRUE(writer.unlink("old") && writer.unlink("open"));
+  writer.advance_time(31s);
+  ASSERT_TRUE(writer.unlink("recent"));
+  for (const bool keeps_recent_orphans : {true, false}) {
+    writer.file_system.delete_orphans(keeps_recent_orphans);
+    ASSERT_TRUE(
+        writer.wait_for<Result<void>>([&](auto done) { writer.file_system.await_changes(done); }));
+    EXPECT_EQ(get_error(reader.read(old_id)), ESTALE);
+    EXPECT_EQ(get_error(reader.read(recent_id)), keeps_recent_orphans ? 0 : ESTALE);
+    EXPECT_EQ(reader.read(open_id), "open");
+  }
+}
+
 TEST_F(FileSystemTest, OverwritesRenamesAndUnlinksOnFullVolume) {
   const std::uint64_t initial_free_pages = writer.get_free_pages();
   const InodeId inode_id = create_file("a", "");
