@@ -14,7 +14,8 @@ the writer then got `SIGBUS` at its next page fault, with 99% of the volume free
 | **The same, and after 30 s keep the largest 50,000** | Chosen |
 
 Only the last was built. A volume reserves its whole size, so the orphans take no memory from other volumes.
-The cost is that `used_bytes` no longer falls after an unlink. Space is taken from the oldest orphan first,
+`used_bytes` then no longer fell after an unlink. So the writer now stores the size of the closed orphans beside the superblock, in the batch of the change
+that alters it. A timer would also notice a `close`, but its batch could fail a mount that has nothing to save. Space is taken from the oldest orphan first,
 because a reader that has just opened a file is the most likely to need it.
 
 A seal would keep the orphans for good. `run --seal` cannot know the readers either, so it deletes only those past the 30 s. `volume seal` has no

@@ -258,12 +258,7 @@ void FileSystem::seek_hole_or_data(InodeId inode_id, std::uint64_t offset, bool 
 void FileSystem::get_usage(FileCallback<FileSystemUsage> callback) {
   run_query<FileSystemUsage>(
       [this](const FileTree& tree) {
-        TreeSize size = tree.get_named_size();
-        if (writer_) {
-          for (const InodeId inode_id : writer_->list_open_orphans()) {
-            size.add_inode(tree.get_inode(inode_id));
-          }
-        }
+        const TreeSize size = writer_ ? writer_->get_used_size() : tree.get_named_size();
         const SpaceBudget budget{channel_.get_info().size_bytes / kPageSize, size.page_count,
                                  size.metadata_bytes};
         return FileSystemUsage{budget.total_pages, budget.get_free_pages(),

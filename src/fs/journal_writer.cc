@@ -40,6 +40,7 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
     transaction.operations.push_back(
         make_stream_write(kSuperblockStreamId, 0, get_record_bytes(state_.superblock)));
     transaction.update_inode(root);
+    usage_record_.emplace();
     apply_transaction(transaction);
   } else {
     // The previous writer may have ended during a checkpoint, or left a retired journal.
@@ -92,10 +93,10 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
                               delete_oldest_orphan(transaction.inode_id);) {
     ++count;
   }
-  apply_transaction(transaction);
   if (transaction.names_inode) {
     orphans_.remove_unnamed_file(transaction.inode_id);
   }
+  apply_transaction(transaction);
   return {};
 }
 
@@ -145,6 +146,25 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
   checkpointer_.finish_change(records);
   if (const std::optional<InodeId> orphaned_id = transaction.orphaned_id) {
     orphans_.add_orphan(*orphaned_id, /*is_private=*/*orphaned_id >= first_batched_inode_id_);
+  }
+  update_usage_record();
+}
+
+TreeSize JournalWriter::get_used_size() {
+  TreeSize size = get_tree().get_named_size();
+  for (const InodeId inode_id : orphans_.update_open_ids()) {
+    size.add_inode(get_tree().get_inode(inode_id));
+  }
+  return size;
+}
+
+// Only beside a transaction: a batch of its own could fail a mount that has nothing to save.
+void JournalWriter::update_usage_record() {
+  const UsageRecord record{
+      .reclaimable_bytes = (get_tree().get_page_count() - get_used_size().page_count) * kPageSize};
+  if (std::exchange(usage_record_, record) != record) {
+    pipeline_.add_change(
+        {{make_stream_write(kSuperblockStreamId, kUsageRecordOffset, get_record_bytes(record))}});
   }
 }
 

@@ -10,6 +10,7 @@
 #include "fs/journal_reader.h"
 #include "fs/orphan_queue.h"
 #include "fs/space_budget.h"
+#include "wire/layers.h"
 
 namespace ramvol {
 
@@ -58,7 +59,8 @@ class JournalWriter {
   Time poll();
 
   [[nodiscard]] const FileTree& get_tree() const { return state_.tree; }
-  const absl::btree_set<InodeId>& list_open_orphans() { return orphans_.update_open_ids(); }
+  // Returns the size of the tree without the orphans that are closed, whose space counts as free.
+  TreeSize get_used_size();
 
  private:
   [[nodiscard]] SpaceBudget get_budget_after(const Transaction& transaction) const;
@@ -68,6 +70,7 @@ class JournalWriter {
   void delete_orphan(InodeId inode_id);
   void add_to_pipeline(Transaction& transaction, Bytes frames);
   void cache_hole(const Transaction& transaction, std::uint64_t old_size);
+  void update_usage_record();
   void delete_private_orphans();
   Time delete_excess_orphans();
 
@@ -85,6 +88,7 @@ class JournalWriter {
   // The last frames of that batch, if each only updates one inode.
   absl::btree_map<InodeId, std::uint64_t> update_offsets_;
   std::uint64_t update_epoch_ = 0;
+  std::optional<UsageRecord> usage_record_;  // The last one that this writer has written.
   std::optional<Error> failure_;
   Time send_time_ = kNever;  // Of the deferred changes.
 };

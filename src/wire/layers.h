@@ -28,6 +28,8 @@ struct LayerInfo {
 struct UsageRecord {
   std::uint64_t inherited_bytes = 0;    // Of the files' pages that are in layers.
   std::uint64_t reclaimable_bytes = 0;  // Stored for unlinked files, until the space is needed.
+
+  bool operator==(const UsageRecord&) const = default;
 };
 inline constexpr std::uint64_t kUsageRecordOffset = 256;
 

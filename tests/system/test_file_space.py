@@ -111,6 +111,24 @@ def test_truncated_file_returns_memory_to_nodes(cluster):
         wait_until(lambda: get_used_bytes() < initial_bytes + 9 * MIB, "memory returned", 60, 1)
 
 
+def test_used_bytes_omit_unlinked_files_once_they_are_closed(cluster, writer):
+    def wait_for_used_mib(expected_mib):
+        wait_until(
+            lambda: cluster.get_volume_info("small")["used_bytes"] // MIB == expected_mib,
+            f"used_bytes was {expected_mib} MiB",
+        )
+
+    for name in ("kept", "open", "closed"):
+        (writer.path / name).write_bytes(os.urandom(2 * MIB))
+    wait_for_used_mib(6)
+    with open(writer.path / "open"):
+        os.unlink(writer.path / "open")
+        os.unlink(writer.path / "closed")
+        wait_for_used_mib(4)
+    (writer.path / "empty").touch()
+    wait_for_used_mib(2)
+
+
 def test_full_cache_fails_no_compilation(cluster, writer):
     fill_file(writer.path / "filler")
     directory = cluster.make_path("build")
