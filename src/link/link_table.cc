@@ -21,8 +21,9 @@ constexpr Duration kControlDelay = 200ms;
 constexpr int kSuspectScans = 4;
 constexpr int kOutageScans = 6;
 constexpr std::size_t kProbedProxyCount = 2;
-// A link keeps a new proxy for this long, since a broken path may still pass a short probe. Then it
-// probes the direct path often: while it has a proxy, a second path can cut it.
+// While a link has a proxy, a second path can cut it, so it probes the direct path often. But a
+// broken path may still pass a short probe. A link that needs a proxy again this soon after it has
+// left one keeps that for this long.
 constexpr Duration kMinProxyDuration = 5s;
 constexpr Duration kDirectProbeInterval = 400ms;
 constexpr Duration kMinBackoff = 1ms;
@@ -374,7 +375,9 @@ void LinkTable::change_path(Incarnation node, const Path& path) {
     close_link(*link);
   }
   link->path = path;
-  link->direct_probe_time = runtime_.get_time() + kMinProxyDuration;
+  const Time now = runtime_.get_time();
+  const bool is_relapse = now - kMinProxyDuration < std::exchange(link->path_time, now);
+  link->direct_probe_time = now + (is_relapse ? kMinProxyDuration : kDirectProbeInterval);
 }
 
 void LinkTable::scan_links() {

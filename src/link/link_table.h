@@ -106,6 +106,7 @@ class LinkTable final : public ConnectionHandler {
     Duration backoff{};
     Time connect_time{};       // The earliest next attempt.
     Time direct_probe_time{};  // Of the next probe, while the path has a proxy.
+    Time path_time = Time::min();  // Of the last change of the path.
   };
 
   [[nodiscard]] Link* find_link(Incarnation node) const;

@@ -137,6 +137,22 @@ TEST_P(BrokenPath, IsUsedAgainOnceItWorks) {
   EXPECT_EQ(proxied_count, 0);
 }
 
+// The leader's link to one follower still goes through the other when that path is cut too.
+TEST_P(BrokenPath, ThatFollowsTheRepairOfAnotherCausesNoElection) {
+  cluster.advance_time(1s);
+  for (int count = 0; count < 8; ++count) {
+    cut_path(node_a, node_c);
+    cluster.advance_time(2500ms + count * 130ms);
+    network.heal_partitions();
+    cluster.advance_time(200ms);
+    cut_path(node_a, node_b);
+    ASSERT_OK(writer.start_write(0, "data").wait_for_result(kMaxBrokenPathStall));
+    cluster.advance_time(3s);
+    network.heal_partitions();
+    cluster.advance_time(8s);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Directions, BrokenPath,
                          testing::Values(CutDirection::kForward, CutDirection::kBackward,
                                          CutDirection::kBoth));
