@@ -103,6 +103,9 @@ void FaultInjector::disable_node() {
 void FaultInjector::break_path() {
   const Host* source = &draw_node();
   std::vector<Host*> hosts = list_hosts();
+  if (options_.cluster.has_root) {
+    hosts.push_back(&cluster_.get_operator_client());
+  }
   std::erase_if(hosts, [&](const Host* host) {
     const auto* client = dynamic_cast<const SimulatedClient*>(host);
     return host == source || (client != nullptr && client->get_options().colocated_node == source);

@@ -64,7 +64,8 @@ class RandomRun {
         options.kind =
             random_.draw_choice({VolumeKind::kFiles, VolumeKind::kBlock, VolumeKind::kBlock});
       }
-      workload_.add_volume(require_success(cluster_.create_volume(options), "create"));
+      last_initial_volume_id_ = require_success(cluster_.create_volume(options), "create");
+      workload_.add_volume(last_initial_volume_id_);
     }
     operator_ = options_.cluster.has_root
                     ? create_root_operator(cluster_, workload_, options_, random_.create_child())
@@ -104,7 +105,12 @@ class RandomRun {
     workload_.set_cooperative(false);
     cluster_.advance_time(random_.draw_duration(1ms, 8s));
     faults_.break_path();
-    cluster_.advance_time(random_.draw_duration(12s, 20s));
+    const SimulatedTime end_time = cluster_.get_time() + random_.draw_duration(12s, 20s);
+    while (options_.cluster.has_root && cluster_.get_time() < end_time - 5s) {
+      cluster_.advance_time(random_.draw_duration(1ms, 5s));
+      operator_->start_action();
+    }
+    cluster_.advance_time(end_time - cluster_.get_time());
     for (const VolumeWorkload& volume : workload_.get_volumes()) {
       check_catch_up(volume.volume_id);
     }
@@ -247,10 +253,14 @@ class RandomRun {
         read_volume(volume);
         verify_volume(volume.volume_id);
       }
+      // A broken path to the root can delay the creation of a volume's first leader.
+      const bool is_created_during_cut = options_.fault_profile == FaultProfile::kBrokenPath &&
+                                         volume.volume_id > last_initial_volume_id_;
+      const RaftTerm max_term{is_created_during_cut ? 2U : 1U};
       if (const RaftTerm term = cluster_.get_raft_term(volume.volume_id);
-          options_.forbids_errors() && term != RaftTerm{1}) {
-        get_scheduler().report_violation("volume_id={} has raft_term={}, expected 1",
-                                         volume.volume_id, term);
+          options_.forbids_errors() && term > max_term) {
+        get_scheduler().report_violation("volume_id={} has raft_term={}, expected at most {}",
+                                         volume.volume_id, term, max_term);
       }
     }
     require_success(cluster_.check_consistency(), "history");
@@ -274,6 +284,7 @@ class RandomRun {
   Workload workload_;
   FaultInjector faults_;
   std::unique_ptr<Operator> operator_;
+  VolumeId last_initial_volume_id_{};
 };
 
 }  // namespace

@@ -17,14 +17,16 @@ class RootOperator : public Operator {
       : cluster_(cluster),
         workload_(workload),
         client_(cluster.get_operator_client()),
-        is_warm_restart_(options.fault_profile == FaultProfile::kWarmRestart),
+        forbids_errors_(options.forbids_errors()),
+        has_broken_path_(options.fault_profile == FaultProfile::kBrokenPath),
         random_(random) {}
 
   void start_action() override {
     using Self = RootOperator;
-    // Drains and new nodes move replicas, which changes terms.
+    // Drains and new nodes move replicas, which changes terms. An upgrade may restart a proxy.
     const auto action =
-        is_warm_restart_
+        has_broken_path_ ? random_.draw_choice({&Self::create_volume, &Self::query_root})
+        : forbids_errors_
             ? random_.draw_choice({&Self::create_volume, &Self::start_upgrade, &Self::query_root})
             : random_.draw_choice({&Self::create_volume, &Self::create_volume, &Self::delete_volume,
                                    &Self::drain_node, &Self::drain_node, &Self::add_node,
@@ -78,7 +80,7 @@ class RootOperator : public Operator {
   template <typename T>
   Callback<T> create_callback(std::string action, std::set<ErrorCode> expected_codes = {},
                               const std::function<void(const T*)>& handler = {}) {
-    if (!is_warm_restart_) {
+    if (!forbids_errors_) {
       expected_codes.insert({ErrorCode::kNoQuorum, ErrorCode::kUnknownOutcome});
     }
     cluster_.get_scheduler().trace_event("operator", "{}", action);
@@ -108,7 +110,7 @@ class RootOperator : public Operator {
     const Duration ttl = random_.draw_choice<Duration>({0s, 0s, 1s, 5s});
     const CreateVolumeOptions request{
         .name = fmt::format("created-{}", ++creation_count_),
-        .parameters = {options.size_bytes, is_warm_restart_ ? 0s : ttl, options.kind}};
+        .parameters = {options.size_bytes, forbids_errors_ ? 0s : ttl, options.kind}};
     client_.get_root_client().create_volume(
         request, create_callback<VolumeRoute>(
                      "create " + request.name, {ErrorCode::kNoSpace}, [this](const auto* route) {
@@ -166,6 +168,8 @@ class RootOperator : public Operator {
     client_.get_root_client().list_nodes(create_callback<std::vector<control::NodeSummary>>(
         "list nodes", {}, [this](const auto* nodes) {
           for (const control::NodeSummary& node : *nodes) {
+            require(!forbids_errors_ || node.state() != control::NODE_DEAD,
+                    node.name() + " is declared dead");
             // A recovered root knows a silent node only from the configurations of its volumes.
             const bool is_capacity_unknown =
                 node.name().starts_with("unknown.") && node.capacity_bytes() == 0;
@@ -248,7 +252,8 @@ class RootOperator : public Operator {
   SimulatedCluster& cluster_;
   Workload& workload_;
   SimulatedClient& client_;
-  bool is_warm_restart_;
+  bool forbids_errors_;
+  bool has_broken_path_;
   Random random_;
   std::size_t pending_count_ = 0;
   std::size_t creation_count_ = 0;

@@ -86,7 +86,7 @@ RunOptions draw_run_options(std::uint64_t seed) {
   ClusterOptions& cluster = options.cluster;
   cluster.seed = seed;
   cluster.has_root = seed % 2 == 1;
-  if (!cluster.has_root && profile_fraction >= 0.8 && profile_fraction < 0.95) {
+  if (profile_fraction >= 0.8 && profile_fraction < 0.95) {
     options.fault_profile = FaultProfile::kBrokenPath;
   }
   cluster.node_count = random.draw_integer(3, cluster.has_root ? 7 : 5);
