@@ -17,6 +17,7 @@ struct ControlTuning {
   // A new volume is placed elsewhere if one of its nodes reports its replica this much later than
   // another.
   Duration create_timeout = 500ms;
+  Duration slow_node_duration = 10s;  // For which placements then prefer other nodes.
 
   // A node that has lost its session is suspect after this, which covers a daemon restart.
   Duration reconnect_timeout = 250ms;
@@ -24,6 +25,10 @@ struct ControlTuning {
   Duration placement_backoff = 1s;      // A node that has failed to create a replica gets none.
   // Of a probe, with its handshake. A busy node answers within it.
   Duration probe_timeout = 2s;
+  // A node delays its answer to a repeated probe until it leads the root group, or for this long.
+  // Otherwise the clients that wait for an election would saturate its candidates by polling.
+  Duration max_probe_delay = 500ms;
+  std::uint32_t max_delayed_probe_count = 16384;  // One for each connection that a node accepts.
 
   // A new root leader connects to the nodes, and pulls their inventories, at its own rate. These
   // bound its work in one iteration of the event loop to about 10 ms, and the inventories in flight

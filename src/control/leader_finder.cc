@@ -17,11 +17,11 @@ constexpr Duration kProxyDelay = 500ms;
 constexpr Duration kMinBackoff = 4ms;
 constexpr Duration kMaxClientBackoff = 100ms;
 constexpr Duration kMaxNodeBackoff = 1s;
-constexpr Duration kSearchSpreadPerNode = 2ms;
+constexpr Duration kSearchSpreadPerNode = 10ms;
 constexpr Duration kRefusalTimeout = 1s;  // Anchors that are just starting refuse connections.
 // Long enough to learn of newer root members, and shorter than a volume operation's timeout.
 constexpr Duration kLossTimeout = 4s;
-constexpr int kMaxProxyProbeCount = 2;  // One of them may be a daemon that does not forward.
+constexpr Duration kOtherNodeInterval = 1s;
 constexpr std::size_t kOtherNodesPerRound = 3;
 
 }  // namespace
@@ -74,11 +74,25 @@ void LeaderFinder::start_round() {
   ++round_;
   is_backing_off_ = false;
   round_queue_.clear();
-  for (std::size_t count = 0; count < std::min(kOtherNodesPerRound, addresses_.size()); ++count) {
-    round_queue_.push_back(addresses_[address_cursor_++ % addresses_.size()]);
+  // Other nodes can add only a newer view, and each costs a handshake.
+  const Time now = runtime_.get_time();
+  if (now >= other_node_time_ || !has_answering_member()) {
+    other_node_time_ = now + kOtherNodeInterval;
+    for (std::size_t count = 0; count < std::min(kOtherNodesPerRound, addresses_.size()); ++count) {
+      round_queue_.push_back(addresses_[address_cursor_++ % addresses_.size()]);
+    }
   }
   enqueue_root_members();
   probe_next_candidate();
+}
+
+bool LeaderFinder::has_answering_member() const {
+  const Configuration configuration = decode_configuration(view_.configuration());
+  return std::ranges::any_of(configuration.get_members(), [this](const Member& member) {
+    const Candidate* candidate = find_result(member.address);
+    return candidate != nullptr && !candidate->failure &&
+           candidate->incarnation == member.incarnation;
+  });
 }
 
 void LeaderFinder::enqueue_root_members() {
@@ -106,11 +120,15 @@ void LeaderFinder::probe_next_candidate() {
     if (options_.is_node) {
       *probe.mutable_view() = view_;
     }
+    const bool has_answered = find_result(address) != nullptr && !candidate.failure;
+    probe.set_awaits_leader(has_answered && !view_.cluster_id().empty());
     channel_.send_request(
         {address}, std::move(request), kLeaderProbeTimeout,
         [this, address](const RpcResult& result) { handle_probe_result(address, result); });
-    timers_.reschedule(timer_, kHedgeDelay, [this] { probe_next_candidate(); });
-    return;
+    if (!has_answered) {
+      timers_.reschedule(timer_, kHedgeDelay, [this] { probe_next_candidate(); });
+      return;
+    }
   }
   is_backing_off_ = true;
   timers_.reschedule(timer_, get_backoff(), [this] { start_round(); });
@@ -167,7 +185,8 @@ bool LeaderFinder::accept_leader(const Path& path, const control::ProbeResponse&
 }
 
 // A leader that is only busy answers the earlier, direct probe first. A node tells its address only
-// to a holder of the cluster secret, and forwards only for one.
+// to a holder of the cluster secret, and forwards only for one. A node on this machine or on the
+// leader's has the same path. Each such probe costs the leader a handshake, so they take turns.
 void LeaderFinder::probe_through_node(const Address& proxy_address,
                                       const control::ProbeResponse& probe) {
   const Path path{decode_record<Address>(view_.leader_address()), proxy_address};
@@ -175,10 +194,8 @@ void LeaderFinder::probe_through_node(const Address& proxy_address,
   if (!is_searching_ || probe.address().empty() ||
       probe.view().leader_address() != view_.leader_address() || leader == candidates_.end() ||
       leader->second.silence_time > runtime_.get_time() - kProxyDelay ||
-      std::ranges::count_if(candidates_,
-                            [](const auto& entry) { return entry.second.is_probing_as_proxy; }) >=
-          kMaxProxyProbeCount ||
-      std::exchange(candidates_[proxy_address].is_probing_as_proxy, true)) {
+      proxy_address.ip == path.node_address.ip || runtime_.is_local_address(proxy_address) ||
+      std::exchange(leader->second.is_probed_through_node, true)) {
     return;
   }
   mark_rare_branch("root.probe_through_node");
@@ -186,7 +203,7 @@ void LeaderFinder::probe_through_node(const Address& proxy_address,
   request.mutable_probe();
   channel_.send_request(path, std::move(request), kLeaderProbeTimeout,
                         [this, path](const RpcResult& result) {
-                          candidates_[*path.proxy_address].is_probing_as_proxy = false;
+                          candidates_[path.node_address].is_probed_through_node = false;
                           if (result && result->has_probe()) {
                             accept_leader(path, result->probe());
                           }

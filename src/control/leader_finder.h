@@ -1,6 +1,7 @@
 // Searches for the root leader in rounds. A round probes the hinted leader, the root's members and
-// a few other nodes, one after another, and does not wait long for any of them. If a node names a
-// leader that does not answer, the leader is also probed through that node. Not thread-safe.
+// a few other nodes, one after another, and does not wait long for any of them. A node that has
+// answered may delay its later answers until it leads. If a node names a leader that does not
+// answer, the leader is also probed through that node. Not thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -49,7 +50,7 @@ class LeaderFinder {
  private:
   struct Candidate {
     bool is_probing = false;
-    bool is_probing_as_proxy = false;
+    bool is_probed_through_node = false;
     std::uint64_t probed_round = 0;
     Time silence_time = kNever;      // Of the first probe since its last answer or refusal.
     std::uint64_t result_round = 0;  // The round in which the next two fields were set.
@@ -65,6 +66,7 @@ class LeaderFinder {
   };
 
   void start_round();
+  [[nodiscard]] bool has_answering_member() const;
   void enqueue_root_members();
   void probe_next_candidate();
   void handle_probe_result(const Address& address, const RpcResult& result);
@@ -91,6 +93,7 @@ class LeaderFinder {
   std::uint64_t round_ = 0;
   std::uint64_t first_round_ = 0;  // Of the current search.
   Time start_time_{};
+  Time other_node_time_{};  // When a round next probes nodes outside the root group.
   bool is_searching_ = false;
   bool is_backing_off_ = false;
 };

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kIdleTimeout = 5s;
 constexpr std::size_t kMaxIdleConnectionCount = 32;
+constexpr Duration kMaxSharedSilence = 4s;
 
 }  // namespace
 
@@ -34,6 +35,9 @@ void RpcChannel::send_request(const Path& path, control::Request request, Durati
   Connection& connection = connections_[connection_id];
   connection.path = path;
   timers_.cancel(connection.idle_timer);
+  if (connection.calls.empty()) {
+    connection.silence_start_time = runtime_.get_time();
+  }
 
   const std::uint64_t request_id = ++request_count_;
   connection.calls.emplace(request_id, Call{std::move(callback), timeout});
@@ -49,8 +53,8 @@ void RpcChannel::send_request(const Path& path, control::Request request, Durati
 void RpcChannel::handle_frame(ConnectionId connection_id, const Frame& frame) {
   std::optional<control::Envelope> envelope = parse_envelope(frame);
   Connection& connection = connections_.at(connection_id);
+  connection.silence_start_time = runtime_.get_time();
   if (envelope && envelope->has_response()) {
-    ++connection.response_count;
     complete_call(connection_id, envelope->request_id(), std::move(*envelope->mutable_response()));
   } else if (envelope && envelope->has_queue_notice()) {
     queue_notice_time_ = connection.queue_notice_time = runtime_.get_time();
@@ -65,19 +69,19 @@ void RpcChannel::schedule_timeout(ConnectionId connection_id, std::uint64_t requ
                                   Duration delay) {
   Connection& connection = connections_.at(connection_id);
   connection.calls.at(request_id).timeout_timer =
-      timers_.schedule(delay, [=, this, response_count = connection.response_count] {
-        handle_timeout(connection_id, request_id, response_count);
-      });
+      timers_.schedule(delay, [=, this] { handle_timeout(connection_id, request_id); });
 }
 
-void RpcChannel::handle_timeout(ConnectionId connection_id, std::uint64_t request_id,
-                                std::uint64_t previous_response_count) {
+void RpcChannel::handle_timeout(ConnectionId connection_id, std::uint64_t request_id) {
   const Connection& connection = connections_.at(connection_id);
-  const Duration time_left =
-      connection.queue_notice_time + connection.calls.at(request_id).timeout - runtime_.get_time();
+  const Time now = runtime_.get_time();
+  const Duration timeout = connection.calls.at(request_id).timeout;
+  const Duration time_left = connection.queue_notice_time + timeout - now;
+  // Closing the connection makes its other calls start again, which adds to a slow leader's load.
+  const Duration max_silence = connection.calls.size() > 1 ? kMaxSharedSilence : timeout;
   if (time_left > 0s) {
     schedule_timeout(connection_id, request_id, time_left);
-  } else if (connection.response_count == previous_response_count) {
+  } else if (now - connection.silence_start_time >= max_silence) {
     // The peer may have failed without closing the connection.
     close_connection(connection_id, RpcFailure::kUnanswered);
   } else {

@@ -47,7 +47,7 @@ class RpcChannel final : private ConnectionHandler {
   struct Connection {
     Path path;
     std::map<std::uint64_t, Call> calls;  // By request id.
-    std::uint64_t response_count = 0;
+    Time silence_start_time{};  // Of the last frame, or of the first call after an idle period.
     Time queue_notice_time{};
     TimerId idle_timer;
   };
@@ -55,8 +55,7 @@ class RpcChannel final : private ConnectionHandler {
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
   void schedule_timeout(ConnectionId connection_id, std::uint64_t request_id, Duration delay);
-  void handle_timeout(ConnectionId connection_id, std::uint64_t request_id,
-                      std::uint64_t previous_response_count);
+  void handle_timeout(ConnectionId connection_id, std::uint64_t request_id);
   void complete_call(ConnectionId connection_id, std::uint64_t request_id, RpcResult result);
   void close_connection(ConnectionId connection_id, RpcFailure failure);
 

@@ -54,9 +54,10 @@ std::vector<Node*> choose_in_scope(std::span<Node* const> scope, const Placement
         (node->incarnation.low ^ request.random_seed) * 0x9e3779b97f4a7c15;
     // The target with the most copies decides how long a rebuild takes.
     const std::uint32_t copy_count = request.kept_nodes.empty() ? 0 : node->copy_count;
-    return std::tuple(node != request.near_node, count_nodes_in_domain(members, *node),
-                      !node->is_connected() && !node->accepts_commands(), copy_count,
-                      get_reserved_share(*node), tie_breaker);
+    const bool is_slow =
+        request.now < node->slow_end_time || (!node->is_connected() && !node->accepts_commands());
+    return std::tuple(node != request.near_node, count_nodes_in_domain(members, *node), is_slow,
+                      copy_count, get_reserved_share(*node), tie_breaker);
   };
   for (std::size_t count = 0; count < request.node_count; ++count) {
     const auto best = std::ranges::min_element(candidates, {}, get_rank);

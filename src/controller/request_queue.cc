@@ -1,5 +1,6 @@
 #include "controller/request_queue.h"
 
+#include <set>
 #include <utility>
 
 namespace ramvol {
@@ -9,6 +10,7 @@ namespace {
 constexpr Duration kMaxUnplacedTime = 1s;
 // Shorter than the silence after which a client searches for another leader.
 constexpr Duration kNoticeInterval = 400ms;
+constexpr Duration kMaxAnswerInterval = 4s;
 
 }  // namespace
 
@@ -54,25 +56,37 @@ void RequestQueue::release_finished_requests() {
   const Time now = context_.runtime.get_time();
   std::erase_if(active_requests_, [&](const ActiveRequest& request) {
     const bool is_answered = !context_.open_requests.contains(request.origin);
-    has_answered_request_ |= is_answered;
+    answer_time_ = is_answered ? now : answer_time_;
     return is_answered || (now - request.start_time >= kMaxUnplacedTime &&
                            context_.unplaced_requests.contains(request.origin));
   });
 }
 
+void RequestQueue::send_notices() {
+  std::set<ConnectionId> connection_ids;
+  for (const auto& [connection_id, queue] : waiting_requests_) {
+    connection_ids.insert(connection_id);
+  }
+  for (const ActiveRequest& request : active_requests_) {
+    connection_ids.insert(request.origin.connection_id);
+  }
+  control::Envelope envelope;
+  envelope.mutable_queue_notice();
+  for (const ConnectionId connection_id : connection_ids) {
+    send_envelope(context_.runtime, connection_id, envelope);
+  }
+}
+
 // A leader that answers nothing sends no notices, so that its clients time out.
 void RequestQueue::schedule_notices() {
-  if (waiting_requests_.empty() || context_.timers.is_pending(notice_timer_)) {
+  if ((waiting_requests_.empty() && active_requests_.empty()) ||
+      context_.timers.is_pending(notice_timer_)) {
     return;
   }
   notice_timer_ = context_.timers.schedule(kNoticeInterval, [this] {
     release_finished_requests();
-    if (std::exchange(has_answered_request_, false)) {
-      control::Envelope envelope;
-      envelope.mutable_queue_notice();
-      for (const auto& [connection_id, queue] : waiting_requests_) {
-        send_envelope(context_.runtime, connection_id, envelope);
-      }
+    if (context_.runtime.get_time() - kMaxAnswerInterval < answer_time_) {
+      send_notices();
     }
     schedule_notices();
   });

@@ -23,7 +23,8 @@ class RequestQueue {
   RequestQueue(ControllerContext& context, std::size_t max_active_count)
       : context_(context), max_active_count_(max_active_count) {}
 
-  // While the request waits and others are being answered, its connection gets queue notices.
+  // Until its answer, and while others are being answered, the request's connection gets queue
+  // notices.
   void add_request(Entry entry);
 
   // Returns nothing if no request waits, or if max_active_count are in progress.
@@ -39,6 +40,7 @@ class RequestQueue {
   };
 
   void release_finished_requests();
+  void send_notices();
   void schedule_notices();
 
   ControllerContext& context_;
@@ -46,7 +48,7 @@ class RequestQueue {
   std::map<ConnectionId, std::deque<Entry>> waiting_requests_;  // No queue is empty.
   ConnectionId last_served_id_{};
   std::vector<ActiveRequest> active_requests_;
-  bool has_answered_request_ = false;  // Since the last notices.
+  Time answer_time_ = Time::min();  // When a request was last seen to be answered.
   TimerId notice_timer_;
 };
 

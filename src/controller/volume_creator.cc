@@ -16,11 +16,16 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kMaxCreationTime = 6s;
+constexpr Duration kMaxSlowCreationTime = 30s;
 constexpr Duration kResponseMargin = 500ms;
 constexpr Duration kPlanTime =
     1500ms;  // What a clone keeps of its time while it waits for a parent.
 
 bool has_observation(const PlacedReplica& replica) { return replica.observation.has_value(); }
+
+bool has_failed_node(const PlacedReplica& replica) {
+  return !replica.observation && !replica.node->is_available();
+}
 
 // The root volume grows after its voters' capacity has been reserved. A small excess comes out of
 // their log pools.
@@ -91,9 +96,9 @@ void VolumeCreator::advance_creation(const std::string& name) {
   if (const Volume* volume = find_volume(); volume && volume->phase == control::PHASE_ACTIVE) {
     answer_waiters(creation, *volume);
   }
-  expire_waiters(creation, entry->first);
   while (find_volume() == nullptr && !creation.waiters.empty() && start_plan(creation)) {
   }
+  expire_waiters(creation, entry->first);
 
   const Volume* volume = find_volume();
   if (creation.waiters.empty() && (volume == nullptr || volume->phase == control::PHASE_ACTIVE)) {
@@ -117,22 +122,23 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
   }
   const Time now = context_.runtime.get_time();
   clock_.advance(now);
-  // Until one node has answered, the delay is more likely here than there.
-  if (!creation.first_report_time && std::ranges::any_of(volume.replicas, has_observation)) {
-    creation.first_report_time = clock_.get_elapsed();
+  // Until one node has answered, the delay is more likely here than there. And where the first
+  // answer is slow, so are the others.
+  if (!creation.report_deadline && std::ranges::any_of(volume.replicas, has_observation)) {
+    creation.report_deadline =
+        clock_.get_elapsed() + context_.tuning.create_timeout + 2 * (now - creation.plan_time);
   }
   const bool is_overdue =
-      creation.first_report_time &&
-      clock_.get_elapsed() - *creation.first_report_time >= context_.tuning.create_timeout;
-  bool has_failed_node = false;
+      creation.report_deadline && clock_.get_elapsed() >= creation.report_deadline;
   for (const PlacedReplica& replica : volume.replicas) {
     if (!replica.observation && is_overdue) {
+      replica.node->slow_end_time = now + context_.tuning.slow_node_duration;
       membership_.mark_suspect(*replica.node);
     }
-    has_failed_node |= !replica.observation && !replica.node->is_available();
   }
   // Without an alternative, the plan waits for its node.
-  const bool should_replace = has_failed_node && !creation.waiters.empty() &&
+  const bool should_replace = std::ranges::any_of(volume.replicas, has_failed_node) &&
+                              !creation.waiters.empty() &&
                               !choose_initial_nodes(creation.waiters.front().request).nodes.empty();
   if (should_replace || std::ranges::any_of(volume.replicas, &PlacedReplica::is_destroyed) ||
       (creation.waiters.empty() && now - creation.plan_time >= kMaxCreationTime)) {
@@ -228,7 +234,7 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
     context_.send_creation(added, replica);
   }
   creation.plan_time = context_.runtime.get_time();
-  creation.first_report_time.reset();
+  creation.report_deadline.reset();
 }
 
 void VolumeCreator::answer_waiters(Creation& creation, const Volume& volume) {
@@ -256,6 +262,10 @@ void VolumeCreator::expire_waiters(Creation& creation, const std::string& name) 
       return false;
     }
     Volume* volume = state_.find_volume_by_name(name);
+    if (volume != nullptr && std::ranges::none_of(volume->replicas, has_failed_node) &&
+        now < waiter.deadline + kMaxSlowCreationTime) {
+      return false;
+    }
     if (volume == nullptr) {
       context_.respond(waiter.origin, encode_error(describe_placement_failure(waiter.request)));
       return true;

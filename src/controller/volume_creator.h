@@ -18,7 +18,8 @@ class VolumeCreator {
   VolumeCreator(ControllerContext& context, Membership& membership)
       : context_(context), state_(context.state), membership_(membership) {}
 
-  // Responds before `timeout`. An error response means that this request created nothing.
+  // Responds before `timeout`, unless the plan's nodes are up and only slow. An error response
+  // means that this request created nothing.
   void create_volume(const RequestOrigin& origin, const control::CreateVolumeRequest& request,
                      Duration timeout);
 
@@ -38,7 +39,8 @@ class VolumeCreator {
   struct Creation {
     std::vector<Waiter> waiters;
     Time plan_time;
-    std::optional<Duration> first_report_time;  // Of a replica of the plan, on clock_.
+    // On clock_. A node of the plan that has not reported its replica by then is suspect.
+    std::optional<Duration> report_deadline;
   };
 
   void check_plan(Creation& creation, Volume& volume);

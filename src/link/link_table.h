@@ -104,8 +104,8 @@ class LinkTable final : public ConnectionHandler {
     int outage_scan_count = 0;    // Like silent_scan_count, over all attempts to connect.
     int transfer_scan_count = 0;  // Left until is_transferring() ends.
     Duration backoff{};
-    Time connect_time{};       // The earliest next attempt.
-    Time direct_probe_time{};  // Of the next probe, while the path has a proxy.
+    Time connect_time{};           // The earliest next attempt.
+    Time direct_probe_time{};      // Of the next probe, while the path has a proxy.
     Time path_time = Time::min();  // Of the last change of the path.
   };
 

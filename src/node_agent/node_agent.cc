@@ -35,10 +35,25 @@ NodeAgent::~NodeAgent() { runtime_.remove_poller(*this); }
 
 Time NodeAgent::poll() {
   update_controller();
+  const Time probe_time = answer_delayed_probes();
   if (controller_) {
-    return controller_->poll();
+    return std::min(probe_time, controller_->poll());
   }
-  return next_load_time_ == Time{} ? kNever : next_load_time_;
+  return std::min(probe_time, next_load_time_ == Time{} ? kNever : next_load_time_);
+}
+
+Time NodeAgent::answer_delayed_probes() {
+  for (; !delayed_probes_.empty(); delayed_probes_.pop_front()) {
+    const auto [deadline, origin] = delayed_probes_.front();
+    if (runtime_.get_time() < deadline && find_controller() == nullptr) {
+      return deadline;
+    }
+    if (const auto principal = principals_.find(origin.connection_id);
+        principal != principals_.end()) {
+      answer_probe(origin, principal->second, {});
+    }
+  }
+  return kNever;
 }
 
 Controller* NodeAgent::find_controller() {
@@ -120,7 +135,16 @@ void NodeAgent::handle_request(const RequestOrigin& origin, const Principal& pri
   if (!is_permitted(principal, request)) {
     response = encode_error(make_token_error().value());
   } else if (request.has_probe()) {
-    answer_probe(origin, principal, request.probe());
+    if (principal.has_cluster_secret()) {
+      session_.learn_view(request.probe().view());
+    }
+    const ControlTuning& tuning = options_.tuning;
+    if (request.probe().awaits_leader() && find_controller() == nullptr &&
+        delayed_probes_.size() < tuning.max_delayed_probe_count) {
+      delayed_probes_.emplace_back(runtime_.get_time() + tuning.max_probe_delay, origin);
+    } else {
+      answer_probe(origin, principal, request.probe());
+    }
     return;
   } else if (request.has_claim()) {
     if (Result<control::RootPlan> plan = local_state_.grant_claim(request.claim())) {
@@ -143,7 +167,6 @@ void NodeAgent::answer_probe(const RequestOrigin& origin, const Principal& princ
   control::ProbeResponse& probe = *response.mutable_probe();
   probe.set_incarnation(encode_record(options_.node.incarnation));
   if (principal.has_cluster_secret()) {
-    session_.learn_view(request.view());
     probe.set_address(encode_record(options_.node.address));
     probe.set_failure_domain(options_.node.failure_domain);
     probe.set_claimed_epoch(local_state_.get_claimed_epoch());

@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <memory>
 
 #include "control/encoding.h"
@@ -36,6 +37,8 @@ class NodeAgent final : public ConnectionHandler, private Poller {
   Controller* find_controller();
   void handle_request(const RequestOrigin& origin, const Principal& principal,
                       const control::Request& request);
+  // Returns when the next one is due.
+  Time answer_delayed_probes();
   void answer_probe(const RequestOrigin& origin, const Principal& principal,
                     const control::ProbeRequest& request);
 
@@ -47,6 +50,7 @@ class NodeAgent final : public ConnectionHandler, private Poller {
   absl::flat_hash_map<ConnectionId, Principal> principals_;
   std::unique_ptr<Controller> controller_;
   Time next_load_time_{};
+  std::deque<std::pair<Time, RequestOrigin>> delayed_probes_;  // With their deadlines.
 };
 
 }  // namespace ramvol
