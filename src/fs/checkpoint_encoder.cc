@@ -39,8 +39,14 @@ bool CheckpointEncoder::scan_inodes() {
     add_scanned_record(
         inode_id == kRootInodeId ? RecordType::kUpdateInode : RecordType::kCreateInode,
         inode->attributes, inode->link_target);
-    for (const auto& [end_page, first_page] : inode->pages.get_ranges()) {
-      add_scanned_record(RecordType::kAddPages, PageRecord{inode_id, first_page, end_page});
+    for (const auto& [end_page, start] : inode->pages.get_ranges()) {
+      if (start.depth == kOwnDepth) {
+        add_scanned_record(RecordType::kAddPages, PageRecord{inode_id, start.first, end_page});
+      } else {
+        add_scanned_record(RecordType::kAddInheritedPages,
+                           InheritedPageRecord{inode_id, start.first,
+                                               static_cast<std::uint32_t>(end_page), start.depth});
+      }
     }
     for (const auto& [name, value] : inode->extended_attributes.get_values()) {
       add_scanned_record(RecordType::kSetExtendedAttribute, inode_id,
@@ -95,8 +101,10 @@ bool CheckpointEncoder::is_scanned(RecordType type, Bytes body) const {
                                        : inode_id < next_entry_.first;
 }
 
-// No record makes a checkpoint grow by more than its own size.
-void CheckpointEncoder::encode_change(Bytes records) {
+// A record makes a checkpoint grow by at most its own size, except for a kAddPages that fills
+// several gaps between inherited ranges.
+void CheckpointEncoder::encode_change(Bytes records, std::uint64_t max_added_bytes) {
+  remaining_bytes_ += max_added_bytes - records.size();
   while (const std::optional<DecodedRecord> record = consume_journal_record(records)) {
     if (is_scanned(record->type, record->body)) {
       encoder_.add_record_bytes(record->type, record->body);

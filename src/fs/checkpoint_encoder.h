@@ -20,8 +20,9 @@ class CheckpointEncoder {
   // Scans until it has added about `byte_count` bytes. Returns whether the scan has ended, after
   // which this object must not be used.
   bool encode_slice(std::uint64_t byte_count);
-  // Must be called with the records of every change to the tree.
-  void encode_change(Bytes records);
+  // Must be called with the records of every change to the tree. `max_added_bytes` bounds their
+  // size and the growth of the tree.
+  void encode_change(Bytes records, std::uint64_t max_added_bytes);
 
   // Returns an upper bound of the size of the records that the scan would add without changes.
   [[nodiscard]] std::uint64_t get_remaining_bytes() const { return remaining_bytes_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "fs/frame_compression.h"
 
 namespace ramvol {
 namespace {
@@ -25,20 +26,27 @@ bool Checkpointer::is_low_on_space(const SpaceBudget& budget) const {
   return std::cmp_less(count_spare_pages(budget, 0), budget.get_checkpoint_pages());
 }
 
+// Every job that starts from a published version loads its changes, which are not compressed.
+bool Checkpointer::is_costly_to_load(std::uint64_t change_bytes) const {
+  return change_bytes >
+         state_.tree.get_metadata_bytes() / 8 + options_.checkpoint_interval_bytes / 4;
+}
+
 void Checkpointer::prepare_change(const SpaceBudget& budget, std::uint64_t frame_bytes) {
   // A checkpoint that has overlapped changes is larger than the tree, so a second one may follow.
   for (int count = encoder_ ? 2 : 1; count > 0 && count_spare_pages(budget, frame_bytes) < 0;
        --count) {
     mark_rare_branch("fs.change_waits_for_checkpoint");
-    start_checkpoint();
-    while (encoder_) {
-      write_slice(kMaxJournalFrameBytes);
-    }
+    complete_checkpoint();
   }
 
   const std::uint64_t tree_bytes = state_.tree.get_metadata_bytes();
   if (state_.journal_bytes > 2 * tree_bytes + options_.checkpoint_interval_bytes ||
       (state_.journal_bytes > tree_bytes + tree_bytes / 8 + kPageSize && is_low_on_space(budget))) {
+    start_checkpoint();
+  }
+  if (options_.may_publish && state_.superblock.inherits_checkpoint() &&
+      is_costly_to_load(state_.inherited_change_bytes + state_.journal_bytes)) {
     start_checkpoint();
   }
 
@@ -65,10 +73,10 @@ void Checkpointer::prepare_change(const SpaceBudget& budget, std::uint64_t frame
   }
 }
 
-void Checkpointer::finish_change(Bytes records) {
+void Checkpointer::finish_change(Bytes records, std::uint64_t frame_bytes) {
   if (encoder_) {
     mark_rare_branch("fs.change_during_checkpoint");
-    encoder_->encode_change(records);
+    encoder_->encode_change(records, frame_bytes);
   }
   while (encoder_ && due_bytes_ > 0) {
     const std::uint64_t byte_count = std::min<std::uint64_t>(due_bytes_, kMaxJournalFrameBytes);
@@ -99,6 +107,28 @@ void Checkpointer::start_checkpoint() {
   }
 }
 
+void Checkpointer::complete_checkpoint() {
+  start_checkpoint();
+  while (encoder_) {
+    write_slice(kMaxJournalFrameBytes);
+  }
+}
+
+// The wait is in proportion to the changes of this job, never to the inherited tree alone.
+void Checkpointer::prepare_publishing() {
+  const std::uint64_t change_bytes =
+      state_.journal_bytes - state_.superblock.get_min_journal_bytes();
+  if (is_costly_to_load(change_bytes)) {
+    mark_rare_branch("fs.publishing_waits_for_checkpoint");
+    complete_checkpoint();
+  } else if (encoder_) {
+    encoder_.reset();
+    buffer_ = {};
+    retired_pages_.end = count_pages(written_bytes_);
+  }
+  discard_retired_journal();
+}
+
 // Short frames would exceed the allowance of SpaceBudget for frame headers.
 void Checkpointer::write_slice(std::uint64_t byte_count) {
   const bool is_complete = encoder_->encode_slice(byte_count);
@@ -106,7 +136,12 @@ void Checkpointer::write_slice(std::uint64_t byte_count) {
     return;
   }
   const std::uint64_t stream_id = get_journal_stream_id(state_.superblock.epoch + 1);
-  for (Bytes frames = buffer_.finish_frames(); !frames.empty();) {
+  Bytes frames = buffer_.finish_frames();
+  std::vector<std::byte> compressed_frames;
+  if (options_.may_publish) {
+    frames = compressed_frames = compress_frames(frames);
+  }
+  while (!frames.empty()) {
     const Bytes part = frames.first(std::min(kMaxTransferBytes, frames.size()));
     pipeline_.add_change({{make_stream_write(stream_id, written_bytes_, part)}});
     written_bytes_ += part.size();
@@ -125,8 +160,9 @@ void Checkpointer::switch_epoch() {
   const std::uint64_t end_page = std::max<std::uint64_t>(count_pages(state_.journal_bytes), 1);
   const std::uint64_t kept_count = std::max(count_pages(written_bytes_) / 2, kMinRetiredPages);
   retired_pages_ = {end_page - std::min(end_page, kept_count), end_page};
-  state_.superblock =
-      make_superblock(state_.superblock.version, state_.superblock.epoch + 1, written_bytes_);
+  const std::uint32_t min_version = options_.may_publish ? kCloneFormatVersion : kBaseFormatVersion;
+  state_.superblock = make_superblock(std::max(state_.superblock.version, min_version),
+                                      state_.superblock.epoch + 1, written_bytes_);
   const RetiredJournalHeader header{
       .next_epoch = state_.superblock.epoch,
       .first_offset = std::max(retired_pages_.first * kPageSize, sizeof(RetiredJournalHeader)),

@@ -21,10 +21,18 @@ class Checkpointer {
   Checkpointer(JournalState& state, BatchPipeline& pipeline, const FileSystemOptions& options)
       : state_(state), pipeline_(pipeline), options_(options) {}
 
-  // Call it before a change of `frame_bytes`, after which the tree has at most `budget`.
+  // Call it before a change after which the tree has at most `budget`. `frame_bytes` bounds the
+  // growth of the journal and of the tree.
   void prepare_change(const SpaceBudget& budget, std::uint64_t frame_bytes);
   // Call it once that change is in the pipeline and in the tree.
-  void finish_change(Bytes records);
+  void finish_change(Bytes records, std::uint64_t frame_bytes);
+
+  // Does nothing during a checkpoint.
+  void start_checkpoint();
+  // Writes a whole checkpoint if the volume's own changes call for one, and otherwise abandons one
+  // that has begun. Frees the unused journal stream.
+  void prepare_publishing();
+  [[nodiscard]] bool is_checkpointing() const { return encoder_.has_value(); }
 
   // Sends a slice unless earlier ones are in flight. Returns whether to call it again at once.
   bool poll();
@@ -35,7 +43,8 @@ class Checkpointer {
  private:
   // Returns the pages that the invariant leaves after a change. Negative if it would not hold.
   [[nodiscard]] std::int64_t count_spare_pages(SpaceBudget budget, std::uint64_t frame_bytes) const;
-  void start_checkpoint();
+  [[nodiscard]] bool is_costly_to_load(std::uint64_t change_bytes) const;
+  void complete_checkpoint();
   void write_slice(std::uint64_t byte_count);
   void switch_epoch();
   void discard_retired_journal();

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "fs/layer_reads.h"
 
 namespace ramvol {
 namespace {
@@ -23,6 +24,12 @@ Callback<void> bind_result(FileResult<T> result, FileCallback<T> callback) {
   };
 }
 
+Callback<Bytes> convert_read_result(FileCallback<Bytes> callback) {
+  return [callback = std::move(callback)](const Result<Bytes>& data) {
+    callback(data ? FileResult<Bytes>(*data) : to_file_error(data.error()));
+  };
+}
+
 FileResult<Bytes> check_readable(const Inode* inode, Bytes data) {
   if (inode == nullptr) {
     return tl::unexpected(ESTALE);
@@ -35,15 +42,15 @@ FileResult<Bytes> check_readable(const Inode* inode, Bytes data) {
 
 }  // namespace
 
-// ENOENT would make a deleted volume look like a missing file.
-int get_file_errno(const Error& error) {
-  return error.code == ErrorCode::kNotFound ? ESTALE : get_errno(error.code);
-}
-
 FileSystem::FileSystem(std::shared_ptr<VolumeIo> volume, FileSystemOptions options)
     : options_(std::move(options)),
       channel_(std::move(volume), options_.get_time),
-      reader_(channel_) {}
+      reader_(channel_) {
+  if (options_.may_publish) {  // Nobody reads the volume before its seal.
+    options_.orphan_grace_period = 0s;
+    options_.max_old_orphan_count = 0;
+  }
+}
 
 void FileSystem::load_metadata(Callback<void> callback) {
   const AttachmentInfo& info = channel_.get_info();
@@ -60,14 +67,35 @@ void FileSystem::load_metadata(Callback<void> callback) {
     return;
   }
   reader_.fetch({}, [this, callback = std::move(callback)](const Result<Bytes>& result) {
-    if (result && is_writer()) {
-      writer_.emplace(channel_, options_, reader_.take_state());
-    }
-    callback(result.map([](Bytes) {}));
+    callback(result.and_then([&](Bytes) { return is_writer() ? start_writer() : Result<void>(); }));
   });
 }
 
-Time FileSystem::poll() { return writer_ ? writer_->poll() : kNever; }
+Result<void> FileSystem::start_writer() {
+  const AttachmentInfo& info = channel_.get_info();
+  const SpaceBudget budget{info.size_bytes / kPageSize, get_tree().get_page_count(),
+                           get_tree().get_metadata_bytes()};
+  if (!channel_.get_layers().empty() &&
+      budget.count_spare_pages(budget.get_checkpoint_pages() * kPageSize) < 0) {
+    return make_error(ErrorCode::kNoSpace,
+                      "volume {} has size_bytes={}, but the files of its parent need {}; clone it "
+                      "with a larger --size",
+                      info.volume_name, info.size_bytes, budget.get_charged_pages() * kPageSize);
+  }
+  writer_.emplace(channel_, options_, reader_.take_state());
+  queue_.emplace(channel_, *writer_);
+  if (options_.may_publish) {
+    flattener_.emplace(channel_, *writer_, options_.flattening_bounds);
+  }
+  return {};
+}
+
+Time FileSystem::poll() {
+  if (flattener_) {
+    flattener_->poll();
+  }
+  return writer_ ? writer_->poll() : kNever;
+}
 
 const FileTree& FileSystem::get_tree() const {
   return writer_ ? writer_->get_tree() : reader_.get_tree();
@@ -84,7 +112,8 @@ std::uint64_t FileSystem::get_known_version(InodeId inode_id) const {
 
 bool FileSystem::is_file_cached(InodeId inode_id) const {
   const Inode* inode = get_tree().find_inode(inode_id);
-  return writer_ && inode != nullptr && writer_->is_cached({inode_id, 0, inode->attributes.size});
+  return writer_ && inode != nullptr && inode->pages.get_inherited_count() == 0 &&
+         writer_->is_cached({inode_id, 0, inode->attributes.size});
 }
 
 FileResult<FileStatus> FileSystem::get_known_status(InodeId inode_id) const {
@@ -132,7 +161,7 @@ void FileSystem::run_inode_query(const Caller& caller, InodeId inode_id, Evaluat
 }
 
 template <typename Plan>
-FileResult<FileSystem::Commit> FileSystem::commit_change(const Caller& caller, Plan plan) {
+FileResult<FileSystem::Commit> FileSystem::commit_change(const Caller& caller, const Plan& plan) {
   if (const Result<void> state = check_failure(); !state || !writer_) {
     return state ? tl::unexpected(EROFS) : to_file_error(state.error());
   }
@@ -160,8 +189,40 @@ void FileSystem::complete_change(const Caller& caller, const FileResult<Commit>&
 }
 
 template <typename Plan>
-void FileSystem::run_change(const Caller& caller, Plan plan, ChangeCallback callback) {
-  complete_change(caller, commit_change(caller, plan), std::move(callback));
+void FileSystem::run_change(const Caller& caller, Plan plan, ChangeCallback callback,
+                            const PartialPages& partial_pages) {
+  if (!must_queue(partial_pages)) {
+    complete_change(caller, commit_change(caller, plan), std::move(callback));
+    return;
+  }
+  queue_->add_call(partial_pages, [=, this](const FileResult<void>& copy_result) {
+    complete_change(caller, copy_result.and_then([&] { return commit_change(caller, plan); }),
+                    callback);
+  });
+}
+
+void FileSystem::await_tree(std::function<void()> callback) {
+  if (must_queue()) {
+    queue_->add_call({}, [callback = std::move(callback)](const FileResult<void>&) { callback(); });
+  } else {
+    callback();
+  }
+}
+
+void FileSystem::finish_clone(const Callback<CloneSummary>& callback) {
+  await_tree([=, this] {
+    writer_->delete_orphans(/*keeps_recent_orphans=*/false);
+    flattener_->finish_copy([=, this](const Result<void>& copy_result) {
+      writer_->get_checkpointer().prepare_publishing();
+      const CloneSummary summary{
+          .is_changed = writer_->has_changes(),
+          .is_complete_copy = flattener_->is_complete(),
+          .copy_error = copy_result ? std::nullopt : std::optional(copy_result.error())};
+      await_changes([=](const Result<void>& result) {
+        callback(result ? Result<CloneSummary>(summary) : tl::unexpected(result.error()));
+      });
+    });
+  });
 }
 
 Callback<void> FileSystem::add_failure_check(Callback<void> callback) {
@@ -171,7 +232,9 @@ Callback<void> FileSystem::add_failure_check(Callback<void> callback) {
 }
 
 void FileSystem::await_changes(Callback<void> callback) {
-  if (writer_) {
+  if (must_queue()) {
+    await_tree([=, this] { writer_->await_changes(add_failure_check(callback)); });
+  } else if (writer_) {
     writer_->await_changes(add_failure_check(std::move(callback)));
   } else {
     callback({});
@@ -179,7 +242,8 @@ void FileSystem::await_changes(Callback<void> callback) {
 }
 
 void FileSystem::await_inode(InodeId inode_id, Callback<void> callback) {
-  if (const Inode* inode = get_tree().find_inode(inode_id); writer_ && inode != nullptr) {
+  if (const Inode* inode = get_tree().find_inode(inode_id);
+      writer_ && inode != nullptr && !must_queue()) {
     writer_->await_inode(*inode, add_failure_check(std::move(callback)));
   } else {
     await_changes(std::move(callback));
@@ -287,11 +351,8 @@ void FileSystem::read_file(const Caller& caller, InodeId inode_id, std::uint64_t
   }
   offset = std::min(offset, kMaxFileBytes);
   if (!writer_) {
-    reader_.fetch({inode_id, offset, std::min(length, kMaxFileBytes - offset)},
-                  [this, inode_id, callback = std::move(callback)](const Result<Bytes>& data) {
-                    callback(data ? check_readable(get_tree().find_inode(inode_id), *data)
-                                  : to_file_error(data.error()));
-                  });
+    read_as_reader({inode_id, offset, std::min(length, kMaxFileBytes - offset)},
+                   std::move(callback));
     return;
   }
   const Inode* inode = get_tree().find_inode(inode_id);
@@ -301,23 +362,33 @@ void FileSystem::read_file(const Caller& caller, InodeId inode_id, std::uint64_t
     return;
   }
   writer_->read_data(*inode, {inode_id, offset, inode->clamp_length(offset, length)},
-                     needs_confirmation(caller),
-                     [callback = std::move(callback)](const Result<Bytes>& data) {
-                       callback(data ? FileResult<Bytes>(*data) : to_file_error(data.error()));
-                     });
+                     needs_confirmation(caller), convert_read_result(std::move(callback)));
+}
+
+void FileSystem::read_as_reader(const Extent& range, FileCallback<Bytes> callback) {
+  reader_.fetch(range, [this, range, callback = std::move(callback)](const Result<Bytes>& data) {
+    const Inode* inode = data ? get_tree().find_inode(range.stream_id) : nullptr;
+    const Extent available{range.stream_id, range.offset,
+                           inode == nullptr ? 0 : inode->clamp_length(range.offset, range.length)};
+    if (inode != nullptr && has_inherited_bytes(*inode, available)) {
+      read_inherited_bytes(channel_, *inode, available, convert_read_result(callback))(data);
+    } else {
+      callback(data ? check_readable(inode, *data) : to_file_error(data.error()));
+    }
+  });
 }
 
 void FileSystem::create_inode(const Caller& caller, const EntryName& entry,
                               const NewInode& new_inode, ChangeCallback callback) {
   run_change(
-      caller, [&](const Planner& planner) { return planner.plan_create(entry, new_inode); },
+      caller, [=](const Planner& planner) { return planner.plan_create(entry, new_inode); },
       std::move(callback));
 }
 
 void FileSystem::create_unnamed_file(const Caller& caller, InodeId parent_id, std::uint32_t mode,
                                      ChangeCallback callback) {
   run_change(
-      caller, [&](const Planner& planner) { return planner.plan_unnamed_file(parent_id, mode); },
+      caller, [=](const Planner& planner) { return planner.plan_unnamed_file(parent_id, mode); },
       [this, callback = std::move(callback)](const FileResult<FileStatus>& status) {
         if (status) {
           writer_->add_unnamed_file(status->inode_id);
@@ -329,14 +400,14 @@ void FileSystem::create_unnamed_file(const Caller& caller, InodeId parent_id, st
 void FileSystem::link_inode(const Caller& caller, InodeId inode_id, const EntryName& entry,
                             ChangeCallback callback) {
   run_change(
-      caller, [&](const Planner& planner) { return planner.plan_link(inode_id, entry); },
+      caller, [=](const Planner& planner) { return planner.plan_link(inode_id, entry); },
       std::move(callback));
 }
 
 void FileSystem::remove_entry(const Caller& caller, const EntryName& entry, bool is_directory,
                               ChangeCallback callback) {
   run_change(
-      caller, [&](const Planner& planner) { return planner.plan_remove(entry, is_directory); },
+      caller, [=](const Planner& planner) { return planner.plan_remove(entry, is_directory); },
       std::move(callback));
 }
 
@@ -344,7 +415,7 @@ void FileSystem::rename_entry(const Caller& caller, const EntryName& source,
                               const EntryName& target, RenameMode mode, ChangeCallback callback) {
   run_change(
       caller,
-      [&](const Planner& planner) {
+      [=](const Planner& planner) {
         return planner.plan_rename(source, target, mode, /*leaves_whiteout=*/false);
       },
       std::move(callback));
@@ -355,7 +426,7 @@ void FileSystem::rename_with_whiteout(const Caller& caller, const EntryName& sou
                                       ChangeCallback callback) {
   run_change(
       caller,
-      [&](const Planner& planner) {
+      [=](const Planner& planner) {
         return planner.plan_rename(source, target, mode, /*leaves_whiteout=*/true);
       },
       std::move(callback));
@@ -366,7 +437,7 @@ void FileSystem::change_extended_attribute(const Caller& caller, InodeId inode_i
                                            ChangeCallback callback) {
   run_change(
       caller,
-      [&](const Planner& planner) {
+      [=](const Planner& planner) {
         return planner.plan_extended_attribute_change(inode_id, change);
       },
       std::move(callback));
@@ -382,23 +453,42 @@ void FileSystem::change_attributes(const Caller& caller, InodeId inode_id,
                                    const AttributeChange& change, ChangeCallback callback) {
   run_change(
       caller,
-      [&](const Planner& planner) { return planner.plan_attribute_change(inode_id, change); },
-      std::move(callback));
+      [=](const Planner& planner) { return planner.plan_attribute_change(inode_id, change); },
+      std::move(callback),
+      find_partial_pages(get_tree(), inode_id, change.size.value_or(kMaxFileBytes), kMaxFileBytes));
 }
 
 void FileSystem::write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset,
                             Bytes data, ChangeCallback callback) {
+  const PartialPages partial_pages =
+      find_partial_pages(get_tree(), inode_id, offset, offset + data.size());
+  if (!must_queue(partial_pages)) {
+    commit_write(caller, inode_id, offset, data, {}, std::move(callback));
+    return;
+  }
+  queue_->add_call(partial_pages, [=, this, copy = std::vector(data.begin(), data.end())](
+                                      const FileResult<void>& copy_result) {
+    commit_write(caller, inode_id, offset, copy, copy_result, callback);
+  });
+}
+
+void FileSystem::commit_write(const Caller& caller, InodeId inode_id, std::uint64_t offset,
+                              Bytes data, const FileResult<void>& copy_result,
+                              ChangeCallback callback) {
   const Inode* inode = get_tree().find_inode(inode_id);
   const std::uint64_t old_size = inode == nullptr ? 0 : inode->attributes.size;
-  const auto commit_write = [&](Bytes part) {
-    return commit_change(
-        caller, [&](const Planner& planner) { return planner.plan_write(inode_id, offset, part); });
+  const auto commit_part = [&](Bytes part) {
+    return copy_result.and_then([&] {
+      return commit_change(caller, [&](const Planner& planner) {
+        return planner.plan_write(inode_id, offset, part);
+      });
+    });
   };
-  FileResult<Commit> commit = commit_write(data);
+  FileResult<Commit> commit = commit_part(data);
   if (const std::uint64_t end = count_pages(old_size) * kPageSize;
       !commit && caller.is_file_mapped && offset < end && writer_) {
     const int error = commit.error();
-    commit = commit_write(data.first(std::min(data.size(), end - offset)));
+    commit = commit_part(data.first(std::min(data.size(), end - offset)));
     if (!commit) {
       writer_->fail_writer(
           make_error(error == ENOSPC ? ErrorCode::kNoSpace : ErrorCode::kSystem,
@@ -421,8 +511,10 @@ void FileSystem::allocate_range(const Caller& caller, InodeId inode_id, std::uin
                                 std::uint64_t length, AllocateMode mode, ChangeCallback callback) {
   run_change(
       caller,
-      [&](const Planner& planner) { return planner.plan_allocate(inode_id, offset, length, mode); },
-      std::move(callback));
+      [=](const Planner& planner) { return planner.plan_allocate(inode_id, offset, length, mode); },
+      std::move(callback),
+      find_partial_pages(get_tree(), inode_id, offset,
+                         mode == AllocateMode::kPunchHole ? offset + length : offset));
 }
 
 }  // namespace ramvol

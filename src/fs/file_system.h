@@ -12,15 +12,14 @@
 #include <optional>
 #include <vector>
 
+#include "fs/change_queue.h"
 #include "fs/file_system_options.h"
+#include "fs/flattener.h"
 #include "fs/journal_reader.h"
 #include "fs/journal_writer.h"
 #include "fs/planner.h"
 
 namespace ramvol {
-
-// Returns the errno value of an operation that fails because of the volume.
-int get_file_errno(const Error& error);
 
 class FileSystem {
  public:
@@ -28,7 +27,8 @@ class FileSystem {
   FileSystem(std::shared_ptr<VolumeIo> volume, FileSystemOptions options);
 
   // Reads the metadata. Must succeed before any other call. Fails with kInvalidArgument for a
-  // block volume, a volume that is too small, or an unknown format version.
+  // block volume, a volume that is too small, or an unknown format version, and with kNoSpace for a
+  // clone that is too small for the files of its parent.
   void load_metadata(Callback<void> callback);
 
   // Performs the work that is due, and returns when to call again. Call it after every batch of
@@ -101,6 +101,14 @@ class FileSystem {
   // Completes once all changes up to the last one of this inode are acknowledged.
   void await_inode(InodeId inode_id, Callback<void> callback);
 
+  // Calls `callback` once the changes so far are in the tree. That is inside this call unless one
+  // of them waits for an inherited page.
+  void await_tree(std::function<void()> callback);
+  // For a writer with may_publish, before the seal. Frees what no clone of the volume can use,
+  // waits for the copy of the layers if that is required, and then like await_changes(). Needs
+  // poll().
+  void finish_clone(const Callback<CloneSummary>& callback);
+
   // Returns the error that has ended a writer for good.
   [[nodiscard]] Result<void> check_failure();
   // Returns the cause of the latest operation that failed because of the volume.
@@ -133,11 +141,21 @@ class FileSystem {
     bool is_empty = false;
   };
   template <typename Plan>
-  FileResult<Commit> commit_change(const Caller& caller, Plan plan);
+  FileResult<Commit> commit_change(const Caller& caller, const Plan& plan);
   void complete_change(const Caller& caller, const FileResult<Commit>& commit,
                        ChangeCallback callback);
+  // `plan` can run after this call, so it must own its arguments.
   template <typename Plan>
-  void run_change(const Caller& caller, Plan plan, ChangeCallback callback);
+  void run_change(const Caller& caller, Plan plan, ChangeCallback callback,
+                  const PartialPages& partial_pages = {});
+  [[nodiscard]] bool must_queue(const PartialPages& partial_pages = {}) const {
+    return queue_ && (!queue_->is_empty() || !partial_pages.pages.empty());
+  }
+  // `copy_result` is that of the partial pages.
+  void commit_write(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
+                    const FileResult<void>& copy_result, ChangeCallback callback);
+  void read_as_reader(const Extent& range, FileCallback<Bytes> callback);
+  Result<void> start_writer();
   template <typename T>
   void reply_when_confirmed(FileResult<T> result, FileCallback<T> callback);
   [[nodiscard]] bool needs_confirmation(const Caller& caller) const;
@@ -147,6 +165,8 @@ class FileSystem {
   VolumeChannel channel_;
   JournalReader reader_;
   std::optional<JournalWriter> writer_;
+  std::optional<ChangeQueue> queue_;
+  std::optional<Flattener> flattener_;  // With may_publish.
 };
 
 }  // namespace ramvol

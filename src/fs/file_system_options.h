@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/time.h"
 #include "fs/file_types.h"
@@ -20,6 +21,20 @@ enum class WriterMode : std::uint8_t {
   kWriteBack,
   // Every change does. For a job whose result counts only if it exits with code 0.
   kAsync,
+};
+
+// A clone that is past one of these is flattened, and past twice as much it must be.
+struct FlatteningBounds {
+  std::uint64_t layer_count = 8;
+  // The bound of the dead data in the layers is the size of the live data, and at least this.
+  std::uint64_t min_dead_bytes = 64 * kMiB;
+};
+
+struct CloneSummary {
+  bool is_changed = false;
+  bool is_complete_copy = false;  // The volume has layers, and needs none of them any more.
+  // Why a required copy is incomplete. All changes are saved, but must not be published.
+  std::optional<Error> copy_error;
 };
 
 struct FileSystemOptions {
@@ -43,6 +58,9 @@ struct FileSystemOptions {
   // A checkpoint starts once the journal exceeds twice the checkpoint's size by this much.
   std::uint64_t checkpoint_interval_bytes = 1 * kMiB;
   std::uint64_t checkpoint_slice_bytes = 64 * kKiB;  // What one poll() encodes.
+  // The volume can become a version of a cache, so the writer keeps the cost of its layers bounded.
+  bool may_publish = false;
+  FlatteningBounds flattening_bounds;
 };
 
 }  // namespace ramvol

@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "fs/frame_compression.h"
+#include "fs/space_budget.h"
+#include "wire/layers.h"
 
 namespace ramvol {
 namespace {
@@ -36,7 +39,7 @@ std::uint64_t get_inode_metadata_bytes(const Inode& inode) {
 
 bool is_valid_name(std::string_view name) {
   return !name.empty() && name.size() <= kMaxNameBytes && name != "." && name != ".." &&
-         name.find_first_of(std::string_view("/\0", 2)) == std::string_view::npos;
+         name.find('/') == std::string_view::npos && name.find('\0') == std::string_view::npos;
 }
 
 bool are_attributes_valid(const InodeAttributes& attributes) {
@@ -48,12 +51,14 @@ bool are_attributes_valid(const InodeAttributes& attributes) {
 void TreeSize::add_inode(const Inode& inode) {
   ++inode_count;
   page_count += inode.pages.get_page_count();
+  inherited_page_count += inode.pages.get_inherited_count();
   metadata_bytes += get_inode_metadata_bytes(inode);
 }
 
 void TreeSize::subtract_inode(const Inode& inode) {
   --inode_count;
   page_count -= inode.pages.get_page_count();
+  inherited_page_count -= inode.pages.get_inherited_count();
   metadata_bytes -= get_inode_metadata_bytes(inode);
 }
 
@@ -105,16 +110,53 @@ bool FileTree::is_within(const Inode& directory, InodeId ancestor_id) const {
   return current->get_id() == ancestor_id;
 }
 
-bool FileTree::apply_records(Bytes records, std::uint64_t version) {
+bool FileTree::apply_records(Bytes records, RecordOrigin origin) {
   while (const std::optional<DecodedRecord> record = consume_journal_record(records)) {
-    if (!apply_record(record->type, record->body, version)) {
+    if (!(record->type == RecordType::kCompressedRecords
+              ? apply_compressed_records(record->body, origin)
+              : apply_record(record->type, record->body, origin))) {
       return false;
     }
   }
   return records.empty();
 }
 
-bool FileTree::apply_record(RecordType type, Bytes body, std::uint64_t version) {
+// The size of the volume does not bound the memory that these take.
+bool FileTree::apply_compressed_records(Bytes body, RecordOrigin origin) {
+  const std::optional<std::vector<std::byte>> buffer = decompress_records(body);
+  if (!buffer || get_metadata_bytes() > 2 * kMaxMetadataBytes) {
+    return false;
+  }
+  Bytes records = *buffer;
+  while (const std::optional<DecodedRecord> record = consume_journal_record(records)) {
+    if (!apply_record(record->type, record->body, origin)) {
+      return false;
+    }
+  }
+  return records.empty();
+}
+
+DecodedFrame::Status FileTree::apply_frames(Bytes& frames, RecordOrigin origin) {
+  using Status = DecodedFrame::Status;
+  for (Bytes remainder = frames;; frames = remainder) {
+    const DecodedFrame frame = consume_frame(remainder);
+    if (frame.status != Status::kComplete) {
+      return frame.status;
+    }
+    if (!apply_records(frame.records, origin)) {
+      return Status::kCorrupt;
+    }
+  }
+}
+
+void FileTree::delete_orphans() {
+  for (const InodeId inode_id : absl::btree_set<InodeId>(orphan_ids_)) {
+    delete_inode(inode_id);
+  }
+}
+
+bool FileTree::apply_record(RecordType type, Bytes body, RecordOrigin origin) {
+  const std::uint64_t version = origin.version;
   switch (type) {
     case RecordType::kCreateInode:
       return decode_and_apply<InodeAttributes>(body, [&](const auto& attributes, auto target) {
@@ -136,7 +178,14 @@ bool FileTree::apply_record(RecordType type, Bytes body, std::uint64_t version) 
     case RecordType::kAddPages:
     case RecordType::kRemovePages:
       return decode_and_apply<PageRecord>(body, [&](const auto& record, auto) {
-        return change_pages(record, type == RecordType::kAddPages);
+        return change_pages(record, type == RecordType::kAddPages, origin);
+      });
+    case RecordType::kAddInheritedPages:
+      return decode_and_apply<InheritedPageRecord>(body, [&](const auto& record, auto) {
+        return record.depth > 0 && record.depth <= kMaxLayerCount &&
+               change_pages({record.inode_id, record.first_page, record.end_page},
+                            /*is_addition=*/true,
+                            {version, origin.depth + static_cast<LayerDepth>(record.depth)});
       });
     case RecordType::kNextInodeId:
       return decode_and_apply<InodeId>(body, [&](InodeId inode_id, auto) {
@@ -151,6 +200,8 @@ bool FileTree::apply_record(RecordType type, Bytes body, std::uint64_t version) 
       return decode_and_apply<InodeId>(body, [&](InodeId inode_id, auto text) {
         return change_extended_attribute(inode_id, text, type == RecordType::kSetExtendedAttribute);
       });
+    case RecordType::kCompressedRecords:
+      break;
   }
   return false;
 }
@@ -158,7 +209,8 @@ bool FileTree::apply_record(RecordType type, Bytes body, std::uint64_t version) 
 bool FileTree::create_inode(const InodeAttributes& attributes, std::string_view link_target,
                             std::uint64_t version) {
   const InodeId inode_id = attributes.inode_id;
-  if (inode_id < kFirstInodeId || inode_id >= kMaxCounterValue || inodes_.contains(inode_id) ||
+  if (inode_id < kFirstInodeId || inode_id >= kMaxCounterValue ||
+      (inode_id < next_inode_id_ && inodes_.contains(inode_id)) ||
       !are_attributes_valid(attributes) || link_target.size() > kMaxLinkTargetBytes ||
       S_ISLNK(attributes.mode) == link_target.empty()) {
     return false;
@@ -170,7 +222,7 @@ bool FileTree::create_inode(const InodeAttributes& attributes, std::string_view 
   if (S_ISDIR(attributes.mode)) {
     inode.directory = std::make_unique<Directory>();
   }
-  orphan_ids_.insert(inode_id);
+  orphan_ids_.insert(orphan_ids_.end(), inode_id);
   next_inode_id_ = std::max(next_inode_id_, inode_id + 1);
   orphan_size_.add_inode(inode);
   return true;
@@ -257,7 +309,7 @@ bool FileTree::remove_entry(InodeId parent_id, std::string_view name, std::uint6
   return true;
 }
 
-bool FileTree::change_pages(const PageRecord& record, bool is_addition) {
+bool FileTree::change_pages(const PageRecord& record, bool is_addition, RecordOrigin origin) {
   Inode* inode = find_mutable_inode(record.inode_id);
   if (inode == nullptr || !inode->is_regular_file() || record.first_page >= record.end_page ||
       record.end_page > count_pages(kMaxFileBytes)) {
@@ -265,10 +317,11 @@ bool FileTree::change_pages(const PageRecord& record, bool is_addition) {
   }
   select_size(*inode).subtract_inode(*inode);
   if (is_addition) {
-    inode->pages.add_range({record.first_page, record.end_page});
+    inode->pages.add_range({record.first_page, record.end_page}, origin.depth);
   } else {
     inode->pages.remove_range({record.first_page, record.end_page});
   }
+  inode->page_version = origin.version;
   select_size(*inode).add_inode(*inode);
   return true;
 }

@@ -59,6 +59,7 @@ struct Inode {
   ExtendedAttributes extended_attributes;
   std::unique_ptr<Directory> directory;  // Null unless the inode is a directory.
   std::uint64_t version = 0;             // Of the last record that changed the attributes.
+  std::uint64_t page_version = 0;        // Of the last record that changed `pages`.
   Duration unlink_time = kNoUnlinkTime;  // Of an orphan, on the volume's clock.
 };
 
@@ -69,7 +70,13 @@ struct TreeSize {
 
   std::uint64_t inode_count = 0;
   std::uint64_t page_count = 0;
-  std::uint64_t metadata_bytes = 0;  // Of the checkpoint records.
+  std::uint64_t inherited_page_count = 0;  // The part of page_count that is in layers.
+  std::uint64_t metadata_bytes = 0;        // Of the checkpoint records.
+};
+
+struct RecordOrigin {
+  std::uint64_t version = 0;     // For the inodes that the records change.
+  LayerDepth depth = kOwnDepth;  // Of the volume whose journal has the records.
 };
 
 class FileTree {
@@ -79,9 +86,13 @@ class FileTree {
   // Creates a tree with an empty root directory.
   FileTree();
 
-  // Applies the records of one frame, and gives `version` to the inodes that they change. Returns
-  // false if a record is malformed or contradicts the tree, which must then be discarded.
-  [[nodiscard]] bool apply_records(Bytes records, std::uint64_t version);
+  // Applies the records of one frame. Returns false if a record is malformed or contradicts the
+  // tree, which must then be discarded.
+  [[nodiscard]] bool apply_records(Bytes records, RecordOrigin origin);
+  // Applies and removes the complete frames at the front of `frames`. Returns what follows them.
+  [[nodiscard]] DecodedFrame::Status apply_frames(Bytes& frames, RecordOrigin origin);
+  // For the tree of a parent: no reader of a clone can have its orphans open.
+  void delete_orphans();
 
   // The result stays valid until that inode is deleted.
   [[nodiscard]] const Inode* find_inode(InodeId inode_id) const;
@@ -94,6 +105,9 @@ class FileTree {
   [[nodiscard]] std::uint64_t get_page_count() const {
     return named_size_.page_count + orphan_size_.page_count;
   }
+  [[nodiscard]] std::uint64_t get_inherited_page_count() const {
+    return named_size_.inherited_page_count + orphan_size_.inherited_page_count;
+  }
   // Returns the size of the records of a checkpoint.
   [[nodiscard]] std::uint64_t get_metadata_bytes() const {
     return named_size_.metadata_bytes + orphan_size_.metadata_bytes;
@@ -105,14 +119,15 @@ class FileTree {
   [[nodiscard]] const absl::btree_set<InodeId>& get_orphan_ids() const { return orphan_ids_; }
 
  private:
-  bool apply_record(RecordType type, Bytes body, std::uint64_t version);
+  bool apply_compressed_records(Bytes body, RecordOrigin origin);
+  bool apply_record(RecordType type, Bytes body, RecordOrigin origin);
   bool create_inode(const InodeAttributes& attributes, std::string_view link_target,
                     std::uint64_t version);
   bool update_inode(const InodeAttributes& attributes, std::uint64_t version);
   bool delete_inode(InodeId inode_id);
   bool add_entry(const EntryRecord& record, std::string_view name, std::uint64_t version);
   bool remove_entry(InodeId parent_id, std::string_view name, std::uint64_t version);
-  bool change_pages(const PageRecord& record, bool is_addition);
+  bool change_pages(const PageRecord& record, bool is_addition, RecordOrigin origin);
   bool set_unlink_time(const UnlinkTimeRecord& record);
   bool change_extended_attribute(InodeId inode_id, std::string_view text, bool is_addition);
   Inode* find_mutable_inode(InodeId inode_id);

@@ -3,6 +3,7 @@
 
 #include <sys/stat.h>
 
+#include <cerrno>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -10,6 +11,7 @@
 #include <tl/expected.hpp>
 
 #include "base/bytes.h"
+#include "base/error.h"
 #include "ramvol/volume_io.h"
 
 namespace ramvol {
@@ -35,6 +37,12 @@ using FileResult = tl::expected<T, int>;
 
 template <typename T>
 using FileCallback = std::function<void(FileResult<T>)>;
+
+// Returns the errno value of an operation that fails because of the volume. ENOENT would make a
+// deleted volume look like a missing file.
+inline int get_file_errno(const Error& error) {
+  return error.code == ErrorCode::kNotFound ? ESTALE : get_errno(error.code);
+}
 
 // Wall-clock time since 1970.
 struct Timestamp {

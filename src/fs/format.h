@@ -2,7 +2,8 @@
 //
 // Stream 0 holds the superblock, which names the current epoch. The journal of an epoch is a
 // sequence of checksummed frames: first a checkpoint that builds the whole tree, then one frame for
-// each change. A zero frame header ends it, so an all-zero volume is an empty file system.
+// each change. A zero frame header ends it, so an all-zero volume is an empty file system. The
+// first journal of a clone has no checkpoint, and continues the tree of the clone's parent.
 #pragma once
 
 #include <array>
@@ -18,17 +19,24 @@ namespace ramvol {
 // mount it for as long as possible. The version never decreases.
 inline constexpr std::uint32_t kBaseFormatVersion = 1;
 inline constexpr std::uint32_t kExtendedAttributeFormatVersion = 2;
+inline constexpr std::uint32_t kCloneFormatVersion = 2;
 inline constexpr std::uint32_t kLatestFormatVersion = 2;
 inline constexpr std::uint64_t kSuperblockStreamId = 0;
 
 constexpr std::uint64_t get_journal_stream_id(std::uint64_t epoch) { return 2 + epoch % 2; }
 
 struct Superblock {
+  // Returns whether the journal starts from the tree of the parent, without its orphans.
+  [[nodiscard]] bool inherits_checkpoint() const { return checkpoint_bytes == UINT64_MAX; }
+  [[nodiscard]] std::uint64_t get_min_journal_bytes() const {
+    return inherits_checkpoint() ? 0 : checkpoint_bytes;
+  }
+
   std::array<char, 8> magic{};
   std::uint32_t version = 0;
   std::uint32_t checksum = 0;  // CRC32C of the superblock with this field zero.
   std::uint64_t epoch = 0;
-  std::uint64_t checkpoint_bytes = 0;  // The journal is at least this long.
+  std::uint64_t checkpoint_bytes = 0;
 };
 
 Superblock make_superblock(std::uint32_t version, std::uint64_t epoch,
@@ -60,13 +68,15 @@ enum class RecordType : std::uint16_t {
   kDeleteInode = 3,  // The InodeId of an orphan.
   kAddEntry = 4,     // EntryRecord, followed by the name.
   kRemoveEntry = 5,  // The InodeId of the directory, followed by the name.
-  kAddPages = 6,     // PageRecord.
+  kAddPages = 6,     // PageRecord. Pages that the file has already stay where they are.
   kRemovePages = 7,  // PageRecord.
   kNextInodeId = 8,  // InodeId.
   kUnlinkTime = 9,   // UnlinkTimeRecord.
   // Since version 2.
   kSetExtendedAttribute = 10,     // An InodeId, followed by the name, a zero byte and the value.
   kRemoveExtendedAttribute = 11,  // An InodeId, followed by the name.
+  kAddInheritedPages = 12,        // InheritedPageRecord.
+  kCompressedRecords = 13,        // Raw DEFLATE of at most one frame of records of other types.
 };
 
 struct RecordHeader {
@@ -85,6 +95,16 @@ struct PageRecord {
   std::uint64_t first_page;
   std::uint64_t end_page;
 };
+
+// Pages that a layer stores, at the same offsets of the same stream.
+struct InheritedPageRecord {
+  InodeId inode_id;
+  std::uint32_t first_page;
+  std::uint32_t end_page;
+  std::uint64_t depth;  // 1 for the parent of the volume that has this record.
+};
+// So a clone's tree is charged the same as its parent's.
+static_assert(sizeof(InheritedPageRecord) == sizeof(PageRecord));
 
 // When an inode lost its last name. It is smaller than an entry, so an unlink needs no space.
 struct UnlinkTimeRecord {

@@ -5,6 +5,8 @@
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "fs/inherited_tree_loader.h"
+#include "fs/layer_reads.h"
 
 namespace ramvol {
 namespace {
@@ -28,7 +30,13 @@ void JournalReader::fetch(Extent file_range, Callback<Bytes> callback) {
 
 std::uint64_t JournalReader::get_available_length(const Extent& file_range) const {
   const Inode* inode = state_.tree.find_inode(file_range.stream_id);
-  return inode == nullptr ? 0 : inode->clamp_length(file_range.offset, file_range.length);
+  if (inode == nullptr) {
+    return 0;
+  }
+  const std::uint64_t length = inode->clamp_length(file_range.offset, file_range.length);
+  return has_only_inherited_bytes(*inode, {file_range.stream_id, file_range.offset, length})
+             ? 0
+             : length;
 }
 
 void JournalReader::fetch_sealed(Extent file_range, Callback<Bytes> callback) {
@@ -47,6 +55,10 @@ void JournalReader::fetch_sealed(Extent file_range, Callback<Bytes> callback) {
 
 void JournalReader::start_read() {
   if (waiting_requests_.empty() || active_read_count_ >= (is_current_ ? kMaxActiveReads : 1)) {
+    return;
+  }
+  if (needs_layers_) {
+    load_layers();
     return;
   }
   window_bytes_ = std::clamp(window_bytes_, kMinWindowBytes, kMaxWindowBytes);
@@ -94,10 +106,7 @@ void JournalReader::handle_read(ActiveRead& read, const Result<ReadResult>& resu
     is_current_ = is_current.value_or(false);
     state_.log_index = result->log_index;
     if (!is_current) {
-      is_current.error().message.insert(0, "volume " + channel_.get_info().volume_name + ": ");
-      channel_.record_error(is_current.error());
-      start_load({});
-      fail_requests(read, is_current.error());
+      fail_load(read, std::move(is_current.error()));
     }
   }
   if (result && is_current_) {
@@ -117,13 +126,15 @@ Result<bool> JournalReader::apply_metadata(const ActiveRead& read, const ReadRes
   if (superblock->epoch == state_.superblock.epoch + 1 && state_.journal_bytes > 0) {
     return follow_retired_journal(read, result, *superblock);
   }
-  if (superblock->epoch != state_.superblock.epoch) {
+  if (superblock->epoch != state_.superblock.epoch ||
+      superblock->inherits_checkpoint() != state_.superblock.inherits_checkpoint() ||
+      needs_layers_) {
     start_load(*superblock);
     return false;
   }
   state_.superblock = *superblock;
   Result<bool> has_ended = apply_window(read, result);
-  if (has_ended.value_or(false) && state_.journal_bytes < superblock->checkpoint_bytes) {
+  if (has_ended.value_or(false) && state_.journal_bytes < superblock->get_min_journal_bytes()) {
     return make_corruption_error();
   }
   return has_ended;
@@ -134,7 +145,33 @@ void JournalReader::start_load(const Superblock& superblock) {
   state_ = {.superblock = superblock};
   is_loading_ = true;
   is_journal_retired_ = false;
-  window_bytes_ = std::min(superblock.checkpoint_bytes, kMaxWindowBytes) + kMaxJournalFrameBytes;
+  window_bytes_ =
+      std::min(superblock.get_min_journal_bytes(), kMaxWindowBytes) + kMaxJournalFrameBytes;
+  needs_layers_ = superblock.inherits_checkpoint();
+}
+
+// This counts as a read, so no other one is in flight.
+void JournalReader::load_layers() {
+  ++active_read_count_;
+  load_inherited_tree(channel_, state_.log_index, [this](Result<InheritedTree> inherited) {
+    if (inherited) {
+      state_.tree = std::move(inherited->tree);
+      state_.inherited_change_bytes = inherited->change_bytes;
+      needs_layers_ = false;
+    } else {
+      ActiveRead read{};
+      fail_load(read, std::move(inherited.error()));
+    }
+    --active_read_count_;
+    start_read();
+  });
+}
+
+void JournalReader::fail_load(ActiveRead& read, Error error) {
+  error.message.insert(0, "volume " + channel_.get_info().volume_name + ": ");
+  channel_.record_error(error);
+  start_load({});
+  fail_requests(read, error);
 }
 
 // Only a header in the same read shows that the window still belongs to the old journal.
@@ -181,19 +218,13 @@ Result<bool> JournalReader::apply_window(const ActiveRead& read, const ReadResul
 
   Bytes tail = result.data.subspan(read.header_bytes, window.length)
                    .subspan(state_.journal_bytes - window.offset);
-  DecodedFrame frame = consume_frame(tail);
-  for (; frame.status == Status::kComplete; frame = consume_frame(tail)) {
-    if (!state_.tree.apply_records(frame.records, result.log_index)) {
-      frame.status = Status::kCorrupt;
-      break;
-    }
-    state_.journal_bytes += sizeof(FrameHeader) + frame.records.size();
-  }
-  if (frame.status == Status::kTruncated) {
+  const Status status = state_.tree.apply_frames(tail, {.version = result.log_index});
+  state_.journal_bytes = window.offset + window.length - tail.size();
+  if (status == Status::kTruncated) {
     window_bytes_ = window.length * kWindowGrowthFactor;
     return false;
   }
-  if (frame.status == Status::kCorrupt) {
+  if (status == Status::kCorrupt) {
     return make_corruption_error();
   }
   window_bytes_ = std::exchange(is_loading_, false)
@@ -210,9 +241,9 @@ void JournalReader::complete_requests(ActiveRead& read, const ReadResult& result
     const Bytes data = file_data.first(request.fetched_length);
     file_data = file_data.subspan(request.fetched_length);
     const std::uint64_t length = get_available_length(request.file_range);
-    if (length == 0 ||
-        (length <= data.size() &&
-         get_tree().get_inode(request.file_range.stream_id).version <= result.log_index)) {
+    const Inode* inode = get_tree().find_inode(request.file_range.stream_id);
+    if (length == 0 || (length <= data.size() &&
+                        std::max(inode->version, inode->page_version) <= result.log_index)) {
       request.callback(data.first(length));
     } else {
       mark_rare_branch("fs.reader_retries_changed_file");

@@ -16,8 +16,9 @@ namespace ramvol {
 struct JournalState {
   FileTree tree;
   Superblock superblock;
-  std::uint64_t journal_bytes = 0;  // The part of the journal that `tree` reflects.
-  std::uint64_t log_index = 0;      // Of the latest read that was applied.
+  std::uint64_t journal_bytes = 0;           // The part of the journal that `tree` reflects.
+  std::uint64_t inherited_change_bytes = 0;  // See InheritedTree.
+  std::uint64_t log_index = 0;               // Of the latest read that was applied.
 };
 
 class JournalReader {
@@ -26,7 +27,8 @@ class JournalReader {
 
   // Calls `callback` with the bytes of `file_range` that are before the end of the file. During
   // that call the tree contains every change that was acknowledged before this one. An empty range
-  // only updates the tree.
+  // only updates the tree. Inherited bytes are zeros, and if has_only_inherited_bytes() there are
+  // none at all.
   void fetch(Extent file_range, Callback<Bytes> callback);
 
   // Consistent only during a callback of fetch(), or if is_current().
@@ -66,7 +68,9 @@ class JournalReader {
   // Returns whether the window reaches the end of its journal.
   Result<bool> apply_window(const ActiveRead& read, const ReadResult& result);
   void start_load(const Superblock& superblock);
+  void load_layers();
   [[nodiscard]] tl::unexpected<Error> make_corruption_error() const;
+  void fail_load(ActiveRead& read, Error error);
   // Leaves the requests that need another read in `read`.
   void complete_requests(ActiveRead& read, const ReadResult& result);
   void fail_requests(ActiveRead& read, const Error& error);
@@ -80,6 +84,7 @@ class JournalReader {
   bool is_loading_ = true;   // The size of the last window says nothing about the next change.
   bool is_journal_retired_ = false;  // The volume is one epoch ahead of state_.
   bool is_sealed_ = false;
+  bool needs_layers_ = false;  // The tree that the journal continues is not loaded yet.
 };
 
 }  // namespace ramvol

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "base/error.h"
+#include "fs/layer_reads.h"
 
 namespace ramvol {
 namespace {
@@ -17,6 +18,29 @@ constexpr std::size_t kMaxOrphansPerCall = 250;
 constexpr Duration kMaxDeferral = 16ms;
 // Outside WriterMode::kAsync, each close waits behind the changes of other files.
 constexpr std::size_t kMaxWriteBackBytes = 12 * kMiB;
+
+// Returns a transaction for each inherited part of `range`, whose bytes are `data`.
+std::vector<Transaction> plan_copies(const FileTree& tree, const Extent& range, Bytes data) {
+  std::vector<Transaction> transactions;
+  const Inode* inode = tree.find_inode(range.stream_id);
+  if (inode == nullptr) {
+    return transactions;
+  }
+  inode->pages.visit_ranges(
+      get_touched_pages(range.offset, range.length), [&](const StoredRange& pages) {
+        if (pages.depth == kOwnDepth) {
+          return;
+        }
+        Transaction& transaction =
+            transactions.emplace_back(Transaction{.inode_id = range.stream_id, .is_append = true});
+        transaction.replace_pages(*inode, pages);
+        const std::uint64_t offset = pages.first * kPageSize;
+        const std::uint64_t end = std::min(pages.end * kPageSize, range.offset + range.length);
+        transaction.operations.push_back(make_stream_write(
+            range.stream_id, offset, data.subspan(offset - range.offset, end - offset)));
+      });
+  return transactions;
+}
 
 }  // namespace
 
@@ -30,9 +54,12 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
       data_reader_(channel, pipeline_, contents_cache_),
       checkpointer_(state_, pipeline_, options),
       orphans_(state_.tree, options, channel.get_volume().estimate_volume_time()) {
-  if (state_.superblock.version == 0) {
-    state_.superblock = make_superblock(kBaseFormatVersion, /*epoch=*/0, /*checkpoint_bytes=*/0);
-    InodeAttributes root = get_tree().get_inode(kRootInodeId).attributes;
+  // A clone's parent may never have been written either.
+  InodeAttributes root = get_tree().get_inode(kRootInodeId).attributes;
+  if (state_.superblock.version == 0 ||
+      (inherits_checkpoint() && get_tree().get_inode(kRootInodeId).version == 0)) {
+    state_.superblock = make_superblock(std::max(state_.superblock.version, kBaseFormatVersion),
+                                        /*epoch=*/0, state_.superblock.checkpoint_bytes);
     root.access_time = root.modification_time = root.change_time = options_.get_wall_time();
     root.uid = options_.root_uid;
     root.gid = options_.root_gid;
@@ -97,7 +124,23 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
     orphans_.remove_unnamed_file(transaction.inode_id);
   }
   apply_transaction(transaction);
+  has_changes_ |= transaction.encoder.get_size() > 0;
   return {};
+}
+
+void JournalWriter::copy_inherited_pages(const Extent& range, Bytes data) {
+  if (!check_failure()) {
+    return;
+  }
+  for (Transaction& transaction : plan_copies(get_tree(), range, data)) {
+    apply_transaction(transaction);
+  }
+}
+
+FileResult<void> JournalWriter::copy_partial_page(const Extent& range, Bytes data) {
+  std::vector<Transaction> transactions = plan_copies(get_tree(), range, data);
+  return transactions.empty() || !check_failure() ? FileResult<void>()
+                                                  : commit_transaction(transactions.front());
 }
 
 // Deletes the oldest orphans that are not open, until `transaction` fits.
@@ -124,7 +167,9 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
   if (frames.empty()) {
     return;
   }
-  checkpointer_.prepare_change(get_budget_after(transaction), frames.size());
+  const std::uint64_t max_added_bytes =
+      std::max(std::ssize(frames), transaction.added_metadata_bytes);
+  checkpointer_.prepare_change(get_budget_after(transaction), max_added_bytes);
   const Inode* inode = get_tree().find_inode(transaction.inode_id);
   const std::uint64_t old_size = inode == nullptr ? 0 : inode->attributes.size;
   if (Superblock& superblock = state_.superblock; transaction.format_version > superblock.version) {
@@ -140,10 +185,10 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
     first_batched_inode_id_ = get_tree().get_next_inode_id();
   }
   const Bytes records = frames.subspan(sizeof(FrameHeader));
-  RAMVOL_CHECK(state_.tree.apply_records(records, last_sequence_), "inode_id={}",
+  RAMVOL_CHECK(state_.tree.apply_records(records, {.version = last_sequence_}), "inode_id={}",
                transaction.inode_id);
   cache_hole(transaction, old_size);
-  checkpointer_.finish_change(records);
+  checkpointer_.finish_change(records, max_added_bytes);
   if (const std::optional<InodeId> orphaned_id = transaction.orphaned_id) {
     orphans_.add_orphan(*orphaned_id, /*is_private=*/*orphaned_id >= first_batched_inode_id_);
   }
@@ -161,6 +206,7 @@ TreeSize JournalWriter::get_used_size() {
 // Only beside a transaction: a batch of its own could fail a mount that has nothing to save.
 void JournalWriter::update_usage_record() {
   const UsageRecord record{
+      .inherited_bytes = get_tree().get_inherited_page_count() * kPageSize,
       .reclaimable_bytes = (get_tree().get_page_count() - get_used_size().page_count) * kPageSize};
   if (std::exchange(usage_record_, record) != record) {
     pipeline_.add_change(
@@ -299,9 +345,23 @@ void JournalWriter::confirm_tree(Callback<void> callback) {
 // The kernel keeps the pages of a file until it changes, so only changed files are read again.
 void JournalWriter::read_data(const Inode& inode, Extent range, bool needs_confirmation,
                               Callback<Bytes> callback) {
+  const bool is_inherited = has_inherited_bytes(inode, range);
+  if (is_inherited) {
+    callback = read_inherited_bytes(channel_, inode, range, std::move(callback));
+  }
+  if (has_only_inherited_bytes(inode, range)) {
+    if (needs_confirmation) {
+      confirm_tree([callback = std::move(callback)](const Result<void>& result) {
+        callback(result.map([] { return Bytes(); }));
+      });
+    } else {
+      callback(Bytes());
+    }
+    return;
+  }
   data_reader_.read_data({.range = range,
                           .needs_confirmation = needs_confirmation,
-                          .fills_cache = inode.version > state_.log_index,
+                          .fills_cache = inode.version > state_.log_index && !is_inherited,
                           .awaited_sequence = needs_confirmation ? inode.version : 0},
                          std::move(callback));
 }

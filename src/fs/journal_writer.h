@@ -28,6 +28,14 @@ class JournalWriter {
   // Fails with ENOSPC, and then applies nothing of `transaction`.
   FileResult<void> commit_transaction(Transaction& transaction);
 
+  // `data` is what the layers hold of `range`, which starts at a page and ends at one or at the end
+  // of the file. Stores the pages that are still inherited in the clone. No caller sees a change.
+  // It adds few records, and removes them again if the rest of the file follows, so it ignores the
+  // quota.
+  void copy_inherited_pages(const Extent& range, Bytes data);
+  // The same for one page within the quota.
+  FileResult<void> copy_partial_page(const Extent& range, Bytes data);
+
   // Lets the writer delete a new unnamed file as soon as it is unused.
   void add_unnamed_file(InodeId inode_id) { orphans_.add_unnamed_file(inode_id); }
   // See OrphanQueue::take_closed_orphans().
@@ -58,6 +66,13 @@ class JournalWriter {
   // again.
   Time poll();
 
+  Checkpointer& get_checkpointer() { return checkpointer_; }
+  [[nodiscard]] bool inherits_checkpoint() const { return state_.superblock.inherits_checkpoint(); }
+  // Returns whether commit_transaction() has changed anything.
+  [[nodiscard]] bool has_changes() const { return has_changes_; }
+  [[nodiscard]] std::size_t get_unacknowledged_bytes() const {
+    return pipeline_.get_unacknowledged_bytes();
+  }
   [[nodiscard]] const FileTree& get_tree() const { return state_.tree; }
   // Returns the size of the tree without the orphans that are closed, whose space counts as free.
   TreeSize get_used_size();
@@ -90,6 +105,7 @@ class JournalWriter {
   std::uint64_t update_epoch_ = 0;
   std::optional<UsageRecord> usage_record_;  // The last one that this writer has written.
   std::optional<Error> failure_;
+  bool has_changes_ = false;
   Time send_time_ = kNever;  // Of the deferred changes.
 };
 

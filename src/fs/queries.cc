@@ -79,7 +79,14 @@ FileResult<std::uint64_t> find_hole_or_data(const Inode& inode, std::uint64_t of
   if (!is_hole) {
     return data_offset;
   }
-  return data_offset > offset ? offset : std::min(size, range.end * kPageSize);
+  if (data_offset > offset) {
+    return offset;
+  }
+  std::uint64_t end_page = range.end;
+  while (inode.pages.contains(end_page)) {  // The range continues in another layer.
+    end_page = inode.pages.find_next_range(end_page).end;
+  }
+  return std::min(size, end_page * kPageSize);
 }
 
 }  // namespace ramvol

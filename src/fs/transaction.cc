@@ -66,11 +66,28 @@ void Transaction::reserve_pages(const Inode& inode, PageRange range) {
     encoder.add_record(RecordType::kAddPages, PageRecord{inode.get_id(), range.first, range.end});
     added_page_count += static_cast<std::int64_t>(missing_count);
     added_metadata_bytes += kPageRecordBytes;
+    inode.pages.visit_ranges(range, [&](const StoredRange& part) {
+      added_metadata_bytes += part.depth == kOwnDepth ? 0 : kPageRecordBytes;  // Ends a new range.
+    });
   }
 }
 
+void Transaction::replace_pages(const Inode& inode, PageRange range) {
+  const PageRecord record{inode.get_id(), range.first, range.end};
+  encoder.add_record(RecordType::kRemovePages, record);
+  encoder.add_record(RecordType::kAddPages, record);
+  added_page_count +=
+      static_cast<std::int64_t>(range.end - range.first - inode.pages.count_present(range));
+  added_metadata_bytes += 2 * kPageRecordBytes;
+}
+
 void Transaction::write_data(const Inode& inode, std::uint64_t offset, Bytes data) {
-  reserve_pages(inode, get_touched_pages(offset, data.size()));
+  if (const PageRange range = get_touched_pages(offset, data.size());
+      inode.pages.count_inherited(range) > 0) {
+    replace_pages(inode, range);
+  } else {
+    reserve_pages(inode, range);
+  }
   operations.push_back(make_stream_write(inode.get_id(), offset, data));
 }
 
@@ -90,7 +107,9 @@ void Transaction::zero_data(const Inode& inode, std::uint64_t offset, std::uint6
   if (freed_count > 0) {
     encoder.add_record(RecordType::kRemovePages,
                        PageRecord{inode.get_id(), range.first, range.end});
-    operations.push_back(make_stream_discard(inode.get_id(), range));
+    if (inode.pages.count_inherited(range) < freed_count) {
+      operations.push_back(make_stream_discard(inode.get_id(), range));
+    }
     added_page_count -= static_cast<std::int64_t>(freed_count);
     added_metadata_bytes += kPageRecordBytes;  // The removal may split a range.
   }

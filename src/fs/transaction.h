@@ -37,7 +37,10 @@ struct Transaction {
   void change_extended_attribute(const Inode& inode, std::string_view name,
                                  std::optional<std::string_view> value);
   void reserve_pages(const Inode& inode, PageRange range);
-  // Does not copy `data`, which must not be empty.
+  // Makes all of `range` pages of the volume itself. Those that were inherited become zeros.
+  void replace_pages(const Inode& inode, PageRange range);
+  // Does not copy `data`, which must not be empty. The rest of an inherited page that this or
+  // zero_data() touches becomes zeros; see ChangeQueue.
   void write_data(const Inode& inode, std::uint64_t offset, Bytes data);
   // Frees the whole pages in [offset, end), and zeroes the rest without allocating a page.
   void zero_data(const Inode& inode, std::uint64_t offset, std::uint64_t end);

@@ -1,6 +1,7 @@
 #include "fs/volume_channel.h"
 
 #include "base/check.h"
+#include "base/error.h"
 
 namespace ramvol {
 
@@ -9,6 +10,8 @@ VolumeChannel::VolumeChannel(std::shared_ptr<VolumeIo> volume, std::function<Tim
       get_time_(std::move(get_time)) {
   RAMVOL_CHECK(volume_ != nullptr, "volume is not a ClockedVolumeIo");
   info_ = volume_->get_info();
+  layers_ = volume_->get_layers();
+  layer_backoffs_.resize(layers_.size());
 }
 
 void VolumeChannel::write_batch(WriteBatch batch, Callback<WriteResult> callback) {
@@ -39,6 +42,33 @@ void VolumeChannel::read_extents(ReadRequest request, Callback<ReadResult> callb
                               }
                               callback(std::move(result));
                             });
+}
+
+void VolumeChannel::read_layer(LayerDepth depth, std::vector<Extent> extents, ReadPriority priority,
+                               Callback<Bytes> callback) {
+  if (depth > layers_.size()) {
+    callback(make_error(ErrorCode::kSystem,
+                        "volume {} has layer_count={}, but its journal has pages at depth={}",
+                        info_.volume_name, layers_.size(), depth));
+    return;
+  }
+  const std::size_t layer_index = layers_.size() - depth;
+  if (const auto& error = layer_backoffs_[layer_index].find_error(get_time_)) {
+    callback(tl::unexpected(*error));
+    return;
+  }
+  volume_->read_layer_async(
+      layer_index, {.extents = std::move(extents), .is_prefetch = priority == ReadPriority::kBulk},
+      [this, layer_index, lifetime = std::weak_ptr(lifetime_),
+       callback = std::move(callback)](const Result<ReadResult>& result) {
+        if (lifetime.expired()) {
+          return;
+        }
+        if (!result) {
+          layer_backoffs_[layer_index].record_failure(result.error(), get_time());
+        }
+        callback(result.map([](const ReadResult& read) { return read.data; }));
+      });
 }
 
 }  // namespace ramvol

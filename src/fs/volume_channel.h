@@ -4,11 +4,15 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/read_backoff.h"
+#include "fs/page_set.h"
 #include "wire/clocked_volume_io.h"
 
 namespace ramvol {
+
+enum class ReadPriority : std::uint8_t { kForeground, kBulk };
 
 class VolumeChannel {
  public:
@@ -23,12 +27,18 @@ class VolumeChannel {
   void read_extents(ReadRequest request, Callback<ReadResult> callback,
                     std::optional<std::uint64_t> min_log_index = {});
 
+  // Reads a layer of a clone, with the same backoff for each. `depth` is not kOwnDepth. The result
+  // has the extents concatenated.
+  void read_layer(LayerDepth depth, std::vector<Extent> extents, ReadPriority priority,
+                  Callback<Bytes> callback);
+
   // Remembers `error` for get_last_error().
   void record_error(const Error& error) { last_error_ = error; }
 
   [[nodiscard]] const std::optional<Error>& get_last_error() const { return last_error_; }
   [[nodiscard]] ClockedVolumeIo& get_volume() const { return *volume_; }
   [[nodiscard]] const AttachmentInfo& get_info() const { return info_; }
+  [[nodiscard]] const std::vector<LayerInfo>& get_layers() const { return layers_; }
   [[nodiscard]] Time get_time() const { return get_time_(); }
 
  private:
@@ -38,6 +48,8 @@ class VolumeChannel {
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   std::optional<Error> last_error_;
   ReadBackoff read_backoff_;
+  std::vector<LayerInfo> layers_;  // The parent is the last.
+  std::vector<ReadBackoff> layer_backoffs_;
 };
 
 }  // namespace ramvol

@@ -27,6 +27,7 @@ struct MountOptions {
       geteuid();  // The owner of the root directory of a volume that was never written.
   gid_t root_gid = getegid();
   WriterMode mode = WriterMode::kStrict;  // A reader ignores it.
+  bool may_publish = false;               // See FileSystemOptions.
 };
 
 // What the kernel may answer without a request. It is fixed when the directory is mounted.

@@ -48,6 +48,7 @@ Mount::Mount(EventLoop& loop, CallerAffinity& affinity, std::shared_ptr<VolumeIo
           .get_inode_use = [this](InodeId id) { return state_.kernel_inodes.get_use(id); },
           .root_uid = state_.options.root_uid,
           .root_gid = state_.options.root_gid,
+          .may_publish = state_.options.may_publish,
       });
   if (cache_bytes && state_.file_system->is_writer()) {
     state_.memory_reserve.emplace(*state_.file_system, state_.kernel_inodes, *cache_bytes);
@@ -189,8 +190,7 @@ void Mount::expire_attributes() {
 Result<void> Mount::drain_requests() {
   Result<void> result;
   for (int drain_count = 0; drain_count < kDrainCount; ++drain_count) {
-    for (int count = 0;
-         count < kMaxRequestsPerDrain && state_.session->handle_request();) {
+    for (int count = 0; count < kMaxRequestsPerDrain && state_.session->handle_request();) {
       ++count;
     }
     result = run_until_complete([this](Callback<void> callback) {
@@ -220,7 +220,6 @@ Result<void> Mount::save_mapped_stores() {
 }
 
 Result<void> Mount::unmount_directory() {
-  is_serving_ = false;
   while (state_.inode_updater && !state_.inode_updater->stop()) {
     loop_.run_once(1ms);
   }
@@ -239,13 +238,33 @@ Result<void> Mount::unmount_directory() {
   is_queue_paused_ = false;
   const Result<void> result = drain_requests();
   expire_attributes();  // The release ends the attachment before its deadline.
-  loop_.remove_poller(*this);
   // A failed write-back has its own cause, and a released file has no dirty page.
   return !result || state_.kernel_inodes.get_mapped_inode_count() == 0 ? result : mapping_result;
 }
 
 Result<void> Mount::stop() {
   Result<void> result = is_serving_ ? unmount_directory() : Result<void>();
+  release_resources();
+  return result;
+}
+
+Result<CloneSummary> Mount::stop_for_publishing() {
+  CloneSummary summary;
+  const Result<void> result = unmount_directory().and_then([&] {
+    return run_until_complete([&](const Callback<void>& callback) {
+      state_.file_system->finish_clone([&summary, callback](const Result<CloneSummary>& outcome) {
+        callback(outcome.map([&](const CloneSummary& value) { summary = value; }));
+      });
+    });
+  });
+  release_resources();
+  return result.map([&] { return summary; });
+}
+
+void Mount::release_resources() {
+  if (std::exchange(is_serving_, false)) {
+    loop_.remove_poller(*this);
+  }
   state_.file_system.reset();
   if (state_.inode_updater && state_.inode_updater->get_interceptor() != nullptr) {
     affinity_.remove_companion(state_.inode_updater->get_interceptor()->get_thread_id());
@@ -253,7 +272,6 @@ Result<void> Mount::stop() {
   state_.inode_updater.reset();
   state_.probes.reset();
   state_.session.reset();
-  return result;
 }
 
 }  // namespace ramvol

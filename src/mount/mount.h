@@ -28,6 +28,9 @@ class Mount : private Poller {
   // Saves the mapped stores and the changes in flight, and unmounts. Keeps the attachment. Must
   // be called once, also if start() failed. Returns the gravest error that ended a writer.
   Result<void> stop();
+  // Replaces stop() for a started writer with may_publish whose volume is to be sealed. Also waits
+  // for the copy of its layers if that is required.
+  Result<CloneSummary> stop_for_publishing();
 
   // Call it before stop() if the volume is to be sealed, which would keep them for good. Readers
   // keep the files that were unlinked within the grace period.
@@ -50,6 +53,7 @@ class Mount : private Poller {
   // Makes the kernel ask before it uses any of its caches.
   void expire_attributes();
   Result<void> unmount_directory();
+  void release_resources();
   // Makes the kernel queue its dirty pages.
   Result<void> save_mapped_stores();
   // Handles the queued requests, and waits until their changes are acknowledged.

@@ -46,6 +46,18 @@ void handle_lookup_of_any_thread(fuse_req_t handle, fuse_ino_t parent_id, const 
   }
 }
 
+void reply_to_probe(const FuseRequest& request, InodeProbe& probe, InodeId inode_id) {
+  const FileResult<FileStatus> status = probe.take_restart()
+                                            ? tl::unexpected(ESTALE)
+                                            : get_kernel_status(request.get_mount(), inode_id);
+  if (status) {
+    const struct stat attributes = request.make_stat(probe.adjust_status(*status));
+    fuse_reply_attr(request.get_handle(), &attributes, /*attr_timeout=*/0);
+  } else {
+    request.reply_error(status.error());
+  }
+}
+
 void handle_getattr_of_any_thread(fuse_req_t handle, fuse_ino_t inode_id,
                                   fuse_file_info* file_info) {
   const FuseRequest request(handle);
@@ -58,15 +70,8 @@ void handle_getattr_of_any_thread(fuse_req_t handle, fuse_ino_t inode_id,
   if (request.get_mount().hole_puncher) {
     request.get_mount().hole_puncher->commit_hole(inode_id);
   }
-  const FileResult<FileStatus> status = probe->take_restart()
-                                            ? tl::unexpected(ESTALE)
-                                            : get_kernel_status(request.get_mount(), inode_id);
-  if (status) {
-    const struct stat attributes = request.make_stat(probe->adjust_status(*status));
-    fuse_reply_attr(handle, &attributes, /*attr_timeout=*/0);
-  } else {
-    request.reply_error(status.error());
-  }
+  // The reply makes the kernel read the pages again, so the hole must be in them.
+  request.get_file_system().await_tree([=] { reply_to_probe(request, *probe, inode_id); });
 }
 
 void handle_read_until_stop(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length,

@@ -82,6 +82,38 @@ void check_tree_with_attributes(TestMount& mount, const std::string& name) {
       (ExtendedAttributes::Values{{"trusted.empty", ""}, {"user.binary", std::string("a\0b", 3)}}));
 }
 
+std::string encode_pages(const MemoryVolume& volume) {
+  std::string image;
+  for (const auto& [key, page] : volume.get_pages()) {
+    image += to_string_view(get_record_bytes(PageHeader{key.first, key.second}));
+    image += to_string_view(page);
+  }
+  return image;
+}
+
+void load_pages(const std::filesystem::path& path, MemoryVolume& volume) {
+  const std::string image = load_image(path);
+  for (Bytes input = to_bytes(image); const auto header = consume_record<PageHeader>(input);
+       input = input.subspan(kPageSize)) {
+    volume.overwrite_bytes(header->stream_id, header->page_number * kPageSize,
+                           input.first(kPageSize));
+  }
+}
+
+Superblock get_superblock(const MemoryVolume& volume) {
+  const Bytes first_page = volume.get_pages().at({kSuperblockStreamId, 0});
+  return decode_superblock(first_page.first(sizeof(Superblock))).value();
+}
+
+// Only garbage makes the journal longer than twice a checkpoint.
+void cause_checkpoint(TestMount& mount) {
+  for (int count = 0; count < 1000; ++count) {
+    EXPECT_TRUE(
+        mount.call(&FileSystem::change_attributes, kRootInodeId, AttributeChange{.mode = 0755}));
+    mount.advance_time(1ms);
+  }
+}
+
 struct ImageKind {
   std::string file_name;
   std::uint32_t format_version;
@@ -94,26 +126,15 @@ std::string create_image(const ImageKind& kind) {
   {
     TestMount mount(volume, /*is_writer=*/true, {.checkpoint_interval_bytes = 1});
     kind.create_tree(mount, "checkpoint");
-    // Only garbage makes the journal longer than twice a checkpoint.
-    for (int count = 0; count < 1000; ++count) {
-      EXPECT_TRUE(
-          mount.call(&FileSystem::change_attributes, kRootInodeId, AttributeChange{.mode = 0755}));
-      mount.advance_time(1ms);
-    }
+    cause_checkpoint(mount);
     volume.run_until_idle();
   }
   TestMount mount(volume, /*is_writer=*/true);
   kind.create_tree(mount, "journal");
-  std::string image;
-  for (const auto& [key, page] : volume.get_pages()) {
-    image += to_string_view(get_record_bytes(PageHeader{key.first, key.second}));
-    image += to_string_view(page);
-  }
-  const Bytes first_page = volume.get_pages().at({kSuperblockStreamId, 0});
-  const Superblock superblock = decode_superblock(first_page.first(sizeof(Superblock))).value();
+  const Superblock superblock = get_superblock(volume);
   EXPECT_GT(superblock.checkpoint_bytes, 500);
   EXPECT_EQ(superblock.version, kind.format_version);
-  return image;
+  return encode_pages(volume);
 }
 
 void check_images(const ImageKind& kind) {
@@ -121,12 +142,7 @@ void check_images(const ImageKind& kind) {
   for (const std::filesystem::path& directory : list_image_directories(kind.file_name)) {
     SCOPED_TRACE(directory);
     MemoryVolume volume(kVolumeBytes);
-    const std::string image = load_image(directory / kind.file_name);
-    for (Bytes input = to_bytes(image); const auto header = consume_record<PageHeader>(input);
-         input = input.subspan(kPageSize)) {
-      volume.overwrite_bytes(header->stream_id, header->page_number * kPageSize,
-                             input.first(kPageSize));
-    }
+    load_pages(directory / kind.file_name, volume);
     TestMount reader(volume, /*is_writer=*/false);
     ASSERT_TRUE(reader.load_result);
     kind.check_tree(reader, "checkpoint");
@@ -143,6 +159,66 @@ void check_images(const ImageKind& kind) {
 TEST(FileSystemImage, OfEveryVersionIsReadableAndWritable) {
   check_images({"files.pages", 1, create_tree, check_tree});
   check_images({"attributes.pages", 2, create_tree_with_attributes, check_tree_with_attributes});
+}
+
+// Format version 2: a volume and a chain of clones, each of which adds a tree and changes a page of
+// one file. The second clone has a compressed checkpoint.
+constexpr std::size_t kChainLength = 4;
+
+std::string get_clone_image_name(std::size_t index) { return fmt::format("clone-{}.pages", index); }
+
+void store_clone_images() {
+  auto volume = std::make_shared<MemoryVolume>(kVolumeBytes);
+  for (std::size_t index = 0; index < kChainLength; ++index) {
+    volume = index == 0 ? volume : MemoryVolume::create_clone(volume);
+    TestMount mount(
+        *volume, /*is_writer=*/true,
+        {.checkpoint_interval_bytes = index == 2 ? 1 : kMiB, .may_publish = index == 2});
+    if (index == 0) {
+      EXPECT_TRUE(
+          mount.write(mount.create("shared")->inode_id, 0, generate_text("shared", 20'000)));
+    }
+    const InodeId shared_id = mount.look_up("shared")->inode_id;
+    const std::string name = std::to_string(index);
+    create_tree(mount, name);
+    EXPECT_TRUE(mount.write(shared_id, index * kPageSize + 10, name));
+    EXPECT_TRUE(mount.call(&FileSystem::change_extended_attribute, shared_id,
+                           ExtendedAttributeChange{"user." + name, name}));
+    if (index == 2) {
+      cause_checkpoint(mount);
+    }
+    volume->run_until_idle();
+    EXPECT_EQ(get_superblock(*volume).inherits_checkpoint(), index % 2 == 1);
+    store_current_image(get_clone_image_name(index), encode_pages(*volume));
+  }
+}
+
+TEST(FileSystemImage, OfClonesIsReadableAndWritable) {
+  store_clone_images();
+  for (const std::filesystem::path& directory : list_image_directories(get_clone_image_name(0))) {
+    SCOPED_TRACE(directory);
+    auto volume = std::make_shared<MemoryVolume>(kVolumeBytes);
+    for (std::size_t index = 0; index < kChainLength; ++index) {
+      load_pages(directory / get_clone_image_name(index), *volume);
+      volume = MemoryVolume::create_clone(volume);
+    }
+    TestMount writer(*volume, /*is_writer=*/true);
+    ASSERT_TRUE(writer.load_result);
+    create_tree(writer, "new");
+
+    TestMount reader(*volume, /*is_writer=*/false);
+    check_tree(reader, "new");
+    const Inode& shared =
+        reader.file_system.get_tree().get_inode(reader.look_up("shared")->inode_id);
+    std::string expected = generate_text("shared", 20'000);
+    for (std::size_t index = 0; index < kChainLength; ++index) {
+      const std::string name = std::to_string(index);
+      check_tree(reader, name);
+      expected.replace(index * kPageSize + 10, 1, name);
+      EXPECT_EQ(shared.extended_attributes.get_values().at("user." + name), name);
+    }
+    EXPECT_EQ(reader.read(shared.get_id()), expected);
+  }
 }
 
 }  // namespace

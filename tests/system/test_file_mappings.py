@@ -1,7 +1,6 @@
 """On the writer, mapped stores combine with every other call as on ext4, and none is lost."""
 
 import contextlib
-import ctypes
 import errno
 import itertools
 import mmap
@@ -11,13 +10,12 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness.files import MIB, assert_errno
+from harness.files import MIB, assert_errno, punch_hole
 from harness.front_ends import mount_volume
 from harness.processes import pause_processes
 from harness.programs import run_command
 
 PAGE_SIZE = 4096
-PUNCH_HOLE_FLAGS = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
 
 
 @pytest.fixture(params=[(), ("--write-back",), ("--async",)], ids="".join)
@@ -42,13 +40,6 @@ def map_new_file(path, size):
     finally:
         with contextlib.suppress(OSError):
             os.close(descriptor)
-
-
-def punch_hole(descriptor, length):
-    """Return 0 or the errno value."""
-    offsets = (ctypes.c_long(0), ctypes.c_long(length))
-    result = ctypes.CDLL(None, use_errno=True).fallocate(descriptor, PUNCH_HOLE_FLAGS, *offsets)
-    return 0 if result == 0 else ctypes.get_errno()
 
 
 def read_saved_file(cluster, name):

@@ -142,3 +142,24 @@ def test_mounts_behave_like_tmpfs(cluster, tmpfs, writer, reader, is_full_size, 
         sealed_callers = start_caller_pairs(exit_stack, tmpfs, sealed)
         comparison.compare_calls("sealed", sealed_callers, QUERY_NAMES, SEALED_CALL_COUNT)
         assert describe_tree(sealed.path) == describe_tree(tmpfs)
+
+
+@requires_root
+def test_chain_of_clones_behaves_like_tmpfs(cluster, tmpfs, mount_options, is_full_size, seed):
+    if mount_options != ("--async",) and not is_full_size:
+        pytest.skip("needs --full-size")
+    comparison = Comparison(seed, cluster.make_path("calls.log"))
+    name = cluster.create_volume("version-0")
+    for version in range(1, 30 if is_full_size else 4):
+        with contextlib.ExitStack() as exit_stack:
+            writer = exit_stack.enter_context(mount_volume(cluster, name, *mount_options))
+            reader = exit_stack.enter_context(mount_volume(cluster, name, "--read-only"))
+            writer_callers = start_caller_pairs(exit_stack, tmpfs, writer)
+            reset_root_modes(tmpfs, writer.path)
+            comparison.compare_calls("writer", writer_callers, CALL_NAMES, WRITER_CALLS_PER_ROUND)
+            acknowledge_changes(writer, writer_callers)
+            assert describe_tree(reader.path) == describe_tree(tmpfs)
+            assert describe_tree(writer.path) == describe_tree(tmpfs)
+        cluster.run("volume", "seal", name)
+        cluster.run("volume", "clone", name, f"version-{version}")
+        name = f"version-{version}"

@@ -1,6 +1,7 @@
 """Helpers for tests of file system behavior."""
 
 import contextlib
+import ctypes
 import errno
 import mmap
 import os
@@ -55,6 +56,14 @@ def switch_user(uid: int, gid: int, groups: Sequence[int] = ()) -> Iterator[None
         os.setresuid(0, 0, 0)
         os.setresgid(0, 0, 0)
         os.setgroups(original_groups)
+
+
+def punch_hole(descriptor: int, length: int, offset: int = 0) -> int:
+    """Return 0 or the errno value."""
+    flags = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
+    offsets = (ctypes.c_long(offset), ctypes.c_long(length))
+    result = ctypes.CDLL(None, use_errno=True).fallocate(descriptor, flags, *offsets)
+    return 0 if result == 0 else ctypes.get_errno()
 
 
 def read_mapping(mapping: mmap.mmap | memoryview) -> bytes:

@@ -168,15 +168,15 @@ TEST(CheckpointEncoder, BuildsTheTreeThatChangedDuringTheScan) {
       if (Bytes frames = transaction ? transaction->encoder.finish_frames() : Bytes();
           !frames.empty()) {
         const Bytes records = consume_frame(frames).records;
-        ASSERT_TRUE(tree.apply_records(records, 1));
-        checkpoint.encode_change(records);
+        ASSERT_TRUE(tree.apply_records(records, {1}));
+        checkpoint.encode_change(records, records.size());
         max_bytes = output.get_size() + checkpoint.get_remaining_bytes();
       }
     }
     Bytes frames = output.finish_frames();
     ASSERT_LE(frames.size(), max_bytes);
     FileTree loaded_tree;
-    ASSERT_TRUE(loaded_tree.apply_records(consume_frame(frames).records, 1));
+    ASSERT_TRUE(loaded_tree.apply_records(consume_frame(frames).records, {1}));
     ASSERT_EQ(encode_tree(loaded_tree), encode_tree(tree));
   }
   EXPECT_GT(tree.get_next_inode_id(), 200);

@@ -94,14 +94,14 @@ TEST(Format, KeepsTreeValidForRandomRecords) {
         encoder.add_record(type, generate_id(), name);
       }
       const Bytes records = encoder.finish_frames().subspan(sizeof(FrameHeader));
-      EXPECT_FALSE(tree.apply_records(records.first(1 + random() % (records.size() - 1)), 1));
+      EXPECT_FALSE(tree.apply_records(records.first(1 + random() % (records.size() - 1)), {1}));
       FrameEncoder checkpoint;
       ASSERT_TRUE(CheckpointEncoder(tree, checkpoint).encode_slice(kMiB));
       const Bytes checkpoint_records = checkpoint.finish_frames().subspan(sizeof(FrameHeader));
       ASSERT_EQ(checkpoint_records.size(), tree.get_metadata_bytes());
-      if (!tree.apply_records(records, 1)) {
+      if (!tree.apply_records(records, {1})) {
         tree = FileTree();
-        ASSERT_TRUE(tree.apply_records(checkpoint_records, 1));
+        ASSERT_TRUE(tree.apply_records(checkpoint_records, {1}));
       } else {
         ++accepted_count;
       }

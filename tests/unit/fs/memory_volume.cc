@@ -32,16 +32,31 @@ class MemoryVolume::Attachment : public ClockedVolumeIo {
   void read_since_async(ReadRequest request, std::optional<std::uint64_t> /*min_log_index*/,
                         Callback<ReadResult> callback) override {
     ++volume_.read_count;
-    volume_.read_steps_.emplace_back(
-        [&volume = volume_, term = writer_term_, request = std::move(request),
-         callback = std::move(callback)] { volume.execute_read(request, term, callback); });
+    volume_.read_steps_.emplace_back([&volume = volume_, term = writer_term_,
+                                      request = std::move(request),
+                                      callback = std::move(callback)] {
+      volume.execute_read(request, term, callback, volume.read_steps_);
+    });
   }
 
-  [[nodiscard]] std::vector<LayerInfo> get_layers() const override { return {}; }
+  [[nodiscard]] std::vector<LayerInfo> get_layers() const override {
+    std::vector<LayerInfo> layers;
+    layers.reserve(volume_.layers.size());
+    for (const std::shared_ptr<MemoryVolume>& layer : volume_.layers) {
+      layers.push_back({.stored_bytes = layer->get_page_count() * kPageSize});
+    }
+    return layers;
+  }
 
-  void read_layer_async(std::size_t /*layer_index*/, ReadRequest /*request*/,
-                        Callback<ReadResult> /*callback*/) override {
-    std::abort();
+  void read_layer_async(std::size_t layer_index, ReadRequest request,
+                        Callback<ReadResult> callback) override {
+    const std::shared_ptr<MemoryVolume> layer = volume_.layers.at(layer_index);
+    ++layer->read_count;
+    volume_.read_steps_.emplace_back([&steps = volume_.read_steps_, layer,
+                                      request = std::move(request),
+                                      callback = std::move(callback)] {
+      layer->execute_read(request, /*writer_term=*/0, callback, steps);
+    });
   }
 
   void release_with_action(ReleaseAction /*action*/, Callback<void> callback) override {
@@ -68,6 +83,16 @@ std::shared_ptr<VolumeIo> MemoryVolume::attach(bool is_writer) {
   return std::make_shared<Attachment>(*this, is_writer ? ++writer_term_ : 0);
 }
 
+std::shared_ptr<MemoryVolume> MemoryVolume::create_clone(
+    const std::shared_ptr<MemoryVolume>& parent, std::uint64_t size_bytes) {
+  auto clone = std::make_shared<MemoryVolume>(size_bytes == 0 ? parent->size_bytes_ : size_bytes,
+                                              parent->random_());
+  clone->layers = parent->layers;
+  clone->layers.push_back(parent);
+  clone->overwrite_bytes(/*stream_id=*/0, /*offset=*/0, get_clone_superblock());
+  return clone;
+}
+
 bool MemoryVolume::run_step() {
   std::vector<std::deque<Task>*> queues = {&submitted_writes_, &applied_writes_, &read_steps_};
   std::erase_if(queues, [](const auto* queue) { return queue->empty(); });
@@ -92,6 +117,7 @@ void MemoryVolume::run_until_idle() {
 std::unique_ptr<MemoryVolume> MemoryVolume::clone_pages() const {
   auto clone = std::make_unique<MemoryVolume>(size_bytes_);
   clone->pages_ = pages_;
+  clone->layers = layers;
   return clone;
 }
 
@@ -127,7 +153,7 @@ Result<WriteResult> MemoryVolume::apply_batch(const WriteBatch& batch, std::uint
 }
 
 void MemoryVolume::execute_read(const ReadRequest& request, std::uint64_t writer_term,
-                                const Callback<ReadResult>& callback) {
+                                const Callback<ReadResult>& callback, std::deque<Task>& steps) {
   if (read_error || (writer_term != 0 && writer_term != writer_term_)) {
     callback(make_error(read_error.value_or(ErrorCode::kExpired), "the read was refused"));
     return;
@@ -154,7 +180,7 @@ void MemoryVolume::execute_read(const ReadRequest& request, std::uint64_t writer
   read_bytes += data.size();
   EXPECT_LE(data.size(), kMaxBatchBytes);
   EXPECT_LE(request.extents.size(), kMaxBatchExtents);
-  read_steps_.emplace_back([callback, result, data = std::move(data)]() mutable {
+  steps.emplace_back([callback, result, data = std::move(data)]() mutable {
     result.data = data;
     callback(result);
   });

@@ -19,9 +19,16 @@ class MemoryVolume {
   // A new writer fences the previous one, whose batches that have not applied yet are refused.
   std::shared_ptr<VolumeIo> attach(bool is_writer);
 
+  // The reads of its layers are steps of the clone. By default it has the size of `parent`.
+  static std::shared_ptr<MemoryVolume> create_clone(const std::shared_ptr<MemoryVolume>& parent,
+                                                    std::uint64_t size_bytes = 0);
+
   // Applies or completes one operation. Returns false if none is pending.
   bool run_step();
   void run_until_idle();
+  [[nodiscard]] bool has_pending_step() const {
+    return !submitted_writes_.empty() || !applied_writes_.empty() || !read_steps_.empty();
+  }
 
   // Returns a volume with the same pages and no attachment.
   [[nodiscard]] std::unique_ptr<MemoryVolume> clone_pages() const;
@@ -33,6 +40,7 @@ class MemoryVolume {
   [[nodiscard]] std::size_t get_page_count() const { return pages_.size(); }
   [[nodiscard]] std::uint64_t get_log_index() const { return log_index_; }
 
+  std::vector<std::shared_ptr<MemoryVolume>> layers;  // The parent is the last.
   std::chrono::nanoseconds volume_time{};
   bool is_sealed = false;
   bool is_paused = false;               // Makes run_step() return false.
@@ -49,7 +57,7 @@ class MemoryVolume {
 
   Result<WriteResult> apply_batch(const WriteBatch& batch, std::uint64_t writer_term);
   void execute_read(const ReadRequest& request, std::uint64_t writer_term,
-                    const Callback<ReadResult>& callback);
+                    const Callback<ReadResult>& callback, std::deque<Task>& steps);
 
   std::uint64_t size_bytes_;
   std::mt19937_64 random_;

@@ -1,5 +1,6 @@
 // Random operations, many in flight at once, against a reference model. The model has a fixed set
-// of directories; tests/system compares the rest of POSIX with tmpfs.
+// of directories; tests/system compares the rest of POSIX with tmpfs. A run can continue in a clone
+// of its volume at any time, also after a crash.
 #include <set>
 
 #include "unit/fs/test_mount.h"
@@ -27,8 +28,11 @@ class ModelRun {
  public:
   // Only the file system knows when a small volume is full, so there each change completes before
   // the next one starts.
-  ModelRun(std::uint64_t seed, bool is_small)
-      : random_(seed), is_small_(is_small), volume_(is_small ? 128 * kKiB : 64 * kMiB, seed) {
+  ModelRun(std::uint64_t seed, bool is_small, bool has_clones = false)
+      : random_(seed),
+        is_small_(is_small),
+        has_clones_(has_clones),
+        volume_(std::make_shared<MemoryVolume>(is_small ? 128 * kKiB : 64 * kMiB, seed)) {
     start_writer();
   }
 
@@ -38,34 +42,70 @@ class ModelRun {
       if (choice < 50) {
         start_change();
       } else if (choice < 70) {
-        start_observation(choice % 2 == 0 ? *writer_ : reader_);
+        start_observation(choice % 2 == 0 ? *writer_ : *reader_);
       } else if (choice < 74) {
         writer_->advance_time(0s);
+      } else if (choice < 76 && has_clones_) {
+        continue_in_clone();
       } else if (choice < 197) {
-        volume_.run_step();
+        volume_->run_step();
       } else if (choice < 199) {
         writer_->advance_time(10s);
       } else {
         start_writer();
       }
     }
-    volume_.run_until_idle();
-    EXPECT_EQ(reader_.read_tree(), history_.back().get_contents());
+    volume_->run_until_idle();
+    EXPECT_EQ(reader_->read_tree(), history_.back().get_contents());
   }
 
   int no_space_count = 0;
+  int complete_copy_count = 0;
+  std::size_t max_layer_count = 0;
 
  private:
+  void continue_in_clone() {
+    bool is_complete_copy = false;
+    if (may_publish_ && random_() % 4 != 0) {
+      const Result<CloneSummary> summary = writer_->finish_clone();
+      ASSERT_TRUE(summary && !summary->copy_error);
+      ASSERT_EQ(visible_index_, history_.size() - 1);
+      is_complete_copy = summary->is_complete_copy;
+    }
+    writer_.reset();
+    volume_->run_until_idle();
+    if (volume_->layers.size() == kMaxLayerCount) {
+      start_writer();
+      return;
+    }
+    if (is_complete_copy) {
+      ++complete_copy_count;
+      volume_->layers.clear();
+    }
+    volume_->is_sealed = true;
+    const TreeContents parent_contents = TestMount(*volume_, false).read_tree();
+    reader_.reset();
+    volume_ = MemoryVolume::create_clone(volume_);
+    max_layer_count = std::max(max_layer_count, volume_->layers.size());
+    reader_ = std::make_unique<TestMount>(*volume_, false);
+    ASSERT_EQ(reader_->read_tree(), parent_contents);
+    start_writer();
+  }
+
   // Replaces the writer as after a crash. The volume must hold a prefix of the changes that
   // includes all that were acknowledged or observed.
   void start_writer() {
     writer_.reset();
-    writer_ = std::make_unique<TestMount>(volume_, true,
-                                          FileSystemOptions{.cache_bytes = 30'000,
-                                                            .max_old_orphan_count = 2,
-                                                            .checkpoint_interval_bytes = 4000,
-                                                            .checkpoint_slice_bytes = 200});
-    volume_.run_until_idle();
+    may_publish_ = has_clones_ && random_() % 4 != 0;
+    writer_ =
+        std::make_unique<TestMount>(*volume_, true,
+                                    FileSystemOptions{.cache_bytes = 30'000,
+                                                      .max_old_orphan_count = 2,
+                                                      .checkpoint_interval_bytes = 4000,
+                                                      .checkpoint_slice_bytes = 200,
+                                                      .may_publish = may_publish_,
+                                                      .flattening_bounds = {.layer_count = 3}});
+    volume_->run_until_idle();
     const TreeContents contents = writer_->read_tree();
     while (history_.size() > visible_index_ + 1 && !is_state_on_volume(history_.back(), contents)) {
       history_.pop_back();
@@ -114,7 +154,7 @@ class ModelRun {
     });
     history_.push_back(std::move(state));
     if (is_small_) {
-      volume_.run_until_idle();
+      volume_->run_until_idle();
       if (*outcome == ENOSPC) {
         ++no_space_count;
         history_.pop_back();
@@ -155,7 +195,9 @@ class ModelRun {
     const std::size_t offset = choice == 5 ? std::min(contents.size(), kMaxModelFileBytes)
                                            : random_() % kMaxModelFileBytes;
     const std::size_t length = 1 + random_() % (random_() % 2 == 0 ? 100 : 12'000);
-    if (choice == 0) {
+    if (has_clones_ && random_() % 10 == 0) {
+      file_system.allocate_range({}, inode_id, offset, length, AllocateMode::kKeepSize, callback);
+    } else if (choice == 0) {
       contents.resize(offset);
       file_system.change_attributes({}, inode_id, {.size = offset}, callback);
     } else if (choice == 1) {
@@ -211,8 +253,10 @@ class ModelRun {
 
   std::mt19937_64 random_;
   bool is_small_;
-  MemoryVolume volume_;
-  TestMount reader_{volume_, false};
+  bool has_clones_;
+  bool may_publish_ = false;
+  std::shared_ptr<MemoryVolume> volume_;
+  std::unique_ptr<TestMount> reader_ = std::make_unique<TestMount>(*volume_, false);
   std::unique_ptr<TestMount> writer_;
   std::vector<ModelState> history_{1};  // The state after each change that was started.
   std::size_t visible_index_ = 0;       // The latest state that was acknowledged or observed.
@@ -234,6 +278,20 @@ TEST(Model, MatchesOnFullVolume) {
     no_space_count += run.no_space_count;
   }
   EXPECT_GT(no_space_count, 1000);
+}
+
+TEST(Model, MatchesThroughChainsOfClones) {
+  int complete_copy_count = 0;
+  std::size_t max_layer_count = 0;
+  for (std::uint64_t seed = 1; seed <= 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    ModelRun run(seed, /*is_small=*/seed % 4 == 0, /*has_clones=*/true);
+    run.run_steps(4000);
+    complete_copy_count += run.complete_copy_count;
+    max_layer_count = std::max(max_layer_count, run.max_layer_count);
+  }
+  EXPECT_GT(complete_copy_count, 100);
+  EXPECT_GT(max_layer_count, 7);
 }
 
 }  // namespace

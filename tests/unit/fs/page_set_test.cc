@@ -8,7 +8,7 @@
 namespace ramvol {
 namespace {
 
-TEST(PageSet, MatchesBitmap) {
+TEST(PageSet, MatchesArrayOfDepths) {
   constexpr std::uint64_t kPageCount = 64;
   std::mt19937_64 random(1);
   const auto generate_range = [&] {
@@ -16,20 +16,29 @@ TEST(PageSet, MatchesBitmap) {
     return PageRange{first, std::min(kPageCount, first + 1 + random() % 12)};
   };
   PageSet pages;
-  std::array<bool, kPageCount> bitmap{};
+  std::array<std::optional<LayerDepth>, kPageCount> depths{};
   for (int step = 0; step < 20'000; ++step) {
     const PageRange range = generate_range();
     const bool is_addition = random() % 2 == 0;
-    is_addition ? pages.add_range(range) : pages.remove_range(range);
-    std::fill(bitmap.data() + range.first, bitmap.data() + range.end, is_addition);
+    const auto depth = static_cast<LayerDepth>(random() % 3);
+    is_addition ? pages.add_range(range, depth) : pages.remove_range(range);
+    for (std::uint64_t page = range.first; page < range.end; ++page) {
+      depths[page] = is_addition ? std::optional(depths[page].value_or(depth)) : std::nullopt;
+    }
 
+    const auto count_from_depth = [&](PageRange query, LayerDepth min_depth) {
+      return std::count_if(depths.data() + query.first, depths.data() + query.end,
+                           [&](const auto& page_depth) { return page_depth >= min_depth; });
+    };
     const PageRange query = generate_range();
-    ASSERT_EQ(pages.count_present(query),
-              std::count(bitmap.data() + query.first, bitmap.data() + query.end, true));
-    ASSERT_EQ(pages.get_page_count(), std::ranges::count(bitmap, true));
+    ASSERT_EQ(pages.count_present(query), count_from_depth(query, 0));
+    ASSERT_EQ(pages.count_inherited(query), count_from_depth(query, 1));
+    ASSERT_EQ(pages.get_page_count(), count_from_depth({0, kPageCount}, 0));
+    ASSERT_EQ(pages.get_inherited_count(), count_from_depth({0, kPageCount}, 1));
     std::size_t run_count = 0;
     for (std::size_t page = 0; page < kPageCount; ++page) {
-      run_count += bitmap[page] && (page == 0 || !bitmap[page - 1]) ? 1 : 0;
+      run_count += depths[page] && (page == 0 || depths[page - 1] != depths[page]) ? 1 : 0;
+      ASSERT_TRUE(!depths[page] || pages.find_next_range(page).depth == depths[page]);
     }
     ASSERT_EQ(pages.get_ranges().size(), run_count);
   }

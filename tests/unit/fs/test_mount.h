@@ -97,6 +97,17 @@ class TestMount {
     return contents;
   }
 
+  Result<CloneSummary> finish_clone() {
+    std::optional<Result<CloneSummary>> summary;
+    file_system.finish_clone([&](Result<CloneSummary> result) { summary = std::move(result); });
+    for (bool has_work = true; !summary;) {
+      RAMVOL_CHECK(has_work, "finish_clone never completes");
+      const bool has_run_step = volume_.run_step();
+      has_work = file_system.poll() <= now || has_run_step || volume_.has_pending_step();
+    }
+    return std::move(*summary);
+  }
+
   void advance_time(Duration duration) {
     now += duration;
     file_system.poll();

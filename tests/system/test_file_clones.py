@@ -1,0 +1,49 @@
+"""Mounts of clones: the kernel's caches with inherited pages, and flattening."""
+
+import mmap
+import os
+import random
+
+import pytest
+
+from harness.files import MIB, WRITER_MODES, punch_hole
+from harness.front_ends import mount_volume
+
+PAGE_SIZE = 4096
+CONTENTS = random.Random(1).randbytes(MIB + 1000)
+
+
+def create_clone(cluster):
+    with mount_volume(cluster, cluster.create_volume("parent"), "--async") as parent:
+        (parent.path / "file").write_bytes(CONTENTS)
+    cluster.run("volume", "seal", "parent")
+    cluster.run("volume", "clone", "parent", "clone")
+
+
+@pytest.mark.parametrize("mode", WRITER_MODES, ids="".join)
+def test_writes_stores_and_holes_combine_with_inherited_pages(cluster, mode):
+    create_clone(cluster)
+    expected = bytearray(CONTENTS)
+    with mount_volume(cluster, "clone", "--read-only") as reader:
+        assert (reader.path / "file").read_bytes() == expected
+        with mount_volume(cluster, "clone", *mode) as writer:
+            with open(writer.path / "file", "r+b", buffering=0) as file:
+                os.pwrite(file.fileno(), b"written", 5 * PAGE_SIZE - 3)
+                expected[5 * PAGE_SIZE - 3:5 * PAGE_SIZE + 4] = b"written"
+                with mmap.mmap(file.fileno(), 0) as mapping:
+                    for offset in (10, 20 * PAGE_SIZE + 10, len(CONTENTS) - 6):
+                        mapping[offset:offset + 6] = expected[offset:offset + 6] = b"stored"
+                    offset, length = 20 * PAGE_SIZE + 100, 3 * PAGE_SIZE
+                    assert punch_hole(file.fileno(), length, offset) == 0
+                    expected[offset:offset + length] = bytes(length)
+                    assert mapping[:] == expected
+            os.truncate(writer.path / "file", MIB - 100)
+            with open(writer.path / "file", "ab") as file:
+                file.write(b"appended")
+            expected[MIB - 100:] = b"appended"
+            assert (writer.path / "file").read_bytes() == expected
+        with open(reader.path / "file", "rb") as file:
+            assert file.read() == expected
+            assert os.lseek(file.fileno(), 0, os.SEEK_HOLE) == 21 * PAGE_SIZE
+    with mount_volume(cluster, "parent", "--read-only") as parent:
+        assert (parent.path / "file").read_bytes() == CONTENTS
