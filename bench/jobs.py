@@ -15,6 +15,7 @@ from pathlib import Path
 
 from suite import network as networks
 from suite.arguments import parse_count, parse_cpu_list
+from suite.cache_cases import CACHE_CASES, CacheSettings, format_cache_case
 from suite.ceph import Ceph
 from suite.environment import (WORK_DIRECTORY, BenchmarkError, enter_namespaces, get_program,
                                report_progress)
@@ -29,6 +30,7 @@ from suite.seaweedfs import SeaweedFs, install_seaweedfs
 from suite.storage import Bindfs, FuseProbe, Storage, Tmpfs, create_public_directory
 
 DEFAULT_CPU_COUNT = 4
+JOB_NAMES = (*JOBS, *CACHE_CASES)
 PEER_NAMES = ("tmpfs", "bindfs", "probe", "seaweedfs", "glusterfs", "cephfs")
 
 
@@ -43,7 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--jobs", type=lambda text: text.split(","), default=list(WHOLE_JOBS),
-        help=f"some of {', '.join(JOBS)} (default: {','.join(WHOLE_JOBS)})")
+        help=f"some of {', '.join(JOB_NAMES)} (default: {','.join(WHOLE_JOBS)})")
     add("--systems", type=lambda text: text.split(","),
         default="tmpfs,bindfs,probe:write-back,ramvol:write-back",
         help=f"a list of NAME[:OPTION[+OPTION]...]. NAME is ramvol, {', '.join(PEER_NAMES)} or "
@@ -56,6 +58,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--runs", type=parse_count, default=3, help="runs of each system (default: %(default)s)")
     add("--files", type=parse_count, default=FULL_FILE_COUNT,
         help="files in the tree of the read jobs; scales the whole jobs too (default: %(default)s)")
+    add("--cache-files", type=parse_count, default=50_000,
+        help="files of 20 KB on average in the cache of the cache jobs (default: %(default)s)")
     add("--round-trip-us", type=int, default=1500,
         help="the emulated round trip between hosts; with 0, all servers use loopback and the "
              "job's CPUs (default: %(default)s)")
@@ -76,8 +80,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments.builds = {"ramvol": arguments.build.resolve(), **dict(arguments.other_build)}
     arguments.host_count = REPLICA_COUNT + arguments.no_local_node
     for name in arguments.jobs:
-        if name not in JOBS:
-            parser.error(f"--jobs: {name} is not one of {', '.join(JOBS)}")
+        if name not in JOB_NAMES:
+            parser.error(f"--jobs: {name} is not one of {', '.join(JOB_NAMES)}")
     for name in list_storage_names(arguments):
         if name not in (valid_names := [*arguments.builds, *PEER_NAMES]):
             parser.error(f"--systems: {name} is not one of {', '.join(valid_names)}")
@@ -118,7 +122,8 @@ def start_storage(arguments: argparse.Namespace, stack: contextlib.ExitStack,
         "seaweedfs": functools.partial(SeaweedFs, stack, network, build),
         "glusterfs": functools.partial(GlusterFs, stack, network),
         "cephfs": lambda: Ceph(stack, network).create_file_system(),
-        **{name: functools.partial(Ramvol, stack, network, directory, index, not arguments.no_root)
+        **{name: functools.partial(Ramvol, stack, network, directory, index, not arguments.no_root,
+                                   has_clones=not CACHE_CASES.keys().isdisjoint(arguments.jobs))
            for index, (name, directory) in enumerate(arguments.builds.items())},
     }
     network.start_tcp_servers(stack)
@@ -154,10 +159,14 @@ def run_jobs(arguments: argparse.Namespace, stack: contextlib.ExitStack,
     report_progress(f"measured round trip: {network.measure_round_trip_us():.0f} us")
     runner = Runner(network, arguments.busy, not arguments.no_root, arguments.trace)
     recorder = Recorder(arguments.runs, arguments.json)
+    clients = {name: item.client for name, item in storage.items() if isinstance(item, Ramvol)}
+    cache_settings = CacheSettings(network, clients, arguments.cache_files)
     for name in arguments.jobs:
-        recorder.run_case(name, functools.partial(prepare_job, arguments, runner, storage, name))
+        recorder.run_case(name, functools.partial(prepare_job, arguments, runner, storage, name)
+                          if name in JOBS else functools.partial(CACHE_CASES[name], cache_settings))
         if results := recorder.results.get(name):
-            print(f"## {name}\n\n{format_job(results)}\n", flush=True)
+            table = format_job(results) if name in JOBS else format_cache_case(results)
+            print(f"## {name}\n\n{table}\n", flush=True)
     return 1 if recorder.failures else 0
 
 

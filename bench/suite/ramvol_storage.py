@@ -12,6 +12,9 @@ from suite.network import REPLICA_COUNT, Network
 from suite.storage import Access, Storage, Volume, create_public_directory
 
 FIRST_PORT = 7400
+SEGMENT_OPTIONS = ("--segment-size", "6GiB")
+# Each clone reserves its whole size, and stores little.
+CLONE_SEGMENT_OPTIONS = ("--segment-size", "512GiB", "--allow-overcommit")
 
 
 def write_secret(path: Path, secret: bytes, user_id: int) -> Path:
@@ -23,7 +26,7 @@ def write_secret(path: Path, secret: bytes, user_id: int) -> Path:
 
 class Ramvol(Storage):
     def __init__(self, stack: contextlib.ExitStack, network: Network, build_directory: Path,
-                 cluster_index: int, has_root: bool) -> None:
+                 cluster_index: int, has_root: bool, has_clones: bool) -> None:
         """Without root, the nodes and the job run as two unprivileged users."""
         super().__init__()
         service_user_id, self._job_user_id = (0, 0) if has_root else (SERVICE_USER_ID, JOB_USER_ID)
@@ -38,29 +41,29 @@ class Ramvol(Storage):
                 get_program(build_directory, "bin/ramvol-anchor"), "--name", name,
                 "--failure-domain", name, "--listen", f"{host.address}:{port}",
                 *(f"--seed={seed}" for seed in seeds), "--secret-file", node_secret,
-                "--segment-size", "6GiB")
+                *(CLONE_SEGMENT_OPTIONS if has_clones else SEGMENT_OPTIONS))
         if not network.is_job_machine():
             return
         job_secret = write_secret(directory / "job-secret", network.secret, self._job_user_id)
         config_path = directory / "client.toml"
         config_path.write_text(f'seeds = {seeds}\nsecret_file = "{job_secret}"\n'
                                f'local_node = "node-{network.get_servers()[0].index}"\n')
-        self._client = Client(get_program(build_directory, "bin/ramvol"), config_path)
+        self.client = Client(get_program(build_directory, "bin/ramvol"), config_path)
         for host in network.get_servers():
             host.wait_for_port(port)
-        self._client.run_ramvol("cluster", "init")
-        wait_until(lambda: len(self._client.read_report("node", "list")) == REPLICA_COUNT,
+        self.client.run_ramvol("cluster", "init")
+        wait_until(lambda: len(self.client.read_report("node", "list")) == REPLICA_COUNT,
                    "all nodes had joined")
 
     def create_volume(self, stack: contextlib.ExitStack, options: list[str]) -> Volume:
-        name = self._client.generate_volume_name()
+        name = self.client.generate_volume_name()
         stack.callback(self._delete_volume, name)
         flags = [f"--{option}" for option in options if option != "default"]
-        return RamvolVolume(self._client, name, flags, self._job_user_id)
+        return RamvolVolume(self.client, name, flags, self._job_user_id)
 
     def _delete_volume(self, name: str) -> None:
-        if any(volume["name"] == name for volume in self._client.read_report("volume", "list")):
-            self._client.run_ramvol("volume", "delete", name)
+        if any(volume["name"] == name for volume in self.client.read_report("volume", "list")):
+            self.client.run_ramvol("volume", "delete", name)
 
 
 @dataclass(frozen=True)
