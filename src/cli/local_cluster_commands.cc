@@ -249,8 +249,8 @@ Result<void> run_start_node(CommandContext& context, const StartNodeOptions& opt
   const Result<void> joined = wait_until_joined(
       {.seeds = seeds, .secret_file = directory->get_secret_path()}, incarnations->front());
   if (!joined) {
-    fmt::print(stderr, "warning: node={} has not joined the cluster yet: {}\n", options.node_name,
-               joined.error().message);
+    print_warning(fmt::format("node={} has not joined the cluster yet: {}", options.node_name,
+                              joined.error().message));
   }
   const std::string address = format_address((*node)->address);
   if (context.is_json) {

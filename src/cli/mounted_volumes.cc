@@ -3,33 +3,11 @@
 #include "base/error.h"
 #include "base/feature_level.h"
 #include "base/thread_priority.h"
+#include "cli/output.h"
 #include "net/socket.h"
 #include "root_client/root_client.h"
 
 namespace ramvol {
-
-void add_mount_options(CLI::App& command, MountRequest& request) {
-  add_wait_option(command, request.busy_timeout);
-  const auto add_mode_flag = [&](const char* name, WriterMode mode, const char* description) {
-    command.add_flag_callback(
-        name, [&request, mode] { request.options.mode = std::max(request.options.mode, mode); },
-        description);
-  };
-  add_mode_flag("--lease-reads", WriterMode::kLeaseReads,
-                "Answer the writer's own reads from its caches until the attachment's deadline");
-  add_mode_flag("--write-back", WriterMode::kWriteBack,
-                "Also acknowledge changes through a descriptor only at close or fsync");
-  add_mode_flag("--async", WriterMode::kAsync,
-                "Also acknowledge all changes only at an fsync or with exit code 0");
-}
-
-Result<void> MountRequest::open_directory(const std::filesystem::path& path, bool creates_missing) {
-  return MountDirectory::open(path, creates_missing).map([this](MountDirectory opened_directory) {
-    options.directory = opened_directory.get_canonical_path();
-    options.mount_target = opened_directory.get_mount_target();
-    directory = std::make_shared<MountDirectory>(std::move(opened_directory));
-  });
-}
 
 Result<std::unique_ptr<MountedVolumes>> MountedVolumes::create(const CommandContext& context,
                                                                SignalHandler signal_handler) {
@@ -65,19 +43,24 @@ Result<void> MountedVolumes::receive_signals(SignalHandler signal_handler) {
       });
 }
 
-void MountedVolumes::find_route(const MountRequest& request, Callback<VolumeRoute> callback) {
+void MountedVolumes::find_route(Volume& volume, Callback<VolumeRoute> callback) {
+  const MountRequest& request = volume.request;
   const ClientConfig& config = stack_->get_config();
-  if (request.creation && config.token.empty()) {
-    const VolumeOptions& options = *request.creation;
-    stack_->get_root_client().create_volume(
-        {.name = request.volume_name,
-         .parameters = {.size_bytes = options.size_bytes, .ttl = options.ttl, .kind = options.kind},
-         .near_node = options.near_node.empty() ? config.local_node : options.near_node,
-         .accepts_existing = true,
-         .near_addresses = net::list_interface_addresses()},
-        std::move(callback));
-  } else {
+  if (!request.creation || !config.token.empty()) {
     stack_->find_route(request.volume_name, std::move(callback));
+    return;
+  }
+  const VolumeOptions& options = *request.creation;
+  const CreateVolumeOptions creation{
+      .name = request.volume_name,
+      .parameters = {.size_bytes = options.size_bytes, .ttl = options.ttl, .kind = options.kind},
+      .near_node = options.near_node.empty() ? config.local_node : options.near_node,
+      .accepts_existing = true,
+      .near_addresses = net::list_interface_addresses()};
+  if (volume.cache) {
+    volume.cache->create_clone(stack_->get_root_client(), creation, std::move(callback));
+  } else {
+    stack_->get_root_client().create_volume(creation, std::move(callback));
   }
 }
 
@@ -103,7 +86,7 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
   EventLoop& loop = stack_->get_loop();
   for (int attempt_count = 1;; ++attempt_count) {
     const auto route = wait_for_root<VolumeRoute>(
-        [&](const auto& callback) { find_route(request, callback); }, is_cancelled);
+        [&](const auto& callback) { find_route(volume, callback); }, is_cancelled);
     if (!route) {
       return {};
     }
@@ -128,8 +111,42 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
   }
 }
 
+Result<void> MountedVolumes::attach_and_mount(Volume volume,
+                                              const std::function<bool()>& is_cancelled) {
+  RAMVOL_RETURN_IF_ERROR(attach_volume(volume, is_cancelled));
+  if (volume.attachment == nullptr) {
+    return {};
+  }
+  renewal_thread_->add_attachment(*volume.attachment);
+  volume.mount = std::make_unique<Mount>(stack_->get_loop(), *affinity_, volume.attachment,
+                                         volume.request.options, report_error);
+  return volumes_.emplace_back(std::move(volume)).mount->start();
+}
+
+Result<void> MountedVolumes::mount_cache(const MountRequest& request,
+                                         const std::function<bool()>& is_cancelled) {
+  if (!stack_->get_config().token.empty()) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "--cache needs the cluster secret, but the configuration has a token");
+  }
+  JobCache cache(*request.cache);
+  while (true) {
+    const std::size_t volume_count = volumes_.size();
+    Result<void> result = attach_and_mount({.request = request, .cache = cache}, is_cancelled);
+    if (result || volumes_.size() == volume_count || !cache.skip_restored_version(result.error())) {
+      return result;
+    }
+    std::ignore = volumes_.back().mount->stop();
+    std::ignore = release_volume(volumes_.back(), /*may_seal=*/false);
+    volumes_.pop_back();
+  }
+}
+
 Result<void> MountedVolumes::mount_volume(const MountRequest& request,
                                           const std::function<bool()>& is_cancelled) {
+  if (request.cache) {
+    return mount_cache(request, is_cancelled);
+  }
   if (request.release_action != ReleaseAction::kKeep) {
     const auto check_level = [&](const auto& callback) {
       stack_->get_root_client().check_feature_level(
@@ -140,15 +157,7 @@ Result<void> MountedVolumes::mount_volume(const MountRequest& request,
       return result.value_or(Result<void>());
     }
   }
-  Volume volume{request};
-  RAMVOL_RETURN_IF_ERROR(attach_volume(volume, is_cancelled));
-  if (volume.attachment == nullptr) {
-    return {};
-  }
-  renewal_thread_->add_attachment(*volume.attachment);
-  volume.mount = std::make_unique<Mount>(stack_->get_loop(), *affinity_, volume.attachment,
-                                         request.options, report_error);
-  return volumes_.emplace_back(std::move(volume)).mount->start();
+  return attach_and_mount({request}, is_cancelled);
 }
 
 void MountedVolumes::serve_until(const std::function<bool()>& condition) {
@@ -162,10 +171,22 @@ std::vector<JobVolume> MountedVolumes::list_volumes() const {
   std::vector<JobVolume> volumes;
   volumes.reserve(volumes_.size());
   for (const Volume& volume : volumes_) {
-    volumes.push_back(
-        {volume.route, volume.request.options.directory, volume.request.is_read_only});
+    if (!volume.cache) {
+      volumes.push_back(
+          {volume.route, volume.request.options.directory, volume.request.is_read_only});
+    }
   }
   return volumes;
+}
+
+std::vector<CacheResult> MountedVolumes::list_caches() const {
+  std::vector<CacheResult> caches;
+  for (const Volume& volume : volumes_) {
+    if (volume.cache) {
+      caches.push_back(volume.cache->get_result());
+    }
+  }
+  return caches;
 }
 
 const MountRequest* MountedVolumes::find_unmounted_request() const {
@@ -190,12 +211,31 @@ Result<void> MountedVolumes::check_operations() const {
   return result;
 }
 
+Result<void> MountedVolumes::stop_mount(Volume& volume, bool may_publish) {
+  if (!may_publish || !volume.request.options.may_publish) {
+    return volume.mount->stop();
+  }
+  return volume.mount->stop_for_publishing().map([&](const CloneSummary& summary) {
+    if (summary.copy_error) {
+      print_warning(
+          fmt::format("key={} keeps its version, because its layers could not be copied: {}",
+                      volume.cache->get_result().key, format_error(*summary.copy_error)));
+    } else if (summary.is_changed) {
+      volume.request.release_action =
+          summary.is_complete_copy ? ReleaseAction::kSealWithoutLayers : ReleaseAction::kSeal;
+    }
+  });
+}
+
 // The root would delete a retired volume by itself, but only after its replicas have reported.
 Result<void> MountedVolumes::release_volume(const Volume& volume, bool may_seal) {
   ReleaseAction action = volume.request.release_action;
+  if (volume.request.seals_volume() && !may_seal) {
+    action = volume.cache ? ReleaseAction::kRetire : ReleaseAction::kKeep;
+  }
   // A writer_term above 1 shows that another writer came between the creation and the attachment.
   const bool may_retire = volume.route.is_created && volume.attachment->get_info().writer_term == 1;
-  if (action == ReleaseAction::kSeal ? !may_seal : !may_retire) {
+  if (action == ReleaseAction::kRetire && !may_retire) {
     action = ReleaseAction::kKeep;
   }
   RAMVOL_RETURN_IF_ERROR(stack_->wait_for_result<void>([&](const auto& callback) {
@@ -216,11 +256,17 @@ Result<void> MountedVolumes::unmount_all(bool has_job_succeeded) {
     }
   }
   Result<void> result;
-  for (const Volume& volume : volumes_) {
-    result = combine_results(result, volume.mount->stop());
+  for (Volume& volume : volumes_) {
+    result = combine_results(result, stop_mount(volume, has_job_succeeded && result));
   }
-  for (const Volume& volume : volumes_) {
-    result = combine_results(result, release_volume(volume, has_job_succeeded && result));
+  // The caches are mounted last. If one cannot be sealed, no volume of --seal is.
+  for (auto volume = volumes_.rbegin(); volume != volumes_.rend(); ++volume) {
+    result = combine_results(result, release_volume(*volume, has_job_succeeded && result));
+  }
+  for (Volume& volume : volumes_) {
+    if (result && volume.cache && volume.request.seals_volume()) {
+      volume.cache->publish_clone(*stack_, volume.route.volume_id);
+    }
   }
   return result;
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -11,30 +10,10 @@
 #include "api/client_stack.h"
 #include "api/renewal_thread.h"
 #include "base/signals.h"
-#include "cli/command_line.h"
-#include "cli/mount_directory.h"
+#include "cli/mount_request.h"
 #include "cli/result_file.h"
-#include "mount/mount.h"
-#include "wire/clocked_volume_io.h"
 
 namespace ramvol {
-
-struct MountRequest {
-  // Sets `directory`, and the paths in `options`. See MountDirectory::open().
-  Result<void> open_directory(const std::filesystem::path& path, bool creates_missing);
-
-  std::string volume_name;
-  bool is_read_only = false;
-  Duration busy_timeout{};
-  MountOptions options;
-  std::shared_ptr<MountDirectory> directory;  // Must outlive the mount.
-  std::optional<VolumeOptions> creation;      // If set, a missing volume is created.
-  // kSeal applies if the job succeeds, and kRetire if this process has created the volume.
-  ReleaseAction release_action = ReleaseAction::kKeep;
-};
-
-// Adds the options that both commands have.
-void add_mount_options(CLI::App& command, MountRequest& request);
 
 class MountedVolumes {
  public:
@@ -51,12 +30,14 @@ class MountedVolumes {
   // Serves all mounts until `condition` holds.
   void serve_until(const std::function<bool()>& condition);
 
-  // Unmounts and releases every volume, and returns the combined result. Seals only if
-  // `has_job_succeeded` and every volume has saved its changes. Must be called before the object is
-  // destroyed.
+  // Unmounts and releases every volume, and returns the combined result. Seals and publishes only
+  // if `has_job_succeeded` and every volume has saved its changes. Must be called before the object
+  // is destroyed.
   Result<void> unmount_all(bool has_job_succeeded = false);
 
   [[nodiscard]] std::vector<JobVolume> list_volumes() const;
+  // One for each request of a cache that has got a clone.
+  [[nodiscard]] std::vector<CacheResult> list_caches() const;
   [[nodiscard]] bool is_connected() const {
     return std::ranges::all_of(volumes_, &Mount::is_connected, &Volume::mount);
   }
@@ -74,6 +55,7 @@ class MountedVolumes {
     VolumeRoute route;
     std::shared_ptr<VolumeIo> attachment;
     std::unique_ptr<Mount> mount;
+    std::optional<JobCache> cache;
   };
 
   Result<void> receive_signals(SignalHandler signal_handler);
@@ -83,8 +65,12 @@ class MountedVolumes {
                                          const std::function<bool()>& is_cancelled);
   // Sets the route and the attachment. Leaves the latter null if it is cancelled.
   Result<void> attach_volume(Volume& volume, const std::function<bool()>& is_cancelled);
+  // Appends `volume` to volumes_ once it is attached.
+  Result<void> attach_and_mount(Volume volume, const std::function<bool()>& is_cancelled);
+  Result<void> mount_cache(const MountRequest& request, const std::function<bool()>& is_cancelled);
+  static Result<void> stop_mount(Volume& volume, bool may_publish);
   Result<void> release_volume(const Volume& volume, bool may_seal);
-  void find_route(const MountRequest& request, Callback<VolumeRoute> callback);
+  void find_route(Volume& volume, Callback<VolumeRoute> callback);
 
   FileDescriptor signal_descriptor_;
   std::unique_ptr<ClientStack> stack_;

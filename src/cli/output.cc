@@ -35,6 +35,10 @@ void print_json(const Json& value) { std::fputs(format_json(value).c_str(), stdo
 
 void print_line(std::string_view text) { std::puts(escape_control_characters(text).c_str()); }
 
+void print_warning(std::string_view text) {
+  std::fprintf(stderr, "warning: %s\n", escape_control_characters(text).c_str());
+}
+
 void print_result(const CommandContext& context, const Json& value, std::string_view text) {
   if (context.is_json) {
     print_json(value);

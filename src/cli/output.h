@@ -23,6 +23,9 @@ void print_json(const Json& value);
 // other machines. A write error is reported when the command returns.
 void print_line(std::string_view text);
 
+// Prints "warning: `text`" to stderr, escaped in the same way. A closed stderr is not an error.
+void print_warning(std::string_view text);
+
 // Prints `value` if --json was given, and else the line `text`.
 void print_result(const CommandContext& context, const Json& value, std::string_view text);
 

@@ -29,11 +29,18 @@ Result<void> ResultFile::write_result(const JobResult& job, const Result<void>& 
                        {"read_only", is_read_only},
                        {"created", route.is_created}});
   }
+  Json caches = Json::array();
+  for (const auto& [key, restored_key, is_published] : job.caches) {
+    caches.push_back({{"key", key},
+                      {"restored_key", restored_key ? Json(*restored_key) : Json()},
+                      {"published", is_published}});
+  }
   const Json result = {
       {"command_exit_code", job.command_exit_code ? Json(*job.command_exit_code) : Json()},
       {"error", outcome ? Json() : Json(get_error_name(outcome.error().code))},
       {"message", outcome ? Json() : Json(outcome.error().message)},
-      {"volumes", volumes}};
+      {"volumes", volumes},
+      {"caches", caches}};
   return write_small_file(path_, format_json(result), 0644, ExistingFile::kReplace);
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "cli/job_cache.h"
 #include "cli/mount_directory.h"
 #include "wire/volume_route.h"
 
@@ -20,6 +21,7 @@ struct JobVolume {
 struct JobResult {
   std::optional<int> command_exit_code;  // Empty if the command did not run.
   std::vector<JobVolume> volumes;        // Those that were attached.
+  std::vector<CacheResult> caches;
 };
 
 class ResultFile {

@@ -7,35 +7,14 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "cli/commands.h"
-#include "cli/job_process.h"
 #include "cli/mounted_volumes.h"
-#include "control/limits.h"
+#include "cli/output.h"
+#include "cli/run_options.h"
 
 namespace ramvol {
 namespace {
 
 namespace fs = std::filesystem;
-
-// With --rm. After a kill, the attachment lapses and this passes within 30 s. It also leaves time
-// to attach after the creation, across a failover.
-constexpr Duration kTemporaryVolumeTtl = 15s;
-
-struct RunOptions {
-  std::vector<std::string> volume_arguments;
-  std::vector<std::string> parsed_command;
-  MountRequest defaults;
-  VolumeOptions creation;
-  bool seals_volumes = false;
-  bool deletes_volumes = false;
-  bool requires_existing_volumes = false;
-  const CLI::Option* size_option = nullptr;
-  std::optional<JobUser> user;
-  std::string result_path;
-};
-
-bool is_within_directory(const fs::path& path, const fs::path& directory) {
-  return std::ranges::mismatch(directory, path).in1 == directory.end();
-}
 
 // The kernel takes the highest id for "unchanged".
 JobUser parse_user(const std::string& text) {
@@ -48,71 +27,6 @@ JobUser parse_user(const std::string& text) {
                                fmt::format("{:?} is not UID:GID, with two numbers", text));
   }
   return user;
-}
-
-Result<MountRequest> parse_volume_argument(std::string_view argument, const RunOptions& options) {
-  MountRequest request = options.defaults;
-  const std::size_t separator = argument.find(':');
-  std::string_view directory =
-      separator == std::string_view::npos ? "" : argument.substr(separator + 1);
-  request.is_read_only = directory.ends_with(":ro");
-  directory.remove_suffix(request.is_read_only ? 3 : 0);
-  if (directory.empty() || directory.find(':') != std::string_view::npos) {
-    return make_error(ErrorCode::kInvalidArgument, "--volume {:?} is not NAME:DIR or NAME:DIR:ro",
-                      argument);
-  }
-  request.volume_name = argument.substr(0, separator);
-  RAMVOL_RETURN_IF_ERROR(validate_volume_name(request.volume_name));
-  if (!request.is_read_only) {
-    request.creation = options.creation;
-    if (options.seals_volumes) {
-      request.release_action = ReleaseAction::kSeal;
-    } else if (options.deletes_volumes) {
-      request.release_action = ReleaseAction::kRetire;
-      request.creation->ttl = kTemporaryVolumeTtl;
-    }
-  }
-  if (options.requires_existing_volumes) {
-    request.creation.reset();
-  }
-  if (options.user) {
-    request.options.root_uid = options.user->uid;
-    request.options.root_gid = options.user->gid;
-  }
-  RAMVOL_RETURN_IF_ERROR(request.open_directory(directory, /*creates_missing=*/true));
-  return request;
-}
-
-// The result is ordered by name, so that jobs that wait for the same volumes cannot deadlock.
-Result<std::vector<MountRequest>> parse_volume_arguments(const RunOptions& options) {
-  std::vector<MountRequest> requests;
-  for (const std::string& argument : options.volume_arguments) {
-    const Result<MountRequest> request = parse_volume_argument(argument, options);
-    RAMVOL_RETURN_IF_ERROR(request);
-    const std::string& directory = request->options.directory;
-    for (const MountRequest& other : requests) {
-      if (other.volume_name == request->volume_name && !other.is_read_only &&
-          !request->is_read_only) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "volume={} is given twice as writable, but has one writer",
-                          other.volume_name);
-      }
-      if (is_within_directory(directory, other.options.directory) ||
-          is_within_directory(other.options.directory, directory)) {
-        return make_error(ErrorCode::kInvalidArgument, "the directories {} and {} overlap",
-                          other.options.directory, directory);
-      }
-    }
-    requests.push_back(*request);
-  }
-  std::ranges::stable_sort(requests, {}, &MountRequest::volume_name);
-  return requests;
-}
-
-bool is_covered_by_mount(const fs::path& path, const std::vector<MountRequest>& requests) {
-  return std::ranges::any_of(requests, [&](const MountRequest& request) {
-    return is_within_directory(path, request.options.directory);
-  });
 }
 
 // Returns the working directory if a mount will cover it. The command must enter it again, or it
@@ -132,11 +46,9 @@ void warn_of_other_parameters(const JobVolume& volume, const RunOptions& options
   const bool has_other_ttl = !options.deletes_volumes && ttl != options.creation.ttl &&
                              (options.creation.ttl != 0s || ttl == kTemporaryVolumeTtl);
   if (!volume.is_read_only && (has_other_size || has_other_ttl)) {
-    std::fputs(fmt::format("warning: volume={} exists, and keeps its size={} and ttl={}\n",
-                           volume.route.name, format_size(size_bytes),
-                           ttl == 0s ? "none" : format_duration(ttl))
-                   .c_str(),
-               stderr);
+    print_warning(fmt::format("volume={} exists, and keeps its size={} and ttl={}",
+                              volume.route.name, format_size(size_bytes),
+                              ttl == 0s ? "none" : format_duration(ttl)));
   }
 }
 
@@ -209,7 +121,7 @@ Result<void> execute_job(CommandContext& context, const RunOptions& options,
   if (options.user && geteuid() != 0) {
     return make_error(ErrorCode::kPermissionDenied, "--user needs root");
   }
-  const Result<std::vector<MountRequest>> requests = parse_volume_arguments(options);
+  const Result<std::vector<MountRequest>> requests = parse_mount_requests(options);
   RAMVOL_RETURN_IF_ERROR(requests);
   if (result_file && is_covered_by_mount(result_file->get_directory(), *requests)) {
     return make_error(
@@ -226,9 +138,11 @@ Result<void> execute_job(CommandContext& context, const RunOptions& options,
   RAMVOL_RETURN_IF_ERROR(volumes);
   const Result<void> run_result = job.mount_and_execute(*requests, options, **volumes);
   context.exit_code = job.get_exit_code();
+  Result<void> result =
+      combine_results(run_result, (*volumes)->unmount_all(run_result && context.exit_code == 0));
   job_result = {job.is_started() ? std::optional(context.exit_code) : std::nullopt,
-                (*volumes)->list_volumes()};
-  return combine_results(run_result, (*volumes)->unmount_all(run_result && context.exit_code == 0));
+                (*volumes)->list_volumes(), (*volumes)->list_caches()};
+  return result;
 }
 
 Result<void> run_job(CommandContext& context, const RunOptions& options) {
@@ -253,12 +167,17 @@ void add_run_command(CommandLine& command_line) {
       .add_option("--volume", options.volume_arguments,
                   "A volume and its directory; a writable volume is created if absent")
       ->type_name("NAME:DIR[:ro]")
-      ->allow_extra_args(false)
-      ->required();
-  options.size_option =
-      add_size_option(command, "--size", options.creation.size_bytes, "The size of a new volume");
-  add_duration_option(command, "--ttl", options.creation.ttl,
-                      "Delete a new volume this long after its last attachment ends");
+      ->allow_extra_args(false);
+  command
+      .add_option("--cache", options.cache_arguments,
+                  "A private clone of the first key that has a version; exit code 0 publishes it")
+      ->type_name("KEY[,FALLBACK_KEY]...:DIR[:no-save]")
+      ->allow_extra_args(false);
+  options.size_option = add_size_option(command, "--size", options.creation.size_bytes,
+                                        "The size of a new volume or clone");
+  add_duration_option(
+      command, "--ttl", options.creation.ttl,
+      "Delete a new volume or a key this long after its last use; for a key, 168h by default");
   command.add_option("--near", options.creation.near_node,
                      "A node for one replica of a new volume");
   add_mount_options(command, options.defaults);
@@ -267,8 +186,7 @@ void add_run_command(CommandLine& command_line) {
   command
       .add_flag("--rm", options.deletes_volumes,
                 "Delete the volumes that this run creates, whatever the exit code")
-      ->excludes("--seal")
-      ->excludes("--ttl");
+      ->excludes("--seal");
   command.add_flag("--no-create", options.requires_existing_volumes,
                    "Fail with not_found if a volume is missing");
   command

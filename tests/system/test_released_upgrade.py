@@ -66,6 +66,9 @@ def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_pa
     old_cluster.run("run", "--size", "32MiB", "--volume", f"old-tree:{tmp_path}", *copy_tree)
     old_tree = assert_stored_tree(old_cluster, "old-tree")
     seal_tree = ("run", "--seal", "--async", "--size", "32MiB", "--volume", f"new-tree:{tmp_path}")
+    old_cluster.run("volume", "seal", "old-tree")
+    use_cache = ("run", "--size", "32MiB", "--cache", f"main:{tmp_path}")
+    clone_tree = ("volume", "clone", "old-tree", "cloned-tree")
     loaded_names = [cluster.create_volume(kind, kind=kind) for kind in ("block", "files")]
     clients = [
         ("nbd", "block", old_cluster, cluster),
@@ -89,7 +92,8 @@ def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_pa
         initial_terms = get_terms()
 
         for daemon in (RAMVOLD, RELEASED_DAEMON, RAMVOLD):
-            assert_error(cluster.run(*seal_tree, *copy_tree, check=False), "invalid_argument")
+            for command in (seal_tree + copy_tree, use_cache + copy_tree, clone_tree):
+                assert_error(cluster.run(*command, check=False), "invalid_argument")
             cluster.run("cluster", "upgrade", "--daemon", daemon, "--rate", 5)
             assert cluster.run_json("status")["feature_level"] == 1
             if daemon == RELEASED_DAEMON:
@@ -97,7 +101,9 @@ def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_pa
                 assert_error(result, "invalid_argument")
         assert cluster.run_json("cluster", "upgrade", "--finalize") == {"feature_level": 2}
         assert get_terms() == initial_terms
-        cluster.run(*seal_tree, *copy_tree)
+        for command in (seal_tree + copy_tree, use_cache + copy_tree, clone_tree):
+            cluster.run(*command)
+        cluster.run(*use_cache, "--", "touch", tmp_path / "second-version")
 
         result = cluster.run("cluster", "upgrade", "--daemon", RELEASED_DAEMON, check=False)
         assert "layout_version=2" in assert_error(result, "invalid_argument")
@@ -114,6 +120,12 @@ def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_pa
     assert_replicas_agree(cluster, [*loaded_names, "old-tree", "new-tree"])
     assert assert_stored_tree(cluster, "old-tree") == old_tree
     assert assert_stored_tree(old_cluster, "new-tree") == assert_stored_tree(cluster, "new-tree")
+    cluster.run(*use_cache, "--", "diff", "-r", SOURCE_TREE, tmp_path / "tree")
+    cluster.run("volume", "delete", "old-tree")
+    assert assert_stored_tree(cluster, "cloned-tree") == old_tree
+    for argument in (f"cloned-tree:{tmp_path}", f"cloned-tree:{tmp_path}:ro"):
+        result = old_cluster.run("run", "--volume", argument, "--", "echo", "ran", check=False)
+        assert "version" in assert_error(result, "invalid_argument") and result.stdout == b""
 
 
 def test_finalization_is_refused_while_one_node_is_old(old_cluster):

@@ -1,0 +1,52 @@
+// One cache of `ramvol run --cache`: the choice of the version to clone, and the publishing.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "api/client_stack.h"
+#include "root_client/root_client.h"
+
+namespace ramvol {
+
+struct CacheRequest {
+  std::vector<std::string> keys;  // In order of preference. Only the first is published.
+  Duration key_ttl{};
+  bool has_explicit_size = false;  // Otherwise a clone has the size of its version.
+};
+
+struct CacheResult {
+  std::string key;
+  std::optional<std::string> restored_key;
+  bool is_published = false;
+};
+
+// Copies share the result.
+class JobCache {
+ public:
+  explicit JobCache(const CacheRequest& request)
+      : request_(request),
+        result_(std::make_shared<CacheResult>(CacheResult{request.keys.front()})) {}
+
+  // Clones the version of the first key that has a usable one, or else creates an empty volume.
+  // Ignores the name in `creation`.
+  void create_clone(RootClient& root_client, const CreateVolumeOptions& creation,
+                    Callback<VolumeRoute> callback);
+
+  // Returns whether `mount_error` may be the fault of the restored version. If so, prints a
+  // warning, and the next clone comes from a later key.
+  bool skip_restored_version(const Error& mount_error);
+
+  // Points the first key at the sealed clone. A failure is only a warning.
+  void publish_clone(ClientStack& stack, VolumeId clone_id);
+
+  [[nodiscard]] const CacheResult& get_result() const { return *result_; }
+
+ private:
+  CacheRequest request_;                 // Without the keys that were skipped.
+  std::shared_ptr<CacheResult> result_;  // A cancelled request can complete after this object ends.
+};
+
+}  // namespace ramvol

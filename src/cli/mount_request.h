@@ -1,0 +1,38 @@
+// What the command line of `ramvol mount` or `ramvol run` says about one mount.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "cli/command_line.h"
+#include "cli/job_cache.h"
+#include "cli/mount_directory.h"
+#include "mount/mount.h"
+#include "wire/clocked_volume_io.h"
+
+namespace ramvol {
+
+struct MountRequest {
+  // Sets `directory`, and the paths in `options`. See MountDirectory::open().
+  Result<void> open_directory(const std::filesystem::path& path, bool creates_missing);
+  [[nodiscard]] bool seals_volume() const {
+    return release_action == ReleaseAction::kSeal ||
+           release_action == ReleaseAction::kSealWithoutLayers;
+  }
+
+  std::string volume_name;
+  bool is_read_only = false;
+  Duration busy_timeout{};
+  MountOptions options;
+  std::shared_ptr<MountDirectory> directory;  // Must outlive the mount.
+  std::optional<VolumeOptions> creation;      // If set, a missing volume is created.
+  std::optional<CacheRequest> cache;  // If set, the volume is a new clone, made with `creation`.
+  // kSeal applies if the job succeeds, and kRetire if this process has created the volume.
+  ReleaseAction release_action = ReleaseAction::kKeep;
+};
+
+// Adds the options that both commands have.
+void add_mount_options(CLI::App& command, MountRequest& request);
+
+}  // namespace ramvol

@@ -1,0 +1,150 @@
+#include "cli/run_options.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "control/limits.h"
+
+namespace ramvol {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_within_directory(const fs::path& path, const fs::path& directory) {
+  return std::ranges::mismatch(directory, path).in1 == directory.end();
+}
+
+// NAME:DIR or NAME:DIR:FLAG.
+struct MountArgument {
+  std::string name;
+  std::string directory;
+  bool has_flag = false;
+};
+
+Result<MountArgument> split_mount_argument(const std::string& argument, std::string_view option,
+                                           std::string_view name_label, std::string_view flag) {
+  const std::vector<std::string> parts = absl::StrSplit(argument, ':');
+  const bool has_flag = parts.size() == 3 && parts[2] == flag;
+  if ((parts.size() != 2 && !has_flag) || parts[1].empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "{0} {1:?} is not {2}:DIR or {2}:DIR:{3}",
+                      option, argument, name_label, flag);
+  }
+  return MountArgument{parts[0], parts[1], has_flag};
+}
+
+Result<MountRequest> complete_request(MountRequest request, const std::string& directory,
+                                      const RunOptions& options) {
+  if (options.user) {
+    request.options.root_uid = options.user->uid;
+    request.options.root_gid = options.user->gid;
+  }
+  RAMVOL_RETURN_IF_ERROR(request.open_directory(directory, /*creates_missing=*/true));
+  return request;
+}
+
+Result<MountRequest> parse_volume_argument(const std::string& text, const RunOptions& options) {
+  const Result<MountArgument> argument = split_mount_argument(text, "--volume", "NAME", "ro");
+  RAMVOL_RETURN_IF_ERROR(argument);
+  RAMVOL_RETURN_IF_ERROR(validate_volume_name(argument->name));
+  MountRequest request = options.defaults;
+  request.volume_name = argument->name;
+  request.is_read_only = argument->has_flag;
+  if (!request.is_read_only) {
+    request.creation = options.creation;
+    if (options.seals_volumes) {
+      request.release_action = ReleaseAction::kSeal;
+    } else if (options.deletes_volumes) {
+      request.release_action = ReleaseAction::kRetire;
+      request.creation->ttl = kTemporaryVolumeTtl;
+    }
+  }
+  if (options.requires_existing_volumes) {
+    request.creation.reset();
+  }
+  return complete_request(std::move(request), argument->directory, options);
+}
+
+Result<MountRequest> parse_cache_argument(const std::string& text, const RunOptions& options) {
+  const Result<MountArgument> argument = split_mount_argument(text, "--cache", "KEY", "no-save");
+  RAMVOL_RETURN_IF_ERROR(argument);
+  const CacheRequest cache{
+      .keys = absl::StrSplit(argument->name, ','),
+      .key_ttl = options.creation.ttl == 0s ? kDefaultCacheTtl : options.creation.ttl,
+      .has_explicit_size = options.size_option->count() > 0};
+  if (cache.keys.size() > kMaxCacheKeyCount) {
+    return make_error(ErrorCode::kInvalidArgument, "--cache has key_count={}, but the limit is {}",
+                      cache.keys.size(), kMaxCacheKeyCount);
+  }
+  for (const std::string& key : cache.keys) {
+    RAMVOL_RETURN_IF_ERROR(validate_cache_key(key));
+  }
+  MountRequest request = options.defaults;
+  request.cache = cache;
+  request.creation = options.creation;
+  request.creation->ttl = kTemporaryVolumeTtl;
+  request.release_action = ReleaseAction::kRetire;
+  request.options.mode = WriterMode::kAsync;  // Nobody sees the clone before it is published.
+  request.options.may_publish = !argument->has_flag;
+  return complete_request(std::move(request), argument->directory, options);
+}
+
+Result<void> check_compatibility(const MountRequest& first, const MountRequest& second) {
+  if (first.options.may_publish && second.options.may_publish &&
+      first.cache->keys.front() == second.cache->keys.front()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "key={} is given twice without no-save, but names one version",
+                      first.cache->keys.front());
+  }
+  if (!second.cache && first.volume_name == second.volume_name && !first.is_read_only &&
+      !second.is_read_only) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume={} is given twice as writable, but has one writer",
+                      first.volume_name);
+  }
+  if (is_within_directory(first.options.directory, second.options.directory) ||
+      is_within_directory(second.options.directory, first.options.directory)) {
+    return make_error(ErrorCode::kInvalidArgument, "the directories {} and {} overlap",
+                      first.options.directory, second.options.directory);
+  }
+  return {};
+}
+
+Result<void> append_request(std::vector<MountRequest>& requests, Result<MountRequest> request) {
+  RAMVOL_RETURN_IF_ERROR(request);
+  for (const MountRequest& other : requests) {
+    RAMVOL_RETURN_IF_ERROR(check_compatibility(other, *request));
+  }
+  requests.push_back(std::move(*request));
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<MountRequest>> parse_mount_requests(const RunOptions& options) {
+  if (options.cache_arguments.empty() && options.volume_arguments.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--volume or --cache is required; see 'ramvol run --help'");
+  }
+  if (options.cache_arguments.empty() && options.deletes_volumes && options.creation.ttl != 0s) {
+    return make_error(ErrorCode::kInvalidArgument, "--rm excludes --ttl, except for a --cache");
+  }
+  std::vector<MountRequest> requests;
+  for (const std::string& argument : options.volume_arguments) {
+    RAMVOL_RETURN_IF_ERROR(append_request(requests, parse_volume_argument(argument, options)));
+  }
+  std::ranges::stable_sort(requests, {}, &MountRequest::volume_name);
+  for (const std::string& argument : options.cache_arguments) {
+    RAMVOL_RETURN_IF_ERROR(append_request(requests, parse_cache_argument(argument, options)));
+  }
+  return requests;
+}
+
+bool is_covered_by_mount(const fs::path& path, const std::vector<MountRequest>& requests) {
+  return std::ranges::any_of(requests, [&](const MountRequest& request) {
+    return is_within_directory(path, request.options.directory);
+  });
+}
+
+}  // namespace ramvol

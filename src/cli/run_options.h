@@ -1,0 +1,35 @@
+// The options of `ramvol run`, and the mounts that they ask for.
+#pragma once
+
+#include "cli/job_process.h"
+#include "cli/mount_request.h"
+
+namespace ramvol {
+
+// Of a volume of --rm, and of a cache's clone. After a kill, the attachment lapses and this passes
+// within 30 s. It also leaves time to attach after the creation, and to publish after the seal,
+// across a failover.
+inline constexpr Duration kTemporaryVolumeTtl = 15s;
+
+struct RunOptions {
+  std::vector<std::string> volume_arguments;
+  std::vector<std::string> cache_arguments;
+  std::vector<std::string> parsed_command;
+  MountRequest defaults;
+  VolumeOptions creation;
+  bool seals_volumes = false;
+  bool deletes_volumes = false;
+  bool requires_existing_volumes = false;
+  const CLI::Option* size_option = nullptr;
+  std::optional<JobUser> user;
+  std::string result_path;
+};
+
+// Creates and opens the directories. The volumes are ordered by name, so that jobs that wait for
+// the same volumes cannot deadlock. The caches follow, so that they are cloned after any such wait.
+Result<std::vector<MountRequest>> parse_mount_requests(const RunOptions& options);
+
+bool is_covered_by_mount(const std::filesystem::path& path,
+                         const std::vector<MountRequest>& requests);
+
+}  // namespace ramvol
