@@ -110,13 +110,19 @@ def test_failure_of_another_volume_prevents_publishing(cluster):
     assert cluster.run_json("cache", "list") == []
 
 
-def test_version_that_cannot_be_read_is_skipped_with_a_warning(start_cluster):
+def test_unreadable_or_lost_version_is_skipped_with_a_warning(start_cluster):
     cluster = start_cluster(9)
     idle_nodes = [node["name"] for node in cluster.list_nodes() if not node["root_voter"]]
     run_script(cluster, "pr", "echo pr > file", "--near", idle_nodes[0])
     replica_nodes = cluster.get_replica_nodes(cluster.run_json("cache", "list")[0]["volume"])
-    for node_name in replica_nodes[:2]:
-        cluster.kill_anchors(node_name)
+    # The root still takes the version for healthy, so the mount is the first to fail.
+    with cluster.pause_daemons(*replica_nodes):
+        result, cache = run_script(cluster, "pr", "ls")
+    assert (result.returncode, result.stdout, cache["restored_key"]) == (0, b"", None)
+    assert result.stderr.startswith(b"warning:")
+    cluster.wait_until_settled()
+
+    cluster.kill_anchors(*replica_nodes[:2])
     for node_name in replica_nodes[:2]:
         cluster.start_node(node_name)
     wait_until(lambda: list_volumes(cluster)[0]["state"] == "lost", "the version was lost")
