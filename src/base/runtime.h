@@ -25,9 +25,6 @@ enum class FrameType : std::uint16_t;
 
 inline constexpr std::size_t kMaxFrameBodyBytes = 1 * kMiB;
 inline constexpr std::size_t kMaxFramePayloadBytes = 2 * kMiB;
-// While a PayloadObserver is set, a received payload of at least this size stays valid until the
-// next round of pollers has been flushed.
-inline constexpr std::size_t kMinRetainedPayloadBytes = 256 * kKiB;
 
 // The transport checksums the body. The payload is covered by checksums that the body carries.
 // Both spans may be unaligned, and are valid only during handle_frame().

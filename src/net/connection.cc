@@ -246,9 +246,6 @@ void Connection::dispatch_frames() {
       handler_->handle_frame(id_, **frame);
       if (is_observed) {
         context_.payload_observer->handle_frame_end(id_);
-        if ((*frame)->payload.size() >= kMinRetainedPayloadBytes) {
-          context_.retained_buffers.push_back(decoder_.detach_buffer());
-        }
       }
     } else {
       if (const auto incomplete = decoder_.get_incomplete_frame()) {

@@ -28,7 +28,6 @@ struct ConnectionContext {
 
   SocketCloser socket_closer;
   BufferPool pool;
-  std::vector<BufferPool::Buffer> retained_buffers;  // See kMinRetainedPayloadBytes.
   std::vector<ConnectionId> unflushed_ids;
   std::vector<ConnectionId> closed_ids;              // Closed, and not yet destroyed.
   std::vector<std::vector<iovec>> spare_part_lists;  // Keep their capacity between flushes.

@@ -112,7 +112,6 @@ void EventLoop::run_pollers() {
   }
   std::erase(pollers_, nullptr);
   transport_->flush();
-  transport_->finish_polling();
   is_dispatching_ = false;
 }
 

@@ -10,7 +10,6 @@ namespace ramvol::net {
 namespace {
 
 static_assert(Record<FrameHeader>);
-static_assert(kMinRetainedPayloadBytes >= FrameDecoder::kWindowBytes);
 static_assert(FrameDecoder::kWindowBytes + kMaxFrameBytes + FrameDecoder::kLookaheadBytes <=
               BufferPool::kBufferBytes);
 
@@ -113,13 +112,6 @@ std::optional<FrameDecoder::IncompleteFrame> FrameDecoder::get_incomplete_frame(
   return IncompleteFrame{
       {header.type, content.first(header.body_bytes), content.subspan(header.body_bytes)},
       header.payload_bytes};
-}
-
-BufferPool::Buffer FrameDecoder::detach_buffer() {
-  BufferPool::Buffer previous_buffer = std::exchange(buffer_, pool_.acquire_buffer());
-  end_offset_ -= begin_offset_;
-  std::memcpy(buffer_.get(), &previous_buffer[std::exchange(begin_offset_, 0)], end_offset_);
-  return previous_buffer;
 }
 
 void FrameDecoder::release_idle_buffer() {

@@ -63,10 +63,6 @@ class FrameDecoder {
   // verified.
   [[nodiscard]] std::optional<IncompleteFrame> get_incomplete_frame() const;
 
-  // Returns the buffer of the frames decoded so far, and continues in another. The last of them
-  // must be no shorter than the window.
-  BufferPool::Buffer detach_buffer();
-
   // Returns the buffer to the pool unless it holds a partial frame.
   void release_idle_buffer();
 

@@ -50,8 +50,6 @@ class Transport {
 
   // Called before the pollers run, which then see the current length of every queue.
   void start_polling() { context_.has_observed_queue_shrunk = false; }
-  // Called after the flush that follows the pollers.
-  void finish_polling() { context_.retained_buffers.clear(); }
 
   // Returns when the loop must run again even if no event arrives.
   [[nodiscard]] Time get_deadline() const;

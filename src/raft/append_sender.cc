@@ -8,16 +8,6 @@ namespace {
 // Small payloads share one append, up to this many pages in all.
 constexpr std::uint64_t kMaxSharedAppendPages = 15;
 
-// Appends the entry's payload to context.payload_parts, and returns its size.
-std::size_t collect_payload(const RaftState& state, LogIndex index) {
-  std::vector<Bytes>& parts = state.context.payload_parts;
-  if (index == state.received_payload.index) {
-    mark_rare_branch("raft.send_received_payload");
-    return parts.emplace_back(state.received_payload.bytes).size();
-  }
-  return state.store.log.collect_payload(state.store.log.get_entry(index), parts);
-}
-
 }  // namespace
 
 LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMessage message,
@@ -31,9 +21,10 @@ LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMes
   LogIndex index = previous_index + 1;
   for (;; ++index) {
     const LogEntry& entry = log.get_entry(index);
+    const std::size_t payload_bytes = log.collect_payload(entry, context.payload_parts);
     const AppendedEntry record{entry.header, now - entry.local_time,
                                static_cast<std::uint32_t>(entry.body.size()),
-                               static_cast<std::uint32_t>(collect_payload(state, index))};
+                               static_cast<std::uint32_t>(payload_bytes)};
     append_bytes(trailer, get_record_bytes(record));
     append_bytes(trailer, entry.body);
     if (index == last_index || entry.page_ids.empty() ||

@@ -374,9 +374,7 @@ bool RaftNode::send_messages(bool is_memory_short) {
   if (follower_) {
     follower_->send_messages();
   }
-  const bool has_sent_all = !leader_ || leader_->send_messages(is_memory_short);
-  state_.received_payload = {};
-  return has_sent_all;
+  return !leader_ || leader_->send_messages(is_memory_short);
 }
 
 }  // namespace ramvol

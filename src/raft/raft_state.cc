@@ -75,15 +75,9 @@ void RaftState::advance_group_time(GroupTime group_time) {
 
 void RaftState::append_entry(const EntryHeader& header, Bytes body, Bytes payload,
                              Time local_time) {
-  if (received_payload.index > store.log.get_last_index()) {  // That entry was removed.
-    received_payload = {};
-  }
   if (store.staged_payload.holds_payload(payload)) {
     mark_rare_branch("raft.append_staged_payload");
     store.log.append_stored_entry(header, body, store.staged_payload.take_pages(), local_time);
-    if (payload.size() >= kMinRetainedPayloadBytes) {
-      received_payload = {store.log.get_last_index(), payload};
-    }
   } else {
     const bool is_leader = store.hard_state->leader_id == get_own_id();
     store.log.append_entry(header, body, payload, local_time,

@@ -52,13 +52,6 @@ class RaftState {
   ReplicaStore& store;
   ReadRounds read_rounds;
 
-  // A large entry that was appended in this poll. Its pages bypassed the caches, so it is sent from
-  // the transport's buffer. See kMinRetainedPayloadBytes.
-  struct ReceivedPayload {
-    LogIndex index = 0;
-    Bytes bytes;
-  } received_payload;
-
  private:
   void reload_configuration();
 

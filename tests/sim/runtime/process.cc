@@ -228,7 +228,6 @@ void Process::run_step() {
     }
     const Time deadline = run_pollers();
     flush();
-    retained_contents_.clear();
     if (deadline != kNever) {
       schedule_step(host_.get_clock().predict_time(deadline));
     }
@@ -315,9 +314,6 @@ void Process::read_socket(const std::shared_ptr<Socket>& socket) {
                                  describe_frame(packet.get_frame()));
         }
         deliver_frame(*socket, packet);
-        if (packet.get_frame().payload.size() >= kMinRetainedPayloadBytes) {
-          retained_contents_.push_back(std::move(packet.content));
-        }
         if (random_.draw_boolean(kShortReadProbability) && !socket->received_packets.empty()) {
           return notify_readable(socket);
         }

@@ -104,7 +104,6 @@ class Process : public Runtime {
   std::vector<std::function<void()>> tasks_;
   ConnectionHandler* accept_handler_ = nullptr;
   PayloadObserver* payload_observer_ = nullptr;
-  std::vector<std::string> retained_contents_;  // See kMinRetainedPayloadBytes.
   ConnectionId last_connection_id_{};
   absl::flat_hash_map<ConnectionId, std::shared_ptr<Socket>> sockets_;
   std::vector<std::shared_ptr<Socket>> readable_sockets_;

@@ -62,28 +62,6 @@ TEST_F(FrameCodecTest, DecodesLargestFramesAtEveryOffsetNearEndOfWindow) {
   }
 }
 
-TEST_F(FrameCodecTest, DetachedBufferKeepsItsFrameWhileTheNextOneArrives) {
-  const std::vector payloads{make_pattern(kMinRetainedPayloadBytes, 1), make_pattern(kMiB, 2)};
-  std::string stream;
-  for (const std::string& payload : payloads) {
-    stream += encode_frame({FrameType::kControl, "body", payload});
-  }
-  FrameDecoder decoder(pool_);
-  std::vector<BufferPool::Buffer> buffers;
-  std::vector<std::string_view> received_payloads;
-  for (std::string_view input = stream; !input.empty();) {
-    const MutableBytes space = decoder.get_input_space();
-    const std::size_t byte_count = input.copy(reinterpret_cast<char*>(space.data()), space.size());
-    input.remove_prefix(byte_count);
-    decoder.commit_input(byte_count);
-    while (const std::optional<Frame> frame = decoder.decode_frame().value()) {
-      received_payloads.push_back(to_string_view(frame->payload));
-      buffers.push_back(decoder.detach_buffer());
-    }
-  }
-  EXPECT_TRUE(std::ranges::equal(received_payloads, payloads));
-}
-
 TEST_F(FrameCodecTest, DecodesInputThatArrivesByteByByte) {
   const ReceivedFrame frame{FrameType::kControl, "body", "payload"};
   EXPECT_EQ(decode_stream(encode_frame(frame) + encode_frame(frame), 1).value(),
