@@ -99,7 +99,7 @@ void Connection::handle_events(std::uint32_t events) {
   }
   if ((events & EPOLLOUT) != 0 && !close_reason_) {
     send_queued_output();
-    set_blocked(!channel_.get_output().is_empty());
+    set_blocked(!protocol_.get_output().is_empty());
   }
 }
 
@@ -107,15 +107,15 @@ void Connection::receive_input() {
   for (std::size_t total_bytes = 0; total_bytes < kReceiveBudgetBytes && !close_reason_;) {
     MutableBytes space;
     std::size_t byte_count = 0;
-    if (channel_.is_transparent()) {
+    if (protocol_.is_transparent()) {
       space = decoder_.get_input_space();
       byte_count = receive_bytes(space);
       decoder_.commit_input(byte_count);
       dispatch_frames();
     } else {
       const BufferPool::Buffer buffer = context_.pool.acquire_buffer();
-      space = {buffer.get(),
-               get_principal() ? FrameDecoder::kWindowBytes : Channel::kMaxHandshakeBytes};
+      space = {buffer.get(), get_principal() ? FrameDecoder::kWindowBytes
+                                             : ConnectionProtocol::kMaxHandshakeBytes};
       byte_count = receive_bytes(space);
       consume_input(space.first(byte_count));
     }
@@ -158,7 +158,7 @@ ssize_t Connection::read_socket(MutableBytes space) {
   if (refuses_descriptors_) {
     return receive_without_descriptors(socket_.get(), space);
   }
-  if (get_principal() || !channel_.uses_shared_memory()) {
+  if (get_principal() || !protocol_.uses_shared_memory()) {
     return recv(socket_.get(), space.data(), space.size(), 0);
   }
   FileDescriptor memory;
@@ -172,7 +172,7 @@ ssize_t Connection::read_socket(MutableBytes space) {
 void Connection::accept_rings(const FileDescriptor& memory) {
   if (auto rings = SharedRings::map_memory(memory, SharedRings::Side::kInitiator, socket_.get())) {
     rings_ = std::move(*rings);
-    channel_.record_rings();
+    protocol_.record_rings();
   } else {
     fail_with_error(rings.error());
   }
@@ -186,14 +186,14 @@ void Connection::offer_rings() {
     return SharedRings::map_memory(descriptor, SharedRings::Side::kAcceptor, socket_.get(),
                                    context_.options.ring_reclaimer);
   });
-  const Bytes message = channel_.get_output().get_front();
+  const Bytes message = protocol_.get_output().get_front();
   const Result<void> result = rings.and_then([&](const auto& /*rings*/) {
     return send_with_descriptor(socket_.get(), message, *memory,
                                 context_.options.max_descriptors_in_flight);
   });
   if (result) {
     rings_ = std::move(*rings);
-    channel_.get_output().consume_front(message.size());
+    protocol_.get_output().consume_front(message.size());
   } else {
     context_.report_warning("a local client gets no shared memory: " + result.error().message);
   }
@@ -204,7 +204,8 @@ void Connection::consume_input(Bytes input) {
     advance_handshake(input);
   }
   while (get_principal() && !close_reason_) {
-    const Result<std::size_t> byte_count = channel_.decode_input(input, decoder_.get_input_space());
+    const Result<std::size_t> byte_count =
+        protocol_.decode_input(input, decoder_.get_input_space());
     if (!byte_count) {
       fail_with_error(byte_count.error());
     } else if (*byte_count == 0) {
@@ -214,18 +215,18 @@ void Connection::consume_input(Bytes input) {
       dispatch_frames();
     }
   }
-  if (!channel_.get_output().is_empty()) {
+  if (!protocol_.get_output().is_empty()) {
     schedule_flush();
   }
 }
 
 void Connection::advance_handshake(Bytes& input) {
-  if (const Result<void> result = channel_.advance_handshake(input); !result) {
-    const Bytes refusal = channel_.get_output().get_front();
+  if (const Result<void> result = protocol_.advance_handshake(input); !result) {
+    const Bytes refusal = protocol_.get_output().get_front();
     ::send(socket_.get(), refusal.data(), refusal.size(), MSG_NOSIGNAL);
     fail_with_error(result.error());
   } else if (get_principal() && handler_ == nullptr) {
-    if (channel_.uses_shared_memory()) {
+    if (protocol_.uses_shared_memory()) {
       offer_rings();
     }
     context_.admit_connection(*this);
@@ -309,12 +310,12 @@ void Connection::flush_output() {
 void Connection::send_staged_parts() {
   std::span<iovec> parts = staged_parts_;
   while (!parts.empty() && !close_reason_) {
-    if (channel_.is_transparent() && channel_.get_output().is_empty() && !is_blocked_) {
+    if (protocol_.is_transparent() && protocol_.get_output().is_empty() && !is_blocked_) {
       const std::size_t part_count = std::min<std::size_t>(parts.size(), IOV_MAX);
       parts = skip_bytes(parts, send_parts(parts.first(part_count)));
       continue;
     }
-    const Result<std::size_t> byte_count = channel_.encode_output(parts, kEncodeSliceBytes);
+    const Result<std::size_t> byte_count = protocol_.encode_output(parts, kEncodeSliceBytes);
     if (!byte_count) {
       fail_with_error(byte_count.error());
       return;
@@ -327,7 +328,7 @@ void Connection::send_staged_parts() {
 }
 
 void Connection::send_queued_output() {
-  ByteQueue& output = channel_.get_output();
+  ByteQueue& output = protocol_.get_output();
   while (!output.is_empty() && !close_reason_) {
     iovec front = to_iovec(output.get_front());
     const std::size_t byte_count = send_parts({&front, 1});

@@ -1,4 +1,4 @@
-// One stream socket: moves bytes between it, its Channel and its handler.
+// One stream socket: moves bytes between it, its ConnectionProtocol and its handler.
 #pragma once
 
 #include <functional>
@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
-#include "net/channel.h"
+#include "net/connection_protocol.h"
 #include "net/epoll.h"
 #include "net/frame_codec.h"
 #include "net/tcp_counters.h"
@@ -36,14 +36,14 @@ struct ConnectionContext {
 
 class Connection {
  public:
-  // `peer_name` appears in warnings. The other arguments construct the Channel.
-  template <typename... ChannelArguments>
+  // `peer_name` appears in warnings. The other arguments construct the ConnectionProtocol.
+  template <typename... ProtocolArguments>
   Connection(ConnectionContext& context, ConnectionId id, std::string peer_name,
-             const ChannelArguments&... channel_arguments)
+             const ProtocolArguments&... protocol_arguments)
       : context_(context),
         id_(id),
         peer_name_(std::move(peer_name)),
-        channel_(context.pool, channel_arguments...),
+        protocol_(context.pool, protocol_arguments...),
         decoder_(context.pool) {}
 
   // Takes a socket that is connected or connecting. `epoll` watches it until the first frame of a
@@ -60,7 +60,7 @@ class Connection {
 
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   [[nodiscard]] const std::optional<Principal>& get_principal() const {
-    return channel_.get_principal();
+    return protocol_.get_principal();
   }
   [[nodiscard]] ConnectionHandler* get_handler() const { return handler_; }
   void set_handler(ConnectionHandler* handler) { handler_ = handler; }
@@ -78,7 +78,7 @@ class Connection {
   void stage_bytes(Bytes bytes);
   void flush_output();
   [[nodiscard]] std::size_t get_queued_bytes() const {
-    return staged_bytes_ + channel_.get_queued_bytes();
+    return staged_bytes_ + protocol_.get_queued_bytes();
   }
   // Sets has_observed_queue_shrunk the next time that the socket takes bytes.
   void observe_queue() { is_queue_observed_ = true; }
@@ -122,7 +122,7 @@ class Connection {
   Epoll* epoll_ = nullptr;              // Watches socket_.
   std::shared_ptr<SharedRings> rings_;  // If set, the socket carries only signals.
   ConnectionHandler* handler_ = nullptr;
-  Channel channel_;
+  ConnectionProtocol protocol_;
   FrameDecoder decoder_;
   std::vector<iovec> staged_parts_;
   std::size_t staged_bytes_ = 0;

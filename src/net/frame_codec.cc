@@ -23,8 +23,8 @@ bool is_within_limits(std::size_t body_bytes, std::size_t payload_bytes) {
 
 }  // namespace
 
-Bytes FrameEncoder::encode_frame(FrameType type, std::initializer_list<Bytes> body,
-                                 std::size_t payload_bytes) {
+Bytes FrameHeaderEncoder::encode_frame(FrameType type, std::initializer_list<Bytes> body,
+                                       std::size_t payload_bytes) {
   std::size_t body_bytes = 0;
   for (const Bytes part : body) {
     body_bytes += part.size();

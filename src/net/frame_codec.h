@@ -21,9 +21,9 @@ inline constexpr std::size_t kMaxFrameBytes =
     sizeof(FrameHeader) + kMaxFrameBodyBytes + kMaxFramePayloadBytes;
 
 // Holds the headers and bodies of the frames that wait for the next flush, for all connections.
-class FrameEncoder {
+class FrameHeaderEncoder {
  public:
-  explicit FrameEncoder(BufferPool& pool) : pool_(pool) {}
+  explicit FrameHeaderEncoder(BufferPool& pool) : pool_(pool) {}
 
   // Returns the header followed by the body. Consecutive results are usually adjacent in memory.
   Bytes encode_frame(FrameType type, std::initializer_list<Bytes> body, std::size_t payload_bytes);

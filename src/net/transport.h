@@ -90,7 +90,7 @@ class Transport {
 
   TransportOptions options_;
   ConnectionContext context_;
-  FrameEncoder encoder_;
+  FrameHeaderEncoder encoder_;
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   ConnectionId last_connection_id_ = kNoConnection;
   LocalAddresses local_addresses_;

@@ -21,7 +21,7 @@ function(ramvol_add_fuzzer name)
   add_dependencies(fuzzers ${name}_fuzzer)
 endfunction()
 
-ramvol_add_fuzzer(channel ramvol_api)
+ramvol_add_fuzzer(protocol ramvol_api)
 ramvol_add_fuzzer(data_plane ramvol_sim)
 ramvol_add_fuzzer(journal ramvol_fs GTest::gtest)
 ramvol_add_fuzzer(rings ramvol_net)

@@ -13,7 +13,7 @@ namespace {
 class FrameCodecTest : public ::testing::Test {
  protected:
   std::string encode_frame(const ReceivedFrame& frame) {
-    FrameEncoder encoder(pool_);
+    FrameHeaderEncoder encoder(pool_);
     const Bytes bytes =
         encoder.encode_frame(frame.type, {to_bytes(frame.body)}, frame.payload.size());
     return std::string(to_string_view(bytes)) + frame.payload;

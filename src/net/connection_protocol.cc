@@ -1,4 +1,4 @@
-#include "net/channel.h"
+#include "net/connection_protocol.h"
 
 #include <algorithm>
 
@@ -7,7 +7,8 @@
 
 namespace ramvol::net {
 
-Channel::Channel(BufferPool& pool, const Hello& hello, const Credential& credential)
+ConnectionProtocol::ConnectionProtocol(BufferPool& pool, const Hello& hello,
+                                       const Credential& credential)
     : output_(pool), held_frames_(pool) {
   if (hello.transport_kind == TransportKind::kTls) {
     tls_session_ = std::make_unique<TlsSession>(hello, credential, output_);
@@ -19,10 +20,10 @@ Channel::Channel(BufferPool& pool, const Hello& hello, const Credential& credent
   RAMVOL_CHECK(result, "cannot start a handshake: {}", result.error().message);
 }
 
-Channel::Channel(BufferPool& pool, const AcceptPolicy& policy)
+ConnectionProtocol::ConnectionProtocol(BufferPool& pool, const AcceptPolicy& policy)
     : output_(pool), held_frames_(pool), accept_policy_(policy) {}
 
-Result<void> Channel::advance_handshake(Bytes& input) {
+Result<void> ConnectionProtocol::advance_handshake(Bytes& input) {
   if (accept_policy_) {
     if (input.empty()) {
       return {};
@@ -52,7 +53,7 @@ Result<void> Channel::advance_handshake(Bytes& input) {
   return release_held_frames();
 }
 
-Result<void> Channel::release_held_frames() {
+Result<void> ConnectionProtocol::release_held_frames() {
   while (!held_frames_.is_empty()) {
     const iovec front = to_iovec(held_frames_.get_front());
     RAMVOL_RETURN_IF_ERROR(encode_output({&front, 1}));
@@ -61,7 +62,7 @@ Result<void> Channel::release_held_frames() {
   return {};
 }
 
-Result<std::size_t> Channel::decode_input(Bytes& input, MutableBytes output) {
+Result<std::size_t> ConnectionProtocol::decode_input(Bytes& input, MutableBytes output) {
   if (tls_session_) {
     return tls_session_->decrypt_input(input, output);
   }
@@ -71,7 +72,8 @@ Result<std::size_t> Channel::decode_input(Bytes& input, MutableBytes output) {
   return byte_count;
 }
 
-Result<std::size_t> Channel::encode_output(std::span<const iovec> parts, std::size_t max_bytes) {
+Result<std::size_t> ConnectionProtocol::encode_output(std::span<const iovec> parts,
+                                                      std::size_t max_bytes) {
   const bool is_encrypted = principal_ && tls_session_;
   TlsSession::RecordBuffer record;
   std::size_t total_bytes = 0;

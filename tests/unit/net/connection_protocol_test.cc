@@ -1,5 +1,5 @@
 // The handshakes in memory, where a test can replay, redirect and change their bytes.
-#include "net/channel.h"
+#include "net/connection_protocol.h"
 
 #include <gmock/gmock.h>
 
@@ -13,38 +13,38 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::Not;
 
-std::string take_output(Channel& channel) {
-  std::string output(to_string_view(channel.get_output().get_front()));
-  channel.get_output().consume_front(output.size());
+std::string take_output(ConnectionProtocol& protocol) {
+  std::string output(to_string_view(protocol.get_output().get_front()));
+  protocol.get_output().consume_front(output.size());
   return output;
 }
 
 // Returns the frame bytes that `wire_bytes` carry. They are passed one at a time.
-Result<std::string> deliver_bytes(Channel& channel, std::string_view wire_bytes) {
+Result<std::string> deliver_bytes(ConnectionProtocol& protocol, std::string_view wire_bytes) {
   std::string frames;
   for (const char& byte : wire_bytes) {
     Bytes input = to_bytes({&byte, 1});
-    if (!channel.get_principal()) {
-      RAMVOL_RETURN_IF_ERROR(channel.advance_handshake(input));
+    if (!protocol.get_principal()) {
+      RAMVOL_RETURN_IF_ERROR(protocol.advance_handshake(input));
       continue;
     }
     std::array<std::byte, 256> output{};
-    const Result<std::size_t> byte_count = channel.decode_input(input, output);
+    const Result<std::size_t> byte_count = protocol.decode_input(input, output);
     RAMVOL_RETURN_IF_ERROR(byte_count);
     frames += to_string_view(output).substr(0, *byte_count);
   }
   return frames;
 }
 
-class ChannelTest : public ::testing::TestWithParam<TransportKind> {
+class ProtocolTest : public ::testing::TestWithParam<TransportKind> {
  protected:
-  ChannelTest() {
+  ProtocolTest() {
     const iovec part = to_iovec(to_bytes("confidential"));
     EXPECT_TRUE(initiator_.encode_output({&part, 1}));
   }
 
   // Returns the initiator's two flights, after it has authenticated `acceptor`.
-  std::pair<std::string, std::string> exchange_flights(Channel& acceptor) {
+  std::pair<std::string, std::string> exchange_flights(ConnectionProtocol& acceptor) {
     std::string first_flight = take_output(initiator_);
     EXPECT_TRUE(deliver_bytes(acceptor, first_flight));
     EXPECT_TRUE(deliver_bytes(initiator_, take_output(acceptor)));
@@ -54,7 +54,7 @@ class ChannelTest : public ::testing::TestWithParam<TransportKind> {
   }
 
   std::string get_refusal() {
-    Channel acceptor(pool_, policy_);
+    ConnectionProtocol acceptor(pool_, policy_);
     const std::string message = deliver_bytes(acceptor, take_output(initiator_)).error().message;
     EXPECT_EQ(deliver_bytes(initiator_, take_output(acceptor)).error().code,
               ErrorCode::kPermissionDenied);
@@ -64,7 +64,8 @@ class ChannelTest : public ::testing::TestWithParam<TransportKind> {
   BufferPool pool_;
   Address address_ = resolve_address("127.0.0.1:7000").value();
   AcceptPolicy policy_{.secret = generate_key(), .node_address = address_};
-  Channel initiator_{pool_, make_hello({}, GetParam(), address_), {.key = policy_.secret}};
+  ConnectionProtocol initiator_{
+      pool_, make_hello({}, GetParam(), address_), {.key = policy_.secret}};
 };
 
 // An acceptor of 0.1.0 sends the rings with its challenge, and knows only the plain proof.
@@ -72,9 +73,9 @@ TEST(RingRequest, IsMadeOnlyIfTheChallengeBroughtNoRings) {
   BufferPool pool;
   const AcceptPolicy policy{.secret = generate_key(), .is_unix_socket = true};
   for (const bool has_early_rings : {false, true}) {
-    Channel initiator(pool, make_hello({}, TransportKind::kSharedMemory, {}),
-                      {.key = policy.secret});
-    Channel acceptor(pool, policy);
+    ConnectionProtocol initiator(pool, make_hello({}, TransportKind::kSharedMemory, {}),
+                                 {.key = policy.secret});
+    ConnectionProtocol acceptor(pool, policy);
     ASSERT_TRUE(deliver_bytes(acceptor, take_output(initiator)));
     EXPECT_FALSE(acceptor.uses_shared_memory());
     if (has_early_rings) {
@@ -91,8 +92,8 @@ TEST(RingRequest, IsMadeOnlyIfTheChallengeBroughtNoRings) {
   }
 }
 
-TEST_P(ChannelTest, SendsFramesAfterOneRoundTripAndNotBefore) {
-  Channel acceptor(pool_, policy_);
+TEST_P(ProtocolTest, SendsFramesAfterOneRoundTripAndNotBefore) {
+  ConnectionProtocol acceptor(pool_, policy_);
   const auto [first_flight, second_flight] = exchange_flights(acceptor);
   EXPECT_THAT(first_flight, Not(HasSubstr("confidential")));
   EXPECT_EQ(second_flight.find("confidential") == std::string::npos,
@@ -100,76 +101,76 @@ TEST_P(ChannelTest, SendsFramesAfterOneRoundTripAndNotBefore) {
   EXPECT_EQ(deliver_bytes(acceptor, second_flight).value(), "confidential");
 }
 
-TEST_P(ChannelTest, RefusesReplayedSession) {
-  Channel acceptor(pool_, policy_);
+TEST_P(ProtocolTest, RefusesReplayedSession) {
+  ConnectionProtocol acceptor(pool_, policy_);
   const auto [first_flight, second_flight] = exchange_flights(acceptor);
-  Channel second_acceptor(pool_, policy_);
+  ConnectionProtocol second_acceptor(pool_, policy_);
   EXPECT_EQ(deliver_bytes(second_acceptor, first_flight + second_flight).error().code,
             ErrorCode::kPermissionDenied);
   EXPECT_FALSE(second_acceptor.get_principal());
 }
 
-TEST_P(ChannelTest, RefusesHandshakeAddressedToAnotherNode) {
+TEST_P(ProtocolTest, RefusesHandshakeAddressedToAnotherNode) {
   policy_.node_address.port = 7001;
   EXPECT_THAT(get_refusal(), HasSubstr("address=127.0.0.1:7000 is not an address of the node"));
 }
 
-TEST_P(ChannelTest, AcceptsAnotherAddressOfSameNode) {
+TEST_P(ProtocolTest, AcceptsAnotherAddressOfSameNode) {
   policy_.bound_address = std::exchange(policy_.node_address, {});
-  Channel acceptor(pool_, policy_);
+  ConnectionProtocol acceptor(pool_, policy_);
   EXPECT_EQ(deliver_bytes(acceptor, exchange_flights(acceptor).second).value(), "confidential");
 }
 
-INSTANTIATE_TEST_SUITE_P(Transports, ChannelTest,
+INSTANTIATE_TEST_SUITE_P(Transports, ProtocolTest,
                          ::testing::Values(TransportKind::kTcp, TransportKind::kTls));
 
-using PlaintextChannelTest = ChannelTest;
+using PlaintextProtocolTest = ProtocolTest;
 
-TEST_P(PlaintextChannelTest, RefusesHandshakeFromAnotherKindOfSocket) {
+TEST_P(PlaintextProtocolTest, RefusesHandshakeFromAnotherKindOfSocket) {
   policy_.is_unix_socket = true;
   EXPECT_THAT(get_refusal(), HasSubstr("another kind of socket"));
 }
 
-TEST_P(PlaintextChannelTest, IsRefusedWhereTlsIsRequired) {
+TEST_P(PlaintextProtocolTest, IsRefusedWhereTlsIsRequired) {
   policy_.requires_tls = true;
   EXPECT_THAT(get_refusal(), HasSubstr("requires TLS"));
 }
 
-TEST_P(PlaintextChannelTest, ProofCoversEveryByteOfHello) {
+TEST_P(PlaintextProtocolTest, ProofCoversEveryByteOfHello) {
   const std::string hello = take_output(initiator_);
   Hello original;
   std::memcpy(static_cast<void*>(&original), hello.data(), sizeof(original));
   for (std::size_t index = 0; index < hello.size(); ++index) {
     std::string changed = hello;
     changed[index] ^= 3;
-    Channel initiator(pool_, original, {.key = policy_.secret});
-    Channel acceptor(pool_, policy_);
+    ConnectionProtocol initiator(pool_, original, {.key = policy_.secret});
+    ConnectionProtocol acceptor(pool_, policy_);
     EXPECT_FALSE(deliver_bytes(acceptor, changed) &&
                  deliver_bytes(initiator, take_output(acceptor)))
         << "index=" << index;
   }
 }
 
-TEST_P(PlaintextChannelTest, RefusesReflectedProof) {
-  Channel acceptor(pool_, policy_);
+TEST_P(PlaintextProtocolTest, RefusesReflectedProof) {
+  ConnectionProtocol acceptor(pool_, policy_);
   ASSERT_TRUE(deliver_bytes(acceptor, take_output(initiator_)));
   const std::string challenge = take_output(acceptor);
   EXPECT_FALSE(deliver_bytes(acceptor, challenge.substr(challenge.size() - sizeof(Key))));
 }
 
-INSTANTIATE_TEST_SUITE_P(Tcp, PlaintextChannelTest, ::testing::Values(TransportKind::kTcp));
+INSTANTIATE_TEST_SUITE_P(Tcp, PlaintextProtocolTest, ::testing::Values(TransportKind::kTcp));
 
-using TlsChannelTest = ChannelTest;
+using TlsProtocolTest = ProtocolTest;
 
-TEST_P(TlsChannelTest, RefusesChangedRecord) {
-  Channel acceptor(pool_, policy_);
+TEST_P(TlsProtocolTest, RefusesChangedRecord) {
+  ConnectionProtocol acceptor(pool_, policy_);
   std::string second_flight = exchange_flights(acceptor).second;
   second_flight[second_flight.size() - 20] ^= 1;
   EXPECT_THAT(deliver_bytes(acceptor, second_flight).error().message, HasSubstr("TLS read failed"));
 }
 
-TEST_P(TlsChannelTest, UpdatesItsKeyAfterTheRecordLimit) {
-  Channel acceptor(pool_, policy_);
+TEST_P(TlsProtocolTest, UpdatesItsKeyAfterTheRecordLimit) {
+  ConnectionProtocol acceptor(pool_, policy_);
   ASSERT_TRUE(deliver_bytes(acceptor, exchange_flights(acceptor).second));
   const iovec part = to_iovec(to_bytes("x"));
   std::map<std::size_t, std::size_t> write_counts;  // By the size of the output.
@@ -186,14 +187,14 @@ TEST_P(TlsChannelTest, UpdatesItsKeyAfterTheRecordLimit) {
   EXPECT_EQ(write_counts.rbegin()->second, 1);  // The write that a KeyUpdate record precedes.
 }
 
-TEST_P(TlsChannelTest, LimitsBytesBeforeAuthentication) {
-  Channel acceptor(pool_, policy_);
+TEST_P(TlsProtocolTest, LimitsBytesBeforeAuthentication) {
+  ConnectionProtocol acceptor(pool_, policy_);
   const std::string record_header("\x16\x03\x01\x40\x00", 5);
   EXPECT_THAT(deliver_bytes(acceptor, record_header + std::string(5000, '\1')).error().message,
               HasSubstr("handshake_bytes=4097"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Tls, TlsChannelTest, ::testing::Values(TransportKind::kTls));
+INSTANTIATE_TEST_SUITE_P(Tls, TlsProtocolTest, ::testing::Values(TransportKind::kTls));
 
 }  // namespace
 }  // namespace ramvol::net

@@ -6,7 +6,7 @@
 #include "api/token.h"
 #include "base/check.h"
 #include "fuzz/fuzz_input.h"
-#include "net/channel.h"
+#include "net/connection_protocol.h"
 #include "net/frame_codec.h"
 
 namespace ramvol::net {
@@ -27,30 +27,31 @@ Bytes take_piece(Bytes& input, std::size_t piece_bytes) {
 }
 
 // No input can contain a proof, because it does not know the random nonce.
-void fuzz_handshake(Channel&& channel, Bytes input, std::size_t piece_bytes) {
+void fuzz_handshake(ConnectionProtocol&& protocol, Bytes input, std::size_t piece_bytes) {
   while (!input.empty()) {
     Bytes piece = take_piece(input, piece_bytes);
-    if (!channel.advance_handshake(piece)) {
+    if (!protocol.advance_handshake(piece)) {
       return;
     }
-    RAMVOL_CHECK(piece.empty() && !channel.get_principal());
-    RAMVOL_CHECK(channel.get_queued_bytes() <= Channel::kMaxHandshakeBytes);
+    RAMVOL_CHECK(piece.empty() && !protocol.get_principal());
+    RAMVOL_CHECK(protocol.get_queued_bytes() <= ConnectionProtocol::kMaxHandshakeBytes);
   }
 }
 
 // Reaches the checks behind OpenSSL's parser, by flipping the bits of a genuine ClientHello.
 void fuzz_client_hello(Bytes input, std::size_t piece_bytes) {
-  Channel initiator(get_pool(), make_hello({}, TransportKind::kTls, kNodeAddress),
-                    {.key = kSecret});
+  ConnectionProtocol initiator(get_pool(), make_hello({}, TransportKind::kTls, kNodeAddress),
+                               {.key = kSecret});
   std::string flight(to_string_view(initiator.get_output().get_front()));
   while (const auto bit_index = consume_record<std::uint16_t>(input)) {
     char& byte = flight[*bit_index / 8 % flight.size()];
     byte = static_cast<char>(byte ^ (1 << (*bit_index % 8)));
   }
-  fuzz_handshake(Channel(get_pool(), {.secret = kSecret}), to_bytes(flight), piece_bytes);
+  fuzz_handshake(ConnectionProtocol(get_pool(), {.secret = kSecret}), to_bytes(flight),
+                 piece_bytes);
 }
 
-void transfer_handshake_bytes(Channel& sender, Channel& receiver) {
+void transfer_handshake_bytes(ConnectionProtocol& sender, ConnectionProtocol& receiver) {
   Bytes flight = sender.get_output().get_front();
   const std::size_t byte_count = flight.size();
   RAMVOL_CHECK(receiver.advance_handshake(flight) && flight.empty());
@@ -59,9 +60,9 @@ void transfer_handshake_bytes(Channel& sender, Channel& receiver) {
 
 // No input can contain a valid record, because it does not know the session key.
 void fuzz_tls_records(Bytes input, std::size_t piece_bytes) {
-  Channel initiator(get_pool(), make_hello({}, TransportKind::kTls, kNodeAddress),
-                    {.key = kSecret});
-  Channel acceptor(get_pool(), {.secret = kSecret});
+  ConnectionProtocol initiator(get_pool(), make_hello({}, TransportKind::kTls, kNodeAddress),
+                               {.key = kSecret});
+  ConnectionProtocol acceptor(get_pool(), {.secret = kSecret});
   transfer_handshake_bytes(initiator, acceptor);
   transfer_handshake_bytes(acceptor, initiator);
   transfer_handshake_bytes(initiator, acceptor);
@@ -111,7 +112,7 @@ void fuzz_frame_sizes(Bytes input, std::size_t piece_bytes) {
     }
     return content;
   }();
-  FrameEncoder encoder(get_pool());
+  FrameHeaderEncoder encoder(get_pool());
   std::string stream;
   while (const auto sizes = consume_record<std::array<std::uint32_t, 2>>(input)) {
     const Bytes body = to_bytes(kContent).first((*sizes)[0] % (kMaxFrameBodyBytes + 1));
@@ -136,15 +137,17 @@ void fuzz_selected_target(Bytes input) {
   const bool is_variant = (target & 0x80) != 0;
   switch (target % 8) {
     case 0:
-      fuzz_handshake(Channel(get_pool(), {.secret = kSecret, .is_unix_socket = is_variant}), input,
-                     piece_bytes);
+      fuzz_handshake(
+          ConnectionProtocol(get_pool(), {.secret = kSecret, .is_unix_socket = is_variant}), input,
+          piece_bytes);
       break;
     case 1:
-      fuzz_handshake(Channel(get_pool(),
-                             make_hello({}, is_variant ? TransportKind::kTls : TransportKind::kTcp,
-                                        kNodeAddress),
-                             {.key = kSecret}),
-                     input, piece_bytes);
+      fuzz_handshake(
+          ConnectionProtocol(
+              get_pool(),
+              make_hello({}, is_variant ? TransportKind::kTls : TransportKind::kTcp, kNodeAddress),
+              {.key = kSecret}),
+          input, piece_bytes);
       break;
     case 2:
       fuzz_tls_records(input, piece_bytes);

@@ -9,14 +9,14 @@
 
 namespace ramvol::net {
 
-class Channel {
+class ConnectionProtocol {
  public:
   // Limits what a peer may send before it is authenticated.
   static constexpr std::size_t kMaxHandshakeBytes = 4 * kKiB;
 
   // The initiator uses TLS if hello.transport_kind says so. The acceptor follows the initiator.
-  Channel(BufferPool& pool, const Hello& hello, const Credential& credential);
-  Channel(BufferPool& pool, const AcceptPolicy& policy);
+  ConnectionProtocol(BufferPool& pool, const Hello& hello, const Credential& credential);
+  ConnectionProtocol(BufferPool& pool, const AcceptPolicy& policy);
 
   // The initiator's principal, once the peer is authenticated.
   [[nodiscard]] const std::optional<Principal>& get_principal() const { return principal_; }
