@@ -8,9 +8,11 @@ import pytest
 
 from harness.files import MIB, WRITER_MODES, punch_hole
 from harness.front_ends import mount_volume
+from harness.waiting import wait_until
 
 PAGE_SIZE = 4096
 CONTENTS = random.Random(1).randbytes(MIB + 1000)
+MAX_LAYER_COUNT = 16  # Past it, publishing waits for the copy.
 
 
 def create_clone(cluster):
@@ -47,3 +49,20 @@ def test_writes_stores_and_holes_combine_with_inherited_pages(cluster, mode):
             assert os.lseek(file.fileno(), 0, os.SEEK_HOLE) == 21 * PAGE_SIZE
     with mount_volume(cluster, "parent", "--read-only") as parent:
         assert (parent.path / "file").read_bytes() == CONTENTS
+
+
+def test_a_cache_keeps_a_bounded_number_of_layers(cluster):
+    directory = cluster.make_path("cache")
+    script = 'cd "$0"; echo $1 >>log; head -c 100000 /dev/urandom | tee "$2" >$1; cp "$2" "$2.$1"'
+    source = cluster.make_path("source")
+    version_count = MAX_LAYER_COUNT + 4
+    for version in range(version_count):
+        cluster.run("run", "--cache", f"key:{directory}", "--size", "16MiB", "--", "sh", "-ec",
+                    script, directory, version, source)
+
+    checks = "; ".join(f'cmp {version} "{source}.{version}"' for version in range(version_count))
+    output = cluster.run("run", "--cache", f"key:{directory}:no-save", "--", "sh", "-ec",
+                         f'cd "$0"; {checks}; cat log', directory).stdout
+    assert output.split() == [b"%d" % version for version in range(version_count)]
+    wait_until(lambda: len(cluster.run_json("volume", "list")) <= MAX_LAYER_COUNT,
+               "the layers of the flattened versions were deleted")
