@@ -84,16 +84,10 @@ Result<void> FileSystem::start_writer() {
   }
   writer_.emplace(channel_, options_, reader_.take_state());
   queue_.emplace(channel_, *writer_);
-  flattener_.emplace(channel_, *writer_, options_.flattening_bounds);
-  return {};
-}
-
-void FileSystem::copy_layers(Callback<void> callback) {
-  if (flattener_ && !channel_.get_layers().empty()) {
-    flattener_->copy_layers(std::move(callback));
-  } else {
-    callback({});
+  if (options_.may_publish) {
+    flattener_.emplace(channel_, *writer_, options_.flattening_bounds);
   }
+  return {};
 }
 
 Time FileSystem::poll() {

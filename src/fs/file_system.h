@@ -31,9 +31,6 @@ class FileSystem {
   // clone that is too small for the files of its parent.
   void load_metadata(Callback<void> callback);
 
-  // Makes a writer's clone a plain copy of its parent. Needs poll().
-  void copy_layers(Callback<void> callback);
-
   // Performs the work that is due, and returns when to call again. Call it after every batch of
   // operations too.
   Time poll();

@@ -16,11 +16,6 @@ class Flattener {
 
   // Starts the copy once the clone has changed and is past a bound, and continues it.
   void poll();
-  // Copies everything, whatever the bounds.
-  void copy_layers(Callback<void> callback) {
-    state_ = State::kCopying;
-    finish_callback_ = std::move(callback);
-  }
   // Waits for the copy if the clone is past twice a bound, and otherwise ends it. No change may
   // follow, and the caller must still wait for the acknowledgement of the copy. Fails only if the
   // copy was required.

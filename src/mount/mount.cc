@@ -78,12 +78,6 @@ Result<void> Mount::start() {
   state_.clock = std::move(*clock);
   RAMVOL_RETURN_IF_ERROR(run_until_complete(
       [this](Callback<void> callback) { state_.file_system->load_metadata(std::move(callback)); }));
-  std::optional<Result<void>> copy_result;
-  state_.file_system->copy_layers([&](Result<void> result) { copy_result = std::move(result); });
-  while (!copy_result) {
-    loop_.run_once(state_.file_system->poll() <= loop_.get_time() ? 0ms : 1ms);
-  }
-  RAMVOL_RETURN_IF_ERROR(*copy_result);
 
   state_.prefetcher = std::make_unique<Prefetcher>(*state_.file_system, prefetch_bytes_);
   state_.cache = select_kernel_cache(state_.options, *state_.file_system);
