@@ -210,6 +210,14 @@ TEST_F(Clone, OfAnUnwrittenVolumeBelongsToItsFirstWriter) {
   }
 }
 
+TEST_F(Clone, IsNoCompleteCopyWhileItsJournalContinuesAnother) {
+  const Volume clone = seal_and_clone(parent);
+  TestMount writer(*clone, true, {.may_publish = true});
+  ASSERT_TRUE(writer.write(file_id, 0, text));
+  ASSERT_EQ(writer.file_system.get_tree().get_inherited_page_count(), 0);
+  EXPECT_FALSE(writer.finish_clone()->is_complete_copy);
+}
+
 TEST_F(Clone, IsNotEmptyWithoutItsLayers) {
   const Volume clone = seal_and_clone(parent);
   clone->layers.clear();
