@@ -22,6 +22,7 @@ LayerReader::LayerReader(Dispatcher& dispatcher, const VolumeRoute& clone) {
 
 std::vector<LayerInfo> LayerReader::get_layers() const {
   std::vector<LayerInfo> layers;
+  layers.reserve(channels_.size());
   for (const auto& channel : channels_) {
     layers.push_back({channel->get_route().volume_id, channel->get_route().stored_bytes});
   }

@@ -9,7 +9,7 @@ foreach(archive ${archives})
 endforeach()
 
 add_executable(image_test file_system_image_test.cc segment_image_test.cc
-               ../unit/fs/memory_volume.cc)
+               ../sim/scenarios/root_scenario.cc ../unit/fs/memory_volume.cc)
 target_compile_definitions(image_test PRIVATE RAMVOL_IMAGE_DIRECTORY="${image_directory}")
 target_link_libraries(image_test ramvol_sim GTest::gmock GTest::gtest_main)
 set_target_properties(image_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)

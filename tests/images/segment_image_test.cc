@@ -1,8 +1,7 @@
 // The segments that any version left must recover warm: with the root's records, the pages, the log
 // and the attachment, and without an election. Each image is one node of a cluster of three.
 #include "images/image_files.h"
-#include "sim/cluster/simulated_cluster.h"
-#include "sim/scenarios/assertions.h"
+#include "sim/scenarios/clone_scenario.h"
 
 namespace ramvol::sim {
 namespace {
@@ -15,6 +14,16 @@ struct ImageHeader {
   Incarnation incarnation;
   Time time;
 };
+
+void store_images(SimulatedCluster& cluster, const std::string& prefix) {
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    const ImageHeader header{node.get_incarnation(), node.get_clock().read_time()};
+    std::string image(to_string_view(get_record_bytes(header)));
+    image += to_string_view(node.get_segment());
+    image.resize(image.find_last_not_of('\0') + 1);
+    store_current_image(prefix + node.get_name() + ".segment", image);
+  }
+}
 
 void create_images() {
   SimulatedCluster cluster(kClusterOptions);
@@ -33,19 +42,12 @@ void create_images() {
   writer.start_write(0, "rolled back");
   cluster.advance_time(10ms);
   ASSERT_EQ(leader.get_data_plane(), nullptr);
-
-  for (SimulatedNode& node : cluster.get_nodes()) {
-    const ImageHeader header{node.get_incarnation(), node.get_clock().read_time()};
-    std::string image(to_string_view(get_record_bytes(header)));
-    image += to_string_view(node.get_segment());
-    image.resize(image.find_last_not_of('\0') + 1);
-    store_current_image(node.get_name() + ".segment", image);
-  }
+  store_images(cluster, "");
 }
 
-void restore_images(SimulatedCluster& cluster, const std::filesystem::path& directory) {
+void restore_images(SimulatedCluster& cluster, const std::filesystem::path& directory, const std::string& prefix = "") {
   for (SimulatedNode& node : cluster.get_nodes()) {
-    const std::string image = load_image(directory / (node.get_name() + ".segment"));
+    const std::string image = load_image(directory / (prefix + node.get_name() + ".segment"));
     Bytes input = to_bytes(image);
     const ImageHeader header = consume_record<ImageHeader>(input).value();
     node.restore_anchor(header.incarnation, input);
@@ -83,6 +85,48 @@ TEST(SegmentImage, OfEveryVersionRecoversWarm) {
     EXPECT_OK(
         client.call_root(&RootClient::create_volume, CreateVolumeOptions{"new", route->parameters})
             .wait_for_result());
+  }
+}
+
+// A clone, its deleted parent, and a cache of two versions.
+void create_clone_images() {
+  CloneScenario scenario(kClusterOptions);
+  scenario.create_parent("parent", "inherits");
+  ASSERT_OK(scenario.clone_volume("parent", "clone"));
+  ASSERT_OK(scenario.call_root(&RootClient::delete_volume, "parent"));
+  scenario.publish_version("key", "version1");
+  scenario.cluster.advance_time(1s);
+  scenario.publish_version("key", "version2");
+  scenario.cluster.advance_time(1s);
+  store_images(scenario.cluster, "clones-");
+}
+
+TEST(SegmentImage, WithClonesKeepsLayersAndKeys) {
+  create_clone_images();
+  for (const std::filesystem::path& directory : list_image_directories("clones-node-0.segment")) {
+    SCOPED_TRACE(directory);
+    SimulatedCluster cluster(kClusterOptions);
+    restore_images(cluster, directory, "clones-");
+    SimulatedClient& client = cluster.add_client();
+    const auto attach_route = [&](const VolumeRoute& route) {
+      register_volume(cluster.get_volumes(), route);
+      return cluster.attach_writer(route.volume_id).value();
+    };
+
+    const VolumeRoute clone =
+        client.call_root(&RootClient::find_volume, "clone").wait_for_result().value();
+    ASSERT_EQ(clone.layers.size(), 1);
+    EXPECT_EQ(CloneScenario::read_layer(attach_route(clone), 0), "inherits");
+    const DataPlane& node = *cluster.get_node(0).get_data_plane();
+    EXPECT_EQ(node.get_usage(clone.volume_id)->layer_ids, std::vector{clone.layers[0].volume_id});
+    EXPECT_TRUE(node.get_usage(clone.layers[0].volume_id)->parameters ==
+                (VolumeParameters{.size_bytes = 4 * kMiB, .is_deleted = 1, .sealed_page_count = 1}));
+
+    const CloneCacheOptions options{.keys = {"key"}, .default_size_bytes = kMiB};
+    const Attachment job =
+        attach_route(client.call_root(&RootClient::clone_cache, options).wait_for_result().value().route);
+    EXPECT_EQ(CloneScenario::read_layer(job, 0), "version1");
+    EXPECT_EQ(CloneScenario::read_layer(job, 1), "version2");
   }
 }
 

@@ -64,6 +64,7 @@ struct ReadRecord {
 struct VolumeHistory {
   std::string volume_name;
   std::uint64_t size_bytes = 0;
+  std::string initial_page;  // The start of stream 0 of a clone.
   std::deque<AttachmentRecord> attachments;
   std::deque<WriteRecord> writes;  // In the order of invocation.
   std::deque<ReadRecord> reads;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "sim/check/history.h"
+#include "wire/layers.h"
 #include "wire/volume_route.h"
 
 namespace ramvol::sim {
@@ -23,7 +24,7 @@ inline void register_volume(VolumeDirectory& volumes, const VolumeRoute& route) 
                       VolumeEntry{.route = route,
                                   .initial_route = route,
                                   .history = {.volume_name = route.name,
-                                              .size_bytes = route.parameters.size_bytes}});
+                                              .size_bytes = route.parameters.size_bytes, .initial_page = route.layers.empty() ? "" : std::string(to_string_view(get_clone_superblock()))}});
 }
 
 }  // namespace ramvol::sim

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
+#include "sim/check/history_checker.h"
 #include "sim/random/workload.h"
 
 namespace ramvol::sim {
@@ -34,5 +36,8 @@ VolumeOptions draw_volume_options(Random& random, const ClusterOptions& options)
 // Returns whether the volume has three voters and no learner, all complete and at one log index,
 // and no other node has a replica of it.
 bool is_fully_replicated(SimulatedCluster& cluster, VolumeId volume_id);
+
+// Describes a replica whose volume is neither a root group nor one of `listed_ids`, if there is one.
+CheckFailure find_unlisted_replica(SimulatedCluster& cluster, const std::set<VolumeId>& listed_ids);
 
 }  // namespace ramvol::sim

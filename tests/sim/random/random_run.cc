@@ -1,6 +1,7 @@
 #include "sim/random/random_run.h"
 
 #include "sim/random/actor.h"
+#include "sim/random/cache_workload.h"
 #include "sim/random/fault_injector.h"
 #include "sim/random/operator.h"
 
@@ -35,6 +36,9 @@ class RandomRun {
       expose_corruption();
     }
     operator_->check_final_state();
+    if (options_.has_caches) {
+      caches_.check_final_state();
+    }
     check_final_contents();
     RunSummary summary{get_scheduler().get_fingerprint(), 0, cluster_.get_time()};
     for (const auto& [volume_id, volume] : cluster_.get_volumes()) {
@@ -81,6 +85,9 @@ class RandomRun {
       cluster_.advance_time(options_.scale_duration(random_.draw_duration(100ms, 1s)));
       if (random_.draw_boolean(action_probability)) {
         operator_->start_action();
+      }
+      if (options_.has_caches) {
+        caches_.start_action();
       }
       if (random_.draw_boolean(0.3)) {
         cluster_.check_replicas();
@@ -283,6 +290,7 @@ class RandomRun {
   SimulatedCluster cluster_;
   Workload workload_;
   FaultInjector faults_;
+  CacheWorkload caches_{cluster_, workload_, options_, Random(options_.cluster.seed + 1)};
   std::unique_ptr<Operator> operator_;
   VolumeId last_initial_volume_id_{};
 };

@@ -209,7 +209,7 @@ class RootOperator : public Operator {
         return fmt::format("volume_id={} was never deleted, but is not listed", volume.volume_id);
       }
     }
-    return find_orphan(listed_ids);
+    return find_unlisted_replica(cluster_, listed_ids).value_or("");
   }
 
   bool is_final(const control::VolumeSummary& summary) {
@@ -228,25 +228,10 @@ class RootOperator : public Operator {
       return false;
     }
     if (summary.state() == control::VOLUME_LOST) {
-      return may_be_lost;
+      return may_be_lost || summary.reason().starts_with("its layer");
     }
     return summary.ttl_ns() == 0 && summary.state() == control::VOLUME_HEALTHY &&
            is_fully_replicated(cluster_, volume_id);
-  }
-
-  std::string find_orphan(const std::set<VolumeId>& listed_ids) const {
-    for (const SimulatedNode& node : cluster_.get_nodes()) {
-      if (node.get_data_plane() == nullptr) {
-        return node.get_name() + " has no daemon";
-      }
-      for (const VolumeId volume_id : node.get_data_plane()->list_volumes()) {
-        if (!is_root_volume(volume_id) && !listed_ids.contains(volume_id)) {
-          return fmt::format("{} keeps a replica of volume_id={}, which is not listed",
-                             node.get_name(), volume_id);
-        }
-      }
-    }
-    return {};
   }
 
   SimulatedCluster& cluster_;

@@ -86,6 +86,7 @@ RunOptions draw_run_options(std::uint64_t seed) {
   ClusterOptions& cluster = options.cluster;
   cluster.seed = seed;
   cluster.has_root = seed % 2 == 1;
+  options.has_caches = seed % 4 == 3;
   if (profile_fraction >= 0.8 && profile_fraction < 0.95) {
     options.fault_profile = FaultProfile::kBrokenPath;
   }

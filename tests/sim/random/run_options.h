@@ -38,6 +38,7 @@ struct RunOptions {
   // Bits flip in the segment of node 0. No other node loses its anchor, as that would be a second
   // loss in the same group.
   bool has_faulty_memory = false;
+  bool has_caches = false;  // See CacheWorkload.
 
   // Returns whether every operation must succeed, and every group stay in its first term.
   [[nodiscard]] bool forbids_errors() const {

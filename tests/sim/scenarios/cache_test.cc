@@ -1,0 +1,106 @@
+// The keys of caches: publication, fallback, expiry, and the collection of old versions.
+#include <gmock/gmock.h>
+
+#include "sim/scenarios/clone_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+class Caches : public testing::Test, protected CloneScenario {
+ protected:
+  // Returns the text of the key's version, or "empty".
+  std::string read_version(const std::string& key) {
+    const VolumeRoute route = clone_cache({key}).route;
+    const Attachment job = cluster.attach_writer(route.volume_id).value();
+    const std::string text = route.layers.empty() ? "empty" : read_layer(job, route.layers.size() - 1);
+    EXPECT_OK(job.start_release(ReleaseAction::kRetire).wait_for_result());
+    return text;
+  }
+};
+
+TEST_F(Caches, RestoreTheFirstKeyThatHasAUsableVersion) {
+  publish_version("main", "fallback");
+  ASSERT_TRUE(wait_until_settled());
+  const VolumeId branch_id = publish_version("branch/a", "specific");
+  EXPECT_EQ(clone_cache({}).restored_key, std::nullopt);
+  EXPECT_EQ(clone_cache({"absent", "branch/a", "main"}).restored_key, "branch/a");
+
+  lose_volume(branch_id);
+  cluster.advance_time(5s);
+  const CacheClone clone = clone_cache({"branch/a"});
+
+  EXPECT_EQ(clone.restored_key, std::nullopt);
+  EXPECT_THAT(clone.warnings, testing::ElementsAre(testing::HasSubstr("key=branch/a is skipped")));
+}
+
+TEST_F(Caches, RestoreAVersionRightAfterEveryDaemonHasRestarted) {
+  publish_version("key", "version1");
+  std::ranges::for_each(cluster.get_nodes(), &SimulatedNode::crash_daemon);
+
+  EXPECT_EQ(read_version("key"), "version1");
+}
+
+TEST_F(Caches, PublishOnlyASealedVolumeThatStillExists) {
+  const VolumeId unsealed_id = clone_cache({"key"}).route.volume_id;
+  EXPECT_ERROR(call_root(&RootClient::publish_cache, "key", unsealed_id, Duration(1h)),
+               ErrorCode::kInvalidArgument);
+
+  const VolumeId late_id = clone_cache({"key"}).route.volume_id;
+  ASSERT_OK(write_and_release(late_id, "too late"));
+  ASSERT_TRUE(wait_for_volumes({}));
+  EXPECT_ERROR(call_root(&RootClient::publish_cache, "key", late_id, Duration(1h)),
+               ErrorCode::kNotFound);
+  EXPECT_EQ(read_version("key"), "empty");
+}
+
+TEST_F(Caches, IgnoreARepeatedPublication) {
+  const VolumeId first_id = publish_version("key", "version1");
+  publish_version("key", "version2");
+  cluster.get_leader(get_root_id()).crash_daemon();
+
+  EXPECT_OK(call_root(&RootClient::publish_cache, "key", first_id, Duration(1h)));
+  EXPECT_EQ(read_version("key"), "version2");
+}
+
+TEST_F(Caches, KeepOnlyTheCurrentVersionAndItsLayers) {
+  const VolumeId base_id = publish_version("key", "version1");
+  const VolumeId slow_job_id = clone_cache({"key"}).route.volume_id;
+  publish_version("key", "replaced");
+  ASSERT_OK(write_and_release(slow_job_id, "version2"));
+  ASSERT_OK(call_root(&RootClient::publish_cache, "key", slow_job_id, Duration(1h)));
+  cluster.attach_writer(clone_cache({"key"}).route.volume_id)->drop_attachment();
+  ASSERT_TRUE(wait_for_volumes({base_id, slow_job_id}));
+  EXPECT_EQ(read_version("key"), "version2");
+
+  const VolumeId copy_id = publish_version("key", "complete", 1h, ReleaseAction::kSealWithoutLayers);
+  EXPECT_EQ(clone_cache({"key"}).route.layers.size(), 1);
+  ASSERT_TRUE(wait_for_volumes({copy_id}));
+
+  ASSERT_OK(call_root(&RootClient::delete_cache, "key"));
+  EXPECT_TRUE(wait_for_volumes({}));
+}
+
+TEST_F(Caches, KeepAVersionThatAnOperatorDeletes) {
+  const VolumeId version_id = publish_version("key", "version1");
+  ASSERT_OK(call_root(&RootClient::delete_volume_by_id, version_id));
+  cluster.advance_time(1s);
+
+  EXPECT_EQ(read_version("key"), "version1");
+}
+
+TEST_F(Caches, ExpireOneTtlAfterTheirLastUseAcrossAFailover) {
+  publish_version("key", "version1", /*key_ttl=*/8s);
+  cluster.advance_time(6s);
+  ASSERT_EQ(read_version("key"), "version1");
+  cluster.advance_time(4s);
+  cluster.get_leader(get_root_id()).replace_anchor();
+  cluster.advance_time(3s);
+  EXPECT_EQ(call_root(&RootClient::list_caches).value().size(), 1);
+
+  cluster.advance_time(2s);
+  EXPECT_EQ(call_root(&RootClient::list_caches).value().size(), 0);
+  EXPECT_TRUE(wait_for_volumes({}));
+}
+
+}  // namespace
+}  // namespace ramvol::sim
