@@ -111,6 +111,7 @@ Resolution resolve_parent(ClusterState& state, control::CreateVolumeRequest& req
 
 Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& request,
                         const CloneTiming& timing) {
+  std::uint32_t skipped_key_bits = 0;
   for (int index = 0; index < request.source().cache_keys_size(); ++index) {
     const std::string& key = request.source().cache_keys(index);
     const Volume* version = find_version(state, key);
@@ -124,13 +125,17 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
       state.get_caches().record_use(key);
       control::Lineage lineage = inherit_from(*version, request);
       lineage.set_restored_key_index(index);
+      lineage.set_skipped_key_bits(skipped_key_bits);
       return lineage;
     }
     mark_rare_branch("root.skip_version");
+    skipped_key_bits |= 1U << index;
   }
+  control::Lineage lineage;
+  lineage.set_skipped_key_bits(skipped_key_bits);
   set_clone_parameters(request, decode_record<VolumeParameters>(request.parameters()).size_bytes,
-                       {});
-  return control::Lineage();
+                       lineage);
+  return lineage;
 }
 
 Resolution resolve_layers(ClusterState& state, control::CreateVolumeRequest& request) {
@@ -179,22 +184,27 @@ Resolution resolve_clone_source(ClusterState& state, control::CreateVolumeReques
 
 void describe_restoration(ClusterState& state, const control::CloneSource& source,
                           const Volume& volume, Time now, control::Route& route) {
+  const control::Lineage& lineage = volume.lineage;
   for (std::uint32_t index = 0; const std::string& key : source.cache_keys()) {
-    if (volume.lineage.has_restored_key_index() && index++ == volume.lineage.restored_key_index()) {
+    if ((lineage.skipped_key_bits() >> index & 1) != 0) {
+      // The version may have returned while the clone was being created.
+      const Volume* version = find_version(state, key);
+      const auto check = version != nullptr ? check_parent(state, *version, now) : Result<void>();
+      route.add_warnings(
+          fmt::format("cache key={} is skipped: {}", key,
+                      check ? "its version was unavailable" : check.error().message));
+    } else if (lineage.has_restored_key_index() && index == lineage.restored_key_index()) {
       route.set_restored_key(key);
-      if (source.size_bytes() != 0 && source.size_bytes() != volume.parameters.size_bytes) {
-        route.add_warnings(fmt::format(
-            "cache key={} keeps its size of {}, because {} is less than twice its files; `ramvol "
-            "cache delete {}` empties it",
-            key, format_size(volume.parameters.size_bytes), format_size(source.size_bytes()), key));
-      }
-      return;
     }
-    if (const Volume* version = find_version(state, key)) {
-      if (const Result<void> check = check_parent(state, *version, now); !check) {
-        route.add_warnings(fmt::format("cache key={} is skipped: {}", key, check.error().message));
-      }
-    }
+    ++index;
+  }
+  if (route.has_restored_key() && source.size_bytes() != 0 &&
+      source.size_bytes() != volume.parameters.size_bytes) {
+    route.add_warnings(fmt::format(
+        "cache key={0} keeps its size of {1}, because {2} is less than twice its files; `ramvol "
+        "cache delete {0}` empties it",
+        route.restored_key(), format_size(volume.parameters.size_bytes),
+        format_size(source.size_bytes())));
   }
 }
 

@@ -45,7 +45,8 @@ void create_images() {
   store_images(cluster, "");
 }
 
-void restore_images(SimulatedCluster& cluster, const std::filesystem::path& directory, const std::string& prefix = "") {
+void restore_images(SimulatedCluster& cluster, const std::filesystem::path& directory,
+                    const std::string& prefix = "") {
   for (SimulatedNode& node : cluster.get_nodes()) {
     const std::string image = load_image(directory / (prefix + node.get_name() + ".segment"));
     Bytes input = to_bytes(image);
@@ -119,12 +120,13 @@ TEST(SegmentImage, WithClonesKeepsLayersAndKeys) {
     EXPECT_EQ(CloneScenario::read_layer(attach_route(clone), 0), "inherits");
     const DataPlane& node = *cluster.get_node(0).get_data_plane();
     EXPECT_EQ(node.get_usage(clone.volume_id)->layer_ids, std::vector{clone.layers[0].volume_id});
-    EXPECT_TRUE(node.get_usage(clone.layers[0].volume_id)->parameters ==
-                (VolumeParameters{.size_bytes = 4 * kMiB, .is_deleted = 1, .sealed_page_count = 1}));
+    EXPECT_TRUE(
+        node.get_usage(clone.layers[0].volume_id)->parameters ==
+        (VolumeParameters{.size_bytes = 4 * kMiB, .is_deleted = 1, .sealed_page_count = 1}));
 
     const CloneCacheOptions options{.keys = {"key"}, .default_size_bytes = kMiB};
-    const Attachment job =
-        attach_route(client.call_root(&RootClient::clone_cache, options).wait_for_result().value().route);
+    const Attachment job = attach_route(
+        client.call_root(&RootClient::clone_cache, options).wait_for_result().value().route);
     EXPECT_EQ(CloneScenario::read_layer(job, 0), "version1");
     EXPECT_EQ(CloneScenario::read_layer(job, 1), "version2");
   }

@@ -16,7 +16,8 @@ std::vector<VolumeId> list_layer_ids(const VolumeRoute& route) {
 void CacheModel::record_success(const std::string& key, const VolumeRoute& route,
                                 bool has_dropped_layers, bool may_expire) {
   versions_[route.volume_id] = {
-      key, has_dropped_layers ? std::vector<VolumeId>() : list_layer_ids(route),
+      key,
+      has_dropped_layers ? std::vector<VolumeId>() : list_layer_ids(route),
       {allocate_event_index()}};
   keys_[key].may_be_absent |= may_expire;
 }
@@ -42,13 +43,14 @@ CheckFailure CacheModel::check_version(const std::string& key, VolumeId volume_i
                                        EventIndex invocation) const {
   const auto version = versions_.find(volume_id);
   if (version == versions_.end() || version->second.key != key) {
-    return fmt::format("key={} names volume_id={}, which no successful job has published there", key,
-                       volume_id);
+    return fmt::format("key={} names volume_id={}, which no successful job has published there",
+                       key, volume_id);
   }
   for (const Interval& change : keys_.at(key).changes) {
     if (change.invocation > version->second.publication.completion &&
         change.completion < invocation) {
-      return fmt::format("key={} names volume_id={}, which was replaced or deleted", key, volume_id);
+      return fmt::format("key={} names volume_id={}, which was replaced or deleted", key,
+                         volume_id);
     }
   }
   return std::nullopt;

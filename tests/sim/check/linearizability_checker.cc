@@ -54,7 +54,8 @@ class Search {
 
   CheckFailure find_execution() {
     std::vector<Candidate> candidates(1);
-    const WriteOperation initial_write{{.length = history_.initial_page.size()}, history_.initial_page};
+    const WriteOperation initial_write{{.length = history_.initial_page.size()},
+                                       history_.initial_page};
     candidates.front().model.apply_operations({&initial_write, 1});
     for (write_count_ = 0; write_count_ < writes_.size(); ++write_count_) {
       const WriteRecord& write = *writes_[write_count_];

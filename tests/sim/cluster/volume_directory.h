@@ -20,11 +20,16 @@ using VolumeDirectory = std::map<VolumeId, VolumeEntry>;
 
 // Does nothing if the volume is already known.
 inline void register_volume(VolumeDirectory& volumes, const VolumeRoute& route) {
-  volumes.try_emplace(route.volume_id,
-                      VolumeEntry{.route = route,
-                                  .initial_route = route,
-                                  .history = {.volume_name = route.name,
-                                              .size_bytes = route.parameters.size_bytes, .initial_page = route.layers.empty() ? "" : std::string(to_string_view(get_clone_superblock()))}});
+  volumes.try_emplace(
+      route.volume_id,
+      VolumeEntry{
+          .route = route,
+          .initial_route = route,
+          .history = {.volume_name = route.name,
+                      .size_bytes = route.parameters.size_bytes,
+                      .initial_page = route.layers.empty()
+                                          ? ""
+                                          : std::string(to_string_view(get_clone_superblock()))}});
 }
 
 }  // namespace ramvol::sim

@@ -45,7 +45,8 @@ class CacheWorkload::Job : public std::enable_shared_from_this<Job> {
  private:
   [[nodiscard]] bool forbids_errors() const { return caches_.options_.forbids_errors(); }
 
-  // Returns a callback that runs `step` on success. After an error the job ends without cleaning up.
+  // Returns a callback that runs `step` on success. After an error the job ends without cleaning
+  // up.
   template <typename T, typename Step>
   Callback<T> bind_step(std::string action, Step step) {
     return [self = shared_from_this(), action = std::move(action), step](const Result<T>& result) {
@@ -143,9 +144,10 @@ class CacheWorkload::Job : public std::enable_shared_from_this<Job> {
     }
     // That is legitimate only if the clone has ended too, which a confirmed read shows.
     const std::string message = format_error(result.error());
-    volume_io_->read_async({}, bind_step<ReadResult>("read", [message](Job& job, const ReadResult&) {
-                             job.caches_.require("a layer was freed under a live clone: " + message);
-                           }));
+    volume_io_->read_async(
+        {}, bind_step<ReadResult>("read", [message](Job& job, const ReadResult&) {
+          job.caches_.require("a layer was freed under a live clone: " + message);
+        }));
   }
 
   void end_job() {
@@ -222,8 +224,9 @@ void CacheWorkload::start_action() {
   const std::vector<std::string> keys = random_.draw_boolean(0.5)
                                             ? std::vector{kCacheKeys[0]}
                                             : std::vector{kCacheKeys[1], kCacheKeys[0]};
-  client.post_task(
-      [job = std::make_shared<Job>(*this, client, keys, /*is_final=*/false)] { job->clone_cache(); });
+  client.post_task([job = std::make_shared<Job>(*this, client, keys, /*is_final=*/false)] {
+    job->clone_cache();
+  });
 }
 
 void CacheWorkload::delete_key(SimulatedClient& client, const std::string& key) {

@@ -32,20 +32,20 @@ bool is_fully_replicated(SimulatedCluster& cluster, VolumeId volume_id) {
          cluster.is_converged(volume_id);
 }
 
-  CheckFailure find_unlisted_replica(SimulatedCluster& cluster, const std::set<VolumeId>& listed_ids) {
-    for (const SimulatedNode& node : cluster.get_nodes()) {
-      if (node.get_data_plane() == nullptr) {
-        return node.get_name() + " has no daemon";
-      }
-      for (const VolumeId volume_id : node.get_data_plane()->list_volumes()) {
-        if (!is_root_volume(volume_id) && !listed_ids.contains(volume_id)) {
-          return fmt::format("{} keeps a replica of volume_id={}, which is not listed",
-                             node.get_name(), volume_id);
-        }
+CheckFailure find_unlisted_replica(SimulatedCluster& cluster,
+                                   const std::set<VolumeId>& listed_ids) {
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    if (node.get_data_plane() == nullptr) {
+      return node.get_name() + " has no daemon";
+    }
+    for (const VolumeId volume_id : node.get_data_plane()->list_volumes()) {
+      if (!is_root_volume(volume_id) && !listed_ids.contains(volume_id)) {
+        return fmt::format("{} keeps a replica of volume_id={}, which is not listed",
+                           node.get_name(), volume_id);
       }
     }
-    return std::nullopt;
   }
-
+  return std::nullopt;
+}
 
 }  // namespace ramvol::sim

@@ -37,7 +37,8 @@ VolumeOptions draw_volume_options(Random& random, const ClusterOptions& options)
 // and no other node has a replica of it.
 bool is_fully_replicated(SimulatedCluster& cluster, VolumeId volume_id);
 
-// Describes a replica whose volume is neither a root group nor one of `listed_ids`, if there is one.
+// Describes a replica whose volume is neither a root group nor one of `listed_ids`, if there is
+// one.
 CheckFailure find_unlisted_replica(SimulatedCluster& cluster, const std::set<VolumeId>& listed_ids);
 
 }  // namespace ramvol::sim

@@ -116,6 +116,9 @@ class RandomRun {
     while (options_.cluster.has_root && cluster_.get_time() < end_time - 5s) {
       cluster_.advance_time(random_.draw_duration(1ms, 5s));
       operator_->start_action();
+      if (options_.has_caches) {
+        caches_.start_action();
+      }
     }
     cluster_.advance_time(end_time - cluster_.get_time());
     for (const VolumeWorkload& volume : workload_.get_volumes()) {

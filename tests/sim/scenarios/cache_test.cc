@@ -12,7 +12,8 @@ class Caches : public testing::Test, protected CloneScenario {
   std::string read_version(const std::string& key) {
     const VolumeRoute route = clone_cache({key}).route;
     const Attachment job = cluster.attach_writer(route.volume_id).value();
-    const std::string text = route.layers.empty() ? "empty" : read_layer(job, route.layers.size() - 1);
+    const std::string text =
+        route.layers.empty() ? "empty" : read_layer(job, route.layers.size() - 1);
     EXPECT_OK(job.start_release(ReleaseAction::kRetire).wait_for_result());
     return text;
   }
@@ -31,6 +32,26 @@ TEST_F(Caches, RestoreTheFirstKeyThatHasAUsableVersion) {
 
   EXPECT_EQ(clone.restored_key, std::nullopt);
   EXPECT_THAT(clone.warnings, testing::ElementsAre(testing::HasSubstr("key=branch/a is skipped")));
+}
+
+TEST_F(Caches, WarnOfASkippedVersionThatReturnsBeforeTheAnswer) {
+  const std::vector<SimulatedNode*> voters = get_voters(publish_version("key", "version1"));
+  voters[1]->stop_daemon();
+  voters[2]->stop_daemon();
+  cluster.advance_time(7s);
+  filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
+    return envelope.command().has_create_replica() ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const CloneCacheOptions options{.keys = {"key"}, .default_size_bytes = kMiB};
+  const auto clone = cluster.add_client().call_root(&RootClient::clone_cache, options);
+  cluster.advance_time(100ms);
+  voters[1]->start_daemon();
+  voters[2]->start_daemon();
+  cluster.advance_time(3s);
+  network.release_held_frames();
+
+  EXPECT_THAT(clone.wait_for_result().value().warnings,
+              testing::ElementsAre("cache key=key is skipped: its version was unavailable"));
 }
 
 TEST_F(Caches, RestoreAVersionRightAfterEveryDaemonHasRestarted) {
@@ -72,7 +93,8 @@ TEST_F(Caches, KeepOnlyTheCurrentVersionAndItsLayers) {
   ASSERT_TRUE(wait_for_volumes({base_id, slow_job_id}));
   EXPECT_EQ(read_version("key"), "version2");
 
-  const VolumeId copy_id = publish_version("key", "complete", 1h, ReleaseAction::kSealWithoutLayers);
+  const VolumeId copy_id =
+      publish_version("key", "complete", 1h, ReleaseAction::kSealWithoutLayers);
   EXPECT_EQ(clone_cache({"key"}).route.layers.size(), 1);
   ASSERT_TRUE(wait_for_volumes({copy_id}));
 

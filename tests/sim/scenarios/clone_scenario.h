@@ -79,9 +79,9 @@ struct CloneScenario : RootScenario {
       return listed_ids == expected_ids;
     };
     if (!cluster.poll_until(has_expected_ids, 30s, 500ms)) {
-      return testing::AssertionFailure() << fmt::format("the root lists {{{}}}, expected {{{}}}",
-                                                        fmt::join(listed_ids, ", "),
-                                                        fmt::join(expected_ids, ", "));
+      return testing::AssertionFailure()
+             << fmt::format("the root lists {{{}}}, expected {{{}}}", fmt::join(listed_ids, ", "),
+                            fmt::join(expected_ids, ", "));
     }
     return wait_until_settled();
   }

@@ -45,7 +45,8 @@ TEST_F(Clones, StartWithASuperblockOnEveryReplica) {
   const std::string superblock(to_string_view(get_clone_superblock()));
 
   for (SimulatedNode* node : get_voters(clone_id)) {
-    ASSERT_EQ(cluster.attach_reader(clone_id)->read_bytes(0, superblock.size()).value(), superblock);
+    ASSERT_EQ(cluster.attach_reader(clone_id)->read_bytes(0, superblock.size()).value(),
+              superblock);
     node->replace_anchor();
     ASSERT_TRUE(wait_until_settled());
   }
@@ -117,7 +118,8 @@ TEST_F(Clones, AreLostWithALayer) {
   const VolumeId clone_id = clone_volume("parent", "clone").value().volume_id;
   const std::vector<SimulatedNode*> clone_nodes = get_voters(clone_id);
   std::vector<SimulatedNode*> lost_nodes = get_voters(parent_id);
-  std::erase_if(lost_nodes, [&](SimulatedNode* node) { return std::ranges::count(clone_nodes, node); });
+  std::erase_if(lost_nodes,
+                [&](SimulatedNode* node) { return std::ranges::count(clone_nodes, node); });
   ASSERT_GE(lost_nodes.size(), 2);
 
   lost_nodes[0]->replace_anchor();
@@ -210,7 +212,8 @@ TEST_F(VolumeUpdates, ConfirmATtlOnlyOnceEveryReplicaHasIt) {
   const VolumeUpdate removal{.ttl = 0s};
 
   EXPECT_OK(call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.size_bytes = 2 * kMiB}));
-  EXPECT_ERROR(call_root(&RootClient::update_volume, volume_id, removal), ErrorCode::kUnknownOutcome);
+  EXPECT_ERROR(call_root(&RootClient::update_volume, volume_id, removal),
+               ErrorCode::kUnknownOutcome);
   follower.start_daemon();
   EXPECT_OK(call_root(&RootClient::update_volume, volume_id, removal));
   EXPECT_TRUE(follower.get_status(volume_id)->parameters == VolumeParameters{2 * kMiB});
