@@ -127,3 +127,47 @@ def test_list_and_status_show_the_usage_of_a_mounted_volume(cluster):
 
         cluster.run("volume", "update", "files", "--size", "64MiB")
         wait_until(lambda: not list_nearly_full_names(), "the volume had space")
+
+
+def test_token_reads_the_layers_of_its_clone_without_the_root(cluster):
+    data = create_parent(cluster)
+    cluster.run("volume", "clone", "parent", "clone")
+    job = cluster.use_token("clone", "--read-only")
+    cluster.run("volume", "verify", "parent")  # Every replica has then applied the seal.
+    parent_nodes = cluster.get_replica_nodes("parent")
+    cluster.run("volume", "delete", "parent")
+    # Three of five nodes have each volume, so at least one has both.
+    running_names = sorted(cluster.get_replica_nodes("clone"), key=parent_nodes.count)[1:]
+    paused_names = [name for name in cluster.anchors if name not in running_names]
+
+    with cluster.pause_daemons(*paused_names):  # The root group has no majority.
+        with mount_volume(job, "clone", "--read-only") as mount:
+            assert (mount.path / "file").read_bytes() == data
+
+
+def test_salvage_of_a_clone_also_copies_its_lost_layer(start_cluster):
+    cluster = start_cluster(7)
+    data = create_parent(cluster)
+    cluster.run("volume", "clone", "parent", "clone")
+    with mount_volume(cluster, "clone") as mount:
+        (mount.path / "own").write_text("own")
+    parent_nodes = cluster.get_replica_nodes("parent")
+    cluster.run("volume", "verify", "parent")  # Every replica has then applied the seal.
+    lost_names = sorted(parent_nodes, key=cluster.get_replica_nodes("clone").count)[:2]
+    cluster.kill_anchors(*lost_names)
+    for name in lost_names:
+        cluster.start_node(name)
+    cluster.wait_for_volume_state("clone", "lost")
+    directory = cluster.make_path("mount")
+    assert_error(cluster.run("run", "--volume", f"clone:{directory}", "--", "true", check=False),
+                 "lost")
+
+    cluster.run("volume", "salvage", "clone", "copy")
+    cluster.run("volume", "delete", "clone", "parent")
+
+    with mount_volume(cluster, "copy") as mount:
+        assert (mount.path / "file").read_bytes() == data
+        assert (mount.path / "own").read_text() == "own"
+    volumes = list_volumes(cluster)
+    assert set(volumes) == {"copy", *volumes["copy"]["layers"]} and len(volumes) == 2
+    assert volumes["copy"]["possibly_incomplete"]

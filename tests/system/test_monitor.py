@@ -109,6 +109,7 @@ def test_each_alert_fires_alone_and_has_a_runbook(tmp_path):
         ("RamvolVolumeUnavailable", {'ramvol_volumes{state="unavailable"}': "1x20"}),
         ("RamvolVolumeDegraded", {'ramvol_volumes{state="degraded"}': "1x20"}),
         ("RamvolVolumeDegraded", {"ramvol_root_healthy": "0x20"}),
+        ("RamvolVolumeNearlyFull", {"ramvol_nearly_full_volumes": "1x20"}),
         ("RamvolRebuildReserveLow", {"ramvol_reserved_bytes": "890x20"}),
         ("RamvolRebuildReserveLow", {'ramvol_node_reserved_bytes{node="a"}': "100x20"}),
         ("RamvolRebuildReserveLow", {'ramvol_rebuild_volumes{state="blocked"}': "1x20"}),
