@@ -19,6 +19,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Checkpoints and renewals that block nothing](checkpoints.md)
 - [A mount in its job's memory cgroup: reserve the memory first](memory-cgroups.md)
 - [The processes, the directory and the exit code of a job](job-lifetime.md)
+- [The order of a job's last steps with caches](run-with-caches.md)
 
 ## The time of a job
 

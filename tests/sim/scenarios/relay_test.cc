@@ -6,7 +6,7 @@
 namespace ramvol::sim {
 namespace {
 
-constexpr std::size_t kWriteBytes = 512 * kKiB;
+constexpr std::size_t kRelayedBytes = 512 * kKiB;
 
 class Relay : public GroupTest {
  protected:
@@ -28,7 +28,9 @@ class Relay : public GroupTest {
   }
   ~Relay() override { clear_frame_filter(); }
 
-  void write_large_entry() { EXPECT_OK(writer.write_bytes(0, std::string(kWriteBytes, ++letter))); }
+  void write_large_entry() {
+    EXPECT_OK(writer.write_bytes(0, std::string(kRelayedBytes, ++letter)));
+  }
 
   [[nodiscard]] bool is_standby_current() const {
     return standby->get_data_plane()->inspect_replica(volume_id)->last_index ==
@@ -51,8 +53,8 @@ TEST_F(Relay, SendsEachPayloadOnceFromTheLeaderAndOnceFromAFollower) {
   }
   ASSERT_TRUE(cluster.wait_until([&] { return is_standby_current(); }, 1s));
 
-  EXPECT_EQ(sent_bytes[&node_a] / kWriteBytes, kWriteCount);
-  EXPECT_EQ(sent_bytes[relay] / kWriteBytes, kWriteCount);
+  EXPECT_EQ(sent_bytes[&node_a] / kRelayedBytes, kWriteCount);
+  EXPECT_EQ(sent_bytes[relay] / kRelayedBytes, kWriteCount);
 }
 
 TEST_F(Relay, LeaderResendsWhatTheStandbyDoesNotGet) {
