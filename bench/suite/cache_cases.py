@@ -41,24 +41,32 @@ class CacheSettings:
     file_count: int
 
 
-def time_script(prefix: Sequence[str], directory: Path, script: str, expected: str) -> Sample:
-    """Run `script` in `directory` under the command `prefix`, and check what it prints."""
-    start_time = time.time()
-    first_line, *lines, last_line = run_command(
-        *prefix, "bash", "-ec", f'echo $EPOCHREALTIME\ncd "$0"\n{script}\necho $EPOCHREALTIME',
-        directory).splitlines()
-    end_time = time.time()
-    check_lines(expected, "\n".join(lines).encode())
-    return {"start_s": float(first_line) - start_time,
-            "command_s": float(last_line) - float(first_line),
-            "end_s": end_time - float(last_line), "total_s": end_time - start_time}
+def add_timestamps(script: str) -> str:
+    return f"echo $EPOCHREALTIME\n{script}\necho $EPOCHREALTIME"
+
+
+def time_script(prefix: Sequence[str], directory: Path, script: str, expected: str,
+                start_time: float = 0) -> Sample:
+    """Run `script` in `directory` under the command `prefix`, and check what it prints.
+
+    It starts at the Unix time `start_time`, if that is given, and its wait for a CPU then counts.
+    """
+    delay_script = f"sleep {max(start_time - time.time(), 0)}\n" if start_time else ""
+    lines = run_command("bash", "-ec", delay_script + add_timestamps('"$@"'), "bash", *prefix,
+                        "bash", "-ec",
+                        add_timestamps(f'cd "$0"\n{script}'), directory).splitlines()
+    check_lines(expected, "\n".join(lines[2:-2]).encode())
+    launch_time, command_time, exit_time, end_time = map(float, lines[:2] + lines[-2:])
+    start_time = start_time or launch_time
+    return {"start_s": command_time - start_time, "command_s": exit_time - command_time,
+            "end_s": end_time - exit_time, "total_s": end_time - start_time}
 
 
 def run_with_cache(client: Client, script: str, expected: str, stack: contextlib.ExitStack,
-                   key: str = KEY, suffix: str = "") -> Sample:
+                   key: str = KEY, suffix: str = "", start_time: float = 0) -> Sample:
     directory = create_directory(stack)
     prefix = client.build_command("run", "--cache", f"{key}:{directory}{suffix}", "--")
-    return time_script(prefix, directory, script, expected)
+    return time_script(prefix, directory, script, expected, start_time)
 
 
 def run_with_archive(network: Network, archive: Path, script: str, expected: str,
@@ -142,9 +150,10 @@ def summarize_samples(samples: list[Sample]) -> Sample:
 
 
 def run_concurrent_jobs(client: Client, stack: contextlib.ExitStack) -> Sample:
+    run_job = functools.partial(run_with_cache, client, CHANGE_SCRIPT, "", stack,
+                                start_time=time.time() + 2)
     with concurrent.futures.ThreadPoolExecutor(CONCURRENT_JOB_COUNT) as executor:
-        samples = list(executor.map(lambda _: run_with_cache(client, CHANGE_SCRIPT, "", stack),
-                                    range(CONCURRENT_JOB_COUNT)))
+        samples = list(executor.map(lambda _: run_job(), range(CONCURRENT_JOB_COUNT)))
     return summarize_samples(samples)
 
 

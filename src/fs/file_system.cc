@@ -91,10 +91,14 @@ Result<void> FileSystem::start_writer() {
 }
 
 Time FileSystem::poll() {
+  const Time copy_time = flattener_ ? flattener_->poll() : kNever;
+  return std::min(copy_time, writer_ ? writer_->poll() : kNever);
+}
+
+void FileSystem::stop_copy() {
   if (flattener_) {
-    flattener_->poll();
+    flattener_->stop_copy();
   }
-  return writer_ ? writer_->poll() : kNever;
 }
 
 const FileTree& FileSystem::get_tree() const {

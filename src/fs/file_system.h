@@ -104,6 +104,8 @@ class FileSystem {
   // Calls `callback` once the changes so far are in the tree. That is inside this call unless one
   // of them waits for an inherited page.
   void await_tree(std::function<void()> callback);
+  // Ends the background copy of the layers, if there is one.
+  void stop_copy();
   // For a writer with may_publish, before the seal. Frees what no clone of the volume can use,
   // waits for the copy of the layers if that is required, and then like await_changes(). Needs
   // poll().

@@ -28,6 +28,8 @@ struct FlatteningBounds {
   std::uint64_t layer_count = 8;
   // The bound of the dead data in the layers is the size of the live data, and at least this.
   std::uint64_t min_dead_bytes = 64 * kMiB;
+  // Of a copy that is not required, from the mount. A shorter job would only waste a partial one.
+  Duration start_delay = 1s;
 };
 
 struct CloneSummary {

@@ -8,15 +8,22 @@
 namespace ramvol {
 namespace {
 
-// Being read, or not acknowledged. The job's changes and its publishing wait behind them.
-constexpr std::uint64_t kMaxCopyingBytes = 8 * kMiB;
-constexpr std::uint64_t kMaxScannedPages = kMaxTransferBytes / kPageSize;
-static_assert(kMaxScannedPages <= kMaxBatchExtents);
+// The job's changes and its publishing wait behind the writes of the copy. So unless the copy is
+// required, its window shrinks while they take longer than kMaxWriteLatency.
+constexpr std::uint64_t kMinCopyWindowBytes = 64 * kKiB;
+constexpr std::uint64_t kMaxCopyWindowBytes = 8 * kMiB;
+constexpr Duration kMaxWriteLatency = 25ms;
+constexpr std::uint64_t kReadsPerWindow = 8;
+static_assert(kMaxCopyWindowBytes / kReadsPerWindow / kPageSize <= kMaxBatchExtents);
 
 }  // namespace
 
 Flattener::Flattener(VolumeChannel& channel, JournalWriter& writer, const FlatteningBounds& bounds)
-    : channel_(channel), writer_(writer), bounds_(bounds) {
+    : channel_(channel),
+      writer_(writer),
+      bounds_(bounds),
+      earliest_start_time_(channel.get_time() + bounds.start_delay),
+      window_bytes_(kMinCopyWindowBytes) {
   for (const LayerInfo& layer : channel.get_layers()) {
     layer_bytes_ += layer.stored_bytes;
   }
@@ -37,8 +44,11 @@ bool Flattener::is_complete() const {
 }
 
 // An unchanged clone is never published, so its copy would be wasted.
-void Flattener::poll() {
+Time Flattener::poll() {
   if (state_ == State::kIdle && writer_.has_changes() && exceeds_bounds(/*factor=*/1)) {
+    if (channel_.get_time() < earliest_start_time_ && !exceeds_bounds(/*factor=*/2)) {
+      return earliest_start_time_;
+    }
     mark_rare_branch("fs.flattening_starts");
     state_ = State::kCopying;
   }
@@ -57,17 +67,22 @@ void Flattener::poll() {
                     nullptr)(result && read_error_ ? tl::unexpected(*read_error_) : result);
     }
   }
+  return kNever;
 }
 
-void Flattener::finish_copy(Callback<void> callback) {
-  const bool is_required = writer_.has_changes() && exceeds_bounds(/*factor=*/2);
-  if (!is_required && state_ != State::kCheckpointing) {
+void Flattener::stop_copy() {
+  if (state_ != State::kCheckpointing) {
     state_ = State::kEnded;
-    callback({});
-    return;
   }
-  mark_rare_branch("fs.publishing_waits_for_copy");
-  if (std::exchange(read_error_, std::nullopt)) {  // The layer may be available again.
+}
+
+// A required copy scans from the start, since stop_copy() or an error has dropped some reads.
+void Flattener::finish_copy(Callback<void> callback) {
+  stop_copy();
+  read_error_.reset();
+  if (state_ == State::kEnded && writer_.has_changes() && exceeds_bounds(/*factor=*/2) &&
+      !is_complete()) {
+    mark_rare_branch("fs.publishing_waits_for_copy");
     state_ = State::kCopying;
     next_inode_id_ = next_page_ = 0;
   }
@@ -77,14 +92,17 @@ void Flattener::finish_copy(Callback<void> callback) {
 
 bool Flattener::start_reads() {
   const FileTree::Inodes& inodes = writer_.get_tree().get_inodes();
+  const std::uint64_t window_bytes =
+      exceeds_bounds(/*factor=*/2) ? kMaxCopyWindowBytes : window_bytes_;
+  const std::uint64_t max_page_count = window_bytes / kReadsPerWindow / kPageSize;
   while (!read_error_ && writer_.check_failure()) {
-    if (reading_bytes_ + writer_.get_unacknowledged_bytes() >= kMaxCopyingBytes) {
+    if (reading_bytes_ + writer_.get_unacknowledged_bytes() >= window_bytes) {
       return true;
     }
     absl::btree_map<LayerDepth, std::vector<Extent>> extents_by_depth;
     std::uint64_t page_count = 0;
     for (auto iterator = inodes.lower_bound(next_inode_id_);
-         iterator != inodes.end() && page_count < kMaxScannedPages;) {
+         iterator != inodes.end() && page_count < max_page_count;) {
       const auto& [inode_id, inode] = *iterator;
       next_page_ = std::exchange(next_inode_id_, inode_id) == inode_id ? next_page_ : 0;
       const StoredRange range = inode->pages.find_next_range(next_page_);
@@ -95,7 +113,7 @@ bool Flattener::start_reads() {
       const std::uint64_t first_page = std::max(next_page_, range.first);
       next_page_ = range.end;
       if (range.depth != kOwnDepth) {
-        next_page_ = std::min(range.end, first_page + kMaxScannedPages - page_count);
+        next_page_ = std::min(range.end, first_page + max_page_count - page_count);
         page_count += next_page_ - first_page;
         const std::uint64_t size = inode->attributes.size;
         const std::uint64_t end = next_page_ == count_pages(size) ? size : next_page_ * kPageSize;
@@ -133,7 +151,17 @@ void Flattener::handle_read(const std::vector<Extent>& extents, const Result<Byt
     position += extent.length;
   }
   reading_bytes_ -= position;
-  writer_.send_changes();
+  writer_.await_changes([this, position, start_time = channel_.get_time()](const Result<void>&) {
+    update_window(position, channel_.get_time() - start_time);
+  });
+}
+
+// Doubles or halves it within one window.
+void Flattener::update_window(std::uint64_t byte_count, Duration write_latency) {
+  window_bytes_ = std::clamp(write_latency <= kMaxWriteLatency
+                                 ? window_bytes_ + byte_count
+                                 : window_bytes_ - std::min(window_bytes_, byte_count / 2),
+                             kMinCopyWindowBytes, kMaxCopyWindowBytes);
 }
 
 }  // namespace ramvol

@@ -220,6 +220,7 @@ Result<void> Mount::save_mapped_stores() {
 }
 
 Result<void> Mount::unmount_directory() {
+  state_.file_system->stop_copy();
   while (state_.inode_updater && !state_.inode_updater->stop()) {
     loop_.run_once(1ms);
   }

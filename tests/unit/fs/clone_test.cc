@@ -188,7 +188,9 @@ TEST_F(Clone, FailsTheWriterIfAMappedPageCannotBeMerged) {
 TEST_F(Clone, ReaderRetriesAReadThatPrecededTheCopyOfItsPage) {
   for (int seed = 0; seed < 200; ++seed) {
     const Volume clone = seal_and_clone(parent);
-    TestMount writer(*clone, true, {.may_publish = true, .flattening_bounds = {.layer_count = 0}});
+    TestMount writer(
+        *clone, true,
+        {.may_publish = true, .flattening_bounds = {.layer_count = 0, .start_delay = 0s}});
     ASSERT_TRUE(writer.write(file_id, 0, text.substr(0, kPageSize)));
     TestMount reader(*clone, false);
     writer.file_system.poll();
@@ -247,7 +249,8 @@ TEST_F(Clone, WritesOnlyItsOwnChangesOfALargeTree) {
 
 class Flattening : public Clone {
  protected:
-  static constexpr FlatteningBounds kBounds{.layer_count = 2, .min_dead_bytes = kMiB};
+  static constexpr FlatteningBounds kBounds{
+      .layer_count = 2, .min_dead_bytes = kMiB, .start_delay = 0s};
 
   Flattening() {
     TestMount writer(*parent, true);
@@ -302,8 +305,8 @@ TEST_F(Flattening, SkipsWhatTheJobChangesMeanwhile) {
   ASSERT_TRUE(writer.create("new"));
   writer.file_system.poll();
   ASSERT_GT(parent->read_count, 1);
-  ASSERT_TRUE(writer.write(large_id, kMiB, std::string(8192, 'x')));
-  large_text.replace(kMiB, 8192, 8192, 'x');
+  ASSERT_TRUE(writer.write(large_id, 4096, std::string(8192, 'x')));
+  large_text.replace(4096, 8192, 8192, 'x');
   ASSERT_TRUE(writer.call(&FileSystem::change_attributes, file_id, AttributeChange{.size = 4096}));
   ASSERT_TRUE(writer.call(&FileSystem::change_attributes, file_id, AttributeChange{.size = 9000}));
   text = text.substr(0, 4096) + std::string(9000 - 4096, '\0');
@@ -324,6 +327,24 @@ TEST_F(Flattening, DelaysPublishingOnlyPastTwiceTheDepth) {
       expect_contents_without_layers(*clone);
     }
   }
+}
+
+TEST_F(Flattening, SparesAShortJobAndKeepsLittleInFlightOnASlowLink) {
+  const Volume clone = create_chain(3);
+  TestMount writer(*clone, true, {.may_publish = true, .flattening_bounds = {.layer_count = 2}});
+  ASSERT_TRUE(writer.create("new"));
+  run_in_background(writer, *clone);
+  EXPECT_LT(clone->written_bytes, kPageSize);
+
+  while (clone->written_bytes < kMiB) {
+    writer.advance_time(30ms);
+    clone->run_step();
+    ASSERT_LE(clone->written_bytes, clone->get_page_count() * kPageSize + 128 * kKiB);
+  }
+  writer.file_system.stop_copy();
+  const std::size_t read_count = parent->read_count;
+  run_in_background(writer, *clone);
+  EXPECT_EQ(parent->read_count, read_count);
 }
 
 TEST_F(Flattening, DropsLayersThatAreMostlyDead) {

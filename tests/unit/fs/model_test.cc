@@ -97,14 +97,14 @@ class ModelRun {
   void start_writer() {
     writer_.reset();
     may_publish_ = has_clones_ && random_() % 4 != 0;
-    writer_ =
-        std::make_unique<TestMount>(*volume_, true,
-                                    FileSystemOptions{.cache_bytes = 30'000,
-                                                      .max_old_orphan_count = 2,
-                                                      .checkpoint_interval_bytes = 4000,
-                                                      .checkpoint_slice_bytes = 200,
-                                                      .may_publish = may_publish_,
-                                                      .flattening_bounds = {.layer_count = 3}});
+    writer_ = std::make_unique<TestMount>(
+        *volume_, true,
+        FileSystemOptions{.cache_bytes = 30'000,
+                          .max_old_orphan_count = 2,
+                          .checkpoint_interval_bytes = 4000,
+                          .checkpoint_slice_bytes = 200,
+                          .may_publish = may_publish_,
+                          .flattening_bounds = {.layer_count = 3, .start_delay = 0s}});
     volume_->run_until_idle();
     const TreeContents contents = writer_->read_tree();
     while (history_.size() > visible_index_ + 1 && !is_state_on_volume(history_.back(), contents)) {
