@@ -15,7 +15,7 @@ void DataReader::read_data(const Request& request, Callback<Bytes> callback) {
     return;
   }
 
-  ReadRequest volume_read;
+  ReadRequest volume_read{.is_prefetch = request.priority == ReadPriority::kBulk};
   if (!gaps.empty()) {
     volume_read.extents = {{range.stream_id, gaps.front().offset,
                             gaps.back().offset + gaps.back().length - gaps.front().offset}};

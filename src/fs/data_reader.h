@@ -14,6 +14,7 @@ class DataReader {
     Extent range;                     // Not empty, and within the file.
     bool needs_confirmation = false;  // That the attachment is current after this call began.
     bool fills_cache = false;
+    ReadPriority priority = ReadPriority::kForeground;
     // The data is shown only once this batch is acknowledged.
     std::uint64_t awaited_sequence = 0;
   };

@@ -354,8 +354,9 @@ void FileSystem::read_file(const Caller& caller, InodeId inode_id, std::uint64_t
     return;
   }
   offset = std::min(offset, kMaxFileBytes);
+  const auto priority = caller.is_prefetch ? ReadPriority::kBulk : ReadPriority::kForeground;
   if (!writer_) {
-    read_as_reader({inode_id, offset, std::min(length, kMaxFileBytes - offset)},
+    read_as_reader({inode_id, offset, std::min(length, kMaxFileBytes - offset)}, priority,
                    std::move(callback));
     return;
   }
@@ -366,20 +367,25 @@ void FileSystem::read_file(const Caller& caller, InodeId inode_id, std::uint64_t
     return;
   }
   writer_->read_data(*inode, {inode_id, offset, inode->clamp_length(offset, length)},
-                     needs_confirmation(caller), convert_read_result(std::move(callback)));
+                     needs_confirmation(caller), priority,
+                     convert_read_result(std::move(callback)));
 }
 
-void FileSystem::read_as_reader(const Extent& range, FileCallback<Bytes> callback) {
-  reader_.fetch(range, [this, range, callback = std::move(callback)](const Result<Bytes>& data) {
+void FileSystem::read_as_reader(const Extent& range, ReadPriority priority,
+                                FileCallback<Bytes> callback) {
+  auto handle_data = [this, range, priority,
+                      callback = std::move(callback)](const Result<Bytes>& data) {
     const Inode* inode = data ? get_tree().find_inode(range.stream_id) : nullptr;
     const Extent available{range.stream_id, range.offset,
                            inode == nullptr ? 0 : inode->clamp_length(range.offset, range.length)};
     if (inode != nullptr && has_inherited_bytes(*inode, available)) {
-      read_inherited_bytes(channel_, *inode, available, convert_read_result(callback))(data);
+      read_inherited_bytes(channel_, *inode, available, convert_read_result(callback),
+                           priority)(data);
     } else {
       callback(data ? check_readable(inode, *data) : to_file_error(data.error()));
     }
-  });
+  };
+  reader_.fetch(range, std::move(handle_data), priority);
 }
 
 void FileSystem::create_inode(const Caller& caller, const EntryName& entry,

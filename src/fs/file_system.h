@@ -156,7 +156,7 @@ class FileSystem {
   // `copy_result` is that of the partial pages.
   void commit_write(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
                     const FileResult<void>& copy_result, ChangeCallback callback);
-  void read_as_reader(const Extent& range, FileCallback<Bytes> callback);
+  void read_as_reader(const Extent& range, ReadPriority priority, FileCallback<Bytes> callback);
   Result<void> start_writer();
   template <typename T>
   void reply_when_confirmed(FileResult<T> result, FileCallback<T> callback);

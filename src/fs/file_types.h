@@ -86,6 +86,9 @@ struct Caller {
   // The change is the kernel's write-back of mapped stores. It completes before it is acknowledged.
   bool is_page_write_back = false;
   bool keeps_modification_time = false;
+  // A read that nobody waits for yet. It yields to other traffic, and on a reader it is not
+  // confirmed: its result is only as recent as the tree during its callback.
+  bool is_prefetch = false;
 };
 
 // A name in a directory.

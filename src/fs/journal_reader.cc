@@ -19,12 +19,12 @@ constexpr std::size_t kMaxActiveReads = 8;
 
 }  // namespace
 
-void JournalReader::fetch(Extent file_range, Callback<Bytes> callback) {
+void JournalReader::fetch(Extent file_range, Callback<Bytes> callback, ReadPriority priority) {
   if (is_sealed_) {
-    fetch_sealed(file_range, std::move(callback));
+    fetch_sealed(file_range, std::move(callback), priority);
     return;
   }
-  waiting_requests_.push_back({file_range, std::move(callback)});
+  waiting_requests_.push_back({file_range, std::move(callback), priority});
   start_read();
 }
 
@@ -39,14 +39,15 @@ std::uint64_t JournalReader::get_available_length(const Extent& file_range) cons
              : length;
 }
 
-void JournalReader::fetch_sealed(Extent file_range, Callback<Bytes> callback) {
+void JournalReader::fetch_sealed(Extent file_range, Callback<Bytes> callback,
+                                 ReadPriority priority) {
   file_range.length = get_available_length(file_range);
   if (file_range.length == 0) {
     callback(Bytes());
     return;
   }
   channel_.read_extents(
-      {.extents = {file_range}},
+      {.extents = {file_range}, .is_prefetch = priority == ReadPriority::kBulk},
       [callback = std::move(callback)](const Result<ReadResult>& result) {
         callback(result.map([](const ReadResult& read) { return read.data; }));
       },
@@ -90,11 +91,20 @@ void JournalReader::start_read() {
   if (is_current_ && volume_read.extents.size() == 2) {
     volume_read.unchanged_since_index = state_.log_index;
   }
+  // A large read would wait for a round among the replicas, and the link would be idle meanwhile.
+  volume_read.is_prefetch =
+      is_current_ && std::ranges::all_of(read.requests, [](const Request& request) {
+        return request.priority == ReadPriority::kBulk;
+      });
+  const auto min_log_index =
+      volume_read.is_prefetch ? std::optional(state_.log_index) : std::nullopt;
   ++active_read_count_;
-  channel_.read_extents(std::move(volume_read),
-                        [this, read = std::move(read)](const Result<ReadResult>& result) mutable {
-                          handle_read(read, result);
-                        });
+  channel_.read_extents(
+      std::move(volume_read),
+      [this, read = std::move(read)](const Result<ReadResult>& result) mutable {
+        handle_read(read, result);
+      },
+      min_log_index);
 }
 
 // Reads complete in any order. One that is older than the tree still confirms it.

@@ -28,8 +28,9 @@ class JournalReader {
   // Calls `callback` with the bytes of `file_range` that are before the end of the file. During
   // that call the tree contains every change that was acknowledged before this one. An empty range
   // only updates the tree. Inherited bytes are zeros, and if has_only_inherited_bytes() there are
-  // none at all.
-  void fetch(Extent file_range, Callback<Bytes> callback);
+  // none at all. With ReadPriority::kBulk, the tree need only be as recent as it is now.
+  void fetch(Extent file_range, Callback<Bytes> callback,
+             ReadPriority priority = ReadPriority::kForeground);
 
   // Consistent only during a callback of fetch(), or if is_current().
   [[nodiscard]] const FileTree& get_tree() const { return state_.tree; }
@@ -46,6 +47,7 @@ class JournalReader {
   struct Request {
     Extent file_range;
     Callback<Bytes> callback;
+    ReadPriority priority;
     std::uint64_t fetched_length = 0;
     bool is_retry = false;
   };
@@ -58,7 +60,7 @@ class JournalReader {
   };
 
   [[nodiscard]] std::uint64_t get_available_length(const Extent& file_range) const;
-  void fetch_sealed(Extent file_range, Callback<Bytes> callback);
+  void fetch_sealed(Extent file_range, Callback<Bytes> callback, ReadPriority priority);
   void start_read();
   void handle_read(ActiveRead& read, const Result<ReadResult>& result);
   // Returns whether the tree reached the end of the journal.

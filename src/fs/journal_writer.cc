@@ -344,10 +344,10 @@ void JournalWriter::confirm_tree(Callback<void> callback) {
 
 // The kernel keeps the pages of a file until it changes, so only changed files are read again.
 void JournalWriter::read_data(const Inode& inode, Extent range, bool needs_confirmation,
-                              Callback<Bytes> callback) {
+                              ReadPriority priority, Callback<Bytes> callback) {
   const bool is_inherited = has_inherited_bytes(inode, range);
   if (is_inherited) {
-    callback = read_inherited_bytes(channel_, inode, range, std::move(callback));
+    callback = read_inherited_bytes(channel_, inode, range, std::move(callback), priority);
   }
   if (has_only_inherited_bytes(inode, range)) {
     if (needs_confirmation) {
@@ -362,6 +362,7 @@ void JournalWriter::read_data(const Inode& inode, Extent range, bool needs_confi
   data_reader_.read_data({.range = range,
                           .needs_confirmation = needs_confirmation,
                           .fills_cache = inode.version > state_.log_index && !is_inherited,
+                          .priority = priority,
                           .awaited_sequence = needs_confirmation ? inode.version : 0},
                          std::move(callback));
 }

@@ -56,7 +56,7 @@ class JournalWriter {
   // Reads a non-empty range within `inode`, as it is in the tree now. `needs_confirmation` adds
   // what confirm_tree() does. Otherwise it shows changes in flight, as the kernel's page cache
   // does.
-  void read_data(const Inode& inode, Extent range, bool needs_confirmation,
+  void read_data(const Inode& inode, Extent range, bool needs_confirmation, ReadPriority priority,
                  Callback<Bytes> callback);
   [[nodiscard]] bool is_cached(const Extent& range) const {
     return contents_cache_.copy_data(range, {}).empty();

@@ -61,7 +61,8 @@ bool has_only_inherited_bytes(const Inode& inode, const Extent& range) {
 }
 
 Callback<Bytes> read_inherited_bytes(VolumeChannel& channel, const Inode& inode,
-                                     const Extent& range, Callback<Bytes> callback) {
+                                     const Extent& range, Callback<Bytes> callback,
+                                     ReadPriority priority) {
   mark_rare_branch("fs.reads_layer");
   ExtentsByDepth extents_by_depth{{kOwnDepth, {}}};
   inode.pages.visit_ranges(
@@ -74,7 +75,7 @@ Callback<Bytes> read_inherited_bytes(VolumeChannel& channel, const Inode& inode,
       std::make_shared<CombinedRead>(range, extents_by_depth.size(), std::move(callback));
   std::vector<Extent> own_extents = std::move(extents_by_depth.extract(kOwnDepth).mapped());
   for (const auto& [depth, extents] : extents_by_depth) {
-    channel.read_layer(depth, extents, ReadPriority::kForeground,
+    channel.read_layer(depth, extents, priority,
                        [&channel, read, extents = extents](const Result<Bytes>& data) {
                          if (!data) {
                            channel.record_error(data.error());

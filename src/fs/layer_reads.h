@@ -16,6 +16,7 @@ bool has_only_inherited_bytes(const Inode& inode, const Extent& range);
 // with the bytes of `range` in the clone itself, or with none if has_only_inherited_bytes().
 // `callback` then gets both combined, or the first error.
 Callback<Bytes> read_inherited_bytes(VolumeChannel& channel, const Inode& inode,
-                                     const Extent& range, Callback<Bytes> callback);
+                                     const Extent& range, Callback<Bytes> callback,
+                                     ReadPriority priority = ReadPriority::kForeground);
 
 }  // namespace ramvol

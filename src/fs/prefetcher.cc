@@ -83,9 +83,9 @@ void Prefetcher::read_file(InodeId inode_id, std::uint64_t offset, std::size_t l
   }
 }
 
-void Prefetcher::read_volume(const Extent& range, FileCallback<Bytes> callback) {
-  file_system_.read_file({.has_confirmed = true}, range.stream_id, range.offset, range.length,
-                         std::move(callback));
+void Prefetcher::read_volume(const Extent& range, FileCallback<Bytes> callback, bool is_prefetch) {
+  file_system_.read_file({.has_confirmed = true, .is_prefetch = is_prefetch}, range.stream_id,
+                         range.offset, range.length, std::move(callback));
 }
 
 // A reader's tree is whole here: it is sealed, or this runs in the callback of a successful read. A
@@ -184,7 +184,9 @@ void Prefetcher::prefetch_neighbours(bool may_evict) {
         return;
       }
       credit_bytes_ -= ChunkCache::get_cost(size);
-      read_volume({file->get_id(), 0, size}, [](const FileResult<Bytes>& /*data*/) {});
+      read_volume(
+          {file->get_id(), 0, size}, [](const FileResult<Bytes>& /*data*/) {},
+          /*is_prefetch=*/true);
     }
     cursor_.skip_file(*file);
   }
@@ -198,8 +200,9 @@ bool Prefetcher::fetch_chunk(const Inode& inode, std::uint64_t offset, std::size
       !cache_.add_chunk(range, inode.version, may_evict)) {
     return false;
   }
-  read_volume(range,
-              [this, range](const FileResult<Bytes>& data) { cache_.complete_chunk(range, data); });
+  read_volume(
+      range, [this, range](const FileResult<Bytes>& data) { cache_.complete_chunk(range, data); },
+      /*is_prefetch=*/true);
   return true;
 }
 

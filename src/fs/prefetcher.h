@@ -41,7 +41,7 @@ class Prefetcher {
   [[nodiscard]] bool is_prefetchable(const Inode* inode) const;
   [[nodiscard]] bool is_evicted_small_file(const Inode* inode) const;
   [[nodiscard]] bool is_cached(const Inode& inode, const Extent& range) const;
-  void read_volume(const Extent& range, FileCallback<Bytes> callback);
+  void read_volume(const Extent& range, FileCallback<Bytes> callback, bool is_prefetch = false);
   void read_cache(const Extent& range, const FileCallback<Bytes>& callback);
   void prefetch_stream(const Inode& inode, const Extent& range);
   // Returns the credit that the read earns if it is a miss.

@@ -29,9 +29,11 @@ class MemoryVolume::Attachment : public ClockedVolumeIo {
         });
   }
 
-  void read_since_async(ReadRequest request, std::optional<std::uint64_t> /*min_log_index*/,
+  void read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
                         Callback<ReadResult> callback) override {
     ++volume_.read_count;
+    volume_.confirmed_read_count += min_log_index ? 0 : 1;
+    volume_.prefetch_count += request.is_prefetch ? 1 : 0;
     volume_.read_steps_.emplace_back([&volume = volume_, term = writer_term_,
                                       request = std::move(request),
                                       callback = std::move(callback)] {

@@ -46,6 +46,8 @@ class MemoryVolume {
   bool is_paused = false;               // Makes run_step() return false.
   std::optional<ErrorCode> read_error;  // Fails every read while set.
   std::size_t read_count = 0;
+  std::size_t confirmed_read_count = 0;
+  std::size_t prefetch_count = 0;
   std::size_t read_bytes = 0;
   std::size_t written_bytes = 0;
   std::size_t written_extent_count = 0;

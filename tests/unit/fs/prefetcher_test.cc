@@ -161,6 +161,21 @@ TEST_F(PrefetcherTest, PipelinesALargeFileOnTheWriter) {
   EXPECT_LT(successor.round_trip_count, 12);
 }
 
+TEST_F(PrefetcherTest, ConfirmsEachReadOfAStreamAndNoPrefetch) {
+  constexpr std::size_t kReadCount = 32;
+  std::string contents;
+  const InodeId inode_id = create_large_file(contents, kReadCount * kStreamReadBytes);
+  PrefetchingMount reader(volume, false);
+  volume.read_count = volume.confirmed_read_count = 0;
+  for (std::size_t offset = 0; offset < contents.size(); offset += kStreamReadBytes) {
+    ASSERT_EQ(reader.read_file(inode_id, offset, kStreamReadBytes).value(),
+              contents.substr(offset, kStreamReadBytes));
+  }
+  EXPECT_EQ(volume.confirmed_read_count, kReadCount);
+  EXPECT_GT(volume.prefetch_count, 0);
+  EXPECT_EQ(volume.prefetch_count, volume.read_count - kReadCount);
+}
+
 // The clock stands still, so only the version of the inode shows an overwrite.
 TEST_F(PrefetcherTest, ReturnsEveryAcknowledgedChangeAheadOfAStream) {
   std::string contents;
