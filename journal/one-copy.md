@@ -70,6 +70,22 @@ On busy CPUs without root, `node` took 10.6 s (9.8-12.0) against 10.3 s (9.0-11.
 Pinning the helper thread with the mount's thread gained nothing (10.3 s against 10.0 s, three runs), and was dropped. The helper looks all files up under one name,
 which costs a second `LOOKUP` each, because an entry of its own would keep a removed file referenced.
 
+### The helper's `SETATTR` can show an old time
+
+In one of 22 runs of an experiment that sent that `SETATTR` only after 16 discarded replies, `tar` reported "file changed as we read it".
+`fuse_change_attributes_common` clears `inval_mask` before it stores the times, and `stat` reads both without a lock. So a `stat` between the two
+stores returns the times from before the last `write`. Any FUSE file system has that race between two threads, but the helper made it reachable for one.
+A program that writes, closes, and calls `fstat` for the next 250 µs saw it for 31 of 233,500 files.
+
+| Option | Verdict |
+|---|---|
+| No timeout in the helper's reply | The kernel stores the timeout after it has cleared the mask, so the previous one still holds in between. Not built |
+| A short timeout from `CREATE` on, and a push once it has passed | It costs a `GETATTR` for each file, and `OPEN` of an existing file has no reply with a timeout. Not built |
+| **Push a file once it has been unused for 10 ms. After 16 discarded replies, hold the next `GETATTR` until the push is done** | 0 of 264,000 files. The held request can own a lock that the push needs, so it waits 5 ms at most |
+
+What remains is a `stat` that comes within those nanoseconds of a push, after 10 ms in which the file was not used. The whole job `node` took the same time
+(6.4 against 6.8 s, medians of eight runs that ranged from 4.8 to 8.2 s), and the pushes now share their wake-ups.
+
 ### Punched holes
 
 The helper thread that drops the pages needs the root directory's lock to look the file up. Its holder can be a `rename` or `unlink` that waits for the file's lock,

@@ -127,3 +127,54 @@ io_uring can. Threads with `SCHED_IDLE` would run at the right moment, but can s
   17 µs, which is what a request with no confirmation costs. A confirmation wakes the leader, a follower and the mount again.
   Besides the priority and the affinity, three attempts failed: `SCHED_FIFO`, the short slice, and polling for the daemons' answers. Letting the daemons
   follow the caller too was tested by its limit, with everything on one busy CPU: the mix took 7.8 times its tmpfs time there, and 6.5 times on four CPUs.
+
+## The default mode on idle loopback
+
+It took 1.3 to 1.8 times as long as at `049eba2`, and a reader that is not sealed 1.9 times. The first suspect was the removal of the reply threads. Counters in the
+policy and traces of the scheduler showed two other causes, and then how much is left for that one.
+
+1. **A mount that sleeps for a daemon loses its caller.** The scheduler then picks the delayed caller, and removes it from the run queue. The earlier attempt to poll
+   there called `sched_yield`, which does the same. A pinned mount now polls without yielding while its caller waits (`PollingMode::kExclusive`), and backs
+   off when that fails, since the daemon may need this CPU. Those polls do not count as the request's CPU time.
+2. **The counters of [shared confirmations](shared-confirmations.md) started on loopback too.** They ignored the first 100 µs of each wait, but the rare long
+   waits of any job added up to 0.4 s, and the counters never stopped. Short waits now subtract from that sum, and the counters stop when it is zero.
+
+Seconds on 4-CPU VMs, as medians of alternating runs. "Steps" are the clone, `npm install` and the first bundle of `node`. Lines ran on different machines.
+
+| Change | Work | Without | With | `049eba2` |
+|---|---|---|---|---|
+| Exclusive polls | 4,000 files are created, read twice and removed, one run | 5.97 | 2.99 | 2.41 |
+| | `cxx`, three runs | 17.3 | 14.2 | 13.5 |
+| | A reader of 2,500 files, six runs | 1.85 | 1.20 | 0.81 |
+| | `cxx` on busy CPUs, three runs, before the longer backoff; without root | 19.7; 34.9 | 20.4; 36.9 | |
+| | A quarter of the steps without root, five runs | 2.91 | 2.73 | 2.19 |
+| No counters at all | The first bundle, two runs | 4.25 | 2.20 | |
+| Both | The steps, five runs | 10.0 | 8.37 | 6.95 |
+| The probes' threads are pinned with the loop | 10,000 files as in the first line, with `--async`, five runs | 3.37 | 3.19 | |
+| | `node` with `--async`, eight runs | 4.81 | 4.96 | |
+
+What is left comes from [the permission checks](permissions.md), which send 15 to 20% more requests; from the fanotify event of each `read`, without which the reader
+takes 0.87 s; and without root from the reply threads, because the caller does not stay. Neither the daemons' priority nor the mount's made a difference.
+
+## Further attempts at `--async`
+
+`node` takes about 1.4 times its tmpfs time: 56,000 requests of about 25 µs. Three in five find the mount pinned, and the others come from Node's thread pool.
+In a profile of the mount, 15% is the interrupt that wakes a caller on another CPU, 10% is polling, 14% is `epoll_wait` with its context switches, and a third is user space, in which no function has 2%.
+On one CPU, a request that does nothing takes 15 µs, against 11 µs in the probe, which blocks in `read`.
+
+A job of other tools (git's checkouts and `gc`, Cargo, `javac` and `jar`, `make` with mold, SQLite, `zip`) showed no other gap. It took 1.33 times its tmpfs time and
+the probe 1.63 times, in one run at an emulated 1.5 ms; each step's excess was 15 to 40 µs for each of its 152,000 requests, and none waited for the network.
+
+Seconds of `node` on separate machines, as medians of six to ten alternating runs that vary by 15%. None was kept.
+
+| Attempt | Without | With | Note |
+|---|---|---|---|
+| `SCHED_BATCH` while pinned | 4.66 | 4.63 | A loop of `open` and `close` gains 15%, since `RELEASE` no longer preempts. But a second caller, or an acknowledgement, can wait for a tick |
+| Polling for 1 ms when unpinned | 4.84 | 4.73 | 10% more CPU time |
+| The same, also on a shared CPU | 4.84 | 4.83 | 60% more CPU time |
+| Never pinning, and polling for 2 ms | 4.66 | 5.05 | Three times the CPU time |
+| A backoff of at most 128 requests | 4.84 | 4.83 | |
+| Sending changes every 200 ms, as a bound for cheaper sends | 4.66 | 5.05 | The local daemon's CPU time falls from 0.22 to 0.14 s |
+| No push of the modification time at `RELEASE` | 4.66 | 5.33 | 14,000 more requests |
+| No trimming of the heap, and huge pages for it | 3.37 | 3.45 | The loop of 10,000 files |
+| Without root on busy CPUs, `cxx`: a slice of 0.1 ms; `SCHED_BATCH`; no pinning | 8.34 | 8.26; 8.70; 9.32 | On loopback |
