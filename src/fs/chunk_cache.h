@@ -37,6 +37,7 @@ class ChunkCache {
   bool await_range(const Extent& range, const std::function<void()>& callback);
   void consume_range(const Extent& range, const FileCallback<Bytes>& callback);
 
+  [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] std::size_t get_loading_bytes() const { return loading_bytes_; }
 
  private:

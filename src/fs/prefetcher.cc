@@ -175,7 +175,10 @@ void Prefetcher::prefetch_neighbours(bool may_evict) {
       const std::size_t max_length = std::min(credit_bytes_, kMaxTransferBytes);
       const std::size_t length =
           size <= max_length ? size : max_length / kKernelReadBytes * kKernelReadBytes;
-      if (length == 0 || !fetch_chunk(*file, 0, length, may_evict)) {
+      // The rest of a file would cost a miss. With a lead on the caller, more credit comes in time.
+      const bool awaits_credit = length < std::min<std::uint64_t>(size, kMaxTransferBytes) &&
+                                 !may_evict && cache_.get_used_bytes() >= kMaxTransferBytes;
+      if (length == 0 || awaits_credit || !fetch_chunk(*file, 0, length, may_evict)) {
         return;
       }
       credit_bytes_ -= ChunkCache::get_cost(length);

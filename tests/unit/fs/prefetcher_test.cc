@@ -109,6 +109,24 @@ TEST_F(PrefetcherTest, ReadsATreeInFewRoundTripsInAnyOrder) {
   EXPECT_LT(count_round_trips(/*is_writer=*/false), 200);
 }
 
+TEST_F(PrefetcherTest, FetchesLargerFilesAmongSmallOnesCompletely) {
+  const std::vector<InodeId> file_ids = create_tree();
+  std::vector<std::size_t> sizes(file_ids.size(), kSmallFileBytes);
+  for (std::size_t index = 300; index < file_ids.size(); index += 50) {
+    sizes[index] = 3 * kStreamReadBytes;
+    ASSERT_TRUE(writer.write(file_ids[index], 0, std::string(sizes[index], 'x')));
+  }
+  volume.is_sealed = true;
+  PrefetchingMount reader(volume, false);
+  volume.read_count = 0;
+  for (std::size_t index = 0; index < file_ids.size(); ++index) {
+    for (std::size_t offset = 0; offset < sizes[index]; offset += 2 * kStreamReadBytes) {
+      ASSERT_TRUE(reader.read_file(file_ids[index], offset, 2 * kStreamReadBytes));
+    }
+  }
+  EXPECT_EQ(volume.read_count, file_ids.size());
+}
+
 TEST_F(PrefetcherTest, ReadsTheFilesThatAWriterHasEvictedInFewRoundTrips) {
   PrefetchingMount mount(volume, /*is_writer=*/true, Prefetcher::kDefaultCapacityBytes,
                          {.cache_bytes = 1 * kMiB});
