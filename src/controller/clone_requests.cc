@@ -79,7 +79,9 @@ void Controller::publish_cache(const RequestOrigin& origin,
   if (pending_answers_.add_request(origin, timeout, publish)) {
     const Volume& volume = *state_.find_volume(VolumeId{request.volume_id()});
     for (const PlacedReplica& replica : volume.replicas) {
-      parts_->membership.request_refresh(*replica.node, volume.volume_id);
+      if (replica.node->liveness <= Liveness::kReconnecting) {
+        parts_->membership.request_refresh(*replica.node, volume.volume_id);
+      }
     }
   }
 }

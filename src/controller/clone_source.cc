@@ -25,6 +25,12 @@ const Volume* find_version(ClusterState& state, const std::string& key) {
   return record != nullptr ? state.find_volume(VolumeId{record->volume_id()}) : nullptr;
 }
 
+void add_nodes(const Volume* volume, std::vector<Node*>& nodes) {
+  if (volume != nullptr) {
+    std::ranges::transform(volume->replicas, std::back_inserter(nodes), &PlacedReplica::node);
+  }
+}
+
 Result<void> check_parent(ClusterState& state, const Volume& parent, Time now) {
   if (const LayeredState worst = assess_with_layers(state, parent, now);
       worst.state >= control::VOLUME_UNAVAILABLE) {
@@ -155,17 +161,33 @@ Resolution resolve_layers(ClusterState& state, control::CreateVolumeRequest& req
 
 }  // namespace
 
+std::vector<Node*> find_nodes_of_sources(ClusterState& state, const control::CloneSource& source) {
+  std::vector<const Volume*> parents = {state.find_volume_by_name(source.parent_name())};
+  for (const std::string& key : source.cache_keys()) {
+    parents.push_back(find_version(state, key));
+  }
+  std::erase(parents, nullptr);
+  std::vector<Node*> nodes;
+  for (const Volume* parent : parents) {
+    add_nodes(parent, nodes);
+    for (const VolumeId layer_id : parent->get_layer_ids()) {
+      add_nodes(state.find_volume(layer_id), nodes);
+    }
+  }
+  return nodes;
+}
+
 std::vector<Node*> find_nodes_of_unsealed_sources(ClusterState& state,
                                                   const control::CloneSource& source) {
   std::vector<Node*> nodes;
-  const auto add_nodes = [&](Volume* volume) {
+  const auto add_if_unsealed = [&](Volume* volume) {
     if (find_active_source(volume) != nullptr && !volume->is_sealed) {
-      std::ranges::transform(volume->replicas, std::back_inserter(nodes), &PlacedReplica::node);
+      add_nodes(volume, nodes);
     }
   };
-  add_nodes(state.find_volume_by_name(source.parent_name()));
+  add_if_unsealed(state.find_volume_by_name(source.parent_name()));
   for (const VolumeId layer_id : decode_volume_ids(source.layer_ids())) {
-    add_nodes(state.find_volume(layer_id));
+    add_if_unsealed(state.find_volume(layer_id));
   }
   return nodes;
 }

@@ -15,6 +15,9 @@ struct CloneTiming {
   bool may_wait = false;
 };
 
+// Returns the nodes of every volume that can become a layer of a clone of `source`.
+std::vector<Node*> find_nodes_of_sources(ClusterState& state, const control::CloneSource& source);
+
 // Returns the nodes of the volumes that `source` names, and whose seal no report has shown.
 std::vector<Node*> find_nodes_of_unsealed_sources(ClusterState& state,
                                                   const control::CloneSource& source);

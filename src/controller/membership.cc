@@ -308,12 +308,19 @@ void Membership::end_sessions() {
   }
 }
 
+void Membership::expedite_inventory(Node& node) {
+  expedite_session(node);
+  inventory_pages_.start_step(node);
+}
+
 std::uint64_t Membership::request_refresh(Node& node, std::optional<VolumeId> volume_id) {
   control::NodeCommand command;
   command.mutable_refresh()->set_refresh_id(++refresh_count_);
+  // A listing asks all nodes, which a new leader must still admit at its own rate.
+  if (volume_id && volume_id != kEveryVolume) {
+    expedite_inventory(node);
+  }
   if (volume_id) {
-    expedite_session(node);
-    inventory_pages_.start_step(node);
     command.mutable_refresh()->set_volume_id(get_value(*volume_id));
   }
   context_.send_command(node, std::move(command));

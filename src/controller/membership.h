@@ -40,6 +40,9 @@ class Membership {
   // Asks the node for a report, whose refresh_id is then at least the returned one.
   std::uint64_t request_refresh(Node& node, std::optional<VolumeId> volume_id);
 
+  // Takes the next step towards the node's inventory at once, ahead of the other nodes.
+  void expedite_inventory(Node& node);
+
   // Leaves the node out of placements until its next report.
   void mark_suspect(Node& node);
 

@@ -167,6 +167,12 @@ bool VolumeCreator::start_plan(Creation& creation) {
   if (!lineage) {
     refusal = tl::unexpected(lineage.error());
   } else if (!*lineage) {
+    // A new leader of a large fleet gets the inventories over seconds.
+    for (Node* node : find_nodes_of_sources(state_, waiter.request.source())) {
+      if (node->liveness == Liveness::kReconnecting) {
+        membership_.expedite_inventory(*node);
+      }
+    }
     context_.unplaced_requests.insert(waiter.origin);
     return false;
   } else if (!near_name.empty() && state_.find_node_by_name(near_name) == nullptr) {

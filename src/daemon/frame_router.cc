@@ -21,7 +21,8 @@ bool is_allowed(const Principal& principal, const ClientRequest& request) {
   if (principal.has_cluster_secret()) {
     return true;
   }
-  if ((request.flags & ClientRequest::kIsLayerRead) != 0) {
+  if ((request.flags & ClientRequest::kIsLayerRead) != 0 &&
+      (request.type == RequestType::kRead || request.type == RequestType::kProbe)) {
     return has_layer_key(principal, request);
   }
   switch (request.type) {

@@ -61,6 +61,24 @@ TEST_F(Caches, RestoreAVersionRightAfterEveryDaemonHasRestarted) {
   EXPECT_EQ(read_version("key"), "version1");
 }
 
+TEST(CacheAfterFailover, IsRestoredAheadOfTheInventoriesOfOtherNodes) {
+  CloneScenario scenario({.node_count = 30, .control_tuning = {.max_active_inventory_pages = 1}});
+  const std::vector<SimulatedNode*> voters =
+      scenario.get_voters(scenario.publish_version("key", "version1"));
+  scenario.cluster.advance_time(1s);
+  scenario.filter_control_messages([&](const Host&, const Host& destination,
+                                       const control::Envelope& envelope) {
+    return envelope.command().has_list_replicas() && std::ranges::count(voters, &destination) == 0
+               ? FrameAction::kDrop
+               : FrameAction::kDeliver;
+  });
+  scenario.cluster.get_leader(scenario.get_root_id()).crash_daemon();
+  const SimulatedTime start_time = scenario.cluster.get_time();
+
+  EXPECT_EQ(scenario.clone_cache({"key"}).restored_key, "key");
+  EXPECT_LT(scenario.cluster.get_time() - start_time, 250ms);
+}
+
 TEST_F(Caches, PublishOnlyASealedVolumeThatStillExists) {
   const VolumeId unsealed_id = clone_cache({"key"}).route.volume_id;
   EXPECT_ERROR(call_root(&RootClient::publish_cache, "key", unsealed_id, Duration(1h)),
