@@ -4,10 +4,15 @@ import json
 
 import pytest
 
+from harness.cache_workload import CacheLoad, CacheWorkload
 from harness.clients import INTERFACES
+from harness.clone_workload import CloneWorkload
 from harness.fault_injector import FaultInjector
 from harness.history import History
+from harness.leftovers import assert_deletion_frees_everything, assert_no_leftovers
 from harness.workload import Workload
+
+FULL_CACHE_LOAD = CacheLoad(runner_count=12, mean_gap_seconds=0.1, max_file_size=1 << 20)
 
 
 @pytest.mark.timeout(0)  # The duration is an option, and every wait has its own timeout.
@@ -17,15 +22,19 @@ def test_history_under_faults_violates_no_promise(start_cluster, is_full_size, r
         with host.config_path.open("a") as file:
             file.write('read_cache_size = "128KiB"\n')
     history = History(cluster.make_path("history"))
-    workload = Workload(cluster.hosts, history, client_rate=24000 if is_full_size else 100)
+    client_rate = 24000 if is_full_size else 100
+    workload = Workload(cluster.hosts, history, client_rate)
+    clones = CloneWorkload(cluster.hosts, history, client_rate, max_generation_seconds=15)
+    caches = CacheWorkload(cluster.hosts, history, FULL_CACHE_LOAD if is_full_size else CacheLoad())
     injector = FaultInjector(cluster, history)
     workload.create_volumes(cluster)
 
-    with workload.run_clients():
+    with workload.run_clients(), clones.run_clients(), caches.run_jobs():
         injector.inject_faults(request.config.getoption("--history-seconds"))
         cluster.wait_until_settled()
+    caches.read_every_key()
 
-    counts = injector.counts + workload.counts
+    counts = injector.counts + workload.counts + clones.counts + caches.counts
     print(json.dumps(counts, indent=2, sort_keys=True))
     report = history.check_promises()
     print(json.dumps(report, indent=2))
@@ -36,3 +45,6 @@ def test_history_under_faults_violates_no_promise(start_cluster, is_full_size, r
         assert report["counts"][f"{interface}.read.ok"] > 0
     start_errors = {name.partition(".")[2] for name in counts if name.startswith("start_error.")}
     assert start_errors <= {"busy", "no_quorum", "expired", "unknown_outcome", "invoke_time"}
+    assert counts["clone"] > 0 and report["counts"]["cache.job.published"] > 0
+    assert_no_leftovers(cluster)
+    assert_deletion_frees_everything(cluster)

@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-from harness.history import read_clock
+from harness.cache_job import read_clock
 
 MAX_DRIFT = 200e-6
 SAMPLE_INTERVAL_SECONDS = 0.05

@@ -5,12 +5,13 @@ import dataclasses
 import itertools
 import json
 import signal
-import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import psutil
 
+from harness.cache_checker import CacheChecker, load_cache_records, load_events
+from harness.cache_job import read_clock
 from harness.cluster import Cluster, JsonObject
 from harness.front_ends import FrontEnd, export_volume, is_mounted, mount_volume, run_front_end
 from harness.programs import (
@@ -20,10 +21,6 @@ from harness.programs import (
 SLOT_COUNT = 64  # The recorder uses the first SLOT_COUNT * slot_size bytes of a block volume.
 WRITE_KIND = 2  # The kind of a history::Record.
 MOUNT_ENDINGS = ("sigterm", "unmount", "run")  # The ways to an exit code.
-
-
-def read_clock() -> int:
-    return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -36,6 +33,7 @@ class ClientSpecification:
     mode: Sequence[str] = ()  # One of WRITER_MODES.
     ending: str = "sigterm"  # One of MOUNT_ENDINGS.
     has_full_volume: bool = False  # The writers fill the volume repeatedly.
+    history_name: str = ""  # The volume's name by default. A clone continues its parent's history.
 
     def get_front_end_options(self) -> list[str]:
         return ["--wait", "20s", *self.mode] if self.is_writer else ["--read-only"]
@@ -94,9 +92,11 @@ class History:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.events_path = directory / "events.txt"
+        self.cache_records_path = directory / "caches.jsonl"
         self._client_numbers = itertools.count()
         directory.mkdir(parents=True)
         self.events_path.touch()
+        self.cache_records_path.touch()
 
     def add_event(self, kind: str, start_time: int, end_time: int, pattern: str = "*") -> None:
         with self.events_path.open("a") as file:
@@ -119,7 +119,7 @@ class History:
         name = f"{client.interface}.{client.host_name}.{client.volume_name}.{number}"
         name += ".full" if client.has_full_volume else ""
         name += "".join(client.mode).replace("--", ".")
-        path = self.directory / client.volume_name / f"{name}.history"
+        path = self.directory / (client.history_name or client.volume_name) / f"{name}.history"
         path.parent.mkdir(exist_ok=True)
         options = [path, *client.recorder_options, "--attach-time", read_clock()]
         options += ["--writer"] if client.is_writer else []
@@ -156,7 +156,18 @@ class History:
         assert result.stdout, format_result(result)
         (self.directory / "report.json").write_bytes(result.stdout)
         assert result.returncode == 0, f"{self.directory}: {result.stdout.decode()}"
-        return dict(json.loads(result.stdout))
+        report = dict(json.loads(result.stdout))
+        report["counts"] |= self.check_caches(has_unlisted_faults="--unlisted-faults" in options)
+        return report
+
+    def check_caches(self, has_unlisted_faults: bool = False) -> dict[str, int]:
+        """Assert that no promise of a cache was violated, and return the counts."""
+        records = load_cache_records(self.cache_records_path)
+        checker = CacheChecker(records, load_events(self.events_path), has_unlisted_faults)
+        checker.check_records()
+        summary = f"{self.directory}: {dict(checker.violation_counts)}"
+        assert not checker.violations, "\n".join([summary, *checker.violations])
+        return dict(sorted(checker.counts.items()))
 
 
 @contextlib.contextmanager

@@ -62,12 +62,13 @@ def kill_processes(processes: Sequence[psutil.Process]) -> None:
 
 
 @contextlib.contextmanager
-def pause_processes(processes: Sequence[psutil.Process]) -> Iterator[None]:
+def pause_processes(processes: Sequence[psutil.Process], may_exit: bool = False) -> Iterator[None]:
     """Keep `processes` stopped by SIGSTOP for the duration of the block."""
+    statuses = (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE if may_exit else None)
     send_signal(processes, signal.SIGSTOP)
     try:
         wait_until(
-            lambda: all(process.status() == psutil.STATUS_STOPPED for process in processes),
+            lambda: all(process.status() in statuses for process in processes),
             f"{processes} stopped",
             interval=0.002,
         )

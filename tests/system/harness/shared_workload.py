@@ -11,9 +11,10 @@ import threading
 import time
 from pathlib import Path
 
+from harness.cache_job import read_clock
 from harness.clock_offset import Address, ClockOffset, record_samples, serve_clock
 from harness.cluster import Cluster
-from harness.history import WRITE_KIND, History, read_clock
+from harness.history import WRITE_KIND, History
 from harness.workload import Workload
 
 # The invoke_time, completion_time, version, four tags and the rest of a history::Record.

@@ -19,10 +19,11 @@ from pathlib import Path
 
 import psutil
 
+from harness.cache_job import read_clock
 from harness.cluster import Cluster
 from harness.files import WRITER_MODES
 from harness.front_ends import StartError
-from harness.history import MOUNT_ENDINGS, ClientSpecification, History, RecordedClient, read_clock
+from harness.history import MOUNT_ENDINGS, ClientSpecification, History, RecordedClient
 from harness.processes import kill_processes, pause_processes
 from harness.programs import EXIT_CODES
 
@@ -39,6 +40,7 @@ class VolumeSpecification:
     writer_count: int = 2
     process_count: int = 1  # The processes of one client that write the same pages of a file.
     is_filled: bool = False
+    history_name: str = ""
 
 
 # Slots within a page, of one page, across pages and of many pages. A mount's slots stay within a
@@ -61,14 +63,17 @@ class Workload:
     """`hosts` maps a host name to the view of the cluster that runs commands on that host."""
 
     def __init__(
-        self, hosts: Mapping[str, Cluster], history: History, client_rate: float, prefix: str = ""
+        self, hosts: Mapping[str, Cluster], history: History, client_rate: float, prefix: str = "",
+        volumes: Mapping[str, VolumeSpecification] | None = None,
     ) -> None:
         self.counts: collections.Counter[str] = collections.Counter()
         self._hosts = hosts
         self._history = history
         self._client_rate = client_rate
         prefix = prefix or f"v{secrets.token_hex(4)}"
-        self._volumes = {f"{prefix}-{index}": volume for index, volume in enumerate(VOLUMES)}
+        self._volumes = volumes or {
+            f"{prefix}-{index}": volume for index, volume in enumerate(VOLUMES)
+        }
         self._modes = itertools.cycle(random.sample(WRITER_MODES, len(WRITER_MODES)))
         self._stop_event = threading.Event()
 
@@ -129,6 +134,7 @@ class Workload:
             mode=next(self._modes) if is_writable_mount else (),
             ending=random.choice(MOUNT_ENDINGS) if is_writable_mount else "sigterm",
             has_full_volume=volume.is_filled,
+            history_name=volume.history_name,
         )
 
     def _repeat_client(self, volume_name: str, is_writer: bool) -> None:

@@ -1,0 +1,66 @@
+"""Long histories of cache jobs alone, also while their layers are lost."""
+
+import json
+import random
+import time
+
+import pytest
+
+from harness.cache_job import read_clock
+from harness.cache_workload import CacheLoad, CacheWorkload
+from harness.fault_injector import FaultInjector
+from harness.history import History
+from harness.leftovers import assert_deletion_frees_everything, assert_no_leftovers
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.timeout(0)  # The duration is an option, and every wait has a timeout.
+
+
+def inject_no_fault(cluster, history, seconds):
+    time.sleep(seconds)
+
+
+def inject_node_faults(cluster, history, seconds):
+    FaultInjector(cluster, history).inject_faults(seconds)
+
+
+def lose_volumes(cluster, history, seconds):
+    """Two anchors are a majority of some volumes, but not of the root group."""
+    def has_five_root_voters():
+        nodes = cluster.list_nodes()
+        return sum(node["root_voter"] and node["state"] == "up" for node in nodes) == 5
+
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        time.sleep(random.uniform(2, 12))
+        node_names = random.sample(list(cluster.hosts), 2)
+        start_time = read_clock()
+        cluster.kill_anchors(*node_names)
+        for name in node_names:
+            cluster.start_node(name)
+        wait_until(has_five_root_voters, "the root group was rebuilt", 60)
+        history.add_event("loss", start_time, read_clock())
+
+
+@pytest.mark.parametrize("max_file_size", [64 << 10, 8 << 20], ids=["small", "large"])
+@pytest.mark.parametrize("inject_faults", [inject_no_fault, inject_node_faults, lose_volumes])
+def test_cache_history_violates_no_promise(
+    start_cluster, is_full_size, request, inject_faults, max_file_size
+):
+    if not is_full_size:
+        pytest.skip("needs --full-size; test_history.py has a short variant")
+    cluster = start_cluster(5, "4GiB", uses_namespaces=True)
+    history = History(cluster.make_path("history"))
+    load = CacheLoad(runner_count=8, mean_gap_seconds=0.05, max_file_size=max_file_size)
+    caches = CacheWorkload(cluster.hosts, history, load)
+
+    with caches.run_jobs():
+        inject_faults(cluster, history, request.config.getoption("--history-seconds"))
+    caches.read_every_key()
+
+    counts = history.check_caches()
+    print(json.dumps(counts | caches.counts, indent=2))
+    assert counts["cache.job.published"] > 0
+    if inject_faults is not lose_volumes:
+        assert_no_leftovers(cluster)
+    assert_deletion_frees_everything(cluster)
