@@ -39,7 +39,7 @@ are preceded by a `SETATTR` without fields, so the mount acts on that. Two other
 - `chown(-1, -1)`, for which the kernel no longer checks the owner. It gets `EPERM` unless the caller is the owner or has uid 0, or the file is open for writing.
 - A `write` that only has to remove a capability. So such a file loses its set-id bits also to a writer with `CAP_FSETID`.
 
-Neither leaves a bit that ext4 would clear. Truncation through overlayfs does: its request has no flag, and no empty one precedes it. The differential test skips `chown` of another user's set-id file.
+Neither leaves a bit that ext4 would clear. Truncation through overlayfs does: its request has no flag, and no empty one precedes it. For `chown` of another user's set-id file, the differential test expects this rule.
 
 ## ACLs and labels
 

@@ -22,6 +22,7 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 LIBC.mmap.restype = ctypes.c_long
 AT_FDCWD = -100
 AT_SYMLINK_NOFOLLOW, AT_EMPTY_PATH, AT_STATX_DONT_SYNC = 0x100, 0x1000, 0x4000
+STATX_MODE_OFFSET = 28
 MS_SYNC = 4
 DESCRIPTOR_COUNT = 4
 MAPPING_COUNT = 2
@@ -53,24 +54,11 @@ def describe_status_and_time(status: os.stat_result) -> tuple[object, ...]:
     return *describe_status(status), mtime
 
 
-def read_cached_status(directory: int, path: str, flags: int) -> tuple[int, int, int]:
-    """Return the uid, mode and size. Unlike stat, this does not refresh the kernel's attributes,
-    which could hide a fault."""
-    status = ctypes.create_string_buffer(256)
-    check_result(LIBC.statx(directory, path.encode(), flags | AT_STATX_DONT_SYNC, 1, status))
-    uid, mode, size = struct.unpack_from("=20xI4xH10xQ", status)
-    return uid, mode, size
-
-
 def get_file_type(descriptor: int) -> int:
-    return stat.S_IFMT(read_cached_status(descriptor, "", AT_EMPTY_PATH)[1])
-
-
-def skip_foreign_set_id_file(directory: int, path: str, flags: int) -> None:
-    """A mount does not know whether the caller of chown has CAP_FOWNER (docs/files.md)."""
-    uid, mode, _ = read_cached_status(directory, path, flags)
-    if mode & (stat.S_ISUID | stat.S_ISGID) and not stat.S_ISDIR(mode) and uid != os.geteuid():
-        raise OSError(errno.ECANCELED, "")
+    """Unlike fstat, this does not refresh the kernel's attributes, which could hide a fault."""
+    status = ctypes.create_string_buffer(256)
+    check_result(LIBC.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 1, status))
+    return stat.S_IFMT(struct.unpack_from("H", status, STATX_MODE_OFFSET)[0])
 
 
 def generate_data(size: int) -> bytes:
@@ -210,11 +198,10 @@ class SystemCalls:
         os.ftruncate(self._get_descriptor(index), size)
 
     def call_truncate(self, path: str, size: int) -> None:
-        """If the size stays, ext4 and a mount set mtime, but tmpfs only if the file has pages."""
-        _, _, old_size = read_cached_status(AT_FDCWD, path, 0)
         os.truncate(path, size)
-        if size == old_size:
-            os.utime(path)
+
+    def touch_file(self, path: str) -> None:
+        os.utime(path)
 
     def call_fallocate(self, index: int, fallocate_mode: int, offset: int, size: int) -> None:
         extent = ctypes.c_long(offset), ctypes.c_long(size)
@@ -331,12 +318,21 @@ class SystemCalls:
 
     def call_chown(self, location: Location, uid: int, gid: int, follows: bool) -> None:
         directory = self._get_directory(location)
-        skip_foreign_set_id_file(directory, location[1], 0 if follows else AT_SYMLINK_NOFOLLOW)
         os.chown(location[1], uid, gid, dir_fd=directory, follow_symlinks=follows)
 
     def call_fchown(self, index: int, uid: int, gid: int) -> None:
-        skip_foreign_set_id_file(self._get_descriptor(index), "", AT_EMPTY_PATH)
         os.fchown(self._get_descriptor(index), uid, gid)
+
+    def open_chown_target(
+        self, location: Location | None = None, follows: bool = True, index: int = 0, **_: object
+    ) -> int:
+        """Takes the arguments of call_chown or call_fchown. close_descriptor ends the result."""
+        if location is None:
+            return os.dup(self._get_descriptor(index))
+        return self._open_location(location, os.O_PATH | (0 if follows else os.O_NOFOLLOW))
+
+    def close_descriptor(self, descriptor: int) -> None:
+        os.close(descriptor)
 
     def call_utimensat(self, location: Location, times: tuple[int, ...], follows: bool) -> None:
         flags = 0 if follows else AT_SYMLINK_NOFOLLOW
