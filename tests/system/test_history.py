@@ -24,7 +24,7 @@ def test_history_under_faults_violates_no_promise(start_cluster, is_full_size, r
     history = History(cluster.make_path("history"))
     client_rate = 24000 if is_full_size else 100
     workload = Workload(cluster.hosts, history, client_rate)
-    clones = CloneWorkload(cluster.hosts, history, client_rate, max_generation_seconds=15)
+    clones = CloneWorkload(cluster.hosts, history, client_rate)
     caches = CacheWorkload(cluster.hosts, history, FULL_CACHE_LOAD if is_full_size else CacheLoad())
     injector = FaultInjector(cluster, history)
     workload.create_volumes(cluster)

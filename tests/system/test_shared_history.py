@@ -24,8 +24,9 @@ def test_merged_history_orders_the_clients_of_two_machines(cluster):
         probe.bind(("127.0.0.1", 0))
         reference = f"127.0.0.1:{probe.getsockname()[1]}"
 
-    def start(command, output_directory):
+    def start(command, output_directory, *extra_options):
         options = ("--config", cluster.config_path, "--reference", reference, "--seconds", 4)
+        options += extra_options
         arguments = (*MODULE_OPTIONS, command, *options, "--output", output_directory)
         return cluster.spawn(*arguments, program=Path(sys.executable), cwd=WORKING_DIRECTORY)
 
@@ -37,7 +38,8 @@ def test_merged_history_orders_the_clients_of_two_machines(cluster):
     wait_until(lambda: "serving" in reference_log.read_text(), "the volumes were created")
     directories = [cluster.make_path("machine"), cluster.make_path("machine")]
     start_seconds = time.time()
-    for process, log_path in [start("record", directory) for directory in directories]:
+    recorders = [start("record", directory, "--cache-jobs", 1) for directory in directories]
+    for process, log_path in recorders:
         assert process.wait(60) == 0, log_path.read_text()
 
     faults_path = cluster.make_path("faults.txt")
@@ -45,6 +47,7 @@ def test_merged_history_orders_the_clients_of_two_machines(cluster):
     result = run_checker("--faults", faults_path, *directories)
     assert result.returncode == 0, result.stderr
     assert json.loads(result.stdout)["counts"]["mount.write.ok"] > 0
+    assert json.loads(result.stdout)["counts"]["cache.restored"] > 0
 
     faults_path.write_text(f"no_quorum {start_seconds} {time.time()} *\n")
     assert b"success_without_quorum" in run_checker("--faults", faults_path, *directories).stderr

@@ -206,7 +206,8 @@ class CacheChecker:
             expected_codes = {job.get("command_code"), *OUTAGE_EXIT_CODES}
             if "loss" in kinds or self._has_unlisted_faults:
                 expected_codes.add(EXIT_CODES["lost"])
-            if exit_code not in expected_codes or not (kinds - {"kill"} or self._has_unlisted_faults):
+            has_fault = self._has_unlisted_faults or kinds - {"kill"}
+            if exit_code not in expected_codes or not has_fault:
                 self._add_violation("unexplained_error", job, "no fault permits this")
 
     def _add_publication(self, job: CacheRecord) -> None:
@@ -219,9 +220,9 @@ class CacheChecker:
             reason = reason or "exit_code"
         if reason and restore_time is not None:
             self._add_violation("unpublished_version_visible", job, f"the job has {reason=}")
-        elif not reason and (is_published or restore_time is not None):
+        if is_published or restore_time is not None:
             self.counts["cache.restored_without_verdict"] += not is_published
-            start_time = job["command_end_time"]
+            start_time = job.get("command_end_time", job["invoke_time"])
             end_time = job["completion_time"] if is_published else math.inf
             end_time = max(start_time, min(end_time, restore_time or math.inf))
             operation = KeyOperation(job["name"], True, job["name"], start_time, end_time)

@@ -32,8 +32,8 @@ PAUSE_SECONDS = [0.3, 3, 12, 30]
 
 @dataclasses.dataclass(frozen=True)
 class CacheLoad:
-    runner_count: int = 4
-    mean_gap_seconds: float = 1.5  # Between two jobs of a runner.
+    runner_count: int = 3
+    mean_gap_seconds: float = 3  # Between two jobs of a runner.
     max_file_size: int = 256 << 10
     fault_probability: float = 0.15
 

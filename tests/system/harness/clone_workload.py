@@ -17,21 +17,18 @@ from harness.programs import EXIT_CODES, format_result
 from harness.workload import VolumeSpecification, Workload
 
 MAX_LAYER_COUNT = 32
+MAX_GENERATION_SECONDS = 15
 RETRIED_EXIT_CODES = {
     EXIT_CODES[name] for name in ("busy", "expired", "no_quorum", "unknown_outcome")
 }
 
 
 class CloneWorkload:
-    def __init__(
-        self, hosts: Mapping[str, Cluster], history: History, client_rate: float,
-        max_generation_seconds: float,
-    ) -> None:
+    def __init__(self, hosts: Mapping[str, Cluster], history: History, client_rate: float) -> None:
         self.counts: collections.Counter[str] = collections.Counter()
         self._hosts = hosts
         self._history = history
         self._client_rate = client_rate
-        self._max_generation_seconds = max_generation_seconds
         self._stop_event = threading.Event()
 
     @contextlib.contextmanager
@@ -89,5 +86,5 @@ class CloneWorkload:
         volume = VolumeSpecification("files", 512, 0.25, process_count=2, history_name=chain_name)
         workload = Workload(self._hosts, self._history, self._client_rate, volumes={name: volume})
         with workload.run_clients(random.randint(1, 2)):
-            self._stop_event.wait(random.uniform(1, self._max_generation_seconds))
+            self._stop_event.wait(random.uniform(1, MAX_GENERATION_SECONDS))
         self.counts += workload.counts

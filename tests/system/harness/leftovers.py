@@ -49,7 +49,7 @@ def list_accounting_errors(volumes: list[JsonObject], node: JsonObject) -> list[
 
 
 def list_leftovers(cluster: Cluster) -> list[str]:
-    volumes = cluster.run_json("volume", "list")
+    volumes, nodes = cluster.run_json("volume", "list"), cluster.list_nodes()
     return [
         *(f"nothing refers to volume={name}" for name in list_unreferenced_names(volumes)),
         *(
@@ -57,7 +57,7 @@ def list_leftovers(cluster: Cluster) -> list[str]:
             for volume in volumes
             if volume["cache_key"] and len(volume["layers"]) > MAX_VERSION_LAYER_COUNT
         ),
-        *(error for node in cluster.list_nodes() for error in list_accounting_errors(volumes, node)),
+        *(error for node in nodes for error in list_accounting_errors(volumes, node)),
     ]
 
 

@@ -4,6 +4,7 @@ See "On separate machines" in docs/history-checker.md.
 """
 
 import argparse
+import contextlib
 import json
 import statistics
 import struct
@@ -11,8 +12,10 @@ import threading
 import time
 from pathlib import Path
 
-from harness.cache_job import read_clock
+from harness.cache_job import append_fields, read_clock
+from harness.cache_workload import CacheLoad, CacheWorkload
 from harness.clock_offset import Address, ClockOffset, record_samples, serve_clock
+from harness.clone_workload import CloneWorkload
 from harness.cluster import Cluster
 from harness.history import WRITE_KIND, History
 from harness.workload import Workload
@@ -22,26 +25,33 @@ RECORD = struct.Struct("qqQ4q8s")
 KIND_OFFSET = 5  # Within the rest.
 
 
-def open_workload(arguments: argparse.Namespace) -> tuple[Cluster, Workload]:
+def open_workload(arguments: argparse.Namespace) -> tuple[Cluster, History, Workload]:
     directory = arguments.output.resolve()
     history = History(directory / "history")
     cluster = Cluster(directory).use_config(arguments.config.resolve())
-    return cluster, Workload({directory.name: cluster}, history, arguments.rate, arguments.prefix)
+    workload = Workload({directory.name: cluster}, history, arguments.rate, arguments.prefix)
+    return cluster, history, workload
 
 
 def run_reference(arguments: argparse.Namespace) -> None:
-    cluster, workload = open_workload(arguments)
+    cluster, _, workload = open_workload(arguments)
     workload.create_volumes(cluster, arguments.near)
     print("serving", flush=True)
     serve_clock(arguments.reference)
 
 
 def record_history(arguments: argparse.Namespace) -> None:
-    cluster, workload = open_workload(arguments)
+    cluster, history, workload = open_workload(arguments)
     (cluster.directory / "start.txt").write_text(f"{read_clock()} {time.time_ns()}\n")
     sampler_arguments = (arguments.reference, cluster.directory / "clock.txt")
     threading.Thread(target=record_samples, args=sampler_arguments, daemon=True).start()
-    with workload.run_clients(pair_count=1):
+    with workload.run_clients(pair_count=1), contextlib.ExitStack() as exit_stack:
+        if arguments.cache_jobs > 0:
+            hosts = {cluster.directory.name: cluster}
+            load = CacheLoad(arguments.cache_jobs, mean_gap_seconds=0.5)
+            caches = CacheWorkload(hosts, history, load, arguments.prefix)
+            exit_stack.enter_context(caches.run_jobs())
+            exit_stack.enter_context(CloneWorkload(hosts, history, arguments.rate).run_clients())
         threading.Event().wait(arguments.seconds)
     (cluster.directory / "counts.json").write_text(json.dumps(workload.counts))
 
@@ -70,6 +80,20 @@ def merge_faults(path: Path, offsets: dict[Path, ClockOffset], merged: History) 
         kind, *unix_seconds, pattern = line.split()
         start, end = (round(float(seconds) * 1e9) - unix_offset for seconds in unix_seconds)
         merged.add_event(kind, start, end, pattern)
+
+
+def merge_cache_records(directory: Path, offset: ClockOffset, merged: History) -> None:
+    """A clone is made before command_start_time, and published after command_end_time."""
+    conversions = {
+        "invoke_time": offset.get_earliest_time,
+        "command_start_time": offset.get_latest_time,
+        "command_end_time": offset.get_earliest_time,
+        "completion_time": offset.get_latest_time,
+    }
+    for line in (directory / "history" / "caches.jsonl").read_text().splitlines():
+        fields = json.loads(line)
+        fields |= {name: conversions[name](fields[name]) for name in fields.keys() & conversions}
+        append_fields(merged.cache_records_path, **fields)
 
 
 def merge_volume(name: str, offsets: dict[Path, ClockOffset], merged: History) -> None:
@@ -102,6 +126,7 @@ def check_histories(arguments: argparse.Namespace) -> None:
     merged = History(arguments.output)
     for directory, offset in offsets.items():
         merge_events(directory, offset, merged)
+        merge_cache_records(directory, offset, merged)
     if arguments.faults:
         merge_faults(arguments.faults, offsets, merged)
     paths = [path for directory in offsets for path in directory.glob("history/*/*.history")]
@@ -135,6 +160,9 @@ def main() -> None:
         command.add_argument("--rate", type=float, default=200, help="operations/s of one client")
     commands.choices["reference"].add_argument(
         "--near", type=lambda text: text.split(","), default=[], help="the volumes' first leaders"
+    )
+    commands.choices["record"].add_argument(
+        "--cache-jobs", type=int, default=0, help="concurrent ones; also adds a chain of clones"
     )
     command = commands.add_parser("check", help="merge the outputs of `record`, and check them")
     command.set_defaults(function=check_histories)

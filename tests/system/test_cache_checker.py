@@ -1,0 +1,129 @@
+"""The checks of cache histories accept a correct history, and catch each kind of violation."""
+
+import itertools
+import random
+
+import pytest
+
+from harness.cache_checker import CacheChecker, Event, KeyOperation, find_unlinearizable_operation
+from harness.leftovers import list_accounting_errors, list_unreferenced_names
+
+SECOND = 1_000_000_000
+MIB = 1 << 20
+SKIP_WARNING = "warning: cache key=main is skipped"
+
+
+def make_job(number, version=None, published=True, restored_key="main", **fields):
+    """Job `number` runs from 100 * `number` s for 50 s. `version` is the number of another."""
+    time = 100 * number * SECOND
+    cache = {"restored_key": version and restored_key, "published": published}
+    return {
+        "name": f"job.host.{number}", "keys": ["main"], "saves": True, "invoke_time": time,
+        "command_start_time": time + SECOND, "command_end_time": time + 40 * SECOND,
+        "completion_time": time + 50 * SECOND, "digest": f"digest-{number}",
+        "restored_version": version and f"job.host.{version}",
+        "restored_digest": version and f"digest-{version}",
+        "command_code": 0, "exit_code": 0, "result": {"caches": [cache]}, "stderr": "", **fields,
+    }
+
+
+def make_deletion(number, exit_code=0):
+    time = 100 * number * SECOND
+    return {"name": f"delete.host.{number}", "keys": ["main"], "invoke_time": time,
+            "completion_time": time + SECOND, "exit_code": exit_code}
+
+
+def make_event(kind, start_seconds, end_seconds):
+    return Event(kind, start_seconds * SECOND, end_seconds * SECOND, "*.host.*")
+
+
+KILLED_JOB = make_job(2, 1, exit_code=-9, result=None)
+KILL, LONG_PAUSE = make_event("kill", 245, 245), make_event("pause", 210, 222)
+CASES = [
+    (None, [make_job(2, 1), make_deletion(3), make_deletion(4, 3), make_job(5)], []),
+    (None, [KILLED_JOB, make_job(3, 1), make_job(4, 2)], [KILL]),
+    (None, [make_job(2, stderr=SKIP_WARNING)], [make_event("outage", 190, 199)]),
+    (None, [make_job(2, 1, False, exit_code=5), make_job(3, 1)], [LONG_PAUSE]),
+    ("corrupt_version", [make_job(2, 1, mismatch="zeros")], []),
+    ("corrupt_version", [make_job(2, 1, restored_digest="other")], []),
+    ("wrong_key", [make_job(2, 1, keys=["other"])], []),
+    ("wrong_key", [make_job(2, 1, keys=["other", "main"], restored_key="other")], []),
+    ("stale_version", [make_job(2, 1), make_job(3, 1)], []),
+    ("stale_version", [make_job(2)], []),
+    ("stale_version", [make_job(2, 3), make_job(3, 2)], []),
+    ("stale_version", [make_deletion(2), make_job(3, 1)], []),
+    ("stale_version", [make_deletion(2, 3)], []),
+    ("stale_version", [KILLED_JOB, make_job(3, 2, False, saves=False), make_job(4, 1)], [KILL]),
+    *(
+        ("unpublished_version_visible", [make_job(2, 1, False, **fields), make_job(3, 2)], events)
+        for fields, events in [
+            ({"saves": False}, []),
+            ({"command_code": 42, "exit_code": 42}, []),
+            ({"exit_code": 8}, [make_event("outage", 240, 250)]),
+            ({"exit_code": -9}, [LONG_PAUSE, KILL]),
+        ]
+    ),
+    ("wrong_result", [make_job(2, 1, command_code=42, exit_code=42)], []),
+    ("wrong_result", [make_job(2, 1, False)], []),
+    ("wrong_result", [make_job(2, 1, False)], [LONG_PAUSE]),
+    ("unexplained_error", [make_job(2, 1, False, exit_code=6)], [make_event("fault", 200, 250)]),
+    ("unexplained_error", [make_job(2, 1, False, exit_code=7)], [make_event("outage", 200, 250)]),
+    ("unexplained_error", [make_job(2, stderr=SKIP_WARNING)], [make_event("outage", 180, 189)]),
+    ("unexplained_error", [KILLED_JOB], []),
+]
+
+
+@pytest.mark.parametrize("expected_rule, records, events", CASES)
+def test_checker_reports_exactly_the_violated_rule(expected_rule, records, events):
+    records_by_name = {record["name"]: record for record in [make_job(1), *records]}
+    checker = CacheChecker(records_by_name, events, has_unlisted_faults=False)
+    checker.check_records()
+    assert list(checker.violation_counts) == ([expected_rule] if expected_rule else [])
+
+
+def has_valid_order(operations, version=None):
+    """An exhaustive search."""
+    for first in operations:
+        others = [other for other in operations if other is not first]
+        if not first.is_certain and has_valid_order(others, version):
+            return True
+        if all(other.end_time >= first.start_time for other in others):
+            if (first.is_write or first.version == version) and has_valid_order(
+                others, first.version
+            ):
+                return True
+    return not operations
+
+
+def test_register_check_agrees_with_an_exhaustive_search():
+    generator, verdicts = random.Random(1), []
+    for _ in range(1000):
+        operations = []
+        for index, is_write in zip(range(6), itertools.cycle([True, False])):
+            start_time = generator.randrange(12)
+            operations.append(KeyOperation(
+                str(index), is_write, generator.choice([None, "a", "b"]), start_time,
+                start_time + generator.randrange(8), not is_write or generator.random() < 0.7,
+            ))
+        verdicts.append(has_valid_order(operations))
+        assert (find_unlinearizable_operation(operations) is None) == verdicts[-1], operations
+    assert 100 < sum(verdicts) < 900
+
+
+def make_volume(name, *layers, cache_key=None, sealed=True):
+    return {
+        "name": name, "layers": layers, "deleted": name.startswith("layer."), "sealed": sealed,
+        "cache_key": cache_key, "size_bytes": 8 * MIB, "stored_bytes": 2 * MIB,
+        "replicas": [{"node": "node-0"}],
+    }
+
+
+def test_leftover_clones_layers_and_bytes_are_found():
+    volumes = [
+        make_volume("cache.1", "layer.1", cache_key="main"), make_volume("layer.1"),
+        make_volume("cache.2", "layer.2", sealed=False), make_volume("layer.2"),
+    ]
+    assert list_unreferenced_names(volumes) == ["cache.2", "layer.2"]
+    for reserved_mib, used_mib, error_count in [(14, 8, 0), (20, 8, 1), (12, 10, 2), (14, 6, 1)]:
+        node = dict(name="node-0", reserved_bytes=reserved_mib * MIB, used_bytes=used_mib * MIB)
+        assert len(list_accounting_errors(volumes, node)) == error_count
