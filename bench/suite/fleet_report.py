@@ -129,6 +129,8 @@ class FleetReport:
                 if event["arguments"][1] == "1" or follows_writer:
                     continue
                 kind = "root election" if name == ROOT_NAME else kind
+            if kind == "rebuild" and name == ROOT_NAME and phase.name in SETUP_STEPS:
+                continue  # A new root group grows to five voters.
             causes = {"rebuild": lost_nodes, "dead": lost_nodes}.get(kind, failed_nodes | cut_nodes)
             nodes = {name} if kind == "dead" else self.nodes_by_name.get(name, causes)
             if kind in counts:
