@@ -15,6 +15,7 @@ from suite.fleet_plan import (COORDINATOR_INDEX, HISTORY_PREFIX, SETUP_STEPS, Js
 
 RESULT_NAME = "result.json.gz"
 ROOT_NAME = "(root)"
+MAX_CLOCK_ERROR_SECONDS = 0.1
 TRANSFER_SECONDS = 0.5  # A transfer takes a second term if it meets a voter's restart.
 CREATION_FAILURES = ("error", "wrong_read", "expiry", "disagreement", "overflow")
 MAX_LISTED_FAILURES = 8  # Of each phase and kind.
@@ -117,8 +118,8 @@ class FleetReport:
         counts = dict.fromkeys(("election", "root election", "rebuild", "suspect", "dead"), 0)
         forbidden_count = 0
         for event in self.events:
-            if not phase.contains_time(event["time"]) or self._is_lost(event["machine"],
-                                                                       event["time"]):
+            latest_time = event["time"] + MAX_CLOCK_ERROR_SECONDS
+            if not phase.contains_time(latest_time) or self._is_lost(event["machine"], latest_time):
                 continue
             kind, name = event["kind"], event["arguments"][0]
             if kind == "election":
