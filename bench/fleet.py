@@ -46,7 +46,7 @@ def take_snapshots(machine: Machine, _layout: Layout) -> list[JsonObject]:
 TASKS: dict[str, Callable[[Machine, Layout], object]] = {
     "load": fleet_load.run_block_load,
     "fill": fleet_load.fill_cells,
-    "creations": fleet_load.create_volumes_at_rate,
+    "short_jobs": fleet_load.start_short_jobs,
     "jobs": fleet_load.repeat_jobs,
     "history": fleet_load.record_history,
     "faults": cause_faults,
@@ -141,8 +141,8 @@ def add_run_options(command: argparse.ArgumentParser) -> None:
     add("--volumes", type=parse_count, default=300, help="attached block volumes per machine")
     add("--write-rate", type=parse_count, default=2500, help="of 4 KiB per machine and second")
     add("--jobs", type=parse_jobs, default=",".join(WHOLE_JOBS), help="whole jobs; may be empty")
-    add("--observers", type=int, default=5, help="machines with histories and creations")
-    add("--creation-rate", type=float, default=200, help="volumes per second, in all")
+    add("--observers", type=int, default=5, help="machines that record the history")
+    add("--short-job-rate", type=float, default=2, help="per machine and second")
     add("--linger", type=float, default=120,
         help="seconds for which the nodes outlive the plan, for the other machines' final reads")
 

@@ -5,12 +5,14 @@ import itertools
 import json
 import math
 import os
+import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from suite.cluster import Client
-from suite.environment import BenchmarkError, wait_until
+from suite.environment import BenchmarkError, create_directory, wait_until
 from suite.fleet_machine import FIRST_PORT, Machine
 from suite.fleet_plan import COORDINATOR_INDEX, HISTORY_PREFIX, JsonObject, Layout, sleep_until
 from suite.job_definitions import FULL_FILE_COUNT, JOBS
@@ -26,32 +28,24 @@ LOAD_VOLUME_KIB = 64
 FILL_VOLUMES_PER_NODE = 16
 FILL_ROUND_SECONDS = 0.4  # All machines create in step, so that the nodes of a cell stay level.
 JOB_VOLUME_SIZE = "96MiB"
-CREATION_STEP_SECONDS = 5
+MAX_SHORT_JOB_COUNT = 64
 HISTORY_RATE = 50
 SNAPSHOT_SECONDS = 5  # The volumes outlive the last phase by this time.
 
 
-def run_reporting_command(machine: Machine, name: str, *arguments: object) -> JsonObject:
-    """`ramvol bench` and `ramvol scenario` also print their report after a failed operation."""
-    path = machine.directory / f"{name}.json"
-    with path.open("wb") as file:
-        exit_code = machine.start_process(
-            name, *machine.client.build_command(*arguments, "--json"), stdout=file).wait()
-    if not (text := path.read_text()):
-        raise BenchmarkError(f"{name} exited with code {exit_code}: "
-                             f"{path.with_suffix('.log').read_text()[-500:]}")
-    path.unlink()
-    return dict(json.loads(text))
-
-
 def run_bench(machine: Machine, name: str, write_rate: float, *options: object) -> JsonObject:
-    seconds = math.ceil(machine.end_time + SNAPSHOT_SECONDS - time.time())
-    report = run_reporting_command(
-        machine, name, "bench", *options, "--zipf", 0, "--rate", write_rate * (1 + READS_PER_WRITE),
+    """`ramvol bench` also prints its report after a failed operation."""
+    command = machine.client.build_command(
+        "bench", *options, "--zipf", 0, "--rate", write_rate * (1 + READS_PER_WRITE),
         "--read-ratio", READS_PER_WRITE / (1 + READS_PER_WRITE), "--warm-up", 0,
-        "--duration", seconds, "--series", "1s", "--per-volume")
-    report["volumes"] = [volume for volume in report["volumes"] if volume["error_count"]]
-    return report
+        "--duration", math.ceil(machine.end_time + SNAPSHOT_SECONDS - time.time()),
+        "--series", "1s", "--per-volume", "--json")
+    process = machine.start_process(name, *command, stdout=subprocess.PIPE)
+    if not (output := process.communicate()[0]):
+        raise BenchmarkError(f"{name} exited with code {process.returncode}: "
+                             f"{(machine.directory / f'{name}.log').read_text()[-500:]}")
+    report: JsonObject = json.loads(output)
+    return report | {"volumes": [volume for volume in report["volumes"] if volume["error_count"]]}
 
 
 def run_block_load(machine: Machine, layout: Layout) -> JsonObject:
@@ -84,24 +78,34 @@ def fill_cells(machine: Machine, layout: Layout) -> JsonObject:
     return run_bench(machine, "fill", len(nodes), *options, "--overwrite")
 
 
-def create_volumes_at_rate(machine: Machine, layout: Layout) -> JsonObject:
-    """Each is written, read and deleted. The steps of the ramp only divide the report by time."""
-    observers = layout.list_observers(machine.arguments.observers)
-    if machine.index not in observers or not machine.arguments.creation_rate:
-        return {}
-    sleep_until(machine.phases[2].end_time - CREATION_STEP_SECONDS)
-    step_count = max(1, int((machine.end_time - time.time()) / CREATION_STEP_SECONDS) - 1)
-    report = run_reporting_command(
-        machine, "creations", "scenario", "peak", "--volumes", 50, "--hot-readers", 0,
-        "--volume-size", f"{LOAD_VOLUME_KIB}KiB", "--working-set", 0, "--write-rate", 10,
-        "--job-rate", machine.arguments.creation_rate / len(observers), "--warm-up", 0,
-        "--duration", CREATION_STEP_SECONDS, "--step", CREATION_STEP_SECONDS,
-        "--ramp", ",".join(["10"] * step_count), "--recovery", 1)
-    steps = [{"time": report["start_unix_seconds"] + phase["start_seconds"]
-              + phase["duration_seconds"] / 2,
-              "count": phase["jobs"]["count"], "max_us": phase["jobs"]["max_us"]}
-             for phase in report["phases"]]
-    return {"steps": steps, "counts": report["counts"], "first_errors": report["first_errors"]}
+def start_short_jobs(machine: Machine, _layout: Layout) -> list[JsonObject]:
+    """An open loop. Each job creates a volume, mounts it, writes a file and deletes the volume."""
+    rate = machine.arguments.short_job_rate
+    start_time = machine.phases[2].end_time + machine.index / len(machine.addresses) / (rate or 1)
+
+    def run_job(job_index: int) -> JsonObject:
+        record: JsonObject = {"time": start_time + job_index / rate}
+        name = f"bench-job-short-{machine.index}-{job_index}"
+        try:
+            with contextlib.ExitStack() as stack:
+                directory = create_directory(stack)
+                output = machine.client.run_ramvol(
+                    "run", "--volume", f"{name}:{directory}", "--size", "1MiB", "--rm", "--",
+                    "bash", "-ec", 'echo data >"$0/file"; echo "$EPOCHREALTIME"', directory)
+            return record | {"seconds": round(float(output) - record["time"], 3)}
+        except (BenchmarkError, OSError) as error:
+            return record | {"error": format_job_error(error)}
+
+    futures = []
+    with ThreadPoolExecutor(MAX_SHORT_JOB_COUNT) as executor:
+        for job_index in range(int((machine.end_time - start_time) * rate)):
+            sleep_until(start_time + job_index / rate)
+            futures.append(executor.submit(run_job, job_index))
+    return [future.result() for future in futures]
+
+
+def format_job_error(error: Exception) -> str:
+    return str(error).rpartition("` exited ")[2]  # Without the command line.
 
 
 class JobStorage(Storage):
@@ -138,7 +142,7 @@ def repeat_jobs(machine: Machine, _layout: Layout) -> list[JsonObject]:
                                 "mount_seconds": sample["mount/seconds"]}
                 machine.client.run_ramvol("volume", "delete", volume_name)
             except (BenchmarkError, OSError) as error:
-                records[-1]["error"] = str(error).rpartition("` ")[2]
+                records[-1]["error"] = format_job_error(error)
                 time.sleep(1)
             records[-1]["end_time"] = time.time()
     return records

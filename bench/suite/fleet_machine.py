@@ -2,11 +2,14 @@
 
 import argparse
 import contextlib
+import functools
+import random
 import re
 import socket
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 from typing import Any
@@ -20,6 +23,7 @@ from suite.fleet_plan import (COORDINATOR_INDEX, SEED_COUNT, JsonObject, Layout,
 
 FIRST_PORT = 7400
 POLL_SECONDS = 0.5
+COMPARED_VOLUME_COUNT = 30
 READY_VOLUME_NAME = "bench-ready"
 # The groups of each pattern are the arguments of its event.
 EVENT_PATTERNS = {
@@ -28,8 +32,14 @@ EVENT_PATTERNS = {
     "rebuild": r"volume=(\S+) moves to (.*)",
     "dead": r"node=(\S+) is dead",
     "suspect": r"node=(\S+) is suspect",
+    "copy pass": r"volume_id=(\d+) replica_id=\d+ finished a copy pass",
     "crash": r"ended on signal (4|6|7|8|11) ",
 }
+
+
+def describe_group(volume: JsonObject) -> tuple[object, ...]:
+    return (volume["leader"], volume["raft_term"], volume["writer_term"],
+            {replica["node"] for replica in volume["replicas"]})
 
 
 class Machine:
@@ -118,10 +128,11 @@ class Machine:
 
     def _read_counters(self) -> dict[str, int]:
         link = psutil.net_io_counters(pernic=True)[self.interface]
-        tcp = dict(zip(*(line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
-                         if line.startswith("Tcp:"))))
+        names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
+                         if line.startswith("Tcp:"))
         return {"sent_bytes": link.bytes_sent, "received_bytes": link.bytes_recv,
-                "retransmissions": int(tcp["RetransSegs"]),
+                "packets": link.packets_sent + link.packets_recv,
+                "retransmissions": int(values[names.index("RetransSegs")]),
                 "stolen_ms": round(1000 * psutil.cpu_times().steal)}
 
     def read_events(self) -> Iterator[JsonObject]:
@@ -133,10 +144,21 @@ class Machine:
                                "kind": kind, "node": name, "arguments": match.groups()}
 
     def take_snapshot(self) -> JsonObject:
-        """Return the root's records of the nodes and of the volumes, the root volume included."""
+        """Return the root's records of the nodes and of the volumes, the root volume included.
+
+        A sample of the load's volumes is compared with what their replicas answer.
+        """
         volumes = [self.client.read_report("status")["root"],
                    *self.client.read_report("volume", "list")]
+        fixed_volumes = [volume for volume in volumes[1:] if volume["kind"] == "block"
+                         and volume["name"].startswith("bench-")]
+        sample = random.sample(fixed_volumes, min(len(fixed_volumes), COMPARED_VOLUME_COUNT))
+        with ThreadPoolExecutor(len(sample)) as executor:
+            read_group = functools.partial(self.client.read_report, "volume", "info")
+            groups = list(executor.map(read_group, [volume["name"] for volume in sample]))
         return {
+            "disagreements": [volume["name"] for volume, group in zip(sample, groups)
+                              if describe_group(volume) != describe_group(group)],
             "nodes": self.client.read_report("node", "list"),
             "volumes": {volume["volume_id"]: {
                 "name": volume["name"], "raft_term": volume["raft_term"], "state": volume["state"],

@@ -97,7 +97,7 @@ class Layout:
         return self.find_neighbor(self.fault_index, direction=-1)
 
     def list_observers(self, count: int) -> list[int]:
-        """These machines record histories and create volumes at a fixed rate."""
+        """These machines record the history."""
         indexes = [COORDINATOR_INDEX, self.find_cut_peer(),
                    *range(COORDINATOR_INDEX + 1, self.fault_index), *range(SEED_COUNT)]
         return list(dict.fromkeys(indexes))[:count]

@@ -17,7 +17,8 @@ RESULT_NAME = "result.json.gz"
 ROOT_NAME = "(root)"
 MAX_CLOCK_ERROR_SECONDS = 0.1
 TRANSFER_SECONDS = 0.5  # A transfer takes a second term if it meets a voter's restart.
-CREATION_FAILURES = ("error", "wrong_read", "expiry", "disagreement", "overflow")
+MAX_SHORT_JOB_SECONDS = 3  # On the lost machine, a job this close to the loss may fail.
+PERMITTED_EVENTS = ("suspect", "transfer", "copy pass")
 MAX_LISTED_FAILURES = 8  # Of each phase and kind.
 
 
@@ -115,7 +116,8 @@ class FleetReport:
         cut_nodes = {name for fault in faults if "peer" in fault
                      for index in (fault["machine"], fault["peer"])
                      for name in self.layout.list_nodes(index)}
-        counts = dict.fromkeys(("election", "root election", "rebuild", "suspect", "dead"), 0)
+        counts = dict.fromkeys(("election", "root election", "rebuild", "suspect", "dead",
+                                "copy pass"), 0)
         forbidden_count = 0
         for event in self.events:
             latest_time = event["time"] + MAX_CLOCK_ERROR_SECONDS
@@ -136,7 +138,7 @@ class FleetReport:
             nodes = {name} if kind == "dead" else self.nodes_by_name.get(name, causes)
             if kind in counts:
                 counts[kind] += 1
-            if kind == "crash" or (kind not in ("suspect", "transfer") and not nodes & causes):
+            if kind == "crash" or (kind not in PERMITTED_EVENTS and not nodes & causes):
                 forbidden_count += 1
                 self._add_failure(
                     f"{phase.name}: {kind}",
@@ -156,18 +158,26 @@ class FleetReport:
                               f"+{job['end_time'] - phase.start_time:.1f}s {job['volume']} "
                               f"{job['name']}: {job['error']!r}")
         timed_jobs = [job for job in jobs if "seconds" in job]
-        steps = [step for result in self.results.values()
-                 for step in result.get("creations", {}).get("steps", [])
-                 if phase.contains_time(step["time"])]
         return {
             "jobs": len(jobs), "failed": len(failed_jobs),
             "job p50 s": get_quantile((job["seconds"] for job in timed_jobs), 0.5),
             "job p99 s": get_quantile((job["seconds"] for job in timed_jobs), 0.99),
             "slowest mount s": get_quantile((job["mount_seconds"] for job in timed_jobs
                                              if phase.contains_time(job["start_time"])), 1),
-            "creations/s": sum(step["count"] for step in steps) / phase.get_seconds(),
-            "slowest creation s": get_quantile((step["max_us"] / 1e6 for step in steps), 1),
         }
+
+    def summarize_short_jobs(self, phase: Phase) -> JsonObject:
+        jobs = [job for job in self._list_records("short_jobs") if phase.contains_time(job["time"])
+                and not self._is_lost(job["machine"], job["time"] + MAX_SHORT_JOB_SECONDS)]
+        delays = [job["seconds"] for job in jobs if "seconds" in job]
+        for job in jobs:
+            if "error" in job:
+                self._add_failure(f"{phase.name}: short jobs",
+                                  f"+{job['time'] - phase.start_time:.1f}s "
+                                  f"machine={job['machine']}: {job['error']!r}")
+        return {"short jobs/s": len(jobs) / phase.get_seconds(), "failed": len(jobs) - len(delays),
+                "start p50 s": get_quantile(delays, 0.5), "start p99 s": get_quantile(delays, 0.99),
+                "slowest start s": get_quantile(delays, 1)}
 
     def check_machines(self) -> None:
         for index in range(self.layout.machine_count):
@@ -181,11 +191,9 @@ class FleetReport:
                 if report.get("error_count") and not self._is_lost(index, math.inf):
                     self._add_failure(f"{key} errors", f"machine={index} {report['errors']} on "
                                                        f"{len(report['volumes'])} volumes")
-            counts = result.get("creations", {}).get("counts", {})
-            if failed_counts := {name: count for name in CREATION_FAILURES
-                                 if (count := counts.get(f"{name}_count"))}:
-                self._add_failure("creations", f"machine={index} {failed_counts} "
-                                               f"{result['creations']['first_errors']}")
+        for snapshot in self.snapshots[1:]:
+            for name in snapshot["disagreements"]:
+                self._add_failure("the root's record differs from the group", name)
         for fault in self.faults:
             if "error" in fault:
                 self._add_failure("faults", str(fault))
@@ -213,7 +221,8 @@ class FleetReport:
 
     def format_report(self) -> str:
         lines = []
-        for summarize in (self.summarize_load, self.summarize_events, self.summarize_jobs):
+        for summarize in (self.summarize_load, self.summarize_events, self.summarize_jobs,
+                          self.summarize_short_jobs):
             rows = [{"phase": f"{phase.name}:{phase.get_seconds():.0f}", **summarize(phase)}
                     for phase in self.phases[1:] if phase.get_seconds()]
             cells = [list(rows[0]), *([format_cell(value) for value in row.values()]
