@@ -65,3 +65,41 @@ With all changes, in three runs at 2.8-3.1 ms: the sealed files took 0.29-0.38 s
   the mount two thirds are the kernel, led by context switches; ramvol's own code is 8%.
 - **The large file.** P3 makes each `read` wait for a round trip, so a cycle takes the longer of a chunk's transfer and of that round trip plus the
   caller's own work, which is 2.7 + 2.4 ms for each MiB here. On a fast link the mount's one thread is the limit: TLS is 22% of it, and copies 25%.
+
+## A second pass, on separate machines
+
+The reader has no node, the round trip is 1.3 to 3 ms, and one TCP connection carries 110 to 230 MB/s. Seconds of the whole `ramvol run`, as medians of alternating runs.
+
+### The sealed tree
+
+2,500 files took 0.53 s where TCP took 0.18 s: 0.09 s to mount, 0.40 s to read and 0.035 s to unmount. The mount's profile has 11% in the wake-up of the reader, 10% in polling,
+9% in page faults, and 12% in the kernel's freeing of its page cache at the unmount. A log of the prefetcher showed that the link was mostly not the bound. All but 1% of
+the bytes had arrived when the caller had read 40% of the files, and yet it missed 26 times. The credit is nearly always spent, so a file above 128 KiB was fetched only in part.
+
+| Attempt | Runs | Without | With | Verdict |
+|---|---|---|---|---|
+| **A prefetcher that is 1 MiB ahead waits for the credit for a whole file** | 15 | 0.90 | 0.65 | Kept. In the first seven runs, before the hosts became loaded, 0.59 and 0.47 |
+| A first journal window of 64 KiB, which saves two round trips | 7 | 0.58 | 0.54 | The mount itself gains 8 ms. Every mount of an empty volume would fetch those zeros |
+| 2 MiB in flight instead of 8, so that a miss waits less | 7 | 0.58 | 0.53 | It would bound a faster link. Bulk reads let a miss pass instead |
+| Eight times the credit for a miss | 7 | 0.58 | 0.58 | |
+| Pinning the mount at `READ`; and with synchronous reads | 7 | 0.58 | 0.58; 0.58 | A fifth less CPU time. But `READ` does not block its sender, so the sample [could deadlock](scheduling.md#a-deadlock-to-avoid) |
+| No trimming of the heap; and huge pages for it. With a local node | 5 | 0.31 | 0.31; 0.32 | |
+
+Without any transfer, the mount, the unmount and 2,500 requests take about 0.3 s. So the target of 1.5 times the sum of tmpfs and TCP needs a link below about 200 MB/s.
+
+### The large file
+
+Each `read` of 1 MiB takes a round trip, the copy and the caller's own work, 4 ms in all, while the link needs 4.4 to 6 ms for the next chunk. A confirmation waits behind that chunk,
+so the queue never holds more than one, and any delay on either side leaves the link idle. Chunks also waited for a round among the replicas, which a large read needs
+for its own confirmation. They need none, since each `read` is confirmed by itself, and a chunk is used only while its inode has the same version.
+
+| Attempt | Runs | Without | With | Plain TCP |
+|---|---|---|---|---|
+| Chunks are not confirmed | 3; 5 | 3.50; 3.72 | 3.02; 4.28 | 2.32; 2.61 |
+| Chunks are bulk reads, which a confirmation may pass | 3 | 3.50 | 3.36 | 2.32 |
+| **Both** | 3; 5 | 3.50; 3.72 | 3.07; 3.86 | 2.32; 2.61 |
+| **Both**, against `2eeacd0` | 6 | 4.74 | 4.05 | 2.95 |
+| 2 MiB in flight instead of 4 | 3 | 3.50 | 3.93 | 2.32 |
+| No trimming of the heap, with a local node | 5 | 2.03 | 2.16 | 2.48 |
+
+Two of the three series with both gain 12 to 15%. In the other, the link's own rate fell by half from the first run to the last.

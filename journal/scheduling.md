@@ -147,14 +147,15 @@ Seconds on 4-CPU VMs, as medians of alternating runs. "Steps" are the clone, `np
 | | `cxx`, three runs | 17.3 | 14.2 | 13.5 |
 | | A reader of 2,500 files, six runs | 1.85 | 1.20 | 0.81 |
 | | `cxx` on busy CPUs, three runs, before the longer backoff; without root | 19.7; 34.9 | 20.4; 36.9 | |
-| | A quarter of the steps without root, five runs | 2.91 | 2.73 | 2.19 |
+| | A quarter of the steps without root, eight runs | 2.80 | 2.63 | 2.09 |
 | No counters at all | The first bundle, two runs | 4.25 | 2.20 | |
 | Both | The steps, five runs | 10.0 | 8.37 | 6.95 |
 | The probes' threads are pinned with the loop | 10,000 files as in the first line, with `--async`, five runs | 3.37 | 3.19 | |
 | | `node` with `--async`, eight runs | 4.81 | 4.96 | |
 
 What is left comes from [the permission checks](permissions.md), which send 15 to 20% more requests; from the fanotify event of each `read`, without which the reader
-takes 0.87 s; and without root from the reply threads, because the caller does not stay. Neither the daemons' priority nor the mount's made a difference.
+takes 0.87 s; and without root from the reply threads, because the caller does not stay: at equal weights it preempts the mount after a reply,
+and then sleeps with a positive lag. Running the daemons, or all of ramvol, at nice 0 made no difference in two noisy runs.
 
 ## Further attempts at `--async`
 

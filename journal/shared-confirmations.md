@@ -63,3 +63,15 @@ An emulated round trip of 1.5 ms and no local node, unless stated; ranges of thr
 What remains is one round trip for each system call, which is 2.1 times fewer than before, plus the local requests. On idle loopback the
 reader is slower than at 049eba2 (1.2-1.3 s against 0.65-0.69 s for those headers): the event costs 0.2-0.4 s, and the rest came with the
 removal of the reply threads. On busy CPUs it is faster (0.47-0.53 s against 2.6-2.8 s for 286 headers).
+
+## The default mode without root
+
+Without root the writer has 5% more serial round trips than `049eba2` (`cxx`: 86,100 against 82,100, in one traced run at an emulated 0.6 ms, which took 78 against 84 s).
+Of the 4,000, the [split writes](writer-modes.md) are 1,200. The others are the kernel's second permission check of a directory before it creates or removes a name.
+No evidence was found that such a `GETATTR` belongs to the call that sent the one before it:
+
+| Evidence | Why not |
+|---|---|
+| It follows a `GETATTR` of the same directory by the same thread | So does an `fstat` of that directory in the next call |
+| The `LOOKUP` that `O_EXCL` forces | `lookup_open` checks the permission first |
+| The thread's counts of context switches, or `/proc/TID/io` | A return to user space changes neither |
