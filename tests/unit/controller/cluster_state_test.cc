@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "control/control_tuning.h"
 #include "control/encoding.h"
 #include "controller/replica_reports.h"
 #include "controller/volume_health.h"
@@ -117,7 +118,7 @@ TEST_F(ClusterStateTest, OnlyACommittedConfigurationProvesARemoval) {
 TEST_F(ClusterStateTest, AGroupInTheMiddleOfAChangeIsLostOnlyOnceItsSurvivorsFailToElect) {
   const Time start_time{};
   volume->leaderless_time = start_time;
-  const Time later_time = start_time + kElectionGracePeriod;
+  const Time later_time = start_time + ControlTuning::kElectionGracePeriod;
   set_liveness(2, Liveness::kDead);
   set_liveness(3, Liveness::kGone);
   EXPECT_EQ(assess_volume(*volume, later_time), control::VOLUME_UNAVAILABLE);

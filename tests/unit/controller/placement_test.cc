@@ -158,10 +158,24 @@ TEST_F(PlacementTest, UsesBothDomainsIfThereAreOnlyTwo) {
 TEST_F(PlacementTest, WaitsForAReconnectingNodeButNotForASuspectOne) {
   add_nodes(3, 3);
   nodes.front().liveness = Liveness::kReconnecting;
+  EXPECT_TRUE(place_volume({.node_count = 3, .volume_id = VolumeId{1}}).should_wait);  // A rebuild.
+  nodes.front().is_joining = true;
   EXPECT_TRUE(place_volume().should_wait);
   nodes.front().liveness = Liveness::kSuspect;
   EXPECT_FALSE(place_volume().should_wait);
   EXPECT_THAT(place_volume().nodes, testing::IsEmpty());
+}
+
+TEST_F(PlacementTest, PlacesANewVolumeOnAReconnectingOrSlowNodeOnlyIfItMust) {
+  add_nodes(5, 5);
+  nodes[0].liveness = Liveness::kReconnecting;
+  nodes[1].slow_end_time = Time{1s};
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_THAT(place_volume().nodes,
+                testing::UnorderedElementsAre(&nodes[2], &nodes[3], &nodes[4]));
+  }
+  nodes[3].liveness = nodes[4].liveness = Liveness::kSuspect;
+  EXPECT_THAT(place_volume().nodes, testing::UnorderedElementsAre(&nodes.front(), &nodes[1], &nodes[2]));
 }
 
 }  // namespace
