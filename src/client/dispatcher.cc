@@ -34,24 +34,15 @@ Dispatcher::~Dispatcher() {
       channel->drop_calls();
     }
   }
-  while (!tasks_.empty() || !timers_.empty()) {
+  while (!tasks_.empty() || timers_.get_next_time() != kNever) {
     std::exchange(tasks_, {});
-    std::exchange(timers_, {});
+    timers_.cancel_all();
   }
 }
 
 void Dispatcher::post_task(std::function<void()> task) {
   tasks_.push_back(std::move(task));
   runtime_.request_poll();
-}
-
-Dispatcher::TimerId Dispatcher::start_timer(Time time, std::function<void()> task) {
-  const TimerId timer_id(time, ++timer_count_);
-  if (timers_.empty() || timer_id < timers_.begin()->first) {
-    runtime_.request_poll();
-  }
-  timers_.emplace(timer_id, std::move(task));
-  return timer_id;
 }
 
 std::uint64_t Dispatcher::add_channel(Channel& channel) {
@@ -134,10 +125,7 @@ void Dispatcher::tick_channels(Time now) {
 }
 
 void Dispatcher::run_tasks(Time now) {
-  while (!timers_.empty() && timers_.begin()->first.first <= now) {
-    const std::function<void()> task = std::move(timers_.extract(timers_.begin()).mapped());
-    task();
-  }
+  timers_.run_due_timers(now);
   if (!tasks_.empty()) {
     for (const auto& task : std::exchange(tasks_, {})) {
       task();
@@ -164,7 +152,7 @@ Time Dispatcher::poll() {
   const Time flow_time = flow_.poll(now);
   runtime_.flush();
   const Time link_time = std::min(flow_time, links_.poll(now));
-  return std::min({link_time, tick_time_, timers_.empty() ? kNever : timers_.begin()->first.first});
+  return std::min({link_time, tick_time_, timers_.get_next_time()});
 }
 
 }  // namespace ramvol

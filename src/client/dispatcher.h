@@ -4,10 +4,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
-#include <map>
 #include <set>
 #include <vector>
 
+#include "base/timer_queue.h"
 #include "client/data_client.h"
 #include "client/read_cache.h"
 #include "link/link_table.h"
@@ -20,8 +20,6 @@ class WriteWatcher;
 
 class Dispatcher final : private Poller, private LinkListener {
  public:
-  using TimerId = std::pair<Time, std::uint64_t>;
-
   Dispatcher(Runtime& runtime, VolumeLocator& locator, DataClientOptions options);
   // Drops every pending task, timer and callback.
   ~Dispatcher() override;
@@ -39,8 +37,10 @@ class Dispatcher final : private Poller, private LinkListener {
 
   // Runs `task` in the next poll.
   void post_task(std::function<void()> task);
-  TimerId start_timer(Time time, std::function<void()> task);
-  void cancel_timer(const TimerId& timer_id) { timers_.erase(timer_id); }
+  TimerId start_timer(Time time, std::function<void()> task) {
+    return timers_.schedule_at(time, std::move(task));
+  }
+  void cancel_timer(const TimerId& timer_id) { timers_.cancel(timer_id); }
 
   // Returns the id that the channel's responses carry.
   std::uint64_t add_channel(Channel& channel);
@@ -80,8 +80,7 @@ class Dispatcher final : private Poller, private LinkListener {
   Time tick_time_ = kNever;
 
   std::vector<std::function<void()>> tasks_;
-  std::map<TimerId, std::function<void()>> timers_;
-  std::uint64_t timer_count_ = 0;
+  TimerSet timers_{runtime_};
 };
 
 }  // namespace ramvol

@@ -78,7 +78,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
 
   std::shared_ptr<RenewalRecord> renewal_record_ = std::make_shared<RenewalRecord>();
   Time deadline_ = kNever;  // As of the last update_deadline().
-  Dispatcher::TimerId timer_id_;
+  TimerId timer_id_;
   Time renewal_time_{};             // Of the next renewal.
   std::optional<Error> end_error_;  // Why the attachment has ended.
   bool is_released_ = false;        // Set when the release is requested.

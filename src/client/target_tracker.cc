@@ -5,8 +5,6 @@
 namespace ramvol {
 namespace {
 
-constexpr Duration kMinRetryDelay = 1ms;
-constexpr Duration kMaxRetryDelay = 25ms;
 constexpr Duration kLookupInterval = 500ms;
 // Under overload every channel stalls, so probes must slow down with the members that answer them.
 constexpr Duration kMinProbeInterval = 50ms;
@@ -122,12 +120,12 @@ std::optional<Duration> TargetTracker::start_retry_delay() {
   if (std::exchange(is_retry_pending_, true)) {
     return std::nullopt;
   }
-  return std::exchange(retry_delay_, std::clamp(retry_delay_ * 2, kMinRetryDelay, kMaxRetryDelay));
+  return retry_backoff_.take_delay();
 }
 
 // At the longest delay, check_probe_timer() takes over.
 bool TargetTracker::needs_another_retry() const {
-  return is_lost_ && retry_delay_ < kMaxRetryDelay;
+  return is_lost_ && !retry_backoff_.has_max_delay();
 }
 
 bool TargetTracker::start_route_lookup(Duration now) {

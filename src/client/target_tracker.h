@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/backoff.h"
 #include "client/call_clock.h"
 #include "client/request_sender.h"
 
@@ -54,7 +55,7 @@ class TargetTracker {
   // Returns false if a probe has ended the delay first.
   bool end_retry_delay() { return std::exchange(is_retry_pending_, false); }
   [[nodiscard]] bool needs_another_retry() const;
-  void reset_retry_delay() { retry_delay_ = {}; }
+  void reset_retry_delay() { retry_backoff_.reset_delay(); }
 
   // Returns whether the root group should now be asked. Then call end_route_lookup() later.
   bool start_route_lookup(Duration now);
@@ -76,7 +77,7 @@ class TargetTracker {
   bool is_probe_unanswered_ = false;  // No member has answered since the timer last probed.
   bool is_retry_pending_ = false;
   bool is_lookup_pending_ = false;
-  Duration retry_delay_{};
+  Backoff retry_backoff_{1ms, 25ms};
   Duration probe_time_{};   // In running time.
   Duration lookup_time_{};  // In running time.
   // Of a layer: the send times of the last probe that the target answered, and of the next one.

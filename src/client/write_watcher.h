@@ -33,7 +33,7 @@ class WriteWatcher {
     ReplicaId leader_id = kNoReplica;
     RaftTerm leader_term{};
     Time resume_time{};  // The earliest next request.
-    Dispatcher::TimerId timer_id;
+    TimerId timer_id;
 
     std::vector<std::function<void()>> callbacks;
     LogIndex log_index = 0;  // The lowest of the callbacks.

@@ -1,5 +1,6 @@
-// Timeouts and limits of the control plane. The defaults are the product; tests shorten them. No
-// promise about safety depends on any of them.
+// Timeouts and limits of the control plane. The defaults are the product; tests vary the fields,
+// and not the constants. No promise about safety depends on any of them. control/limits.h has the
+// limits on input.
 #pragma once
 
 #include <algorithm>
@@ -23,8 +24,6 @@ struct ControlTuning {
   Duration reconnect_timeout = 250ms;
   Duration first_session_timeout = 1s;  // The same, from a new leader's first invitation.
   Duration placement_backoff = 1s;      // A node that has failed to create a replica gets none.
-  // Of a probe, with its handshake. A busy node answers within it.
-  Duration probe_timeout = 2s;
   // A node delays its answer to a repeated probe until it leads the root group, or for this long.
   // Otherwise the clients that wait for an election would saturate its candidates by polling.
   Duration max_probe_delay = 500ms;
@@ -56,6 +55,106 @@ struct ControlTuning {
     return std::min(invitation_wait_per_node * static_cast<std::int64_t>(node_count),
                     max_invitation_wait);
   }
+
+  // The search for the root leader
+
+  // Of a probe, with its handshake. A busy node answers within it.
+  static constexpr Duration kProbeTimeout = 2s;
+  // Above a distant node's handshake. Then the next candidate is probed as well.
+  static constexpr Duration kHedgeDelay = 100ms;
+  // Of a leader's silence, before it is also probed through a node. Covers one lost packet.
+  static constexpr Duration kProxyDelay = 500ms;
+  // Between rounds. The first ones cover a daemon restart, and only a job waits for a client.
+  static constexpr Duration kMinSearchBackoff = 4ms;
+  static constexpr Duration kMaxClientBackoff = 100ms;
+  static constexpr Duration kMaxNodeBackoff = 1s;
+  // Added to a node's backoff, so that a fleet sends each voter at most 200 probes per second.
+  static constexpr Duration kSearchSpreadPerNode = 10ms;
+  // Nodes outside the root group can add only a newer view, and each costs a handshake.
+  static constexpr std::size_t kOtherNodesPerRound = 3;
+  static constexpr Duration kOtherNodeInterval = 1s;
+  // Anchors that are just starting refuse connections.
+  static constexpr Duration kRefusalTimeout = 1s;
+  // Long enough to learn of newer root members, and shorter than a volume operation's timeout.
+  static constexpr Duration kLossTimeout = 4s;
+
+  // Clients
+
+  // A leader that has been silent for this long is probed before it gets a request that changes
+  // something. If it is paused, the request then fails as kNoQuorum instead of kUnknownOutcome.
+  static constexpr Duration kLeaderConfirmationTimeout = 500ms;
+  // The resolution of that timeout.
+  static constexpr Duration kProgressInterval = 100ms;
+  // Long-lived clients must cost the leader no connection. The count limits a survey of all nodes.
+  static constexpr Duration kIdleConnectionTimeout = 5s;
+  static constexpr std::size_t kMaxIdleConnectionCount = 32;
+  // Before a connection with several calls is replaced: half of a client's timeout.
+  static constexpr Duration kMaxSharedSilence = 4s;
+  // `cluster init` and `cluster recover-root` probe up to 2,000 nodes, which may still be starting.
+  static constexpr std::size_t kMaxParallelProbeCount = 64;
+  static constexpr Duration kBootstrapRetryDelay = 20ms;
+  static constexpr Duration kRecoverySurveyTimeout = 1s;
+
+  // The leader's event loop (journal/root-overload.md)
+
+  // These bound the commands, reports and log entries that are on their way.
+  static constexpr std::size_t kMaxActiveVolumeRequests = 128;
+  static constexpr std::size_t kMaxActiveListings = 2;
+  // Then a creation that waits for nodes no longer counts as active.
+  static constexpr Duration kMaxUnplacedTime = 1s;
+  // Of queue notices. Shorter than kLeaderConfirmationTimeout.
+  static constexpr Duration kNoticeInterval = 400ms;
+  // A leader that has answered nothing for this long sends none, so that its clients time out.
+  static constexpr Duration kMaxAnswerInterval = 4s;
+  // Of each kind of work in one poll. Then the other kinds and the event loop get their turn.
+  static constexpr Duration kTimeSlice = 2ms;
+  // A new leader's load of the records gets more, because every job waits for it.
+  static constexpr Duration kLoadTimeSlice = 20ms;
+  // Each of these takes about 1 ms.
+  static constexpr std::size_t kPagesPerLoadStep = 16;
+  static constexpr std::size_t kMaxVolumesPerStep = 512;
+  static constexpr std::size_t kMaxPlansPerStep = 64;
+  static constexpr std::size_t kMaxCandidatesPerStep = 16;
+  static constexpr int kMaxExpiriesPerStep = 128;
+  static constexpr int kMaxPageVolumeCount = 200;
+  // Uses of a cache that are closer together than this share one change of its record.
+  static constexpr Duration kCacheUseResolution = 100ms;
+
+  // Volumes and nodes
+
+  // A creation without enough nodes fails after this, or this margin before its client's timeout.
+  static constexpr Duration kMaxCreationTime = 6s;
+  static constexpr Duration kResponseMargin = 500ms;
+  // It may take this much longer while its nodes are up, as on a full link.
+  static constexpr Duration kMaxSlowCreationTime = 30s;
+  // Two elections and a report. Then a group whose voters are reachable is unavailable.
+  static constexpr Duration kElectionGracePeriod = 4s;
+  // Between the repetitions of a command to a group's leader, which may ignore it.
+  static constexpr Duration kRevisitInterval = 250ms;
+  // An answer then describes a silent node as it was last seen.
+  static constexpr Duration kRefreshTimeout = 300ms;
+  // Rebuilds are planned in batches, and again later while a target is busy or no node has space.
+  static constexpr Duration kRebuildStepInterval = 10ms;
+  static constexpr Duration kWaitRetryInterval = 100ms;
+  static constexpr Duration kBlockedRetryInterval = 1s;
+  // A replacement anchor usually follows its predecessor within this time.
+  static constexpr Duration kRootShrinkDelay = 3s;
+  // Allows the rate of an upgrade of 1,000 nodes in a minute.
+  static constexpr Duration kUpgradeStepInterval = 25ms;
+  // For which a new binary serves on one node before any other gets it.
+  static constexpr Duration kFirstNodeTrialTime = 1s;
+  // The nodes that a view names, through which to find a recovered root.
+  static constexpr std::size_t kAddressSampleSize = 16;
+
+  // The node agent
+
+  // A replica without a settled leader is scanned this often, for up to one scan_interval.
+  static constexpr Duration kWatchDuration = 200ms;
+  static constexpr Duration kWatchInterval = 5ms;
+  // A search that is shorter than half of this, as in a failover, is not logged.
+  static constexpr Duration kWarningInterval = 6s;
+  // For the repair of a corrupt page of the root volume.
+  static constexpr Duration kLoadRetryDelay = 200ms;
 };
 
 }  // namespace ramvol

@@ -4,33 +4,20 @@
 #include <utility>
 
 #include "base/coverage.h"
+#include "control/control_tuning.h"
 #include "control/encoding.h"
 #include "control/limits.h"
 
 namespace ramvol {
-namespace {
-
-constexpr Duration kLeaderProbeTimeout = 2s;
-constexpr Duration kHedgeDelay = 100ms;  // Before the next candidate is probed as well.
-// Of a leader's silence, before it is also probed through a node that names it.
-constexpr Duration kProxyDelay = 500ms;
-constexpr Duration kMinBackoff = 4ms;
-constexpr Duration kMaxClientBackoff = 100ms;
-constexpr Duration kMaxNodeBackoff = 1s;
-constexpr Duration kSearchSpreadPerNode = 10ms;
-constexpr Duration kRefusalTimeout = 1s;  // Anchors that are just starting refuse connections.
-// Long enough to learn of newer root members, and shorter than a volume operation's timeout.
-constexpr Duration kLossTimeout = 4s;
-constexpr Duration kOtherNodeInterval = 1s;
-constexpr std::size_t kOtherNodesPerRound = 3;
-
-}  // namespace
 
 LeaderFinder::LeaderFinder(Runtime& runtime, RpcChannel& channel, Options options)
     : runtime_(runtime),
       channel_(channel),
       options_(std::move(options)),
       timers_(runtime),
+      backoff_(ControlTuning::kMinSearchBackoff, options_.is_node
+                                                     ? ControlTuning::kMaxNodeBackoff
+                                                     : ControlTuning::kMaxClientBackoff),
       address_cursor_(runtime.generate_random() % kMaxNodeCount) {}
 
 void LeaderFinder::add_address(const Address& address) {
@@ -61,6 +48,7 @@ void LeaderFinder::start_search() {
   if (!std::exchange(is_searching_, true)) {
     first_round_ = round_ + 1;
     start_time_ = runtime_.get_time();
+    backoff_.reset_delay();
     start_round();
   }
 }
@@ -74,11 +62,11 @@ void LeaderFinder::start_round() {
   ++round_;
   is_backing_off_ = false;
   round_queue_.clear();
-  // Other nodes can add only a newer view, and each costs a handshake.
   const Time now = runtime_.get_time();
   if (now >= other_node_time_ || !has_answering_member()) {
-    other_node_time_ = now + kOtherNodeInterval;
-    for (std::size_t count = 0; count < std::min(kOtherNodesPerRound, addresses_.size()); ++count) {
+    other_node_time_ = now + ControlTuning::kOtherNodeInterval;
+    for (std::size_t count = 0;
+         count < std::min(ControlTuning::kOtherNodesPerRound, addresses_.size()); ++count) {
       round_queue_.push_back(addresses_[address_cursor_++ % addresses_.size()]);
     }
   }
@@ -123,25 +111,26 @@ void LeaderFinder::probe_next_candidate() {
     const bool has_answered = find_result(address) != nullptr && !candidate.failure;
     probe.set_awaits_leader(has_answered && !view_.cluster_id().empty());
     channel_.send_request(
-        {address}, std::move(request), kLeaderProbeTimeout,
+        {address}, std::move(request), ControlTuning::kProbeTimeout,
         [this, address](const RpcResult& result) { handle_probe_result(address, result); });
     if (!has_answered) {
-      timers_.reschedule(timer_, kHedgeDelay, [this] { probe_next_candidate(); });
+      timers_.reschedule(timer_, ControlTuning::kHedgeDelay, [this] { probe_next_candidate(); });
       return;
     }
   }
   is_backing_off_ = true;
-  timers_.reschedule(timer_, get_backoff(), [this] { start_round(); });
+  timers_.reschedule(timer_, take_round_delay(), [this] { start_round(); });
 }
 
-Duration LeaderFinder::get_backoff() {
+Duration LeaderFinder::take_round_delay() {
   const std::uint64_t round_count = round_ - first_round_ + 1;
-  if (view_.cluster_id().empty() && round_count * kOtherNodesPerRound < addresses_.size()) {
+  if (view_.cluster_id().empty() &&
+      round_count * ControlTuning::kOtherNodesPerRound < addresses_.size()) {
     return 0s;  // Some seeds have not been tried yet.
   }
-  const Duration backoff = std::clamp(get_search_duration() / 4, kMinBackoff,
-                                      options_.is_node ? kMaxNodeBackoff : kMaxClientBackoff);
-  const Duration spread = options_.is_node ? kSearchSpreadPerNode * view_.node_count() : 0s;
+  const Duration backoff = backoff_.take_delay();
+  const Duration spread =
+      options_.is_node ? ControlTuning::kSearchSpreadPerNode * view_.node_count() : 0s;
   return backoff + generate_random_delay(runtime_, backoff + spread);
 }
 
@@ -193,7 +182,7 @@ void LeaderFinder::probe_through_node(const Address& proxy_address,
   const auto leader = candidates_.find(path.node_address);
   if (!is_searching_ || probe.address().empty() ||
       probe.view().leader_address() != view_.leader_address() || leader == candidates_.end() ||
-      leader->second.silence_time > runtime_.get_time() - kProxyDelay ||
+      leader->second.silence_time > runtime_.get_time() - ControlTuning::kProxyDelay ||
       proxy_address.ip == path.node_address.ip || runtime_.is_local_address(proxy_address) ||
       std::exchange(leader->second.is_probed_through_node, true)) {
     return;
@@ -201,7 +190,7 @@ void LeaderFinder::probe_through_node(const Address& proxy_address,
   mark_rare_branch("root.probe_through_node");
   control::Request request;
   request.mutable_probe();
-  channel_.send_request(path, std::move(request), kLeaderProbeTimeout,
+  channel_.send_request(path, std::move(request), ControlTuning::kProbeTimeout,
                         [this, path](const RpcResult& result) {
                           candidates_[path.node_address].is_probed_through_node = false;
                           if (result && result->has_probe()) {
@@ -236,12 +225,13 @@ bool LeaderFinder::has_failed() const {
   const bool have_all_failed =
       counts.refused_count + counts.unauthenticated_count == addresses_.size();
   if (counts.answered_count == 0 && counts.unauthenticated_count > 0) {
-    return have_all_failed || counts.unauthenticated_count >= kOtherNodesPerRound;
+    return have_all_failed || counts.unauthenticated_count >= ControlTuning::kOtherNodesPerRound;
   }
   if (have_all_failed) {
-    return get_search_duration() >= kRefusalTimeout;
+    return get_search_duration() >= ControlTuning::kRefusalTimeout;
   }
-  return get_search_duration() >= kLossTimeout && describe_failure().code == ErrorCode::kLost;
+  return get_search_duration() >= ControlTuning::kLossTimeout &&
+         describe_failure().code == ErrorCode::kLost;
 }
 
 Error LeaderFinder::describe_failure() const {
@@ -292,7 +282,8 @@ Error LeaderFinder::describe_missing_leader() const {
   // The view may be outdated, and a node with a newer one may answer later than the new anchors.
   if (!configuration.has_quorum([&](const Member& member) {
         return !is_replaced(member) ||
-               runtime_.get_time() - find_result(member.address)->incarnation_time < kLossTimeout;
+               runtime_.get_time() - find_result(member.address)->incarnation_time <
+                   ControlTuning::kLossTimeout;
       })) {
     return {ErrorCode::kLost,
             fmt::format("the root group has lost the majority of its voters for good ({}); run "

@@ -11,6 +11,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/backoff.h"
 #include "control/rpc_channel.h"
 
 namespace ramvol {
@@ -73,7 +74,7 @@ class LeaderFinder {
   void probe_through_node(const Address& proxy_address, const control::ProbeResponse& probe);
   // Returns whether `probe` is from the current leader, and has ended the search.
   bool accept_leader(const Path& path, const control::ProbeResponse& probe);
-  [[nodiscard]] Duration get_backoff();
+  [[nodiscard]] Duration take_round_delay();
   // Returns null unless `address` has answered or failed during the current search.
   [[nodiscard]] const Candidate* find_result(const Address& address) const;
   [[nodiscard]] ProbeCounts count_results() const;
@@ -85,6 +86,7 @@ class LeaderFinder {
   Options options_;
   TimerQueue timers_;
   TimerId timer_;
+  Backoff backoff_;
   control::ClusterView view_;
   std::vector<Address> addresses_;
   std::map<Address, Candidate> candidates_;

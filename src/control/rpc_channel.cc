@@ -2,16 +2,10 @@
 
 #include <utility>
 
+#include "control/control_tuning.h"
 #include "control/encoding.h"
 
 namespace ramvol {
-namespace {
-
-constexpr Duration kIdleTimeout = 5s;
-constexpr std::size_t kMaxIdleConnectionCount = 32;
-constexpr Duration kMaxSharedSilence = 4s;
-
-}  // namespace
 
 RpcFailure get_rpc_failure(CloseReason reason) {
   return reason == CloseReason::kRefused           ? RpcFailure::kRefused
@@ -78,7 +72,8 @@ void RpcChannel::handle_timeout(ConnectionId connection_id, std::uint64_t reques
   const Duration timeout = connection.calls.at(request_id).timeout;
   const Duration time_left = connection.queue_notice_time + timeout - now;
   // Closing the connection makes its other calls start again, which adds to a slow leader's load.
-  const Duration max_silence = connection.calls.size() > 1 ? kMaxSharedSilence : timeout;
+  const Duration max_silence =
+      connection.calls.size() > 1 ? ControlTuning::kMaxSharedSilence : timeout;
   if (time_left > 0s) {
     schedule_timeout(connection_id, request_id, time_left);
   } else if (now - connection.silence_start_time >= max_silence) {
@@ -98,7 +93,9 @@ void RpcChannel::complete_call(ConnectionId connection_id, std::uint64_t request
   }
   timers_.cancel(call.mapped().timeout_timer);
   if (connection.calls.empty()) {
-    const Duration delay = connections_.size() > kMaxIdleConnectionCount ? 0s : kIdleTimeout;
+    const Duration delay = connections_.size() > ControlTuning::kMaxIdleConnectionCount
+                               ? 0s
+                               : ControlTuning::kIdleConnectionTimeout;
     timers_.reschedule(connection.idle_timer, delay, [this, connection_id] {
       close_connection(connection_id, RpcFailure::kUnanswered);
     });

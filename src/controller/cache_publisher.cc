@@ -4,13 +4,12 @@
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "control/control_tuning.h"
 #include "control/limits.h"
 #include "controller/volume_lifetime.h"
 
 namespace ramvol {
 namespace {
-
-constexpr int kMaxExpiriesPerStep = 128;
 
 // The mark must be stored before the key's record changes. Else a failover between the two could
 // leave a version that has neither a key nor a ttl.
@@ -81,7 +80,7 @@ void delete_cache(ClusterState& state, const control::DeleteCacheRequest& reques
 }
 
 void delete_expired_caches(ClusterState& state) {
-  for (int count = 0; count < kMaxExpiriesPerStep; ++count) {
+  for (int count = 0; count < ControlTuning::kMaxExpiriesPerStep; ++count) {
     const std::string* key = state.get_caches().find_expired_key();
     if (key == nullptr) {
       return;

@@ -3,12 +3,10 @@
 #include <utility>
 
 #include "base/check.h"
+#include "control/control_tuning.h"
 
 namespace ramvol {
 namespace {
-
-// Uses that are closer together than this share one change of the record.
-constexpr Duration kUseResolution = 100ms;
 
 GroupTime get_expiry_time(const control::CacheRecord& record) {
   return GroupTime(Duration(record.last_use_time_ns() + record.ttl_ns()));
@@ -64,7 +62,7 @@ void CacheTable::put_record(control::CacheRecord record) {
 
 void CacheTable::record_use(const std::string& key) {
   if (const control::CacheRecord& record = entries_.at(key).record;
-      get_idle_time(record) >= kUseResolution) {
+      get_idle_time(record) >= ControlTuning::kCacheUseResolution) {
     put_record(record);
   }
 }

@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "base/error.h"
 #include "base/units.h"
+#include "control/control_tuning.h"
 #include "control/encoding.h"
 #include "control/state_names.h"
 #include "controller/layer_health.h"
@@ -53,8 +54,8 @@ bool should_wait_for_parent(ClusterState& state, const Volume& parent, const Clo
   const Volume* volume = worst.layer_id ? state.find_volume(*worst.layer_id) : &parent;
   return timing.may_wait && worst.state == control::VOLUME_UNAVAILABLE &&
          (timing.is_warming_up ||
-          (volume != nullptr &&
-           timing.now - volume->leaderless_time.value_or(timing.now) < kElectionGracePeriod));
+          (volume != nullptr && timing.now - volume->leaderless_time.value_or(timing.now) <
+                                    ControlTuning::kElectionGracePeriod));
 }
 
 // A files volume keeps room for a second copy of its metadata, so twice the usage always suffices.

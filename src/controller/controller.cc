@@ -5,23 +5,13 @@
 #include <utility>
 
 #include "base/error.h"
+#include "control/control_tuning.h"
 #include "control/limits.h"
 #include "controller/cache_publisher.h"
 #include "controller/replica_reports.h"
 #include "controller/volume_lifetime.h"
 
 namespace ramvol {
-namespace {
-
-// These bound the commands, reports and log entries that are on their way
-// (journal/root-overload.md).
-constexpr std::size_t kMaxActiveVolumeRequests = 128;
-constexpr std::size_t kMaxActiveListings = 2;
-// Of each kind of work in one poll. Then the other kinds and the event loop get their turn.
-constexpr Duration kTimeSlice = 2ms;
-constexpr Duration kLoadTimeSlice = 20ms;  // Every job waits for the load.
-
-}  // namespace
 
 Controller::Parts::Parts(ControllerContext& context, const control::ClusterView& view)
     : membership(context, view),
@@ -49,11 +39,11 @@ Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning&
       state_(store_, initial_view_.epoch(),
              initial_view_.cell_size() != 0 ? initial_view_.cell_size() : tuning.cell_size),
       context_{runtime, tuning, timers_, store_, state_},
-      volume_requests_(context_, kMaxActiveVolumeRequests),
-      listing_requests_(context_, kMaxActiveListings) {}
+      volume_requests_(context_, ControlTuning::kMaxActiveVolumeRequests),
+      listing_requests_(context_, ControlTuning::kMaxActiveListings) {}
 
 void Controller::load_next_records() {
-  const Time deadline = context_.runtime.get_time() + kLoadTimeSlice;
+  const Time deadline = context_.runtime.get_time() + ControlTuning::kLoadTimeSlice;
   bool has_all_records = false;
   do {
     has_all_records = state_.load_next_records();
@@ -76,10 +66,10 @@ Time Controller::poll() {
   delete_expired_caches(state_);
   pending_answers_.answer_ready_requests();
   for (const WorkClass work_class : {WorkClass::kForeground, WorkClass::kBulk}) {
-    parts_->reconciler.reconcile_dirty_volumes(work_class,
-                                               context_.runtime.get_time() + kTimeSlice);
+    parts_->reconciler.reconcile_dirty_volumes(
+        work_class, context_.runtime.get_time() + ControlTuning::kTimeSlice);
   }
-  parts_->refresher.run_ready_functions(context_.runtime.get_time() + kTimeSlice);
+  parts_->refresher.run_ready_functions(context_.runtime.get_time() + ControlTuning::kTimeSlice);
   start_queued_requests(listing_requests_);
   start_queued_requests(volume_requests_);
   store_.flush();
@@ -141,8 +131,9 @@ void Controller::handle_close(ConnectionId connection_id) {
 
 void Controller::start_queued_requests(RequestQueue& queue) {
   // While the reconciler is behind, one request per poll lets it catch up.
-  const Time deadline = context_.runtime.get_time() +
-                        (state_.has_dirty_volumes(WorkClass::kForeground) ? 0s : kTimeSlice);
+  const Time deadline =
+      context_.runtime.get_time() +
+      (state_.has_dirty_volumes(WorkClass::kForeground) ? 0s : ControlTuning::kTimeSlice);
   while (const std::optional<RequestQueue::Entry> entry = queue.take_request()) {
     start_request(entry->origin, entry->request);
     context_.runtime.request_poll();

@@ -13,7 +13,7 @@ Inviter::~Inviter() {
 void Inviter::invite_node(Node& node, const control::ClusterView& view) {
   const ConnectionId connection_id = context_.runtime.connect(node.address, *this);
   connections_[connection_id] = {
-      &node, context_.timers.schedule(context_.tuning.probe_timeout, [this, connection_id] {
+      &node, context_.timers.schedule(ControlTuning::kProbeTimeout, [this, connection_id] {
         finish_invitation(connection_id, tl::unexpected(RpcFailure::kUnanswered));
       })};
   control::Envelope envelope;

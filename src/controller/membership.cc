@@ -8,15 +8,11 @@
 #include "base/coverage.h"
 #include "base/error.h"
 #include "base/feature_level.h"
+#include "control/control_tuning.h"
 #include "control/limits.h"
 #include "controller/replica_reports.h"
 
 namespace ramvol {
-namespace {
-
-constexpr std::size_t kAddressSampleSize = 16;
-
-}  // namespace
 
 Membership::Membership(ControllerContext& context, control::ClusterView view)
     : context_(context),
@@ -48,7 +44,7 @@ const control::ClusterView& Membership::get_view() {
     // Incarnations are random, so the first ones are a uniform sample, and a stable one.
     view_.clear_other_addresses();
     for (const auto& [incarnation, node] : state_.get_nodes()) {
-      if (std::cmp_equal(view_.other_addresses_size(), kAddressSampleSize)) {
+      if (std::cmp_equal(view_.other_addresses_size(), ControlTuning::kAddressSampleSize)) {
         break;
       }
       if (!node.is_dead_or_gone()) {

@@ -7,16 +7,10 @@
 
 #include "base/coverage.h"
 #include "base/units.h"
+#include "control/control_tuning.h"
 
 namespace ramvol {
 namespace {
-
-constexpr std::size_t kMaxPlansPerStep = 64;
-constexpr Duration kStepInterval = 10ms;
-constexpr Duration kWaitRetryInterval = 100ms;
-constexpr Duration kBlockedRetryInterval = 1s;
-// A replacement anchor usually follows its predecessor within this time.
-constexpr Duration kRootShrinkDelay = 3s;
 
 const PlacedReplica* find_new_replica(const Volume& volume) {
   const auto replica = std::ranges::find_if(volume.replicas, [](const PlacedReplica& candidate) {
@@ -39,7 +33,7 @@ void Rebuilder::update_volume(const Volume& volume) {
     stored_bytes = std::max(stored_bytes, volume.get_used_bytes());
   } else if (const auto entry = active_bytes_.extract(volume.volume_id)) {
     completed_bytes_ += entry.mapped();
-    schedule_step(kStepInterval);  // Its target may take another copy.
+    schedule_step(ControlTuning::kRebuildStepInterval);  // Its target may take another copy.
   }
   update_queue(volume);
 }
@@ -61,11 +55,11 @@ void Rebuilder::update_queue(const Volume& volume) {
     queue_.emplace(key, entry);
     priorities_.emplace(volume.volume_id, need->priority);
     cursor_ = std::min(cursor_, key);
-    schedule_step(kStepInterval);
+    schedule_step(ControlTuning::kRebuildStepInterval);
   }
 }
 
-void Rebuilder::retry_blocked_volumes() { schedule_step(kStepInterval); }
+void Rebuilder::retry_blocked_volumes() { schedule_step(ControlTuning::kRebuildStepInterval); }
 
 void Rebuilder::schedule_step(Duration delay) {
   const bool is_scheduled = context_.timers.is_pending(step_timer_) &&
@@ -87,9 +81,10 @@ void Rebuilder::run_step() {
   std::size_t plan_count = 0;
   bool has_started_rebuild = false;
   for (auto next = queue_.lower_bound(cursor_); next != queue_.end();) {
-    if (plan_count == kMaxPlansPerStep) {
+    if (plan_count == ControlTuning::kMaxPlansPerStep) {
       cursor_ = next->first;
-      schedule_step(has_started_rebuild ? kStepInterval : kWaitRetryInterval);
+      schedule_step(has_started_rebuild ? ControlTuning::kRebuildStepInterval
+                                        : ControlTuning::kWaitRetryInterval);
       return;
     }
     auto& [key, entry] = *next++;
@@ -103,21 +98,22 @@ void Rebuilder::run_step() {
     ++plan_count;
     const auto plan =
         plan_rebuild(context_, volume, is_limited ? SpaceLimit::kMassRebuild : SpaceLimit::kRebuild,
-                     now - entry.enqueue_time >= kRootShrinkDelay);
+                     now - entry.enqueue_time >= ControlTuning::kRootShrinkDelay);
     entry.is_blocked = !plan && plan.error() == PlanFailure::kNoSpace;
     has_pass_waited_ |= !plan && !entry.is_blocked;
     if (plan) {
       if (is_limited) {
         mark_rare_branch("root.rate_limited_rebuild");
-        rate_limit_time_ = std::max(rate_limit_time_, now - kWaitRetryInterval) + rate_interval;
+        rate_limit_time_ =
+            std::max(rate_limit_time_, now - ControlTuning::kWaitRetryInterval) + rate_interval;
       }
       start_rebuild(volume, *plan);
       has_started_rebuild = true;
     }
   }
   cursor_ = {};
-  schedule_step(std::exchange(has_pass_waited_, false) ? kWaitRetryInterval
-                                                       : kBlockedRetryInterval);
+  schedule_step(std::exchange(has_pass_waited_, false) ? ControlTuning::kWaitRetryInterval
+                                                       : ControlTuning::kBlockedRetryInterval);
 }
 
 void Rebuilder::start_rebuild(Volume& volume, const RebuildPlan& plan) {

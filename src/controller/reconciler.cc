@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/control_tuning.h"
 #include "control/state_names.h"
 #include "controller/layer_health.h"
 #include "controller/volume_health.h"
@@ -14,9 +15,6 @@
 
 namespace ramvol {
 namespace {
-
-constexpr std::size_t kMaxVolumesPerStep = 512;
-constexpr Duration kRevisitInterval = 250ms;
 
 // A lost group cannot commit the end of its ttl, so the root ends it. Its last attachment has
 // lapsed at most kAttachmentDuration after the loss.
@@ -40,7 +38,7 @@ bool has_reconnecting_node(const Volume& volume) {
 }  // namespace
 
 void Reconciler::reconcile_dirty_volumes(WorkClass work_class, Time deadline) {
-  for (std::size_t count = 0; count < kMaxVolumesPerStep; ++count) {
+  for (std::size_t count = 0; count < ControlTuning::kMaxVolumesPerStep; ++count) {
     Volume* volume = state_.take_dirty_volume(work_class);
     if (volume == nullptr) {
       return;
@@ -108,11 +106,11 @@ void Reconciler::update_state(Volume& volume) {
     volume.leaderless_time.reset();
   } else if (!volume.leaderless_time && !has_reconnecting_node(volume)) {
     volume.leaderless_time = now;
-    grace_deadlines_.emplace_back(now + kElectionGracePeriod, volume.volume_id);
+    grace_deadlines_.emplace_back(now + ControlTuning::kElectionGracePeriod, volume.volume_id);
     schedule_revisit();
   }
   const bool is_in_grace_period =
-      volume.leaderless_time && now - *volume.leaderless_time < kElectionGracePeriod;
+      volume.leaderless_time && now - *volume.leaderless_time < ControlTuning::kElectionGracePeriod;
 
   if (const bool is_stalled = volume.leaderless_time && !is_in_grace_period;
       is_stalled != volume.is_stalled) {
@@ -187,7 +185,7 @@ void Reconciler::drive_intent(Volume& volume) {
       has_silent_learner ? std::optional(volume.learner_stall_time.value_or(now)) : std::nullopt;
 
   if (volume.configuration_intent_id < volume.intent_id && !is_creating_learner &&
-      now - volume.last_command_time >= kRevisitInterval) {
+      now - volume.last_command_time >= ControlTuning::kRevisitInterval) {
     volume.last_command_time = now;
     control::NodeCommand command;
     command.mutable_reconfigure()->set_volume_id(get_value(volume.volume_id));
@@ -198,7 +196,8 @@ void Reconciler::drive_intent(Volume& volume) {
 
 void Reconciler::schedule_revisit() {
   if (!context_.timers.is_pending(revisit_timer_)) {
-    revisit_timer_ = context_.timers.schedule(kRevisitInterval, [this] { revisit_volumes(); });
+    revisit_timer_ =
+        context_.timers.schedule(ControlTuning::kRevisitInterval, [this] { revisit_volumes(); });
   }
 }
 

@@ -3,13 +3,9 @@
 #include <utility>
 
 #include "base/check.h"
+#include "control/control_tuning.h"
 
 namespace ramvol {
-namespace {
-
-constexpr std::size_t kPagesPerLoadStep = 16;
-
-}  // namespace
 
 RecordStore::RecordStore(ReplicaHost& host, VolumeId volume_id, LeadershipId leadership_id,
                          std::function<void()> request_poll)
@@ -27,7 +23,8 @@ Result<void> RecordStore::read_pages() {
 
 bool RecordStore::load_next_records(
     const std::function<void(RecordLocation, std::string_view)>& visitor) {
-  for (std::size_t count = 0; count < kPagesPerLoadStep && !unvisited_pages_.empty(); ++count) {
+  for (std::size_t count = 0; count < ControlTuning::kPagesPerLoadStep && !unvisited_pages_.empty();
+       ++count) {
     auto& [page_index, content] = unvisited_pages_.front();
     add_pages(page_index + 1 - pages_.size());
     pages_[page_index].content = RecordPage(std::move(content));

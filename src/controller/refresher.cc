@@ -2,26 +2,24 @@
 
 #include <utility>
 
+#include "control/control_tuning.h"
+
 namespace ramvol {
-namespace {
-
-constexpr Duration kRefreshTimeout = 300ms;
-
-}  // namespace
 
 void Refresher::run_after_refresh(const std::vector<Node*>& nodes,
                                   std::optional<VolumeId> volume_id,
                                   std::function<void()> function) {
-  Wait& wait = waits_.emplace_back(Wait{.is_fleet_wide = nodes.empty(),
-                                        .deadline = context_.runtime.get_time() + kRefreshTimeout,
-                                        .function = std::move(function)});
+  Wait& wait = waits_.emplace_back(
+      Wait{.is_fleet_wide = nodes.empty(),
+           .deadline = context_.runtime.get_time() + ControlTuning::kRefreshTimeout,
+           .function = std::move(function)});
   for (Node* node : nodes) {
     if (node->liveness <= Liveness::kReconnecting) {
       wait.refresh_ids.emplace_back(node->incarnation,
                                     membership_.request_refresh(*node, volume_id));
     }
   }
-  context_.timers.schedule(kRefreshTimeout, [] {});  // Wakes the loop.
+  context_.timers.schedule(ControlTuning::kRefreshTimeout, [] {});  // Wakes the loop.
 }
 
 bool Refresher::is_ready(Wait& wait) const {

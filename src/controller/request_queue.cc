@@ -3,16 +3,9 @@
 #include <set>
 #include <utility>
 
+#include "control/control_tuning.h"
+
 namespace ramvol {
-namespace {
-
-// Nodes that reconnect do so within this time.
-constexpr Duration kMaxUnplacedTime = 1s;
-// Shorter than the silence after which a client searches for another leader.
-constexpr Duration kNoticeInterval = 400ms;
-constexpr Duration kMaxAnswerInterval = 4s;
-
-}  // namespace
 
 void RequestQueue::add_request(Entry entry) {
   waiting_requests_[entry.origin.connection_id].push_back(std::move(entry));
@@ -57,7 +50,7 @@ void RequestQueue::release_finished_requests() {
   std::erase_if(active_requests_, [&](const ActiveRequest& request) {
     const bool is_answered = !context_.open_requests.contains(request.origin);
     answer_time_ = is_answered ? now : answer_time_;
-    return is_answered || (now - request.start_time >= kMaxUnplacedTime &&
+    return is_answered || (now - request.start_time >= ControlTuning::kMaxUnplacedTime &&
                            context_.unplaced_requests.contains(request.origin));
   });
 }
@@ -83,9 +76,9 @@ void RequestQueue::schedule_notices() {
       context_.timers.is_pending(notice_timer_)) {
     return;
   }
-  notice_timer_ = context_.timers.schedule(kNoticeInterval, [this] {
+  notice_timer_ = context_.timers.schedule(ControlTuning::kNoticeInterval, [this] {
     release_finished_requests();
-    if (context_.runtime.get_time() - kMaxAnswerInterval < answer_time_) {
+    if (context_.runtime.get_time() - ControlTuning::kMaxAnswerInterval < answer_time_) {
       send_notices();
     }
     schedule_notices();

@@ -5,13 +5,13 @@
 #include <ranges>
 #include <set>
 
+#include "control/control_tuning.h"
 #include "controller/layer_health.h"
 #include "controller/volume_health.h"
 
 namespace ramvol {
 namespace {
 
-constexpr int kMaxPageVolumeCount = 200;  // About 1 ms of the event loop.
 // These keep a response within kMaxFrameBodyBytes.
 constexpr std::size_t kMaxPageBytes = kMaxFrameBodyBytes / 2;
 constexpr std::size_t kMaxListedPathLength = 160;
@@ -63,7 +63,8 @@ bool fill_page(const Map& entries, const std::string& previous_key, const AddIte
   auto entry = entries.upper_bound(previous_key);
   std::size_t page_bytes = 0;
   for (int item_count = 0;
-       entry != entries.end() && item_count < kMaxPageVolumeCount && page_bytes < kMaxPageBytes;
+       entry != entries.end() && item_count < ControlTuning::kMaxPageVolumeCount &&
+       page_bytes < kMaxPageBytes;
        ++entry) {
     const std::size_t item_bytes = add_item(entry->second);
     page_bytes += item_bytes;

@@ -8,15 +8,13 @@
 
 #include "base/error.h"
 #include "base/feature_level.h"
+#include "control/control_tuning.h"
 #include "control/limits.h"
 #include "control/state_names.h"
 
 namespace ramvol {
 namespace {
 
-constexpr Duration kUpgradeStepInterval = 25ms;
-constexpr Duration kFirstNodeTrialTime = 1s;
-constexpr std::size_t kMaxCandidatesPerStep = 16;
 constexpr std::size_t kMaxFailureLength = 1024;
 
 }  // namespace
@@ -133,7 +131,8 @@ void Upgrader::finish_upgrade(control::UpgradeState state, const std::string& fa
 }
 
 void Upgrader::schedule_step() {
-  context_.timers.reschedule(step_timer_, kUpgradeStepInterval, [this] { run_step(); });
+  context_.timers.reschedule(step_timer_, ControlTuning::kUpgradeStepInterval,
+                             [this] { run_step(); });
 }
 
 Upgrader::Survey Upgrader::survey_nodes() const {
@@ -181,10 +180,11 @@ void Upgrader::run_step() {
   }
   if (upgraded_count == 1 && !std::exchange(has_started_trial_, true) &&
       restarting_node == nullptr) {
-    next_restart_time_ = std::max(next_restart_time_, now + kFirstNodeTrialTime);
+    next_restart_time_ = std::max(next_restart_time_, now + ControlTuning::kFirstNodeTrialTime);
   }
   for (std::size_t count = 0;
-       count < std::min(candidates.size(), kMaxCandidatesPerStep) && now >= next_restart_time_;
+       count < std::min(candidates.size(), ControlTuning::kMaxCandidatesPerStep) &&
+       now >= next_restart_time_;
        ++count) {
     Node& node = *candidates[candidate_cursor_++ % candidates.size()];
     const std::optional<std::string> reason = find_wait_reason(node);
@@ -228,9 +228,9 @@ std::optional<std::string> Upgrader::find_wait_reason(const Node& node) const {
 
 void Upgrader::restart_node(Node& node) {
   const control::StartUpgradeRequest& request = state_.get_upgrade().request();
-  next_restart_time_ =
-      std::max(next_restart_time_, context_.runtime.get_time() - kUpgradeStepInterval) +
-      std::chrono::duration_cast<Duration>(1s / request.nodes_per_second());
+  next_restart_time_ = std::max(next_restart_time_,
+                                context_.runtime.get_time() - ControlTuning::kUpgradeStepInterval) +
+                       std::chrono::duration_cast<Duration>(1s / request.nodes_per_second());
   // The node's next registration replaces this, and so tells whether the command arrived.
   node.registration.set_pending_upgrade_id(request.upgrade_id());
   control::NodeCommand command;

@@ -8,6 +8,7 @@
 #include "base/coverage.h"
 #include "base/error.h"
 #include "base/units.h"
+#include "control/control_tuning.h"
 #include "control/limits.h"
 #include "controller/clone_source.h"
 #include "controller/volume_lifetime.h"
@@ -15,9 +16,6 @@
 namespace ramvol {
 namespace {
 
-constexpr Duration kMaxCreationTime = 6s;
-constexpr Duration kMaxSlowCreationTime = 30s;
-constexpr Duration kResponseMargin = 500ms;
 constexpr Duration kPlanTime =
     1500ms;  // What a clone keeps of its time while it waits for a parent.
 
@@ -77,7 +75,8 @@ void VolumeCreator::create_volume(const RequestOrigin& origin,
   }
   const Time now = context_.runtime.get_time();
   const Duration time_limit =
-      std::min(std::max(timeout - kResponseMargin, timeout / 2), kMaxCreationTime);
+      std::min(std::max(timeout - ControlTuning::kResponseMargin, timeout / 2),
+               ControlTuning::kMaxCreationTime);
   const std::string& name = request.label().name();
   Creation& creation = creations_.try_emplace(name, Creation{.plan_time = now}).first->second;
   creation.waiters.push_back({origin, request, now + time_limit});
@@ -141,7 +140,7 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
                               !creation.waiters.empty() &&
                               !choose_initial_nodes(creation.waiters.front().request).nodes.empty();
   if (should_replace || std::ranges::any_of(volume.replicas, &PlacedReplica::is_destroyed) ||
-      (creation.waiters.empty() && now - creation.plan_time >= kMaxCreationTime)) {
+      (creation.waiters.empty() && now - creation.plan_time >= ControlTuning::kMaxCreationTime)) {
     mark_rare_branch("root.abort_creation");
     delete_volume(state_, volume);
   }
@@ -269,7 +268,7 @@ void VolumeCreator::expire_waiters(Creation& creation, const std::string& name) 
     }
     Volume* volume = state_.find_volume_by_name(name);
     if (volume != nullptr && std::ranges::none_of(volume->replicas, has_failed_node) &&
-        now < waiter.deadline + kMaxSlowCreationTime) {
+        now < waiter.deadline + ControlTuning::kMaxSlowCreationTime) {
       return false;
     }
     if (volume == nullptr) {

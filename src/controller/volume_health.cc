@@ -3,13 +3,15 @@
 #include <algorithm>
 #include <functional>
 
+#include "control/control_tuning.h"
 #include "control/limits.h"
 
 namespace ramvol {
 namespace {
 
 bool is_grace_period_over(const Volume& volume, Time now) {
-  return volume.leaderless_time && now - *volume.leaderless_time >= kElectionGracePeriod;
+  return volume.leaderless_time &&
+         now - *volume.leaderless_time >= ControlTuning::kElectionGracePeriod;
 }
 
 std::size_t count_voters(const Volume& volume) {

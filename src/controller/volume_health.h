@@ -8,9 +8,6 @@
 
 namespace ramvol {
 
-// A group whose voters are reachable has this long to elect a leader before it is unavailable.
-inline constexpr Duration kElectionGracePeriod = 4s;
-
 // Silence only ever gives VOLUME_UNAVAILABLE. VOLUME_LOST needs proof that a majority is destroyed.
 control::VolumeState assess_volume(const Volume& volume, Time now);
 

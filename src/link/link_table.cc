@@ -26,8 +26,6 @@ constexpr std::size_t kProbedProxyCount = 2;
 // left one keeps that for this long.
 constexpr Duration kMinProxyDuration = 5s;
 constexpr Duration kDirectProbeInterval = 400ms;
-constexpr Duration kMinBackoff = 1ms;
-constexpr Duration kMaxBackoff = 250ms;
 
 }  // namespace
 
@@ -126,7 +124,7 @@ bool LinkTable::is_gone(Incarnation node) const {
 
 bool LinkTable::has_failed(Incarnation node) const {
   const Link* link = find_link(node);
-  return link != nullptr && link->backoff > Duration::zero();
+  return link != nullptr && link->backoff.has_failure();
 }
 
 bool LinkTable::should_connect(const Link& link) {
@@ -166,7 +164,7 @@ void LinkTable::open_link(Link& link) {
   link.is_open = true;
   link.is_refused = false;
   link.silent_scan_count = link.outage_scan_count = 0;
-  link.backoff = {};
+  link.backoff.reset_delay();
   link.control_time = runtime_.get_time() + kControlDelay;
   listener_.handle_link_event(link.node, LinkEvent::kOpened);
 }
@@ -178,8 +176,7 @@ void LinkTable::close_link(Link& link) {
   if (!link.is_open) {
     link.path.proxy_address.reset();
   }
-  link.connect_time = runtime_.get_time() + link.backoff;
-  link.backoff = std::clamp(link.backoff * 2, kMinBackoff, kMaxBackoff);
+  link.connect_time = runtime_.get_time() + link.backoff.take_delay();
   connect_time_ = std::min(connect_time_, link.connect_time);
   if (std::exchange(link.is_open, false)) {
     listener_.handle_link_event(link.node, LinkEvent::kClosed);
@@ -370,7 +367,7 @@ void LinkTable::change_path(Incarnation node, const Path& path) {
   }
   mark_rare_branch(path.proxy_address ? "link.use_proxy" : "link.leave_proxy");
   if (has_outage || !link->is_inbound) {
-    link->backoff = {};
+    link->backoff.reset_delay();
     link->idle_scan_count = 0;
     close_link(*link);
   }

@@ -11,6 +11,7 @@
 #include <map>
 #include <vector>
 
+#include "base/backoff.h"
 #include "base/runtime.h"
 #include "link/flow_controller.h"
 #include "link/path_prober.h"
@@ -103,7 +104,7 @@ class LinkTable final : public ConnectionHandler {
     int idle_scan_count = 0;
     int outage_scan_count = 0;    // Like silent_scan_count, over all attempts to connect.
     int transfer_scan_count = 0;  // Left until is_transferring() ends.
-    Duration backoff{};
+    Backoff backoff{1ms, 250ms};
     Time connect_time{};           // The earliest next attempt.
     Time direct_probe_time{};      // Of the next probe, while the path has a proxy.
     Time path_time = Time::min();  // Of the last change of the path.

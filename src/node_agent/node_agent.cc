@@ -5,12 +5,12 @@
 #include <utility>
 
 #include "base/feature_level.h"
+#include "control/control_tuning.h"
 #include "controller/controller.h"
 
 namespace ramvol {
 namespace {
 
-constexpr Duration kLoadRetryDelay = 200ms;
 // A parsed message can take far more memory than its encoding.
 constexpr std::size_t kMaxTokenMessageBytes = 16 * kKiB;
 
@@ -83,7 +83,7 @@ void NodeAgent::update_controller() {
   if (const Result<void> result = controller_->read_pages(); !result) {
     spdlog::warn("cannot load the root records yet: {}", format_error(result.error()));
     controller_.reset();
-    next_load_time_ = runtime_.get_time() + kLoadRetryDelay;
+    next_load_time_ = runtime_.get_time() + ControlTuning::kLoadRetryDelay;
   }
 }
 

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/control_tuning.h"
 #include "control/encoding.h"
 
 namespace ramvol {
 namespace {
 
-constexpr Duration kWatchDuration = 200ms;
 constexpr Duration kUseTimeResolution = 1s;
 
 bool is_settled(const ReplicaStatus& status) {
@@ -153,7 +153,7 @@ void ReplicaReporter::collect_volume(VolumeId volume_id, Time now, bool is_force
     if (is_settled(*status)) {
       watch_deadlines_.erase(volume_id);
     } else {
-      watch_deadlines_[volume_id] = now + kWatchDuration;
+      watch_deadlines_[volume_id] = now + ControlTuning::kWatchDuration;
     }
     reported_status = std::move(*status);
   }

@@ -5,14 +5,13 @@
 #include <utility>
 
 #include "base/feature_level.h"
+#include "control/control_tuning.h"
 #include "control/encoding.h"
 
 namespace ramvol {
 namespace {
 
 constexpr int kMaxReplicasPerReport = 500;
-constexpr Duration kWatchInterval = 5ms;
-constexpr Duration kWarningInterval = 6s;
 
 control::NodeCounters encode_counters(const DataPlaneCounters& counters) {
   control::NodeCounters message;
@@ -89,18 +88,21 @@ void RootSession::search_leader(Duration delay) {
     if (local_state_.get_rejection().empty() && !finder_.get_addresses().empty()) {
       finder_.start_search();
       if (!timers_.is_pending(warning_timer_)) {
-        warning_timer_ = timers_.schedule(kWarningInterval, [this] { log_search_failure(); });
+        warning_timer_ =
+            timers_.schedule(ControlTuning::kWarningInterval, [this] { log_search_failure(); });
       }
     }
   });
 }
 
 void RootSession::log_search_failure() {
-  if (finder_.is_searching() && finder_.get_search_duration() >= kWarningInterval / 2) {
+  if (finder_.is_searching() &&
+      finder_.get_search_duration() >= ControlTuning::kWarningInterval / 2) {
     log_warning("cannot reach the root leader: " + format_error(finder_.describe_failure()));
   }
   if (finder_.is_searching()) {
-    warning_timer_ = timers_.schedule(kWarningInterval, [this] { log_search_failure(); });
+    warning_timer_ =
+        timers_.schedule(ControlTuning::kWarningInterval, [this] { log_search_failure(); });
   }
 }
 
@@ -281,7 +283,7 @@ void RootSession::probe_peer(const control::ProbePeer& command) {
   request.mutable_probe();
   channel_.send_request(
       {decode_record<Address>(command.address())}, std::move(request),
-      std::min(options_.tuning.probe_timeout, options_.tuning.dead_timeout / 8),
+      std::min(ControlTuning::kProbeTimeout, options_.tuning.dead_timeout / 8),
       [this, session_id = connection_id_, command](const RpcResult& result) {
         control::NodeReport report;
         control::PeerProbeResult& peer = *report.add_peer_results();
@@ -367,7 +369,7 @@ void RootSession::schedule_prompt_report(Duration delay) {
 void RootSession::send_reports(ReplicaReporter::Reports replicas, control::NodeReport report) {
   reporter_.collect_forced(runtime_.get_time(), replicas);
   if (reporter_.has_watched_replicas() && !timers_.is_pending(prompt_timer_)) {
-    schedule_prompt_report(kWatchInterval);
+    schedule_prompt_report(ControlTuning::kWatchInterval);
   }
   if (!std::exchange(is_report_due_, false) && replicas.empty() && report.ByteSizeLong() == 0) {
     return;

@@ -3,15 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/control_tuning.h"
 #include "control/encoding.h"
 
 namespace ramvol {
 namespace {
-
-constexpr Duration kProgressInterval = 100ms;
-// A leader that has been silent for this long is probed before it gets a request that changes
-// something. If it is paused, the request then fails as kNoQuorum instead of kUnknownOutcome.
-constexpr Duration kLeaderConfirmationTimeout = 500ms;
 
 bool is_mutation(const control::Request& request) {
   return request.has_create_volume() || request.has_delete_volume_id() ||
@@ -41,9 +37,11 @@ void LeaderChannel::send_request(control::Request request, Time start_time,
   operation.deadline_timer = timers_.schedule(
       get_time_left(operation), [this, operation_id] { check_deadline(operation_id); });
   if (!timers_.is_pending(progress_timer_)) {
-    progress_timer_ = timers_.schedule(kProgressInterval, [this] { check_progress(); });
+    progress_timer_ =
+        timers_.schedule(ControlTuning::kProgressInterval, [this] { check_progress(); });
   }
-  const bool is_leader_confirmed = now - get_leader_contact_time() < kLeaderConfirmationTimeout;
+  const bool is_leader_confirmed =
+      now - get_leader_contact_time() < ControlTuning::kLeaderConfirmationTimeout;
   if (leader_path_ && (is_leader_confirmed || !is_mutation(operation.request))) {
     send_attempt(operation_id, operation);
   } else {
@@ -126,7 +124,8 @@ void LeaderChannel::check_progress() {
   if (operations_.empty()) {
     return;
   }
-  progress_timer_ = timers_.schedule(kProgressInterval, [this] { check_progress(); });
+  progress_timer_ =
+      timers_.schedule(ControlTuning::kProgressInterval, [this] { check_progress(); });
   if (finder_.has_failed()) {
     const Error error = finder_.describe_failure();
     const std::uint64_t last_id = operation_count_;  // A callback may start further operations.
@@ -138,7 +137,7 @@ void LeaderChannel::check_progress() {
   // A paused leader neither answers nor closes its connections, so look for a successor.
   const Time last_activity =
       std::max(operations_.begin()->second.send_time, get_leader_contact_time());
-  if (runtime_.get_time() - last_activity >= kLeaderConfirmationTimeout) {
+  if (runtime_.get_time() - last_activity >= ControlTuning::kLeaderConfirmationTimeout) {
     finder_.start_search();
   }
 }

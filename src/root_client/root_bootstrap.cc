@@ -6,16 +6,14 @@
 
 #include "base/error.h"
 #include "base/feature_level.h"
+#include "control/control_tuning.h"
 #include "control/encoding.h"
 #include "control/limits.h"
 
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kMaxParallelProbeCount = 64;
 constexpr std::size_t kMaxClaimCount = 128;  // Besides the voters. A plan fits into a node record.
-constexpr Duration kRetryDelay = 20ms;
-constexpr Duration kSurveyTimeout = 1s;
 
 // Takes nodes from the failure domains in turn. The first member leads term 1.
 Configuration choose_root_voters(const std::map<Address, control::ProbeResponse>& nodes) {
@@ -80,7 +78,7 @@ void RootBootstrap::probe_nodes(std::vector<Address> addresses, Duration timeout
 }
 
 void RootBootstrap::start_probes() {
-  for (; !probe_queue_.empty() && active_probe_count_ < kMaxParallelProbeCount;
+  for (; !probe_queue_.empty() && active_probe_count_ < ControlTuning::kMaxParallelProbeCount;
        probe_queue_.pop_back()) {
     ++active_probe_count_;
     send_probe(probe_queue_.back());
@@ -93,7 +91,8 @@ void RootBootstrap::start_probes() {
 void RootBootstrap::send_probe(const Address& address) {
   control::Request request;
   *request.mutable_probe()->mutable_view() = published_view_;
-  const Duration timeout = std::max(step_deadline_ - runtime_.get_time(), kSurveyTimeout / 2);
+  const Duration timeout =
+      std::max(step_deadline_ - runtime_.get_time(), ControlTuning::kRecoverySurveyTimeout / 2);
   channel_.get_rpc_channel().send_request(
       {address}, std::move(request), timeout, [this, address](const RpcResult& result) {
         if (result && result->has_probe()) {
@@ -106,7 +105,8 @@ void RootBootstrap::send_probe(const Address& address) {
         } else if (!result && result.error() == RpcFailure::kUnauthenticated) {
           is_unauthenticated_ = true;
         } else if (runtime_.get_time() < step_deadline_) {
-          timers_.schedule(kRetryDelay, [this, address] { send_probe(address); });
+          timers_.schedule(ControlTuning::kBootstrapRetryDelay,
+                           [this, address] { send_probe(address); });
           return;
         } else {
           silent_addresses_.push_back(address);
@@ -162,7 +162,8 @@ void RootBootstrap::survey_further_nodes() {
   if (addresses.empty() || nodes_.size() >= kMaxClaimCount) {
     plan_next_root();
   } else {
-    probe_nodes(std::move(addresses), kSurveyTimeout, &RootBootstrap::survey_further_nodes);
+    probe_nodes(std::move(addresses), ControlTuning::kRecoverySurveyTimeout,
+                &RootBootstrap::survey_further_nodes);
   }
 }
 
@@ -224,7 +225,8 @@ void RootBootstrap::request_claim(int address_index) {
 void RootBootstrap::handle_claim_result(int address_index, const RpcResult& result) {
   const auto address = decode_record<Address>(plan_.addresses(address_index));
   if (!result && runtime_.get_time() < step_deadline_) {
-    timers_.schedule(kRetryDelay, [=, this] { request_claim(address_index); });
+    timers_.schedule(ControlTuning::kBootstrapRetryDelay,
+                     [=, this] { request_claim(address_index); });
   } else if (!result) {
     fail({ErrorCode::kNoQuorum,
           fmt::format("the node at {} did not answer, and no root group was created; start its "
@@ -276,7 +278,7 @@ void RootBootstrap::wait_for_nodes() {
         if (missing_addresses.empty()) {
           callback_(published_view_);
         } else if (runtime_.get_time() < step_deadline_) {
-          timers_.schedule(kRetryDelay, [this] { wait_for_nodes(); });
+          timers_.schedule(ControlTuning::kBootstrapRetryDelay, [this] { wait_for_nodes(); });
         } else {
           fail({ErrorCode::kUnknownOutcome,
                 response ? fmt::format("the root group was created, but {} nodes have not joined, "

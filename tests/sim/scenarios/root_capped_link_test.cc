@@ -1,8 +1,7 @@
 // R7 on the root leader's machine: writers fill its link, while every client creates and deletes a
-// burst of volumes. With RAMVOL_SIM_FULL_SIZE=1 there are 300 nodes and 30,000 volumes.
+// burst of volumes.
 #include <fmt/ranges.h>
 
-#include <cstdlib>
 #include <map>
 
 #include "control/encoding.h"
@@ -13,23 +12,18 @@
 namespace ramvol::sim {
 namespace {
 
-struct BurstSize {
-  std::size_t machine_count;
-  std::size_t nodes_per_machine;
-  std::size_t clients_per_machine;
-  std::size_t volumes_per_client;
-  double cap_bytes_per_second;
-};
-
-constexpr BurstSize kFullBurst{10, 30, 10, 300, 12.5e6};
-constexpr BurstSize kSmallBurst{6, 5, 4, 50, 2.5e6};
+constexpr std::size_t kBurstMachineCount = 6;
+constexpr std::size_t kBurstNodesPerMachine = 5;
+constexpr std::size_t kBurstClientCount = 24;
+constexpr std::size_t kVolumesPerClient = 50;
+constexpr double kCapBytesPerSecond = 2.5e6;
 constexpr std::size_t kWriteBytes = 128 * kKiB;
 
 class RootCappedLink : public testing::Test {
  protected:
   RootCappedLink() {
     for (std::size_t index = 0; index < fleet.nodes.size(); ++index) {
-      fleet.nodes[index].machine_link = &links[index / size.nodes_per_machine];
+      fleet.nodes[index].machine_link = &links[index / kBurstNodesPerMachine];
     }
   }
 
@@ -88,10 +82,9 @@ class RootCappedLink : public testing::Test {
     });
   }
 
-  const BurstSize size = std::getenv("RAMVOL_SIM_FULL_SIZE") != nullptr ? kFullBurst : kSmallBurst;
   const std::uint64_t seed = 1 + GTEST_FLAG_GET(random_seed);  // --gtest_random_seed=N varies it.
-  std::vector<MachineLink> links{size.machine_count};
-  NewNodes fleet{size.machine_count * size.nodes_per_machine, seed, size.machine_count, 4 * kGiB};
+  std::vector<MachineLink> links{kBurstMachineCount};
+  NewNodes fleet{kBurstMachineCount * kBurstNodesPerMachine, seed, kBurstMachineCount, 4 * kGiB};
   SimulatedCluster& cluster = fleet.cluster;
   Random random{seed};
   std::vector<std::shared_ptr<VolumeIo>> writers;
@@ -106,17 +99,17 @@ TEST_F(RootCappedLink, FailsNoCreationAndKillsNoNode) {
     return observer.call_root(&RootClient::get_status).wait_for_result(60s).value();
   };
   ASSERT_EQ(get_status().root().leader(), "node-0");
-  for (std::size_t index = 0; index < size.nodes_per_machine; ++index) {
-    start_writer(fleet.nodes[index], 1 + index % (size.machine_count - 1));
+  for (std::size_t index = 0; index < kBurstNodesPerMachine; ++index) {
+    start_writer(fleet.nodes[index], 1 + index % (kBurstMachineCount - 1));
   }
-  links[0].set_rate(size.cap_bytes_per_second);
+  links[0].set_rate(kCapBytesPerSecond);
   cluster.advance_time(2s);
 
   const SimulatedTime start_time = cluster.get_time();
-  for (std::size_t index = 0; index < size.machine_count * size.clients_per_machine; ++index) {
-    SimulatedClient& client = add_client(index % size.machine_count);
+  for (std::size_t index = 0; index < kBurstClientCount; ++index) {
+    SimulatedClient& client = add_client(index % kBurstMachineCount);
     client.post_task([this, &client, index] {
-      for (std::size_t count = 0; count < size.volumes_per_client; ++count) {
+      for (std::size_t count = 0; count < kVolumesPerClient; ++count) {
         create_and_delete_volume(client.get_root_client(),
                                  fmt::format("burst-{}-{}", index, count));
       }
