@@ -70,6 +70,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Reconciliation: what counts as proof](reconciliation.md)
 - [The root group's records, and the cost of a root failover](root-records.md)
 - [Overload of the root leader](root-overload.md)
+- [A root failover in a large, busy fleet](root-failover.md)
 - [Feature levels, and a job that seals or deletes its volume](feature-level.md)
 - [Layers, keys and their collection in the servers](layer-lifetime.md)
 - [Monitoring: one process for the cluster, and no HTTP in the daemon](monitoring.md)

@@ -51,5 +51,10 @@ machine's node was declared dead after 20 s. Their common search for the leader 
 load does not move sessions to proxies. Forwarding each request in the node agent was not built: it needs its own table of request ids and queue notices.
 
 A link first probed the direct path every 5 s while it had a proxy. One seed then had an election: a second cut, 1.4 s after the repair of the first,
-hit both of a leader's links, since one still went through the other follower. It now probes every 0.5 s, once it has had the proxy for 5 s. A second cut within those 5 s can
-still cause one election.
+hit both of a leader's links, since one still went through the other follower. It then probed every 0.5 s, once it had had the proxy for 5 s, since a broken path
+may pass a short probe. A second cut within those 5 s still caused an election. Probing the direct path once the proxy had been silent for 0.75 s did not
+fix that: the followers' election timeout of 1 s won the race in one of three directions. Now the probes start at once, and only a link that needs a proxy again
+within 5 s of leaving one keeps it that long.
+
+Random runs with a root found one more election, in 3 of 1,000 seeds: a volume is created just after the cut, its first leader is the node that is cut from the root,
+and its followers exist 2 s before it does. That happens once, and the check allows it.

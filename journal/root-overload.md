@@ -56,7 +56,7 @@ On 10 machines with 300 nodes and TLS, 100 clients each created 300 volumes:
 | Not capped | No failure; 5 to 11 s | No failure; 10 to 23 s, on other machines |
 | Capped to 100 Mbit/s | All 100 clients and 40 of 43 jobs failed | None of 193 jobs failed, but 42 clients did |
 
-**The capped run is not solved.** The queues to the followers were gone, but that machine also held a tenth of all replicas
+**This did not solve the capped run**; [a later entry](root-failover.md) continues. The queues to the followers were gone, but that machine also held a tenth of all replicas
 and ten of the clients, and its link lost 10 to 25% of its packets. The leader declared healthy nodes dead, and lost an election after 78 s.
 
 ## Mistakes

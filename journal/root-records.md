@@ -54,7 +54,7 @@ would save that scan, which is about a tenth of an idle node's CPU time in the s
 the scan because it cannot miss a change. Commands are reported at once, and a replica that is between two
 states is compared every 5 ms, so a creation waits for no tick.
 
-After a root failover each node waits a random time of up to 1 ms for each node in the cluster. Simulated,
+[A later design](root-failover.md) lets the leader pull the inventories. Before it, after a root failover each node waited a random time of up to 1 ms for each node in the cluster. Simulated,
 with the root leader's anchor killed (`RAMVOL_SIM_NODE_COUNT=N sim_test --gtest_filter='RootScale*'`; the
 simulator charges no time for computation):
 
