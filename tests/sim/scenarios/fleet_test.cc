@@ -53,10 +53,8 @@ TEST(Fleet, RebuildsARackAtEightyFivePercentAndSendsEachByteOnce) {
   FleetOptions options = kSmallFleet;
   options.rack_count = 20;
   options.node_count = 40;
-  options.volume_count = 400;
+  options.volume_count = 440;  // A node then has one replica slot left below 90%.
   options.fill_share = 0.85;
-  // With the overhead of smaller volumes, their replicas would need every slot below 90%.
-  options.volume_bytes = 32 * kMiB;
   const Figures figures = run_scenario("lose-rack", options);
   EXPECT_EQ(figures.at("affected_rebuild_count"), figures.at("affected_volume_count"));
   const double volume_gb = static_cast<double>(options.volume_bytes) / 1e9;
