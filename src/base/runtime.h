@@ -138,6 +138,10 @@ class Runtime {
   // complete.
   virtual bool check_transfer_progress(ConnectionId connection_id) = 0;
 
+  // Returns false once the peer's kernel has accepted an outbound connection, which it also does
+  // for a busy or paused process. That tells such a process from a broken path.
+  virtual bool is_connecting(ConnectionId connection_id) = 0;
+
   // Drops queued frames. Does nothing on a closed connection.
   virtual void close(ConnectionId connection_id) = 0;
 

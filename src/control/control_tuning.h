@@ -60,6 +60,10 @@ struct ControlTuning {
 
   // Of a probe, with its handshake. A busy node answers within it.
   static constexpr Duration kProbeTimeout = 2s;
+  // A search waits this long for a daemon whose machine has accepted the connection: as long as
+  // that daemon keeps a handshake. If clients gave up sooner, a backlog would waste every
+  // handshake.
+  static constexpr Duration kMaxHandshakeWait = 5s;
   // Above a distant node's handshake. Then the next candidate is probed as well.
   static constexpr Duration kHedgeDelay = 100ms;
   // Of a leader's silence, before it is also probed through a node. Covers one lost packet.
@@ -97,8 +101,12 @@ struct ControlTuning {
 
   // The leader's event loop (journal/root-overload.md)
 
-  // These bound the commands, reports and log entries that are on their way.
-  static constexpr std::size_t kMaxActiveVolumeRequests = 128;
+  // These bound the commands, reports and log entries that are on their way. The minimum suits a
+  // slow link, and the maximum 2,500 requests per second at a round trip of 50 ms.
+  static constexpr std::size_t kMinVolumeRequestWindow = 128;
+  static constexpr std::size_t kMaxActiveVolumeRequests = 1024;
+  // The window grows while requests take less than this. A creation takes 0.4 s at that round trip.
+  static constexpr Duration kTargetRequestTime = 750ms;
   static constexpr std::size_t kMaxActiveListings = 2;
   // Then a creation that waits for nodes no longer counts as active.
   static constexpr Duration kMaxUnplacedTime = 1s;

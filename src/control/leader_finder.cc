@@ -112,7 +112,8 @@ void LeaderFinder::probe_next_candidate() {
     probe.set_awaits_leader(has_answered && !view_.cluster_id().empty());
     channel_.send_request(
         {address}, std::move(request), ControlTuning::kProbeTimeout,
-        [this, address](const RpcResult& result) { handle_probe_result(address, result); });
+        [this, address](const RpcResult& result) { handle_probe_result(address, result); },
+        /*awaits_handshake=*/true);
     if (!has_answered) {
       timers_.reschedule(timer_, ControlTuning::kHedgeDelay, [this] { probe_next_candidate(); });
       return;
@@ -173,9 +174,10 @@ bool LeaderFinder::accept_leader(const Path& path, const control::ProbeResponse&
   return true;
 }
 
-// A leader that is only busy answers the earlier, direct probe first. A node tells its address only
-// to a holder of the cluster secret, and forwards only for one. A node on this machine or on the
-// leader's has the same path. Each such probe costs the leader a handshake, so they take turns.
+// A leader that is only busy gets no second connection, or answers the direct probe first. A node
+// tells its address only to a holder of the cluster secret, and forwards only for one. A node on
+// this machine or on the leader's has the same path. Each such probe costs the leader a handshake,
+// so they take turns.
 void LeaderFinder::probe_through_node(const Address& proxy_address,
                                       const control::ProbeResponse& probe) {
   const Path path{decode_record<Address>(view_.leader_address()), proxy_address};
@@ -183,6 +185,7 @@ void LeaderFinder::probe_through_node(const Address& proxy_address,
   if (!is_searching_ || probe.address().empty() ||
       probe.view().leader_address() != view_.leader_address() || leader == candidates_.end() ||
       leader->second.silence_time > runtime_.get_time() - ControlTuning::kProxyDelay ||
+      channel_.is_awaiting_handshake({path.node_address}) ||
       proxy_address.ip == path.node_address.ip || runtime_.is_local_address(proxy_address) ||
       std::exchange(leader->second.is_probed_through_node, true)) {
     return;

@@ -20,10 +20,12 @@ RpcChannel::~RpcChannel() {
 }
 
 void RpcChannel::send_request(const Path& path, control::Request request, Duration timeout,
-                              std::function<void(RpcResult)> callback) {
+                              std::function<void(RpcResult)> callback, bool awaits_handshake) {
   ConnectionId& stored_id = connection_ids_[path];
   if (stored_id == kNoConnection) {
     stored_id = open_path(runtime_, path, *this);
+    connections_[stored_id].handshake_deadline =
+        runtime_.get_time() + ControlTuning::kMaxHandshakeWait;
   }
   const ConnectionId connection_id = stored_id;
   Connection& connection = connections_[connection_id];
@@ -34,7 +36,7 @@ void RpcChannel::send_request(const Path& path, control::Request request, Durati
   }
 
   const std::uint64_t request_id = ++request_count_;
-  connection.calls.emplace(request_id, Call{std::move(callback), timeout});
+  connection.calls.emplace(request_id, Call{std::move(callback), timeout, awaits_handshake});
   schedule_timeout(connection_id, request_id, timeout);
 
   control::Envelope envelope;
@@ -44,10 +46,18 @@ void RpcChannel::send_request(const Path& path, control::Request request, Durati
   send_envelope(runtime_, connection_id, envelope);
 }
 
+bool RpcChannel::is_awaiting_handshake(const Path& path) const {
+  const auto entry = connection_ids_.find(path);
+  return entry != connection_ids_.end() &&
+         runtime_.get_time() < connections_.at(entry->second).handshake_deadline &&
+         !runtime_.is_connecting(entry->second);
+}
+
 void RpcChannel::handle_frame(ConnectionId connection_id, const Frame& frame) {
   std::optional<control::Envelope> envelope = parse_envelope(frame);
   Connection& connection = connections_.at(connection_id);
   connection.silence_start_time = runtime_.get_time();
+  connection.handshake_deadline = {};
   if (envelope && envelope->has_response()) {
     complete_call(connection_id, envelope->request_id(), std::move(*envelope->mutable_response()));
   } else if (envelope && envelope->has_queue_notice()) {
@@ -76,6 +86,9 @@ void RpcChannel::handle_timeout(ConnectionId connection_id, std::uint64_t reques
       connection.calls.size() > 1 ? ControlTuning::kMaxSharedSilence : timeout;
   if (time_left > 0s) {
     schedule_timeout(connection_id, request_id, time_left);
+  } else if (connection.calls.at(request_id).awaits_handshake &&
+             is_awaiting_handshake(connection.path)) {
+    schedule_timeout(connection_id, request_id, connection.handshake_deadline - now);
   } else if (now - connection.silence_start_time >= max_silence) {
     // The peer may have failed without closing the connection.
     close_connection(connection_id, RpcFailure::kUnanswered);

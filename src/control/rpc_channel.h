@@ -30,9 +30,14 @@ class RpcChannel final : private ConnectionHandler {
   ~RpcChannel() override;
 
   // `callback` runs exactly once, and never inside this call. A queue notice on `path`
-  // restarts `timeout`.
+  // restarts `timeout`. With `awaits_handshake`, it does not end while is_awaiting_handshake().
   void send_request(const Path& path, control::Request request, Duration timeout,
-                    std::function<void(RpcResult)> callback);
+                    std::function<void(RpcResult)> callback, bool awaits_handshake = false);
+
+  // Returns whether a new connection on `path` has reached the node's machine, less than
+  // ControlTuning::kMaxHandshakeWait ago, and waits for its daemon. Another would only queue behind
+  // it.
+  [[nodiscard]] bool is_awaiting_handshake(const Path& path) const;
 
   // Returns when a root leader last said that requests of this channel are waiting for their turn.
   [[nodiscard]] Time get_queue_notice_time() const { return queue_notice_time_; }
@@ -41,6 +46,7 @@ class RpcChannel final : private ConnectionHandler {
   struct Call {
     std::function<void(RpcResult)> callback;
     Duration timeout;
+    bool awaits_handshake;
     TimerId timeout_timer;
   };
 
@@ -48,6 +54,7 @@ class RpcChannel final : private ConnectionHandler {
     Path path;
     std::map<std::uint64_t, Call> calls;  // By request id.
     Time silence_start_time{};  // Of the last frame, or of the first call after an idle period.
+    Time handshake_deadline{};  // Until the first frame.
     Time queue_notice_time{};
     TimerId idle_timer;
   };

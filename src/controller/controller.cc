@@ -39,8 +39,10 @@ Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning&
       state_(store_, initial_view_.epoch(),
              initial_view_.cell_size() != 0 ? initial_view_.cell_size() : tuning.cell_size),
       context_{runtime, tuning, timers_, store_, state_},
-      volume_requests_(context_, ControlTuning::kMaxActiveVolumeRequests),
-      listing_requests_(context_, ControlTuning::kMaxActiveListings) {}
+      volume_requests_(context_, ControlTuning::kMinVolumeRequestWindow,
+                       ControlTuning::kMaxActiveVolumeRequests),
+      listing_requests_(context_, ControlTuning::kMaxActiveListings,
+                        ControlTuning::kMaxActiveListings) {}
 
 void Controller::load_next_records() {
   const Time deadline = context_.runtime.get_time() + ControlTuning::kLoadTimeSlice;

@@ -36,6 +36,7 @@ struct ControllerContext {
   RecordStore& store;
   ClusterState& state;
   std::function<void(Node&)> expedite_session;  // Set by Membership.
+  Time answer_time = Time::min();               // Of the latest response.
   std::set<RequestOrigin> open_requests;        // Received and not yet answered.
   std::set<RequestOrigin>
       unplaced_requests;  // Creations among them that have had to wait for nodes.

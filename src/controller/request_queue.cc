@@ -8,26 +8,41 @@
 namespace ramvol {
 
 void RequestQueue::add_request(Entry entry) {
-  waiting_requests_[entry.origin.connection_id].push_back(std::move(entry));
+  const ConnectionId connection_id = entry.origin.connection_id;
+  const auto first = context_.open_requests.lower_bound({connection_id, 0});
+  if (std::next(first) == context_.open_requests.upper_bound({connection_id, UINT64_MAX})) {
+    idle_connection_ids_.push_back(connection_id);
+  }
+  waiting_requests_[connection_id].push_back(std::move(entry));
   context_.runtime.request_poll();
   schedule_notices();
 }
 
-std::optional<RequestQueue::Entry> RequestQueue::take_request() {
-  if (waiting_requests_.empty()) {
-    return std::nullopt;
-  }
-  if (active_requests_.size() >= max_active_count_) {
+ConnectionId RequestQueue::select_connection() {
+  if (active_requests_.size() >= window_) {
     release_finished_requests();
   }
-  if (active_requests_.size() >= max_active_count_) {
+  while (active_requests_.size() < max_active_count_ && !idle_connection_ids_.empty()) {
+    const ConnectionId connection_id = idle_connection_ids_.front();
+    idle_connection_ids_.pop_front();
+    if (waiting_requests_.contains(connection_id)) {
+      return connection_id;
+    }
+  }
+  if (active_requests_.size() >= window_) {
+    return kNoConnection;
+  }
+  const auto next = waiting_requests_.upper_bound(last_served_id_);
+  last_served_id_ = (next != waiting_requests_.end() ? next : waiting_requests_.begin())->first;
+  return last_served_id_;
+}
+
+std::optional<RequestQueue::Entry> RequestQueue::take_request() {
+  const auto position = waiting_requests_.empty() ? waiting_requests_.end()
+                                                  : waiting_requests_.find(select_connection());
+  if (position == waiting_requests_.end()) {
     return std::nullopt;
   }
-  auto position = waiting_requests_.upper_bound(last_served_id_);
-  if (position == waiting_requests_.end()) {
-    position = waiting_requests_.begin();
-  }
-  last_served_id_ = position->first;
   Entry entry = std::move(position->second.front());
   position->second.pop_front();
   if (position->second.empty()) {
@@ -49,7 +64,11 @@ void RequestQueue::release_finished_requests() {
   const Time now = context_.runtime.get_time();
   std::erase_if(active_requests_, [&](const ActiveRequest& request) {
     const bool is_answered = !context_.open_requests.contains(request.origin);
-    answer_time_ = is_answered ? now : answer_time_;
+    if (is_answered && now - request.start_time >= ControlTuning::kTargetRequestTime) {
+      window_ = std::max(window_ - 1, min_window_);
+    } else if (is_answered && !waiting_requests_.empty()) {
+      window_ = std::min(window_ + 1, max_active_count_);
+    }
     return is_answered || (now - request.start_time >= ControlTuning::kMaxUnplacedTime &&
                            context_.unplaced_requests.contains(request.origin));
   });
@@ -78,7 +97,7 @@ void RequestQueue::schedule_notices() {
   }
   notice_timer_ = context_.timers.schedule(ControlTuning::kNoticeInterval, [this] {
     release_finished_requests();
-    if (context_.runtime.get_time() - ControlTuning::kMaxAnswerInterval < answer_time_) {
+    if (context_.runtime.get_time() - ControlTuning::kMaxAnswerInterval < context_.answer_time) {
       send_notices();
     }
     schedule_notices();

@@ -1,5 +1,6 @@
-// Admission control for one class of requests to the root leader. A limited number is in progress,
-// and the others wait, with the connections taking turns. Not thread-safe.
+// Admission control for one class of requests to the root leader. A window of them is in progress,
+// and the others wait, with the connections taking turns. A connection's only request, such as a
+// job's, needs no space in the window. Not thread-safe.
 #pragma once
 
 #include <deque>
@@ -20,14 +21,17 @@ class RequestQueue {
 
   // A request is in progress from take_request() until it leaves context.open_requests, or is 1 s
   // old and in context.unplaced_requests.
-  RequestQueue(ControllerContext& context, std::size_t max_active_count)
-      : context_(context), max_active_count_(max_active_count) {}
+  RequestQueue(ControllerContext& context, std::size_t min_window, std::size_t max_active_count)
+      : context_(context),
+        min_window_(min_window),
+        max_active_count_(max_active_count),
+        window_(min_window) {}
 
-  // Until its answer, and while others are being answered, the request's connection gets queue
-  // notices.
+  // `entry` must be in context.open_requests. Until its answer, and while others are being
+  // answered, the request's connection gets queue notices.
   void add_request(Entry entry);
 
-  // Returns nothing if no request waits, or if max_active_count are in progress.
+  // Returns nothing if no request waits, or if too many are in progress.
   std::optional<Entry> take_request();
 
   // Drops the connection's waiting requests, also from context.open_requests.
@@ -39,16 +43,20 @@ class RequestQueue {
     Time start_time;
   };
 
+  // Returns kNoConnection if none may start a request.
+  ConnectionId select_connection();
   void release_finished_requests();
   void send_notices();
   void schedule_notices();
 
   ControllerContext& context_;
+  std::size_t min_window_;
   std::size_t max_active_count_;
+  std::size_t window_;
+  std::deque<ConnectionId> idle_connection_ids_;  // Had no other request when their first arrived.
   std::map<ConnectionId, std::deque<Entry>> waiting_requests_;  // No queue is empty.
   ConnectionId last_served_id_{};
   std::vector<ActiveRequest> active_requests_;
-  Time answer_time_ = Time::min();  // When a request was last seen to be answered.
   TimerId notice_timer_;
 };
 

@@ -195,6 +195,10 @@ bool EventLoop::check_transfer_progress(ConnectionId connection_id) {
   return transport_->check_transfer_progress(connection_id);
 }
 
+bool EventLoop::is_connecting(ConnectionId connection_id) {
+  return transport_->is_connecting(connection_id);
+}
+
 void EventLoop::close(ConnectionId connection_id) { transport_->close(connection_id); }
 
 bool EventLoop::is_local_address(const Address& address) {

@@ -86,6 +86,7 @@ class EventLoop final : public Runtime {
   void flush() override;
   std::size_t get_queued_bytes(ConnectionId connection_id) override;
   bool check_transfer_progress(ConnectionId connection_id) override;
+  bool is_connecting(ConnectionId connection_id) override;
   void close(ConnectionId connection_id) override;
   bool is_local_address(const Address& address) override;
 

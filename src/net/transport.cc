@@ -162,6 +162,11 @@ bool Transport::check_transfer_progress(ConnectionId connection_id) {
   return connection != nullptr && connection->check_transfer_progress();
 }
 
+bool Transport::is_connecting(ConnectionId connection_id) {
+  Connection* connection = find_open_connection(connection_id);
+  return connection != nullptr && connection->is_connecting();
+}
+
 void Transport::close(ConnectionId connection_id) {
   if (const auto position = connections_.find(connection_id); position != connections_.end()) {
     position->second->set_handler(nullptr);

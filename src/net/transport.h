@@ -32,6 +32,7 @@ class Transport {
   void flush();
   std::size_t get_queued_bytes(ConnectionId connection_id);
   bool check_transfer_progress(ConnectionId connection_id);
+  bool is_connecting(ConnectionId connection_id);
   void close(ConnectionId connection_id);
   bool is_local_address(const Address& address) {
     return local_addresses_.contains_address(address);

@@ -42,6 +42,7 @@ class IsolatedRuntime final : public Runtime {
   void send(ConnectionId, FrameType, std::initializer_list<Bytes>,
             std::span<const Bytes>) override {}
   void flush() override {}
+  bool is_connecting(ConnectionId /*connection_id*/) override { return false; }
   bool check_transfer_progress(ConnectionId /*connection_id*/) override { return false; }
   std::size_t get_queued_bytes(ConnectionId /*connection_id*/) override { return 0; }
   void close(ConnectionId /*connection_id*/) override {}

@@ -236,6 +236,7 @@ void Network::deliver_connect(const std::shared_ptr<Socket>& socket,
     send_close(acceptor, CloseReason::kRefused);
     return;
   }
+  socket->has_reached_listener = true;
   destination.backlog_.push_back(acceptor);
   if (destination.process_ != nullptr) {
     destination.process_->request_poll();

@@ -79,6 +79,7 @@ struct Socket {
 
   ConnectionId connection_id{};  // In the host's process. None while in the backlog.
   ConnectionHandler* handler = nullptr;
+  bool has_reached_listener = false;
   bool is_established = false;
   bool is_closed = false;
   bool has_sent_close = false;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sim/scenarios/root_scenario.h"
+#include "wire/frame_type.h"
 
 namespace ramvol::sim {
 namespace {
@@ -87,6 +88,45 @@ TEST_F(RootTakeover, CreatesAndDeletesVolumesWithoutAnyInventory) {
   network.release_held_frames();
   EXPECT_TRUE(wait_until_settled(5s));
   EXPECT_EQ(get_status().healthy_volume_count(), volume_count);
+}
+
+// Each further connection would add a handshake to the leader's backlog.
+TEST_F(RootTest, AClientKeepsOneConnectionToALeaderWithABacklogOfHandshakes) {
+  SimulatedNode& leader = cluster.get_leader(get_root_id());
+  for (SimulatedNode* follower : cluster.get_followers(get_root_id())) {
+    follower->pause_host();  // So that the other nodes keep naming this leader.
+  }
+  leader.pause_host();
+  SimulatedClient& client = cluster.add_client();
+  std::size_t proxy_count = 0;
+  std::size_t probe_count = 0;
+  network.set_frame_filter([&](const Host& source, const Host& destination, const Frame& frame) {
+    proxy_count += &source == &client && frame.type == FrameType::kProxyRequest ? 1 : 0;
+    probe_count += &source == &client && &destination != &leader ? 1 : 0;
+    return FrameAction::kDeliver;
+  });
+  const auto status = client.call_root(&RootClient::get_status);
+  cluster.advance_time(4s);
+  network.set_frame_filter({});
+  EXPECT_EQ(proxy_count, 0);
+  EXPECT_LE(probe_count, 2 * 9);  // Two nodes run, and answer twice a second.
+  std::ranges::for_each(cluster.get_nodes(), &SimulatedNode::resume_host);
+  EXPECT_OK(status.wait_for_result());
+}
+
+TEST_F(RootTest, TheRequestWindowGrowsWithTheRoundTrip) {
+  network.set_latency(50ms);
+  std::size_t open_count = 0;
+  std::size_t max_open_count = 0;
+  filter_control_messages([&](const Host&, const Host&, const control::Envelope& envelope) {
+    open_count += envelope.command().create_replica().replica_id() == 1 ? 1 : 0;
+    open_count -= envelope.response().has_route() ? 1 : 0;
+    max_open_count = std::max(max_open_count, open_count);
+    return FrameAction::kDeliver;
+  });
+  EXPECT_EQ(create_volumes("burst", 400, kPageSize), 400);
+  network.set_frame_filter({});
+  EXPECT_GT(max_open_count, ControlTuning::kMinVolumeRequestWindow);
 }
 
 TEST_F(RootTest, ANodeIsDeadOnlyIfItsPeersDoNotReachItEither) {
