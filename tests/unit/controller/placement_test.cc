@@ -175,7 +175,8 @@ TEST_F(PlacementTest, PlacesANewVolumeOnAReconnectingOrSlowNodeOnlyIfItMust) {
                 testing::UnorderedElementsAre(&nodes[2], &nodes[3], &nodes[4]));
   }
   nodes[3].liveness = nodes[4].liveness = Liveness::kSuspect;
-  EXPECT_THAT(place_volume().nodes, testing::UnorderedElementsAre(&nodes.front(), &nodes[1], &nodes[2]));
+  EXPECT_THAT(place_volume().nodes,
+              testing::UnorderedElementsAre(&nodes.front(), &nodes[1], &nodes[2]));
 }
 
 }  // namespace
