@@ -15,7 +15,7 @@ bool may_have_unknown_clone(const ClusterState& state, const Volume& volume) {
          state.is_from_earlier_epoch(volume.volume_id) && !volume.lineage.is_deleted_on_request();
 }
 
-bool is_needed(ClusterState& state, const Volume& volume) {
+bool may_have_reference(ClusterState& state, const Volume& volume) {
   return !state.get_clone_ids(volume.volume_id).empty() ||
          state.get_caches().find_key(volume.volume_id) != nullptr ||
          may_have_unknown_clone(state, volume);
@@ -42,7 +42,7 @@ void retain_as_layer(ClusterState& state, Volume& volume) {
 }  // namespace
 
 void delete_volume(ClusterState& state, Volume& volume) {
-  if (volume.phase == control::PHASE_ACTIVE && is_needed(state, volume)) {
+  if (volume.phase == control::PHASE_ACTIVE && may_have_reference(state, volume)) {
     retain_as_layer(state, volume);
   } else {
     state.update_volume(volume, [&] {

@@ -48,7 +48,7 @@ class CacheWorkload::Job : public std::enable_shared_from_this<Job> {
   // Returns a callback that runs `step` on success. After an error the job ends without cleaning
   // up.
   template <typename T, typename Step>
-  Callback<T> bind_step(std::string action, Step step) {
+  Callback<T> bind_step(std::string action, const Step& step) {
     return [self = shared_from_this(), action = std::move(action), step](const Result<T>& result) {
       if (!result) {
         self->fail_job(action, result.error());

@@ -31,11 +31,16 @@ TEST_F(Clones, ReadADeletedParentThatHasMovedToOtherAnchors) {
 }
 
 TEST_F(Clones, ReadAParentWhoseTtlHasEnded) {
-  create_parent("parent", "inherits", /*ttl=*/2s);
+  const VolumeId parent_id = create_parent("parent", "inherits", /*ttl=*/2s);
   const VolumeId clone_id = clone_volume("parent", "clone").value().volume_id;
   cluster.advance_time(4s);
 
   EXPECT_ERROR(call_root(&RootClient::find_volume, "parent"), ErrorCode::kNotFound);
+  ASSERT_EQ(read_layer(cluster.attach_reader(clone_id).value(), 0), "inherits");
+  for (SimulatedNode* node : get_voters(parent_id)) {  // A retired group still rebuilds.
+    node->replace_anchor();
+    ASSERT_TRUE(wait_until_settled());
+  }
   EXPECT_EQ(read_layer(cluster.attach_reader(clone_id).value(), 0), "inherits");
 }
 
