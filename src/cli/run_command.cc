@@ -175,7 +175,7 @@ void add_run_command(CommandLine& command_line) {
       ->allow_extra_args(false);
   options.size_option = add_size_option(command, "--size", options.creation.size_bytes,
                                         "The size of a new volume or clone");
-  add_duration_option(
+  options.ttl_option = add_duration_option(
       command, "--ttl", options.creation.ttl,
       "Delete a new volume or a key this long after its last use; for a key, 168h by default");
   command.add_option("--near", options.creation.near_node,

@@ -77,6 +77,10 @@ Result<MountRequest> parse_cache_argument(const std::string& text, const RunOpti
     return make_error(ErrorCode::kInvalidArgument, "--cache has key_count={}, but the limit is {}",
                       cache.keys.size(), kMaxCacheKeyCount);
   }
+  if (options.ttl_option->count() > 0 && options.creation.ttl == 0s) {
+    return make_error(ErrorCode::kInvalidArgument, "--ttl is 0, but a cache's key needs a ttl");
+  }
+  RAMVOL_RETURN_IF_ERROR(validate_ttl(cache.key_ttl));
   for (const std::string& key : cache.keys) {
     RAMVOL_RETURN_IF_ERROR(validate_cache_key(key));
   }

@@ -21,6 +21,7 @@ struct RunOptions {
   bool deletes_volumes = false;
   bool requires_existing_volumes = false;
   const CLI::Option* size_option = nullptr;
+  const CLI::Option* ttl_option = nullptr;
   std::optional<JobUser> user;
   std::string result_path;
 };

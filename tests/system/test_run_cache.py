@@ -140,6 +140,7 @@ def test_bad_input_is_refused_before_the_command(cluster, tmp_path):
         *(["--cache", text] for text in ("main", "main:", f":{tmp_path}", f"a,,b:{tmp_path}")),
         *(["--cache", f"{keys}:{tmp_path}"] for keys in ("a b", "a\nb", "k" * 300, too_many_keys)),
         ["--cache", f"main:{tmp_path}:ro"],
+        *(["--cache", f"main:{tmp_path}", "--ttl", ttl] for ttl in ("0s", "1ms")),
         ["--cache", f"main:{tmp_path}/a", "--cache", f"main,other:{tmp_path}/b"],
         ["--cache", f"main:{tmp_path}/a", "--volume", f"job:{tmp_path}"],
     ):

@@ -42,10 +42,11 @@ def check_recipes(directory: Path, environment: dict[str, str]) -> None:
     (directory / "Makefile").write_text("app: app.o\n")
     script = read_commands("docs/recipes.md")
     run_script(script, directory, environment)
+    variables = {"GITHUB_RUN_ID": "42", "GITHUB_REF": "refs/pull/7/merge"}
     workflow_script = read_workflow_commands("docs/recipes.md")
-    run_script(workflow_script, directory, environment | {"GITHUB_RUN_ID": "42"})
+    run_script(workflow_script, directory, environment | variables)
 
-    # The next job of the branch finds the object file in the cache.
+    # Only the first job of main compiled. The branch inherited its miss, and has had two hits.
     ccache_script = script[: script.index("ramvol run --volume artifacts")]
     output = run_script(ccache_script, directory, environment)
-    assert re.search(r"Hits: +1 / +2", output), output
+    assert re.search(r"Hits: +2 / +3", output), output
