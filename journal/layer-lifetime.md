@@ -57,7 +57,7 @@ ended the daemon, which 2 of 300 seeds showed. The replica now caches the record
 ## What the checks found
 
 A quarter of the random seeds run jobs that clone, read layers, publish, fail and die, against a model of the keys. 5,350 such seeds
-passed (17 million operations, simulated). Each of the 15 planted bugs for these rules fails its scenario. We ran five of them against the random
+passed (17 million operations, simulated). Each of the 16 planted bugs for these rules fails its scenario. We ran five of them against the random
 seeds too, and all five failed within the first 27 seeds that have caches.
 
 | Mistake | Found by | Correction |
@@ -66,3 +66,4 @@ seeds too, and all five failed within the first 27 seeds that have caches.
 | A new root leader pulls the inventories at its own rate, and a version counts as unavailable until its nodes have sent theirs. In a large fleet a job could wait for 4.5 s and then start cold | Reading; on 30 simulated nodes the clone took 511 ms, and now less than 250 ms | A waiting clone moves the nodes of its layers to the front |
 | `volume list` asked every node for its usage, which made a new leader admit them all at once | Reading | Only a request for one volume hurries its nodes |
 | A layer's key authorized any type of request. The replica refused a write, but the node had staged its payload by then | Reading | It authorizes only reads and probes |
+| On a nearly full cluster, the job after a publication got `no_space`: the version keeps its reservation for 140 to 450 ms, until the standby has reported the seal | Two jobs in a row on real nodes | Placement waits for a pending shrink, as it does for a deletion |

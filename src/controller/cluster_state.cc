@@ -343,7 +343,7 @@ void ClusterState::account_volume(Volume& volume, int sign) {
     Node& node = *replica.node;
     const bool is_removed = volume.is_removed(replica);
     add_if(true, node.reserved_bytes, sign, reservation_bytes);
-    add_if(is_removed, node.releasing_bytes, sign, reservation_bytes);
+    add_if(is_removed || volume.is_shrinking, node.releasing_bytes, sign, reservation_bytes);
     add_if(!is_removed && !volume.is_stalled && replica.is_target() && !replica.is_voter(),
            node.copy_count, sign);
     if (sign > 0) {

@@ -30,9 +30,10 @@ struct Node {
 
   // Sums over the volume records, kept by ClusterState.
   absl::btree_set<VolumeId> volume_ids;
-  std::uint64_t reserved_bytes = 0;   // Without the root group.
-  std::uint64_t releasing_bytes = 0;  // The part of it that belongs to replicas being deleted.
-  std::uint32_t copy_count = 0;       // Copies in progress, to become voters.
+  std::uint64_t reserved_bytes = 0;  // Without the root group.
+  std::uint64_t releasing_bytes =
+      0;                         // The part of it that belongs to replicas being deleted or shrunk.
+  std::uint32_t copy_count = 0;  // Copies in progress, to become voters.
   std::uint32_t leader_count = 0;
   bool has_root_replica = false;
 

@@ -86,6 +86,7 @@ struct Volume {
   bool is_sealed = false;
   bool is_retired = false;
   bool is_nearly_full = false;
+  bool is_shrinking = false;  // Sealed, and about to give back most of its reservation.
   std::optional<std::uint64_t> live_bytes;  // See VolumeSummary::used_bytes.
   std::optional<Time> use_time;
   std::optional<control::VolumeState> own_state;  // Without its layers'.

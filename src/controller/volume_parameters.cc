@@ -45,7 +45,14 @@ bool has_current_parameters(const Volume& volume, const PlacedReplica& replica) 
 }
 
 // A replica that has not applied the seal may need the full size to replay its log.
+// Meanwhile, a creation that needs the space waits for it.
 void shrink_reservation(ClusterState& state, Volume& volume) {
+  const bool is_imminent = std::ranges::all_of(volume.replicas, [&](const PlacedReplica& replica) {
+    return volume.is_removed(replica) || (replica.is_voter() && replica.is_reachable());
+  });
+  if (volume.is_shrinking != is_imminent) {
+    state.update_volume(volume, [&] { volume.is_shrinking = is_imminent; });
+  }
   std::uint64_t stored_bytes = kPageSize;
   for (const PlacedReplica& replica : volume.replicas) {
     if (volume.is_removed(replica)) {
@@ -58,6 +65,7 @@ void shrink_reservation(ClusterState& state, Volume& volume) {
     stored_bytes = std::max(stored_bytes, observation->used_bytes);
   }
   state.update_volume(volume, [&] {
+    volume.is_shrinking = false;
     volume.parameters.sealed_page_count = static_cast<std::uint32_t>(stored_bytes / kPageSize);
   });
 }
@@ -119,7 +127,7 @@ void reconcile_parameters(ControllerContext& context, Volume& volume) {
   if (volume.is_root() || context.state.get_feature_level() < kCloneFeatureLevel) {
     return;
   }
-  if (volume.is_sealed && volume.parameters.sealed_page_count == 0) {
+  if (volume.is_shrinking || (volume.is_sealed && volume.parameters.sealed_page_count == 0)) {
     shrink_reservation(context.state, volume);
   }
   for (PlacedReplica& replica : volume.replicas) {

@@ -79,6 +79,20 @@ TEST(CacheAfterFailover, IsRestoredAheadOfTheInventoriesOfOtherNodes) {
   EXPECT_LT(scenario.cluster.get_time() - start_time, 250ms);
 }
 
+TEST(CacheOnAFullCluster, WaitsForTheReservationThatThePreviousJobGivesBack) {
+  CloneScenario scenario({.node_count = 3});
+  const CloneCacheOptions options{.keys = {"key"}, .default_size_bytes = 10 * kMiB, .ttl = 15s};
+
+  for (int job_count = 0; job_count < 3; ++job_count) {
+    const auto clone = scenario.call_root(&RootClient::clone_cache, options);
+    ASSERT_OK(clone);
+    register_volume(scenario.cluster.get_volumes(), clone->route);
+    ASSERT_OK(scenario.write_and_release(clone->route.volume_id, "version1"));
+    ASSERT_OK(scenario.call_root(&RootClient::publish_cache, "key", clone->route.volume_id,
+                                 Duration(1h)));
+  }
+}
+
 TEST_F(Caches, PublishOnlyASealedVolumeThatStillExists) {
   const VolumeId unsealed_id = clone_cache({"key"}).route.volume_id;
   EXPECT_ERROR(call_root(&RootClient::publish_cache, "key", unsealed_id, Duration(1h)),
