@@ -25,15 +25,22 @@ def inject_node_faults(cluster, history, seconds):
 
 
 def lose_volumes(cluster, history, seconds):
-    """Two anchors are a majority of some volumes, but not of the root group."""
+    """Kill the anchors of a sealed volume, but only a minority of the root's voters."""
+
     def has_five_root_voters():
         nodes = cluster.list_nodes()
         return sum(node["root_voter"] and node["state"] == "up" for node in nodes) == 5
 
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
-        time.sleep(random.uniform(2, 12))
-        node_names = random.sample(list(cluster.hosts), 2)
+        time.sleep(random.uniform(1, 8))
+        volumes = cluster.run_json("volume", "list", "--state", "healthy")
+        sealed_volumes = [volume for volume in volumes if volume["sealed"]]
+        if not sealed_volumes:
+            continue
+        node_names = [replica["node"] for replica in random.choice(sealed_volumes)["replicas"]]
+        if set(node_names) <= set(cluster.get_root_voters()) or random.random() < 0.3:
+            node_names.pop()
         start_time = read_clock()
         cluster.kill_anchors(*node_names)
         for name in node_names:
@@ -49,7 +56,7 @@ def test_cache_history_violates_no_promise(
 ):
     if not is_full_size:
         pytest.skip("needs --full-size; test_history.py has a short variant")
-    cluster = start_cluster(5, "4GiB", uses_namespaces=True)
+    cluster = start_cluster(9 if inject_faults is lose_volumes else 5, "4GiB", uses_namespaces=True)
     history = History(cluster.make_path("history"))
     load = CacheLoad(runner_count=8, mean_gap_seconds=0.05, max_file_size=max_file_size)
     caches = CacheWorkload(cluster.hosts, history, load)
