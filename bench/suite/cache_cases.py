@@ -142,7 +142,7 @@ def prepare_build(settings: CacheSettings, stack: contextlib.ExitStack) -> Syste
 
 
 def summarize_samples(samples: list[Sample]) -> Sample:
-    summary = {}
+    summary: Sample = {}
     for metric in ("start_s", "end_s"):
         values = [sample[metric] for sample in samples]
         summary |= {f"median_{metric}": statistics.median(values), f"max_{metric}": max(values)}

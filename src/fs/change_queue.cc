@@ -53,9 +53,7 @@ void ChangeQueue::run_ready_calls() {
     Call call = std::move(calls_.front());
     calls_.pop_front();
     for (const auto& [page, data] : call.pages) {
-      if (call.result) {
-        call.result = writer_.copy_partial_page({call.inode_id, page * kPageSize, kPageSize}, data);
-      }
+      writer_.copy_inherited_pages({call.inode_id, page * kPageSize, kPageSize}, data);
     }
     call.run(call.result);
   }

@@ -74,7 +74,7 @@ void FileSystem::load_metadata(Callback<void> callback) {
 Result<void> FileSystem::start_writer() {
   const AttachmentInfo& info = channel_.get_info();
   const SpaceBudget budget{info.size_bytes / kPageSize, get_tree().get_page_count(),
-                           get_tree().get_metadata_bytes()};
+                           get_tree().get_charged_metadata_bytes()};
   if (!channel_.get_layers().empty() &&
       budget.count_spare_pages(budget.get_checkpoint_pages() * kPageSize) < 0) {
     return make_error(ErrorCode::kNoSpace,

@@ -30,7 +30,8 @@ bool decode_and_apply(Bytes bytes, Apply apply) {
 // Returns the size of the checkpoint records of `inode`, without its names and entries.
 std::uint64_t get_inode_metadata_bytes(const Inode& inode) {
   return get_record_size<InodeAttributes>(inode.link_target.size()) +
-         inode.pages.get_ranges().size() * get_record_size<PageRecord>() +
+         (inode.pages.get_ranges().size() - inode.pages.get_split_count()) *
+             get_record_size<PageRecord>() +
          inode.extended_attributes.get_record_bytes() +
          (inode.unlink_time == kNoUnlinkTime ? 0 : get_record_size<UnlinkTimeRecord>());
 }
@@ -53,6 +54,7 @@ void TreeSize::add_inode(const Inode& inode) {
   page_count += inode.pages.get_page_count();
   inherited_page_count += inode.pages.get_inherited_count();
   metadata_bytes += get_inode_metadata_bytes(inode);
+  split_bytes += inode.pages.get_split_count() * get_record_size<PageRecord>();
 }
 
 void TreeSize::subtract_inode(const Inode& inode) {
@@ -60,6 +62,7 @@ void TreeSize::subtract_inode(const Inode& inode) {
   page_count -= inode.pages.get_page_count();
   inherited_page_count -= inode.pages.get_inherited_count();
   metadata_bytes -= get_inode_metadata_bytes(inode);
+  split_bytes -= inode.pages.get_split_count() * get_record_size<PageRecord>();
 }
 
 const Directory::Entry* Directory::find_entry(std::string_view name) const {
@@ -124,7 +127,7 @@ bool FileTree::apply_records(Bytes records, RecordOrigin origin) {
 // The size of the volume does not bound the memory that these take.
 bool FileTree::apply_compressed_records(Bytes body, RecordOrigin origin) {
   const std::optional<std::vector<std::byte>> buffer = decompress_records(body);
-  if (!buffer || get_metadata_bytes() > 2 * kMaxMetadataBytes) {
+  if (!buffer || get_charged_metadata_bytes() > 2 * kMaxMetadataBytes) {
     return false;
   }
   Bytes records = *buffer;

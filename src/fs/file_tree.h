@@ -71,7 +71,9 @@ struct TreeSize {
   std::uint64_t inode_count = 0;
   std::uint64_t page_count = 0;
   std::uint64_t inherited_page_count = 0;  // The part of page_count that is in layers.
-  std::uint64_t metadata_bytes = 0;        // Of the checkpoint records.
+  // Of the checkpoint records: those that a volume without layers would have, and the others.
+  std::uint64_t metadata_bytes = 0;
+  std::uint64_t split_bytes = 0;
 };
 
 struct RecordOrigin {
@@ -110,6 +112,10 @@ class FileTree {
   }
   // Returns the size of the records of a checkpoint.
   [[nodiscard]] std::uint64_t get_metadata_bytes() const {
+    return get_charged_metadata_bytes() + named_size_.split_bytes + orphan_size_.split_bytes;
+  }
+  // Returns the part of it that counts toward the quota. See SpaceBudget.
+  [[nodiscard]] std::uint64_t get_charged_metadata_bytes() const {
     return named_size_.metadata_bytes + orphan_size_.metadata_bytes;
   }
   // Returns the highest Directory::subdirectory_version so far.

@@ -98,9 +98,19 @@ void JournalWriter::fail_writer(Error error) {
 }
 
 SpaceBudget JournalWriter::get_budget_after(const Transaction& transaction) const {
-  return {.total_pages = channel_.get_info().size_bytes / kPageSize,
-          .data_pages = get_tree().get_page_count() + transaction.added_page_count,
-          .metadata_bytes = get_tree().get_metadata_bytes() + transaction.added_metadata_bytes};
+  return {
+      .total_pages = channel_.get_info().size_bytes / kPageSize,
+      .data_pages = get_tree().get_page_count() + transaction.added_page_count,
+      .metadata_bytes = get_tree().get_charged_metadata_bytes() + transaction.added_metadata_bytes};
+}
+
+SpaceBudget JournalWriter::get_stored_budget_after(const Transaction& transaction) const {
+  SpaceBudget budget = get_budget_after(transaction);
+  budget.data_pages -=
+      get_tree().get_inherited_page_count() - transaction.removed_inherited_page_count;
+  budget.metadata_bytes = get_tree().get_metadata_bytes() + transaction.added_metadata_bytes +
+                          transaction.added_split_bytes;
+  return budget;
 }
 
 FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
@@ -116,7 +126,7 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
   }
   // The journal needs space too, or a volume full of orphans would write checkpoints continually.
   for (std::size_t count = 0; count < kMaxOrphansPerCall &&
-                              checkpointer_.is_low_on_space(get_budget_after(transaction)) &&
+                              checkpointer_.is_low_on_space(get_stored_budget_after(transaction)) &&
                               delete_oldest_orphan(transaction.inode_id);) {
     ++count;
   }
@@ -135,12 +145,6 @@ void JournalWriter::copy_inherited_pages(const Extent& range, Bytes data) {
   for (Transaction& transaction : plan_copies(get_tree(), range, data)) {
     apply_transaction(transaction);
   }
-}
-
-FileResult<void> JournalWriter::copy_partial_page(const Extent& range, Bytes data) {
-  std::vector<Transaction> transactions = plan_copies(get_tree(), range, data);
-  return transactions.empty() || !check_failure() ? FileResult<void>()
-                                                  : commit_transaction(transactions.front());
 }
 
 // Deletes the oldest orphans that are not open, until `transaction` fits.
@@ -167,9 +171,9 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
   if (frames.empty()) {
     return;
   }
-  const std::uint64_t max_added_bytes =
-      std::max(std::ssize(frames), transaction.added_metadata_bytes);
-  checkpointer_.prepare_change(get_budget_after(transaction), max_added_bytes);
+  const std::uint64_t max_added_bytes = std::max(
+      std::ssize(frames), transaction.added_metadata_bytes + transaction.added_split_bytes);
+  checkpointer_.prepare_change(get_stored_budget_after(transaction), max_added_bytes);
   const Inode* inode = get_tree().find_inode(transaction.inode_id);
   const std::uint64_t old_size = inode == nullptr ? 0 : inode->attributes.size;
   if (Superblock& superblock = state_.superblock; transaction.format_version > superblock.version) {

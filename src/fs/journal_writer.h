@@ -30,11 +30,7 @@ class JournalWriter {
 
   // `data` is what the layers hold of `range`, which starts at a page and ends at one or at the end
   // of the file. Stores the pages that are still inherited in the clone. No caller sees a change.
-  // It adds few records, and removes them again if the rest of the file follows, so it ignores the
-  // quota.
   void copy_inherited_pages(const Extent& range, Bytes data);
-  // The same for one page within the quota.
-  FileResult<void> copy_partial_page(const Extent& range, Bytes data);
 
   // Lets the writer delete a new unnamed file as soon as it is unused.
   void add_unnamed_file(InodeId inode_id) { orphans_.add_unnamed_file(inode_id); }
@@ -79,6 +75,8 @@ class JournalWriter {
 
  private:
   [[nodiscard]] SpaceBudget get_budget_after(const Transaction& transaction) const;
+  // Without the pages that are in layers, and with all records.
+  [[nodiscard]] SpaceBudget get_stored_budget_after(const Transaction& transaction) const;
   bool reclaim_space(const Transaction& transaction);
   void apply_transaction(Transaction& transaction);
   bool delete_oldest_orphan(InodeId excluded_id);

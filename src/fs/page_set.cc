@@ -4,16 +4,22 @@ namespace ramvol {
 
 static_assert(count_pages(kMaxStreamBytes) <= UINT32_MAX);
 
+std::uint32_t PageSet::count_neighbors(PageRange range) const {
+  return (ranges_.contains(range.first) ? 1 : 0) + (contains(range.end) ? 1 : 0);
+}
+
 void PageSet::insert_range(StoredRange range) {
   const auto page_count = static_cast<std::uint32_t>(range.end - range.first);
   page_count_ += page_count;
   inherited_count_ += range.depth == kOwnDepth ? 0 : page_count;
+  split_count_ += count_neighbors(range);
   RangeStart start{static_cast<std::uint32_t>(range.first), range.depth};
   auto next = ranges_.lower_bound(range.first);
   if (next != ranges_.end() && next->first == range.first) {
     if (next->second.depth == range.depth) {
       start = next->second;
       next = ranges_.erase(next);
+      --split_count_;
     } else {
       ++next;
     }
@@ -21,6 +27,7 @@ void PageSet::insert_range(StoredRange range) {
   if (next != ranges_.end() && next->second.first == range.end &&
       next->second.depth == range.depth) {
     next->second = start;
+    --split_count_;
   } else {
     ranges_.emplace_hint(next, range.end, start);
   }
@@ -41,6 +48,7 @@ void PageSet::remove_range(PageRange range) {
   for (StoredRange found = find_next_range(range.first); found.end != 0 && found.first < range.end;
        found = find_next_range(range.first)) {
     ranges_.erase(found.end);
+    split_count_ -= count_neighbors(found);
     const auto page_count = static_cast<std::uint32_t>(found.end - found.first);
     page_count_ -= page_count;
     inherited_count_ -= found.depth == kOwnDepth ? 0 : page_count;

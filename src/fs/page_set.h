@@ -71,15 +71,20 @@ class PageSet {
   }
   [[nodiscard]] std::uint64_t get_page_count() const { return page_count_; }
   [[nodiscard]] std::uint64_t get_inherited_count() const { return inherited_count_; }
+  // Returns how many ranges start at the end of another.
+  [[nodiscard]] std::uint64_t get_split_count() const { return split_count_; }
   [[nodiscard]] const Ranges& get_ranges() const { return ranges_; }
 
  private:
   // No page of `range` may be in the set.
   void insert_range(StoredRange range);
+  // Returns how many ranges end at the start of `range` or start at its end.
+  [[nodiscard]] std::uint32_t count_neighbors(PageRange range) const;
 
   Ranges ranges_;
   std::uint32_t page_count_ = 0;
   std::uint32_t inherited_count_ = 0;
+  std::uint32_t split_count_ = 0;
 };
 
 }  // namespace ramvol

@@ -1,6 +1,10 @@
 // The writer decides ENOSPC itself, from the exact number of pages that the volume will hold once
 // all changes so far have applied. So the volume never refuses a batch for space, and no change
 // has to be undone.
+//
+// A clone is charged as if it stored all of its pages, so an overwrite never needs space. The
+// further records of ranges that are split between layers fit into that of the pages that it does
+// not store.
 #pragma once
 
 #include <algorithm>

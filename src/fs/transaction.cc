@@ -67,7 +67,7 @@ void Transaction::reserve_pages(const Inode& inode, PageRange range) {
     added_page_count += static_cast<std::int64_t>(missing_count);
     added_metadata_bytes += kPageRecordBytes;
     inode.pages.visit_ranges(range, [&](const StoredRange& part) {
-      added_metadata_bytes += part.depth == kOwnDepth ? 0 : kPageRecordBytes;  // Ends a new range.
+      added_split_bytes += part.depth == kOwnDepth ? 0 : kPageRecordBytes;  // Ends a new range.
     });
   }
 }
@@ -76,9 +76,11 @@ void Transaction::replace_pages(const Inode& inode, PageRange range) {
   const PageRecord record{inode.get_id(), range.first, range.end};
   encoder.add_record(RecordType::kRemovePages, record);
   encoder.add_record(RecordType::kAddPages, record);
-  added_page_count +=
-      static_cast<std::int64_t>(range.end - range.first - inode.pages.count_present(range));
-  added_metadata_bytes += 2 * kPageRecordBytes;
+  const std::uint64_t missing_count = range.end - range.first - inode.pages.count_present(range);
+  added_page_count += static_cast<std::int64_t>(missing_count);
+  added_metadata_bytes += missing_count > 0 ? kPageRecordBytes : 0;
+  added_split_bytes += 2 * kPageRecordBytes;
+  removed_inherited_page_count += inode.pages.count_inherited(range);
 }
 
 void Transaction::write_data(const Inode& inode, std::uint64_t offset, Bytes data) {
@@ -107,7 +109,9 @@ void Transaction::zero_data(const Inode& inode, std::uint64_t offset, std::uint6
   if (freed_count > 0) {
     encoder.add_record(RecordType::kRemovePages,
                        PageRecord{inode.get_id(), range.first, range.end});
-    if (inode.pages.count_inherited(range) < freed_count) {
+    const std::uint64_t inherited_count = inode.pages.count_inherited(range);
+    removed_inherited_page_count += inherited_count;
+    if (inherited_count < freed_count) {
       operations.push_back(make_stream_discard(inode.get_id(), range));
     }
     added_page_count -= static_cast<std::int64_t>(freed_count);

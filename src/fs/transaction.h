@@ -55,6 +55,8 @@ struct Transaction {
   // Upper bounds of the growth of the tree.
   std::int64_t added_page_count = 0;
   std::int64_t added_metadata_bytes = 0;
+  std::int32_t added_split_bytes = 0;
+  std::uint32_t removed_inherited_page_count = 0;
 };
 
 }  // namespace ramvol

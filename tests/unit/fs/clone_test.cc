@@ -151,6 +151,32 @@ TEST_F(Clone, CountsInheritedFilesButNotTheOrphansOfItsParent) {
   EXPECT_EQ(TestMount(*tiny_clone, true).load_result.error().code, ErrorCode::kNoSpace);
 }
 
+// Every other page gives the most records. The volume itself checks that it is never overfull.
+TEST_F(Clone, OfAFullVolumeAllowsEveryOverwrite) {
+  Volume volume = std::make_shared<MemoryVolume>(8 * kMiB);
+  std::uint64_t page_count = 0;
+  {
+    TestMount writer(*volume, true);
+    file_id = writer.create("file")->inode_id;
+    while (writer.write(file_id, page_count * kPageSize, std::string(kPageSize, 'x'))) {
+      ++page_count;
+    }
+    for (int index = 0; writer.create(std::to_string(index)); ++index) {
+    }
+  }
+  for (const std::uint64_t pass_count : {1, 2}) {
+    volume = seal_and_clone(volume);
+    TestMount writer(*volume, true);
+    ASSERT_TRUE(writer.load_result);
+    for (std::uint64_t pass = 0; pass < pass_count; ++pass) {
+      for (std::uint64_t page = pass; page < page_count; page += 2) {
+        ASSERT_TRUE(writer.write(file_id, page * kPageSize + 1, "y")) << page;
+      }
+      EXPECT_EQ(get_error(writer.create("one more name than fits")), ENOSPC);
+    }
+  }
+}
+
 TEST_F(Clone, FailsInsteadOfShowingZerosForALostLayer) {
   const Volume clone = seal_and_clone(parent);
   TestMount writer(*clone, true);

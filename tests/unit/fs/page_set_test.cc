@@ -36,11 +36,15 @@ TEST(PageSet, MatchesArrayOfDepths) {
     ASSERT_EQ(pages.get_page_count(), count_from_depth({0, kPageCount}, 0));
     ASSERT_EQ(pages.get_inherited_count(), count_from_depth({0, kPageCount}, 1));
     std::size_t run_count = 0;
+    std::size_t split_count = 0;
     for (std::size_t page = 0; page < kPageCount; ++page) {
       run_count += depths[page] && (page == 0 || depths[page - 1] != depths[page]) ? 1 : 0;
+      split_count +=
+          page > 0 && depths[page - 1] && depths[page] && depths[page - 1] != depths[page] ? 1 : 0;
       ASSERT_TRUE(!depths[page] || pages.find_next_range(page).depth == depths[page]);
     }
     ASSERT_EQ(pages.get_ranges().size(), run_count);
+    ASSERT_EQ(pages.get_split_count(), split_count);
   }
 }
 
