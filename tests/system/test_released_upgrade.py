@@ -55,7 +55,7 @@ def check_in_background(writer, reader):
 def assert_stored_tree(cluster, name):
     with mount_volume(cluster, name, "--read-only") as reader:
         run_command("diff", "-r", SOURCE_TREE, reader.path / "tree")
-        return describe_tree(reader.path)
+        return describe_tree(reader.path, has_attributes=False)  # An old mount has none.
 
 
 def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_path):

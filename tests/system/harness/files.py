@@ -83,14 +83,15 @@ def read_extended_attributes(path: Path) -> dict[str, bytes]:
     return {name: os.getxattr(path, name, follow_symlinks=False) for name in names}
 
 
-def describe_tree(path: Path) -> tuple[object, ...]:
+def describe_tree(path: Path, has_attributes: bool = True) -> tuple[object, ...]:
     """Return the status and contents of `path` and of everything below it."""
     status = path.lstat()
     contents: object = None
     if stat.S_ISDIR(status.st_mode):
-        contents = {child.name: describe_tree(child) for child in path.iterdir()}
+        contents = {child.name: describe_tree(child, has_attributes) for child in path.iterdir()}
     elif stat.S_ISLNK(status.st_mode):
         contents = os.readlink(path)
     elif stat.S_ISREG(status.st_mode):
         contents = path.read_bytes()
-    return *describe_status(status), read_extended_attributes(path), contents
+    attributes = read_extended_attributes(path) if has_attributes else None
+    return *describe_status(status), attributes, contents
