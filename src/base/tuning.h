@@ -2,6 +2,7 @@
 // that rare paths become common. No promise about safety depends on any of them.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "base/bytes.h"
@@ -26,22 +27,23 @@ struct FlowTuning {
   int survey_count = 3;
   // A ping that is this much later than the previous one counts as lost: TCP's shortest timeout is
   // 200 ms. Its peer holds no part of a budget.
-  Duration silence_timeout = 150ms;
+  Duration silence_timeout = 190ms;
   Duration max_turn_interval = 4s;  // A backlog that moves less often no longer defers timeouts.
 
   // The minimums of all processes of a machine must fit into its link's buffer. A node's is larger
   // than a client's, because renewals commit behind its entries.
   std::uint64_t min_budget_bytes = 16 * kKiB;
   std::uint64_t initial_budget_bytes = 128 * kKiB;  // A daemon may restart on a congested link.
-  // If the first round trip shows no queue. It saves a new process's large frames a round trip.
-  std::uint64_t start_budget_bytes = 16 * kMiB;
   // Gives each of 64 connections a standing credit for the largest frame.
   std::uint64_t max_budget_bytes = 512 * kMiB;
-  // Delay alone, which a job's own downloads may cause, leaves this much. Each lost ping divides
-  // it, down to the minimum, and it then recovers.
-  std::uint64_t floor_bytes = 64 * kKiB;
-  std::uint64_t floor_loss_divisor = 16;
-  Duration floor_doubling_time = 4s;
+  // Keeps a standing credit of many pages for each of 64 connections. A new process starts here if
+  // its first round trip shows no queue.
+  std::uint64_t max_floor_bytes = 16 * kMiB;
+  // A lost ping divides the floor, once in each silence_timeout, and an answered one adds a part.
+  // So it falls if over 0.2% are lost, which a few slow or silent peers do not cause.
+  std::uint64_t floor_loss_divisor = 8;
+  std::uint64_t floor_growth_divisor = 256;
+  Duration loss_memory = 30s;  // After this time without a loss, it also grows by what arrives.
   // Per target_delay. With faster growth, the processes of one machine overflow its buffer
   // together.
   std::uint64_t growth_divisor = 16;
@@ -53,8 +55,8 @@ struct FlowTuning {
   std::uint64_t min_grant_bytes = 16 * kKiB;  // Smaller grants would cost more in status frames.
   // Waiting payloads within this many bytes of their turn go at once, so each needs no poll.
   static constexpr std::int64_t kTurnSlackBytes = 64 * kKiB;
-  // The share of each other class, against 1 for bulk.
-  static constexpr std::int64_t kForegroundWeight = 8;
+  // By TrafficClass. A renewal commits behind uncommitted entries, and admission bounds those.
+  static constexpr std::array<std::int64_t, 5> kClassWeights{0, 1, 8, 8, 32};
 
   // Limits one slow path, which leaves the budgets alone. Its target is above theirs.
   WindowTuning connection_window{16 * kKiB, 1 * kMiB, 16 * kMiB, 100ms};

@@ -16,10 +16,10 @@ struct Reply {
   Bytes payload;
 };
 
-// A reading of a CallClock.
+// In running time.
 struct CallTime {
-  Duration running_time{};
-  Duration queue_time{};
+  Duration start_time{};
+  Duration queue_start_time{};  // A refused call loses its position in any queue.
 };
 
 struct Call {
@@ -37,7 +37,7 @@ struct Call {
   bool is_bulk = false;  // Of a read.
 
   // The rest is set by the channel.
-  CallTime start_time;
+  CallTime time;
   std::uint64_t batch_id = 0;  // Of the ReadBatch that a read is in, or 0.
 };
 

@@ -13,7 +13,7 @@ namespace ramvol {
 inline constexpr Duration kStallTime = 200ms;
 inline constexpr Duration kMaxProbeInterval = 1s;
 
-// The clock stands still while calls wait in a queue that moves. That counts only up to the
+// A call does not time out while it waits in a queue that moves. That counts only up to the
 // leader's latest answer, because a leader without a quorum steps down.
 class CallClock {
  public:
@@ -28,21 +28,17 @@ class CallClock {
   void record_first_call(Duration now) { progress_time_ = leader_answer_time_ = now; }
   void record_verdict(Duration now) { progress_time_ = now; }
   // The write was the oldest open call, and has consumed its sequence number.
-  void record_write_verdict(Duration now) { write_verdict_time_ = get_time(now); }
+  void record_write_verdict(Duration now) { write_verdict_time_ = {now, now}; }
   void record_member_answer(Duration now) { member_answer_time_ = now; }
   void record_leader_answer(Duration now, bool is_queue_moving) {
-    const Duration interval = now - std::exchange(leader_answer_time_, now);
-    if (std::exchange(was_queue_moving_, is_queue_moving) && is_queue_moving &&
-        interval < 3 * kMaxProbeInterval) {
-      queue_time_ += interval;
+    leader_answer_time_ = now;
+    if (is_queue_moving && now - std::exchange(moving_time_, now) > 3 * kMaxProbeInterval) {
+      moving_start_time_ = now;
     }
   }
 
-  [[nodiscard]] CallTime get_time(Duration now) const { return {now, queue_time_}; }
-  // A call that is refused again and again does not wait for any queue.
-  void record_refusal(Call& call) const { call.start_time.queue_time = queue_time_; }
   [[nodiscard]] bool is_past_deadline(const Call& call, Duration now) const {
-    return has_expired(call.start_time, now);
+    return has_expired(call.time, now);
   }
   // A write does not time out while the writes before it are getting their verdicts.
   [[nodiscard]] bool has_timed_out(const Call& call, Duration now) const {
@@ -51,16 +47,19 @@ class CallClock {
   }
 
  private:
-  // The short backlog that any fault leaves does not explain a timeout, so it does not defer one.
-  [[nodiscard]] bool has_expired(const CallTime& start_time, Duration now) const {
-    const Duration queue_time = queue_time_ - start_time.queue_time;
-    return now - start_time.running_time >=
-           timeout_ + (queue_time > timeout_ / 2 ? queue_time : Duration::zero());
+  // The short backlog that any fault leaves defers a timeout only while it lasts.
+  [[nodiscard]] bool has_expired(const CallTime& time, Duration now) const {
+    const Duration queue_time = moving_time_ - std::max(moving_start_time_, time.queue_start_time);
+    return now - time.start_time >= timeout_ &&
+           (queue_time <= Duration::zero() ||
+            now - moving_time_ >=
+                (queue_time > timeout_ / 2 ? timeout_ : kMaxProbeInterval + kStallTime));
   }
 
   Duration timeout_;
-  bool was_queue_moving_ = false;  // At leader_answer_time_.
-  Duration queue_time_{};
+  // The first and the last of the latest series of answers that found the queue moving.
+  Duration moving_start_time_{};
+  Duration moving_time_ = -timeout_;
   Duration progress_time_{};
   CallTime write_verdict_time_;
   Duration member_answer_time_{};

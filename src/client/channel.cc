@@ -37,7 +37,7 @@ void Channel::submit_call(Call call) {
     clock_.record_first_call(now);
     target_.request_probes_if_lost();
   }
-  call.start_time = clock_.get_time(now);
+  call.time = {now, now};
   calls_.add_call(std::move(call));
   sender_.request_send();
 }
@@ -177,7 +177,7 @@ void Channel::handle_call_reply(const Reply& reply) {
     if (has_wrong_target) {
       target_.mark_lost();
     } else {
-      clock_.record_refusal(*call);
+      call->time.queue_start_time = dispatcher_.get_running_time();
     }
     schedule_retry();
   }

@@ -33,7 +33,7 @@ bool TargetTracker::is_unreachable() const {
 }
 
 void TargetTracker::check_probe_timer(Duration now) {
-  if (is_lost_ || (clock_.get_stall_time(now) >= kStallTime && now >= probe_time_)) {
+  if ((is_lost_ || clock_.get_stall_time(now) >= kStallTime) && now >= probe_time_) {
     probe_time_ = now + kMaxProbeInterval;  // An answer shortens it.
     is_probe_due_ = is_probe_unanswered_ = true;
     sender_.request_send();
@@ -87,7 +87,8 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
     clock_.record_member_answer(now);
     if (std::exchange(is_probe_unanswered_, false)) {
       const Duration interval = kRoundTripsPerProbe * get_round_trip_time(response);
-      probe_time_ = std::min(probe_time_, now + std::max(kMinProbeInterval, interval));
+      probe_time_ = std::min(probe_time_,
+                             now + (is_lost_ ? interval : std::max(kMinProbeInterval, interval)));
     }
   }
   if (!can_be_target(response)) {

@@ -32,7 +32,10 @@ class TargetTracker {
   [[nodiscard]] bool is_unreachable() const;
 
   // Nothing is sent to the target until a probe names a leader.
-  void mark_lost() { is_lost_ = !is_pinned_; }
+  void mark_lost() {
+    is_lost_ = !is_pinned_;
+    probe_time_ = {};
+  }
 
   // The next send_due_probes() then probes all members.
   void request_probes() { is_probe_due_ = true; }

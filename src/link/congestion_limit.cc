@@ -7,22 +7,34 @@
 
 namespace ramvol {
 
+void CongestionLimit::record_arrival(std::uint64_t byte_count) {
+  arrived_bytes_ += byte_count;
+  if (loss_time_ + tuning_.loss_memory < pong_time_) {
+    floor_bytes_ = std::min(floor_bytes_ + byte_count, tuning_.max_floor_bytes);
+  }
+}
+
 // While the link has no queue, the limit grows by what has arrived, as in TCP's slow start.
 // Otherwise it grows slowly, and partly by a constant, which evens out the processes of one
 // machine.
-void CongestionLimit::record_round_trip(Duration round_trip_time, double load, Time now) {
+void CongestionLimit::record_round_trip(Duration round_trip_time, Time now) {
   pong_time_ = now;
-  if (std::exchange(is_starting_, false) &&
-      round_trip_time < tuning_.target_delay * tuning_.free_link_load) {
-    limit_bytes_ = tuning_.start_budget_bytes;
-  }
+  base_delay_ = std::min(base_delay_, round_trip_time);
+  floor_bytes_ = std::exchange(is_starting_, false) &&
+                         round_trip_time < tuning_.target_delay * tuning_.free_link_load
+                     ? tuning_.max_floor_bytes
+                     : std::min(floor_bytes_ + floor_bytes_ / tuning_.floor_growth_divisor,
+                                tuning_.max_floor_bytes);
+  limit_bytes_ = std::max(limit_bytes_, floor_bytes_);
+  const double load =
+      to_seconds(round_trip_time - base_delay_) / to_seconds(get_target() - base_delay_);
   if (load > 1) {
-    return;
+    return record_late_ping(now);
   }
   const Duration interval = std::min(now - std::exchange(survey_time_, now), tuning_.target_delay);
   survey_count_ = 0;
   std::uint64_t step_bytes = std::exchange(arrived_bytes_, 0);
-  if (load >= tuning_.free_link_load || is_congested(now)) {
+  if (load >= tuning_.free_link_load || is_delayed(now)) {
     const std::uint64_t slow_step_bytes = (limit_bytes_ + 2 * tuning_.min_budget_bytes) /
                                           tuning_.growth_divisor * interval / tuning_.target_delay;
     step_bytes = std::min(
@@ -32,36 +44,35 @@ void CongestionLimit::record_round_trip(Duration round_trip_time, double load, T
 }
 
 // After a sudden loss of capacity, the limit falls at once to about what the link still carries.
-bool CongestionLimit::record_late_ping(Duration target, Time now) {
+void CongestionLimit::record_late_ping(Time now) {
   const Duration duration = now - survey_time_;
-  if (duration < target) {
-    return false;
+  if (duration < get_target()) {
+    return;
   }
-  if (survey_count_++ >= (is_congested(now) ? 1 : tuning_.survey_count)) {
+  if (survey_count_++ >= (is_delayed(now) ? 1 : tuning_.survey_count)) {
     mark_rare_branch("link.shrink_budget");
     const std::uint64_t carried_bytes = arrived_bytes_ * tuning_.target_delay / duration;
     limit_bytes_ = std::max(std::min(limit_bytes_ * tuning_.shrink_percent / 100,
-                                     2 * carried_bytes + tuning_.floor_bytes),
-                            get_floor_bytes(now));
+                                     2 * carried_bytes + tuning_.min_grant_bytes),
+                            floor_bytes_);
+    onset_time_ = shrink_time_ + tuning_.loss_memory < now ? now : onset_time_;
     shrink_time_ = now;
   }
   survey_time_ = now;
   arrived_bytes_ = 0;
-  return true;
+  is_survey_due_ = limit_bytes_ > floor_bytes_ || floor_bytes_ < tuning_.max_floor_bytes;
 }
 
-// Without any pong, the link is broken and not full.
-void CongestionLimit::record_lost_ping(Time now) {
-  if (is_congested(now) && now - tuning_.congestion_memory < pong_time_) {
-    loss_floor_bytes_ =
-        std::max(get_floor_bytes(now) / tuning_.floor_loss_divisor, tuning_.min_budget_bytes);
+// If no other ping was answered meanwhile, this machine has stalled, or its link is broken. With
+// few peers, answers are too rare to show that quickly.
+void CongestionLimit::record_lost_ping(std::size_t peer_count, Time now) {
+  const Duration answer_interval = std::max<Duration>(
+      tuning_.silence_timeout / 2, tuning_.congestion_memory / static_cast<int>(peer_count));
+  if (is_delayed(now) && now - answer_interval < pong_time_ &&
+      now - tuning_.silence_timeout > loss_time_) {
     loss_time_ = now;
+    floor_bytes_ = std::max(floor_bytes_ / tuning_.floor_loss_divisor, tuning_.min_budget_bytes);
   }
-}
-
-std::uint64_t CongestionLimit::get_floor_bytes(Time now) const {
-  const Duration age = now - std::max(loss_time_, now - 16 * tuning_.floor_doubling_time);
-  return std::min(loss_floor_bytes_ << (age / tuning_.floor_doubling_time), tuning_.floor_bytes);
 }
 
 }  // namespace ramvol

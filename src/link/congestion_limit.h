@@ -1,7 +1,12 @@
-// The bytes that one process may have in flight in each direction. The limit follows the queueing
-// delay of the machine's link. Only that link delays all peers, so the limit shrinks only if
-// several surveys of other peers find no round trip that is in time.
+// The bytes that one process may have in flight in each direction.
+//
+// The limit follows the queueing delay of the machine's link. Only that link delays all peers, so
+// the limit shrinks only while surveys of other peers find no round trip that is in time. A busy
+// CPU or foreign traffic can delay them all too, so it stops at a floor, which only losses lower.
 #pragma once
+
+#include <algorithm>
+#include <utility>
 
 #include "base/tuning.h"
 
@@ -12,37 +17,49 @@ class CongestionLimit {
   explicit CongestionLimit(const FlowTuning& tuning) : tuning_(tuning) {}
 
   [[nodiscard]] std::uint64_t get_bytes() const { return limit_bytes_; }
-  [[nodiscard]] bool is_congested(Time now) const {
-    return now - tuning_.congestion_memory < shrink_time_;
+  // If even the nearest peer is distant, a round trip may take a quarter longer than the shortest.
+  [[nodiscard]] Duration get_target() const {
+    return std::max(tuning_.target_delay, base_delay_ * 5 / 4);
   }
-  // Returns whether the link also drops packets, but not all of them.
+  // Returns whether the link has recently delayed all peers, and the floor is not at its maximum.
+  [[nodiscard]] bool is_congested(Time now) const {
+    return is_delayed(now) && floor_bytes_ < tuning_.max_floor_bytes;
+  }
+  // Returns whether the link has recently dropped packets, but not all of them. A sudden delay
+  // counts too: a loss shows only later, when the election timers have little time left.
   [[nodiscard]] bool is_lossy(Time now) const {
-    return now - tuning_.floor_doubling_time < loss_time_ &&
+    return now - tuning_.congestion_memory < std::max(loss_time_, onset_time_) &&
            now - tuning_.congestion_memory / 2 < pong_time_;
   }
 
   // For a restarted daemon, whose own absence may have emptied the queue of a congested link.
   void skip_fast_start() { is_starting_ = false; }
-  void record_arrival(std::uint64_t byte_count) { arrived_bytes_ += byte_count; }
-  // `load` is the queueing delay as a part of its target.
-  void record_round_trip(Duration round_trip_time, double load, Time now);
-  // Returns whether a survey is due. The limit may have shrunk then.
-  bool record_late_ping(Duration target, Time now);
-  void record_lost_ping(Time now);
+  void record_arrival(std::uint64_t byte_count);
+  void record_round_trip(Duration round_trip_time, Time now);
+  // A ping has been unanswered for longer than get_target().
+  void record_late_ping(Time now);
+  void record_lost_ping(std::size_t peer_count, Time now);
+  // Returns whether to ping some other peers.
+  bool take_survey_request() { return std::exchange(is_survey_due_, false); }
 
  private:
-  [[nodiscard]] std::uint64_t get_floor_bytes(Time now) const;
+  [[nodiscard]] bool is_delayed(Time now) const {
+    return now - tuning_.congestion_memory < shrink_time_;
+  }
 
   const FlowTuning& tuning_;
   std::uint64_t limit_bytes_ = tuning_.initial_budget_bytes;
+  std::uint64_t floor_bytes_ = limit_bytes_;
   bool is_starting_ = true;
+  bool is_survey_due_ = false;
+  Duration base_delay_ = tuning_.max_base_delay;
   Time shrink_time_ = Time::min();
+  Time onset_time_ = Time::min();  // Of the first shrink after loss_memory without one.
+  Time loss_time_ = Time::min();
   Time pong_time_ = Time::min();
   Time survey_time_{};  // Of the latest survey, or of a later round trip that was in time.
   int survey_count_ = 0;
-  std::uint64_t arrived_bytes_ = 0;                       // Since survey_time_.
-  std::uint64_t loss_floor_bytes_ = tuning_.floor_bytes;  // As of loss_time_.
-  Time loss_time_ = Time::min();
+  std::uint64_t arrived_bytes_ = 0;  // Since survey_time_.
 };
 
 }  // namespace ramvol

@@ -22,7 +22,7 @@ struct Flow {
 };
 
 inline std::int64_t get_weight(TrafficClass traffic_class) {
-  return traffic_class == TrafficClass::kBulk ? 1 : FlowTuning::kForegroundWeight;
+  return FlowTuning::kClassWeights[static_cast<std::size_t>(traffic_class)];
 }
 
 class FairQueue {
@@ -49,7 +49,7 @@ class FairQueue {
     }
     own.virtual_time = std::max(own.virtual_time, flow.finish_tag);
     virtual_time_ = std::max(virtual_time_, own.start_tag);
-    own.start_tag += bytes * FlowTuning::kForegroundWeight / get_weight(flow.traffic_class);
+    own.start_tag += bytes * FlowTuning::kClassWeights.back() / get_weight(flow.traffic_class);
     return true;
   }
 

@@ -59,10 +59,9 @@ void FlowController::send_ping(ConnectionId connection_id) {
   }
 }
 
-void FlowController::suspect_delay(ConnectionId connection_id) {
-  if (Peer* peer = find_peer(connection_id);
-      peer != nullptr && peer->has_credits && !std::exchange(peer->is_late, true)) {
-    send_ping(connection_id);
+void FlowController::ping_next_peer() {
+  if (!remote_peers_.empty()) {
+    send_ping(remote_peers_[++ping_count_ % remote_peers_.size()]->connection_id);
   }
 }
 
@@ -71,12 +70,6 @@ void FlowController::set_paused(ConnectionId connection_id, bool is_paused) {
     peer->is_paused = is_paused;
     activate_peer(*peer);
   }
-}
-
-// A distant peer may take a quarter longer than its shortest round trip.
-Duration FlowController::get_target(const Peer& peer) const {
-  return std::max(tuning_.target_delay,
-                  std::min(peer.min_round_trip_time, tuning_.max_base_delay) * 5 / 4);
 }
 
 // Returns how many bytes may now be in flight.
@@ -92,7 +85,8 @@ std::uint64_t FlowController::get_send_window(const Peer& peer) const {
 std::uint64_t FlowController::get_sendable_bytes(const Peer& peer) const {
   const std::uint64_t window_bytes = get_send_window(peer);
   const std::uint64_t in_flight_bytes = peer.output.get_in_flight_bytes();
-  const std::uint64_t excess_bytes = window_bytes > tuning_.floor_bytes ? window_bytes / 2 : 0;
+  const std::uint64_t excess_bytes =
+      window_bytes > 4 * tuning_.min_grant_bytes ? window_bytes / 2 : 0;
   return in_flight_bytes < window_bytes ? window_bytes + excess_bytes - in_flight_bytes : 0;
 }
 
@@ -213,7 +207,7 @@ void FlowController::handle_status(Peer& peer, const FlowStatus& status) {
   peer.output.arrived_bytes = arrived_bytes;
   peer.input.arrived_bytes = peer.input.sent_bytes = sent_bytes;
   peer.received_status = status;
-  peer.received_status.backlog_class = std::min(status.backlog_class, TrafficClass::kUncommitted);
+  peer.received_status.backlog_class = std::min(status.backlog_class, TrafficClass::kFirstReplica);
   peer.due_flags |= (status.flags & FlowStatus::kIsPing) != 0 ? FlowStatus::kIsPong : 0;
   if ((status.flags & FlowStatus::kIsPong) != 0 && peer.ping_time != kNever) {
     handle_pong(peer);
@@ -225,23 +219,19 @@ void FlowController::handle_pong(Peer& peer) {
   peer.round_trip_time = now - std::exchange(peer.ping_time, kNever);
   peer.pong_time = now;
   peer.min_round_trip_time = std::min(peer.min_round_trip_time, peer.round_trip_time);
-  const Duration target = get_target(peer);
-  const Duration base = std::min(peer.min_round_trip_time, tuning_.max_base_delay);
-  peer.is_late = peer.round_trip_time > target;
   if (peer.is_local) {
     return;
   }
   if (peer.ping_in_flight_bytes > 0) {
-    peer.window_bytes = adapt_window(tuning_.connection_window, peer.window_bytes,
-                                     peer.ping_in_flight_bytes, peer.round_trip_time - base + 1ns);
+    peer.window_bytes =
+        adapt_window(tuning_.connection_window, peer.window_bytes, peer.ping_in_flight_bytes,
+                     peer.round_trip_time - peer.min_round_trip_time + 1ns);
   }
-  const double load = to_seconds(peer.round_trip_time - base) / to_seconds(target - base);
   const std::uint64_t previous_bytes = limit_.get_bytes();
-  limit_.record_round_trip(peer.round_trip_time, load, now);
-  if (limit_.get_bytes() >= 2 * previous_bytes) {
+  limit_.record_round_trip(peer.round_trip_time, now);
+  if (limit_.get_bytes() >= 2 * previous_bytes || 2 * limit_.get_bytes() <= previous_bytes) {
     activate_remote_peers();
   }
-  is_survey_due_ |= peer.is_late && limit_.record_late_ping(target, now);
 }
 
 // A status costs a packet, so it is sent only if the other end waits for it, or soon would.
@@ -285,20 +275,17 @@ void FlowController::send_status(Peer& peer, Time now) {
 
 void FlowController::check_ping(Peer& peer, Time now) {
   const Duration ping_age = now - std::min(peer.ping_time, now);
-  const Duration target = get_target(peer);
-  peer.is_late |= ping_age > target;
-  if (peer.is_local) {
-    return;
-  }
   const bool is_silent = ping_age > peer.round_trip_time + tuning_.silence_timeout;
   if (is_silent && !peer.input.is_silent) {
-    limit_.record_lost_ping(now);
+    limit_.record_lost_ping(remote_peers_.size(), now);
   }
   peer.input.is_silent = peer.output.is_silent = is_silent;
-  is_survey_due_ |= ping_age > target && !is_silent && limit_.record_late_ping(target, now);
+  if (ping_age > limit_.get_target() && !is_silent) {
+    limit_.record_late_ping(now);
+  }
 }
 
-// Pings the peer that was recently fastest, and a random one.
+// Pings the peer that was recently fastest, and one more.
 void FlowController::start_survey(Time now) {
   if (limit_.is_congested(now)) {
     activate_remote_peers();
@@ -308,7 +295,7 @@ void FlowController::start_survey(Time now) {
                      peer->round_trip_time + (now - peer->pong_time) / 64);
   };
   send_ping(std::ranges::min(remote_peers_, {}, get_rank)->connection_id);
-  send_ping(remote_peers_[runtime_.generate_random() % remote_peers_.size()]->connection_id);
+  ping_next_peer();
 }
 
 Time FlowController::poll(Time now) {
@@ -321,10 +308,10 @@ Time FlowController::poll(Time now) {
     const TrafficClass waiting_class = peer->flows.finish_poll();
     peer->backlog_class =
         peer->frames.empty() ? waiting_class : std::max(waiting_class, peer->frames_class);
-    check_ping(*peer, now);
     if (peer->is_local) {
       continue;
     }
+    check_ping(*peer, now);
     const std::uint64_t usable_limit = std::min(peer->received_status.credit_limit,
                                                 peer->output.arrived_bytes + peer->window_bytes);
     const TrafficClass output_class =
@@ -334,7 +321,7 @@ Time FlowController::poll(Time now) {
     output_budget_.set_backlog(peer->output, output_class);
     input_budget_.set_backlog(peer->input, input_class);
   }
-  if (std::exchange(is_survey_due_, false) && !remote_peers_.empty()) {
+  if (limit_.take_survey_request() && !remote_peers_.empty()) {
     start_survey(now);
   }
   Time next_time = std::min(output_budget_.grant_bytes(limit_.get_bytes(), now),
@@ -359,9 +346,10 @@ Time FlowController::poll(Time now) {
   return next_time;
 }
 
-bool FlowController::is_late(ConnectionId connection_id) const {
+bool FlowController::is_stalled(ConnectionId connection_id) const {
   const Peer* peer = find_peer(connection_id);
-  return peer != nullptr && peer->is_late;
+  return peer != nullptr && peer->ping_time != kNever &&
+         runtime_.get_time() - peer->ping_time > 4 * limit_.get_target();
 }
 
 bool FlowController::has_queued_frames(ConnectionId connection_id) const {

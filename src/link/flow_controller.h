@@ -43,8 +43,7 @@ class FlowController {
   // While paused, the other end gets no further credit.
   void set_paused(ConnectionId connection_id, bool is_paused);
   void send_ping(ConnectionId connection_id);
-  // The connection is late until a ping is answered in time.
-  void suspect_delay(ConnectionId connection_id);
+  void ping_next_peer();
   // Call it after the owners of payloads have run. Returns the time of the next call.
   Time poll(Time now);
 
@@ -63,8 +62,8 @@ class FlowController {
   [[nodiscard]] State get_state(ConnectionId connection_id) const;
   // Returns whether payloads wait in either direction, and some have recently arrived.
   [[nodiscard]] bool is_backlog_moving(ConnectionId connection_id) const;
-  // Returns whether the latest or the pending round trip exceeds the target.
-  [[nodiscard]] bool is_late(ConnectionId connection_id) const;
+  // Returns whether a ping has waited longer than the queue of a full link explains.
+  [[nodiscard]] bool is_stalled(ConnectionId connection_id) const;
   [[nodiscard]] bool has_queued_frames(ConnectionId connection_id) const;
 
  private:
@@ -101,13 +100,11 @@ class FlowController {
     Duration round_trip_time{};
     Duration min_round_trip_time = Duration::max();
     Time pong_time{};
-    bool is_late = false;
   };
 
   [[nodiscard]] Peer* find_peer(ConnectionId connection_id) const;
   void activate_peer(Peer& peer);
   void activate_remote_peers();
-  [[nodiscard]] Duration get_target(const Peer& peer) const;
   [[nodiscard]] std::uint64_t get_send_window(const Peer& peer) const;
   [[nodiscard]] std::uint64_t get_sendable_bytes(const Peer& peer) const;
   [[nodiscard]] std::uint64_t get_turn_window(const Peer& peer) const;
@@ -128,9 +125,9 @@ class FlowController {
   Budget output_budget_{tuning_};
   Budget input_budget_{tuning_};
   std::vector<std::byte> joined_payload_;
+  std::size_t ping_count_ = 0;
   bool is_congested_ = false;
   bool is_lossy_ = false;
-  bool is_survey_due_ = false;
 };
 
 }  // namespace ramvol

@@ -77,7 +77,7 @@ ConnectionId LinkTable::acquire_connection(const Member& member) {
 }
 
 bool LinkTable::is_late(const Link& link) const {
-  return flow_.is_congested() || flow_.is_late(link.connection_id);
+  return flow_.is_lossy() || flow_.is_stalled(link.connection_id);
 }
 
 ConnectionId LinkTable::find_bypass_connection(Incarnation node) {
@@ -190,10 +190,11 @@ void LinkTable::report_refusal(Link& link) {
 }
 
 // When both nodes connect at once, both keep the connection that the lower incarnation opened.
+// A node that holds two members of one group connects to itself, and keeps its outbound end.
 void LinkTable::adopt_connection(ConnectionId connection_id, Incarnation node) {
   Link& link = find_or_add_link(node);
   connection_links_[connection_id] = &link;
-  if (link.connection_id != kNoConnection && !link.is_inbound && own_hello_.sender < node &&
+  if (link.connection_id != kNoConnection && !link.is_inbound && own_hello_.sender <= node &&
       link.outage_scan_count < kOutageScans) {
     return;
   }
@@ -230,9 +231,6 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
       return;
     }
     link.outage_scan_count = 0;
-  }
-  if (link.control_id == connection_id && frame.type == FrameType::kRaftMessage) {
-    flow_.suspect_delay(link.connection_id);  // Only the other end may have noticed it.
   }
   if (const std::optional<Frame> whole_frame = flow_.receive_frame(connection_id, frame)) {
     listener_.handle_link_frame(link.node, *whole_frame);
@@ -284,6 +282,9 @@ void LinkTable::handle_close(ConnectionId connection_id, CloseReason reason) {
 // Returns whether the link has awaited a frame for too long, without moving any part of one.
 bool LinkTable::check_silence(Link& link) {
   link.transfer_scan_count = std::max(link.transfer_scan_count - 1, 0);
+  if (flow_.is_congested() && link.idle_scan_count <= kMaxReconnectScans) {
+    flow_.send_ping(link.connection_id);
+  }
   if (!link.is_awaiting_frame) {
     return false;
   }
@@ -294,7 +295,8 @@ bool LinkTable::check_silence(Link& link) {
     link.transfer_scan_count = kMaxSilentScans;
     link.silent_scan_count = link.outage_scan_count = 0;
   }
-  return ++link.silent_scan_count > kMaxSilentScans;
+  // On a lossy link, a new connection would need more packets than the retransmission does.
+  return ++link.silent_scan_count > (flow_.is_congested() ? 2 : 1) * kMaxSilentScans;
 }
 
 // A client on the node's machine needs none: its data connection has no queue that it could pass.
@@ -313,7 +315,6 @@ void LinkTable::scan_control_connection(Link& link) {
       close_connection(link.control_id);
     }
     flow_.send_ping(link.control_id);
-    flow_.send_ping(link.connection_id);  // Shows when it is no longer late.
   }
 }
 
@@ -378,6 +379,7 @@ void LinkTable::change_path(Incarnation node, const Path& path) {
 }
 
 void LinkTable::scan_links() {
+  flow_.ping_next_peer();  // Otherwise a node without load would not notice a full link.
   bool has_active_link = false;
   std::vector<Link*> idle_links;
   for (auto& [node, link] : links_) {

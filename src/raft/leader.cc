@@ -36,8 +36,9 @@ bool Leader::can_commit() const {
 
 bool Leader::is_quorum_waiting() const {
   return state_.get_commit_index() < state_.store.log.get_last_index() && can_commit() &&
-         !replicators_.has_quorum(
-             [](const Replicator& replicator) { return !replicator.is_waiting_for_turn(); });
+         !replicators_.has_quorum([&](const Replicator& replicator) {
+           return !state_.context.peers.is_backlog_moving(replicator.get_member().incarnation);
+         });
 }
 
 bool Leader::is_throttled() const {
@@ -234,11 +235,16 @@ bool Leader::send_messages(bool is_memory_short) {
   update_deferrals(is_memory_short);
   const Replicator* relay = standbys_.find_active_member();
   bool has_sent_all = true;
+  LogIndex urgent_index = state_.get_commit_index() + 1;  // The first that no member was sent.
+  for (const Replicator& replicator : replicators_) {
+    urgent_index = std::max(urgent_index, replicator.get_streamed_index() + 1);
+  }
   for (const bool is_standby : {false, true}) {  // Connections are written in this order.
     for (Replicator& replicator : replicators_) {
       if (standbys_.is_standby(replicator) == is_standby) {
         has_sent_all &= replicator.send_messages(
-            relay, [&] { return replicators_.select_copy_source(replicator); });
+            relay, urgent_index, [&] { return replicators_.select_copy_source(replicator); });
+        urgent_index = std::max(urgent_index, replicator.get_streamed_index() + 1);
       }
     }
   }

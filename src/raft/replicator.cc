@@ -179,15 +179,16 @@ bool Replicator::acquire_turn(ConnectionId connection_id) {
     return context.flow.get_state(connection_id).queued_bytes <
            2 * context.tuning.flow.max_queued_bytes;
   }
-  flow_.traffic_class = next_index_ > state_->get_commit_index() ? TrafficClass::kUncommitted
-                                                                 : TrafficClass::kCommitted;
   return context.flow.acquire_turn(connection_id, flow_, entry.page_ids.size() * kPageSize);
 }
 
-bool Replicator::send_messages(const Replicator* relay, CopySourceFinder find_copy_source) {
+bool Replicator::send_messages(const Replicator* relay, LogIndex urgent_index,
+                               CopySourceFinder find_copy_source) {
   if (is_deferred_ && !is_heartbeat_due_) {
     return true;
   }
+  flow_.traffic_class =
+      next_index_ >= urgent_index ? TrafficClass::kFirstReplica : TrafficClass::kFurtherReplica;
   const bool has_sent_all = send_entries(relay);
   const bool is_round_due =
       progress_.member.is_voter() && sent_round_ < state_->read_rounds.get_started_round();

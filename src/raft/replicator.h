@@ -28,7 +28,9 @@ class Replicator {
   [[nodiscard]] bool is_steady() const;
   // Returns whether nothing is due before the next heartbeat.
   [[nodiscard]] bool is_quiet() const;
-  [[nodiscard]] bool is_waiting_for_turn() const { return flow_.is_waiting; }
+  [[nodiscard]] LogIndex get_streamed_index() const {
+    return progress_.mode == Progress::Mode::kStream ? next_index_ - 1 : 0;
+  }
   [[nodiscard]] bool is_throttling() const { return throttle_.is_active(progress_, *state_); }
   [[nodiscard]] bool is_throttle_exhausted() const {
     return throttle_.is_exhausted() && is_throttling();
@@ -51,8 +53,10 @@ class Replicator {
   // Returns whether either is so.
   bool update_deferral(bool is_standby, bool may_relay);
 
-  // `relay` is the member in the quorum, or null. Returns false if a full link held entries back.
-  bool send_messages(const Replicator* relay, CopySourceFinder find_copy_source);
+  // `relay` is the member in the quorum, or null. From `urgent_index` on, no member was sent the
+  // entries. Returns false if a full link held entries back.
+  bool send_messages(const Replicator* relay, LogIndex urgent_index,
+                     CopySourceFinder find_copy_source);
 
  private:
   void handle_copy_report(const CopyReport& report, std::uint32_t copied_page_count);

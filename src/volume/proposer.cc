@@ -228,7 +228,8 @@ bool Proposer::append_proposal(Proposal proposal) {
   if (proposal.requester.connection_id != kNoConnection && !proposal.payload.empty() &&
       store_.log.count_pages(store_.get_applied_index(), store_.log.get_last_index()) +
               piece_count >
-          context_.raft.tuning.flow.max_unadmitted_pages) {
+          (context_.raft.flow.is_congested() ? 0
+                                             : context_.raft.tuning.flow.max_unadmitted_pages)) {
     if (!leader.can_commit()) {
       return false;
     }

@@ -193,6 +193,7 @@ void Replica::tick(bool is_heartbeat_due) {
     page_guard_.request_repairs();
     proposer_.propose_retirement();
     proposer_.return_stalled_tickets();
+    is_quorum_waiting_ = raft_.get_leader() != nullptr && raft_.get_leader()->is_quorum_waiting();
     watch_list_.expire_watches();
     load_usage_record();
   }
@@ -215,7 +216,7 @@ bool Replica::process() {
   has_unsent_reads |= layer_read_queue_ && layer_read_queue_->serve_reads();
   is_blocked |= has_unsent_entries || has_unsent_reads;
   responder_.set_congested(proposer_.is_waiting_for_admission() || has_unsent_reads ||
-                           (has_unsent_entries && raft_.get_leader()->is_quorum_waiting()));
+                           is_quorum_waiting_);
   is_blocked |= watch_list_.send_notices();
   copy_target_.request_chunk();
   if (page_guard_.advance_verification()) {

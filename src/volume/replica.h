@@ -78,6 +78,7 @@ class Replica {
   LogIndex usage_record_index_ = 0;  // The last write that it reflects.
   WatchList watch_list_{context_, raft_, responder_};
   CopyTarget copy_target_;
+  bool is_quorum_waiting_ = false;  // As of the latest heartbeat.
 };
 
 }  // namespace ramvol

@@ -43,7 +43,7 @@ class WriteAdmission {
   // The budget notices a congested link long before a slow commit does.
   [[nodiscard]] bool has_space() const {
     return admitted_bytes_ < limit_bytes_ &&
-           (!flow_.is_congested() || admitted_bytes_ < 4 * flow_.get_limit_bytes());
+           (!flow_.is_congested() || admitted_bytes_ < 2 * flow_.get_limit_bytes());
   }
 
   Runtime& runtime_;

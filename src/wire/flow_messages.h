@@ -16,10 +16,10 @@ struct FlowOptions {
 // Of payloads. Control messages have none, and need no credit.
 enum class TrafficClass : std::uint16_t {
   kNone = 0,
-  kBulk = 1,        // Prefetched reads, and copies that no quorum needs.
-  kForeground = 2,  // Writes to a leader, read replies and other copies.
-  kCommitted = 3,   // Entries for a follower that their quorum did not need.
-  kUncommitted = 4,
+  kBulk = 1,            // Prefetched reads, and copies that no quorum needs.
+  kForeground = 2,      // Writes to a leader, read replies and other copies.
+  kFurtherReplica = 3,  // Entries that are committed, or on their way to another follower.
+  kFirstReplica = 4,    // The other entries.
 };
 inline constexpr std::size_t kTrafficClassCount = 5;
 

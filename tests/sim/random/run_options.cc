@@ -23,9 +23,13 @@ Tuning draw_tuning(Random& random) {
   tuning.max_retained_pages = tuning.max_follower_lag_pages * random.draw_log_uniform(1, 8);
   FlowTuning& flow = tuning.flow;
   vary(flow.max_budget_bytes, 32 * kKiB, 4 * kMiB);
+  vary(flow.min_budget_bytes, 1 * kKiB, 16 * kKiB);
+  vary(flow.initial_budget_bytes, flow.min_budget_bytes, flow.max_budget_bytes);
   flow.initial_budget_bytes = std::min(flow.initial_budget_bytes, flow.max_budget_bytes);
+  flow.max_floor_bytes = std::min(flow.max_floor_bytes, flow.max_budget_bytes);
   // A smaller window cannot carry the workload over the longest round trips.
   vary(flow.connection_window.max_bytes, 64 * kKiB, 512 * kKiB);
+  vary(flow.connection_window.min_bytes, 1 * kKiB, 16 * kKiB);
   flow.connection_window.initial_bytes = flow.connection_window.min_bytes;
   vary(flow.admission_window.max_bytes, flow.admission_window.min_bytes, 1 * kMiB);
   flow.admission_window.initial_bytes = flow.admission_window.min_bytes;

@@ -71,9 +71,11 @@ TEST(QueuedResponses, CauseNoElectionOrExpiry) {
   scenario.cluster.advance_time(2s);
   const std::string data(2 * kMiB, 'x');
   std::vector<Attachment> other_writers;
+  std::vector<VolumeId> other_ids;
   for (const std::size_t leader_index : {1, 2}) {
     const auto volume_id = scenario.cluster.create_volume(
         {.size_bytes = 4 * kMiB, .node_indexes = {leader_index, 3 - leader_index, 0}});
+    other_ids.push_back(*volume_id);
     other_writers.push_back(scenario.cluster.attach_writer(*volume_id).value());
     for (int count = 0; count < 8; ++count) {  // Widens the windows.
       ASSERT_OK(other_writers.back().write_bytes(0, data));
@@ -89,6 +91,9 @@ TEST(QueuedResponses, CauseNoElectionOrExpiry) {
   scenario.cluster.advance_time(12s);
   EXPECT_OK(scenario.writer.start_write(0, "later").wait_for_result(100ms));
   EXPECT_EQ(scenario.read_text(5), "later");
+  for (const VolumeId other_id : other_ids) {
+    EXPECT_FALSE(scenario.cluster.is_converged(other_id)) << "its copy no longer delays responses";
+  }
   EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1});
 }
 
