@@ -153,7 +153,7 @@ Seconds on 4-CPU VMs, as medians of alternating runs. "Steps" are the clone, `np
 | The probes' threads are pinned with the loop | 10,000 files as in the first line, with `--async`, five runs | 3.37 | 3.19 | |
 | | `node` with `--async`, eight runs | 4.81 | 4.96 | |
 
-What is left comes from [the permission checks](permissions.md), which send 15 to 20% more requests; from the fanotify event of each `read`, without which the reader
+What is left comes from [the permission checks](permissions.md), which send about 15% more requests; from the fanotify event of each `read`, without which the reader
 takes 0.87 s; and without root from the reply threads, because the caller does not stay: at equal weights it preempts the mount after a reply,
 and then sleeps with a positive lag. Running the daemons, or all of ramvol, at nice 0 made no difference in two noisy runs.
 
@@ -164,7 +164,7 @@ In a profile of the mount, 15% is the interrupt that wakes a caller on another C
 On one CPU, a request that does nothing takes 15 µs, against 11 µs in the probe, which blocks in `read`.
 
 A job of other tools (git's checkouts and `gc`, Cargo, `javac` and `jar`, `make` with mold, SQLite, `zip`) showed no other gap. It took 1.33 times its tmpfs time and
-the probe 1.63 times, in one run at an emulated 1.5 ms; each step's excess was 15 to 40 µs for each of its 152,000 requests, and none waited for the network.
+the probe 1.63 times, in one run at an emulated 1.5 ms; no step's excess was above 40 µs for each request, of 152,000 in all, and none waited for the network.
 
 Seconds of `node` on separate machines, as medians of six to ten alternating runs that vary by 15%. None was kept.
 

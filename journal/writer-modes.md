@@ -28,7 +28,7 @@ Both have the probe's serial round trips within 5%, except where the kernel [spl
 requests for 2,483 calls. The rest is the cost of each round trip. The probe sleeps for the median round trip to the nearer follower. A change also wakes the leader and the mount,
 is processed three times with cold caches, and pays the mean round trip to the follower that is not [on standby](standby-follower.md).
 
-`git clone` of 64 files with `--lease-reads`, on separate machines 1.4 ms apart. Medians of 30 alternating runs, which include 0.07 s for the mount.
+`git clone` of about 65 files with `--lease-reads`, on separate machines 1.4 ms apart. Medians of 30 alternating runs, which include 0.07 s for the mount.
 
 | Attempt | Seconds | CPU seconds: mount, leader | Verdict |
 |---|---|---|---|
