@@ -1,6 +1,7 @@
 """Checks the records of a CacheWorkload against the promises of docs/caches.md."""
 
 import collections
+import contextlib
 import dataclasses
 import fnmatch
 import json
@@ -44,8 +45,10 @@ class KeyOperation:
 
 def load_cache_records(path: Path) -> dict[str, CacheRecord]:
     records: dict[str, CacheRecord] = collections.defaultdict(dict)
-    for fields in map(json.loads, path.read_text().splitlines()):
-        records[fields["name"]].update(fields)
+    for line in path.read_text().splitlines():
+        with contextlib.suppress(json.JSONDecodeError):  # Its writer was killed.
+            fields = json.loads(line)
+            records[fields["name"]].update(fields)
     return dict(records)
 
 

@@ -29,9 +29,12 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 def append_fields(path: "str | os.PathLike[str]", name: str, **fields: object) -> None:
-    """Add fields to the record `name`. Each line is one write, so processes can share the file."""
+    """Add fields to the record `name`. Each line is one write, so processes can share the file.
+
+    SIGKILL can cut a write short, so the next one starts its own line.
+    """
     with open(path, "ab", buffering=0) as file:
-        file.write(json.dumps({"name": name, **fields}).encode() + b"\n")
+        file.write(b"\n" + json.dumps({"name": name, **fields}).encode())
 
 
 def read_clock() -> int:

@@ -12,6 +12,7 @@ import threading
 import time
 from pathlib import Path
 
+from harness.cache_checker import load_cache_records
 from harness.cache_job import append_fields, read_clock
 from harness.cache_workload import CacheLoad, CacheWorkload
 from harness.clock_offset import Address, ClockOffset, record_samples, serve_clock
@@ -90,8 +91,7 @@ def merge_cache_records(directory: Path, offset: ClockOffset, merged: History) -
         "command_end_time": offset.get_earliest_time,
         "completion_time": offset.get_latest_time,
     }
-    for line in (directory / "history" / "caches.jsonl").read_text().splitlines():
-        fields = json.loads(line)
+    for fields in load_cache_records(directory / "history" / "caches.jsonl").values():
         fields |= {name: conversions[name](fields[name]) for name in fields.keys() & conversions}
         append_fields(merged.cache_records_path, **fields)
 
