@@ -86,6 +86,12 @@ cores, nearly all of it compiling.
 | `delete_visible_orphan_at_once` | `AsyncTest.KeepsAnUnlinkedFileThatAReaderCanHaveOpened` | not tried |
 | `omit_change_from_checkpoint` | `CheckpointEncoder.BuildsTheTreeThatChangedDuringTheScan` | not tried |
 | `follow_discarded_journal` | `CheckpointTest.IsLoadedByReaderThatMissedTheRetiredJournal` | not tried |
+| `write_part_of_inherited_page` | `CloneInMode.MergesPartlyChangedPages` | not tried |
+| `overtake_waiting_write` | `CloneInMode.RenameDoesNotOvertakeAWriteThatWaitsForItsPage` | not tried |
+| `read_lost_layer_as_zeros` | `Clone.FailsInsteadOfShowingZerosForALostLayer` | not tried |
+| `use_read_from_before_page_copy` | `Clone.ReaderRetriesAReadThatPrecededTheCopyOfItsPage` | not tried |
+| `flatten_over_changed_pages` | `Flattening.SkipsWhatTheJobChangesMeanwhile` | not tried |
+| `drop_layers_of_partial_copy` | `Clone.IsNoCompleteCopyWhileItsJournalContinuesAnother`; the model test missed it | not tried |
 
 ## What we learned
 
