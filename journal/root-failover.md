@@ -1,0 +1,50 @@
+# A root failover in a large, busy fleet
+
+**Problem.** On 100 machines, the successor of a paused root leader was silent for 9 s, and eight jobs got `unknown_outcome`. With the
+leader's link at 100 Mbit/s, 42 of 100 clients failed to create their volumes, and healthy nodes were declared dead.
+
+## Reproduction
+
+The simulator charges no CPU time, so its failover tests passed. With 400 real nodes and 12,000 volumes on one busy machine, and the voters limited to 5% and 14% of a
+core, 608 and 601 of 700 jobs failed, and the root did not recover. Two thirds of the voters' profile was the kernel and OpenSSL, and 14% was ramvol.
+
+| Cause | Change |
+|---|---|
+| Each node probed the voters, opened a session, and was also invited: three handshakes at the successor, all within 2 s | The leader opens 32 connections at a time, and each becomes a session. Nodes wait for that (`controller/inviter.h`) |
+| A node was usable only after its whole inventory, and a job waited for its own node's | A registration has only the command watermark. A creation invites its three nodes at once. The leader pulls 16 pages of 64 replicas at a time |
+| A creation completed in the queue of dirty volumes, behind all 30,000, and meanwhile one request started per iteration | Creations and deletions have their own queue |
+| The records were loaded at 16 pages per iteration of a busy loop | 20 ms per iteration |
+| Each waiting client probed each voter up to ten times a second | A node delays a repeated probe until it leads, or for 0.5 s |
+| A client gave up a handshake after 2 s, and added two through proxies after 0.5 s. So a backlog of 2 s wasted every handshake, and tripled their number | A client whose connection the leader's kernel has accepted waits 5 s, and uses no proxy |
+| One root follower on a full link throttled every root commit by 2 s | The root group is never throttled |
+| At a round trip of 50 ms, a window of 128 requests carried 330 per second, and a backlog of 14,000 formed on 100 machines | It grows to 1,024 while requests take under 0.75 s. A connection's only request passes it |
+| On a lossy link, a creation failed after 6 s although its nodes were up, and replaced its plan after each lost packet | It waits while they are up. Its timeout for a late node follows the first node's delay |
+
+## Results
+
+@RESULTS@
+
+Simulated (`RootCappedLink`, 30 nodes, the leader's link at 20 Mbit/s and full of writes, 1,200 creations and deletions): no error, death or root election. A job that starts
+during that burst takes up to 7 s. The test's first version also attached and filled every volume. It had 101 failed creations before the last row above, and none after it. But it
+lost writes, and later a job, probably because the heartbeats of 1,200 groups take half of such a link. Credits do not limit those.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| Numbered reports, with inventories on a bulk connection | A page has the state at the time of its sending and shares the session's connection, so it cannot replace a later change. It delays a heartbeat by at most 16 KiB |
+| An idle connection from every node to every voter | A failover would need no handshake. But a restart of the whole fleet still needs the invitations, so it would be a second mechanism |
+| A table of request ids in the root's log | It needs a new record, and so feature level 2. The volume's record already has the id, and a deletion names a volume id. The only gap was a retry after another client's deletion, so that record now stays for 30 s |
+| Nodes report which peers they hear | Peers without a common volume exchange nothing, and 1,000 lists a second would be idle load. The leader instead asks two peers to probe a node once it has been silent for 10 s |
+| One leader search for volumes and for the root | A volume's members are known, and are probed at once over open links. The root is found from seeds, one handshake at a time, in another released protocol. They share the timers, the backoff and the proxy paths |
+
+## Mistakes
+
+- The first two rows of changes were expected to be enough. They passed every count in the simulator, and the real collapse remained: the clients' retries sustained it.
+- 100 nodes on each machine of 4 cores, in cells of 33, saturate it without any fault. So do 30 nodes with 1,000 attached volumes and 1,000 writes per second, and 100 nodes with 1,500 volumes in cells of 6.
+  Those three runs say nothing about the root.
+
+## `lost` that changed back
+
+After two anchors were replaced together, the survivor still led for a second. The root started a rebuild, and with a pending intent a volume is `lost` only after 4 s without a leader. A lost
+volume now starts no rebuild.
