@@ -92,12 +92,13 @@ TEST_F(RootTakeover, CreatesAndDeletesVolumesWithoutAnyInventory) {
 
 // Each further connection would add a handshake to the leader's backlog.
 TEST_F(RootTest, AClientKeepsOneConnectionToALeaderWithABacklogOfHandshakes) {
+  SimulatedClient& client = cluster.add_client(
+      {.root_client = {{cluster.get_node(5).get_address(), cluster.get_node(6).get_address()}}});
   SimulatedNode& leader = cluster.get_leader(get_root_id());
   for (SimulatedNode* follower : cluster.get_followers(get_root_id())) {
     follower->pause_host();  // So that the other nodes keep naming this leader.
   }
   leader.pause_host();
-  SimulatedClient& client = cluster.add_client();
   std::size_t proxy_count = 0;
   std::size_t probe_count = 0;
   network.set_frame_filter([&](const Host& source, const Host& destination, const Frame& frame) {
@@ -109,6 +110,7 @@ TEST_F(RootTest, AClientKeepsOneConnectionToALeaderWithABacklogOfHandshakes) {
   cluster.advance_time(4s);
   network.set_frame_filter({});
   EXPECT_EQ(proxy_count, 0);
+  EXPECT_GT(probe_count, 2);
   EXPECT_LE(probe_count, 2 * 9);  // Two nodes run, and answer twice a second.
   std::ranges::for_each(cluster.get_nodes(), &SimulatedNode::resume_host);
   EXPECT_OK(status.wait_for_result());
