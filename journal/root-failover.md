@@ -5,7 +5,7 @@ leader's link at 100 Mbit/s, 42 of 100 clients failed to create their volumes, a
 
 ## Reproduction
 
-The simulator charges no CPU time, so its failover tests passed. With 400 real nodes and 12,000 volumes on one busy machine, and the voters limited to 5% and 14% of a
+The simulator charges no CPU time, so its failover tests passed. With 400 real nodes and 12,000 volumes on one busy machine, and the voters limited to about 5% and 14% of a
 core, 608 and 601 of 700 jobs failed, and the root did not recover. Two thirds of the voters' profile was the kernel and OpenSSL, and 14% was ramvol.
 
 | Cause | Change |
@@ -22,7 +22,29 @@ core, 608 and 601 of 700 jobs failed, and the root did not recover. Two thirds o
 
 ## Results
 
-@RESULTS@
+Ten virtual machines of 4 cores, with TLS. Each row is one run, so the changes were measured in groups, and not one by one.
+
+**200 jobs per second.** 1,000 nodes in cells of 6, with 5,000 attached volumes. Each of 3,400 jobs is two processes, which create a volume near their machine and delete it. The root's
+followers share one core with a busy loop, and get about a quarter of it.
+
+| Build | Leader paused for 12 s: failed jobs; slowest creation | Then the next leader's anchor killed |
+|---|---|---|
+| Before | 2,824, of which 476 `unknown_outcome`; no leader 24 s later | Could not start |
+| Without the wait for handshakes and the growing window | 1,667, of which 4 `unknown_outcome` | 0; 2.8 s |
+| With all | 0; 5.3 s, and 3.3 to 3.6 s on eight machines | 0; 2.7 s |
+
+No node was declared dead in the last row. With a quarter of a core, the pause **misses the target of 3 s**. With unrestricted voters and 100 creations per second from two
+long-lived clients, the second build's slowest creation took 1.3 s after the pause and 0.1 s after the kill.
+
+**A burst.** 100 nodes in cells of 6. 100 clients each create, attach and delete 300 volumes, while 10 jobs start per second. The fault comes 3 s after the start.
+
+| The leader | Failed clients; jobs | Slowest client | Slowest job's creation | Healthy nodes suspected |
+|---|---|---|---|---|
+| Paused for 12 s | 0; 0 of 170 | 12 s | 1.5 s | 0 |
+| Killed | 0; 0 of 170 | 11 s | 0.45 s | 0 |
+| Its link capped to 100 Mbit/s | 0; 0 of 170 | 20 s | 1.2 s | 0 |
+
+The capped run had no root election. It is lighter than the one that failed: it has 100 nodes instead of 300, and writes almost nothing.
 
 Simulated (`RootCappedLink`, 30 nodes, the leader's link at 20 Mbit/s and full of writes, 1,200 creations and deletions): no error, death or root election. A job that starts
 during that burst takes up to 7 s. The test's first version also attached and filled every volume. It had 101 failed creations before the last row above, and none after it. But it
@@ -40,7 +62,7 @@ lost writes, and later a job, probably because the heartbeats of 1,200 groups ta
 
 ## Mistakes
 
-- The first two rows of changes were expected to be enough. They passed every count in the simulator, and the real collapse remained: the clients' retries sustained it.
+- The first four changes were expected to be enough. They passed every count in the simulator, and the real collapse remained: the clients' retries sustained it.
 - 100 nodes on each machine of 4 cores, in cells of 33, saturate it without any fault. So do 30 nodes with 1,000 attached volumes and 1,000 writes per second, and 100 nodes with 1,500 volumes in cells of 6.
   Those three runs say nothing about the root.
 
