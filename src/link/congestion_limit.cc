@@ -55,7 +55,7 @@ void CongestionLimit::record_late_ping(Time now) {
     limit_bytes_ = std::max(std::min(limit_bytes_ * tuning_.shrink_percent / 100,
                                      2 * carried_bytes + tuning_.min_grant_bytes),
                             floor_bytes_);
-    onset_time_ = shrink_time_ + tuning_.loss_memory < now ? now : onset_time_;
+    onset_time_ = shrink_time_ + tuning_.onset_interval < now ? now : onset_time_;
     shrink_time_ = now;
   }
   survey_time_ = now;

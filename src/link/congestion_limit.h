@@ -25,6 +25,10 @@ class CongestionLimit {
   [[nodiscard]] bool is_congested(Time now) const {
     return is_delayed(now) && floor_bytes_ < tuning_.max_floor_bytes;
   }
+  // Returns whether several losses have confirmed that.
+  [[nodiscard]] bool is_saturated(Time now) const {
+    return is_delayed(now) && floor_bytes_ <= tuning_.max_floor_bytes / tuning_.saturation_divisor;
+  }
   // Returns whether the link has recently dropped packets, but not all of them. A sudden delay
   // counts too: a loss shows only later, when the election timers have little time left.
   [[nodiscard]] bool is_lossy(Time now) const {
@@ -54,7 +58,7 @@ class CongestionLimit {
   bool is_survey_due_ = false;
   Duration base_delay_ = tuning_.max_base_delay;
   Time shrink_time_ = Time::min();
-  Time onset_time_ = Time::min();  // Of the first shrink after loss_memory without one.
+  Time onset_time_ = Time::min();  // Of the first shrink after onset_interval without one.
   Time loss_time_ = Time::min();
   Time pong_time_ = Time::min();
   Time survey_time_{};  // Of the latest survey, or of a later round trip that was in time.

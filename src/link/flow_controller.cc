@@ -59,12 +59,6 @@ void FlowController::send_ping(ConnectionId connection_id) {
   }
 }
 
-void FlowController::ping_next_peer() {
-  if (!remote_peers_.empty()) {
-    send_ping(remote_peers_[++ping_count_ % remote_peers_.size()]->connection_id);
-  }
-}
-
 void FlowController::set_paused(ConnectionId connection_id, bool is_paused) {
   if (Peer* peer = find_peer(connection_id)) {
     peer->is_paused = is_paused;
@@ -285,7 +279,7 @@ void FlowController::check_ping(Peer& peer, Time now) {
   }
 }
 
-// Pings the peer that was recently fastest, and one more.
+// Pings the peer that was recently fastest, and a random one.
 void FlowController::start_survey(Time now) {
   if (limit_.is_congested(now)) {
     activate_remote_peers();
@@ -295,11 +289,12 @@ void FlowController::start_survey(Time now) {
                      peer->round_trip_time + (now - peer->pong_time) / 64);
   };
   send_ping(std::ranges::min(remote_peers_, {}, get_rank)->connection_id);
-  ping_next_peer();
+  send_ping(remote_peers_[runtime_.generate_random() % remote_peers_.size()]->connection_id);
 }
 
 Time FlowController::poll(Time now) {
   is_congested_ = limit_.is_congested(now);
+  is_saturated_ = limit_.is_saturated(now);
   is_lossy_ = limit_.is_lossy(now);
   if (active_peers_.empty()) {
     return kNever;

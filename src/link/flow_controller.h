@@ -43,13 +43,12 @@ class FlowController {
   // While paused, the other end gets no further credit.
   void set_paused(ConnectionId connection_id, bool is_paused);
   void send_ping(ConnectionId connection_id);
-  void ping_next_peer();
   // Call it after the owners of payloads have run. Returns the time of the next call.
   Time poll(Time now);
 
-  // Returns whether this machine's own link has recently delayed all peers.
+  // These describe this machine's own link, as of the latest poll. See CongestionLimit.
   [[nodiscard]] bool is_congested() const { return is_congested_; }
-  // Returns whether it also drops packets, but not all of them.
+  [[nodiscard]] bool is_saturated() const { return is_saturated_; }
   [[nodiscard]] bool is_lossy() const { return is_lossy_; }
   [[nodiscard]] std::uint64_t get_limit_bytes() const { return limit_.get_bytes(); }
 
@@ -125,8 +124,8 @@ class FlowController {
   Budget output_budget_{tuning_};
   Budget input_budget_{tuning_};
   std::vector<std::byte> joined_payload_;
-  std::size_t ping_count_ = 0;
   bool is_congested_ = false;
+  bool is_saturated_ = false;
   bool is_lossy_ = false;
 };
 

@@ -282,9 +282,6 @@ void LinkTable::handle_close(ConnectionId connection_id, CloseReason reason) {
 // Returns whether the link has awaited a frame for too long, without moving any part of one.
 bool LinkTable::check_silence(Link& link) {
   link.transfer_scan_count = std::max(link.transfer_scan_count - 1, 0);
-  if (flow_.is_congested() && link.idle_scan_count <= kMaxReconnectScans) {
-    flow_.send_ping(link.connection_id);
-  }
   if (!link.is_awaiting_frame) {
     return false;
   }
@@ -296,7 +293,7 @@ bool LinkTable::check_silence(Link& link) {
     link.silent_scan_count = link.outage_scan_count = 0;
   }
   // On a lossy link, a new connection would need more packets than the retransmission does.
-  return ++link.silent_scan_count > (flow_.is_congested() ? 2 : 1) * kMaxSilentScans;
+  return ++link.silent_scan_count > (flow_.is_saturated() ? 2 : 1) * kMaxSilentScans;
 }
 
 // A client on the node's machine needs none: its data connection has no queue that it could pass.
@@ -379,10 +376,15 @@ void LinkTable::change_path(Incarnation node, const Path& path) {
 }
 
 void LinkTable::scan_links() {
-  flow_.ping_next_peer();  // Otherwise a node without load would not notice a full link.
   bool has_active_link = false;
   std::vector<Link*> idle_links;
-  for (auto& [node, link] : links_) {
+  // One link is pinged in each scan. Otherwise a node without load would not notice a full link.
+  ++scan_count_;
+  for (std::size_t index = 0; auto& [node, link] : links_) {
+    if ((index++ == scan_count_ % links_.size() || flow_.is_congested()) &&
+        link.idle_scan_count <= kMaxReconnectScans) {
+      flow_.send_ping(link.connection_id);
+    }
     const bool is_connected = link.connection_id != kNoConnection;
     if (++link.idle_scan_count > kMaxIdleScans) {
       idle_links.push_back(&link);

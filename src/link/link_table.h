@@ -142,6 +142,7 @@ class LinkTable final : public ConnectionHandler {
   // Includes inbound connections that a link receives on but does not send on.
   absl::flat_hash_map<ConnectionId, Link*> connection_links_;
   PathProber prober_{runtime_, std::bind_front(&LinkTable::change_path, this)};
+  std::size_t scan_count_ = 0;
   Time scan_time_ = kNever;
   Time connect_time_ = kNever;
 };

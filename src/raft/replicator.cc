@@ -187,8 +187,11 @@ bool Replicator::send_messages(const Replicator* relay, LogIndex urgent_index,
   if (is_deferred_ && !is_heartbeat_due_) {
     return true;
   }
+  // Every job waits for the root group, whose quorum needs more than one follower.
   flow_.traffic_class =
-      next_index_ >= urgent_index ? TrafficClass::kFirstReplica : TrafficClass::kFurtherReplica;
+      next_index_ >= urgent_index || is_root_volume(state_->store.identity->volume_id)
+          ? TrafficClass::kFirstReplica
+          : TrafficClass::kFurtherReplica;
   const bool has_sent_all = send_entries(relay);
   const bool is_round_due =
       progress_.member.is_voter() && sent_round_ < state_->read_rounds.get_started_round();

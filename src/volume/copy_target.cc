@@ -44,7 +44,8 @@ bool CopyTarget::is_request_due() const {
 
 bool CopyTarget::is_urgent() const {
   const Member* own_member = store_.configuration->find_member(store_.identity->replica_id);
-  return own_member != nullptr && own_member->is_voter();
+  return (own_member != nullptr && own_member->is_voter()) ||
+         is_root_volume(store_.identity->volume_id);
 }
 
 // Large chunks cost less CPU, but a write waits behind a few of them. If they are about as large as
