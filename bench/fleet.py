@@ -7,6 +7,7 @@
 import argparse
 import contextlib
 import dataclasses
+import functools
 import gzip
 import json
 import os
@@ -23,23 +24,21 @@ from suite.arguments import parse_count
 from suite.environment import WORK_DIRECTORY, BenchmarkError, enter_namespaces, report_progress
 from suite.fleet_faults import cause_faults
 from suite.fleet_machine import Machine
-from suite.fleet_plan import (COORDINATOR_INDEX, FAULT_NAMES, MIN_MACHINE_COUNT, JsonObject, Layout,
-                              parse_plan, sleep_until)
+from suite.fleet_plan import (COORDINATOR_INDEX, FAULT_NAMES, LOAD_NAMES, MIN_MACHINE_COUNT,
+                              JsonObject, Layout, parse_plan, sleep_until)
 from suite.fleet_report import RESULT_NAME, FleetReport
 from suite.job_definitions import WHOLE_JOBS
 
-DEFAULT_PLAN = ("start:20,fill:80,attach:40,steady:30,upgrade:600,upgrade+cap:70,steady:40,"
-                "cap-root:60,steady:40,pause:30,pause-root:30,cut:40,steady:10,kill-root:35,"
-                "lose:60")
+DEFAULT_PLAN = ("start:20,fill:45,attach:25,steady:25,upgrade:608,pause:25,cut:30,starts:15,"
+                "starts+pause-root:25,starts+kill-root:15,steady:25,upgrade+cap:70,steady:25,"
+                "cap-root:60,steady:25,lose:50")
 
 
-def take_snapshots(machine: Machine, _layout: Layout) -> list[JsonObject]:
-    snapshots = []
-    if machine.index == COORDINATOR_INDEX:
-        for snapshot_time in (machine.phases[2].end_time, machine.end_time):
-            sleep_until(snapshot_time)
-            snapshots.append(machine.take_snapshot())
-    return snapshots
+def take_snapshot(machine: Machine, _layout: Layout, phase_index: int) -> JsonObject:
+    if machine.index != COORDINATOR_INDEX:
+        return {}
+    sleep_until(machine.phases[phase_index].end_time)
+    return machine.take_snapshot()
 
 
 # Each runs on its own thread, and its return value has that key in the machine's result.
@@ -50,7 +49,8 @@ TASKS: dict[str, Callable[[Machine, Layout], object]] = {
     "jobs": fleet_load.repeat_jobs,
     "history": fleet_load.record_history,
     "faults": cause_faults,
-    "snapshots": take_snapshots,
+    "first_snapshot": functools.partial(take_snapshot, phase_index=2),
+    "last_snapshot": functools.partial(take_snapshot, phase_index=-1),
 }
 
 
@@ -133,7 +133,7 @@ def add_run_options(command: argparse.ArgumentParser) -> None:
     add("--start-at", type=float, required=True, help="the start of the plan, in Unix seconds")
     add("--plan", type=parse_plan, default=DEFAULT_PLAN,
         help="a list of NAME:SECONDS. After start, fill and attach, a NAME is one or more of "
-             f"{', '.join(FAULT_NAMES)}, joined by +")
+             f"{', '.join(LOAD_NAMES + FAULT_NAMES)}, joined by +")
     add("--initial-build", type=parse_path, help="the nodes' build until the first upgrade")
     add("--nodes", type=parse_count, default=10, help="per machine")
     add("--segment-mib", type=parse_count, default=512, help="of each node")
@@ -142,7 +142,7 @@ def add_run_options(command: argparse.ArgumentParser) -> None:
     add("--write-rate", type=parse_count, default=2500, help="of 4 KiB per machine and second")
     add("--jobs", type=parse_jobs, default=",".join(WHOLE_JOBS), help="whole jobs; may be empty")
     add("--observers", type=int, default=5, help="machines that record the history")
-    add("--short-job-rate", type=float, default=2, help="per machine and second")
+    add("--short-job-rate", type=float, default=2, help="per machine and second of `starts`")
     add("--linger", type=float, default=120,
         help="seconds for which the nodes outlive the plan, for the other machines' final reads")
 

@@ -7,13 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from suite.environment import get_program, run_command
 from suite.fleet_machine import Machine
-from suite.fleet_plan import (COORDINATOR_INDEX, SETUP_STEPS, JsonObject, Layout, Phase,
-                              get_machine_index, sleep_until)
+from suite.fleet_plan import COORDINATOR_INDEX, SETUP_STEPS, JsonObject, Layout, Phase, sleep_until
 
 PAUSE_SECONDS = 12
 CAP_SECONDS = 60
 CAP_SHARE = 0.25
-ROOT_QUERY_SECONDS = 4  # This long before a fault, the machines ask for the root leader.
+ROOT_SEARCH_SECONDS = 1  # Before the fault, so that no machine finds the successor.
 UPGRADE_MARGIN_SECONDS = 8  # For the trial of the first node, and the return of the last.
 INGRESS_DEVICE = "ramvol-ingress"
 
@@ -92,11 +91,11 @@ def upgrade_fleet(machine: Machine, layout: Layout, phase: Phase) -> JsonObject:
 
 def cause_fault(machine: Machine, layout: Layout, phase: Phase, fault: str) -> JsonObject:
     """Return what this machine did. `nodes` are those that were paused or lost."""
-    target_index, root_leader = layout.fault_index, ""
+    is_target, root_leader = machine.index == layout.fault_index, ""
     if fault.endswith("-root"):
-        sleep_until(phase.start_time - ROOT_QUERY_SECONDS)
-        root_leader = machine.client.read_report("status")["root"]["leader"]
-        target_index = get_machine_index(root_leader)
+        sleep_until(phase.start_time - ROOT_SEARCH_SECONDS)
+        root_leader = machine.find_root_leader()
+        is_target = bool(root_leader)
     sleep_until(phase.start_time)
     if fault == "upgrade" and machine.index == COORDINATOR_INDEX:
         return upgrade_fleet(machine, layout, phase)
@@ -104,7 +103,7 @@ def cause_fault(machine: Machine, layout: Layout, phase: Phase, fault: str) -> J
         return cut_pair(machine, layout, phase, is_one_way=fault == "cut-one-way")
     if fault == "pause":
         return pause_daemons(machine, layout.list_paused_nodes())
-    if machine.index != target_index:
+    if not is_target:
         return {}
     if fault in ("cap", "cap-root"):
         return cap_link(machine, min(phase.end_time, phase.start_time + CAP_SECONDS))
@@ -129,7 +128,7 @@ def cause_faults(machine: Machine, layout: Layout) -> list[JsonObject]:
         return record and {**record, "fault": fault, "start_time": phase.start_time,
                            "end_time": time.time()}
 
-    faults = [(phase, fault) for phase in machine.phases[len(SETUP_STEPS):]
-              for fault in phase.list_faults()]
-    with ThreadPoolExecutor(len(faults)) as executor:
-        return list(filter(None, executor.map(record_fault, *zip(*faults))))
+    faults = [(phase, fault) for phase in machine.phases for fault in phase.list_faults()]
+    with ThreadPoolExecutor(1 + len(faults)) as executor:
+        futures = [executor.submit(record_fault, phase, fault) for phase, fault in faults]
+    return [record for future in futures if (record := future.result())]

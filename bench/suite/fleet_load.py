@@ -81,10 +81,12 @@ def fill_cells(machine: Machine, layout: Layout) -> JsonObject:
 def start_short_jobs(machine: Machine, _layout: Layout) -> list[JsonObject]:
     """An open loop. Each job creates a volume, mounts it, writes a file and deletes the volume."""
     rate = machine.arguments.short_job_rate
-    start_time = machine.phases[2].end_time + machine.index / len(machine.addresses) / (rate or 1)
+    start_times = [phase.start_time + (index + machine.index / len(machine.addresses)) / rate
+                   for phase in machine.phases if phase.has_short_jobs()
+                   for index in range(int(phase.get_seconds() * rate))]
 
     def run_job(job_index: int) -> JsonObject:
-        record: JsonObject = {"time": start_time + job_index / rate}
+        record: JsonObject = {"time": start_times[job_index]}
         name = f"bench-job-short-{machine.index}-{job_index}"
         try:
             with contextlib.ExitStack() as stack:
@@ -98,14 +100,14 @@ def start_short_jobs(machine: Machine, _layout: Layout) -> list[JsonObject]:
 
     futures = []
     with ThreadPoolExecutor(MAX_SHORT_JOB_COUNT) as executor:
-        for job_index in range(int((machine.end_time - start_time) * rate)):
-            sleep_until(start_time + job_index / rate)
+        for job_index, start_time in enumerate(start_times):
+            sleep_until(start_time)
             futures.append(executor.submit(run_job, job_index))
     return [future.result() for future in futures]
 
 
 def format_job_error(error: Exception) -> str:
-    return str(error).rpartition("` exited ")[2]  # Without the command line.
+    return str(error).split("` exited ", 1)[-1]  # Without the command line.
 
 
 class JobStorage(Storage):

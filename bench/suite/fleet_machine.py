@@ -111,8 +111,17 @@ class Machine:
         return True
 
     def find_daemon(self, node_name: str) -> psutil.Process:
-        log = (self.directory / f"{node_name}.log").read_text(errors="replace")
-        return psutil.Process(int(re.findall(r"daemon\[(\d+)\] info: serving", log)[-1]))
+        pids = re.findall(r"daemon\[(\d+)\] info: serving", self._read_log(node_name))
+        return psutil.Process(int(pids[-1]))
+
+    def find_root_leader(self) -> str:
+        """Return the name of this machine's node that leads the root group, or an empty one."""
+        return next((name for name, anchor in self.anchors.items() if anchor.poll() is None
+                     and re.findall(r"this node (leads|no longer leads) the root group",
+                                    self._read_log(name))[-1:] == ["leads"]), "")
+
+    def _read_log(self, node_name: str) -> str:
+        return (self.directory / f"{node_name}.log").read_text(errors="replace")
 
     def record_samples(self) -> None:
         """Each sample describes the second before its time."""
@@ -137,7 +146,7 @@ class Machine:
 
     def read_events(self) -> Iterator[JsonObject]:
         for name in self.anchors:
-            for line in (self.directory / f"{name}.log").read_text(errors="replace").splitlines():
+            for line in self._read_log(name).splitlines():
                 for kind, pattern in EVENT_PATTERNS.items():
                     if match := re.search(pattern, line):
                         yield {"time": datetime.fromisoformat(line.split()[0]).timestamp(),

@@ -8,7 +8,8 @@ from typing import Any
 JsonObject = dict[str, Any]
 
 SETUP_STEPS = ("start", "fill", "attach")
-FAULT_NAMES = ("steady", "upgrade", "cap", "cap-root", "pause", "pause-root", "kill-root", "cut",
+LOAD_NAMES = ("steady", "starts")
+FAULT_NAMES = ("upgrade", "cap", "cap-root", "pause", "pause-root", "kill-root", "cut",
                "cut-one-way", "lose")
 SEED_COUNT = 3
 COORDINATOR_INDEX = SEED_COUNT  # The root group starts on the seeds.
@@ -23,7 +24,10 @@ class Phase:
     end_time: float
 
     def list_faults(self) -> list[str]:
-        return self.name.split("+")
+        return [name for name in self.name.split("+") if name in FAULT_NAMES]
+
+    def has_short_jobs(self) -> bool:
+        return "starts" in self.name.split("+")
 
     def get_seconds(self) -> float:
         return self.end_time - self.start_time
@@ -42,9 +46,9 @@ def parse_plan(text: str) -> list[tuple[str, int]]:
         raise argparse.ArgumentTypeError(f"the first phases must be {', '.join(SETUP_STEPS)}")
     if names[len(SETUP_STEPS):][:1] != ["steady"]:
         raise argparse.ArgumentTypeError("the phase after attach must be steady")
-    for fault in "+".join(names[len(SETUP_STEPS):]).split("+"):
-        if fault not in FAULT_NAMES:
-            raise argparse.ArgumentTypeError(f"{fault!r} is not one of {', '.join(FAULT_NAMES)}")
+    for name in "+".join(names[len(SETUP_STEPS):]).split("+"):
+        if name not in (valid_names := LOAD_NAMES + FAULT_NAMES):
+            raise argparse.ArgumentTypeError(f"{name!r} is not one of {', '.join(valid_names)}")
     if "lose" in "+".join(names[:-1]).split("+"):
         raise argparse.ArgumentTypeError("lose must be the last phase")
     return [(name, int(seconds)) for name, _, seconds in steps]

@@ -14,6 +14,7 @@ from suite.fleet_plan import (COORDINATOR_INDEX, HISTORY_PREFIX, SETUP_STEPS, Js
                               Phase)
 
 RESULT_NAME = "result.json.gz"
+SNAPSHOT_KEYS = ("first_snapshot", "last_snapshot")
 ROOT_NAME = "(root)"
 MAX_CLOCK_ERROR_SECONDS = 0.1
 TRANSFER_SECONDS = 0.5  # A transfer takes a second term if it meets a voter's restart.
@@ -35,7 +36,8 @@ class FleetReport:
         coordinator = self.results[COORDINATOR_INDEX]
         self.phases = [Phase(**phase) for phase in coordinator["phases"]]
         self.layout = Layout(coordinator["machine_count"], coordinator["cells_by_node"])
-        self.snapshots: list[JsonObject] = coordinator.get("snapshots", [])
+        self.snapshots: list[JsonObject] = [coordinator[key] for key in SNAPSHOT_KEYS
+                                            if key in coordinator]
         self.volumes: JsonObject = self.snapshots[0]["volumes"] if self.snapshots else {}
         self.faults = self._list_records("faults")
         self.events = sorted(self._list_records("events"), key=itemgetter("time"))
@@ -194,6 +196,11 @@ class FleetReport:
         for snapshot in self.snapshots[1:]:
             for name in snapshot["disagreements"]:
                 self._add_failure("the root's record differs from the group", name)
+        for phase in self.phases:
+            for name in phase.list_faults():
+                if not any(fault["fault"] == name and fault["start_time"] == phase.start_time
+                           for fault in self.faults):
+                    self._add_failure("faults", f"no machine caused {name} in {phase.name}")
         for fault in self.faults:
             if "error" in fault:
                 self._add_failure("faults", str(fault))
@@ -232,7 +239,8 @@ class FleetReport:
         self.check_machines()
         lines += self.describe_snapshots()
         for fault in self.faults:
-            if fault["fault"] != "pause" or fault["machine"] == self.layout.fault_index:
+            if "error" not in fault and (fault["fault"] != "pause"
+                                         or fault["machine"] == self.layout.fault_index):
                 details = {key: value for key, value in fault.items() if "_time" not in key}
                 lines.append(f"{fault['end_time'] - fault['start_time']:.0f} s: {details}")
         for kind, messages in self.failures.items():
@@ -243,5 +251,6 @@ class FleetReport:
 
 def format_cell(value: object) -> str:
     if isinstance(value, float):
-        return "-" if math.isnan(value) else f"{value:.{0 if value >= 100 else 1}f}"
+        decimal_count = 0 if value >= 100 else 1 if value >= 1 else 2
+        return "-" if math.isnan(value) else f"{value:.{decimal_count}f}"
     return "-" if value is None else str(value)

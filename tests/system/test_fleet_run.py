@@ -18,8 +18,9 @@ from harness.waiting import wait_until
 
 FLEET_SCRIPT = REPOSITORY_DIRECTORY / "bench" / "fleet.py"
 HOST_NAMES = [f"node-{index}" for index in range(5)]
-SHORT_OPTIONS = ("--plan", "start:4,fill:0,attach:1,steady:1,upgrade:2,kill-root:3", "--jobs", "",
-                 "--observers", 0, "--fill-percent", 0, "--nodes", 1, "--write-rate", 20)
+SHORT_OPTIONS = ("--plan", "start:4,fill:0,attach:1,steady:1,starts+upgrade:2,kill-root:3",
+                 "--jobs", "", "--observers", 0, "--fill-percent", 0, "--nodes", 1,
+                 "--write-rate", 20)
 FULL_OPTIONS = ("--plan", "start:5,fill:10,attach:10,steady:10,upgrade+cap:20,steady:20,pause:20,"
                 "cut:15,kill-root:30", "--jobs", "python", "--fill-percent", 10, "--nodes", 2)
 
