@@ -92,3 +92,4 @@ the code of its time; [docs](../docs) describe the current product.
 - [Simulating 1,000 nodes with full-size volumes](fleet-simulation.md)
 - [The CPU time of 800 nodes on one machine](fleet-cpu.md)
 - [Separate machines](separate-machines.md)
+- [The fleet's figures before flow control by credits](first-fleet-figures.md)

@@ -362,3 +362,38 @@ In each size of cluster, about 70 terms above the second began during these roun
 - Four of the 100 machines disappeared within 20 minutes. The others had most of their memory free, so we assume that their hosts took them back.
   That cost the history of the long upgrade, and a first attempt at the capped one.
 - In a first rebuild of 6 GiB nodes one client started late, so the results could not be merged. All nine passed, in 8.9 s.
+
+## C6: whole jobs through every fault
+
+[`bench/fleet.py`](../docs/fleet-runs.md) replaced the ad hoc scripts of the earlier runs. Each machine follows one schedule and causes its own
+faults with signals, `tc` and `nft`, so a run needs no controller and one lost machine stops no other. The machines have 4 cores and 16 GiB. Their network
+is a tunnel on the same cores, which takes 1.2 of them at this load and ends at about 60,000 packets per second. So the round trip under load is 10 to 55 ms.
+[The figures before these runs](first-fleet-figures.md) had no whole jobs, and no credits.
+
+### Ten machines
+
+Each run has 100 nodes, 25,000 writes per second, a whole job on every machine, a history on five, and 200 creations per second from five long-lived clients.
+
+| Source | Phases | Result |
+|---|---|---|
+| `9dbe692`, the first credits | All | Upgrade, pauses, cut and killed root leader: no error. **Cap during an upgrade: 260 elections, 75 expiries, 4 failed jobs**, and 222,000 packets dropped at the capped machine's ingress. Cap of the root leader: 14 expiries, and creations of up to 31 s. The history had 13 timeouts, errors and late takeovers in these phases. A rebuild stalled writes for 5.5 s |
+| `39a6ff5`, upgraded from 0.1.0 under load | No cap | No error or violation. **Stalls of 2.7, 3.5 and 6.8 s on a machine that no fault touched** |
+| `2eeacd0`, before the credits, as a control | 150 s without a fault; a lost machine | The slowest operation took 0.22 s, and 1.6 s through the loss. So the stalls came from the credits. **One takeover of 10.44 s, not explained**: the successor was an NBD export, whose time includes starting its recorder on a machine with 92% of its CPUs busy |
+| `7de931f` | A cut; a lost machine | No error or violation. A stall of 2.6 s without a fault, and of 4 to 5.3 s on every machine during the rebuild |
+| `9003109` | No cap, no loss | No error or violation. A stall of 3.8 s without a fault |
+
+### 100 machines
+
+| Source | Phases | Result |
+|---|---|---|
+| `67358d8` | No cap | **Collapse without a fault.** 175,000 of 250,000 writes per second completed, attachments expired on 88 machines, 898 jobs failed, and the upgrade stopped at 525 nodes. The root answered nobody for 20 to 70 s, three times. The history had no wrong read, but 145 timeouts, 12 errors and 30 late takeovers |
+| Nearly `d38ff30`, with 512 requests in progress at the root | Upgrade in 90 s; a lost machine; 200 short jobs per second throughout | 244,000 writes per second at a p50 of 13 ms. **The root collapsed for good** one second after the short jobs began: 200 started, and the next 39,600 failed, as did every whole job from then. So neither the upgrade nor the pause of the root leader took place. The history had 2 late takeovers |
+
+**The first collapse.** The budgets aimed at a round trip of 25 ms, and these machines have 30 to 55 ms whatever ramvol sends, so the budgets stayed at their
+minimum. Followers fell out of the log, at 50 copy passes per second, and the root group's own appends starved. The ten machines had shown it as single stalls,
+which broke no ban. **We took them for a matter of speed and started the large run; that was the wrong decision, and cost 130 core-hours.** Delay alone now leaves
+a large floor ([flow control](flow-control.md)). Also, a creation took 0.4 s at that round trip, so the root's 128 requests in progress allowed 330 per second of the 400 needed.
+
+**The second collapse.** The creations had come from five long-lived clients, and now each was a new process with its own handshakes, as a real job is.
+The root leader's machine, already 88% busy, reached the tunnel's packet rate. About 1,700 waiting clients then repeated their handshakes every 2 s, and nodes lost their
+sessions 190 times per second. That load sustains itself.
