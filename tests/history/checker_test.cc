@@ -207,6 +207,22 @@ TEST_F(CheckerTest, CountsFailureFromStartOfOutageOnlyOnSlowLink) {
   EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
 }
 
+TEST_F(CheckerTest, CountsMountOperationFromSecondOutageOnlyIfMajorityReturnedInTime) {
+  add_read(5, 18, {{0, 3}});
+  add_event(EventKind::kOutage, 5, 11);
+  add_event(EventKind::kOutage, 12, 18);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+  clients_["mount.reader"] = clients_.extract("reader").mapped();
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+  events_[1].start_time = 11 * kSecond;
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+  events_[1].start_time = 16 * kSecond;
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+  events_[1].start_time = 12 * kSecond;
+  clients_["mount.reader"][0].completion_time = 23 * kSecond;
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+}
+
 TEST_F(CheckerTest, RejectsReorderedCompletionOnlyFromApi) {
   add_write("first", 5, 8, {{0, 5}});
   add_write("first", 6, 7, {{0, 6}});

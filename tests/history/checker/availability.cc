@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <utility>
 
 #include "checker/checks.h"
@@ -58,6 +59,26 @@ void check_duration(const ClientHistory& client, const Record& record, Timestamp
   }
 }
 
+// An operation on a mount is several requests. If the majority returns and is lost again, one can
+// wait for each outage. Returns the start of the second, if that is within the operation's 10 s.
+std::optional<Timestamp> find_second_outage(const ClientHistory& client, const Record& record,
+                                            std::span<const Event> events) {
+  std::vector<Event> outages;
+  std::ranges::copy_if(events, std::back_inserter(outages), [&](const Event& event) {
+    return is_outage(event) && event.affects_client(client) &&
+           event.overlaps_interval(record.invoke_time, record.invoke_time + kFailoverTime);
+  });
+  std::ranges::sort(outages, {}, &Event::start_time);
+  Timestamp end_time = 0;
+  for (const Event& outage : outages) {
+    if (end_time != 0 && outage.start_time > end_time) {
+      return outage.start_time;
+    }
+    end_time = std::max(end_time, outage.end_time);
+  }
+  return std::nullopt;
+}
+
 // Only on a slow link may a write wait for its predecessors, for as long as they keep succeeding.
 // An operation that is waiting there when an outage begins must fail within 10 s of that.
 Timestamp get_start_time(const ClientHistory& client, const Record& record,
@@ -65,6 +86,10 @@ Timestamp get_start_time(const ClientHistory& client, const Record& record,
                          const CheckOptions& options) {
   if (record.completion_time - record.invoke_time <= kFailoverTime) {
     return record.invoke_time;
+  }
+  if (const auto time = find_second_outage(client, record, events);
+      time && client.name.starts_with("mount.")) {
+    return *time;
   }
   bool may_be_slow = options.has_unlisted_faults;
   Timestamp outage_time = kEndOfTime;
