@@ -96,7 +96,7 @@ std::span<const epoll_event> Epoll::spin_for_events(Time deadline) {
 std::span<const epoll_event> Epoll::sleep_for_events(Time deadline) {
   std::span<const epoll_event> events;
   do {
-    timer_->request_expiry(deadline);
+    timer_->request_expiry(deadline, read_boot_clock());
     events = collect_events(/*may_sleep=*/true);
   } while (events.empty() && !timer_->is_set() && read_boot_clock() < deadline);
   return events;
