@@ -72,5 +72,5 @@ times. Merging only the upper layers would make most copies small, but needs a l
 ## Reading a whole tree
 
 It loses to a compressed archive. With a local replica, a file costs 170 µs: `OPEN`, `READ` and `RELEASE`, of which three quarters is the kernel, all on the job's own path, while
-`tar` and `zstd` use several CPUs. Without one, the layers send 1 GB where the archive of that text has a quarter. Storing a prefetched file's pages at `OPEN`
+`tar` and `zstd` use several CPUs. Without one, the layers send 1 GB where the archive of that text has a fifth. Storing a prefetched file's pages at `OPEN`
 saves the `READ`; it took 6.8, 7.4 and 7.5 s against 7.2, 7.6 and 9.7 s on a busy machine, and was not kept.

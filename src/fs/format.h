@@ -6,6 +6,7 @@
 // first journal of a clone has no checkpoint, and continues the tree of the clone's parent.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <vector>
@@ -29,7 +30,7 @@ struct Superblock {
   // Returns whether the journal starts from the tree of the parent, without its orphans.
   [[nodiscard]] bool inherits_checkpoint() const { return checkpoint_bytes == UINT64_MAX; }
   [[nodiscard]] std::uint64_t get_min_journal_bytes() const {
-    return inherits_checkpoint() ? 0 : checkpoint_bytes;
+    return inherits_checkpoint() ? 0 : std::min(checkpoint_bytes, kMaxStreamBytes);
   }
 
   std::array<char, 8> magic{};

@@ -1,6 +1,7 @@
 // Mounts a files volume whose journal the input describes, as a writer with a token could have left
 // it. The mount may refuse it. Otherwise every inode must be readable, and after changes through a
-// new writer a reader must still load the volume and see the writer's tree.
+// new writer a reader must still load the volume and see the writer's tree. The same holds for a
+// clone of the volume. A file with pages in a layer that does not exist may give an error.
 #include "base/check.h"
 #include "fuzz/fuzz_input.h"
 #include "unit/fs/test_mount.h"
@@ -24,7 +25,7 @@ std::string_view read_text(FuzzReader& reader) {
 }
 
 void add_record(FuzzReader& reader, FrameEncoder& encoder) {
-  const RecordType type{static_cast<std::uint16_t>(reader.read_byte() % 13)};
+  const RecordType type{static_cast<std::uint16_t>(reader.read_byte() % 15)};
   const InodeId inode_id = read_inode_id(reader);
   switch (type) {
     case RecordType::kCreateInode:
@@ -44,6 +45,13 @@ void add_record(FuzzReader& reader, FrameEncoder& encoder) {
     case RecordType::kRemovePages:
       return encoder.add_record(
           type, PageRecord{inode_id, read_page_number(reader), read_page_number(reader)});
+    case RecordType::kAddInheritedPages:
+      return encoder.add_record(
+          type, InheritedPageRecord{inode_id, static_cast<std::uint32_t>(read_page_number(reader)),
+                                    static_cast<std::uint32_t>(read_page_number(reader)),
+                                    reader.read_number({1, kMaxLayerCount})});
+    case RecordType::kCompressedRecords:
+      return encoder.add_record_bytes(type, reader.read_bytes(reader.read_byte()));
     case RecordType::kUnlinkTime:
       return encoder.add_record(
           type, UnlinkTimeRecord{inode_id,
@@ -87,7 +95,8 @@ void describe_tree(TestMount& mount, InodeId directory_id, std::string& descript
     if (S_ISDIR(status.mode)) {
       describe_tree(mount, status.inode_id, description);
     } else if (S_ISREG(status.mode)) {
-      RAMVOL_CHECK(mount.read(status.inode_id, status.size - std::min(status.size, kPageSize)));
+      RAMVOL_CHECK(mount.read(status.inode_id, status.size - std::min(status.size, kPageSize)) ||
+                   mount.file_system.get_last_error()->message.find("depth=") != std::string::npos);
     }
     description += ")";
   }
@@ -118,16 +127,13 @@ void change_tree(TestMount& writer) {
   writer.advance_time(1h);
 }
 
-}  // namespace
-
-void fuzz_input(Bytes input) {
-  FuzzReader input_reader(input);
-  MemoryVolume volume(kVolumeBytes);
-  store_journal(input_reader, volume);
+void check_volume(MemoryVolume& volume) {
   TestMount reader(volume, /*is_writer=*/false);
-  TestMount writer(volume, /*is_writer=*/true);
-  RAMVOL_CHECK(reader.load_result.has_value() == writer.load_result.has_value());
-  if (!reader.load_result) {
+  TestMount writer(volume, /*is_writer=*/true, {.may_publish = !volume.layers.empty()});
+  const bool is_too_small =
+      !writer.load_result && writer.load_result.error().code == ErrorCode::kNoSpace;
+  RAMVOL_CHECK(reader.load_result.has_value() == (writer.load_result || is_too_small));
+  if (!writer.load_result) {
     return;
   }
   RAMVOL_CHECK(describe_tree(reader) == describe_tree(writer));
@@ -136,6 +142,17 @@ void fuzz_input(Bytes input) {
   if (writer.file_system.check_failure()) {
     RAMVOL_CHECK(describe_tree(reader) == describe_tree(writer));
   }
+}
+
+}  // namespace
+
+void fuzz_input(Bytes input) {
+  FuzzReader input_reader(input);
+  const auto volume = std::make_shared<MemoryVolume>(kVolumeBytes);
+  store_journal(input_reader, *volume);
+  check_volume(*volume);
+  volume->run_until_idle();
+  check_volume(*MemoryVolume::create_clone(volume));
 }
 
 }  // namespace ramvol

@@ -246,6 +246,17 @@ TEST_F(Clone, IsNoCompleteCopyWhileItsJournalContinuesAnother) {
   EXPECT_FALSE(writer.finish_clone()->is_complete_copy);
 }
 
+TEST_F(Clone, RefusesAParentWhoseCheckpointIsLongerThanItsJournal) {
+  for (const std::uint64_t checkpoint_bytes : {kMiB, UINT64_MAX - 1}) {
+    const Superblock superblock =
+        make_superblock(kBaseFormatVersion, /*epoch=*/2, checkpoint_bytes);
+    parent->overwrite_bytes(kSuperblockStreamId, 0, get_record_bytes(superblock));
+    parent->overwrite_bytes(get_journal_stream_id(2), 0, get_record_bytes(FrameHeader{60'000}));
+    EXPECT_THAT(TestMount(*seal_and_clone(parent), false).load_result.error().message,
+                testing::HasSubstr("corrupt"));
+  }
+}
+
 TEST_F(Clone, IsNotEmptyWithoutItsLayers) {
   const Volume clone = seal_and_clone(parent);
   clone->layers.clear();
