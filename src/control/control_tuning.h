@@ -64,8 +64,10 @@ struct ControlTuning {
   // that daemon keeps a handshake. If clients gave up sooner, a backlog would waste every
   // handshake.
   static constexpr Duration kMaxHandshakeWait = 5s;
-  // Above a distant node's handshake. Then the next candidate is probed as well.
-  static constexpr Duration kHedgeDelay = 100ms;
+  // The next candidate is probed as well if one has not accepted the connection after the first
+  // delay, or has not answered after both. That covers a handshake at a round trip of 50 ms.
+  static constexpr Duration kConnectHedgeDelay = 100ms;
+  static constexpr Duration kAnswerHedgeDelay = 300ms;
   // Of a leader's silence, before it is also probed through a node. Covers one lost packet.
   static constexpr Duration kProxyDelay = 500ms;
   // Between rounds. The first ones cover a daemon restart, and only a job waits for a client.

@@ -115,7 +115,11 @@ void LeaderFinder::probe_next_candidate() {
         [this, address](const RpcResult& result) { handle_probe_result(address, result); },
         /*awaits_handshake=*/true);
     if (!has_answered) {
-      timers_.reschedule(timer_, ControlTuning::kHedgeDelay, [this] { probe_next_candidate(); });
+      timers_.reschedule(timer_, ControlTuning::kConnectHedgeDelay, [this, address] {
+        timers_.reschedule(
+            timer_, channel_.is_established({address}) ? ControlTuning::kAnswerHedgeDelay : 0s,
+            [this] { probe_next_candidate(); });
+      });
       return;
     }
   }

@@ -46,11 +46,14 @@ void RpcChannel::send_request(const Path& path, control::Request request, Durati
   send_envelope(runtime_, connection_id, envelope);
 }
 
-bool RpcChannel::is_awaiting_handshake(const Path& path) const {
+bool RpcChannel::is_established(const Path& path) const {
   const auto entry = connection_ids_.find(path);
-  return entry != connection_ids_.end() &&
-         runtime_.get_time() < connections_.at(entry->second).handshake_deadline &&
-         !runtime_.is_connecting(entry->second);
+  return entry != connection_ids_.end() && !runtime_.is_connecting(entry->second);
+}
+
+bool RpcChannel::is_awaiting_handshake(const Path& path) const {
+  return is_established(path) &&
+         runtime_.get_time() < connections_.at(connection_ids_.at(path)).handshake_deadline;
 }
 
 void RpcChannel::handle_frame(ConnectionId connection_id, const Frame& frame) {

@@ -34,6 +34,8 @@ class RpcChannel final : private ConnectionHandler {
   void send_request(const Path& path, control::Request request, Duration timeout,
                     std::function<void(RpcResult)> callback, bool awaits_handshake = false);
 
+  // Returns whether the node's machine has accepted the connection on `path`.
+  [[nodiscard]] bool is_established(const Path& path) const;
   // Returns whether a new connection on `path` has reached the node's machine, less than
   // ControlTuning::kMaxHandshakeWait ago, and waits for its daemon. Another would only queue behind
   // it.

@@ -239,8 +239,10 @@ void Connection::dispatch_frames() {
     if (!frame) {
       fail_with_error(frame.error());
     } else if (*frame) {
-      if (epoll_ != &context_.epoll && (*frame)->type != FrameType::kControl &&
-          !watch_socket(context_.epoll)) {
+      Epoll& epoll = (*frame)->type == FrameType::kControl && context_.control_epoll != nullptr
+                         ? *context_.control_epoll
+                         : context_.epoll;
+      if (epoll_ != &epoll && !watch_socket(epoll)) {
         break;
       }
       const bool is_observed = report_payload_prefix(**frame, (*frame)->payload.size());

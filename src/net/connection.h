@@ -25,6 +25,7 @@ struct ConnectionContext {
   std::function<void(Connection&)> admit_connection;
   std::function<void(const std::string&)> report_warning;
   PayloadObserver* payload_observer = nullptr;
+  Epoll* control_epoll = nullptr;  // If set, it watches the connections that carry kControl frames.
 
   SocketCloser socket_closer;
   BufferPool pool;

@@ -14,7 +14,10 @@ namespace {
 
 constexpr int kMaxAcceptsPerEvent = 64;
 constexpr std::size_t kBackgroundBatchSize = 16;
-constexpr Duration kMaxBackgroundDuration = 5ms;  // In one iteration. Checked after each batch.
+// Of each background epoll in one iteration. Checked after each batch.
+constexpr Duration kMaxBackgroundDuration = 10ms;
+constexpr std::size_t kHandshakeEpollIndex = 0;
+constexpr std::size_t kControlEpollIndex = 1;
 constexpr std::size_t kMinBulkOutputBytes = 256 * kKiB;
 constexpr Duration kBacklogTimeout = 50ms;
 constexpr Duration kConnectRetryInterval = 250ms;
@@ -176,8 +179,8 @@ void Transport::close(ConnectionId connection_id) {
 
 void Transport::add_listener(FileDescriptor listener, const Address& node_address) {
   RAMVOL_CHECK(options_.credential.principal.has_cluster_secret());
-  if (!background_epoll_) {
-    create_background_epoll();
+  if (listeners_.empty()) {
+    create_background_epolls();
   }
   const Result<void> result =
       context_.epoll.add_descriptor(listener.get(), {EventSource::kListener, listeners_.size()}, 0);
@@ -186,20 +189,23 @@ void Transport::add_listener(FileDescriptor listener, const Address& node_addres
   set_accepting(accept_handler_ != nullptr);
 }
 
-void Transport::create_background_epoll() {
-  background_epoll_.emplace(FileDescriptor(epoll_create1(EPOLL_CLOEXEC)), Duration::zero(),
-                            kBackgroundBatchSize);
-  const Result<void> result = context_.epoll.add_descriptor(background_epoll_->get_descriptor(),
-                                                            {EventSource::kBackground, 0}, EPOLLIN);
-  RAMVOL_CHECK(result, "{}", result.error().message);
+void Transport::create_background_epolls() {
+  for (std::size_t index = 0; index < background_epolls_.size(); ++index) {
+    const Epoll& epoll = background_epolls_[index].emplace(
+        FileDescriptor(epoll_create1(EPOLL_CLOEXEC)), Duration::zero(), kBackgroundBatchSize);
+    const Result<void> result = context_.epoll.add_descriptor(
+        epoll.get_descriptor(), {EventSource::kBackground, index}, EPOLLIN);
+    RAMVOL_CHECK(result, "{}", result.error().message);
+  }
+  context_.control_epoll = &*background_epolls_[kControlEpollIndex];
 }
 
 // Level-triggered epoll returns the ready descriptors in turn, so no connection starves.
-void Transport::handle_background_events() {
+void Transport::handle_background_events(Epoll& epoll) {
   const Time deadline = read_boot_clock() + kMaxBackgroundDuration;
   std::span<const epoll_event> events;
   do {
-    events = background_epoll_->wait_for_events(Duration::zero());
+    events = epoll.wait_for_events(Duration::zero());
     for (const epoll_event& event : events) {
       handle_connection_event(Epoll::get_key(event), event.events);
     }
@@ -268,7 +274,7 @@ void Transport::start_accepted_connection(FileDescriptor socket, const SocketAdd
     connection.refuse_descriptors();
   }
   admission_.start_handshake(connection.get_id(), read_boot_clock());
-  connection.start_io(std::move(socket), *background_epoll_);
+  connection.start_io(std::move(socket), *background_epolls_[kHandshakeEpollIndex]);
 }
 
 // Peers without a credential must not be able to lock out those that have one.
@@ -294,7 +300,7 @@ void Transport::handle_event(EventKey key, std::uint32_t events) {
   if (key.source == EventSource::kListener) {
     accept_connections(listeners_[key.id]);
   } else if (key.source == EventSource::kBackground) {
-    handle_background_events();
+    handle_background_events(*background_epolls_[key.id]);
   } else {
     handle_connection_event(key, events);
   }

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -73,8 +74,8 @@ class Transport {
   Connection& add_connection(const Arguments&... arguments);
   [[nodiscard]] bool requires_tls(bool is_peer_local) const;
 
-  void create_background_epoll();
-  void handle_background_events();
+  void create_background_epolls();
+  void handle_background_events(Epoll& epoll);
   void handle_connection_event(EventKey key, std::uint32_t events);
   void set_accepting(bool is_accepting);
   void accept_connections(const Listener& listener);
@@ -98,9 +99,10 @@ class Transport {
   std::deque<PendingConnect> pending_connects_;  // In the order of retry_time.
 
   std::vector<Listener> listeners_;
-  // Watches the accepted connections that are in their handshake or carry only control frames. They
-  // get a bounded time in each iteration, because a root leader has one for every node and client.
-  std::optional<Epoll> background_epoll_;
+  // One for the accepted connections until their first frame, and one for those of the control
+  // plane. Each gets a time slice, so no backlog of handshakes delays a node's heartbeat or a
+  // request, and neither kind delays the replicas.
+  std::array<std::optional<Epoll>, 2> background_epolls_;
   ConnectionHandler* accept_handler_ = nullptr;
   Time backlog_deadline_{};
   bool is_accept_paused_ = false;
