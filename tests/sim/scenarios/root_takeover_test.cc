@@ -116,6 +116,13 @@ TEST_F(RootTest, AClientKeepsOneConnectionToALeaderWithABacklogOfHandshakes) {
   EXPECT_OK(status.wait_for_result());
 }
 
+TEST_F(RootTest, ADistantClientConnectsOnlyToOneSeedAndTheLeader) {
+  network.set_latency(30ms);
+  SimulatedClient& client = cluster.add_client();
+  ASSERT_OK(client.call_root(&RootClient::get_status).wait_for_result());
+  EXPECT_LE(Network::list_connected_hosts(client).size(), 2);
+}
+
 TEST_F(RootTest, TheRequestWindowGrowsWithTheRoundTrip) {
   network.set_latency(50ms);
   std::size_t open_count = 0;

@@ -75,6 +75,29 @@ TEST_F(AdmissionTest, StallOfServerDoesNotCountAsHandshakeTimeout) {
   EXPECT_TRUE(run_until({&client_, &server}, [&] { return !server.frames.empty(); }, 10s));
 }
 
+TEST_F(AdmissionTest, ControlFramePassesABacklogOfNewConnections) {
+  constexpr std::size_t kBacklogCount = 128;
+  Endpoint server({.credential = credential_});
+  const Address address = server.start_listening();
+  const ConnectionId session_id = client_.connect(address);
+  client_.send_frame(session_id, "registration");
+  std::vector<ConnectionId> new_ids(kBacklogCount);
+  std::ranges::generate(new_ids, [&] { return client_.connect(address); });
+  ASSERT_TRUE(run_until({&client_, &server}, [&] {
+    return server.accepted.size() == kBacklogCount + 1 && !server.frames.empty();
+  }));
+
+  server.frame_observer = [](ConnectionId) { std::this_thread::sleep_for(1ms); };
+  for (const ConnectionId connection_id : new_ids) {
+    client_.send_frame(connection_id, "first");
+  }
+  client_.send_frame(session_id, "heartbeat");
+  ASSERT_TRUE(run_until({&client_, &server}, [&] {
+    return std::ranges::count(server.frames, "heartbeat", &ReceivedFrame::body) > 0;
+  }));
+  EXPECT_LT(server.frames.size(), kBacklogCount);
+}
+
 TEST_F(AdmissionTest, ClosesPeerThatUsesAnotherProtocol) {
   Endpoint server({.credential = credential_});
   const FileDescriptor socket = connect_silently(server.start_listening());
