@@ -52,6 +52,11 @@ class FleetReport:
         for event in self.events:
             if event["kind"] == "rebuild" and event["arguments"][0] in self.nodes_by_name:
                 self.nodes_by_name[event["arguments"][0]] |= set(event["arguments"][1].split(", "))
+        # The last writer of the block load has its attachments, however late.
+        self.attach_time = max([self.phases[2].end_time,
+                                *(result[key]["start_unix_seconds"]
+                                  for result in self.results.values()
+                                  for key in ("load", "fill") if result.get(key))])
         self.failures: dict[str, list[str]] = {}
         # The fault machine's own operations do not count from then.
         self.loss_time = (self.phases[-1].start_time if "lose" in self.phases[-1].list_faults()
@@ -129,8 +134,9 @@ class FleetReport:
             if kind == "election":
                 name = self.volumes.get(name, {}).get("name", name)
                 follows_writer = event["is_transfer"] and (
-                    phase.name in SETUP_STEPS or name.startswith(HISTORY_PREFIX)
-                    or name not in self.nodes_by_name or name.startswith("bench-job"))
+                    event["time"] < self.attach_time + TRANSFER_SECONDS
+                    or name.startswith((HISTORY_PREFIX, "bench-job"))
+                    or name not in self.nodes_by_name)
                 if event["arguments"][1] == "1" or follows_writer:
                     continue
                 kind = "root election" if name == ROOT_NAME else kind

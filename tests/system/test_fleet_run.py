@@ -1,4 +1,4 @@
-"""bench/fleet.py on five network namespaces."""
+"""bench/fleet.py: the rules of its report, and a run on five network namespaces."""
 
 import contextlib
 import gzip
@@ -18,17 +18,62 @@ from harness.waiting import wait_until
 
 FLEET_SCRIPT = REPOSITORY_DIRECTORY / "bench" / "fleet.py"
 HOST_NAMES = [f"node-{index}" for index in range(5)]
-SHORT_OPTIONS = ("--plan", "start:4,fill:0,attach:1,steady:1,starts+upgrade:2,kill-root:3",
-                 "--jobs", "", "--observers", 0, "--fill-percent", 0, "--nodes", 1,
-                 "--write-rate", 20)
-FULL_OPTIONS = ("--plan", "start:5,fill:10,attach:10,steady:10,upgrade+cap:20,steady:20,pause:20,"
-                "cut:15,kill-root:30", "--jobs", "python", "--fill-percent", 10, "--nodes", 2)
+RUN_OPTIONS = ("--plan", "start:10,fill:15,attach:15,steady:10,upgrade:20,pause:20,cut:15,"
+               "starts+kill-root:30", "--jobs", "python", "--fill-percent", 10, "--nodes", 2,
+               "--volumes", 10, "--write-rate", 200)
+PHASE_NAMES = ["start", "fill", "attach", "steady", "pause"]  # Of 10 s each.
+VOLUME_NODES = ["node-0-0", "node-1-0", "node-4-0"]
+
+
+def run_report(output_directory, directories):
+    return run_command(sys.executable, FLEET_SCRIPT, "report", "--build", BUILD_DIRECTORY,
+                       "--output", output_directory, *directories, check=False)
+
+
+def write_results(directory, events, paused_node, attach_time):
+    """Each of `events` is (time, kind), and concerns one volume on VOLUME_NODES."""
+    volume = {"name": "bench-load", "nodes": VOLUME_NODES, "attached": True, "state": "healthy"}
+    node = {"cell": 1, "state": "up", "used_bytes": 0, "segment_bytes": 1}
+    common = {
+        "machine_count": 5, "errors": {}, "samples": [],
+        "phases": [{"name": name, "start_time": 10 * index, "end_time": 10 * index + 10}
+                   for index, name in enumerate(PHASE_NAMES)],
+        "cells_by_node": {f"node-{index}-0": 1 for index in range(5)},
+        "first_snapshot": {"nodes": [node], "volumes": {"7": volume}},
+        "load": {"start_unix_seconds": attach_time, "series": []}}
+    records = {
+        "events": [{"time": time, "kind": kind, "node": "node-0-0", "arguments": ["7", "2"]}
+                   for time, kind in events],
+        "faults": [{"fault": "pause", "nodes": [paused_node], "start_time": 40, "end_time": 50}]}
+    for index in range(5):
+        result = {**common, "index": index, **(records if index == 0 else {})}
+        (directory / str(index)).mkdir()
+        (directory / str(index) / "result.json.gz").write_bytes(
+            gzip.compress(json.dumps(result).encode()))
+    return [directory / str(index) for index in range(5)]
+
+
+@pytest.mark.parametrize("events, paused_node, attach_time, failure", [
+    ([(41, "election")], "node-4-0", 25, None),
+    ([(41, "election")], "node-2-0", 25, b"FAILED pause: election"),
+    ([(35, "election")], "node-4-0", 25, b"FAILED steady: election"),
+    ([(35, "transfer"), (35.1, "election")], "node-4-0", 36, None),
+    ([(35, "transfer"), (35.1, "election")], "node-4-0", 25, b"FAILED steady: election"),
+    ([(41, "crash")], "node-4-0", 25, b"FAILED pause: crash"),
+])
+def test_report_permits_only_the_events_that_a_fault_or_a_new_writer_explains(
+    tmp_path, events, paused_node, attach_time, failure
+):
+    directories = write_results(tmp_path, events, paused_node, attach_time)
+    report = run_report(tmp_path / "check", directories)
+    assert report.returncode == bool(failure), report.stdout + report.stderr
+    assert failure in report.stdout if failure else b"FAILED" not in report.stdout
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
-def test_report_permits_only_the_elections_that_a_fault_explains(
-    cluster_directory_factory, is_full_size
-):
+def test_run_on_five_namespaces_has_no_failure(cluster_directory_factory, is_full_size):
+    if not is_full_size:
+        pytest.skip("needs --full-size")
     network = NamespaceCluster(cluster_directory_factory())
     secret_path = network.make_path("secret")
     secret_path.touch(mode=0o600)
@@ -36,8 +81,7 @@ def test_report_permits_only_the_elections_that_a_fault_explains(
     directories = [network.make_path(name) for name in HOST_NAMES]
     result_paths = [directory / "result.json.gz" for directory in directories]
     options = ("--hosts", ",".join(map(get_ip_address, HOST_NAMES)), "--secret-file", secret_path,
-               "--start-at", time.time() + 1, "--build", BUILD_DIRECTORY, "--volumes", 10,
-               *(FULL_OPTIONS if is_full_size else SHORT_OPTIONS))
+               "--start-at", time.time() + 1, "--build", BUILD_DIRECTORY, *RUN_OPTIONS)
     with contextlib.ExitStack() as stack:
         stack.callback(network.stop)
         network.create_network(HOST_NAMES)
@@ -46,15 +90,6 @@ def test_report_permits_only_the_elections_that_a_fault_explains(
                                       "--output", directory, program=Path(sys.executable))
         wait_until(lambda: all(map(Path.exists, result_paths)), "every machine had a result", 240)
 
-    def run_report(**options):
-        return run_command(sys.executable, FLEET_SCRIPT, "report", "--build", BUILD_DIRECTORY,
-                           "--output", network.make_path("check"), *directories, **options)
-
-    assert re.search(rb"kill-root:\d+ \| +[1-9]\d* \| +1 \|", run_report().stdout)
-
-    for path in result_paths:
-        result = json.loads(gzip.decompress(path.read_bytes()))
-        path.write_bytes(gzip.compress(json.dumps({**result, "faults": []}).encode()))
-    report = run_report(check=False)
-    assert report.returncode == 1
-    assert b"FAILED kill-root: election" in report.stdout
+    report = run_report(network.make_path("check"), directories)
+    assert report.returncode == 0, report.stdout + report.stderr
+    assert re.search(rb"kill-root:30 \| +[1-9]\d* \| +1 \|", report.stdout)
