@@ -1,5 +1,5 @@
-// Timeouts and limits of the data plane. The defaults are the product; the simulator varies them so
-// that rare paths become common. No promise about safety depends on any of them.
+// Timeouts and limits of the data plane. The defaults are the product; the simulator varies the
+// structs so that rare paths become common. No promise about safety depends on any of them.
 #pragma once
 
 #include <array>
@@ -19,8 +19,7 @@ struct WindowTuning {
 
 // Flow control, on nodes and clients alike. journal/flow-control.md has the measurements.
 struct FlowTuning {
-  // The budgets keep round trips this short: half the buffer of a typical shaper, and above the
-  // scheduling delay of a busy CPU.
+  // The budgets keep round trips this short: half the buffer of a typical shaper.
   Duration target_delay = 25ms;
   Duration max_base_delay = 1s;  // A longer shortest round trip is taken for a queue.
   // Before a budget first shrinks. With fewer, one slow machine too often holds all pinged peers.
@@ -50,8 +49,8 @@ struct FlowTuning {
   // together.
   std::uint64_t growth_divisor = 16;
   std::uint64_t shrink_percent = 70;
-  // A budget doubles instead while round trips take less than this part of their target, unless
-  // it has shrunk within congestion_memory.
+  // A budget grows by what arrives instead while round trips take less than this part of their
+  // target, unless it has shrunk within congestion_memory.
   double free_link_load = 0.25;
   Duration congestion_memory = 1s;
   std::uint64_t min_grant_bytes = 16 * kKiB;  // Smaller grants would cost more in status frames.
@@ -108,5 +107,105 @@ struct Tuning {
   std::uint32_t copy_chunk_pages = 64;          // Paced chunks are smaller beside small writes.
   std::uint64_t scrub_pages_per_second = 2048;  // On one node: 225 GB in 7.5 hours.
 };
+
+// Links. Timeouts count scans.
+namespace link_tuning {
+
+// That of heartbeats, since a shorter silence is normal.
+inline constexpr Duration kScanInterval = 250ms;
+// TCP's own retransmission backs off for longer than a failover may take, so a silent connection is
+// replaced after 2 s.
+inline constexpr int kMaxSilentScans = 8;
+// A link that was unused for longer stops reconnecting.
+inline constexpr int kMaxReconnectScans = 4;
+// Five minutes, after which an unused link is closed.
+inline constexpr int kMaxIdleScans = 1200;
+inline constexpr int kPingScans = 2;  // At least the interval of heartbeats.
+// The control connection is not on the path of a restart or of a short command.
+inline constexpr Duration kControlDelay = 200ms;
+// A silent node is probed on the direct path, and 0.5 s later through proxies. Two of those include
+// one that a single broken path does not affect. Both repeat every kMaxSilentScans.
+inline constexpr int kSuspectScans = 4;
+inline constexpr int kOutageScans = 6;
+inline constexpr std::size_t kProbedProxyCount = 2;
+// While a link has a proxy, a second path can cut it, so it probes the direct path often. But a
+// broken path may still pass a short probe. A link that needs a proxy again this soon after it has
+// left one keeps that for this long.
+inline constexpr Duration kMinProxyDuration = 5s;
+inline constexpr Duration kDirectProbeInterval = 400ms;
+
+}  // namespace link_tuning
+
+// Clients.
+namespace client_tuning {
+
+// The resolution of a channel's timeouts, and so of a failover.
+inline constexpr Duration kTickInterval = 25ms;
+// A longer gap between polls is a pause of the process.
+inline constexpr Duration kMaxRunningStep = 250ms;
+// Without a verdict for this long, a channel probes.
+inline constexpr Duration kStallTime = 200ms;
+// As long as the election timeout, so a new leader is found in time.
+inline constexpr Duration kMaxProbeInterval = 1s;
+// Under overload every channel stalls, so probes must slow down with the members that answer them.
+inline constexpr Duration kMinProbeInterval = 50ms;
+inline constexpr int kRoundTripsPerProbe = 4;
+// Of a stalled channel's requests to the root group, which all clients share.
+inline constexpr Duration kLookupInterval = 500ms;
+// An error blames the group for a longer stall, as one election takes.
+inline constexpr Duration kMinOutageTime = 1s;
+// Between attempts to attach a busy volume. Each costs a log entry, and delays a takeover.
+inline constexpr Duration kMinBusyDelay = 5ms;
+inline constexpr Duration kMaxBusyDelay = 50ms;
+inline constexpr Duration kWitnessTimeout = 25ms;  // From the server's answer.
+// How long followers are assumed to stay behind the leader, once one was.
+inline constexpr Duration kFollowerLagTime = 100ms;
+// A survey of round trips costs three probes, so it is rare among reads.
+inline constexpr Duration kSurveyInterval = 1s;
+inline constexpr std::size_t kMinBatchesPerSurvey = 64;  // Unless a voter is unusable.
+// A voter is near if its round trip exceeds twice the shortest by at most this much.
+inline constexpr Duration kNearMargin = 1ms;
+// A longer round trip is often a queue or a wake-up, so it counts only by this fraction.
+inline constexpr int kIncreaseDivisor = 8;
+// The preferred voter is used until it has this many more open pages than another.
+inline constexpr std::size_t kPreferredPageCount = 32;
+// Only one in this many pages may evict another. A popular page soon succeeds, while uniform reads
+// of a large volume store few pages that are never read again.
+inline constexpr std::uint64_t kEvictionInterval = 16;
+inline constexpr Duration kMinWatchDelay = 2ms;  // From a notice to the next request.
+// How long the other replicas of a salvage get to answer after the first one has.
+inline constexpr Duration kSelectionTime = 500ms;
+// A replica that restarts or copies misses a verification.
+inline constexpr int kMaxVerifyAttempts = 3;
+// A small volume is verified at the first poll, and the largest within the timeout.
+inline constexpr Duration kVerifyReportInterval = 20ms;
+inline constexpr Duration kVerifyReportTimeout = 120s;
+
+}  // namespace client_tuning
+
+// Replicas.
+namespace volume_tuning {
+
+// Of one replica: 64 for each of 256 readers.
+inline constexpr std::size_t kMaxPendingReads = 16384;
+// Below a client's timeout, so that it can try another replica.
+inline constexpr Duration kReadTimeout = 5s;
+// For one chunk, which bounds the time of a poll.
+inline constexpr std::size_t kMaxScannedEntries = 8192;
+// With its metadata, such a chunk fits into one segmentation offload packet of 64 KiB.
+inline constexpr std::uint32_t kMinChunkPages = 14;
+inline constexpr std::size_t kMaxCorruptKeys = 4096;  // The scrub finds any others again.
+// These two bound the time of a poll.
+inline constexpr std::size_t kMaxRepairsPerTick = 64;
+inline constexpr std::uint64_t kVerifiedPagesPerStep = 512;
+// A page that no replica supplies within this is reported as corrupt.
+inline constexpr Duration kVerifyRepairTimeout = 3s;
+// A replica permits one watch in each interval, and saves up kMaxWatchBurst of them while idle.
+inline constexpr Duration kWatchInterval = 500us;
+inline constexpr int kMaxWatchBurst = 256;
+// Each notice wakes a client. A burst is spread over polls, so that writes pass in between.
+inline constexpr int kMaxNoticesPerPoll = 2;
+
+}  // namespace volume_tuning
 
 }  // namespace ramvol

@@ -5,13 +5,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/tuning.h"
 #include "client/call.h"
 
 namespace ramvol {
-
-// Without a verdict for this long, a channel probes.
-inline constexpr Duration kStallTime = 200ms;
-inline constexpr Duration kMaxProbeInterval = 1s;
 
 // A call does not time out while it waits in a queue that moves. That counts only up to the
 // leader's latest answer, because a leader without a quorum steps down.
@@ -32,7 +29,8 @@ class CallClock {
   void record_member_answer(Duration now) { member_answer_time_ = now; }
   void record_leader_answer(Duration now, bool is_queue_moving) {
     leader_answer_time_ = now;
-    if (is_queue_moving && now - std::exchange(moving_time_, now) > 3 * kMaxProbeInterval) {
+    if (is_queue_moving &&
+        now - std::exchange(moving_time_, now) > 3 * client_tuning::kMaxProbeInterval) {
       moving_start_time_ = now;
     }
   }
@@ -52,8 +50,9 @@ class CallClock {
     const Duration queue_time = moving_time_ - std::max(moving_start_time_, time.queue_start_time);
     return now - time.start_time >= timeout_ &&
            (queue_time <= Duration::zero() ||
-            now - moving_time_ >=
-                (queue_time > timeout_ / 2 ? timeout_ : kMaxProbeInterval + kStallTime));
+            now - moving_time_ >= (queue_time > timeout_ / 2 ? timeout_
+                                                             : client_tuning::kMaxProbeInterval +
+                                                                   client_tuning::kStallTime));
   }
 
   Duration timeout_;

@@ -4,12 +4,11 @@
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "base/tuning.h"
 #include "client/outage.h"
 
 namespace ramvol {
 namespace {
-
-constexpr Duration kMinOutageTime = 1s;
 
 // A token may locate only its own volume, whose route has those of the layers.
 Result<VolumeRoute> find_layer_route(const VolumeRoute& clone, VolumeId layer_id) {
@@ -339,7 +338,8 @@ void Channel::tick() {
 }
 
 bool Channel::has_outage() const {
-  return !is_idle() && clock_.get_stall_time(dispatcher_.get_running_time()) >= kMinOutageTime;
+  return !is_idle() &&
+         clock_.get_stall_time(dispatcher_.get_running_time()) >= client_tuning::kMinOutageTime;
 }
 
 Error Channel::describe_outage() const {

@@ -2,16 +2,11 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
 #include "client/channel.h"
 #include "client/write_watcher.h"
 
 namespace ramvol {
-namespace {
-
-constexpr Duration kTickInterval = 25ms;
-constexpr Duration kMaxRunningStep = 250ms;
-
-}  // namespace
 
 Dispatcher::Dispatcher(Runtime& runtime, VolumeLocator& locator, DataClientOptions options)
     : runtime_(runtime),
@@ -19,7 +14,7 @@ Dispatcher::Dispatcher(Runtime& runtime, VolumeLocator& locator, DataClientOptio
       options_(std::move(options)),
       flow_(runtime, options_.flow_tuning),
       links_(runtime, flow_, *this, {}, Hello::Role::kClient),
-      running_clock_(kMaxRunningStep),
+      running_clock_(client_tuning::kMaxRunningStep),
       read_cache_(options_.read_cache_bytes),
       write_watcher_(std::make_unique<WriteWatcher>(*this)) {
   runtime_.add_poller(*this);
@@ -121,7 +116,7 @@ void Dispatcher::tick_channels(Time now) {
       channel->tick();
     }
   }
-  tick_time_ = busy_channel_ids_.empty() ? kNever : now + kTickInterval;
+  tick_time_ = busy_channel_ids_.empty() ? kNever : now + client_tuning::kTickInterval;
 }
 
 void Dispatcher::run_tasks(Time now) {
@@ -147,7 +142,7 @@ Time Dispatcher::poll() {
       Channel* channel = find_channel(channel_id);
       return channel == nullptr || !(channel->listing.is_sending = !channel->send_calls(now));
     });
-    tick_time_ = std::min(tick_time_, now + kTickInterval);
+    tick_time_ = std::min(tick_time_, now + client_tuning::kTickInterval);
   }
   const Time flow_time = flow_.poll(now);
   runtime_.flush();

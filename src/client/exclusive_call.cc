@@ -2,16 +2,11 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
 #include "client/verdict_error.h"
 #include "wire/entry.h"
 
 namespace ramvol {
-namespace {
-
-constexpr Duration kMinBusyDelay = 5ms;
-constexpr Duration kMaxBusyDelay = 50ms;
-
-}  // namespace
 
 // Each attempt has a new attachment id, so that the grant which succeeds cannot be older than the
 // call from which the client counts its deadline.
@@ -32,7 +27,8 @@ void submit_exclusive_call(Dispatcher& dispatcher, const std::shared_ptr<Channel
       return;
     }
     const Duration time_left = reply->response.expiry_time - reply->response.group_time;
-    const Time retry_time = now + std::clamp(time_left, kMinBusyDelay, kMaxBusyDelay);
+    const Time retry_time =
+        now + std::clamp(time_left, client_tuning::kMinBusyDelay, client_tuning::kMaxBusyDelay);
     dispatcher.start_timer(std::min(retry_time, busy_deadline), [=, &dispatcher] {
       submit_exclusive_call(dispatcher, channel, request, busy_deadline, callback);
     });

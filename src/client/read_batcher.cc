@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/tuning.h"
 #include "client/read_witness.h"
 
 namespace ramvol {
@@ -10,9 +11,6 @@ namespace {
 
 // In the attempt of a batch's reads and probe. The other bits are the id of the batch.
 constexpr std::uint64_t kBatchAttemptBit = std::uint64_t{1} << 63;
-constexpr Duration kWitnessTimeout = 25ms;  // From the server's answer.
-// How long followers are assumed to stay behind the leader, once one was.
-constexpr Duration kFollowerLagTime = 100ms;
 
 std::size_t count_pages(const Call& call) {
   return std::max<std::size_t>(get_transfer_bytes(call) / kPageSize, 1);
@@ -175,7 +173,7 @@ ReadBatcher::ReplyAction ReadBatcher::handle_server_reply(const Reply& reply) {
   }
   if (batch->witness_id != kNoReplica && !needs_witness(response) &&
       !response.has_flag(ClientResponse::kIsLeader)) {
-    follower_lag_end_time_ = batch->progress_time + kFollowerLagTime;
+    follower_lag_end_time_ = batch->progress_time + client_tuning::kFollowerLagTime;
   }
   return ReplyAction::kAccept;
 }
@@ -216,7 +214,7 @@ ReadBatcher::ReplyAction ReadBatcher::handle_contradiction(const ClientResponse&
     return ReplyAction::kLoseTarget;
   }
   mark_rare_branch("client.witness_has_longer_log");
-  follower_lag_end_time_ = dispatcher_.get_running_time() + kFollowerLagTime;
+  follower_lag_end_time_ = dispatcher_.get_running_time() + client_tuning::kFollowerLagTime;
   resend_read(response.tag.call_id);
   return ReplyAction::kNone;
 }
@@ -243,7 +241,7 @@ Duration ReadBatcher::estimate_queue_time(ReplicaId replica_id) const {
   }
   const LinkTable& links = dispatcher_.get_links();
   const auto state = dispatcher_.get_flow().get_state(links.find_connection(member->incarnation));
-  return links.is_backlog_moving(member->incarnation) && state.ping_age < kStallTime
+  return links.is_backlog_moving(member->incarnation) && state.ping_age < client_tuning::kStallTime
              ? dispatcher_.get_options().operation_timeout
              : 2 * state.round_trip_time;
 }
@@ -253,13 +251,13 @@ void ReadBatcher::check_timeouts(Duration now) {
   resend_batches([&](const ReadBatch& batch) {
     const Duration idle_time = now - batch.progress_time;
     if (!batch.held_replies.empty() &&
-        idle_time >= kWitnessTimeout + estimate_queue_time(batch.witness_id)) {
+        idle_time >= client_tuning::kWitnessTimeout + estimate_queue_time(batch.witness_id)) {
       mark_rare_branch("client.witness_timeout");
       selector_.record_failure(batch.witness_id);
       return true;
     }
     if (std::min(idle_time, now - selector_.get_answer_time(batch.server_id)) <
-        kStallTime + estimate_queue_time(batch.server_id)) {
+        client_tuning::kStallTime + estimate_queue_time(batch.server_id)) {
       return false;
     }
     mark_rare_branch("client.server_timeout");

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
+
 namespace ramvol {
 namespace {
 
 constexpr std::uint64_t kVolumeStride = 0x9e3779b1;  // Separates the first pages of the volumes.
-// Only one in this many pages may evict another. A popular page soon succeeds, while uniform reads
-// of a large volume store few pages that are never read again.
-constexpr std::uint64_t kEvictionInterval = 16;
-constexpr std::size_t kMaxPrefetchedPages = 8;  // Of one read.
+constexpr std::size_t kMaxPrefetchedPages = 8;       // Of one read.
 constexpr std::size_t kCacheLineBytes = 64;
 
 template <typename Visitor>
@@ -71,7 +70,8 @@ void ReadCache::offer_pages(VolumeId volume_id, Bytes extents, Bytes data, LogIn
     if (std::exchange(slot.last_key, key) != key && slot.key != key) {
       return;
     }
-    if (slot.page && slot.key != key && ++eviction_request_count_ % kEvictionInterval != 0) {
+    if (slot.page && slot.key != key &&
+        ++eviction_request_count_ % client_tuning::kEvictionInterval != 0) {
       return;
     }
     if (slot.page.use_count() != 1) {

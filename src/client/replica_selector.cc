@@ -4,19 +4,9 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
+
 namespace ramvol {
-namespace {
-
-constexpr Duration kSurveyInterval = 1s;
-constexpr std::size_t kMinBatchesPerSurvey = 64;  // Unless a voter is unusable.
-// A voter is near if its round trip exceeds twice the shortest by at most this much.
-constexpr Duration kNearMargin = 1ms;
-// A longer round trip is often a queue or a wake-up, so it counts only by this fraction.
-constexpr int kIncreaseDivisor = 8;
-// The preferred voter is used until it has this many more open pages than another.
-constexpr std::size_t kPreferredPageCount = 32;
-
-}  // namespace
 
 ReplicaSelector::ReplicaSelector(Runtime& runtime, const LinkTable& links,
                                  const Configuration& configuration)
@@ -69,9 +59,10 @@ const Member* ReplicaSelector::select_server(ReplicaId preferred_id) const {
     }
   }
   const auto best = std::ranges::min_element(candidates, {}, [&](const Voter* voter) {
-    const bool is_far = (voter->round_trip_time - kNearMargin) / 2 > shortest_time;
+    const bool is_far = (voter->round_trip_time - client_tuning::kNearMargin) / 2 > shortest_time;
     const bool is_penalized = preferred_id != kNoReplica && voter->replica_id != preferred_id;
-    return std::pair(is_far, voter->open_page_count + (is_penalized ? kPreferredPageCount : 0));
+    return std::pair(
+        is_far, voter->open_page_count + (is_penalized ? client_tuning::kPreferredPageCount : 0));
   });
   return best != candidates.end() ? (*best)->member : nullptr;
 }
@@ -124,7 +115,7 @@ void ReplicaSelector::record_round_trip(ReplicaId replica_id, Duration round_tri
   if (Voter* voter = find_voter(replica_id); voter != nullptr) {
     Duration& estimate = voter->round_trip_time;
     const bool is_longer = estimate > Duration::zero() && round_trip_time > estimate;
-    estimate += (round_trip_time - estimate) / (is_longer ? kIncreaseDivisor : 1);
+    estimate += (round_trip_time - estimate) / (is_longer ? client_tuning::kIncreaseDivisor : 1);
     voter->has_failed = false;
   }
 }
@@ -132,11 +123,11 @@ void ReplicaSelector::record_round_trip(ReplicaId replica_id, Duration round_tri
 bool ReplicaSelector::check_survey(Time now) {
   ++unsurveyed_batch_count_;
   if (now < survey_time_ ||
-      (unsurveyed_batch_count_ < kMinBatchesPerSurvey &&
+      (unsurveyed_batch_count_ < client_tuning::kMinBatchesPerSurvey &&
        std::ranges::all_of(voters_, [&](const Voter& voter) { return is_usable(voter); }))) {
     return false;
   }
-  survey_time_ = now + kSurveyInterval;
+  survey_time_ = now + client_tuning::kSurveyInterval;
   unsurveyed_batch_count_ = 0;
   return true;
 }

@@ -1,13 +1,11 @@
 #include "base/error.h"
+#include "base/tuning.h"
 #include "client/inspection.h"
 #include "client/verdict_error.h"
 #include "wire/copy_chunk.h"
 
 namespace ramvol {
 namespace {
-
-// How long the other replicas get to answer after the first one has.
-constexpr Duration kSelectionTime = 500ms;
 
 class Salvage : public std::enable_shared_from_this<Salvage> {
  public:
@@ -63,7 +61,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     if (chunk && (!source_ || chunk->snapshot.state.applied_index > source_state_.applied_index)) {
       source_ = channel;
       source_state_ = chunk->snapshot.state;
-      dispatcher_.start_timer(dispatcher_.get_runtime().get_time() + kSelectionTime,
+      dispatcher_.start_timer(dispatcher_.get_runtime().get_time() + client_tuning::kSelectionTime,
                               [self = shared_from_this()] { self->start_copy(); });
     }
     if (--pending_count_ == 0) {

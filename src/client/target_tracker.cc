@@ -2,13 +2,10 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
+
 namespace ramvol {
 namespace {
-
-constexpr Duration kLookupInterval = 500ms;
-// Under overload every channel stalls, so probes must slow down with the members that answer them.
-constexpr Duration kMinProbeInterval = 50ms;
-constexpr int kRoundTripsPerProbe = 4;
 
 Time get_probe_send_time(const ClientResponse& response) {
   return Time(Duration(static_cast<Duration::rep>(response.tag.attempt)));
@@ -33,8 +30,8 @@ bool TargetTracker::is_unreachable() const {
 }
 
 void TargetTracker::check_probe_timer(Duration now) {
-  if ((is_lost_ || clock_.get_stall_time(now) >= kStallTime) && now >= probe_time_) {
-    probe_time_ = now + kMaxProbeInterval;  // An answer shortens it.
+  if ((is_lost_ || clock_.get_stall_time(now) >= client_tuning::kStallTime) && now >= probe_time_) {
+    probe_time_ = now + client_tuning::kMaxProbeInterval;  // An answer shortens it.
     is_probe_due_ = is_probe_unanswered_ = true;
     sender_.request_send();
   }
@@ -70,7 +67,7 @@ bool TargetTracker::can_be_target(const ClientResponse& response) {
   }
   const Time send_time = get_probe_send_time(response);
   if (is_lost_ || response.replica_id == target_id_ ||
-      send_time - kStallTime >= first_unanswered_time_) {
+      send_time - client_tuning::kStallTime >= first_unanswered_time_) {
     answered_probe_time_ = send_time;
     first_unanswered_time_ = kNever;
     return true;
@@ -86,9 +83,10 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
   if (response.verdict == Verdict::kOk) {
     clock_.record_member_answer(now);
     if (std::exchange(is_probe_unanswered_, false)) {
-      const Duration interval = kRoundTripsPerProbe * get_round_trip_time(response);
-      probe_time_ = std::min(probe_time_,
-                             now + (is_lost_ ? interval : std::max(kMinProbeInterval, interval)));
+      const Duration interval = client_tuning::kRoundTripsPerProbe * get_round_trip_time(response);
+      probe_time_ = std::min(
+          probe_time_,
+          now + (is_lost_ ? interval : std::max(client_tuning::kMinProbeInterval, interval)));
     }
   }
   if (!can_be_target(response)) {
@@ -104,14 +102,15 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
   }
   // It is alive, only slow. If it loses its quorum, it steps down and refuses the calls.
   record_leader_answer(response);
-  probe_time_ = now + std::clamp(clock_.get_stall_time(now), kStallTime, kMaxProbeInterval);
-  lookup_time_ = probe_time_ + kLookupInterval;
+  probe_time_ = now + std::clamp(clock_.get_stall_time(now), client_tuning::kStallTime,
+                                 client_tuning::kMaxProbeInterval);
+  lookup_time_ = probe_time_ + client_tuning::kLookupInterval;
   return false;
 }
 
 void TargetTracker::record_leader_answer(const ClientResponse& response) {
   const Duration now = dispatcher_.get_running_time();
-  if (clock_.get_answer_age(now) >= kMinProbeInterval) {
+  if (clock_.get_answer_age(now) >= client_tuning::kMinProbeInterval) {
     clock_.record_leader_answer(
         now, response.has_flag(ClientResponse::kIsCongested) || sender_.is_queue_moving());
   }
@@ -130,13 +129,14 @@ bool TargetTracker::needs_another_retry() const {
 }
 
 bool TargetTracker::start_route_lookup(Duration now) {
-  return clock_.get_stall_time(now) >= (is_lost_ ? kStallTime : kMaxProbeInterval) &&
+  return clock_.get_stall_time(now) >=
+             (is_lost_ ? client_tuning::kStallTime : client_tuning::kMaxProbeInterval) &&
          now >= lookup_time_ && !is_pinned_ && !std::exchange(is_lookup_pending_, true);
 }
 
 void TargetTracker::end_route_lookup() {
   is_lookup_pending_ = false;
-  lookup_time_ = dispatcher_.get_running_time() + kLookupInterval;
+  lookup_time_ = dispatcher_.get_running_time() + client_tuning::kLookupInterval;
 }
 
 }  // namespace ramvol

@@ -1,14 +1,11 @@
 #include <algorithm>
 
+#include "base/tuning.h"
 #include "client/inspection.h"
 #include "client/verdict_error.h"
 
 namespace ramvol {
 namespace {
-
-constexpr int kMaxAttempts = 3;
-constexpr Duration kReportInterval = 20ms;
-constexpr Duration kReportTimeout = 120s;
 
 class Verification : public std::enable_shared_from_this<Verification> {
  public:
@@ -34,7 +31,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
     }
     result_ = {.log_index = reply->response.log_index};
     has_missed_ = false;
-    deadline_ = dispatcher_.get_runtime().get_time() + kReportTimeout;
+    deadline_ = dispatcher_.get_runtime().get_time() + client_tuning::kVerifyReportTimeout;
     for (const Member& member : route.configuration.get_members()) {
       if (member.is_voter()) {
         result_.replicas.push_back({member});
@@ -60,7 +57,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
     const auto report = consume_record<VerifyReport>(trailer);
     const Time now = dispatcher_.get_runtime().get_time();
     if (report && report->state == VerifyReport::State::kRunning && now < deadline_) {
-      dispatcher_.start_timer(now + kReportInterval,
+      dispatcher_.start_timer(now + client_tuning::kVerifyReportInterval,
                               [self = shared_from_this(), channel, replica_index] {
                                 self->request_report(channel, replica_index);
                               });
@@ -79,7 +76,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
     if (--pending_count_ > 0) {
       return;
     }
-    if (has_missed_ && attempt_count_ < kMaxAttempts) {
+    if (has_missed_ && attempt_count_ < client_tuning::kMaxVerifyAttempts) {
       propose_entry();
     } else {
       callback_(result_);

@@ -2,14 +2,10 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
 #include "wire/frame_type.h"
 
 namespace ramvol {
-namespace {
-
-constexpr Duration kMinWatchDelay = 2ms;  // From a notice to the next request.
-
-}  // namespace
 
 void WriteWatcher::watch_writes(const VolumeRoute& route, LogIndex log_index,
                                 std::function<void()> callback) {
@@ -83,8 +79,8 @@ void WriteWatcher::handle_response(const ClientResponse& response, Bytes trailer
   track_leader(watch, response);
   if (is_notice) {
     const Duration delay = consume_record<Duration>(trailer).value_or(kMaxWatchDelay);
-    watch.resume_time =
-        dispatcher_.get_runtime().get_time() + std::clamp(delay, kMinWatchDelay, kMaxWatchDelay);
+    watch.resume_time = dispatcher_.get_runtime().get_time() +
+                        std::clamp(delay, client_tuning::kMinWatchDelay, kMaxWatchDelay);
     complete_watch(watch);
   }
 }

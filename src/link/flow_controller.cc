@@ -197,7 +197,7 @@ void FlowController::handle_status(Peer& peer, const FlowStatus& status) {
   if (moved_bytes > 0 || status.backlog_class > peer.received_status.backlog_class) {
     peer.transfer_time = runtime_.get_time();
   }
-  limit_.record_arrival(peer.is_local ? 0 : moved_bytes);
+  limit_.record_arrival(peer.is_local ? 0 : std::min(moved_bytes, tuning_.max_budget_bytes));
   peer.output.arrived_bytes = arrived_bytes;
   peer.input.arrived_bytes = peer.input.sent_bytes = sent_bytes;
   peer.received_status = status;

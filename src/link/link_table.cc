@@ -3,31 +3,9 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/tuning.h"
 
 namespace ramvol {
-namespace {
-
-constexpr Duration kScanInterval = 250ms;
-// TCP's own retransmission backs off for longer than a failover may take, so a silent connection is
-// replaced after 2 s.
-constexpr int kMaxSilentScans = 8;
-constexpr int kMaxReconnectScans = 4;  // A link that was unused for longer stops reconnecting.
-constexpr int kMaxIdleScans = 1200;
-constexpr int kPingScans = 2;  // At least the interval of heartbeats.
-// The control connection is not on the path of a restart or of a short command.
-constexpr Duration kControlDelay = 200ms;
-// A silent node is probed on the direct path, and 0.5 s later through proxies. Two of those include
-// one that a single broken path does not affect. Both repeat every kMaxSilentScans.
-constexpr int kSuspectScans = 4;
-constexpr int kOutageScans = 6;
-constexpr std::size_t kProbedProxyCount = 2;
-// While a link has a proxy, a second path can cut it, so it probes the direct path often. But a
-// broken path may still pass a short probe. A link that needs a proxy again this soon after it has
-// left one keeps that for this long.
-constexpr Duration kMinProxyDuration = 5s;
-constexpr Duration kDirectProbeInterval = 400ms;
-
-}  // namespace
 
 LinkTable::~LinkTable() {
   for (const auto& [node, link] : links_) {
@@ -50,7 +28,7 @@ LinkTable::Link& LinkTable::find_or_add_link(Incarnation node) {
 }
 
 void LinkTable::erase_unused_link(Link& link) {
-  if (link.idle_scan_count > kMaxIdleScans &&  // The listener may have used it again.
+  if (link.idle_scan_count > link_tuning::kMaxIdleScans &&  // The listener may have used it again.
       std::ranges::none_of(connection_links_, [&](auto entry) { return entry.second == &link; })) {
     const Incarnation node = link.node;
     node_links_.erase(node);
@@ -66,7 +44,7 @@ ConnectionId LinkTable::acquire_connection(const Member& member) {
   link.idle_scan_count = 0;
   link.is_awaiting_frame = true;
   if (scan_time_ == kNever) {
-    scan_time_ = runtime_.get_time() + kScanInterval;
+    scan_time_ = runtime_.get_time() + link_tuning::kScanInterval;
     runtime_.request_poll();
   }
   if (should_connect(link) && link.connect_time < connect_time_) {
@@ -113,7 +91,8 @@ bool LinkTable::is_transferring(Incarnation node) const {
 bool LinkTable::is_backlog_moving(Incarnation node) const {
   const Link* link = find_link(node);
   return link != nullptr && link->is_open &&
-         ((link->awaiting_scan_count > 1 && link->transfer_scan_count == kMaxSilentScans) ||
+         ((link->awaiting_scan_count > 1 &&
+           link->transfer_scan_count == link_tuning::kMaxSilentScans) ||
           flow_.is_backlog_moving(link->connection_id));
 }
 
@@ -129,7 +108,7 @@ bool LinkTable::has_failed(Incarnation node) const {
 
 bool LinkTable::should_connect(const Link& link) {
   return link.connection_id == kNoConnection && !link.is_gone && link.path.node_address.port != 0 &&
-         link.idle_scan_count <= kMaxReconnectScans;
+         link.idle_scan_count <= link_tuning::kMaxReconnectScans;
 }
 
 FlowOptions LinkTable::get_flow_options(const Link& link, bool is_control) const {
@@ -165,7 +144,7 @@ void LinkTable::open_link(Link& link) {
   link.is_refused = false;
   link.silent_scan_count = link.outage_scan_count = 0;
   link.backoff.reset_delay();
-  link.control_time = runtime_.get_time() + kControlDelay;
+  link.control_time = runtime_.get_time() + link_tuning::kControlDelay;
   listener_.handle_link_event(link.node, LinkEvent::kOpened);
 }
 
@@ -195,7 +174,7 @@ void LinkTable::adopt_connection(ConnectionId connection_id, Incarnation node) {
   Link& link = find_or_add_link(node);
   connection_links_[connection_id] = &link;
   if (link.connection_id != kNoConnection && !link.is_inbound && own_hello_.sender <= node &&
-      link.outage_scan_count < kOutageScans) {
+      link.outage_scan_count < link_tuning::kOutageScans) {
     return;
   }
   close_connection(link.connection_id);
@@ -220,7 +199,7 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
   }
   Link& link = *found_link->second;
   if (link.connection_id != connection_id && link.control_id != connection_id &&
-      link.outage_scan_count >= kOutageScans) {
+      link.outage_scan_count >= link_tuning::kOutageScans) {
     adopt_connection(connection_id, link.node);  // The node has found a path that works.
   }
   if (link.connection_id == connection_id) {
@@ -285,15 +264,15 @@ bool LinkTable::check_silence(Link& link) {
   if (!link.is_awaiting_frame) {
     return false;
   }
-  if (++link.awaiting_scan_count % kPingScans == 0) {
+  if (++link.awaiting_scan_count % link_tuning::kPingScans == 0) {
     flow_.send_ping(link.connection_id);
   }
   if (runtime_.check_transfer_progress(link.connection_id)) {
-    link.transfer_scan_count = kMaxSilentScans;
+    link.transfer_scan_count = link_tuning::kMaxSilentScans;
     link.silent_scan_count = link.outage_scan_count = 0;
   }
   // On a lossy link, a new connection would need more packets than the retransmission does.
-  return ++link.silent_scan_count > (flow_.is_saturated() ? 2 : 1) * kMaxSilentScans;
+  return ++link.silent_scan_count > (flow_.is_saturated() ? 2 : 1) * link_tuning::kMaxSilentScans;
 }
 
 // A client on the node's machine needs none: its data connection has no queue that it could pass.
@@ -308,7 +287,8 @@ void LinkTable::scan_control_connection(Link& link) {
       flow_.add_connection(link.control_id, get_flow_options(link, /*is_control=*/true));
     }
   } else if (std::exchange(link.has_used_control, false)) {
-    if (flow_.get_state(link.control_id).ping_age > kMaxSilentScans * kScanInterval) {
+    if (flow_.get_state(link.control_id).ping_age >
+        link_tuning::kMaxSilentScans * link_tuning::kScanInterval) {
       close_connection(link.control_id);
     }
     flow_.send_ping(link.control_id);
@@ -320,33 +300,33 @@ std::vector<Address> LinkTable::select_proxies(const Link& link) const {
   std::vector<Address> addresses;
   for (const auto& [node, other] : links_) {
     const Address& address = other.path.node_address;
-    if (other.is_open && other.outage_scan_count < kOutageScans && !other.path.proxy_address &&
-        address.port != 0 && address.ip != link.path.node_address.ip &&
+    if (other.is_open && other.outage_scan_count < link_tuning::kOutageScans &&
+        !other.path.proxy_address && address.port != 0 && address.ip != link.path.node_address.ip &&
         !runtime_.is_local_address(address)) {
       addresses.push_back(address);
       std::swap(addresses.back(), addresses[runtime_.generate_random() % addresses.size()]);
     }
   }
-  addresses.resize(std::min(addresses.size(), kProbedProxyCount));
+  addresses.resize(std::min(addresses.size(), link_tuning::kProbedProxyCount));
   return addresses;
 }
 
 void LinkTable::probe_paths(Link& link) {
   const Address& address = link.path.node_address;
-  if (link.idle_scan_count > kMaxReconnectScans || link.is_gone || address.port == 0) {
+  if (link.idle_scan_count > link_tuning::kMaxReconnectScans || link.is_gone || address.port == 0) {
     return;
   }
   const Time now = runtime_.get_time();
-  const Time deadline = now + kMaxSilentScans * kScanInterval;
+  const Time deadline = now + link_tuning::kMaxSilentScans * link_tuning::kScanInterval;
   link.outage_scan_count += link.is_awaiting_frame && !runtime_.is_local_address(address) ? 1 : 0;
-  const int phase = link.outage_scan_count % kMaxSilentScans;
+  const int phase = link.outage_scan_count % link_tuning::kMaxSilentScans;
   // An attempt to connect is itself a probe of its path.
-  if ((phase == kSuspectScans && link.is_open) ||
+  if ((phase == link_tuning::kSuspectScans && link.is_open) ||
       (link.path.proxy_address && now >= link.direct_probe_time)) {
-    link.direct_probe_time = now + kDirectProbeInterval;
+    link.direct_probe_time = now + link_tuning::kDirectProbeInterval;
     prober_.start_probe(link.node, {address}, deadline);
   }
-  if (phase == kOutageScans) {
+  if (phase == link_tuning::kOutageScans) {
     for (const Address& proxy_address : select_proxies(link)) {
       prober_.start_probe(link.node, {address, proxy_address}, deadline);
     }
@@ -359,7 +339,7 @@ void LinkTable::change_path(Incarnation node, const Path& path) {
   if (link == nullptr) {
     return;
   }
-  const bool has_outage = std::exchange(link->outage_scan_count, 0) >= kOutageScans;
+  const bool has_outage = std::exchange(link->outage_scan_count, 0) >= link_tuning::kOutageScans;
   if (path.proxy_address ? !has_outage : !link->path.proxy_address) {
     return;
   }
@@ -371,8 +351,10 @@ void LinkTable::change_path(Incarnation node, const Path& path) {
   }
   link->path = path;
   const Time now = runtime_.get_time();
-  const bool is_relapse = now - kMinProxyDuration < std::exchange(link->path_time, now);
-  link->direct_probe_time = now + (is_relapse ? kMinProxyDuration : kDirectProbeInterval);
+  const bool is_relapse =
+      now - link_tuning::kMinProxyDuration < std::exchange(link->path_time, now);
+  link->direct_probe_time =
+      now + (is_relapse ? link_tuning::kMinProxyDuration : link_tuning::kDirectProbeInterval);
 }
 
 void LinkTable::scan_links() {
@@ -382,14 +364,15 @@ void LinkTable::scan_links() {
   ++scan_count_;
   for (std::size_t index = 0; auto& [node, link] : links_) {
     if ((index++ == scan_count_ % links_.size() || flow_.is_congested()) &&
-        link.idle_scan_count <= kMaxReconnectScans) {
+        link.idle_scan_count <= link_tuning::kMaxReconnectScans) {
       flow_.send_ping(link.connection_id);
     }
     const bool is_connected = link.connection_id != kNoConnection;
-    if (++link.idle_scan_count > kMaxIdleScans) {
+    if (++link.idle_scan_count > link_tuning::kMaxIdleScans) {
       idle_links.push_back(&link);
     }
-    if (is_connected && (link.idle_scan_count > kMaxIdleScans || check_silence(link))) {
+    if (is_connected &&
+        (link.idle_scan_count > link_tuning::kMaxIdleScans || check_silence(link))) {
       close_link(link);
     }
     scan_control_connection(link);
@@ -400,7 +383,7 @@ void LinkTable::scan_links() {
     erase_unused_link(*link);
   }
   has_active_link |= prober_.expire_probes(runtime_.get_time());
-  scan_time_ = has_active_link ? runtime_.get_time() + kScanInterval : scan_time_;
+  scan_time_ = has_active_link ? runtime_.get_time() + link_tuning::kScanInterval : scan_time_;
 }
 
 Time LinkTable::poll(Time now) {
@@ -421,7 +404,7 @@ Time LinkTable::poll(Time now) {
       }
       if (now >= link.connect_time) {
         connect_link(link);
-        scan_time_ = std::min(scan_time_, now + kScanInterval);
+        scan_time_ = std::min(scan_time_, now + link_tuning::kScanInterval);
       } else {
         connect_time_ = std::min(connect_time_, link.connect_time);
       }

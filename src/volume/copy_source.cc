@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
+
 namespace ramvol {
 namespace {
-
-constexpr std::size_t kMaxScannedEntries = 8192;
 
 // Visits the entries of the chunk that starts at `first_key`, while `visitor` returns true. Returns
 // the key at which that chunk ends.
@@ -16,7 +16,7 @@ PageKey scan_chunk_entries(PageIndex& index, PageKey first_key, LogIndex base_in
   std::size_t scanned_count = 0;
   std::size_t page_count = 0;
   index.scan_entries(first_key, [&](const IndexEntry& entry) {
-    if (page_count >= max_page_count || ++scanned_count > kMaxScannedEntries) {
+    if (page_count >= max_page_count || ++scanned_count > volume_tuning::kMaxScannedEntries) {
       end_key = entry.get_key();
       return false;
     }

@@ -5,15 +5,10 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/tuning.h"
 #include "volume/apply.h"
 
 namespace ramvol {
-namespace {
-
-// With its metadata, such a chunk fits into one segmentation offload packet of 64 KiB.
-constexpr std::uint32_t kMinChunkPages = 14;
-
-}  // namespace
 
 // A learner has no configuration yet, and so may not know the leader's address.
 const Member& CopyTarget::get_source() const {
@@ -53,7 +48,8 @@ bool CopyTarget::is_urgent() const {
 std::uint32_t CopyTarget::get_chunk_page_count() const {
   const std::uint32_t max_count = context_.raft.tuning.copy_chunk_pages;
   const auto count = static_cast<std::uint32_t>(2 * context_.mean_write_pages);
-  return is_urgent() ? max_count : std::min(std::max(count, kMinChunkPages), max_count);
+  return is_urgent() ? max_count
+                     : std::min(std::max(count, volume_tuning::kMinChunkPages), max_count);
 }
 
 void CopyTarget::request_chunk() {

@@ -4,16 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.h"
+#include "base/tuning.h"
 
 namespace ramvol {
-namespace {
-
-constexpr std::size_t kMaxCorruptKeys = 4096;  // The scrub finds any others again.
-constexpr std::size_t kMaxRepairsPerTick = 64;
-constexpr std::uint64_t kVerifiedPagesPerStep = 512;
-constexpr Duration kVerifyRepairTimeout = 3s;
-
-}  // namespace
 
 bool PageGuard::is_intact(const IndexEntry& entry) const {
   return compute_crc32c(store_.pages.get_page(entry.page_id)) == entry.page_checksum;
@@ -28,7 +21,7 @@ std::optional<Bytes> PageGuard::load_page(const IndexEntry& entry) {
 }
 
 void PageGuard::report_corrupt_page(PageKey key) {
-  if (corrupt_keys_.size() < kMaxCorruptKeys && corrupt_keys_.insert(key).second) {
+  if (corrupt_keys_.size() < volume_tuning::kMaxCorruptKeys && corrupt_keys_.insert(key).second) {
     mark_rare_branch("volume.corrupt_page");
     ++context_.counters.corrupt_page_count;
     spdlog::warn("volume_id={} stream_id={} page_number={} fails its checksum; repairing it",
@@ -39,7 +32,7 @@ void PageGuard::report_corrupt_page(PageKey key) {
 void PageGuard::request_repairs() {
   std::size_t request_count = 0;
   for (auto key = corrupt_keys_.begin();
-       key != corrupt_keys_.end() && request_count < kMaxRepairsPerTick;) {
+       key != corrupt_keys_.end() && request_count < volume_tuning::kMaxRepairsPerTick;) {
     const IndexEntry* entry = store_.index.find_entry(*key);
     if (entry == nullptr || is_intact(*entry)) {  // Overwritten or discarded since.
       key = corrupt_keys_.erase(key);
@@ -121,10 +114,11 @@ bool PageGuard::advance_verification() {
   if (!verification_ || !verification_->next_key) {
     return false;
   }
-  std::uint64_t page_budget = kVerifiedPagesPerStep;
+  std::uint64_t page_budget = volume_tuning::kVerifiedPagesPerStep;
   if (check_pages(*verification_->next_key, page_budget)) {
     verification_->next_key.reset();
-    verification_->repair_deadline = context_.raft.get_running_time() + kVerifyRepairTimeout;
+    verification_->repair_deadline =
+        context_.raft.get_running_time() + volume_tuning::kVerifyRepairTimeout;
   }
   return verification_->next_key.has_value();
 }

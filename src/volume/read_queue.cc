@@ -3,13 +3,12 @@
 #include <array>
 
 #include "base/coverage.h"
+#include "base/tuning.h"
 #include "volume/attachment.h"
 
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kMaxPendingReads = 16384;
-constexpr Duration kReadTimeout = 5s;
 constexpr std::size_t kRetainedReadCount = 512;  // A larger burst gives its memory back.
 constexpr std::array<std::byte, kPageSize> kZeroPage{};
 
@@ -68,13 +67,13 @@ void ReadQueue::add_read(const Requester& requester, const ClientRequest& reques
 void ReadQueue::wait_for_round(PendingRead read) {
   const std::size_t heap_bytes = sizeof(PendingRead) + read.extents.size();
   if (read.requester.connection_id != kNoConnection &&
-      (reads_.size() >= kMaxPendingReads ||
+      (reads_.size() >= volume_tuning::kMaxPendingReads ||
        !context_.can_hold_request(waiting_bytes_, heap_bytes))) {
     responder_.send_response(read.requester, Verdict::kRetry);
     return;
   }
   read.round = is_layer_ ? 0 : raft_.get_state().read_rounds.request_round();
-  read.deadline = context_.raft.get_running_time() + kReadTimeout;
+  read.deadline = context_.raft.get_running_time() + volume_tuning::kReadTimeout;
   reads_.push_back(std::move(read));
   context_.add_waiting_bytes(waiting_bytes_, heap_bytes);
 }
@@ -129,7 +128,7 @@ bool ReadQueue::serve_confirmed_reads() {
       pop_read();
     } else {
       if (context_.raft.flow.is_backlog_moving(read.requester.connection_id)) {
-        read.deadline = context_.raft.get_running_time() + kReadTimeout;
+        read.deadline = context_.raft.get_running_time() + volume_tuning::kReadTimeout;
       }
       blocked_reads.push_back(std::move(read));
       reads_.pop_front();

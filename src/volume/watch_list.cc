@@ -3,15 +3,11 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/tuning.h"
 
 namespace ramvol {
 namespace {
 
-// A replica permits one watch in each interval, and saves up kMaxWatchBurst of them while idle.
-constexpr Duration kWatchInterval = 500us;
-constexpr int kMaxWatchBurst = 256;
-// Each notice wakes a client. A burst is spread over polls, so that writes pass in between.
-constexpr int kMaxNoticesPerPoll = 2;
 constexpr std::size_t kWatchHeapBytes = 128;  // With the node of the map.
 
 }  // namespace
@@ -43,8 +39,9 @@ void WatchList::add_watch(const Requester& requester, LogIndex log_index) {
 
 void WatchList::send_notice(const Requester& requester) {
   const Time now = context_.raft.runtime.get_time();
-  next_watch_time_ = std::clamp(next_watch_time_ + kWatchInterval,
-                                now - kMaxWatchBurst * kWatchInterval, now + kMaxWatchDelay);
+  next_watch_time_ = std::clamp(next_watch_time_ + volume_tuning::kWatchInterval,
+                                now - volume_tuning::kMaxWatchBurst * volume_tuning::kWatchInterval,
+                                now + kMaxWatchDelay);
   const Duration delay = std::max(next_watch_time_ - now, Duration::zero());
   responder_.send_response(requester, Verdict::kOk, get_record_bytes(delay));
 }
@@ -74,8 +71,8 @@ bool WatchList::send_notices() {
   if (has_stepped_down || write_index > min_log_index_) {
     int notice_count = 0;
     remove_watches([&](const Watch& watch) {
-      const bool is_due = has_stepped_down ||
-                          (write_index > watch.log_index && ++notice_count <= kMaxNoticesPerPoll);
+      const bool is_due = has_stepped_down || (write_index > watch.log_index &&
+                                               ++notice_count <= volume_tuning::kMaxNoticesPerPoll);
       if (is_due) {
         send_notice(watch.requester);
       }
