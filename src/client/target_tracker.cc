@@ -97,7 +97,7 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
   if (is_lost_ || target_id_ != response.replica_id) {
     target_id_ = response.replica_id;
     is_lost_ = is_retry_pending_ = false;
-    clock_.record_leader_answer(now, /*is_queue_moving=*/false);
+    clock_.record_leader_answer(now, /*is_queue_moving=*/false, /*is_link_saturated=*/false);
     return true;
   }
   // It is alive, only slow. If it loses its quorum, it steps down and refuses the calls.
@@ -112,7 +112,8 @@ void TargetTracker::record_leader_answer(const ClientResponse& response) {
   const Duration now = dispatcher_.get_running_time();
   if (clock_.get_answer_age(now) >= client_tuning::kMinProbeInterval) {
     clock_.record_leader_answer(
-        now, response.has_flag(ClientResponse::kIsCongested) || sender_.is_queue_moving());
+        now, response.has_flag(ClientResponse::kIsCongested) || sender_.is_queue_moving(),
+        dispatcher_.get_flow().is_saturated());
   }
 }
 

@@ -260,6 +260,7 @@ void FlowController::send_status(Peer& peer, Time now) {
     peer.ping_in_flight_bytes = peer.output.get_in_flight_bytes();
   }
   if (flags != 0 || has_output_news || has_input_news) {
+    flags |= is_saturated_ ? FlowStatus::kIsSaturated : 0;
     peer.sent_status = {peer.output.sent_bytes, received_bytes, credit_limit, peer.backlog_class,
                         flags};
     runtime_.send(peer.connection_id, FrameType::kFlowStatus, {get_record_bytes(peer.sent_status)},
@@ -270,7 +271,9 @@ void FlowController::send_status(Peer& peer, Time now) {
 void FlowController::check_ping(Peer& peer, Time now) {
   const Duration ping_age = now - std::min(peer.ping_time, now);
   const bool is_silent = ping_age > peer.round_trip_time + tuning_.silence_timeout;
-  if (is_silent && !peer.input.is_silent) {
+  // A peer's own full link explains the loss. Otherwise it would spread to every busy machine.
+  if (is_silent && !peer.input.is_silent &&
+      (peer.received_status.flags & FlowStatus::kIsSaturated) == 0) {
     limit_.record_lost_ping(remote_peers_.size(), now);
   }
   peer.input.is_silent = peer.output.is_silent = is_silent;
