@@ -230,6 +230,10 @@ void Connection::advance_handshake(Bytes& input) {
       offer_rings();
     }
     context_.admit_connection(*this);
+  } else if (handler_ == nullptr && epoll_ != context_.control_epoll &&
+             !protocol_.get_output().is_empty()) {
+    // The key exchange is done. Its cheap last step must not time out behind those of others.
+    watch_socket(*context_.control_epoll);
   }
 }
 

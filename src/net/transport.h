@@ -99,9 +99,9 @@ class Transport {
   std::deque<PendingConnect> pending_connects_;  // In the order of retry_time.
 
   std::vector<Listener> listeners_;
-  // One for the accepted connections until their first frame, and one for those of the control
-  // plane. Each gets a time slice, so no backlog of handshakes delays a node's heartbeat or a
-  // request, and neither kind delays the replicas.
+  // One for the accepted connections until their key exchange, and one for the rest of their
+  // handshakes and for the control plane. Each gets a time slice, so a backlog of key exchanges
+  // delays no heartbeat or request, and neither kind delays the replicas.
   std::array<std::optional<Epoll>, 2> background_epolls_;
   ConnectionHandler* accept_handler_ = nullptr;
   Time backlog_deadline_{};

@@ -75,27 +75,32 @@ TEST_F(AdmissionTest, StallOfServerDoesNotCountAsHandshakeTimeout) {
   EXPECT_TRUE(run_until({&client_, &server}, [&] { return !server.frames.empty(); }, 10s));
 }
 
-TEST_F(AdmissionTest, ControlFramePassesABacklogOfNewConnections) {
-  constexpr std::size_t kBacklogCount = 128;
-  Endpoint server({.credential = credential_});
+TEST_F(AdmissionTest, ControlFramesAndStartedHandshakesPassABacklogOfKeyExchanges) {
+  constexpr std::size_t kBacklogCount = 400;  // Several time slices.
+  const TransportOptions options{.credential = credential_, .tls_policy = TlsPolicy::kAlways};
+  Endpoint server(options);
+  Endpoint client(options);
+  const auto run_iterations = [](Endpoint& endpoint) {
+    for (int count = 0; count < 16; ++count) {
+      endpoint.loop->run_once(0s);
+    }
+  };
   const Address address = server.start_listening();
-  const ConnectionId session_id = client_.connect(address);
-  client_.send_frame(session_id, "registration");
-  std::vector<ConnectionId> new_ids(kBacklogCount);
-  std::ranges::generate(new_ids, [&] { return client_.connect(address); });
-  ASSERT_TRUE(run_until({&client_, &server}, [&] {
-    return server.accepted.size() == kBacklogCount + 1 && !server.frames.empty();
-  }));
-
-  server.frame_observer = [](ConnectionId) { std::this_thread::sleep_for(1ms); };
-  for (const ConnectionId connection_id : new_ids) {
-    client_.send_frame(connection_id, "first");
+  const ConnectionId session_id = client.connect(address);
+  client.send_frame(session_id, "registration");
+  ASSERT_TRUE(run_until({&client, &server}, [&] { return !server.frames.empty(); }));
+  for (std::size_t count = 0; count < kBacklogCount; ++count) {
+    client.connect(address);
   }
-  client_.send_frame(session_id, "heartbeat");
-  ASSERT_TRUE(run_until({&client_, &server}, [&] {
-    return std::ranges::count(server.frames, "heartbeat", &ReceivedFrame::body) > 0;
-  }));
-  EXPECT_LT(server.frames.size(), kBacklogCount);
+  run_iterations(server);  // Accepts.
+  run_iterations(client);  // Sends the hellos.
+
+  client.send_frame(session_id, "heartbeat");
+  server.loop->run_once(1s);
+  EXPECT_EQ(server.frames.back().body, "heartbeat");
+  run_iterations(client);
+  server.loop->run_once(1s);
+  EXPECT_GT(server.accepted.size(), 1);
 }
 
 TEST_F(AdmissionTest, ClosesPeerThatUsesAnotherProtocol) {
