@@ -265,6 +265,8 @@ void RootClient::clone_cache(const CloneCacheOptions& options, Callback<CacheClo
                           options.ttl},
            .near_node = options.near_node,
            .near_addresses = options.near_addresses});
+  // The random name identifies this request, also to a recovered root, which has no request keys.
+  create.set_accepts_existing(true);
   create.mutable_source()->mutable_cache_keys()->Add(options.keys.begin(), options.keys.end());
   create.mutable_source()->set_size_bytes(options.size_bytes);
   const Result<void> validation = validate_create_request(create);
