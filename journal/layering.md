@@ -9,7 +9,7 @@ the machines and the current figures. Their links carried only 40 to 60 MB/s, wh
 ## Layers or a plain copy
 
 Both were built. The copy is the flattening below, run to its end before the mount starts: commit `783afe0`, which `f1f6cab` reverts. It has no switch,
-because it was better in nothing that we measured. Three alternating runs each:
+because its start costs more than the layers do in any job that we measured. Three runs each, alternating where both ran:
 
 | | Layers | Plain copy |
 |---|---|---|
@@ -18,7 +18,7 @@ because it was better in nothing that we measured. Three alternating runs each:
 | 256 jobs on 64 machines, median start. Scaled down to 20 MB in 1,000 files | 0.51-0.53 s | 10.7-22.8 s. In one run 8 jobs failed with `no_quorum` or `expired`, all on the parent's three saturated machines |
 | The same with 1 GB | 1.1-2.1 s | Not run. Extrapolated: 9 to 19 minutes |
 | The fleet's memory for those 256 jobs, at its peak | At most 10 MiB more, with 1 GB | 8.5-12.3 GiB more with 20 MB. Computed for 1 GB: 768 GB |
-| Reading the whole tree after 1,000 versions | 6% slower than the first version, in one run | Does not depend on the number of versions |
+| Reading the whole tree after 1,000 versions | 6%, 29% and 39% slower than the first version, on three sets of machines. The cause was not examined | Not run: 1,000 copies take 5 hours, and no version depends on another |
 
 A popular parent does cost the layers something. When the 256 jobs each read 1% of the files, all 2.6 GB come from three machines, and take 9-10 s.
 
@@ -65,6 +65,7 @@ The copy starts with the job's first change, because an unchanged clone is never
 **What failed.** The first version kept 8 MiB in flight, and went on while the mount drained its requests. One job did not notice. But 64 short jobs on one machine, past the bound,
 all started a copy, and their ends took 58 s and 111 s (9-15 s on loopback). Now the copy stops before the unmount, a job younger than 1 s starts none, and the window halves while
 writes take over 25 ms. These were changed together. With them, 64 jobs of 5 s on separate machines, all copying, ended in 0.11-0.15 s by the medians and 0.28 s at worst.
+The median end of 1,000 short jobs in series fell from 0.25 s to 0.04-0.05 s.
 
 All concurrent jobs past the bound copy, and only the last publisher's copy is used. Choosing one of them would not help, since it wins only once in so many
 times. Merging only the upper layers would make most copies small, but needs a list of layers that can shrink in the middle.
