@@ -105,7 +105,7 @@ class BuildJob:
             shutil.copytree(REPOSITORY_DIRECTORY / directory, writer_directory / directory)
         (writer_directory / "artifacts").mkdir()
         self.sources = sorted(
-            path.relative_to(writer_directory) for path in writer_directory.glob("src/*/*.cc")
+            path.relative_to(writer_directory) for path in writer_directory.glob("src/wire/*.cc")
         )
 
     def run_ccache(self, *arguments: object) -> str:
