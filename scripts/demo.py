@@ -104,9 +104,8 @@ class BuildJob:
         for directory in SOURCE_DIRECTORIES:
             shutil.copytree(REPOSITORY_DIRECTORY / directory, writer_directory / directory)
         (writer_directory / "artifacts").mkdir()
-        self.sources = sorted(
-            path.relative_to(writer_directory) for path in writer_directory.glob("src/wire/*.cc")
-        )
+        source_paths = writer_directory.glob("src/wire/*.cc")
+        self.sources = sorted(path.relative_to(writer_directory) for path in source_paths)
 
     def run_ccache(self, *arguments: object) -> str:
         environment = {"PATH": os.environ["PATH"], "CCACHE_DIR": f"{self.writer_directory}/ccache"}
