@@ -41,6 +41,12 @@ are preceded by a `SETATTR` without fields, so the mount acts on that. Two other
 
 Neither leaves a bit that ext4 would clear. Truncation through overlayfs does: its request has no flag, and no empty one precedes it. For `chown` of another user's set-id file, the differential test expects this rule.
 
+A review of the kernel's callers found a bit that was cleared wrongly. The kernel sets the flag for every change of the owner, and overlayfs copies a
+file up with the mode first and the owner second. So renaming or touching a setuid program in an overlay lost its bit. `chown` always asks for the
+capability first, and the copy does not. So a change of both ids that directly follows one of the mode keeps the bits. Giving up the flag would remove all
+these differences, for a request before each `write`. For the truncation, only the caller's `/proc/PID/status` has its own capabilities. That is not worth
+it: a truncation adds no code to a program, the next `write` clears the bits, and virtiofs gets the same request.
+
 ## ACLs and labels
 
 | Option | Why not |

@@ -41,8 +41,7 @@ void reply_text(FuseRequest request, std::string_view text, std::size_t capacity
 // That change is fenced itself, so it needs no confirmation.
 bool is_known_to_lack_capabilities(FileSystem& file_system, InodeId inode_id) {
   const Inode* inode = file_system.get_tree().find_inode(inode_id);
-  return file_system.is_writer() && inode != nullptr &&
-         inode->extended_attributes.find_value(kCapabilityName) == nullptr &&
+  return inode != nullptr && inode->extended_attributes.find_value(kCapabilityName) == nullptr &&
          file_system.check_failure();
 }
 
@@ -53,10 +52,12 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
     request.reply_error(error);
     return;
   }
-  if (capacity == 0 && name == kCapabilityName &&
-      is_known_to_lack_capabilities(request.get_file_system(), inode_id)) {
-    request.reply_error(ENODATA);
-    return;
+  if (capacity == 0 && name == kCapabilityName && request.get_file_system().is_writer()) {
+    request.get_mount().kernel_inodes.get_inode(inode_id).follows_mode_change = false;
+    if (is_known_to_lack_capabilities(request.get_file_system(), inode_id)) {
+      request.reply_error(ENODATA);
+      return;
+    }
   }
   // For a user attribute the kernel has just checked the read permission, which confirms.
   const bool has_confirmed = std::string_view(name).starts_with(kUserPrefix) ||

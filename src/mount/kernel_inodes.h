@@ -41,6 +41,8 @@ struct KernelInode {
   bool has_pages = false;
   // Its modification time was set while it was mapped, so the write-back of a page must keep it.
   bool has_explicit_time = false;
+  // The last FUSE_SETATTR had a mode, and the kernel has not asked for its capabilities since.
+  bool follows_mode_change = false;
 };
 
 // The inode of each thread's last FUSE_SETATTR, or 0 (writer_pages.h).

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <utility>
 
 #include "base/error.h"
 #include "mount/fuse_request.h"
@@ -48,6 +49,13 @@ bool may_clear_set_id_bits(const FuseRequest& request, InodeId inode_id) {
          request.get_mount().kernel_inodes.get_inode(inode_id).writable_count > 0;
 }
 
+// The kernel tells every change of the owner to clear the set-id bits, also the one with which
+// overlayfs completes a copy, right after its mode. Only chown asks for the capabilities first.
+bool track_copied_owner(KernelInode& inode, const AttributeChange& change) {
+  return std::exchange(inode.follows_mode_change, change.mode.has_value()) && change.uid &&
+         change.gid;
+}
+
 void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values, int fields,
                     fuse_file_info* file_info) {
   const FuseRequest request(handle);
@@ -61,7 +69,8 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
     request.reply_error(EPERM);
     return;
   }
-  const AttributeChange change = decode_attribute_change(*values, fields);
+  AttributeChange change = decode_attribute_change(*values, fields);
+  change.clears_set_id_bits &= !track_copied_owner(mount.kernel_inodes.get_inode(inode_id), change);
   const bool sets_time = change.modification_time.kind != TimeChange::Kind::kKeep;
   if (change.size || sets_time) {
     record_modification(request, inode_id, sets_time);

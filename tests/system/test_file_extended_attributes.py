@@ -31,6 +31,9 @@ rm -r replaced; mkdir replaced; echo new > replaced/new
 chmod 600 directory/file
 ln directory/file link
 mv tree moved-tree
+mv setuid moved-setuid
+chown 1001 chowned
+chmod 6755 changed; chown 1001:1001 changed
 """
 
 
@@ -166,6 +169,9 @@ def test_mount_is_upper_and_lower_directory_of_overlayfs(cluster, writer, reader
     for name in ("changed", "removed", "renamed", "directory/file", "replaced/old", "tree/leaf"):
         (lower / name).parent.mkdir(parents=True, exist_ok=True)
         (lower / name).write_text(name)
+    for name in ("setuid", "chowned"):
+        (lower / name).write_text(name)
+        (lower / name).chmod(0o6755)
     merged.mkdir()
     run_command("cp", "-a", lower, expected)
     run_command("sh", "-ec", OVERLAY_SCRIPT, "sh", expected)
