@@ -19,6 +19,7 @@ namespace {
 // The kernel discards a reply if it has accepted another one for the inode since the request.
 constexpr int kMaxRefreshCount = 1000;
 constexpr mode_t kSearchPermissions = S_IXUSR | S_IXGRP | S_IXOTH;
+constexpr mode_t kReadPermissions = S_IRUSR | S_IRGRP | S_IROTH;
 constexpr Duration kSizePollInterval = 50us;
 
 // Counts up from about 140 billion years ago, so no file has one of these times.
@@ -82,7 +83,7 @@ int InodeProbe::run_task(const std::function<int(InodeProbe&)>& task) {
 
 FileStatus InodeProbe::adjust_status(FileStatus status) const {
   if (S_ISDIR(status.mode)) {
-    status.mode |= needs_search_permission_ ? kSearchPermissions : 0;
+    status.mode |= granted_permissions_;
   } else if (const std::int64_t seconds = modification_seconds_; seconds != 0) {
     status.modification_time.seconds = seconds;
     status.size += needs_extra_byte_ ? 1 : 0;
@@ -90,8 +91,30 @@ FileStatus InodeProbe::adjust_status(FileStatus status) const {
   return status;
 }
 
-// Never follows a symbolic link of the volume. A user other than root may lack the permission to
-// search `parent`, and then the kernel has another mode for the duration of the lookup.
+// A user other than root may lack `permissions` for `directory`, and then the kernel has another
+// mode for the duration of the call.
+FileResult<ThreadDescriptor> InodeProbe::open_with_permissions(
+    int directory, mode_t permissions,
+    absl::FunctionRef<FileResult<ThreadDescriptor>()> open_once) {
+  FileResult<ThreadDescriptor> file = open_once();
+  if (!file && file.error() == EACCES) {
+    is_granting_search_ = true;
+    granted_permissions_ = permissions;
+    for (int count = 0; count < kMaxRefreshCount && !file && file.error() == EACCES; ++count) {
+      file = open_once();
+    }
+    granted_permissions_ = 0;
+    needs_restart_ = false;
+    // This fails only if the real mode has gained those permissions meanwhile.
+    refresh_until(directory, kMaxRefreshCount, [permissions](const struct statx& status) {
+      return (status.stx_mode & permissions) != permissions;
+    });
+    is_granting_search_ = false;
+  }
+  return file;
+}
+
+// Never follows a symbolic link of the volume.
 FileResult<ThreadDescriptor> InodeProbe::open_entry(int parent, const std::string& name,
                                                     InodeId target_id) {
   const auto open_once = [&] {
@@ -100,19 +123,7 @@ FileResult<ThreadDescriptor> InodeProbe::open_entry(int parent, const std::strin
     needs_restart_ = target_id == 0 || !is_private_name(name);
     return ThreadDescriptor::adopt(syscall(SYS_openat2, parent, name.c_str(), &how, sizeof(how)));
   };
-  FileResult<ThreadDescriptor> child = open_once();
-  if (!child && child.error() == EACCES) {
-    is_granting_search_ = needs_search_permission_ = true;
-    for (int count = 0; count < kMaxRefreshCount && !child && child.error() == EACCES; ++count) {
-      child = open_once();
-    }
-    needs_search_permission_ = needs_restart_ = false;
-    // This fails only if the real mode has gained those permissions meanwhile.
-    refresh_until(parent, kMaxRefreshCount, [](const struct statx& status) {
-      return (status.stx_mode & kSearchPermissions) != kSearchPermissions;
-    });
-    is_granting_search_ = false;
-  }
+  FileResult<ThreadDescriptor> child = open_with_permissions(parent, kSearchPermissions, open_once);
   needs_restart_ = false;
   // ELOOP: another thread has just moved the directory above its new parent.
   return std::move(child).map_error([](int error) { return error == ELOOP ? ESTALE : error; });
@@ -122,9 +133,11 @@ FileResult<ThreadDescriptor> InodeProbe::open_private_entry(InodeId inode_id) {
   return open_entry(root_, make_private_name(inode_id), inode_id);
 }
 
-int InodeProbe::write_back_pages() const {
+int InodeProbe::write_back_pages() {
   const FileResult<ThreadDescriptor> root =
-      ThreadDescriptor::adopt(syscall(SYS_openat, root_, ".", O_RDONLY | O_DIRECTORY));
+      open_with_permissions(root_, kSearchPermissions | kReadPermissions, [this] {
+        return ThreadDescriptor::adopt(syscall(SYS_openat, root_, ".", O_RDONLY | O_DIRECTORY));
+      });
   if (!root) {
     return root.error();
   }

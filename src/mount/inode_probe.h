@@ -7,6 +7,8 @@
 // hold the directory's lock meanwhile.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <optional>
 #include <vector>
@@ -40,7 +42,7 @@ class InodeProbe {
   int run_task(const std::function<int(InodeProbe&)>& task);
 
   // Has the kernel queue a FUSE_WRITE for each dirty page.
-  [[nodiscard]] int write_back_pages() const;
+  int write_back_pages();
   // Waits for the reads of the file's pages, writes the dirty ones back, and drops all of them.
   int drop_pages(InodeId inode_id);
   // The same, if `predicate` holds once the file is looked up, which waits for the lock of the root
@@ -74,6 +76,9 @@ class InodeProbe {
  private:
   using DirectoryAction = std::function<int(int descriptor, const DirectoryPlan::Directory&)>;
 
+  FileResult<ThreadDescriptor> open_with_permissions(
+      int directory, mode_t permissions,
+      absl::FunctionRef<FileResult<ThreadDescriptor>()> open_once);
   FileResult<ThreadDescriptor> open_entry(int parent, const std::string& name, InodeId target_id);
   FileResult<ThreadDescriptor> open_private_entry(InodeId inode_id);
   int revalidate_entry(int parent, const std::string& name);
@@ -87,7 +92,7 @@ class InodeProbe {
   std::atomic<InodeId> lookup_target_ = 0;
   std::atomic<bool> needs_restart_ = false;
   std::atomic<bool> is_granting_search_ = false;
-  std::atomic<bool> needs_search_permission_ = false;
+  std::atomic<mode_t> granted_permissions_ = 0;
   std::atomic<bool> needs_extra_byte_ = false;
   std::atomic<std::int64_t> modification_seconds_ = 0;  // Replaces a file's time, unless 0.
 };

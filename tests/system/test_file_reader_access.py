@@ -1,4 +1,4 @@
-"""Who can use a reader's mount, and through which paths."""
+"""Who can use a mount, and through which paths."""
 
 import contextlib
 import ctypes
@@ -8,6 +8,7 @@ import mmap
 import os
 import random
 import shutil
+import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -15,7 +16,7 @@ from pathlib import Path
 import pytest
 
 from harness.files import PROVIDE_FUSE, read_mapping, requires_root, switch_user
-from harness.front_ends import FrontEnd, run_front_end
+from harness.front_ends import FrontEnd, mount_volume, run_front_end
 from harness.programs import RAMVOL, run_command
 from harness.waiting import wait_until
 
@@ -61,18 +62,18 @@ def test_permissions_follow_the_writer(cluster, writer, reader):
 
 
 @contextlib.contextmanager
-def mount_private_reader(cluster, uid):
+def mount_privately(cluster, uid, *options):
     """Mount the volume "files" as `uid`, in a mount namespace of its own."""
     cluster.directory.chmod(0o755)
     home = cluster.make_path("home")
     for name in ("mount", "moved", "container"):
         (home / name).mkdir(parents=True)
     shutil.copy(RAMVOL, home)
-    shutil.copy(cluster.use_token("files", "--read-only").config_path, home / "reader.toml")
+    shutil.copy(cluster.use_token("files", *options).config_path, home / "job.toml")
     run_command("chown", "-R", uid, home)
     process, log_path = cluster.spawn(
         *PROVIDE_FUSE, "setpriv", f"--reuid={uid}", f"--regid={uid}", "--clear-groups",
-        "./ramvol", "--config", "reader.toml", "mount", "files", "mount", "--read-only",
+        "./ramvol", "--config", "job.toml", "mount", "files", "mount", *options,
         program=Path("/usr/bin/env"), cwd=home,
     )
     mount_table = Path(f"/proc/{process.pid}/mountinfo")
@@ -140,7 +141,7 @@ def start_container(writer, reader, uid):
 
 @pytest.mark.parametrize("uid", [0, NOBODY])
 def test_bind_mount_in_another_namespace_needs_no_original(cluster, writer, uid):
-    with mount_private_reader(cluster, uid) as reader:
+    with mount_privately(cluster, uid, "--read-only") as reader:
         moved_path = reader.path.with_name("moved")
         commands = [
             ("mount", "-t", "tmpfs", "none", reader.path),
@@ -159,9 +160,38 @@ def test_bind_mount_in_another_namespace_needs_no_original(cluster, writer, uid)
 
 def test_reader_without_root_needs_no_permission_for_updates(cluster, writer):
     with (
-        mount_private_reader(cluster, NOBODY) as reader,
+        mount_privately(cluster, NOBODY, "--read-only") as reader,
         start_container(writer, reader, NOBODY) as check_change,
     ):
         for path in ("outer", ".", "mapped"):
             (writer.path / path).chmod(0o700)
             check_change()
+
+
+MAPPING_SCRIPT = """
+import mmap, os, sys
+with open(sys.argv[1] + "/file", "w+b") as file:
+    file.truncate(5)
+    mapping = mmap.mmap(file.fileno(), 5)
+    os.chmod(sys.argv[1], 0)
+    mapping[:] = b"store"
+    print("stored", flush=True)
+    sys.stdin.read()
+    os._exit(0)
+"""
+
+
+def test_writer_without_root_needs_no_permission_to_save_mapped_stores(cluster):
+    cluster.create_volume("files")
+    with mount_privately(cluster, NOBODY) as writer:
+        process, log_path = cluster.spawn(
+            "nsenter", "--mount", "--target", writer.process.pid, f"--setuid={NOBODY}",
+            f"--setgid={NOBODY}", "/usr/bin/python3", "-c", MAPPING_SCRIPT, writer.path,
+            program=Path("/usr/bin/env"), stdin=subprocess.PIPE,
+        )
+        wait_until(lambda: "stored" in log_path.read_text(), "the process had stored")
+        assert writer.stop() == 0
+        process.stdin.close()
+        process.wait(30)
+    with mount_volume(cluster, "files", "--read-only") as reader:
+        assert (reader.path / "file").read_bytes() == b"store"
