@@ -143,6 +143,11 @@ Result<std::string> ClientStack::create_token(const VolumeRoute& route, bool is_
   return encode_token(credential_.key, route, is_read_only);
 }
 
+void ClientStack::report_seal(const std::string& volume_name) {
+  std::ignore = wait_for_result<control::VolumeSummary>(
+      [&](const auto& callback) { root_client_->get_volume_info(volume_name, callback); });
+}
+
 void ClientStack::add_connection_warning(Error& error) {
   const bool may_be_cause =
       error.code == ErrorCode::kPermissionDenied || error.code == ErrorCode::kNoQuorum;

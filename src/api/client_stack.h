@@ -61,6 +61,10 @@ class ClientStack {
   Result<std::shared_ptr<VolumeIo>> wait_for_attachment(AttachRequest request,
                                                         const std::function<bool()>& is_cancelled);
 
+  // Runs the loop until the root has asked the replicas of a volume that was just sealed, or has
+  // failed to answer. A later creation then waits for the reservation that the volume gives back.
+  void report_seal(const std::string& volume_name);
+
   // Appends the cause of a recent failed handshake to an error that it may explain.
   void add_connection_warning(Error& error);
 

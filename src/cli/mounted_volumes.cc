@@ -266,6 +266,8 @@ Result<void> MountedVolumes::unmount_all(bool has_job_succeeded) {
   for (Volume& volume : volumes_) {
     if (result && volume.cache && volume.request.seals_volume()) {
       volume.cache->publish_clone(*stack_, volume.route.volume_id);
+    } else if (result && has_job_succeeded && volume.request.seals_volume()) {
+      stack_->report_seal(volume.route.name);
     }
   }
   return result;

@@ -151,6 +151,7 @@ Result<void> run_seal(CommandContext& context, const NamedVolumeOptions& options
   RAMVOL_RETURN_IF_ERROR(route);
   RAMVOL_RETURN_IF_ERROR(
       client->call_data<void>(&DataClient::seal_volume, *route, options.busy_timeout));
+  client->get_stack().report_seal(options.volume_name);
   print_result(context, {{"name", options.volume_name}, {"sealed", true}},
                "Sealed volume " + options.volume_name);
   return {};

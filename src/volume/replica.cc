@@ -311,7 +311,8 @@ std::uint64_t Replica::get_live_bytes() const {
   const std::uint64_t live_bytes = stored_bytes -
                                    std::min(usage_record_.reclaimable_bytes, stored_bytes) +
                                    std::min(usage_record_.inherited_bytes, size_bytes);
-  return std::min(live_bytes, std::max(size_bytes, stored_bytes));
+  return std::min(std::max(live_bytes, usage_record_.min_used_bytes),
+                  std::max(size_bytes, stored_bytes));
 }
 
 Duration Replica::get_idle_time() const {

@@ -28,6 +28,9 @@ struct LayerInfo {
 struct UsageRecord {
   std::uint64_t inherited_bytes = 0;    // Of the files' pages that are in layers.
   std::uint64_t reclaimable_bytes = 0;  // Stored for unlinked files, until the space is needed.
+  // The files' pages, of which those of fallocate are not stored. It is rounded down to whole MiB,
+  // so that few changes rewrite the record.
+  std::uint64_t min_used_bytes = 0;
 
   bool operator==(const UsageRecord&) const = default;
 };

@@ -129,6 +129,32 @@ def test_list_and_status_show_the_usage_of_a_mounted_volume(cluster):
         wait_until(lambda: not list_nearly_full_names(), "the volume had space")
 
 
+def test_used_bytes_count_allocated_pages(cluster):
+    def get_used_mib():
+        return cluster.get_volume_info("files")["used_bytes"] // MIB
+
+    # Beside a writer, the replicas read its usage record once in each heartbeat interval.
+    with mount_volume(cluster, cluster.create_volume("files")) as mount:
+        (mount.path / "written").write_bytes(bytes(2 * MIB))
+        with open(mount.path / "allocated", "wb") as file:
+            os.posix_fallocate(file.fileno(), 0, 8 * MIB)
+        wait_until(lambda: get_used_mib() == 10, "both files counted")
+        (mount.path / "allocated").unlink()
+        (mount.path / "written").touch()
+        wait_until(lambda: get_used_mib() == 2, "only the written file counted")
+
+
+def test_creation_after_a_seal_gets_the_released_reservation(start_cluster):
+    cluster = start_cluster(3)
+    size = cluster.list_nodes()[0]["capacity_bytes"] * 2 // 3 // MIB * MIB
+    directory = cluster.make_path("mount")
+    for index in range(2):
+        cluster.run("volume", "seal", cluster.create_volume(f"sealed-{index}", size=size))
+        volume = f"job-{index}:{directory}"
+        cluster.run("run", "--seal", "--size", size, "--volume", volume, "--", "true")
+    cluster.create_volume("last", size=size)
+
+
 def test_token_reads_the_layers_of_its_clone_without_the_root(cluster):
     data = create_parent(cluster)
     cluster.run("volume", "clone", "parent", "clone")
