@@ -24,8 +24,10 @@ authority, and it repeats one command until each replica's report agrees. That h
 - Apply compared a retirement with the replica's ttl, so replicas with different ttls would have diverged. The leader proposes a
   retirement only with all earlier entries applied, so that comparison could never fail, and we removed it. Old and new daemons agree.
 - A replica with an old, shorter ttl could lead and retire the volume. So a ttl is confirmed only once every replica has it, and is `unknown_outcome` while a node is
-  silent. A stale size can only refuse a write explicitly, so growth needs a majority. Before a new ttl, the command commits a reader's renewal. Without it,
+  silent. A stale size can only refuse a write explicitly, so growth needs a majority. Before a new ttl, the command attaches as a reader. Without that,
   `--ttl 1h` would delete a volume that has been idle for two hours at once.
+- Readers renewed only if the volume had a ttl at their attach, so a later ttl deleted it under them. They now always renew, which costs a volume with readers at most one
+  entry in 1.25 s. A leader without a ttl could answer without an entry, but a leader that gets the ttl late would then retire the volume at once.
 
 A token carries the size, so an attach now asks the replica for its parameters. We had left that out; the first system test of a grown volume failed.
 

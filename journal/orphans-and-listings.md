@@ -18,7 +18,8 @@ Only the last was built. A volume reserves its whole size, so the orphans take n
 that alters it. A timer would also notice a `close`, but its batch could fail a mount that has nothing to save. Space is taken from the oldest orphan first,
 because a reader that has just opened a file is the most likely to need it.
 
-A seal would keep the orphans for good. `run --seal` cannot know the readers either, so it deletes only those past the 30 s. `volume seal` has no
+A seal would keep the orphans for good. `run --seal` first deleted those past the 30 s, which could end a reader's running program although no space was needed. Readers now
+renew on every volume, so the writer's renewals tell it whether there are any, and it deletes those orphans only if not. `volume seal` has no
 mount, and deletes none.
 
 `statfs` subtracted each orphan from the usage, which no longer scales. The tree now keeps the sums.

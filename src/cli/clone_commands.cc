@@ -49,16 +49,6 @@ Result<void> run_clone(CommandContext& context, const CloneOptions& options) {
   return {};
 }
 
-// A reader's renewal restarts the ttl. Else a new ttl could end at once, and the old one could end
-// before the update has reached the replicas.
-Result<void> restart_ttl(ClusterClient& client, VolumeRoute route) {
-  route.parameters.ttl = kMinTtl;
-  return client
-      .call_data<std::shared_ptr<VolumeIo>>(&DataClient::attach,
-                                            AttachRequest{.route = std::move(route)})
-      .map([](const auto& /*attachment*/) {});
-}
-
 Result<void> run_update(CommandContext& context, const UpdateOptions& options) {
   const VolumeUpdate update{
       options.size_option->empty() ? std::nullopt : std::optional(options.size_bytes),
@@ -71,9 +61,15 @@ Result<void> run_update(CommandContext& context, const UpdateOptions& options) {
   RAMVOL_RETURN_IF_ERROR(client);
   const auto route = client->call_root<VolumeRoute>(&RootClient::find_volume, options.volume_name);
   RAMVOL_RETURN_IF_ERROR(route);
+  // Without a reader, a new ttl could end at once, and the old one could end before the update has
+  // reached the replicas.
+  Result<std::shared_ptr<VolumeIo>> reader;
   if (update.ttl && route->parameters.is_deleted == 0) {
-    RAMVOL_RETURN_IF_ERROR(restart_ttl(*client, *route));
+    AttachRequest request{.route = *route};
+    request.route.parameters.ttl = kMinTtl;  // The attach is then a renewal.
+    reader = client->call_data<std::shared_ptr<VolumeIo>>(&DataClient::attach, request);
   }
+  RAMVOL_RETURN_IF_ERROR(reader);
   RAMVOL_RETURN_IF_ERROR(
       client->call_root<void>(&RootClient::update_volume, route->volume_id, update));
   const std::uint64_t size_bytes = update.size_bytes.value_or(route->parameters.size_bytes);

@@ -26,6 +26,23 @@ Result<void> check_layers(const VolumeRoute& route) {
   return {};
 }
 
+// The first request shows that the volume is available, and whether it has a ttl that the route
+// lacks. That could end before the first periodic renewal.
+void submit_reader_attach(const std::shared_ptr<Channel>& channel,
+                          std::function<void(const Call&, const Result<Reply>&)> callback) {
+  const auto has_ttl = [channel] { return channel->get_route().parameters.ttl > Duration::zero(); };
+  channel->submit_call(
+      {.request = {.type = has_ttl() ? RequestType::kRenewReader : RequestType::kRead,
+                   .flags = ClientRequest::kAsksForParameters},
+       .callback = [=, callback = std::move(callback)](const Call& call, const auto& reply) {
+         if (reply && call.request.type == RequestType::kRead && has_ttl()) {
+           submit_reader_attach(channel, callback);
+         } else {
+           callback(call, reply);
+         }
+       }});
+}
+
 }  // namespace
 
 DataClient::DataClient(Runtime& runtime, VolumeLocator& locator, DataClientOptions options)
@@ -58,7 +75,8 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
     callback(check_verdict(channel->get_route(), reply).map([&](const Reply& ok) {
       const bool is_writer = call.request.type == RequestType::kGrant;
       const Grant grant{is_writer ? ok.response.writer_term : WriterTerm{},
-                        call.request.attachment_id, *call.first_send_time};
+                        call.request.attachment_id, *call.first_send_time,
+                        ok.response.has_flag(ClientResponse::kHasReaders)};
       auto session = std::make_shared<Session>(dispatcher, channel, grant, layers);
       session->start_renewal();
       return std::shared_ptr<VolumeIo>(std::move(session));
@@ -70,12 +88,7 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
                           compute_deadline(dispatcher, request.busy_timeout), start_session);
     return;
   }
-  // A reader's first request shows that the volume is available.
-  const bool has_ttl = channel->get_route().parameters.ttl > Duration::zero();
-  channel->submit_call(
-      {.request = {.type = has_ttl ? RequestType::kRenewReader : RequestType::kRead,
-                   .flags = ClientRequest::kAsksForParameters},
-       .callback = std::move(start_session)});
+  submit_reader_attach(channel, std::move(start_session));
 }
 
 void DataClient::start_standby_renewal(VolumeIo& attachment) {

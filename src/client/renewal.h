@@ -14,6 +14,7 @@ struct Grant {
   WriterTerm writer_term{};  // 0 for a read attachment.
   AttachmentId attachment_id;
   Time send_time{};  // The first transmission of the grant.
+  bool has_readers = false;
 };
 
 // Returns a renewal that counts from `now`, without a callback.

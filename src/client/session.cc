@@ -33,7 +33,8 @@ Session::Session(Dispatcher& dispatcher, std::shared_ptr<Channel> channel, const
     : dispatcher_(dispatcher),
       channel_(std::move(channel)),
       grant_(grant),
-      layers_(std::move(layers)) {
+      layers_(std::move(layers)),
+      has_readers_(grant.has_readers) {
   renewal_record_->record_renewal(grant.send_time, *channel_);
   update_deadline();
 }
@@ -123,28 +124,20 @@ void Session::end_attachment(const Error& error) {
   });
 }
 
-bool Session::needs_renewal() const {
-  return is_writer() || channel_->get_route().parameters.ttl > Duration::zero();
-}
-
 // Attachments that a client began together get random phases, so that they do not renew in one
 // burst.
 void Session::start_renewal() {
-  if (needs_renewal()) {
-    renewal_time_ = grant_.send_time + kRenewalInterval;
-    if (dispatcher_.get_channel_count() > 1) {
-      renewal_time_ -=
-          Duration(dispatcher_.get_runtime().generate_random() % kRenewalInterval.count());
-    }
-    start_timer(renewal_time_);
+  renewal_time_ = grant_.send_time + kRenewalInterval;
+  if (dispatcher_.get_channel_count() > 1) {
+    renewal_time_ -=
+        Duration(dispatcher_.get_runtime().generate_random() % kRenewalInterval.count());
   }
+  start_timer(renewal_time_);
 }
 
 void Session::start_standby_renewal(Dispatcher& dispatcher) {
-  if (needs_renewal()) {
-    std::make_shared<StandbyRenewer>(dispatcher, channel_->get_route(), grant_, renewal_record_)
-        ->renew_if_overdue();
-  }
+  std::make_shared<StandbyRenewer>(dispatcher, channel_->get_route(), grant_, renewal_record_)
+      ->renew_if_overdue();
 }
 
 void Session::stop_renewal() {
@@ -191,6 +184,7 @@ void Session::handle_renewal_reply(const Call& call, const Result<Reply>& reply)
     return;
   }
   if (checked_reply) {
+    has_readers_ = checked_reply->response.has_flag(ClientResponse::kHasReaders);
     renewal_record_->record_renewal(call.submit_time, *channel_);
     update_deadline();
   } else if (is_writer() && checked_reply.error().code != ErrorCode::kNoQuorum) {

@@ -19,7 +19,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
           LayerReader layers);
   ~Session() override { stop_renewal(); }
 
-  // Starts the renewals. A reader renews only to keep a volume with a ttl alive.
+  // Starts the renewals. A reader renews also without a ttl, since the volume can get one later.
   void start_renewal();
   // Adds a StandbyRenewer to `dispatcher`, which may belong to another thread.
   void start_standby_renewal(Dispatcher& dispatcher);
@@ -35,6 +35,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   Result<void> check_attachment() override;
   Duration get_remaining_time() override;
   Duration estimate_volume_time() override;
+  [[nodiscard]] bool has_readers() const override { return has_readers_; }
   void watch_writes(std::uint64_t log_index, std::function<void()> callback) override;
 
  private:
@@ -45,7 +46,6 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   };
 
   [[nodiscard]] bool is_writer() const { return grant_.is_writer(); }
-  [[nodiscard]] bool needs_renewal() const;
   [[nodiscard]] ClientRequest create_request(RequestType type) const;
   [[nodiscard]] Result<void> validate_extent(const Extent& extent) const;
   [[nodiscard]] Result<Call> prepare_write(WriteBatch batch);
@@ -75,6 +75,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   std::shared_ptr<Channel> channel_;
   Grant grant_;
   LayerReader layers_;
+  bool has_readers_;
 
   std::shared_ptr<RenewalRecord> renewal_record_ = std::make_shared<RenewalRecord>();
   Time deadline_ = kNever;  // As of the last update_deadline().

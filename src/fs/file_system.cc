@@ -453,9 +453,9 @@ void FileSystem::change_extended_attribute(const Caller& caller, InodeId inode_i
       std::move(callback));
 }
 
-void FileSystem::delete_orphans(bool keeps_recent_orphans) {
-  if (writer_) {
-    writer_->delete_orphans(keeps_recent_orphans);
+void FileSystem::delete_old_orphans() {
+  if (writer_ && !channel_.get_volume().has_readers()) {
+    writer_->delete_orphans(/*keeps_recent_orphans=*/true);
   }
 }
 

@@ -91,9 +91,9 @@ class FileSystem {
   void allocate_range(const Caller& caller, InodeId inode_id, std::uint64_t offset,
                       std::uint64_t length, AllocateMode mode, ChangeCallback callback);
 
-  // Frees the unlinked files that are not open on this writer, before a seal makes them permanent.
-  // `keeps_recent_orphans` excepts those within orphan_grace_period. await_changes() sends this.
-  void delete_orphans(bool keeps_recent_orphans);
+  // Frees the closed files that were unlinked before orphan_grace_period, since a seal would keep
+  // them for good. Does nothing while a reader may have one open. await_changes() sends this.
+  void delete_old_orphans();
 
   // Completes once all changes so far are acknowledged. This and await_inode() fail if the writer
   // has ended.

@@ -32,9 +32,8 @@ class Mount : private Poller {
   // for the copy of its layers if that is required.
   Result<CloneSummary> stop_for_publishing();
 
-  // Call it before stop() if the volume is to be sealed, which would keep them for good. Readers
-  // keep the files that were unlinked within the grace period.
-  void delete_old_orphans() { state_.file_system->delete_orphans(/*keeps_recent_orphans=*/true); }
+  // Call it before stop() if the volume is to be sealed.
+  void delete_old_orphans() { state_.file_system->delete_old_orphans(); }
 
   // Returns whether another process has unmounted the directory.
   [[nodiscard]] bool is_unmounted() const { return state_.session->is_unmounted(); }

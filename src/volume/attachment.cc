@@ -158,7 +158,8 @@ void record_write(VolumeState& state, LogIndex index, const EntryHeader& header,
 
 Verdict apply_attachment_entry(VolumeState& state, LogIndex index, const EntryHeader& header,
                                Bytes body) {
-  if (state.is_retired != 0) {
+  // A retired volume can remain as a layer.
+  if (state.is_retired != 0 && header.kind != EntryKind::kVerify) {
     return Verdict::kRetired;
   }
   switch (header.kind) {

@@ -12,6 +12,7 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
   const RaftState& raft_state = raft_.get_state();
   const ReplicaStore& store = raft_state.store;
   const VolumeState& state = store.get_volume_state();
+  const GroupTime group_time = raft_state.get_group_time();
   Bytes configuration;
   if (store.configuration->version > requester.configuration_version) {
     flags |= ClientResponse::kHasConfiguration;
@@ -25,10 +26,11 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
   flags |= raft_.get_leader() != nullptr ? ClientResponse::kIsLeader : 0;
   flags |= state.is_sealed != 0 ? ClientResponse::kIsSealed : 0;
   flags |= is_congested_ || context_.raft.flow.is_saturated() ? ClientResponse::kIsCongested : 0;
+  flags |= state.reader_expiry_time > group_time ? ClientResponse::kHasReaders : 0;
   const ClientResponse response{
       .tag = requester.tag,
       .raft_term = raft_state.get_term(),
-      .group_time = raft_state.get_group_time(),
+      .group_time = group_time,
       .log_index = state.applied_index,
       .used_bytes = store.index.get_page_count() * kPageSize,
       .writer_term = state.writer.term,

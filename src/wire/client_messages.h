@@ -104,6 +104,7 @@ struct ClientResponse {
   static constexpr std::uint8_t kIsWitnessed = 16;
   static constexpr std::uint8_t kIsCongested = 32;  // Its requests wait for their turn on a link.
   static constexpr std::uint8_t kHasParameters = 64;
+  static constexpr std::uint8_t kHasReaders = 128;  // The last renewal of a reader has not lapsed.
 
   CallTag tag;
   RaftTerm raft_term{};

@@ -42,7 +42,7 @@ struct VolumeState {
   GroupTime expiry_time{};         // Exclusive: a write with this stamp is refused.
   LogIndex renewal_index = 0;      // The last accepted grant or renewal; 0 once released.
   Duration attachment_age{};       // At that renewal, on the client's clock.
-  GroupTime reader_expiry_time{};  // Only maintained for a volume with a ttl.
+  GroupTime reader_expiry_time{};  // Readers of release 0.1.0 renew it only with a ttl.
 
   std::array<char, kMaxHolderNameBytes + 1> holder_name{};  // Zero-terminated.
   std::uint16_t is_sealed = 0;

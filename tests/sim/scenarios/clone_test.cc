@@ -42,6 +42,7 @@ TEST_F(Clones, ReadAParentWhoseTtlHasEnded) {
     ASSERT_TRUE(wait_until_settled());
   }
   EXPECT_EQ(read_layer(cluster.attach_reader(clone_id).value(), 0), "inherits");
+  EXPECT_OK(cluster.get_operator_client().start_verify(parent_id).wait_for_result());
 }
 
 TEST_F(Clones, StartWithASuperblockOnEveryReplica) {
@@ -224,6 +225,47 @@ TEST_F(VolumeUpdates, ConfirmATtlOnlyOnceEveryReplicaHasIt) {
   EXPECT_TRUE(follower.get_status(volume_id)->parameters == VolumeParameters{2 * kMiB});
   cluster.advance_time(15s);
   EXPECT_TRUE(wait_for_volumes({volume_id}));
+}
+
+TEST_F(VolumeUpdates, KeepAVolumeForAReaderFromBeforeItsTtl) {
+  const VolumeId volume_id = create_files_volume({"volume", {kMiB}}).value().volume_id;
+  const Attachment reader = cluster.attach_reader(volume_id).value();
+  cluster.advance_time(3s);
+  ASSERT_OK(call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.ttl = 2s}));
+
+  cluster.advance_time(20s);
+  EXPECT_OK(reader.read_bytes(0, 1));
+  ASSERT_OK(reader.release_attachment());
+  EXPECT_TRUE(wait_for_volumes({}));
+}
+
+TEST_F(VolumeUpdates, KeepAVolumeForAReaderWhoseRouteLacksItsTtl) {
+  const VolumeRoute route = create_files_volume({"volume", {kMiB}}).value();
+  ASSERT_OK(call_root(&RootClient::update_volume, route.volume_id, VolumeUpdate{.ttl = 2s}));
+  SimulatedClient& job = cluster.add_client();
+  const auto attach = [&](const auto& callback) {
+    job.get_data_client().attach({route}, callback);
+  };
+  const auto reader = job.start_operation<std::shared_ptr<VolumeIo>>(attach).wait_for_result();
+  ASSERT_OK(reader);
+
+  cluster.advance_time(20s);
+  EXPECT_OK(call_root(&RootClient::find_volume, "volume"));
+}
+
+TEST_F(Clones, TellTheirWriterWhetherAReaderIsAttached) {
+  create_parent("parent", "inherits");
+  const VolumeId clone_id = clone_volume("parent", "clone").value().volume_id;
+  const Attachment reader = cluster.attach_reader(clone_id).value();
+  cluster.advance_time(3s);
+  const Attachment writer = cluster.attach_writer(clone_id).value();
+  EXPECT_TRUE(writer.get_volume_io()->has_readers());
+  cluster.advance_time(15s);
+  EXPECT_TRUE(writer.get_volume_io()->has_readers());
+
+  reader.drop_attachment();
+  cluster.advance_time(15s);
+  EXPECT_FALSE(writer.get_volume_io()->has_readers());
 }
 
 }  // namespace

@@ -155,7 +155,7 @@ TEST_F(FileSystemTest, KeepsOpenOrphanEvenIfVolumeIsFull) {
   EXPECT_EQ(writer.get_free_pages(), kMiB / kPageSize);
 }
 
-TEST_F(FileSystemTest, DeletesClosedOrphansBeforeSeal) {
+TEST_F(FileSystemTest, DeletesOldOrphansBeforeSealUnlessAReaderIsAttached) {
   const InodeId old_id = create_file("old", "old");
   const InodeId open_id = create_file("open", "open");
   const InodeId recent_id = create_file("recent", "recent");
@@ -163,12 +163,13 @@ TEST_F(FileSystemTest, DeletesClosedOrphansBeforeSeal) {
   ASSERT_TRUE(writer.unlink("old") && writer.unlink("open"));
   writer.advance_time(31s);
   ASSERT_TRUE(writer.unlink("recent"));
-  for (const bool keeps_recent_orphans : {true, false}) {
-    writer.file_system.delete_orphans(keeps_recent_orphans);
+  for (const bool has_readers : {true, false}) {
+    volume.has_readers = has_readers;
+    writer.file_system.delete_old_orphans();
     ASSERT_TRUE(
         writer.wait_for<Result<void>>([&](auto done) { writer.file_system.await_changes(done); }));
-    EXPECT_EQ(get_error(reader.read(old_id)), ESTALE);
-    EXPECT_EQ(get_error(reader.read(recent_id)), keeps_recent_orphans ? 0 : ESTALE);
+    EXPECT_EQ(get_error(reader.read(old_id)), has_readers ? 0 : ESTALE);
+    EXPECT_EQ(reader.read(recent_id), "recent");
     EXPECT_EQ(reader.read(open_id), "open");
   }
 }

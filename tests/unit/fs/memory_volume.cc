@@ -70,6 +70,8 @@ class MemoryVolume::Attachment : public ClockedVolumeIo {
 
   std::chrono::nanoseconds estimate_volume_time() override { return volume_.volume_time; }
 
+  [[nodiscard]] bool has_readers() const override { return volume_.has_readers; }
+
   // This volume has no clock, so only a write completes a watch.
   void watch_writes(std::uint64_t log_index, std::function<void()> callback) override {
     (log_index < volume_.log_index_ ? volume_.read_steps_ : volume_.watches_)

@@ -43,6 +43,7 @@ class MemoryVolume {
   std::vector<std::shared_ptr<MemoryVolume>> layers;  // The parent is the last.
   std::chrono::nanoseconds volume_time{};
   bool is_sealed = false;
+  bool has_readers = false;
   bool is_paused = false;               // Makes run_step() return false.
   std::optional<ErrorCode> read_error;  // Fails every read while set.
   std::size_t read_count = 0;
