@@ -313,6 +313,7 @@ Result<Call> Session::prepare_read(const ReadRequest& request) {
     append_bytes(call.trailer, get_record_bytes(extent));
   }
   call.request.extent_count = static_cast<std::uint16_t>(request.extents.size());
+  call.is_bulk = request.is_prefetch;
   if (request.unchanged_since_index) {
     call.request.flags = ClientRequest::kIsConditional;
     call.request.argument = *request.unchanged_since_index;
@@ -355,7 +356,6 @@ void Session::read_since_async(ReadRequest request, std::optional<std::uint64_t>
     call->request.flags = ClientRequest::kIsConditional | ClientRequest::kComparesPages;
     call->request.argument = copy.log_index;
   }
-  call->is_bulk = request.is_prefetch;
   call->callback = [self = shared_from_this(), copy = std::move(copy),
                     callback = std::move(callback)](const Call& read, const Result<Reply>& reply) {
     self->handle_read_reply(read, reply, copy, callback);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/scenarios/clone_scenario.h"
+#include "wire/client_messages.h"
 #include "wire/peer_messages.h"
 
 namespace ramvol::sim {
@@ -117,6 +118,30 @@ TEST_F(Clones, SpreadTheirReadsOverTheReplicasOfAParent) {
     EXPECT_GE(node->get_data_plane()->get_counters().read_bytes - read_bytes,
               kReaderCount / 6 * kTextExtent.length);
   }
+}
+
+TEST_F(Clones, PrefetchFromALayerAsBulk) {
+  create_parent("parent", "inherits");
+  const Attachment clone =
+      cluster.attach_reader(clone_volume("parent", "clone").value().volume_id).value();
+  std::set<bool> bulk_flags;
+  network.set_frame_filter([&](const Host&, const Host&, const Frame& frame) {
+    if (frame.type == FrameType::kClientRequest) {
+      if (const auto request = load_record<ClientRequest>(frame.body);
+          request.type == RequestType::kRead) {
+        bulk_flags.insert((request.flags & ClientRequest::kIsBulk) != 0);
+      }
+    }
+    return FrameAction::kDeliver;
+  });
+  const auto start_read = [&](const Callback<ReadResult>& callback) {
+    clone.get_volume_io()->read_layer_async(0, {.extents = {kTextExtent}, .is_prefetch = true},
+                                            callback);
+  };
+
+  ASSERT_OK(clone.get_client().start_operation<ReadResult>(start_read).wait_for_result());
+  EXPECT_THAT(bulk_flags, testing::ElementsAre(true));
+  network.set_frame_filter({});
 }
 
 TEST_F(Clones, AreLostWithALayer) {
