@@ -81,6 +81,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [The simulator](simulator.md)
 - [Planted bugs](planted-bugs.md)
 - [A checker without a search](history-checker.md)
+- [Checking caches and clones from outside](cache-histories.md)
 - [Checking a mount against mappings, deferred writes and other users](mount-histories.md)
 - [Guests for other kernels: the host's files over 9p](kernel-guests.md)
 - [Failures of comparable systems, as tests](known-failures.md)

@@ -1,0 +1,61 @@
+# Checking caches and clones from outside
+
+**Problem.** A cache promises that each job sees one complete version, that a key is a register, that only exit code 0 publishes,
+and that nothing is left behind. The [history checker](history-checker.md) knew only volumes with one writer at a time.
+
+| Question | Options | Choice |
+|---|---|---|
+| What must a job see? | Compare digests of the whole tree; replay a lineage of seeds; **store a manifest in the version** | A digest needs every file read first, so no write would meet an inherited page that the mount has not cached. A lineage grows without bound. Neither was built. The manifest lists each file's edits, and the checker compares only its digest with the publisher's |
+| Is a key linearizable? | The known order of writes, as for volumes; **a search** | Publishers are concurrent, and deletions all write the same value. Few operations of a key are open at once, so the search keeps every state. 4,000 jobs of 6 machines and 2.1 million other operations are merged and checked in 13 s |
+| P1 to P4 on a clone | A new workload; **the existing one, with one history for a chain of clones** | A parent's last state is then what the clone's first reads must show, with no new rule |
+
+## Can it fail?
+
+Each figure is one run of `test_cache_history.py` on a shared machine.
+
+| Planted bug | Seconds | Result |
+|---|---|---|
+| A partial write does not merge the inherited page | 10 | 122 `corrupt_version`. In `test_history.py`, 172 `stale_read` |
+| Flattening overwrites changed pages | 40 | 4 `corrupt_version` |
+| A failed job publishes | 10 | 11 `unpublished_version_visible`, 13 `wrong_result` |
+| The root drops some publications | 10 | `stale_version` |
+| Replaced versions are not collected | 10 | Unreferenced volumes at the end |
+| A lost layer reads as zeros | 150; 90 | **Missed** while two anchors were killed, since the third replica still serves a layer. With all three, 6 `corrupt_version` |
+| A copy without its checkpoint counts as complete | 40 | **Missed.** `Model.MatchesThroughChainsOfClones` catches it |
+
+## Found by using caches
+
+| Finding | State |
+|---|---|
+| A clone of a version that had also used up its reserve for metadata refused overwrites of inherited files. Through `O_RDWR` that failed the mount, and so every later job of the key | Fixed: a clone is charged like a plain volume |
+| The second of two successive jobs got `no_space` on an empty cluster, because the sealed version kept its full reservation for 0.1 to 0.45 s | Fixed: the creation waits |
+| `--ttl 1ms` was refused only at the publication, with exit code 0, and `--ttl 0` meant 7 days | Fixed |
+| `volume verify` of a layer gives `not_found` if its ttl has ended, but works if it was deleted | Not fixed. Reads, rebuilds and salvage work |
+
+These behaved as documented: a key that expires or is deleted under a job; a clone that is deleted or unmounted under its job; a mapped store of a
+process that outlives the command; inode numbers, times, links and holes after 40 versions; 100,000 files through a flattening; 32 layers
+through two drains; a paused root at the publication; one, two and three paused replicas of a version; salvage of an expired, lost layer; and `cluster recover-root`.
+
+## A false alarm
+
+`operation_timeout` for six reads on two reader mounts, which succeeded after 12.5 s. Two outages of 6.0 s were 0.25 s apart, and the first answers came 14 ms
+before the second. A writer has two successive calls of 6.2 s there, and a reader that missed the gap failed after 8.02 s. Each of the six reads is several
+requests, so we infer that one waited for each outage; the history does not record single requests. No majority was absent for 10 s. An operation on a mount
+now counts from a second outage that begins within its first 10 s. The API and NBD keep the old rule.
+
+## Second review of changed tests
+
+By a reviewer (a model) who wrote neither the product nor these changes, for every existing test that changed after `2eeacd0`.
+
+| Change | As strict as before? |
+|---|---|
+| The differential test skipped `chown` of another user's set-id file | **No.** It now expects the documented result. 60 seeds pass |
+| It set the mtime on both sides after a truncation that keeps the size | **No:** the mount's own mtime went unchecked. Now only tmpfs is adjusted |
+| Two space tests count from the size less the reserve for metadata | Yes, for the new promise. The 1% margin stays |
+| The seeds draw budgets from 32 KiB and windows from 64 KiB, where the removed queues started at 1 KiB | **Narrower**, but these are other parameters |
+| `QueuedResponses` replaces a test that held all append responses for 12 s | It tests a real queue, and allows 100 ms. It no longer covers responses that never arrive, which only the removed keepalives bypassed |
+| 18% of the seeds with a root and minority losses now break a path instead | Fewer runs of one kind for a new kind. Its allowance of one election applies only to the new runs |
+| `DoesNotVoteTwiceInOneTerm` aligns its candidates; `RepeatsARefusal…` drops only responses; `IsNotInferredFromAnOutdatedRoute` also drops proxy requests; `DelaysAWrite…` also limits the relay's link | Yes: each keeps its premise under new mechanisms, with the same assertions |
+| Two `SlowLinks` tests lose a removed parameter; a burst grows from 600 to 900 creations | Yes |
+| `RetiresOnlyAfter…` checks the ttl apart from the entry | Yes: the leader now decides it, and only with its whole log applied |
+| The test of `bench/jobs.py` no longer names its steps | Yes: they must still be positive and add up |
