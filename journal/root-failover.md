@@ -31,7 +31,7 @@ followers share one core with a busy loop, and get about a quarter of it.
 |---|---|---|
 | Before | 2,824, of which 476 `unknown_outcome`; no leader 24 s later | Could not start |
 | Without the wait for handshakes and the growing window | 1,667, of which 4 `unknown_outcome` | 0; 2.8 s |
-| With all | 0; 5.3 s, and 3.3 to 3.6 s on eight machines | 0; 2.7 s |
+| With all changes above | 0; 5.3 s, and 3.3 to 3.6 s on eight machines | 0; 2.7 s |
 
 No node was declared dead in the last row. With a quarter of a core, the pause **misses the target of 3 s**. With unrestricted voters and 100 creations per second from two
 long-lived clients, the second build's slowest creation took 1.3 s after the pause and 0.1 s after the kill.
@@ -49,6 +49,27 @@ The capped run had no root election. It is lighter than the one that failed: it 
 Simulated (`RootCappedLink`, 30 nodes, the leader's link at 20 Mbit/s and full of writes, 1,200 creations and deletions): no error, death or root election. A job that starts
 during that burst takes up to 7 s. The test's first version also attached and filled every volume. It had 101 failed creations before the last row above, and none after it. But it
 lost writes, and later a job, probably because the heartbeats of 1,200 groups take half of such a link. Credits do not limit those.
+
+## The order of handshakes
+
+On 100 machines, before the wait for handshakes, the root collapsed without any fault once 200 processes started per second. Its log had 37,000 suspicions, nearly all after
+3.0 to 3.7 s. Handshakes, the sessions that nodes had opened and the clients' requests took turns in one time slice, and a turn took that long. Three more changes followed:
+
+1. Key exchanges have one time slice, and control connections another (`net/transport.cc`).
+2. At a round trip of 50 ms, the hedge after 100 ms had connected every client to every voter. It now waits 0.4 s for a node whose machine has accepted the connection.
+3. The last step of a handshake uses the second slice. In one queue of 2.5 s, every handshake timed out after its expensive step.
+
+Failed jobs of 3,400 in successive pauses of the leader, with the set-up above, a round trip of 50 ms, and all voters on a quarter of a core:
+
+| Build | Failed jobs | Without a fault; after a kill |
+|---|---|---|
+| None of the three | 0, 0, 780, 1,912, 0 | 0; 0 |
+| The first two | 1,367, 0, 319, 35, 0 | 0; 0 |
+| All three | 0, 0, 0, 1,082 | Not run |
+
+**These runs do not show a gain**, and the set-up did not reproduce the collapse without a fault. Each change has a test that fails without it. 400 new clients per second seem to be about what a quarter of a core
+can admit: four of the six failures had their successor on one machine, which never passed. Beyond that rate jobs still fail, also with `unknown_outcome`, but the root recovers by itself.
+Where none failed, the slowest creation took 5 to 11 s. A cheaper handshake, or one connection for all jobs of a machine, would raise the limit. Neither was built.
 
 ## Options that were not built
 
