@@ -47,6 +47,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Flow control by credits](flow-control.md)
 - [The speed of copy passes](copy-speed.md)
 - [Rebuild with survivors 85% full](rebuild-figures.md)
+- [Which optimizations of a write gain on separate machines](write-mechanisms.md)
 - [Large and saturated writes](write-throughput.md)
 - [The NBD export](nbd-export.md)
 - [Threads in the client library](client-threads.md)
@@ -88,6 +89,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Bugs found by review and by fuzzing](review-and-fuzzing.md)
 - [The duration of `make test`](test-duration.md)
 - [Baseline](baseline.md)
+- [Past figures of blocks, faults and the peak load](past-figures.md)
 - [How ramvol is compared with its peers](benchmark-method.md)
 - [Scenarios as commands](scenarios.md)
 - [Simulating 1,000 nodes with full-size volumes](fleet-simulation.md)

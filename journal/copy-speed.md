@@ -69,6 +69,24 @@ Only the last row ran both versions on the same machines.
 of each message, the foreground's share of the loop, and the slowest target. Copies do not yield to small writes, so **their p99 is worse than
 before**; a window in proportion to the mean write is the next thing to try. On cold memory the hypervisor's faults set both figures.
 
+### Further attempts
+
+Twelve nodes of 4 GiB on idle VMs with 32 EPYC cores (family 25), 86% full, under 3,750 writes of the mix per second. The nodes used 9 to 10 cores for 11 event loops,
+and about 1.7 s of CPU time per GB. Checksums were 17% of the daemons' profile, the kernel's two copies 17%, and wake-ups 8%. One loop is a source and a target, so
+**the roofline on this processor is about 0.6 GB/s**, with no time left for writes. The log showed that copies start within 70 ms of the detection.
+
+| Change | GB/s per source | Affected volumes' p99 in the rebuild, ms; 2.2 to 3.4 before |
+|---|---|---|
+| None | 0.38, 0.45, 0.39, 0.49, 0.39 | 4.4, 5.9, 9.6, 4.6, 8.5 |
+| The source skips its checksum, since the target verifies | 0.31, 0.32 | 8.3, 9.2 |
+| The same, and the target prefetches | 0.33, 0.32 | 8.4, 8.8 |
+| The source prefetches one page ahead of its checksum | 0.42, 0.48 | 4.9, 4.7 |
+| Chunks of 128 KiB | 0.45, 0.44 | 6.0, 4.4 |
+| No source checksum and no `CopyWindow`; one run, while memory was still being populated | 0.35 | 12.5 |
+
+We expected the skipped checksum to save a tenth, and it cost a quarter. Probably the checksum is what brings the pages into the cache for the kernel's copy. No other
+change is outside the noise, so none has a commit, and both targets stay missed.
+
 ## The simulator
 
 One cell of 33 nodes rebuilds 225 GB over links of 1 GB/s, beside writes of 4 KiB whose p99 is 0.79 ms. Seed 1.

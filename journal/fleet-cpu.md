@@ -68,6 +68,38 @@ A later profile of 198 nodes at 30,000 writes/s was as flat: wake-ups and task s
 Shared rings between daemons on one machine would remove TCP. They were not built, because the replicas of a volume are on
 different machines everywhere but in this benchmark.
 
+## The rate at which the p99 holds
+
+With Zipf traffic, [five-minute runs](../docs/scale.md#peak-load-c1-c2) were to double the rate of `049eba2`. **They did not.**
+
+**Profile.** At a p99 of 10 ms, a quarter of the nodes' CPU time is still idle. Wake-ups and task switches are 24% of the rest, and no function of the daemon is above 2%.
+Without pinning, the p99 is above 30 ms even at 10,000 writes/s, in both versions.
+
+Four fleets of 198 nodes ran side by side, each on 7 CPUs, in steps of 4 s. So this is scaled down; 12,000 writes/s stand for 48,000. Compare only within a group.
+
+| Attempt: p99 in ms at | 8,000 | 12,000 | 16,000 | 24,000 |
+|---|---|---|---|---|
+| `049eba2` | 8.4 | 10.4 | 15.7 | 29.8 |
+| With credits | 9.3 | 12.9 | 19.7 | 28.3 |
+| No scrub, a scan for reports every 1 s, and ticks of 125 ms | 10.0 | 12.7 | 21.2 | 25.7 |
+| A scheduler slice of 100 µs | 5.7 | 8.5 | 16.6 | 23.1 |
+| **Second group:** with credits | 9.8 | 14.4 | 19.4 | 28.7 |
+| Heartbeats every 500 ms | 10.9 | 11.5 | 15.3 | 24.4 |
+| Heartbeats always in phase | 18.0 | 19.1 | 24.6 | 30.7 |
+| **Third group:** no polling | 4.3 | 16.4 | 17.2 | 20.8 |
+| `SCHED_FIFO` | 2.5 | 3.3 | 4.7 | 5.2 |
+| **Fourth group:** `SCHED_BATCH` | 10.3 | 12.6 | 30.3 | 22.2 |
+| `049eba2` under `SCHED_FIFO` | 3.8 | 4.9 | 5.9 | 6.5 |
+
+We had guessed that heartbeats and periodic work set the tail. But **the fair scheduler does**: `SCHED_FIFO` doubles the rate with the same CPU time, for `049eba2` too. It is not
+the default, since it helps only daemons that share CPUs with each other, and an overloaded daemon would starve the renewals of its machine's jobs. For the same reason the short slice was left.
+
+In C2, the largest writes alone take 2.4 ms at the p99, so the p99 is near 5 ms from 6,000 to 12,000 writes/s, and a small cost moves the figure far. Both versions saturate near 19,000.
+
+**A regression that these runs found.** The nodes of `f892fbd` used 9% more CPU time than those of `049eba2` in C1, and 20% more in C2. They sent as many packets, but woke 13 to 18% more often
+with small writes. The [timer that stays set](scheduling.md) kept the hedge deadline of each write, and so woke its leader once more. It is now postponed unless many waits share it (`a6fba7a`): 24,000 wake-ups in 2.7 s on 33 nodes,
+against 28,500, and 24,300 at `049eba2`. The later five-minute runs were on another VM, whose host withheld 18 and 62 s, and had no `049eba2` beside them. They do not show that the whole difference is gone.
+
 ## Overload
 
 Early runs had up to 9,344 elections. They gave the load generator `nice -20`, which can starve the daemons that share its

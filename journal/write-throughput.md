@@ -304,6 +304,40 @@ the nodes of the log's deque. At 3% of the profile they were left.
 The next candidate for 4 KiB is to merge consecutive small writes of a block volume in the client, as the NBD export
 does. The work per entry that it would share is about a quarter of the profile.
 
+## Fourth round
+
+Twelve nodes on 16 CPUs of idle EPYC (family 25) VMs. Environment variables switched each change in one build, for three runs of 0.6 s in random order.
+
+**Profile at 1 MiB**, in µs per write, of 3,530: the four checksums 530, the ring's two copies 440, the copies into sockets 430 and out of them 400, the
+generator 180, wake-ups 170, and the three stores into pages 100. The CPUs were 46% idle, since 8 writes in flight queue at the busiest leader.
+At 4 KiB, of 27 µs: the kernel 12.2, `memmove` 2.4, checksums 1.5, and no function of ramvol above 0.8.
+
+**Roofline.** Three times Valkey leaves 2,500 µs per write on 16 evenly busy CPUs. The copies, checksums and generator take 2,080 of them. No checksum can go: the leader's keeps a client's bad payload out of the log, where
+followers would refuse it for ever, and a follower's keeps the leader's bad RAM from being acknowledged. So the attempts were to make the passes over the data cheaper.
+
+| Attempt | 1 MiB, depth 1: p50, µs | 1 MiB, per second | Mix, thousand/s |
+|---|---|---|---|
+| `049eba2` | 664 (594-700) | 2,845 (2,630-3,105) | 14.3 (14.1-15.6) |
+| With credits | 619 (582-733) | 2,638 (2,637-2,942) | 14.9 (14.3-15.6) |
+| No retained buffers; the rows below have none either | 586 (582-729) | 2,597 (2,535-2,627) | 15.0 (14.6-15.1) |
+| Prefetch the next page before each checksum | 754 (598-762) | 2,657 (2,630-2,797) | 14.7 (14.7-15.8) |
+| Receive 64 KiB at a time, to stay in the L2 cache | 610 (602-741) | 2,497 (2,472-2,608) | 14.8 (14.4-15.1) |
+| Write the ring past the caches | 672 (639-786) | 2,663 (2,400-2,833) | 14.8 (14.8-15.1) |
+| No staging | 774 (774-1,008) | 2,298 (2,290-2,333) | 13.3 (13.2-14.6) |
+| No staging, and one pass that verifies and stores | 815 (705-819) | 2,542 (2,525-2,815) | 14.5 (14.4-14.8) |
+| The same, with prefetching | 713 (692-725) | 2,487 (2,478-2,567) | 14.7 (14.6-14.9) |
+| The same, and the leader stores past the caches | 811 (696-897) | 2,508 (2,470-2,608) | 15.2 (14.8-16.4) |
+
+None gains, and none has a commit. At 4 KiB, writing the ring past the caches gave 667,000 (618-719) writes/s against 629,000 (492-727), which is within the noise.
+
+Five runs on another VM, at `f892fbd`:
+
+| | 1 MiB, depth 1: p50, µs | 1 MiB, per second | Mix, thousand/s | 4 KiB, thousand/s |
+|---|---|---|---|---|
+| `049eba2` | 774 (696-901) | 2,678 (2,328-2,785) | 15.6 (13.3-16.6) | 672 (631-686) |
+| `f892fbd` | 737 (725-791) | 2,575 (2,437-2,763) | 14.9 (13.8-15.2) | 672 (592-713) |
+| Prefetch a large entry before its send | 754 (725-877) | 2,560 (2,043-2,960) | 14.0 (12.9-16.2) | 629 (622-728) |
+
 ## The suspected regression
 
 Three pairs of runs had shown the saturated mix and 1 MiB writes 7 to 8% slower at `049eba2` than at `f14d832`. We expected one of the
