@@ -72,7 +72,7 @@ The counts of FUSE requests, from one traced run on loopback, show the cost bett
 ## `--async` from commit to commit
 
 Multiples of tmpfs time on separate machines, from one to three runs. Different lines ran on different machines.
-[Performance](../docs/performance.md#whole-jobs) has the figures of `b974a6b`.
+[Performance](../docs/performance.md#whole-jobs) has the current figures.
 
 | Commit, and what it added | Condition | `cxx` | `node` | `python` |
 |---|---|---|---|---|
@@ -84,13 +84,39 @@ Multiples of tmpfs time on separate machines, from one to three runs. Different 
 | | Busy | 1.29 | 1.30 | 1.06 |
 | `dfef152` | Idle, with a round trip of 3.6 ms; the polling probe took 1.19, 1.45 and 1.28 | 1.59 | 1.83 | 1.46 |
 | | Busy, without root | 1.53 | 1.19 | 1.35 |
+| `b974a6b`; three to eight runs | Idle | 1.19 | 1.47 | 1.31 |
+| | Busy | 1.13 | 1.23 | 1.04 |
+| | Busy, without root | 1.67 | 1.42 | 1.30 |
 
 At `b974a6b`, on idle CPUs, the largest excesses over tmpfs were `npm install` (0.7 s) and the first bundle (0.35 s) in `node`, and
 `venv` (0.9 s) and `pip install` (0.6 s) in `python`. Mounting and the final flush took 0.07 to 0.09 s.
 
 The same runs found a regression that no run on a network showed: on idle loopback the default mode takes 1.3 to 1.8 times as long as
-at `049eba2`, in every pair. `6e14b90` was level with it, so it came with the speed work. It was not bisected. The removal of the
-reply threads is the first suspect, since [a reader on idle loopback](scheduling.md#what-it-costs) lost as much by it.
+at `049eba2`, in every pair. `6e14b90` was level with it, so it came with the speed work. [The entry on scheduling](scheduling.md#the-default-mode-on-idle-loopback) has its causes.
 
 One run of `read-large` failed on SeaweedFS and CephFS, probably because the followers' memory was full of earlier runs' files. That job was
 repeated alone, for all systems.
+
+## The other modes at `b974a6b`
+
+Medians of three to eight runs on separate machines 2 ms apart, in multiples of tmpfs time. The rows of `--entry-cache` and the peers' reads were not repeated later.
+
+| | Idle: `cxx`, `node`, `python` | Busy |
+|---|---|---|
+| `--write-back` | 2.60, 7.79, 4.21 | 2.30, 4.55, 3.79; without root 4.10, 5.01, 4.02 |
+| `--lease-reads` | 9.07, 9.13, 7.60 | 5.86, 5.62, 4.52 |
+| `049eba2`, `--entry-cache` | 28.2, 48.8, 40.4 | 21.8, 24.1, 26.4 |
+| Default mode | 29.1, 41.6, 42.6 | 16.5, 24.9, 24.5 |
+| `049eba2`, default mode | 52.7, 71.7, 117 | 24.7, 49.2, 60.2 |
+| Default mode on loopback | 5.66, 7.25, 4.40 | 2.72, 3.51, 3.28; without root 3.03, 7.32, 8.14 |
+| `049eba2`, default mode on loopback | 4.22, 4.11, 2.53 | Without root 4.09, 8.75, 10.4 |
+
+Without root, `cxx` in the default mode took 174, 188 and 260 s, against 169, 177 and 182 s at `049eba2`.
+
+Seconds from a machine with no node. Unlike ramvol's readers, the peers' answer from caches without a confirmation.
+
+| Work, idle | ramvol | SeaweedFS | CephFS | GlusterFS |
+|---|---|---|---|---|
+| Tree that is not sealed | 29.3 (28.6-31.8) | 11.8 (11.2-12.1) | 17.9 (16.2-18.0) | 30.8 (26.8-32.9) |
+| Read 500 MB | 4.81 (3.67-6.08) | 4.92 (4.27-4.98) | 4.91 (4.03-6.99) | 7.93 (6.32-9.93) |
+| Write 500 MB | 7.82 (7.60-9.13) | 9.22 (8.50-11.7) | 6.93 (5.57-8.23) | 11.0 (9.93-11.9) |
