@@ -120,3 +120,31 @@ Seconds from a machine with no node. Unlike ramvol's readers, the peers' answer 
 | Tree that is not sealed | 29.3 (28.6-31.8) | 11.8 (11.2-12.1) | 17.9 (16.2-18.0) | 30.8 (26.8-32.9) |
 | Read 500 MB | 4.81 (3.67-6.08) | 4.92 (4.27-4.98) | 4.91 (4.03-6.99) | 7.93 (6.32-9.93) |
 | Write 500 MB | 7.82 (7.60-9.13) | 9.22 (8.50-11.7) | 6.93 (5.57-8.23) | 11.0 (9.93-11.9) |
+
+## `6f01422` against `2eeacd0`
+
+`2eeacd0` has neither flow control by credits, nor extended attributes, nor clones. It ran alternately in the runs of [Performance](../docs/performance.md#whole-jobs), on a cluster of its own on the same machines.
+These are ratios of medians, so below 1 is faster.
+
+| Time against `2eeacd0` | `cxx`, `node`, `python` |
+|---|---|
+| `--async` | 1.01, 1.00, 0.98 |
+| Busy | 1.08, 1.15, 0.98 |
+| Busy, without root | 0.94, 0.94, 0.96 |
+| `--write-back` | 1.13, 0.95, 1.13 |
+| Busy | 1.03, 1.01, 0.94 |
+| `--lease-reads` | 1.11, 1.08, 1.08 |
+| Busy | 1.09, 0.95, 1.17 |
+| Default mode, quarter size | 1.03, 0.94, 1.32 |
+| Busy | 1.03, 0.97, - |
+| Default mode on idle loopback | 0.86, 0.80, 0.82 |
+| On busy loopback | 1.03, 1.08, 1.08 |
+
+The sealed tree took 0.80 and 0.95 times as long (idle and busy), 1% of it 0.93 and 1.39, the tree that is not sealed 0.87 and 0.91, reading 500 MB 1.10 and 0.75, and writing it 0.98 twice.
+
+Most ratios are within the noise: the round trip alone differed by up to a factor of two within a pair. But `--lease-reads` on idle CPUs was 8 to 11% slower in all three jobs,
+in the steps that create files and not in those that remove them. Further checks did not confirm that, and its cause is not known:
+
+- The serial round trips of `python`'s first steps are the same (4,127 against 4,277), and three traced runs at an emulated 1.5 ms took 12.7 to 20.5 s against 14.4 to 27.7 s.
+- Forty runs of a small `git clone` on separate machines took 1.20 s against 1.38 s, and 1.22 and 1.20 s with only the newer mount or only the newer daemons.
+- The requests differ by one `GETXATTR` for each written file, and by a quarter more `GETATTR`, since [the push of a file's time now waits](one-copy.md#the-helpers-setattr-can-show-an-old-time). That is 7% of the requests.
