@@ -62,11 +62,12 @@ Result<void> run_update(CommandContext& context, const UpdateOptions& options) {
   const auto route = client->call_root<VolumeRoute>(&RootClient::find_volume, options.volume_name);
   RAMVOL_RETURN_IF_ERROR(route);
   // Without a reader, a new ttl could end at once, and the old one could end before the update has
-  // reached the replicas.
+  // reached the replicas. The root ends the ttl of a lost volume itself, and counts it anew.
   Result<std::shared_ptr<VolumeIo>> reader;
-  if (update.ttl && route->parameters.is_deleted == 0) {
+  if (update.ttl && route->parameters.is_deleted == 0 && !route->is_lost) {
     AttachRequest request{.route = *route};
     request.route.parameters.ttl = kMinTtl;  // The attach is then a renewal.
+    request.route.layers.clear();  // A lost one would refuse it.
     reader = client->call_data<std::shared_ptr<VolumeIo>>(&DataClient::attach, request);
   }
   RAMVOL_RETURN_IF_ERROR(reader);

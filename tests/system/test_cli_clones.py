@@ -188,6 +188,8 @@ def test_salvage_of_a_clone_also_copies_its_lost_layer(start_cluster):
     assert_error(cluster.run("run", "--volume", f"clone:{directory}", "--", "true", check=False),
                  "lost")
 
+    for name in ("clone", "parent"):  # An operator keeps them until the salvage.
+        cluster.run("volume", "update", name, "--ttl", "0s")
     cluster.run("volume", "salvage", "clone", "copy")
     cluster.run("volume", "delete", "clone", "parent")
 
