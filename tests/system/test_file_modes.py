@@ -67,15 +67,23 @@ def test_async_waits_only_for_fsync(cluster, writer, reader):
 @pytest.mark.parametrize("mount_options", [("--async",)])
 def test_listing_and_open_fill_the_caches_of_the_kernel(writer):
     path, contents = writer.path / "file", os.urandom(5000)
-    path.write_bytes(contents)
+    with open(writer.path / "temporary", "wb", buffering=0) as output:
+        output.write(contents)
+        # Gives the kernel the new modification time, which the mount would push at a later moment.
+        os.utime(output.fileno())
+        (writer.path / "temporary").rename(path)  # Invalidates the attributes again.
     (writer.path / "link").symlink_to("file")
     os.readlink(writer.path / "link")
     os.listdir(writer.path)
-    with open(path, "rb", buffering=0) as file, ThreadPoolExecutor(1) as executor:
+    descriptor = os.open(path, os.O_RDONLY)  # open() would ask for the attributes itself.
+    with ThreadPoolExecutor(1) as executor:
         with pause_processes(writer.get_processes()):
-            future = executor.submit(lambda: (file.read(), (writer.path / "link").stat().st_size))
+            future = executor.submit(
+                lambda: (os.read(descriptor, MIB), (writer.path / "link").stat().st_size)
+            )
             assert wait([future], timeout=3).done
         assert future.result() == (contents, 5000)
+    os.close(descriptor)
 
 
 @pytest.mark.parametrize("mount_options", [("--lease-reads",)])
