@@ -42,9 +42,8 @@ struct FlowTuning {
   // So it falls if over 0.2% are lost, which a few slow or silent peers do not cause.
   std::uint64_t floor_loss_divisor = 8;
   std::uint64_t floor_growth_divisor = 256;
-  Duration loss_memory = 4s;  // After this time without a loss, it also grows by what arrives.
-  std::uint64_t saturation_divisor = 32;  // Takes two losses: a broken path can cause one.
-  Duration onset_interval = 30s;          // A busy machine's delay comes and goes more often.
+  Duration loss_memory = 4s;      // After this time without a loss, it also grows by what arrives.
+  Duration onset_interval = 30s;  // A busy machine's delay comes and goes more often.
   // Per target_delay. With faster growth, the processes of one machine overflow its buffer
   // together.
   std::uint64_t growth_divisor = 16;

@@ -27,11 +27,11 @@ class CallClock {
   // The write was the oldest open call, and has consumed its sequence number.
   void record_write_verdict(Duration now) { write_verdict_time_ = {now, now}; }
   void record_member_answer(Duration now) { member_answer_time_ = now; }
-  void record_leader_answer(Duration now, bool is_queue_moving, bool is_link_saturated) {
-    leader_answer_time_ = now;
-    is_link_saturated_ = is_link_saturated;
-    if (is_queue_moving &&
-        now - std::exchange(moving_time_, now) > 3 * client_tuning::kMaxProbeInterval) {
+  void record_leader_answer(Duration now) { leader_answer_time_ = now; }
+  // At an answer of the leader. No call that has waited times out within `grace_time`.
+  void record_moving_queue(Duration now, Duration grace_time) {
+    grace_time_ = grace_time;
+    if (now - std::exchange(moving_time_, now) > 3 * client_tuning::kMaxProbeInterval) {
       moving_start_time_ = now;
     }
   }
@@ -46,24 +46,19 @@ class CallClock {
   }
 
  private:
-  // The short backlog that any fault leaves does not explain a timeout. On a saturated link it
-  // defers one until the next answer is due.
+  // The short backlog that any fault leaves does not explain a timeout.
   [[nodiscard]] bool has_expired(const CallTime& time, Duration now) const {
     const Duration queue_time = moving_time_ - std::max(moving_start_time_, time.queue_start_time);
-    const bool is_answer_due =
-        now - moving_time_ >= client_tuning::kMaxProbeInterval + client_tuning::kStallTime;
-    if (queue_time > timeout_ / 2) {
-      return now - moving_time_ >= timeout_;
-    }
     return now - time.start_time >= timeout_ &&
-           (!is_link_saturated_ || queue_time <= Duration::zero() || is_answer_due);
+           (moving_time_ <= time.queue_start_time ||
+            now - moving_time_ >= (queue_time > timeout_ / 2 ? timeout_ : grace_time_));
   }
 
   Duration timeout_;
   // The first and the last of the latest series of answers that found the queue moving.
   Duration moving_start_time_{};
   Duration moving_time_ = -timeout_;
-  bool is_link_saturated_ = false;  // This machine's, at leader_answer_time_.
+  Duration grace_time_{};
   Duration progress_time_{};
   CallTime write_verdict_time_;
   Duration member_answer_time_{};

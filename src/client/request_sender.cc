@@ -50,10 +50,9 @@ void RequestSender::send_probe(ConnectionId connection_id, const Member& member,
 }
 
 bool RequestSender::is_queue_moving() const {
-  return dispatcher_.get_flow().is_saturated() ||
-         std::ranges::any_of(route_.configuration.get_members(), [&](const Member& member) {
-           return dispatcher_.get_links().is_backlog_moving(member.incarnation);
-         });
+  return std::ranges::any_of(route_.configuration.get_members(), [&](const Member& member) {
+    return dispatcher_.get_links().is_backlog_moving(member.incarnation);
+  });
 }
 
 }  // namespace ramvol

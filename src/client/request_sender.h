@@ -21,8 +21,7 @@ class RequestSender {
                  std::uint64_t attempt, const Call& call, std::uint8_t flags = 0) const;
   void send_probe(ConnectionId connection_id, const Member& member, std::uint64_t attempt) const;
 
-  // Returns whether this machine's link is saturated, or payloads wait on the link to any member
-  // and are moving.
+  // Returns whether payloads wait on the link to any member, and are moving.
   [[nodiscard]] bool is_queue_moving() const;
 
   // Schedules Channel::send_calls().

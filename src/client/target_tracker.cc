@@ -97,7 +97,7 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
   if (is_lost_ || target_id_ != response.replica_id) {
     target_id_ = response.replica_id;
     is_lost_ = is_retry_pending_ = false;
-    clock_.record_leader_answer(now, /*is_queue_moving=*/false, /*is_link_saturated=*/false);
+    record_leader_answer(response);
     return true;
   }
   // It is alive, only slow. If it loses its quorum, it steps down and refuses the calls.
@@ -111,9 +111,21 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
 void TargetTracker::record_leader_answer(const ClientResponse& response) {
   const Duration now = dispatcher_.get_running_time();
   if (clock_.get_answer_age(now) >= client_tuning::kMinProbeInterval) {
-    clock_.record_leader_answer(
-        now, response.has_flag(ClientResponse::kIsCongested) || sender_.is_queue_moving(),
-        dispatcher_.get_flow().is_saturated());
+    const Member* leader = route_.configuration.find_member(response.replica_id);
+    const FlowController& flow = dispatcher_.get_flow();
+    // A client has few peers, so broken paths can look like the saturation of its own link.
+    Duration grace_time{};
+    if (leader != nullptr &&
+        flow.is_peer_saturated(dispatcher_.get_links().find_connection(leader->incarnation))) {
+      grace_time = dispatcher_.get_options().operation_timeout;
+    } else if (flow.is_saturated()) {
+      grace_time = client_tuning::kMaxProbeInterval + client_tuning::kStallTime;
+    }
+    clock_.record_leader_answer(now);
+    if (grace_time > Duration::zero() || response.has_flag(ClientResponse::kIsCongested) ||
+        sender_.is_queue_moving()) {
+      clock_.record_moving_queue(now, grace_time);
+    }
   }
 }
 

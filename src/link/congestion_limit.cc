@@ -70,7 +70,7 @@ void CongestionLimit::record_lost_ping(std::size_t peer_count, Time now) {
       tuning_.silence_timeout / 2, tuning_.congestion_memory / static_cast<int>(peer_count));
   if (is_delayed(now) && now - answer_interval < pong_time_ &&
       now - tuning_.silence_timeout > loss_time_) {
-    loss_time_ = now;
+    previous_loss_time_ = std::exchange(loss_time_, now);
     floor_bytes_ = std::max(floor_bytes_ / tuning_.floor_loss_divisor, tuning_.min_budget_bytes);
   }
 }

@@ -25,9 +25,9 @@ class CongestionLimit {
   [[nodiscard]] bool is_congested(Time now) const {
     return is_delayed(now) && floor_bytes_ < tuning_.max_floor_bytes;
   }
-  // Returns whether several losses have confirmed that.
+  // Returns whether two recent losses have confirmed the delay. A broken path can cause one.
   [[nodiscard]] bool is_saturated(Time now) const {
-    return is_delayed(now) && floor_bytes_ <= tuning_.max_floor_bytes / tuning_.saturation_divisor;
+    return is_delayed(now) && now - 2 * tuning_.loss_memory < previous_loss_time_;
   }
   // Returns whether the link has recently dropped packets, but not all of them. A sudden delay
   // counts too: a loss shows only later, when the election timers have little time left.
@@ -60,6 +60,7 @@ class CongestionLimit {
   Time shrink_time_ = Time::min();
   Time onset_time_ = Time::min();  // Of the first shrink after onset_interval without one.
   Time loss_time_ = Time::min();
+  Time previous_loss_time_ = Time::min();
   Time pong_time_ = Time::min();
   Time survey_time_{};  // Of the latest survey, or of a later round trip that was in time.
   int survey_count_ = 0;

@@ -344,6 +344,11 @@ Time FlowController::poll(Time now) {
   return next_time;
 }
 
+bool FlowController::is_peer_saturated(ConnectionId connection_id) const {
+  const Peer* peer = find_peer(connection_id);
+  return peer != nullptr && (peer->received_status.flags & FlowStatus::kIsSaturated) != 0;
+}
+
 bool FlowController::is_stalled(ConnectionId connection_id) const {
   const Peer* peer = find_peer(connection_id);
   return peer != nullptr && peer->ping_time != kNever &&

@@ -61,6 +61,8 @@ class FlowController {
   [[nodiscard]] State get_state(ConnectionId connection_id) const;
   // Returns whether payloads wait in either direction, and some have recently arrived.
   [[nodiscard]] bool is_backlog_moving(ConnectionId connection_id) const;
+  // Returns whether the other end has last reported is_saturated().
+  [[nodiscard]] bool is_peer_saturated(ConnectionId connection_id) const;
   // Returns whether a ping has waited longer than the queue of a full link explains.
   [[nodiscard]] bool is_stalled(ConnectionId connection_id) const;
   [[nodiscard]] bool has_queued_frames(ConnectionId connection_id) const;

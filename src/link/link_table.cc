@@ -272,7 +272,8 @@ bool LinkTable::check_silence(Link& link) {
     link.silent_scan_count = link.outage_scan_count = 0;
   }
   // On a lossy link, a new connection would need more packets than the retransmission does.
-  return ++link.silent_scan_count > (flow_.is_saturated() ? 2 : 1) * link_tuning::kMaxSilentScans;
+  const bool is_saturated = flow_.is_saturated() || flow_.is_peer_saturated(link.connection_id);
+  return ++link.silent_scan_count > (is_saturated ? 2 : 1) * link_tuning::kMaxSilentScans;
 }
 
 // A client on the node's machine needs none: its data connection has no queue that it could pass.

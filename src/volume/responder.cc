@@ -25,7 +25,7 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
   }
   flags |= raft_.get_leader() != nullptr ? ClientResponse::kIsLeader : 0;
   flags |= state.is_sealed != 0 ? ClientResponse::kIsSealed : 0;
-  flags |= is_congested_ || context_.raft.flow.is_saturated() ? ClientResponse::kIsCongested : 0;
+  flags |= is_congested_ ? ClientResponse::kIsCongested : 0;
   flags |= state.reader_expiry_time > group_time ? ClientResponse::kHasReaders : 0;
   const ClientResponse response{
       .tag = requester.tag,
