@@ -11,7 +11,7 @@ constexpr std::uint64_t kMaxSharedAppendPages = 15;
 }  // namespace
 
 LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMessage message,
-                     LogIndex last_index) {
+                     LogIndex last_index, const Member* current_member) {
   const LogStore& log = state.store.log;
   RaftContext& context = state.context;
   const Time now = context.runtime.get_time();
@@ -35,8 +35,12 @@ LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMes
     mark_rare_branch("raft.share_append");
   }
   message.flags |= RaftMessage::kHasEntry;
-  context.flow.send_frame(connection_id, FrameType::kRaftMessage,
-                          {get_record_bytes(message), trailer}, context.payload_parts);
+  if (current_member != nullptr && context.payload_parts.empty()) {
+    state.send_message(*current_member, message, trailer);
+  } else {
+    context.flow.send_frame(connection_id, FrameType::kRaftMessage,
+                            {get_record_bytes(message), trailer}, context.payload_parts);
+  }
   return index;
 }
 

@@ -37,7 +37,8 @@ bool Leader::can_commit() const {
 bool Leader::is_quorum_waiting() const {
   return state_.get_commit_index() < state_.store.log.get_last_index() && can_commit() &&
          !replicators_.has_quorum([&](const Replicator& replicator) {
-           return !state_.context.peers.is_backlog_moving(replicator.get_member().incarnation);
+           return replicator.get_progress().is_responsive(state_.context) &&
+                  !state_.context.peers.is_backlog_moving(replicator.get_member().incarnation);
          });
 }
 
@@ -235,7 +236,10 @@ bool Leader::send_messages(bool is_memory_short) {
   update_deferrals(is_memory_short);
   const Replicator* relay = standbys_.find_active_member();
   bool has_sent_all = true;
-  LogIndex urgent_index = state_.get_commit_index() + 1;  // The first that no member was sent.
+  // A commit waits for the member that is furthest ahead, even for its committed entries.
+  LogIndex urgent_index = state_.get_commit_index() < state_.store.log.get_last_index()
+                              ? 0
+                              : state_.get_commit_index() + 1;
   for (const Replicator& replicator : replicators_) {
     urgent_index = std::max(urgent_index, replicator.get_streamed_index() + 1);
   }

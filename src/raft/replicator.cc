@@ -221,7 +221,10 @@ bool Replicator::send_entries(const Replicator* relay) {
       return false;
     }
     const RaftMessage message = create_append(describe_position());
-    next_index_ = send_append(*state_, connection_id, message, log.get_last_index()) + 1;
+    next_index_ =
+        send_append(*state_, connection_id, message, log.get_last_index(),
+                    progress_.match_index + 1 == next_index_ ? &progress_.member : nullptr) +
+        1;
     if (peers.is_ordered(progress_.member.incarnation)) {  // It serves as the heartbeat.
       is_heartbeat_due_ = false;
       sent_round_ = message.read_round;

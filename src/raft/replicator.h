@@ -29,7 +29,9 @@ class Replicator {
   // Returns whether nothing is due before the next heartbeat.
   [[nodiscard]] bool is_quiet() const;
   [[nodiscard]] LogIndex get_streamed_index() const {
-    return progress_.mode == Progress::Mode::kStream ? next_index_ - 1 : 0;
+    return progress_.mode == Progress::Mode::kStream && progress_.is_responsive(state_->context)
+               ? next_index_ - 1
+               : 0;
   }
   [[nodiscard]] bool is_throttling() const { return throttle_.is_active(progress_, *state_); }
   [[nodiscard]] bool is_throttle_exhausted() const {
@@ -53,8 +55,8 @@ class Replicator {
   // Returns whether either is so.
   bool update_deferral(bool is_standby, bool may_relay);
 
-  // `relay` is the member in the quorum, or null. From `urgent_index` on, no member was sent the
-  // entries. Returns false if a full link held entries back.
+  // `relay` is the member in the quorum, or null. From `urgent_index` on, no responsive member was
+  // sent the entries. Returns false if a full link held entries back.
   bool send_messages(const Replicator* relay, LogIndex urgent_index,
                      CopySourceFinder find_copy_source);
 

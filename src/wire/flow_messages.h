@@ -18,8 +18,8 @@ enum class TrafficClass : std::uint16_t {
   kNone = 0,
   kBulk = 1,            // Prefetched reads, and copies that no quorum needs.
   kForeground = 2,      // Writes to a leader, read replies and other copies.
-  kFurtherReplica = 3,  // Entries that are committed, or on their way to another follower.
-  kFirstReplica = 4,    // The other entries.
+  kFurtherReplica = 3,  // Entries that no commit waits for, since another follower is ahead.
+  kFirstReplica = 4,    // The other entries, and all of the root group.
 };
 inline constexpr std::size_t kTrafficClassCount = 5;
 

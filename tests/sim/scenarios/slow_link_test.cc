@@ -49,6 +49,21 @@ TEST(SlowLinks, KeepAnAttachmentWhoseRenewalsTakeUpToSixSeconds) {
   EXPECT_OK(writer.write_bytes(0, "still attached"));
 }
 
+TEST(SlowLinks, LetARenewalPassTheLargeEntryOfAnotherVolume) {
+  GroupScenario scenario({.segment_bytes = kLargeSegmentBytes});
+  ASSERT_OK(scenario.writer.release_attachment());  // It does not check its deadline.
+  const Attachment writer = scenario.cluster.attach_writer(scenario.volume_id).value();
+  const VolumeId volume_id = scenario.cluster.create_volume({.size_bytes = 4 * kMiB}).value();
+  const Attachment other_writer = scenario.cluster.attach_writer(volume_id).value();
+  scenario.cluster.advance_time(1s);
+  for (const SimulatedNode* follower : {&scenario.node_b, &scenario.node_c}) {
+    scenario.network.set_link_rate(scenario.node_a, *follower, 100 * kKiB);
+  }
+  other_writer.start_write(0, std::string(2 * kMiB, 'x'));  // It occupies both links for 20 s.
+  scenario.cluster.advance_time(22s);
+  EXPECT_OK(writer.write_bytes(0, "still attached"));
+}
+
 TEST(SlowLinks, CarryACopyWhoseChunksTakeLongerThanTheirRetryTime) {
   GroupScenario scenario({.segment_bytes = kLargeSegmentBytes,
                           .tuning = {.max_retained_pages = 8, .copy_chunk_pages = 256},
