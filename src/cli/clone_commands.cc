@@ -67,7 +67,7 @@ Result<void> run_update(CommandContext& context, const UpdateOptions& options) {
   if (update.ttl && route->parameters.is_deleted == 0 && !route->is_lost) {
     AttachRequest request{.route = *route};
     request.route.parameters.ttl = kMinTtl;  // The attach is then a renewal.
-    request.route.layers.clear();  // A lost one would refuse it.
+    request.route.layers.clear();            // A lost one would refuse it.
     reader = client->call_data<std::shared_ptr<VolumeIo>>(&DataClient::attach, request);
   }
   RAMVOL_RETURN_IF_ERROR(reader);
