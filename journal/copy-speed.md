@@ -73,7 +73,7 @@ before**; a window in proportion to the mean write is the next thing to try. On 
 
 Twelve nodes of 4 GiB on idle VMs with 32 EPYC cores (family 25), 86% full, under 3,750 writes of the mix per second. The nodes used 9 to 10 cores for 11 event loops,
 and about 1.7 s of CPU time per GB. Checksums were 17% of the daemons' profile, the kernel's two copies 17%, and wake-ups 8%. One loop is a source and a target, so
-**the roofline on this processor is about 0.6 GB/s**, with no time left for writes. The log showed that copies start within 70 ms of the detection.
+**the roofline on this processor is about 0.6 GB/s**, with no time left for writes. In one run's log, the moves began 10 ms after the detection, and the first pass ended after 70 ms.
 
 | Change | GB/s per source | Affected volumes' p99 in the rebuild, ms; 2.2 to 3.4 before |
 |---|---|---|

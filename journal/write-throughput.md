@@ -338,6 +338,15 @@ Five runs on another VM, at `f892fbd`:
 | `f892fbd` | 737 (725-791) | 2,575 (2,437-2,763) | 14.9 (13.8-15.2) | 672 (592-713) |
 | Prefetch a large entry before its send | 754 (725-877) | 2,560 (2,043-2,960) | 14.0 (12.9-16.2) | 629 (622-728) |
 
+The suite then showed 1 MiB writes 8% slower than at `049eba2`, and 14% through NBD, in three pairs of three. We suspected the removal of the retained buffers, and
+restored them behind a switch, on a third VM. The difference did not reproduce, and the buffers stay removed.
+
+| | 1 MiB, per second: eight runs | NBD, 1 MiB, GB/s: five runs | NBD, 4 KiB, thousand/s |
+|---|---|---|---|
+| `049eba2` | 2,699 (2,460-2,921) | 1.65 (1.56-1.85) | 185 (163-215) |
+| `530e8fd` | 2,731 (2,553-2,896) | 1.71 (1.60-1.89) | 188 (175-211) |
+| The same, with retained buffers | 2,824 (2,636-3,029) | 1.62 (1.30-1.81) | 188 (181-198) |
+
 ## The suspected regression
 
 Three pairs of runs had shown the saturated mix and 1 MiB writes 7 to 8% slower at `049eba2` than at `f14d832`. We expected one of the
