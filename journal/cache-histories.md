@@ -30,7 +30,7 @@ Each figure is one run of `test_cache_history.py` on a shared machine.
 | A clone of a version that had also used up its reserve for metadata refused overwrites of inherited files. Through `O_RDWR` that failed the mount, and so every later job of the key | Fixed: a clone is charged like a plain volume |
 | The second of two successive jobs got `no_space` on an empty cluster, because the sealed version kept its full reservation for 0.1 to 0.45 s | Fixed: the creation waits |
 | `--ttl 1ms` was refused only at the publication, with exit code 0, and `--ttl 0` meant 7 days | Fixed |
-| `volume verify` of a layer gives `not_found` if its ttl has ended, but works if it was deleted | Not fixed. Reads, rebuilds and salvage work |
+| `volume verify` of a layer gave `not_found` if its ttl had ended | Fixed |
 
 These behaved as documented: a key that expires or is deleted under a job; a clone that is deleted or unmounted under its job; a mapped store of a
 process that outlives the command; inode numbers, times, links and holes after 40 versions; 100,000 files through a flattening; 32 layers
@@ -52,10 +52,13 @@ By a reviewer (a model) who wrote neither the product nor these changes, for eve
 | The differential test skipped `chown` of another user's set-id file | **No.** It now expects the documented result. 60 seeds pass |
 | It set the mtime on both sides after a truncation that keeps the size | **No:** the mount's own mtime went unchecked. Now only tmpfs is adjusted |
 | Two space tests count from the size less the reserve for metadata | Yes, for the new promise. The 1% margin stays |
-| The seeds draw budgets from 32 KiB and windows from 64 KiB, where the removed queues started at 1 KiB | **Narrower**, but these are other parameters |
-| `QueuedResponses` replaces a test that held all append responses for 12 s | It tests a real queue, and allows 100 ms. It no longer covers responses that never arrive, which only the removed keepalives bypassed |
+| The seeds draw budgets from 32 KiB and windows from 64 KiB, where the removed queues started at 1 KiB | **Narrower.** The minimums are now drawn from 1 KiB too |
+| `QueuedResponses` replaces a test that held all append responses for 12 s | It allows only 100 ms, and now asserts that the queue exists. It no longer covers responses that never arrive, which only the removed keepalives bypassed |
 | 18% of the seeds with a root and minority losses now break a path instead | Fewer runs of one kind for a new kind. Its allowance of one election applies only to the new runs |
 | `DoesNotVoteTwiceInOneTerm` aligns its candidates; `RepeatsARefusal…` drops only responses; `IsNotInferredFromAnOutdatedRoute` also drops proxy requests; `DelaysAWrite…` also limits the relay's link | Yes: each keeps its premise under new mechanisms, with the same assertions |
 | Two `SlowLinks` tests lose a removed parameter; a burst grows from 600 to 900 creations | Yes |
 | `RetiresOnlyAfter…` checks the ttl apart from the entry | Yes: the leader now decides it, and only with its whole log applied |
 | The test of `bench/jobs.py` no longer names its steps | Yes: they must still be positive and add up |
+| The fleet's rack test has 440 volumes instead of 400 | Yes: the same 85% and assertions. Its set-up had needed every replica slot |
+| The fleet run on namespaces moved behind `--full-size`; its report's rules are tested on stored results | Yes for the rules. `make test` no longer runs `bench/fleet.py run` |
+| `RootCappedLink` loses its optional large size; the upgrade test compares no attributes; the recipe expects 2 hits of 3 | Yes: the default size is the same, an old mount has no attributes, and the recipe has one more job |
