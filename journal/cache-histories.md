@@ -36,6 +36,22 @@ These behaved as documented: a key that expires or is deleted under a job; a clo
 process that outlives the command; inode numbers, times, links and holes after 40 versions; 100,000 files through a flattening; 32 layers
 through two drains; a paused root at the publication; one, two and three paused replicas of a version; salvage of an expired, lost layer; and `cluster recover-root`.
 
+## A slow follower that becomes necessary
+
+A history of 10 minutes had one `unexplained_error`: a write got `unknown_outcome` after 8 s, although a majority was reachable and served reads. One follower's link
+had been limited for 4 s when the other was paused. We repeated just that under the full load: 10 MB/s for one replica of the busiest volume, and 4 s later a pause of
+10 s for another. Each row is one run on a machine with a load average of about 70.
+
+| Daemons | Cache jobs | Rounds | `unexplained_error` | `operation_timeout` |
+|---|---|---|---|---|
+| `2eeacd0`, before the credits, with the current API client | No | 6 | 20 | 4 |
+| `59c6f9f` | No | 6 | 7 | 6 |
+| `59c6f9f` | Yes | 7 | 83 | 1 |
+| `9701f11`, which favours the follower that a commit waits for | Yes | 7 | 7 | 21 |
+
+No answer was wrong. The slow writes end when the pause does, with no copy pass. So we infer that the limited follower lags by more than it can fetch in 8 s: its lag is bounded in
+pages, not in time, and renewals commit behind it. **This is not fixed.**
+
 ## A false alarm
 
 `operation_timeout` for six reads on two reader mounts, which succeeded after 12.5 s. Two outages of 6.0 s were 0.25 s apart, and the first answers came 14 ms
@@ -62,3 +78,4 @@ By a reviewer (a model) who wrote neither the product nor these changes, for eve
 | The fleet's rack test has 440 volumes instead of 400 | Yes: the same 85% and assertions. Its set-up had needed every replica slot |
 | The fleet run on namespaces moved behind `--full-size`; its report's rules are tested on stored results | Yes for the rules. `make test` no longer runs `bench/fleet.py run` |
 | `RootCappedLink` loses its optional large size; the upgrade test compares no attributes; the recipe expects 2 hits of 3 | Yes: the default size is the same, an old mount has no attributes, and the recipe has one more job |
+| The test of the kernel's caches sets the mtime before its listing | Yes: it still requires a read and a `stat` while the mount is paused, and no longer depends on a clock tick |
