@@ -19,7 +19,7 @@ struct Reply {
 // In running time.
 struct CallTime {
   Duration start_time{};
-  Duration queue_start_time{};  // A refused call loses its position in any queue.
+  Duration queue_time{};  // A reading of the total in CallClock.
 };
 
 struct Call {

@@ -25,17 +25,24 @@ class CallClock {
   void record_first_call(Duration now) { progress_time_ = leader_answer_time_ = now; }
   void record_verdict(Duration now) { progress_time_ = now; }
   // The write was the oldest open call, and has consumed its sequence number.
-  void record_write_verdict(Duration now) { write_verdict_time_ = {now, now}; }
+  void record_write_verdict(Duration now) { write_verdict_time_ = get_time(now); }
   void record_member_answer(Duration now) { member_answer_time_ = now; }
-  void record_leader_answer(Duration now) { leader_answer_time_ = now; }
-  // At an answer of the leader. No call that has waited times out within `grace_time`.
-  void record_moving_queue(Duration now, Duration grace_time) {
-    grace_time_ = grace_time;
-    if (now - std::exchange(moving_time_, now) > 3 * client_tuning::kMaxProbeInterval) {
-      moving_start_time_ = now;
+  // With a moving queue, no call times out within `grace_time`. Otherwise there is none.
+  void record_leader_answer(Duration now, std::optional<Duration> grace_time) {
+    const Duration previous_time = std::exchange(leader_answer_time_, now);
+    if (!grace_time) {
+      return;
     }
+    if (std::exchange(moving_time_, now) == previous_time &&
+        now - previous_time < 3 * client_tuning::kMaxProbeInterval) {
+      queue_time_ += now - previous_time;
+    }
+    grace_time_ = *grace_time;
   }
 
+  [[nodiscard]] CallTime get_time(Duration now) const { return {now, queue_time_}; }
+  // A call that is refused again and again does not wait for any queue.
+  void record_refusal(Call& call) const { call.time.queue_time = queue_time_; }
   [[nodiscard]] bool is_past_deadline(const Call& call, Duration now) const {
     return has_expired(call.time, now);
   }
@@ -48,16 +55,15 @@ class CallClock {
  private:
   // The short backlog that any fault leaves does not explain a timeout.
   [[nodiscard]] bool has_expired(const CallTime& time, Duration now) const {
-    const Duration queue_time = moving_time_ - std::max(moving_start_time_, time.queue_start_time);
+    const Duration queue_time = queue_time_ - time.queue_time;
     return now - time.start_time >= timeout_ &&
-           (moving_time_ <= time.queue_start_time ||
+           (queue_time == Duration::zero() ||
             now - moving_time_ >= (queue_time > timeout_ / 2 ? timeout_ : grace_time_));
   }
 
   Duration timeout_;
-  // The first and the last of the latest series of answers that found the queue moving.
-  Duration moving_start_time_{};
-  Duration moving_time_ = -timeout_;
+  Duration queue_time_{};  // The total between consecutive answers that found the queue moving.
+  Duration moving_time_ = -timeout_;  // Of the latest such answer.
   Duration grace_time_{};
   Duration progress_time_{};
   CallTime write_verdict_time_;

@@ -36,7 +36,7 @@ void Channel::submit_call(Call call) {
     clock_.record_first_call(now);
     target_.request_probes_if_lost();
   }
-  call.time = {now, now};
+  call.time = clock_.get_time(now);
   calls_.add_call(std::move(call));
   sender_.request_send();
 }
@@ -176,7 +176,7 @@ void Channel::handle_call_reply(const Reply& reply) {
     if (has_wrong_target) {
       target_.mark_lost();
     } else {
-      call->time.queue_start_time = dispatcher_.get_running_time();
+      clock_.record_refusal(*call);
     }
     schedule_retry();
   }

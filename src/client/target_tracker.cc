@@ -114,18 +114,16 @@ void TargetTracker::record_leader_answer(const ClientResponse& response) {
     const Member* leader = route_.configuration.find_member(response.replica_id);
     const FlowController& flow = dispatcher_.get_flow();
     // A client has few peers, so broken paths can look like the saturation of its own link.
-    Duration grace_time{};
+    std::optional<Duration> grace_time;
     if (leader != nullptr &&
         flow.is_peer_saturated(dispatcher_.get_links().find_connection(leader->incarnation))) {
       grace_time = dispatcher_.get_options().operation_timeout;
     } else if (flow.is_saturated()) {
       grace_time = client_tuning::kMaxProbeInterval + client_tuning::kStallTime;
+    } else if (response.has_flag(ClientResponse::kIsCongested) || sender_.is_queue_moving()) {
+      grace_time = Duration::zero();
     }
-    clock_.record_leader_answer(now);
-    if (grace_time > Duration::zero() || response.has_flag(ClientResponse::kIsCongested) ||
-        sender_.is_queue_moving()) {
-      clock_.record_moving_queue(now, grace_time);
-    }
+    clock_.record_leader_answer(now, grace_time);
   }
 }
 

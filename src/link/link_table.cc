@@ -202,7 +202,10 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
       link.outage_scan_count >= link_tuning::kOutageScans) {
     adopt_connection(connection_id, link.node);  // The node has found a path that works.
   }
-  if (link.connection_id == connection_id) {
+  const std::optional<Frame> whole_frame = flow_.receive_frame(connection_id, frame);
+  // After a cut in one direction, the node's statuses still arrive, but without a pong.
+  if (link.connection_id == connection_id &&
+      (frame.type != FrameType::kFlowStatus || !flow_.is_stalled(connection_id))) {
     link.is_awaiting_frame = false;
     link.silent_scan_count = link.awaiting_scan_count = 0;
     if (!link.is_open) {
@@ -211,7 +214,7 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
     }
     link.outage_scan_count = 0;
   }
-  if (const std::optional<Frame> whole_frame = flow_.receive_frame(connection_id, frame)) {
+  if (whole_frame) {
     listener_.handle_link_frame(link.node, *whole_frame);
   }
 }
