@@ -1,16 +1,17 @@
 # Flow control by credits
 
-**Not in the product.** The commit "Replace the senders' windows with credits from the receiver" has all of it, with its tests and
-documentation, and the next commit reverts it. [What remains](#what-remains) says why. Revert that one to continue.
+In the product. R7 holds for a cap alone in most runs, and **not during an upgrade**: see [What remains](#what-remains).
+The sections up to [Speed](#speed) describe the first version, which was reverted once. [The second version](#the-second-version) replaces
+its rules for turns, for growth, for the floor, for duplicates and for timeouts.
 
 **Problem.** [The windows](overload.md) were on the senders' side, so none could protect a follower's link from 32 leaders.
 On real machines a capped link caused elections and expiries, also in an upgrade. Each symptom had a mechanism of its own.
 
 ## Reproduction
 
-The simulator had no packet loss, so it could not show this. That commit gives it machines whose hosts share a link with a drop-tail buffer of
+The simulator had no packet loss, so it could not show this. It now has machines whose hosts share a link with a drop-tail buffer of
 50 ms, and a Reno-like sender with segments of 60 KB. `CappedLink.*` runs 30 nodes on 5 machines and 108 jobs, each a
-process of its own. One link is cut at once to a quarter of its load, for 16 s. All figures on this page are simulated unless they say otherwise.
+process of its own. One link is cut at once to a quarter of its load, for 16 s. The figures of the first version are simulated unless they say otherwise.
 
 | The capped machine holds | Windows, one seed: drops; elections; failed operations | Credits, five seeds: mean drops; elections; runs with a failed operation |
 |---|---|---|
@@ -66,22 +67,72 @@ at depth 1 21.8 to 23.0 µs, against 21.5 to 31.2. Three earlier runs of nearly 
 25 to 27 µs against 23 to 25. Saturated 4 KiB, the mix and reads were no slower. NBD and the stalls after faults were not measured. Mixed clusters with nodes and
 clients of 0.1.0, restarts and a capped link had no error or election in four real runs.
 
+## The second version
+
+The first version failed `test_overload.py --full-size` in two of four runs, 2 of 4,069 seeds, and 3 of 30 runs of `CappedLink.*`. It had never run on separate machines.
+There it was worse than the windows: 10 machines had stalls of 2 to 7 s without a fault, and 100 machines collapsed under steady load.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Expiries and `no_quorum` with 300 volumes | The queue's virtual time did not advance for new flows, so large payloads starved. A new entry also took turns with every group's committed backlog | Self-clocked fair queueing, and a class for the first replica. Not enough alone: the test still had 27 expiries |
+| The same, and `CappedLink` with restarts (4 of 5 seeds failed) | A restarted daemon's limit doubled in every round trip of 0.6 ms, up to 512 MiB, before anything had arrived | It grows by what arrives. 0 of 12 seeds failed; the test then passed both later runs of that case |
+| A read waited 4.7 s (seed 25918) | It was behind its channel's writes | Three lanes in `CallQueue` |
+| Stalls and the collapse without a fault | **Wrong guess: that 25 ms is above a busy machine's delay.** Healthy round trips were 10 to 45 ms on 10 machines and 30 to 55 ms on 100, so limits sat at 16 to 64 KiB | Delay alone stops at a floor, which only losses lower. 1 MiB still gave a stall of 10.8 s, and five times the statuses. With 16 MiB, 100 machines carried 244,000 of 250,000 writes/s, against 175,000 |
+| That stall of 10.8 s | The hypervisor took 20% of that machine's time, and its pauses looked like losses | A ping is lost only if others were answered meanwhile. Clients with one peer then saw no loss at all (6 of 6 seeds failed), so the interval depends on the peer count |
+| Limits stayed high on a full link | A connection that opens under congestion takes the queue for its base delay | One base delay for the process. 72 writers: from 5 of 6 seeds failing to 0 of 6, together with the next row |
+| Timeouts in a moving queue | Answers are rare on a lossy link | Either end's saturation defers a timeout, and the replacement of a connection |
+| 222,000 drops and 260 elections in a real upgrade with a cap | Probably the probes of channels without a leader, 40 rounds a second each, and a duplicate of every control message | Probes follow the round trip, and duplicates need a stalled connection or a recent loss. 0 to 6 elections since |
+| With 22 ms more delay, 90 attachments on all machines expired | Probably: healthy machines counted the capped peer's losses as their own | A status tells that its sender is saturated. The next run had 4 on eight machines, and the one after it 160, so the gain is not shown |
+| A write timed out when the faster follower paused | The other's backlog kept the lower class | The responsive follower that is furthest ahead has the first class |
+
+Tried without a gain, in `CappedLink.*` with all roles and restarts: a node's minimum of 4 KiB (4 of 12 seeds failed, against 0 at 16 KiB) and of 8 KiB (no clear difference);
+a slower recovery of the clients' floors. Keeping a silent data connection while the control connection answers caused an election after a repaired path.
+Pings from a node to its clients hid a cut in one direction. Linear retransmission timeouts on all sockets made no difference there, but removed a method of `Runtime`.
+Both directions now share one limit, since round trips cannot tell them apart.
+
+Of the first design, a renewal now passes other groups' payloads. A follower's admission is still not built. The root's connections have no credits; its windows bound them.
+
+### On separate machines
+
+10 virtual machines of 4 cores at about 85% CPU, with 100 nodes, 3,000 attachments, 25,000 writes/s and whole jobs ([fleet runs](../docs/fleet-runs.md)). Their speeds differ by up to a factor of 2.
+Each row is one run of a later build than the row before. Cells give elections; volumes whose attachment failed; failed whole jobs. The busier direction of the link was 96% used or more.
+
+| Build | Added round trip | Cap | Cap of the root leader | Upgrade with a cap |
+|---|---|---|---|---|
+| First version | 0 | | 0; 14; 1 | 260; 75; 4 |
+| Floor of 1 MiB | 0 | 0; at least 16; 1 | | |
+| Floor of 16 MiB | 0 | 0; 0; 0 | 0; 0; 18, from the clients' retries at the root | 1; 1; 0 |
+| Root's log in the first class | 0 | | 0; 0; 0 | 0; at least 10; 0 |
+| Saturation in statuses | 22 ms | | 0; 0; 0 | 0; at least 5; 0 |
+| Timeouts by either end | 22 ms | 0; 0; 0 | 0; 0; 1 | 2; over 160; 0 |
+| Renewals pass; two upgrades in one run | 22 ms | | | 6 and 5; at least 8, and 58 of the fill; 1 |
+
+A cut between two machines, in one direction or both, caused no election, and a stall of at most 2.0 s (one run). Every machine's client has volumes with a replica on the capped
+machine, so these runs cannot show the p99 of the others. In the simulator that stays within twice its value. Two of the last five runs had a stall of 5 to 6 s without a fault, each on one
+machine that was at 87% to 98% CPU and probably still wrote the fill data.
+
+### Size
+
+Lines of code without blank lines, comments and includes. Files that only do flow control count whole. In shared files, the lines that the first version removed count for the windows,
+and those that it added count for credits; the second version's changes there are not counted. The module for old peers (`raft/legacy_keepalive.h`, 12 lines) is left out.
+
+| | Release 0.1.0 | Now |
+|---|---|---|
+| Windows and the progress monitor; budgets, scheduler, admission and call clock | 220 | 780 |
+| Standby, relay, throttle and copy pacing, in their own files | 299 | 318 |
+| In shared files | 348 | 509 |
+| Total | 867 | 1,607 |
+
+The goal of less code is missed by far. Standby and relay show their own gains, and `CopyWindow` paces copies for the sake of the CPU, which credits do not.
+
 ## What remains
 
-These three failures are why it is reverted:
-
-- `test_overload.py --full-size` failed in two of four runs of its case with 300 volumes, 4 clients and reads, on a busy machine: 129 expiries, and one
-  `no_quorum`. The windows passed both of their runs. The cause is unknown, and an imitation in the simulator had no error. A guess: a new entry takes
-  turns with the committed backlog of all other groups on its connection.
-- 2 of 4,069 seeds of the last run. In 3120 a write took 10.6 s: the deferral of timeouts credits up to 3 s for one sample, and also starts on a
-  link with much jitter. In 25918 a read waited 4.7 s behind its own channel's writes, which were refused and sent again; reads should pass them.
-  An earlier seed starved a reader with a window of at most 16 KiB on a round trip of 40 ms; that limit is now drawn from 64 KiB.
-- The first seconds after a sudden cap, in 3 of 30 runs above. A process learns of it only from its own first late round trip, so dozens of idle
-  writers each send one whole frame. One budget for all processes of a machine might remove that.
-
-Also open:
-
-- Round trips do not tell the two directions apart, so a full downlink also shrinks the sending budget.
-- Copies use credits, but `CopyWindow` and the chunk sizes still pace them, for the sake of the CPU. The root's connections have no credits.
-- The code is larger than the windows are, and has not run on separate machines.
-- `Leader` is still one class.
+- **An upgrade during a cap lets attachments expire.** Most had one follower on the capped machine. The likely cause, not confirmed: their other follower restarts with a floor of 128 KiB,
+  counts the capped peer's losses before it has heard of its saturation, and falls to the minimum. Then both followers are slow. Keeping the floor in the segment across a restart, or a
+  follower's admission, would address it. The lag of a capped follower also has no bound in time, since a write waits only 2 s for it.
+- **The first two seconds of a sudden cap.** Over other seeds, `CappedLink.*` had an election or an expiry in 3 of 60 runs, and in 10 of 90 two commits earlier. The default seed passes.
+- **Seeds.** Two commits before the last, 7 of 20,001 failed, none with a wrong answer. One was a cut in one direction that a node's statuses hid, which is fixed. In the others a write took 10 to 14 s.
+  Afterwards 1034, 2922 and 2934 exceed the bound of 10 s, and 10031 has no write for 12 s. 2922 and 10031 draw a budget of 50 KiB at a latency of up to 22 ms, so their links are saturated.
+  A deferred timeout is documented, but the checker's bound does not know of it. The other two were not examined.
+- **A cap, and then a pause of the other follower,** still gave 7 errors in 7 rounds of a real history, against 83 before the follower ahead got the first class. The windows failed it too.
+- Heartbeats and acknowledgements need no credit. At 3 MB/s into a machine with ten nodes, they and the minimums keep the link dropping packets.

@@ -138,6 +138,8 @@ inline constexpr Duration kDirectProbeInterval = 400ms;
 // Clients.
 namespace client_tuning {
 
+// Of one attachment's writes: 1 GB/s at a commit time of 8 ms.
+inline constexpr std::size_t kMaxInFlightBytes = 8 * kMiB;
 // The resolution of a channel's timeouts, and so of a failover.
 inline constexpr Duration kTickInterval = 25ms;
 // A longer gap between polls is a pause of the process.

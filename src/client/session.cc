@@ -2,14 +2,13 @@
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "base/tuning.h"
 #include "client/verdict_error.h"
 #include "client/write_watcher.h"
 #include "wire/volume_state.h"
 
 namespace ramvol {
 namespace {
-
-constexpr std::size_t kMaxInFlightBytes = 8 * kMiB;
 
 // Only a write that was sent has an unknown outcome. The requests after it are never sent.
 Error convert_to_refusal(const Error& end_error) {
@@ -244,7 +243,8 @@ void Session::write_async(WriteBatch batch, Callback<WriteResult> callback) {
 void Session::fill_pipeline() {
   next_unsent_write_id_ = std::max(next_unsent_write_id_, first_write_id_);
   const std::uint64_t end_id = first_write_id_ + std::min(writes_.size(), kVerdictWindow);
-  for (; next_unsent_write_id_ < end_id && in_flight_bytes_ < kMaxInFlightBytes && !end_error_;
+  for (; next_unsent_write_id_ < end_id && in_flight_bytes_ < client_tuning::kMaxInFlightBytes &&
+         !end_error_;
        ++next_unsent_write_id_) {
     std::optional<Call>& call = writes_[next_unsent_write_id_ - first_write_id_].call;
     if (!call) {
