@@ -71,6 +71,10 @@ Failed jobs of 3,400 in successive pauses of the leader, with the set-up above, 
 can admit: four of the six failures had their successor on one machine, which never passed. Beyond that rate jobs still fail, also with `unknown_outcome`, but the root recovers by itself.
 Where none failed, the slowest creation took 5 to 11 s. A cheaper handshake, or one connection for all jobs of a machine, would raise the limit. Neither was built.
 
+**On 100 machines R8 still fails.** With 1,000 nodes, the peak load and 200 new `ramvol run` processes per second, the leader's machine was overloaded before any fault. A start took 19 s at the median, and
+9,349 of 11,000 such jobs failed over that phase, a pause and a kill. The root recovered about 10 s after they stopped. Before the pause only 13 nodes were suspected, so liveness no longer waits behind the handshakes, and no
+healthy node was declared dead. The leader was not profiled there. Two of the five voters were on one machine, probably because the group grew while few nodes had joined. Nothing moves a voter once the group spans three failure domains.
+
 ## Options that were not built
 
 | Option | Why not |
