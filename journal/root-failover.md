@@ -47,8 +47,8 @@ long-lived clients, the second build's slowest creation took 1.3 s after the pau
 The capped run had no root election. It is lighter than the one that failed: it has 100 nodes instead of 300, and writes almost nothing.
 
 Simulated (`RootCappedLink`, 30 nodes, the leader's link at 20 Mbit/s and full of writes, 1,200 creations and deletions): no error, death or root election. A job that starts
-during that burst takes up to 7 s. The test's first version also attached and filled every volume. It had 101 failed creations before the last row above, and none after it. But it
-lost writes, and later a job, probably because the heartbeats of 1,200 groups take half of such a link. Credits do not limit those.
+during that burst takes up to 7 s. The test's first version also attached and filled every volume. It had 101 failed creations before the last row above, and none after it. But
+writes failed, and later a job, probably because the heartbeats of 1,200 groups take half of such a link. Credits do not limit those.
 
 ## The order of handshakes
 

@@ -79,12 +79,7 @@ def describe_status(status: os.stat_result) -> tuple[object, ...]:
 
 
 def read_extended_attributes(path: Path) -> dict[str, bytes]:
-    try:
-        names = os.listxattr(path, follow_symlinks=False)
-    except OSError as error:
-        if error.errno != errno.ENOTSUP:
-            raise
-        return {}  # A mount of release 0.1.0 has none.
+    names = os.listxattr(path, follow_symlinks=False)
     return {name: os.getxattr(path, name, follow_symlinks=False) for name in names}
 
 
