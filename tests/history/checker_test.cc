@@ -41,6 +41,17 @@ TEST_F(CheckerTest, RejectsZerosThatOnlyLaterDiscardExplains) {
   EXPECT_THAT(get_violated_rules(), ElementsAre("read_before_write"));
 }
 
+TEST_F(CheckerTest, ExplainsZerosByASuccessorsDiscardAndNeverByALapsedWriters) {
+  add_event(EventKind::kPause, 5, 17, "first");
+  add_attach("second", 6, 14, 2);
+  add_write("second", 14, 15, {{1, 14}});
+  add_read(15, 17, {{0, 0}});
+  add_write("first", 18, 19, {{0, 0}}, ErrorCode::kUnknownOutcome);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("stale_read"));
+  add_write("second", 16, 17, {{0, 0}});
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+}
+
 TEST_F(CheckerTest, RejectsDataAfterDiscard) {
   add_write("first", 5, 6, {{0, 0}});
   add_read(7, 8, {{0, 3}});

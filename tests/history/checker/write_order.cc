@@ -109,10 +109,25 @@ WriteOrder::WriteOrder(const VolumeHistory& history, Report& report) {
       }
     }
   }
-  for (const auto& [attach_time, writer] : writers) {
-    for (const Step& step : select_steps(*writer, writes)) {
-      append_step(step);
+  // A discard that was sent after a later writer's acknowledged write must not apply. It would
+  // otherwise be the earliest explanation of zeros that the later writer has stored.
+  std::vector<Step> reversed_steps;
+  Timestamp successor_write_time = kEndOfTime;
+  for (const auto& [attach_time, writer] : std::views::reverse(writers)) {
+    const std::vector<Step> steps = select_steps(*writer, writes);
+    for (const Step& step : std::views::reverse(steps)) {
+      if (step.is_certain || step.record->invoke_time <= successor_write_time) {
+        reversed_steps.push_back(step);
+      }
     }
+    for (const Record& record : writer->records) {
+      if (record.is_acknowledged_write()) {
+        successor_write_time = std::min(successor_write_time, record.completion_time);
+      }
+    }
+  }
+  for (const Step& step : std::views::reverse(reversed_steps)) {
+    append_step(step);
   }
 }
 
