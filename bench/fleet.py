@@ -29,7 +29,7 @@ from suite.fleet_plan import (COORDINATOR_INDEX, FAULT_NAMES, LOAD_NAMES, MIN_MA
 from suite.fleet_report import RESULT_NAME, FleetReport
 from suite.job_definitions import WHOLE_JOBS
 
-DEFAULT_PLAN = ("start:20,fill:45,attach:25,steady:25,upgrade:608,pause:25,cut:30,starts:15,"
+DEFAULT_PLAN = ("start:30,fill:60,attach:75,steady:25,upgrade:608,pause:25,cut:30,starts:15,"
                 "starts+pause-root:25,starts+kill-root:15,steady:25,upgrade+cap:70,steady:25,"
                 "cap-root:60,steady:25,lose:50")
 
@@ -143,7 +143,7 @@ def add_run_options(command: argparse.ArgumentParser) -> None:
     add("--jobs", type=parse_jobs, default=",".join(WHOLE_JOBS), help="whole jobs; may be empty")
     add("--observers", type=int, default=5, help="machines that record the history")
     add("--short-job-rate", type=float, default=2, help="per machine and second of `starts`")
-    add("--linger", type=float, default=120,
+    add("--linger", type=float, default=180,
         help="seconds for which the nodes outlive the plan, for the other machines' final reads")
 
 

@@ -30,7 +30,7 @@ FILL_ROUND_SECONDS = 0.4  # All machines create in step, so that the nodes of a 
 JOB_VOLUME_SIZE = "96MiB"
 MAX_SHORT_JOB_COUNT = 64
 HISTORY_RATE = 50
-SNAPSHOT_SECONDS = 5  # The volumes outlive the last phase by this time.
+SNAPSHOT_SECONDS = 30  # The volumes outlive the last phase by this time.
 
 
 def run_bench(machine: Machine, name: str, write_rate: float, *options: object) -> JsonObject:
