@@ -51,3 +51,14 @@ the documentation are from the code of `9b5f3ac` (the upgrades, the rack, `pause
 `57fdbb8` for the loss of one node. The pauses, the one-minute upgrade and the rack also pass on 100 nodes with seeds 2
 to 4 at `d6f71cd`. An earlier ten-minute upgrade of 800 nodes with 30,000 volumes
 also had no election, rebuild or error in 3.6 million operations, and a longest stall of 51 ms.
+
+## With credits, and R7 to R9
+
+A simulated second of 1,000 nodes takes 7 s, so the ten-minute upgrade takes 69 minutes; the two runs that we once stopped after 50 were not stuck. The profile is still flat: the largest function,
+the prefetch of a replica's slot, has 5%, and the allocator about 12%. The time is the production code's heartbeats, so we ran four scenarios side by side instead of changing it.
+
+| Finding | Change |
+|---|---|
+| Credits cut an answer with a payload into frames, which the model of unstored pages could not decode | It now redirects the request, so the answer has no payload. Those pages take no credit, so the simulated rebuild is paced only by its requests |
+| The first capped link had only the fleet's light load, so a quarter of it was twice the heartbeats, and 41 groups held elections | The capped node now has the peak rate. Heartbeats need no credit, so that limit remains |
+| With the first credits, 4 to 6 writers on the capped node lapsed, and single writes waited 59 s | Fixed in [flow control](flow-control.md). A cap during an upgrade still had 1 election and 2 errors at `1147925` |

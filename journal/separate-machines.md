@@ -381,12 +381,14 @@ Each run has 100 nodes, 25,000 writes per second, a whole job on every machine, 
 | `2eeacd0`, before the credits, as a control | 150 s without a fault; a lost machine | The slowest operation took 0.22 s, and 1.6 s through the loss. So the stalls came from the credits. **One takeover of 10.44 s, not explained**: the successor was an NBD export, whose time includes starting its recorder on a machine with 92% of its CPUs busy |
 | `7de931f` | A cut; a lost machine | No error or violation. A stall of 2.6 s without a fault, and of 4 to 5.3 s on every machine during the rebuild |
 | `9003109` | No cap, no loss | No error or violation. A stall of 3.8 s without a fault |
+| `6f01422` with the root's fix for handshakes; 22 ms of added round trip; 80 short jobs per second | All but the pause, cut and kill | The fill was still saturating the links during the upgrade, whose slowest operation took 10.6 s. One transfer ended in an election. **The two caps held no election, but about 90 attachments expired**, and a job failed. The history had 29 timeouts and late takeovers |
+| `3d99781`; the same round trip; 40 short jobs per second | No cap | No error, forbidden election or failed job; stalls of up to 4.2 s. One takeover by a mount took 10.1 s, and one recorder needed over 30 s to exit. We accepted that for the third large run |
 
 ### 100 machines
 
 | Source | Phases | Result |
 |---|---|---|
-| `67358d8` | No cap | **Collapse without a fault.** 175,000 of 250,000 writes per second completed, attachments expired on 88 machines, 898 jobs failed, and the upgrade stopped at 525 nodes. The root answered nobody for 20 to 70 s, three times. The history had no wrong read, but 145 timeouts, 12 errors and 30 late takeovers |
+| `67358d8` | No cap | **Collapse without a fault.** 175,000 of 250,000 writes per second completed, attachments expired on 88 machines, 899 jobs failed, and the upgrade stopped at 525 nodes. The root answered nobody for 20 to 70 s, three times. The history had no wrong read, but 145 timeouts, 12 errors and 30 late takeovers |
 | Nearly `d38ff30`, with 512 requests in progress at the root | Upgrade in 90 s; a lost machine; 200 short jobs per second throughout | 244,000 writes per second at a p50 of 13 ms. **The root collapsed for good** one second after the short jobs began: 200 started, and the next 39,600 failed, as did every whole job from then. So neither the upgrade nor the pause of the root leader took place. The history had 2 late takeovers |
 
 **The first collapse.** The budgets aimed at a round trip of 25 ms, and these machines have 30 to 55 ms whatever ramvol sends, so the budgets stayed at their
@@ -397,3 +399,21 @@ a large floor ([flow control](flow-control.md)). Also, a creation took 0.4 s at 
 **The second collapse.** The creations had come from five long-lived clients, and now each was a new process with its own handshakes, as a real job is.
 The root leader's machine, already 88% busy, reached the tunnel's packet rate. About 1,700 waiting clients then repeated their handshakes every 2 s, and nodes lost their
 sessions 190 times per second. That load sustains itself.
+
+### The third run
+
+[Scale](../docs/scale.md#whole-jobs-on-100-machines-c6) has its figures, at `5d2d11f`. The short jobs ran only in their own phases, so that an overloaded root could not hide the other faults.
+
+- **The upgrade was not clean.** The burst of 30,000 creations took 69 s instead of the planned 30, so it was still ending when the root leader restarted first. Four of the new
+  volumes held an election 3 s later. **The cause is not established.** The remaining 600 s had no election or error.
+- **The root still cannot take 200 new clients per second on such a machine**, but it now recovers. Its machine also carries a hundredth of the peak load. The root's own test, with 400 per second at a quarter of a
+  core and no fault, had passed, so the limit here is probably the tunnel's packet rate. Each job dials the seeds, then the leader. Not tried: a local daemon that forwards a job's requests over its own session.
+- **A slow machine and a pause together take a majority.** The pause left each volume two replicas. Where one of those was on a machine that had lost 40% of its CPU time, the attachment expired. The upgrade
+  waits for such a replica, and a pause cannot.
+- Stalls of 9 to 44 s occurred on a tenth of the machines during the upgrade, without an error. We did not separate their overload from flow control's reaction to it.
+- The history's workload gave up on some clients after 30 or 60 s in the later phases, so those phases have fewer clients.
+- The final comparison of the root's records with the groups did not run, because one load had already deleted its volumes. The loads now outlive the plan by 30 s.
+
+**A false violation.** The checker reported `read_before_write`: a `sendfile` had returned zeros that "only a later discard" explained. A new writer had punched that hole during the read. But the
+previous writer, paused for 12 s, punched the same slot 5 s later and got `EIO`. That discard has an unknown outcome and precedes the successor's writes in the order, so it was the earliest match. The checker
+now leaves out a discard that was sent after a later writer's acknowledged write. That is stricter: had it applied, its zeros would be a `stale_read`.
