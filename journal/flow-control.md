@@ -131,8 +131,8 @@ The goal of less code is missed by far. Standby and relay show their own gains, 
   counts the capped peer's losses before it has heard of its saturation, and falls to the minimum. Then both followers are slow. Keeping the floor in the segment across a restart, or a
   follower's admission, would address it. The lag of a capped follower also has no bound in time, since a write waits only 2 s for it.
 - **The first two seconds of a sudden cap.** Over other seeds, `CappedLink.*` had an election or an expiry in 3 of 60 runs, and in 10 of 90 two commits earlier. The default seed passes.
-- **Seeds.** Two commits before the last, 7 of 20,001 failed, none with a wrong answer. One was a cut in one direction that a node's statuses hid, which is fixed. In the others a write took 10 to 14 s.
-  Afterwards 1034, 2922 and 2934 exceed the bound of 10 s, and 10031 has no write for 12 s. 2922 and 10031 draw a budget of 50 KiB at a latency of up to 22 ms, so their links are saturated.
-  A deferred timeout is documented, but the checker's bound does not know of it. The other two were not examined.
+- **Seeds.** 5 of 20,000 fail a bound on time, none with a wrong answer. In 1034, 2922, 2934 and 7861 an operation takes 9 to 15 s, and 10031 has no write for 12 s.
+  2922 and 10031 draw a budget of 50 KiB at a latency of up to 22 ms, so their links are saturated. A deferred timeout is documented, but the checker's bound does not know of it.
+  The causes of the other three are not established.
 - **A cap, and then a pause of the other follower,** still gave 7 errors in 7 rounds of a real history, against 83 before the follower ahead got the first class. The windows failed it too.
 - Heartbeats and acknowledgements need no credit. At 3 MB/s into a machine with ten nodes, they and the minimums keep the link dropping packets.
