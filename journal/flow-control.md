@@ -133,6 +133,7 @@ The goal of less code is missed by far. Standby and relay show their own gains, 
 - **The first two seconds of a sudden cap.** Over other seeds, `CappedLink.*` had an election or an expiry in 3 of 60 runs, and in 10 of 90 two commits earlier. The default seed passes.
 - **Seeds.** 5 of 20,000 fail a bound on time, none with a wrong answer. In 1034, 2922, 2934 and 7861 an operation takes 9 to 15 s, and 10031 has no write for 12 s.
   2922 and 10031 draw a budget of 50 KiB at a latency of up to 22 ms, so their links are saturated. A deferred timeout is documented, but the checker's bound does not know of it.
-  The causes of the other three are not established.
+  With the deferral removed (`CallClock` never adds to `queue_time_`), the first four pass, and 10031 still fails. So it also starts where faults, and not load, leave a backlog:
+  1034 drops and corrupts up to 30% of the frames, and 2934 and 7861 cut links. The next step is to defer only while the call's own position in the queue advances.
 - **A cap, and then a pause of the other follower,** still gave 7 errors in 7 rounds of a real history, against 83 before the follower ahead got the first class. The windows failed it too.
 - Heartbeats and acknowledgements need no credit. At 3 MB/s into a machine with ten nodes, they and the minimums keep the link dropping packets.
