@@ -67,6 +67,12 @@ std::uint64_t ChunkCache::find_end(InodeId inode_id, std::uint64_t version, std:
   return offset;
 }
 
+bool ChunkCache::has_complete_chunk(const Extent& range, std::uint64_t version) const {
+  const auto chunk = chunks_.find({range.stream_id, range.offset + range.length});
+  return chunk != chunks_.end() && chunk->second.data && chunk->second.offset == range.offset &&
+         chunk->second.version == version;
+}
+
 bool ChunkCache::await_range(const Extent& range, const std::function<void()>& callback) {
   for (auto chunk = chunks_.upper_bound({range.stream_id, range.offset});; ++chunk) {
     if (!chunk->second.data) {

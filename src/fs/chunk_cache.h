@@ -32,6 +32,9 @@ class ChunkCache {
   [[nodiscard]] std::uint64_t find_end(InodeId inode_id, std::uint64_t version,
                                        std::uint64_t offset, std::uint64_t max_end) const;
 
+  // Returns whether one complete chunk of `version` is exactly `range`.
+  [[nodiscard]] bool has_complete_chunk(const Extent& range, std::uint64_t version) const;
+
   // For these two, chunks must cover `range`. The first returns false if all of them are complete,
   // and otherwise runs `callback` when one more is. The second needs them complete.
   bool await_range(const Extent& range, const std::function<void()>& callback);

@@ -51,6 +51,12 @@ bool Prefetcher::is_cached(const Inode& inode, const Extent& range) const {
          cache_.find_end(inode.get_id(), inode.version, range.offset, end) >= end;
 }
 
+bool Prefetcher::is_file_prefetched(InodeId inode_id) const {
+  const Inode* inode = file_system_.get_tree().find_inode(inode_id);
+  return file_system_.is_writer() && file_system_.check_failure() && is_prefetchable(inode) &&
+         cache_.has_complete_chunk({inode_id, 0, inode->attributes.size}, inode->version);
+}
+
 void Prefetcher::read_file(InodeId inode_id, std::uint64_t offset, std::size_t length,
                            FileCallback<Bytes> callback) {
   const Extent range{inode_id, offset, length};

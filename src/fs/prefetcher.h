@@ -29,6 +29,9 @@ class Prefetcher {
   // Like FileSystem::read_file() for a caller that has confirmed its write attachment.
   void read_file(InodeId inode_id, std::uint64_t offset, std::size_t length,
                  FileCallback<Bytes> callback);
+  // Returns whether a writer has prefetched the whole file, so that read_file() of at most
+  // kMaxTransferBytes completes inside the call.
+  [[nodiscard]] bool is_file_prefetched(InodeId inode_id) const;
 
  private:
   struct Stream {

@@ -52,16 +52,22 @@ void record_thread_progress(MountState& mount, pid_t thread_id) {
 void store_pages(MountState& mount, const FileStatus& status) {
   KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
   if (inode.open_count > 0 || inode.has_pages || !S_ISREG(status.mode) || status.size == 0 ||
-      status.size > kMaxStoredBytes || !mount.file_system->is_file_cached(status.inode_id)) {
+      status.size > kMaxStoredBytes) {
     return;
   }
-  inode.has_pages = true;
-  mount.file_system->read_file({.has_confirmed = true}, status.inode_id, 0, status.size,
-                               [&](const FileResult<Bytes>& data) {
-                                 if (data) {
-                                   mount.session->store_pages(status.inode_id, *data);
-                                 }
-                               });
+  const auto store_contents = [&](const FileResult<Bytes>& data) {
+    if (data) {
+      mount.session->store_pages(status.inode_id, *data);
+    }
+  };
+  if (mount.file_system->is_file_cached(status.inode_id)) {
+    inode.has_pages = true;
+    mount.file_system->read_file({.has_confirmed = true}, status.inode_id, 0, status.size,
+                                 store_contents);
+  } else if (mount.prefetcher->is_file_prefetched(status.inode_id)) {
+    inode.has_pages = true;
+    mount.prefetcher->read_file(status.inode_id, 0, status.size, store_contents);
+  }
 }
 
 }  // namespace ramvol

@@ -51,6 +51,26 @@ def test_writes_stores_and_holes_combine_with_inherited_pages(cluster, mode):
         assert (parent.path / "file").read_bytes() == CONTENTS
 
 
+def test_prefetched_files_that_change_before_their_open_have_their_new_contents(cluster):
+    expected = {f"{index:03}": CONTENTS[index:index + 6000] for index in range(200)}
+    with mount_volume(cluster, cluster.create_volume("parent"), "--async") as parent:
+        for name, contents in expected.items():
+            (parent.path / name).write_bytes(contents)
+    cluster.run("volume", "seal", "parent")
+    cluster.run("volume", "clone", "parent", "clone")
+    with mount_volume(cluster, "clone", "--async") as writer:
+        for index, (name, contents) in enumerate(expected.items()):
+            if index % 10 == 5:
+                with open(writer.path / name, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+                    pages[:6] = b"stored"
+                contents = b"stored" + contents[6:]
+            elif index % 10 == 9:
+                os.truncate(writer.path / name, 100)
+                os.truncate(writer.path / name, len(contents))
+                contents = contents[:100].ljust(len(contents), b"\0")
+            assert (writer.path / name).read_bytes() == contents, name
+
+
 def test_a_cache_keeps_a_bounded_number_of_layers(cluster):
     directory = cluster.make_path("cache")
     script = 'cd "$0"; echo $1 >>log; head -c 100000 /dev/urandom | tee "$2" >$1; cp "$2" "$2.$1"'

@@ -35,6 +35,7 @@ class PrefetchingMount {
   }
 
   TestMount& get_mount() { return *mount_; }
+  Prefetcher& get_prefetcher() { return prefetcher_; }
 
   std::size_t round_trip_count = 0;
 
@@ -107,6 +108,26 @@ TEST_F(PrefetcherTest, ReadsATreeInFewRoundTripsInAnyOrder) {
   EXPECT_LT(count_round_trips(/*is_writer=*/false), 25);
   std::ranges::shuffle(file_ids, random);
   EXPECT_LT(count_round_trips(/*is_writer=*/false), 200);
+}
+
+TEST_F(PrefetcherTest, ReportsAPrefetchedFileOnlyIfItsReadCompletesInsideTheCall) {
+  const std::vector<InodeId> file_ids = create_tree();
+  PrefetchingMount mount(volume, /*is_writer=*/true);
+  const Prefetcher& prefetcher = mount.get_prefetcher();
+  std::size_t prefetched_count = 0;
+  for (const InodeId inode_id : std::span(file_ids).first(500)) {
+    const bool is_prefetched = prefetcher.is_file_prefetched(inode_id);
+    const std::size_t round_trip_count = mount.round_trip_count;
+    ASSERT_EQ(mount.read_file(inode_id, 0, kSmallFileBytes).value(), make_contents(inode_id));
+    ASSERT_EQ(is_prefetched, mount.round_trip_count == round_trip_count);
+    prefetched_count += is_prefetched ? 1 : 0;
+  }
+  EXPECT_GT(prefetched_count, 450);
+
+  volume.run_until_idle();
+  ASSERT_TRUE(prefetcher.is_file_prefetched(file_ids[500]));
+  ASSERT_TRUE(mount.get_mount().write(file_ids[500], 0, "changed"));
+  EXPECT_FALSE(prefetcher.is_file_prefetched(file_ids[500]));
 }
 
 TEST_F(PrefetcherTest, FetchesLargerFilesAmongSmallOnesCompletely) {
