@@ -38,7 +38,7 @@ jobs, which three such links cannot carry in a second. Now a writer that may pub
 anyway, and writes one when the changes after the last exceed an eighth of the tree. The journal is 1.9 MB. The load took 100-130 ms of a
 busy machine before, and 90-100 ms after, together with a faster check of names. Publishing waits for a checkpoint only if the job's own changes call for it.
 
-What remains is 1.6 µs for each file, in B-trees and first touches of 25 MB. So 64 jobs on *one* machine of four CPUs miss the target.
+What remains is 1.6 µs for each file, in B-trees and first touches of 25 MB. So 64 jobs on *one* machine of four CPUs miss the target, also after [four attempts](cache-speed.md#64-starts-on-one-machine).
 
 ## Partial pages
 
@@ -73,5 +73,5 @@ times. Merging only the upper layers would make most copies small, but needs a l
 ## Reading a whole tree
 
 It loses to a compressed archive. With a local replica, a file costs 170 µs: `OPEN`, `READ` and `RELEASE`, of which three quarters is the kernel, all on the job's own path, while
-`tar` and `zstd` use several CPUs. Without one, the layers send 1 GB where the archive of that text has a fifth. Storing a prefetched file's pages at `OPEN`
-saves the `READ`; it took 6.8, 7.4 and 7.5 s against 7.2, 7.6 and 9.7 s on a busy machine, and was not kept.
+`tar` and `zstd` use several CPUs. Without one, the layers send 1 GB where the archive of that text has a fifth. [cache-speed.md](cache-speed.md#reading-the-whole-tree)
+has the attempts, of which one has since removed the `READ`.
