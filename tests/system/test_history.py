@@ -17,7 +17,7 @@ FULL_CACHE_LOAD = CacheLoad(runner_count=12, mean_gap_seconds=0.1, max_file_size
 
 @pytest.mark.timeout(0)  # The duration is an option, and every wait has its own timeout.
 def test_history_under_faults_violates_no_promise(start_cluster, is_full_size, request):
-    cluster = start_cluster(5, "1GiB", uses_namespaces=True)
+    cluster = start_cluster(5, "4GiB" if is_full_size else "1GiB", uses_namespaces=True)
     for host in list(cluster.hosts.values())[:2]:  # The default holds every page of the workload.
         with host.config_path.open("a") as file:
             file.write('read_cache_size = "128KiB"\n')
