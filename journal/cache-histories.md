@@ -23,6 +23,21 @@ Each figure is one run of `test_cache_history.py` on a shared machine.
 | A lost layer reads as zeros | 150; 90 | **Missed** while two anchors were killed, since the third replica still serves a layer. With all three, 6 `corrupt_version` |
 | A copy without its checkpoint counts as complete | 40 | **Missed.** `Model.MatchesThroughChainsOfClones` catches it |
 
+## Long runs
+
+All use the API, NBD, the four modes, readers, a chain of clones and caches. The single machine also ran other work. The six machines had one node each,
+and a seeded schedule of the same kinds of fault, some aimed at the root leader.
+
+| Commit | Machines | Minutes | Operations | Cache jobs | Result |
+|---|---|---|---|---|---|
+| `7029701` | 6 | 5.5 | 2,127,338 | 4,000 | No violation |
+| `96a3e05` | 1 | 7 | 7,699,263 | 3,000 | 6 `operation_timeout`: [a false alarm](#a-false-alarm) |
+| `5e49861` | 1 | 10 | | | 1 `unexplained_error`: [a slow follower](#a-slow-follower-that-becomes-necessary) |
+| `9701f11` | 1 | 14 | 17,631,601 | 6,400 | No wrong answer or timeout. For 2 minutes, 20 jobs got `no_space`, which also ended the chain of clones. It passed by itself, so we take the segments of 1 GiB as too small, and they now have 4 GiB. The final checks did not run |
+| `9701f11` | 6 | 12 | 4,673,294 | 8,700 | No violation. We interrupted its final checks |
+| `61dc956` | 1 | 6 | 11,653,425 | 3,000 | No violation, and nothing left behind. The longest operation took 2.7 s, or 8.1 s in an outage |
+| `61dc956` | 6 | 5 | 1,959,438 | 3,700 | No violation, and nothing left behind. 50 takeovers, the longest 9.5 s |
+
 ## Found by using caches
 
 | Finding | State |
@@ -50,7 +65,7 @@ had been limited for 4 s when the other was paused. We repeated just that under 
 | `9701f11`, which favours the follower that a commit waits for | Yes | 7 | 7 | 21 |
 
 No answer was wrong. The slow writes end when the pause does, with no copy pass. So we infer that the limited follower lags by more than it can fetch in 8 s: its lag is bounded in
-pages, not in time, and renewals commit behind it. **This is not fixed.**
+pages, not in time, and renewals commit behind it. **This is not fixed**, and is a stated [limit](../docs/limits.md#saturated-links).
 
 ## A false alarm
 
@@ -79,3 +94,4 @@ By a reviewer (a model) who wrote neither the product nor these changes, for eve
 | The fleet run on namespaces moved behind `--full-size`; its report's rules are tested on stored results | Yes for the rules. `make test` no longer runs `bench/fleet.py run` |
 | `RootCappedLink` loses its optional large size; the upgrade test compares no attributes; the recipe expects 2 hits of 3 | Yes: the default size is the same, an old mount has no attributes, and the recipe has one more job |
 | The test of the kernel's caches sets the mtime before its listing | Yes: it still requires a read and a `stat` while the mount is paused, and no longer depends on a clock tick |
+| The checker no longer explains zeros by a discard that was sent after a successor's acknowledged write | Stricter: it removes an explanation, and such a discard now shows as `stale_read` |
