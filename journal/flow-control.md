@@ -135,5 +135,6 @@ The goal of less code is missed by far. Standby and relay show their own gains, 
   2922 and 10031 draw a budget of 50 KiB at a latency of up to 22 ms, so their links are saturated. A deferred timeout is documented, but the checker's bound does not know of it.
   With the deferral removed (`CallClock` never adds to `queue_time_`), the first four pass, and 10031 still fails. So it also starts where faults, and not load, leave a backlog:
   1034 drops and corrupts up to 30% of the frames, and 2934 and 7861 cut links. The next step is to defer only while the call's own position in the queue advances.
+  Until then `make planted-bugs` stops at its first check of seeds 0 to 2,999, which must pass without a bug; name the bugs with other checks in `BUGS`.
 - **A cap, and then a pause of the other follower,** still gave 7 errors in 7 rounds of a real history, against 83 before the follower ahead got the first class. The windows failed it too.
 - Heartbeats and acknowledgements need no credit. At 3 MB/s into a machine with ten nodes, they and the minimums keep the link dropping packets.

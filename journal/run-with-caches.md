@@ -20,8 +20,8 @@ fails to load its layers also gives up that clone, and asks again with the later
 Eight machines of 2 cores, each a node that ran eight jobs, at 67358d8. Each job compiled 201 C files through ccache, two of them its own, with a pause of 80 ms
 after each so that the faults met running jobs. Every daemon was killed 12 times, 1.5 s apart on average. After 5 s the anchor of the root leader was killed, on the machine that had made the version.
 
-| | One run |
+| | That run, and a second at de96b6f |
 |---|---|
-| Right output, and the object files and hit count of a local copy of the cache | 64 of 64, each with 199 hits and 2 misses |
-| Until the command started; from its exit to that of the run | 0.14 to 0.52 s; 0.04 to 0.11 s |
-| Volumes a minute later | The current version and its one layer |
+| Right output, and the object files and hit count of a local copy of the cache | 64 of 64 in both, each with 199 hits and 2 misses |
+| Until the command started; from its exit to that of the run | 0.12 to 0.52 s; 0.04 to 0.16 s |
+| Volumes 35 to 60 s later | The current version and its one layer |
