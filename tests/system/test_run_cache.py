@@ -159,7 +159,7 @@ def test_concurrent_ccache_builds_hit_while_daemons_and_a_node_are_killed(
     cluster = start_cluster(5, "4GiB")
     job_count, source_count = (64, 100) if is_full_size else (4, 6)
     for index in range(source_count):
-        (tmp_path / f"shared{index}.c").write_text(f"int value{index} = {index};\n")
+        (tmp_path / f"common{index}.c").write_text(f"int value{index} = {index};\n")
 
     def build(job_index):
         directory = tmp_path / f"job{job_index}"
@@ -173,7 +173,7 @@ def test_concurrent_ccache_builds_hit_while_daemons_and_a_node_are_killed(
         script = """
             ccache --zero-stats >/dev/null; touch started
             while test -e ../hold; do sleep 0.05; done
-            for source in ../shared*.c main.c; do ccache cc -c $source; done
+            for source in ../common*.c main.c; do ccache cc -c $source; done
             cc *.o; ./a.out; ccache --print-stats | awk '$1 == "cache_miss" { print $2 }'
         """
         environment = {"CCACHE_DIR": f"{directory}/cache", "CCACHE_TEMPDIR": f"{directory}/tmp"}
