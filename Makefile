@@ -1,9 +1,10 @@
 # make         Builds $(BUILD)/bin/{ramvol,ramvol-anchor,ramvold}.
 # make demo    Runs a CI job on a local cluster through crashes.
 # make test    Runs the unit tests, the simulator and the system tests.
+# make test-faults  Runs the system tests that wait for timeouts or need many CPUs.
 # make test-kernels  Runs the mount's tests, or pytest with PYTEST_OPTIONS, on Debian 12's kernels
 #              in QEMU. GUEST_OPTIONS go to tests/kernels/run_in_guests.py.
-# make test-upgrade  Builds the last release from the Git history, and tests the upgrade from it.
+# make test-upgrade  Builds the earlier releases from the Git history, and tests them with this one.
 # make bench   Compares ramvol with its peers, as root. BENCH_OPTIONS go to bench/compare.py.
 # make package Builds $(BUILD)/ramvol_VERSION_ARCH.deb.
 # make lint    Runs clang-format, clang-tidy, flake8, mypy and shellcheck.
@@ -26,8 +27,8 @@ get_minimum = $(shell echo $$(( $(1) < $(2) ? $(1) : $(2) )))
 JOBS ?= $(call get_minimum,$(core_count),$(memory_gib) * 2 / 3 + 1)
 TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
 
-.PHONY: all demo test test-kernels test-upgrade package bench bench-programs lint fuzz fleet-sim \
-  planted-bugs clean
+.PHONY: all demo test test-faults test-kernels test-upgrade package bench bench-programs lint fuzz \
+  fleet-sim planted-bugs clean
 .NOTPARALLEL:
 
 all:
@@ -40,12 +41,18 @@ demo: all
 	@scripts/install-packages demo
 	@$(PYTHON) scripts/demo.py $(BUILD)/bin/ramvol
 
+run_pytest = RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" $(PYTHON) -m pytest -n $(TEST_JOBS)
 test: all
 	@scripts/install-packages package demo test
 	@test -x $(BUILD)/tools/usr/bin/promtool || scripts/unpack-package prometheus $(BUILD)/tools
 	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
-	RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" $(PYTHON) -m pytest -n $(TEST_JOBS) tests/system
+	$(run_pytest) -m "not long_fault" tests/system
+
+test-faults: all
+	@scripts/install-packages demo test
+	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
+	$(run_pytest) -m long_fault tests/system
 
 # Under emulation a test takes up to 30 times as long.
 guest_pytest := $(PYTHON) -m pytest -q --timeout 3000
@@ -63,18 +70,19 @@ ifeq ($(PYTEST_OPTIONS)$(GUEST_OPTIONS),)
 	$(run_in_guests) --kernel latest --cgroup-version 2 $(guest_pytest) $(cgroup_tests)
 endif
 
-RELEASED_COMMIT := 049eba2
-released_directory := $(abspath $(BUILD))/released-$(RELEASED_COMMIT)
-test-upgrade: all
+release_commit_0.1.0 := 049eba2
+release_commit_0.2.0 := 0245c18
+releases_directory := $(abspath $(BUILD))/releases
+$(releases_directory)/%/build/bin/ramvol:
+	mkdir -p $(releases_directory)
+	git archive --output=$(releases_directory)/$*.tar --prefix=$*/ $(release_commit_$*)
+	tar -xf $(releases_directory)/$*.tar -C $(releases_directory)
+	$(MAKE) -C $(releases_directory)/$* BUILD=build SANITIZE= all
+
+test-upgrade: all $(foreach version,0.1.0 0.2.0,$(releases_directory)/$(version)/build/bin/ramvol)
 	@scripts/install-packages demo test
 	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
-	@test -d $(released_directory) || { git archive --output=$(released_directory).tar \
-	  --prefix=$(notdir $(released_directory))/ $(RELEASED_COMMIT) && \
-	  tar -xf $(released_directory).tar -C $(BUILD); }
-	$(MAKE) -C $(released_directory) BUILD=build SANITIZE= all
-	RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" \
-	  RAMVOL_RELEASED_BUILD_DIRECTORY="$(released_directory)/build" \
-	  $(PYTHON) -m pytest -n 2 tests/system/test_released_upgrade.py
+	RAMVOL_RELEASES_DIRECTORY="$(releases_directory)" $(run_pytest) tests/system/test_released_*.py
 
 package: all
 	@scripts/install-packages package

@@ -5,7 +5,6 @@ import errno
 import itertools
 import os
 import shutil
-from pathlib import Path
 
 import pytest
 
@@ -15,20 +14,20 @@ from harness.files import assert_errno, describe_tree
 from harness.front_ends import StartError, mount_volume
 from harness.history import run_checked_load
 from harness.programs import RAMVOLD, REPOSITORY_DIRECTORY, assert_error, run_command
+from harness.releases import get_released_program, requires_releases
 from harness.stored_data import MIB, StoredData, assert_replicas_agree
 from harness.waiting import repeat_in_background, wait_until
 
-RELEASED_DIRECTORY = Path(os.environ.get("RAMVOL_RELEASED_BUILD_DIRECTORY", ""))
-RELEASED_DAEMON = RELEASED_DIRECTORY / "bin/ramvold"
+RELEASED_DAEMON = get_released_program("0.1.0", "ramvold")
 SOURCE_TREE = REPOSITORY_DIRECTORY / "docs"
 
-pytestmark = pytest.mark.skipif(not RELEASED_DIRECTORY.name, reason="run `make test-upgrade`")
+pytestmark = requires_releases
 
 
 @pytest.fixture
 def old_cluster(cluster_directory_factory):
     """Anchors, daemons and commands of the last release."""
-    cluster = Cluster(cluster_directory_factory(), RELEASED_DIRECTORY / "bin/ramvol")
+    cluster = Cluster(cluster_directory_factory(), get_released_program("0.1.0", "ramvol"))
     try:
         cluster.start(5, "1GiB")
         yield cluster
