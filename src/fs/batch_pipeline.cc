@@ -131,10 +131,10 @@ std::uint64_t BatchPipeline::find_excess_sequence(std::size_t byte_count) const 
 }
 
 void BatchPipeline::await_batch(std::uint64_t sequence, Callback<void> callback) {
-  if (failure_) {
-    callback(tl::unexpected(*failure_));
-  } else if (sequence <= acknowledged_sequence_) {
+  if (sequence <= acknowledged_sequence_) {
     callback({});
+  } else if (failure_) {
+    callback(tl::unexpected(*failure_));
   } else {
     callbacks_by_sequence_.emplace(sequence, std::move(callback));
     awaited_sequence_ = std::max(awaited_sequence_, sequence);

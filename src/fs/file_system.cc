@@ -30,6 +30,14 @@ Callback<Bytes> convert_read_result(FileCallback<Bytes> callback) {
   };
 }
 
+// Returns whether a change completes before it is acknowledged.
+bool is_deferred(const Caller& caller, WriterMode mode) {
+  return caller.is_page_write_back ||
+         (!caller.is_synchronous &&
+          (mode == WriterMode::kAsync ||
+           (mode == WriterMode::kWriteBack && caller.defers_acknowledgement)));
+}
+
 FileResult<Bytes> check_readable(const Inode* inode, Bytes data) {
   if (inode == nullptr) {
     return tl::unexpected(ESTALE);
@@ -184,11 +192,10 @@ void FileSystem::complete_change(const Caller& caller, const FileResult<Commit>&
     callback(status);
   } else if (!commit || commit->is_empty) {
     reply_when_confirmed(status, std::move(callback));
-  } else if (caller.is_page_write_back || options_.mode == WriterMode::kAsync ||
-             (options_.mode == WriterMode::kWriteBack && caller.defers_acknowledgement)) {
+  } else if (is_deferred(caller, options_.mode)) {
     writer_->defer_changes(bind_result(status, std::move(callback)));
   } else {
-    writer_->await_changes(bind_result(status, std::move(callback)));
+    writer_->await_last_transaction(bind_result(status, std::move(callback)));
   }
 }
 
@@ -254,17 +261,20 @@ void FileSystem::await_inode(InodeId inode_id, Callback<void> callback) {
   }
 }
 
+void FileSystem::await_accepted_changes(const Callback<void>& callback) {
+  await_changes([=, this](const Result<void>& result) {
+    const bool is_saved = !result && result.error().code == ErrorCode::kExpired &&
+                          writer_->get_unacknowledged_bytes() == 0;
+    callback(is_saved ? Result<void>() : result);
+  });
+}
+
 void FileSystem::look_up_entry(Caller caller, EntryName entry, FileCallback<FileStatus> callback) {
   const InodeId parent_id = entry.parent_id;
   run_inode_query<FileStatus>(
       caller, parent_id,
-      [entry = std::move(entry)](const FileTree& tree) -> FileResult<FileStatus> {
-        const FileResult<ResolvedEntry> resolved = resolve_entry(tree, entry);
-        RAMVOL_RETURN_IF_ERROR(resolved);
-        if (resolved->inode == nullptr) {
-          return tl::unexpected(ENOENT);
-        }
-        return resolved->inode->get_status();
+      [entry = std::move(entry)](const FileTree& tree) {
+        return look_up_inode(tree, entry).map(&Inode::get_status);
       },
       std::move(callback));
 }

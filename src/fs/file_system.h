@@ -100,6 +100,8 @@ class FileSystem {
   void await_changes(Callback<void> callback);
   // Completes once all changes up to the last one of this inode are acknowledged.
   void await_inode(InodeId inode_id, Callback<void> callback);
+  // Like await_changes(), but also succeeds if the attachment has lapsed with nothing unsaved.
+  void await_accepted_changes(const Callback<void>& callback);
 
   // Calls `callback` once the changes so far are in the tree. That is inside this call unless one
   // of them waits for an inherited page.

@@ -81,6 +81,8 @@ struct Caller {
   bool has_confirmed = false;
   // The change is made through a descriptor, so WriterMode::kWriteBack defers its acknowledgement.
   bool defers_acknowledgement = false;
+  // A write under O_SYNC or O_DSYNC, whose acknowledgement no mode defers.
+  bool is_synchronous = false;
   // The pages of the file can hold mapped stores, which the kernel discards if their write fails.
   bool is_file_mapped = false;
   // The change is the kernel's write-back of mapped stores. It completes before it is acknowledged.

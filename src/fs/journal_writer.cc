@@ -312,6 +312,13 @@ void JournalWriter::await_changes(Callback<void> callback) {
   pipeline_.await_batch(pipeline_.get_last_sequence(), std::move(callback));
 }
 
+void JournalWriter::await_last_transaction(Callback<void> callback) {
+  const std::uint64_t sequence = last_sequence_;
+  delete_private_orphans();
+  pipeline_.send_all_batches();
+  pipeline_.await_batch(sequence, std::move(callback));
+}
+
 void JournalWriter::await_inode(const Inode& inode, Callback<void> callback) {
   pipeline_.await_batch(inode.version, std::move(callback));
 }

@@ -39,6 +39,9 @@ class JournalWriter {
 
   // Calls `callback` once all transactions so far are acknowledged.
   void await_changes(Callback<void> callback);
+  // For the transaction that commit_transaction() has just applied. A later batch, such as one that
+  // deletes orphans, cannot fail it.
+  void await_last_transaction(Callback<void> callback);
   // Like await_changes(), for the transactions up to the last one that changed `inode`.
   void await_inode(const Inode& inode, Callback<void> callback);
   // Calls `callback` once the unacknowledged transactions fit into the buffer, which is normally at

@@ -6,6 +6,14 @@
 #include "base/error.h"
 
 namespace ramvol {
+namespace {
+
+// The root is its own parent.
+const Inode& get_parent(const FileTree& tree, const Inode& directory) {
+  return directory.parent_ids.empty() ? directory : tree.get_inode(directory.parent_ids.front());
+}
+
+}  // namespace
 
 FileResult<const Inode*> access_inode(const FileTree& tree, InodeId inode_id) {
   const Inode* inode = tree.find_inode(inode_id);
@@ -28,6 +36,20 @@ FileResult<ResolvedEntry> resolve_entry(const FileTree& tree, const EntryName& e
   return ResolvedEntry{*parent, nullptr, directory->next_cookie};
 }
 
+FileResult<const Inode*> look_up_inode(const FileTree& tree, const EntryName& entry) {
+  if (!is_handle_lookup(entry.name)) {
+    const FileResult<ResolvedEntry> resolved = resolve_entry(tree, entry);
+    RAMVOL_RETURN_IF_ERROR(resolved);
+    return resolved->inode != nullptr ? FileResult<const Inode*>(resolved->inode)
+                                      : tl::unexpected(ENOENT);
+  }
+  const Inode* inode = tree.find_inode(entry.parent_id);
+  if (inode == nullptr || inode->is_orphan()) {
+    return tl::unexpected(ENOENT);
+  }
+  return entry.name == "." ? inode : &get_parent(tree, *inode);
+}
+
 FileResult<std::vector<DirectoryEntry>> list_entries(const FileTree& tree, InodeId inode_id,
                                                      std::uint64_t cookie, std::size_t max_count) {
   const Inode* inode = tree.find_inode(inode_id);
@@ -42,8 +64,7 @@ FileResult<std::vector<DirectoryEntry>> list_entries(const FileTree& tree, Inode
     entries.push_back({".", inode->get_status(), 1});
   }
   if (cookie < 2) {
-    const Inode& parent = inode->parent_ids.empty() ? *inode : tree.get_inode(inode->parent_ids[0]);
-    entries.push_back({"..", parent.get_status(), 2});
+    entries.push_back({"..", get_parent(tree, *inode).get_status(), 2});
   }
   const auto& names = inode->directory->names_by_cookie;
   // A new name gets the highest cookie, so a listing in descending order never reaches it.

@@ -17,6 +17,12 @@ struct ResolvedEntry {
 
 FileResult<ResolvedEntry> resolve_entry(const FileTree& tree, const EntryName& entry);
 
+// Returns whether `name` is "." or "..", which the kernel looks up only to decode a file handle.
+inline bool is_handle_lookup(std::string_view name) { return name == "." || name == ".."; }
+
+// Returns the inode that `entry` names. "." names `parent_id` itself, which can be of any type.
+FileResult<const Inode*> look_up_inode(const FileTree& tree, const EntryName& entry);
+
 // Returns at most `max_count` entries after `cookie`. Cookie 0 starts with "." and "..".
 FileResult<std::vector<DirectoryEntry>> list_entries(const FileTree& tree, InodeId inode_id,
                                                      std::uint64_t cookie, std::size_t max_count);

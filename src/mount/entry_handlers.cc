@@ -9,10 +9,12 @@
 namespace ramvol {
 namespace {
 
-// The kernel checks the search permission on the parent first, which confirms the attachment.
+// Within a path, the kernel checks the search permission on the parent first, which confirms the
+// attachment.
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
-  request.get_file_system().look_up_entry({.has_confirmed = true}, {parent_id, name},
+  const Caller caller{.has_confirmed = !is_handle_lookup(name)};
+  request.get_file_system().look_up_entry(caller, {parent_id, name},
                                           [request](const FileResult<FileStatus>& status) {
                                             if (status) {
                                               request.reply_entry(*status);

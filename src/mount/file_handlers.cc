@@ -13,11 +13,12 @@
 namespace ramvol {
 namespace {
 
-// Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC is a FUSE_SETATTR that can clear the set-id bits.
+// Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC is a FUSE_SETATTR that can clear the set-id bits. The
+// kernel gives out file handles, for example to overlayfs, even without FUSE_CAP_EXPORT_SUPPORT.
 void handle_init(void* user_data, fuse_conn_info* connection) {
   const MountState& mount = FuseSession::get_context<MountState>(user_data);
-  unsigned int capabilities =
-      FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_PARALLEL_DIROPS;
+  unsigned int capabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA |
+                              FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_EXPORT_SUPPORT;
   capabilities |= mount.is_everything_cached() ? FUSE_CAP_READDIRPLUS : 0;
   // The target of a symbolic link never changes.
   capabilities |= mount.cache != KernelCache::kNothing ? FUSE_CAP_CACHE_SYMLINKS : 0;
@@ -29,20 +30,34 @@ void handle_init(void* user_data, fuse_conn_info* connection) {
 }
 
 // The kernel checks the permissions of a new file right after FUSE_CREATE, within the same call.
+// The file exists by then, so that check must not fail the call.
+void complete_creation(const FuseRequest& request, InodeId inode_id) {
+  MountState& mount = request.get_mount();
+  const ConfirmationTracker::Request tracked = request.track_confirmation(nullptr);
+  mount.file_system->get_status(
+      {.has_confirmed = true}, inode_id, [=, &mount](const FileResult<FileStatus>& status) {
+        mount.kernel_inodes.get_inode(inode_id).creating_thread_id = 0;
+        if (!status) {
+          mount.session->invalidate_attributes(inode_id);  // The kernel then discards the reply.
+        }
+        request.make_status_callback(status ? tracked : ConfirmationTracker::Request())(
+            status ? status : mount.file_system->get_known_status(inode_id));
+      });
+}
+
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
+  if (request.is_from_thread(mount.kernel_inodes.get_inode(inode_id).creating_thread_id)) {
+    complete_creation(request, inode_id);
+    return;
+  }
   Caller caller = request.get_caller();
   if (mount.time_pusher && mount.time_pusher->is_push_due(inode_id)) {
     mount.time_pusher->push_time(inode_id, [=] {
       request.get_file_system().get_status(caller, inode_id, request.make_status_callback({}));
     });
     return;
-  }
-  if (KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
-      request.is_from_thread(inode.creating_thread_id)) {
-    inode.creating_thread_id = 0;
-    caller.has_confirmed = true;
   }
   const ConfirmationTracker::Request tracked = request.track_confirmation(file_info);
   caller.has_confirmed |= tracked.has_confirmed;
@@ -92,7 +107,8 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
                                             request.make_callback(&FuseRequest::reply_data));
 }
 
-// After ENOSYS the kernel opens without a request, and caches the contents.
+// After ENOSYS the kernel opens without a request, and caches the contents. All listings of a
+// directory then share one cache, which is right only if the directory never changes.
 void decline_open(fuse_req_t handle, fuse_ino_t /*inode_id*/, fuse_file_info* /*file_info*/) {
   FuseRequest(handle).reply_error(ENOSYS);
 }
@@ -132,8 +148,8 @@ void handle_ioctl(fuse_req_t handle, fuse_ino_t /*inode_id*/, unsigned int /*com
 void add_file_handlers(fuse_lowlevel_ops& operations, const MountState& mount) {
   operations.init = handle_init;
   operations.getattr = handle_getattr;
-  operations.open = mount.cache == KernelCache::kAllForever ? decline_open : handle_open;
-  operations.opendir = mount.is_everything_cached() ? decline_open : handle_open;
+  operations.open = operations.opendir =
+      mount.cache == KernelCache::kAllForever ? decline_open : handle_open;
   operations.release = operations.releasedir = handle_release;
   operations.read = handle_read;
   operations.lseek = handle_lseek;

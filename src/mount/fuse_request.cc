@@ -56,9 +56,13 @@ double FuseRequest::get_entry_timeout() const {
 }
 
 double FuseRequest::get_attribute_timeout(const FileStatus& status) const {
-  const MountState& mount = get_mount();
+  MountState& mount = get_mount();
   if (mount.cache == KernelCache::kAllForever) {
     return to_seconds(kUnlimitedCacheTimeout);
+  }
+  // The creator's next FUSE_GETATTR must be that of its open(), and of no later call.
+  if (mount.kernel_inodes.get_inode(status.inode_id).creating_thread_id != 0) {
+    return 0;
   }
   return mount.cache == KernelCache::kAllUntilDeadline && !mount.refuses_reads &&
                  count_reported_pages(status) == status.page_count
@@ -144,9 +148,7 @@ void FuseRequest::reply_created_file(const FileStatus& status, int open_flags) c
   MountState& mount = get_mount();
   mount.kernel_inodes.add_reference(status);
   mount.kernel_inodes.add_open_file(status.inode_id, open_flags, get_thread_id());
-  if (!mount.is_everything_cached()) {
-    mount.kernel_inodes.get_inode(status.inode_id).creating_thread_id = get_thread_id();
-  }
+  mount.kernel_inodes.get_inode(status.inode_id).creating_thread_id = get_thread_id();
   const fuse_entry_param entry = make_entry(status);
   const fuse_file_info file_info = open_file(open_flags | O_CREAT);
   fuse_reply_create(request_, &entry, &file_info);

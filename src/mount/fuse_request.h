@@ -2,6 +2,7 @@
 // the encoding of replies. journal/kernel-caches.md has the argument for the cache rules.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <fuse_lowlevel.h>
 #include <unistd.h>
 
@@ -52,6 +53,8 @@ struct MountState {
   std::optional<FileClock> clock;
   KernelInodes kernel_inodes;
   AppliedStatuses applied_statuses;
+  // Their write under O_SYNC or O_DSYNC is acknowledged, and its FUSE_FSYNC has not arrived yet.
+  absl::flat_hash_set<pid_t> synchronous_writer_ids;
   std::optional<TimePusher> time_pusher;  // Only with KernelCache::kAllUntilDeadline.
   std::optional<MemoryReserve> memory_reserve;
   std::unique_ptr<Prefetcher> prefetcher;

@@ -119,13 +119,13 @@ void InodeUpdater::look_up_entry(const EntryName& entry, const FileCallback<File
       look_up_entry(entry, callback, may_wait);
       return;
     }
-    const FileResult<ResolvedEntry> resolved =
-        tree.and_then([&](const FileTree* known) { return resolve_entry(*known, entry); });
-    if (!resolved || resolved->inode == nullptr) {
-      callback(tl::unexpected(resolved ? ENOENT : resolved.error()));
+    const FileResult<const Inode*> inode =
+        tree.and_then([&](const FileTree* known) { return look_up_inode(*known, entry); });
+    if (!inode) {
+      callback(tl::unexpected(inode.error()));
       return;
     }
-    const FileStatus status = resolved->inode->get_status();
+    const FileStatus status = (*inode)->get_status();
     const Certainty certainty =
         S_ISREG(status.mode) ? view_.get_certainty(status.inode_id) : Certainty::kKnown;
     if (certainty == Certainty::kUpdating && may_wait) {

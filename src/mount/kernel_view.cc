@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "fs/queries.h"
 #include "mount/directory_planner.h"
 
 namespace ramvol {
@@ -14,7 +15,7 @@ bool has_entry(const Inode& parent, std::string_view name, InodeId child_id) {
 
 const FileStatus& KernelView::record_lookup(const EntryName& entry, const FileStatus& status) {
   records_.try_emplace(status.inode_id, Record{status});
-  if (S_ISDIR(status.mode)) {
+  if (S_ISDIR(status.mode) && !is_handle_lookup(entry.name)) {
     record_entry(entry, status.inode_id);
   }
   return add_reference(status.inode_id);

@@ -34,7 +34,15 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
       request.reply_error(is_probe && status.error() == ESTALE ? ENOENT : status.error());
     }
   };
-  get_updater(request).look_up_entry({parent_id, name}, reply, /*may_wait=*/!is_probe);
+  const EntryName entry{parent_id, name};
+  if (!is_handle_lookup(name)) {
+    get_updater(request).look_up_entry(entry, reply, /*may_wait=*/!is_probe);
+    return;
+  }
+  // No FUSE_GETATTR precedes the decoding of a file handle.
+  request.get_file_system().confirm_tree(request.make_callback([=](FuseRequest, const FileTree*) {
+    get_updater(request).look_up_entry(entry, reply, /*may_wait=*/true);
+  }));
 }
 
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {

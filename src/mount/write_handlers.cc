@@ -87,10 +87,10 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
                   off_t offset, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   const KernelInode inode = request.get_mount().kernel_inodes.get_inode(inode_id);
-  // The kernel follows a write under O_SYNC or O_DSYNC with FUSE_FSYNC.
   Caller caller = request.get_caller(/*defers_acknowledgement=*/true);
   caller.is_file_mapped = inode.is_mapped();
   caller.is_page_write_back = file_info->writepage != 0;
+  caller.is_synchronous = !caller.is_page_write_back && (file_info->flags & O_DSYNC) != 0;
   caller.keeps_modification_time = caller.is_page_write_back && inode.has_explicit_time;
   if (!caller.keeps_modification_time) {
     record_modification(request, inode_id);
@@ -99,7 +99,10 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
   request.get_file_system().write_file(
       caller, inode_id, offset,
       request.get_mount().hole_puncher->apply_hole(inode_id, offset, to_bytes({data, length})),
-      request.make_callback([length, offset](FuseRequest request, const FileStatus& status) {
+      request.make_callback([=, &mount](FuseRequest request, const FileStatus& status) {
+        if (caller.is_synchronous) {
+          mount.synchronous_writer_ids.insert(request.get_thread_id());
+        }
         fuse_reply_write(request.get_handle(), std::min(length, status.size - offset));
       }));
   if (mount.memory_reserve && caller.is_page_write_back) {
@@ -137,9 +140,16 @@ Callback<void> make_acknowledgement_callback(FuseRequest request) {
   };
 }
 
+// The kernel follows a write under O_SYNC or O_DSYNC with this request, whose error becomes that of
+// the write. The write is applied by then, so no errno may say that nothing was changed.
 void handle_fsync(fuse_req_t handle, fuse_ino_t /*inode_id*/, int /*is_data_only*/,
                   fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
+  if (request.get_mount().synchronous_writer_ids.erase(request.get_thread_id()) > 0) {
+    request.get_file_system().await_accepted_changes(
+        [request](const Result<void>& result) { request.reply_error(result ? 0 : EIO); });
+    return;
+  }
   request.get_file_system().await_changes(make_acknowledgement_callback(request));
 }
 
