@@ -10,4 +10,4 @@ The daemon adds 1,000 to the `oom_score_adj` that it inherits, which needs no pr
 anchor whatever their sizes. A fixed 1,000 was rejected: under the packaged unit, at -900, it would make a job's leak restart the
 daemon before any other process, which frees almost nothing.
 
-Several anchors in one cgroup are not summed, and a container on cgroup v2 cannot see the limits above its own root.
+Anchors that share a limit are [summed](bug-anchors-share-memory-limit.md). A container on cgroup v2 cannot see the limits above its own root.

@@ -18,16 +18,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Returns the lowest number in the files `file_name` of `cgroup` and of its ancestors.
-std::uint64_t read_cgroup_limit(const fs::path& hierarchy, fs::path cgroup, const char* file_name) {
-  std::uint64_t limit = UINT64_MAX;
+// Returns the numbers in the files `file_name` of `cgroup` and of its ancestors.
+std::vector<MemoryLimit> read_cgroup_limits(const fs::path& hierarchy, fs::path cgroup,
+                                            const char* file_name) {
+  std::vector<MemoryLimit> limits;
   for (;; cgroup = cgroup.parent_path()) {
     if (std::uint64_t value = 0;
         std::ifstream(hierarchy / cgroup.relative_path() / file_name) >> value) {
-      limit = std::min(limit, value);
+      limits.push_back({cgroup, value});
     }
     if (!cgroup.has_relative_path()) {
-      return limit;
+      return limits;
     }
   }
 }
@@ -44,26 +45,48 @@ std::uint64_t read_hierarchical_limit(const fs::path& directory) {
   return UINT64_MAX;
 }
 
-void apply_cgroup_limits(const fs::path& root, HostSettings& settings) {
-  const fs::path hierarchy = root / "sys/fs/cgroup";
-  std::uint64_t& memory_bytes = settings.memory_limit_bytes;
-  std::ifstream memberships(root / "proc/self/cgroup");
-  for (std::string line; std::getline(memberships, line);) {
+struct CgroupMembership {
+  fs::path cgroup = "/";
+  bool is_version_1 = false;
+};
+
+// The memory controller belongs to version 2 unless a hierarchy of version 1 has it.
+CgroupMembership read_membership(const fs::path& process_directory) {
+  CgroupMembership membership;
+  std::ifstream file(process_directory / "cgroup");
+  for (std::string line; std::getline(file, line);) {
     const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
-    const std::string& cgroup = fields.back();
     if (line.starts_with("0::")) {
-      memory_bytes = std::min(memory_bytes, read_cgroup_limit(hierarchy, cgroup, "memory.max"));
-      settings.swap_limit_bytes = std::min(settings.swap_limit_bytes,
-                                           read_cgroup_limit(hierarchy, cgroup, "memory.swap.max"));
-    } else if (absl::StrContains(fields.at(1), "memory")) {  // Version 1.
-      memory_bytes = std::min(
-          {memory_bytes, read_cgroup_limit(hierarchy / "memory", cgroup, "memory.limit_in_bytes"),
-           read_hierarchical_limit(hierarchy / "memory")});
+      membership.cgroup = fields.back();
+    } else if (fields.size() == 3 && absl::StrContains(fields[1], "memory")) {
+      return {fields.back(), true};
     }
   }
+  return membership;
+}
+
+void apply_cgroup_limits(const fs::path& root, HostSettings& settings) {
+  const fs::path hierarchy = root / "sys/fs/cgroup";
+  const auto [cgroup, is_version_1] = read_membership(root / "proc/self");
+  std::vector<MemoryLimit>& limits = settings.memory_limits;
+  if (is_version_1) {
+    limits = read_cgroup_limits(hierarchy / "memory", cgroup, "memory.limit_in_bytes");
+    limits.push_back({"/", read_hierarchical_limit(hierarchy / "memory")});
+  } else {
+    limits = read_cgroup_limits(hierarchy, cgroup, "memory.max");
+    for (const MemoryLimit& limit : read_cgroup_limits(hierarchy, cgroup, "memory.swap.max")) {
+      settings.swap_limit_bytes = std::min(settings.swap_limit_bytes, limit.limit_bytes);
+    }
+  }
+  limits.push_back({.limit_bytes = settings.memory_limit_bytes});
+  settings.memory_limit_bytes = std::ranges::min(limits, {}, &MemoryLimit::limit_bytes).limit_bytes;
 }
 
 }  // namespace
+
+fs::path read_memory_cgroup(const fs::path& process_directory) {
+  return read_membership(process_directory).cgroup;
+}
 
 HostSettings read_host_settings(const fs::path& root) {
   struct sysinfo system{};

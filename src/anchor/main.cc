@@ -50,7 +50,7 @@ Result<void> run_anchor(const AnchorOptions& options) {
   RAMVOL_RETURN_IF_ERROR(secret);
   const auto binary = open_daemon_binary(options.daemon_path);
   RAMVOL_RETURN_IF_ERROR(binary);
-  const Result<NodeResources> resources = create_node_resources(options);
+  const Result<NodeResources> resources = create_node_resources(options, host);
   RAMVOL_RETURN_IF_ERROR(resources);
   spdlog::info("started name={} failure_domain={} address={} incarnation={} segment_size={}",
                options.name, options.failure_domain, resources->address, resources->incarnation,

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <thread>
 
+#include "anchor/other_anchors.h"
 #include "base/error.h"
 #include "base/listener.h"
 #include "base/time.h"
@@ -47,7 +48,7 @@ Result<FileDescriptor> lock_pid_file(const std::filesystem::path& path) {
 }
 
 Result<FileDescriptor> create_segment(std::uint64_t size_bytes) {
-  FileDescriptor segment(memfd_create("ramvol-segment", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  FileDescriptor segment(memfd_create(kSegmentFileName, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!segment.is_valid() || ftruncate(segment.get(), static_cast<off_t>(size_bytes)) != 0 ||
       fcntl(segment.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
     return make_system_error(fmt::format("cannot create a segment of size_bytes={}", size_bytes));
@@ -55,19 +56,41 @@ Result<FileDescriptor> create_segment(std::uint64_t size_bytes) {
   return segment;
 }
 
+// The segment exists before the check, so of two anchors that start together at least one counts
+// the other. Both may then refuse, so each tries again after a random delay. That also waits for a
+// predecessor that is exiting.
+Result<FileDescriptor> create_segment_within_limits(const AnchorOptions& options,
+                                                    const HostSettings& host) {
+  constexpr std::uint32_t kMaxDelayMs = 200;
+  const auto deadline = std::chrono::steady_clock::now() + kPredecessorTimeout;
+  while (true) {
+    Result<FileDescriptor> segment = create_segment(options.segment_bytes);
+    if (!segment || options.allows_overcommit) {
+      return segment;
+    }
+    const Result<void> check =
+        check_shared_limits(host.memory_limits, list_other_anchors(), options.segment_bytes);
+    if (check) {
+      return segment;
+    }
+    segment->reset();
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return tl::unexpected(check.error());
+    }
+    std::this_thread::sleep_for(1ms * arc4random_uniform(kMaxDelayMs));
+  }
+}
+
 }  // namespace
 
-Result<NodeResources> create_node_resources(const AnchorOptions& options) {
+Result<NodeResources> create_node_resources(const AnchorOptions& options,
+                                            const HostSettings& host) {
   NodeResources resources{.address = options.advertised_address};
   arc4random_buf(&resources.incarnation, sizeof(resources.incarnation));
   if (!options.pid_file.empty()) {
     RAMVOL_RETURN_IF_ERROR(
         acquire_when_free(resources.pid_file, [&] { return lock_pid_file(options.pid_file); }));
   }
-  Result<FileDescriptor> segment = create_segment(options.segment_bytes);
-  RAMVOL_RETURN_IF_ERROR(segment);
-  resources.segment = std::move(*segment);
-
   RAMVOL_RETURN_IF_ERROR(acquire_when_free(
       resources.tcp_listener, [&] { return bind_tcp_listener(options.listen_address); }));
   if (resources.address.port == 0) {
@@ -77,6 +100,9 @@ Result<NodeResources> create_node_resources(const AnchorOptions& options) {
   }
   RAMVOL_RETURN_IF_ERROR(acquire_when_free(resources.unix_listener,
                                            [&] { return bind_unix_listener(resources.address); }));
+  Result<FileDescriptor> segment = create_segment_within_limits(options, host);
+  RAMVOL_RETURN_IF_ERROR(segment);
+  resources.segment = std::move(*segment);
   return resources;
 }
 

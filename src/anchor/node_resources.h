@@ -1,6 +1,7 @@
 // What a node keeps across daemon restarts: its segment and its listening sockets.
 #pragma once
 
+#include "anchor/host_checks.h"
 #include "anchor/options.h"
 #include "base/file_descriptor.h"
 #include "base/ids.h"
@@ -18,7 +19,7 @@ struct NodeResources {
 
 // Waits briefly for the address and the pid file, which a killed predecessor holds until it and its
 // daemon have exited. Fails with kAlreadyExists if either stays in use.
-Result<NodeResources> create_node_resources(const AnchorOptions& options);
+Result<NodeResources> create_node_resources(const AnchorOptions& options, const HostSettings& host);
 
 // Returns the pid of the anchor that holds the lock on the pid file `path`, or 0. Unlike the
 // content of the file, the lock never names a process that has reused the pid.

@@ -104,7 +104,7 @@ std::vector<Setting> create_settings(AnchorOptions& options) {
         .is_boolean = true},
        "--allow-overcommit",
        "",
-       "Accept a segment above the RAM or the cgroup's memory limit"},
+       "Accept segments above the RAM or the cgroup's memory limit"},
       {{"tls", make_setter(options.tls_policy, parse_tls_name)},
        "--tls",
        "POLICY",

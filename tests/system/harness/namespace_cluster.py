@@ -61,6 +61,7 @@ class NamespaceCluster(Cluster):
             *("--name", node_name, "--failure-domain", node_name),
             *("--listen", f"{get_ip_address(node_name)}:{PORT}", *seed_options),
             *("--secret-file", self._secret_path, "--segment-size", self._segment_size),
+            "--allow-overcommit",
             program=RAMVOL_ANCHOR,
         )
         log_link = self.directory / f"{node_name}.log"
