@@ -6,6 +6,7 @@
 #include <climits>
 
 #include "api/cancellable_attach.h"
+#include "api/temporary_volume.h"
 #include "base/error.h"
 #include "root_client/root_client.h"
 
@@ -22,29 +23,6 @@ std::string get_default_holder_name() {
 }
 
 }  // namespace
-
-// Runs functions in the next iteration of the loop.
-class ClientStack::TaskQueue final : public Poller {
- public:
-  explicit TaskQueue(Runtime& runtime) : runtime_(runtime) { runtime_.add_poller(*this); }
-  ~TaskQueue() override { runtime_.remove_poller(*this); }
-
-  void post_task(std::function<void()> task) {
-    tasks_.push_back(std::move(task));
-    runtime_.request_poll();
-  }
-
-  Time poll() override {
-    for (const auto& task : std::exchange(tasks_, {})) {
-      task();
-    }
-    return kNever;
-  }
-
- private:
-  Runtime& runtime_;
-  std::vector<std::function<void()>> tasks_;
-};
 
 ClientStack::ClientStack(ClientConfig config) : config_(std::move(config)) {}
 
@@ -80,7 +58,7 @@ Result<void> ClientStack::create_clients(DataClientOptions options) {
                                  }});
   RAMVOL_RETURN_IF_ERROR(loop);
   loop_ = std::move(*loop);
-  tasks_ = std::make_unique<TaskQueue>(*loop_);
+  timers_ = std::make_unique<TimerQueue>(*loop_);
 
   std::vector<Address> seeds = config_.seeds;
   if (token_route_) {
@@ -107,26 +85,51 @@ void ClientStack::find_route(const std::string& volume_name, Callback<VolumeRout
     route = make_error(ErrorCode::kPermissionDenied, "the token is for volume={}, not volume={}",
                        token_route_->name, volume_name);
   }
-  tasks_->post_task([callback = std::move(callback), route] { callback(route); });
+  timers_->schedule(0s, [callback = std::move(callback), route] { callback(route); });
+}
+
+// A token was created for one volume, so its holder has chosen that volume's lifetime.
+Result<void> ClientStack::check_owner(const AttachRequest& request) const {
+  return request.is_writer && !token_route_ ? check_volume_owner(request.route) : Result<void>();
+}
+
+void ClientStack::prepare_attach(const std::string& volume_name, const AttachOptions& options,
+                                 Callback<AttachRequest> callback) {
+  const Time start_time = loop_->get_time();
+  find_route(volume_name, [=, this, callback = std::move(callback)](Result<VolumeRoute> route) {
+    if (!route) {
+      callback(tl::unexpected(std::move(route.error())));
+      return;
+    }
+    const Duration time_left =
+        options.busy_timeout - std::min(options.busy_timeout, loop_->get_time() - start_time);
+    const AttachRequest request{std::move(*route), options.mode == AttachMode::kWrite, time_left};
+    if (const Result<void> check = check_owner(request); check || time_left == 0s) {
+      callback(check.map([&] { return request; }));
+      return;
+    }
+    const Duration delay = std::min(time_left, kVolumeLookupInterval);
+    timers_->schedule(delay, [=, this] {
+      prepare_attach(volume_name, {options.mode, time_left - delay}, callback);
+    });
+  });
 }
 
 void ClientStack::attach(const std::string& volume_name, const AttachOptions& options,
                          Callback<std::shared_ptr<VolumeIo>> callback) {
-  find_route(volume_name,
-             [this, options, callback = std::move(callback)](Result<VolumeRoute> route) {
-               if (!route) {
-                 callback(tl::unexpected(std::move(route.error())));
-                 return;
-               }
-               data_client_->attach({.route = std::move(*route),
-                                     .is_writer = options.mode == AttachMode::kWrite,
-                                     .busy_timeout = options.busy_timeout},
-                                    callback);
-             });
+  prepare_attach(volume_name, options,
+                 [this, callback = std::move(callback)](Result<AttachRequest> request) {
+                   if (request) {
+                     data_client_->attach(std::move(*request), callback);
+                   } else {
+                     callback(tl::unexpected(std::move(request.error())));
+                   }
+                 });
 }
 
 Result<std::shared_ptr<VolumeIo>> ClientStack::wait_for_attachment(
     AttachRequest request, const std::function<bool()>& is_cancelled) {
+  RAMVOL_RETURN_IF_ERROR(check_owner(request));
   return attach_until_cancelled(request.busy_timeout, is_cancelled, [&](Duration busy_timeout) {
     request.busy_timeout = busy_timeout;
     return wait_for_result<std::shared_ptr<VolumeIo>>(

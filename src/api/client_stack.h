@@ -8,6 +8,7 @@
 
 #include "api/client_config.h"
 #include "api/token.h"
+#include "base/timer_queue.h"
 #include "client/data_client.h"
 #include "net/event_loop.h"
 #include "ramvol/client.h"
@@ -32,6 +33,11 @@ class ClientStack {
   // Asks the root group, or with a token takes the route from it. No callback of this class runs
   // inside the call that registered it.
   void find_route(const std::string& volume_name, Callback<VolumeRoute> callback);
+
+  // Like find_route(). A writer waits for the deletion of another process's temporary volume, and
+  // the request has the rest of options.busy_timeout.
+  void prepare_attach(const std::string& volume_name, const AttachOptions& options,
+                      Callback<AttachRequest> callback);
 
   void attach(const std::string& volume_name, const AttachOptions& options,
               Callback<std::shared_ptr<VolumeIo>> callback);
@@ -58,6 +64,7 @@ class ClientStack {
   }
 
   // Runs the loop until the attach has a result. is_cancelled() ends the wait for another writer.
+  // Another process's temporary volume is kBusy at once.
   Result<std::shared_ptr<VolumeIo>> wait_for_attachment(AttachRequest request,
                                                         const std::function<bool()>& is_cancelled);
 
@@ -69,12 +76,11 @@ class ClientStack {
   void add_connection_warning(Error& error);
 
  private:
-  class TaskQueue;
-
   explicit ClientStack(ClientConfig config);
 
   Result<void> load_credential();
   Result<void> create_clients(DataClientOptions options);
+  [[nodiscard]] Result<void> check_owner(const AttachRequest& request) const;
 
   ClientConfig config_;
   Credential credential_;
@@ -82,7 +88,7 @@ class ClientStack {
   std::string last_warning_;
   Time last_warning_time_{};
   std::unique_ptr<EventLoop> loop_;
-  std::unique_ptr<TaskQueue> tasks_;
+  std::unique_ptr<TimerQueue> timers_;
   std::unique_ptr<RootClient> root_client_;
   std::unique_ptr<DataClient> data_client_;
 };

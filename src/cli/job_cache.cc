@@ -27,14 +27,14 @@ void JobCache::create_clone(RootClient& root_client, const CreateVolumeOptions& 
 }
 
 bool JobCache::skip_restored_version(const Error& mount_error) {
-  if (!result_->restored_key || mount_error.code == ErrorCode::kSystem) {
+  if (!result_->restored_key) {
     return false;
   }
   const std::string key = *std::exchange(result_->restored_key, std::nullopt);
   print_warning(
       fmt::format("the version of key={} is skipped: {}", key, format_error(mount_error)));
-  const auto remaining = std::find(request_.keys.rbegin(), request_.keys.rend(), key).base();
-  request_.keys.erase(request_.keys.begin(), remaining);
+  request_.keys.erase(request_.keys.begin(), std::ranges::find(request_.keys, key));
+  std::erase(request_.keys, key);
   return true;
 }
 

@@ -35,8 +35,8 @@ class JobCache {
   void create_clone(RootClient& root_client, const CreateVolumeOptions& creation,
                     Callback<VolumeRoute> callback);
 
-  // Returns whether `mount_error` may be the fault of the restored version. If so, prints a
-  // warning, and the next clone comes from a later key.
+  // Returns whether a version was restored. If so, prints a warning with `mount_error`, and the
+  // next clone comes from a later key.
   bool skip_restored_version(const Error& mount_error);
 
   // Points the first key at the sealed clone. A failure is only a warning.

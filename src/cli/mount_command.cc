@@ -25,8 +25,7 @@ struct UnmountOptions {
 
 Result<void> serve_mount(const CommandContext& context, MountRequest request,
                          const std::function<Result<void>()>& report_ready) {
-  RAMVOL_RETURN_IF_ERROR(
-      request.open_directory(request.options.directory, /*creates_missing=*/false));
+  RAMVOL_RETURN_IF_ERROR(request.resolve_directory(request.options.directory));
   bool is_stop_requested = false;
   const auto created_volumes =
       MountedVolumes::create(context, [&](const signalfd_siginfo&) { is_stop_requested = true; });
@@ -35,7 +34,7 @@ Result<void> serve_mount(const CommandContext& context, MountRequest request,
 
   std::optional<UnmountListener> listener;
   const auto serve_requests = [&]() -> Result<void> {
-    RAMVOL_RETURN_IF_ERROR(volumes.mount_volume(request, [&] { return is_stop_requested; }));
+    RAMVOL_RETURN_IF_ERROR(volumes.mount_volumes({request}, [&] { return is_stop_requested; }));
     if (is_stop_requested) {
       return {};
     }

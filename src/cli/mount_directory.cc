@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "mount/mount_users.h"
 
 namespace ramvol {
 namespace {
@@ -44,6 +45,7 @@ Result<FileDescriptor> open_component(const FileDescriptor& parent, const fs::pa
   if (child.is_valid()) {
     return child;
   }
+  const ErrorCode code = errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kInvalidArgument;
   const std::string cause = std::strerror(errno);
   std::error_code error;
   if (link_flag != 0 && fs::is_symlink(get_descriptor_path(parent) / name, error)) {
@@ -52,18 +54,43 @@ Result<FileDescriptor> open_component(const FileDescriptor& parent, const fs::pa
                       "left it; remove it, or give the path of its target",
                       (find_canonical_path(parent) / name).string());
   }
-  return make_error(ErrorCode::kInvalidArgument, "{}", cause);
+  return make_error(code, "{}", cause);
 }
 
+// The working directory itself may lie beneath a mount, so a relative path also starts at "/".
 Result<FileDescriptor> open_components(const fs::path& path, bool creates_missing) {
-  Result<FileDescriptor> directory =
-      FileDescriptor(open(path.is_absolute() ? "/" : ".", O_PATH | O_DIRECTORY | O_CLOEXEC));
-  for (const fs::path& name : path.relative_path()) {
-    if (directory && !name.empty()) {
+  std::error_code error;
+  const fs::path absolute_path = fs::absolute(path, error);
+  if (error) {
+    return make_error(ErrorCode::kInvalidArgument, "{}",
+                      path.empty() ? "it is empty" : "the working directory has no path");
+  }
+  Result<FileDescriptor> directory = FileDescriptor(open("/", O_PATH | O_DIRECTORY | O_CLOEXEC));
+  for (const fs::path& name : absolute_path.relative_path()) {
+    if (directory && !name.empty() && name != ".") {
       directory = open_component(*directory, name, creates_missing);
     }
   }
   return directory;
+}
+
+Result<fs::path> resolve_components(const fs::path& path, bool creates_missing) {
+  const Result<FileDescriptor> directory = open_components(path, /*creates_missing=*/false);
+  if (directory || !creates_missing || directory.error().code != ErrorCode::kNotFound) {
+    return directory.map(find_canonical_path);
+  }
+  std::error_code error;
+  const fs::path absolute_path = fs::absolute(path, error);
+  return resolve_components(absolute_path.parent_path(), creates_missing)
+      .map([&](const fs::path& parent) {
+        // The normal form of "a/b/.." is "a/".
+        return (parent / absolute_path.filename() / "").lexically_normal().parent_path();
+      });
+}
+
+tl::unexpected<Error> make_directory_error(const fs::path& path, std::string_view cause) {
+  return make_error(ErrorCode::kInvalidArgument, "cannot use directory={}: {}", path.string(),
+                    cause);
 }
 
 bool detach_mount(const FileDescriptor& directory) {
@@ -88,20 +115,35 @@ bool is_dead_mount(const fs::path& directory) {
   return statfs(directory.c_str(), &status) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
 }
 
+// Another process may remove the mount first.
+Result<void> remove_dead_mount(const fs::path& path) {
+  const Result<FileDescriptor> descriptor = open_components(path, /*creates_missing=*/false);
+  if (!descriptor) {
+    return make_directory_error(path, descriptor.error().message);
+  }
+  if (is_dead_mount(get_descriptor_path(*descriptor)) && !detach_mount(*descriptor) &&
+      read_device(AT_FDCWD, path.c_str()) == read_device(descriptor->get(), "")) {
+    return make_directory_error(path,
+                                "it is on a mount whose process has died, and which this user "
+                                "cannot remove; leave it, and remove it with `fusermount3 -u`");
+  }
+  return {};
+}
+
+Result<fs::path> MountDirectory::resolve_path(const fs::path& path, bool creates_missing) {
+  Result<fs::path> result = resolve_components(path, creates_missing);
+  return result ? result : make_directory_error(path, result.error().message);
+}
+
 Result<MountDirectory> MountDirectory::open(const fs::path& path, bool creates_missing) {
-  Result<FileDescriptor> descriptor = path.empty()
-                                          ? make_error(ErrorCode::kInvalidArgument, "it is empty")
-                                          : open_components(path, creates_missing);
+  Result<FileDescriptor> descriptor = open_components(path, creates_missing);
   while (descriptor && is_dead_mount(get_descriptor_path(*descriptor))) {
-    descriptor = detach_mount(*descriptor)
-                     ? open_components(path, creates_missing)
-                     : make_error(ErrorCode::kInvalidArgument,
-                                  "it is on a mount whose process has died, and which this user "
-                                  "cannot remove; leave it, and remove it with `fusermount3 -u`");
+    const fs::path canonical_path = find_canonical_path(*descriptor);
+    RAMVOL_RETURN_IF_ERROR(remove_dead_mount(canonical_path));
+    descriptor = open_components(canonical_path, creates_missing);
   }
   if (!descriptor) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot use directory={}: {}", path.string(),
-                      descriptor.error().message);
+    return make_directory_error(path, descriptor.error().message);
   }
   MountDirectory directory;
   directory.descriptor_ = std::move(*descriptor);

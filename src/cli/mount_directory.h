@@ -12,8 +12,16 @@ namespace ramvol {
 // Returns whether `directory` is on a mount whose process has died. Waits for a live one to answer.
 bool is_dead_mount(const std::filesystem::path& directory);
 
+// Removes the topmost mount on `path`, whose process has died.
+Result<void> remove_dead_mount(const std::filesystem::path& path);
+
 class MountDirectory {
  public:
+  // Returns the canonical path that open() would give, without a change or a request to a mount on
+  // `path` itself.
+  static Result<std::filesystem::path> resolve_path(const std::filesystem::path& path,
+                                                    bool creates_missing);
+
   // Removes a mount on `path` whose process has died. With `creates_missing`, creates the directory
   // and its parents. For root, a symbolic link in `path` is an error unless it is part of the
   // system's layout: a job may have left it there, to have its target covered.

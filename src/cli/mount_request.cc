@@ -17,9 +17,14 @@ void add_mount_options(CLI::App& command, MountRequest& request) {
                 "Also acknowledge all changes only at an fsync or with exit code 0");
 }
 
-Result<void> MountRequest::open_directory(const std::filesystem::path& path, bool creates_missing) {
-  return MountDirectory::open(path, creates_missing).map([this](MountDirectory opened_directory) {
-    options.directory = opened_directory.get_canonical_path();
+Result<void> MountRequest::resolve_directory(const std::filesystem::path& path) {
+  return MountDirectory::resolve_path(path, is_job).map([this](const auto& canonical_path) {
+    options.directory = canonical_path;
+  });
+}
+
+Result<void> MountRequest::open_directory() {
+  return MountDirectory::open(options.directory, is_job).map([this](auto opened_directory) {
     options.mount_target = opened_directory.get_mount_target();
     directory = std::make_shared<MountDirectory>(std::move(opened_directory));
   });

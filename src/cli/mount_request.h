@@ -14,8 +14,10 @@
 namespace ramvol {
 
 struct MountRequest {
-  // Sets `directory`, and the paths in `options`. See MountDirectory::open().
-  Result<void> open_directory(const std::filesystem::path& path, bool creates_missing);
+  // Sets options.directory to the canonical form of `path`.
+  Result<void> resolve_directory(const std::filesystem::path& path);
+  // Sets `directory` and options.mount_target. See MountDirectory::open().
+  Result<void> open_directory();
   [[nodiscard]] bool seals_volume() const {
     return release_action == ReleaseAction::kSeal ||
            release_action == ReleaseAction::kSealWithoutLayers;
@@ -23,6 +25,7 @@ struct MountRequest {
 
   std::string volume_name;
   bool is_read_only = false;
+  bool is_job = false;  // Of `ramvol run`, which creates a missing directory.
   Duration busy_timeout{};
   MountOptions options;
   std::shared_ptr<MountDirectory> directory;  // Must outlive the mount.

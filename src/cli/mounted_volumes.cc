@@ -1,5 +1,6 @@
 #include "cli/mounted_volumes.h"
 
+#include "api/temporary_volume.h"
 #include "base/error.h"
 #include "base/feature_level.h"
 #include "base/thread_priority.h"
@@ -76,14 +77,47 @@ std::optional<Result<T>> MountedVolumes::wait_for_root(const Start& start,
   return is_cancelled() ? std::nullopt : std::move(*result);
 }
 
-// The ttl of an existing volume can end between its lookup and the attachment. It is then created
-// again.
+void MountedVolumes::serve_for(Duration duration, const std::function<bool()>& is_cancelled) {
+  EventLoop& loop = stack_->get_loop();
+  for (const Time end_time = loop.get_time() + duration;
+       loop.get_time() < end_time && !is_cancelled();) {
+    loop.run_once(end_time - loop.get_time());
+  }
+}
+
+// Also without --wait, a process that has just been killed gets the time to exit.
+Result<void> MountedVolumes::wait_for_directories(const std::vector<MountRequest>& requests,
+                                                  const std::function<bool()>& is_cancelled) {
+  constexpr Duration kMinTimeout = 1s;
+  constexpr Duration kRetryDelay = 50ms;
+  std::vector<std::filesystem::path> directories;
+  directories.reserve(requests.size());
+  for (const MountRequest& request : requests) {
+    directories.emplace_back(request.options.directory);
+  }
+  std::ranges::sort(directories);
+  const Duration timeout = std::max(requests.front().busy_timeout, kMinTimeout);
+  for (const Time start_time = get_loop().get_time(); !is_cancelled();) {
+    Result<void> result = directory_guard_.reserve_directories(directories);
+    if (result || result.error().code != ErrorCode::kBusy ||
+        get_loop().get_time() - start_time >= timeout) {
+      return result;
+    }
+    serve_for(kRetryDelay, is_cancelled);
+  }
+  return {};
+}
+
+// A volume can be deleted between its lookup and the attachment, and is then created again. The
+// root frees its name a moment after its replicas refuse, so that is retried also without --wait.
 Result<void> MountedVolumes::attach_volume(Volume& volume,
                                            const std::function<bool()>& is_cancelled) {
-  constexpr int kMaxAttemptCount = 3;
-  constexpr Duration kRetryDelay = 250ms;
+  constexpr int kMinCreationCount = 3;
   const MountRequest& request = volume.request;
-  EventLoop& loop = stack_->get_loop();
+  const Time start_time = get_loop().get_time();
+  const auto get_time_left = [&] {
+    return std::max(request.busy_timeout - (get_loop().get_time() - start_time), Duration::zero());
+  };
   for (int attempt_count = 1;; ++attempt_count) {
     const auto route = wait_for_root<VolumeRoute>(
         [&](const auto& callback) { find_route(volume, callback); }, is_cancelled);
@@ -91,7 +125,7 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
       return {};
     }
     const auto attachment = route->and_then([&](const VolumeRoute& found_route) {
-      return stack_->wait_for_attachment({found_route, !request.is_read_only, request.busy_timeout},
+      return stack_->wait_for_attachment({found_route, !request.is_read_only, get_time_left()},
                                          is_cancelled);
     });
     if (attachment) {
@@ -101,26 +135,40 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
     if (attachment || is_cancelled()) {
       return {};
     }
-    if (attachment.error().code != ErrorCode::kNotFound || !request.creation ||
-        attempt_count == kMaxAttemptCount) {
+    const bool can_create = attachment.error().code == ErrorCode::kNotFound && request.creation;
+    const bool should_retry = get_time_left() > 0s
+                                  ? can_create || attachment.error().code == ErrorCode::kBusy
+                                  : can_create && attempt_count < kMinCreationCount;
+    if (!should_retry) {
       return tl::unexpected(attachment.error());
     }
-    for (const Time end_time = loop.get_time() + kRetryDelay; loop.get_time() < end_time;) {
-      loop.run_once(end_time - loop.get_time());
-    }
+    serve_for(kVolumeLookupInterval, is_cancelled);
   }
 }
 
+// The directory can change during the wait for the attachment, so it is checked and opened again.
 Result<void> MountedVolumes::attach_and_mount(Volume volume,
-                                              const std::function<bool()>& is_cancelled) {
-  RAMVOL_RETURN_IF_ERROR(attach_volume(volume, is_cancelled));
+                                              const std::function<bool()>& is_cancelled,
+                                              bool& is_volume_at_fault) {
+  Result<void> result = attach_volume(volume, is_cancelled);
+  is_volume_at_fault = !result && result.error().code == ErrorCode::kLost;
   if (volume.attachment == nullptr) {
-    return {};
+    return result;
   }
   renewal_thread_->add_attachment(*volume.attachment);
-  volume.mount = std::make_unique<Mount>(stack_->get_loop(), *affinity_, volume.attachment,
-                                         volume.request.options, report_error);
-  return volumes_.emplace_back(std::move(volume)).mount->start();
+  Volume& added = volumes_.emplace_back(std::move(volume));
+  MountRequest& request = added.request;
+  result = directory_guard_.check_directory(request.options.directory).and_then([&] {
+    return request.open_directory();
+  });
+  added.mount = std::make_unique<Mount>(stack_->get_loop(), *affinity_, added.attachment,
+                                        request.options, report_error);
+  RAMVOL_RETURN_IF_ERROR(result);
+  result = added.mount->start();
+  is_volume_at_fault = !result && result.error().code != ErrorCode::kSystem;
+  RAMVOL_RETURN_IF_ERROR(result);
+  return directory_guard_.confirm_mount(request.options.directory, request.is_job)
+      .map([&](const MountEntry& entry) { added.mount_id = entry.mount_id; });
 }
 
 Result<void> MountedVolumes::mount_cache(const MountRequest& request,
@@ -132,13 +180,17 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
   JobCache cache(*request.cache);
   while (true) {
     const std::size_t volume_count = volumes_.size();
-    Result<void> result = attach_and_mount({.request = request, .cache = cache}, is_cancelled);
-    if (result || volumes_.size() == volume_count || !cache.skip_restored_version(result.error())) {
+    bool is_volume_at_fault = false;
+    Result<void> result =
+        attach_and_mount({.request = request, .cache = cache}, is_cancelled, is_volume_at_fault);
+    if (!is_volume_at_fault || !cache.skip_restored_version(result.error())) {
       return result;
     }
-    std::ignore = volumes_.back().mount->stop();
-    std::ignore = release_volume(volumes_.back(), /*may_seal=*/false);
-    volumes_.pop_back();
+    if (volumes_.size() > volume_count) {
+      std::ignore = volumes_.back().mount->stop();
+      std::ignore = release_volume(volumes_.back(), /*may_seal=*/false);
+      volumes_.pop_back();
+    }
   }
 }
 
@@ -157,7 +209,29 @@ Result<void> MountedVolumes::mount_volume(const MountRequest& request,
       return result.value_or(Result<void>());
     }
   }
-  return attach_and_mount({request}, is_cancelled);
+  bool is_volume_at_fault = false;
+  return attach_and_mount({request}, is_cancelled, is_volume_at_fault);
+}
+
+// The first opening of the directories reports an unusable one before any volume is created.
+Result<void> MountedVolumes::mount_volumes(const std::vector<MountRequest>& requests,
+                                           const std::function<bool()>& is_cancelled) {
+  const Time start_time = get_loop().get_time();
+  Result<void> result = wait_for_directories(requests, is_cancelled);
+  const Duration waited_time = get_loop().get_time() - start_time;
+  for (MountRequest request : requests) {
+    if (result && !is_cancelled()) {
+      result = request.open_directory();
+    }
+  }
+  for (MountRequest request : requests) {
+    if (result && !is_cancelled()) {
+      request.busy_timeout -= std::min(request.busy_timeout, waited_time);
+      result = mount_volume(request, is_cancelled);
+    }
+  }
+  directory_guard_.release_directories();
+  return result;
 }
 
 void MountedVolumes::serve_until(const std::function<bool()>& condition) {
@@ -209,6 +283,19 @@ Result<void> MountedVolumes::check_operations() const {
     }
   }
   return result;
+}
+
+Result<void> MountedVolumes::check_visibility() const {
+  const MountTable table;
+  for (const Volume& volume : volumes_) {
+    if (table.is_covered(volume.mount_id)) {
+      return make_error(ErrorCode::kSystem,
+                        "directory={} was covered by another mount while the command ran, so later "
+                        "writes did not reach the volume",
+                        volume.request.options.directory);
+    }
+  }
+  return {};
 }
 
 Result<void> MountedVolumes::stop_mount(Volume& volume, bool may_publish) {

@@ -10,6 +10,7 @@
 #include "api/client_stack.h"
 #include "api/renewal_thread.h"
 #include "base/signals.h"
+#include "cli/directory_guard.h"
 #include "cli/mount_request.h"
 #include "cli/result_file.h"
 
@@ -24,8 +25,10 @@ class MountedVolumes {
   static Result<std::unique_ptr<MountedVolumes>> create(const CommandContext& context,
                                                         SignalHandler signal_handler);
 
-  // Attaches and mounts a volume. May return early, with no mount, once is_cancelled() is true.
-  Result<void> mount_volume(const MountRequest& request, const std::function<bool()>& is_cancelled);
+  // Reserves the directories, and then attaches and mounts the volumes in order. The requests have
+  // one busy_timeout. May return early once is_cancelled() is true.
+  Result<void> mount_volumes(const std::vector<MountRequest>& requests,
+                             const std::function<bool()>& is_cancelled);
 
   // Serves all mounts until `condition` holds.
   void serve_until(const std::function<bool()>& condition);
@@ -47,6 +50,8 @@ class MountedVolumes {
   [[nodiscard]] const MountRequest* find_detached_request() const;
   // Returns the combined causes of the operations that failed because of a volume.
   [[nodiscard]] Result<void> check_operations() const;
+  // Fails if another file system covers a mount, and so has received the writes to its paths.
+  [[nodiscard]] Result<void> check_visibility() const;
   EventLoop& get_loop() { return stack_->get_loop(); }
 
  private:
@@ -56,6 +61,7 @@ class MountedVolumes {
     std::shared_ptr<VolumeIo> attachment;
     std::unique_ptr<Mount> mount;
     std::optional<JobCache> cache;
+    std::uint64_t mount_id = 0;
   };
 
   Result<void> receive_signals(SignalHandler signal_handler);
@@ -63,10 +69,16 @@ class MountedVolumes {
   template <typename T, typename Start>
   std::optional<Result<T>> wait_for_root(const Start& start,
                                          const std::function<bool()>& is_cancelled);
+  void serve_for(Duration duration, const std::function<bool()>& is_cancelled);
+  Result<void> wait_for_directories(const std::vector<MountRequest>& requests,
+                                    const std::function<bool()>& is_cancelled);
   // Sets the route and the attachment. Leaves the latter null if it is cancelled.
   Result<void> attach_volume(Volume& volume, const std::function<bool()>& is_cancelled);
-  // Appends `volume` to volumes_ once it is attached.
-  Result<void> attach_and_mount(Volume volume, const std::function<bool()>& is_cancelled);
+  // Appends `volume` to volumes_ once it is attached. Sets `is_volume_at_fault` if the error is
+  // that its contents cannot be read.
+  Result<void> attach_and_mount(Volume volume, const std::function<bool()>& is_cancelled,
+                                bool& is_volume_at_fault);
+  Result<void> mount_volume(const MountRequest& request, const std::function<bool()>& is_cancelled);
   Result<void> mount_cache(const MountRequest& request, const std::function<bool()>& is_cancelled);
   static Result<void> stop_mount(Volume& volume, bool may_publish);
   Result<void> release_volume(const Volume& volume, bool may_seal);
@@ -76,6 +88,7 @@ class MountedVolumes {
   std::unique_ptr<ClientStack> stack_;
   std::unique_ptr<RenewalThread> renewal_thread_;
   std::optional<CallerAffinity> affinity_;
+  DirectoryGuard directory_guard_;
   std::vector<Volume> volumes_;
 };
 

@@ -57,11 +57,14 @@ Result<void> run_nbd(CommandContext& context, const NbdOptions& options) {
       }
     }
   }));
-  const Result<VolumeRoute> route = client->find_route(options.volume_name);
-  RAMVOL_RETURN_IF_ERROR(route);
+  const AttachOptions attach_options{options.is_read_only ? AttachMode::kRead : AttachMode::kWrite,
+                                     options.busy_timeout};
+  const auto request = stack.wait_for_result<AttachRequest>([&](const auto& callback) {
+    stack.prepare_attach(options.volume_name, attach_options, callback);
+  });
+  RAMVOL_RETURN_IF_ERROR(request);
   may_be_attached = true;
-  const auto volume = stack.wait_for_attachment(
-      {*route, !options.is_read_only, options.busy_timeout}, [&] { return stop_signal != 0; });
+  const auto volume = stack.wait_for_attachment(*request, [&] { return stop_signal != 0; });
   if (!volume && stop_signal != 0) {
     exit_by_signal(stop_signal);
   }

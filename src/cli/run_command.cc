@@ -1,15 +1,18 @@
 // `ramvol run`: creates and mounts volumes, runs a command on them, and releases them.
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 
 #include <algorithm>
 
+#include "api/temporary_volume.h"
 #include "base/error.h"
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/mounted_volumes.h"
 #include "cli/output.h"
 #include "cli/run_options.h"
+#include "mount/mount_users.h"
 
 namespace ramvol {
 namespace {
@@ -29,22 +32,26 @@ JobUser parse_user(const std::string& text) {
   return user;
 }
 
-// Returns the working directory if a mount will cover it. The command must enter it again, or it
-// would write to the directory beneath the mount.
+// Returns the working directory if a mount covers it, or will. The command must enter it again, or
+// its relative paths would lead beneath the mount.
 std::optional<fs::path> find_covered_working_directory(const std::vector<MountRequest>& requests) {
   std::error_code error;
   const fs::path path = fs::current_path(error);
-  return is_covered_by_mount(path, requests) ? std::optional(path) : std::nullopt;
+  const dev_t device = read_device(AT_FDCWD, path.c_str());
+  const bool is_covered = !error && device != 0 && device != read_device(AT_FDCWD, "");
+  return is_covered || is_covered_by_mount(path, requests) ? std::optional(path) : std::nullopt;
 }
 
-// A job that takes over a volume of --rm is told of its ttl even without --ttl.
+// A token, or a --rm of release 0.2.0, leads here with a temporary volume. Its ttl is reported
+// even without --ttl.
 void warn_of_other_parameters(const JobVolume& volume, const RunOptions& options) {
   const std::uint64_t size_bytes = volume.route.parameters.size_bytes;
   const Duration ttl = volume.route.parameters.ttl;
   const bool has_other_size =
       options.size_option->count() > 0 && size_bytes != options.creation.size_bytes;
-  const bool has_other_ttl = !options.deletes_volumes && ttl != options.creation.ttl &&
-                             (options.creation.ttl != 0s || ttl == kTemporaryVolumeTtl);
+  const bool has_other_ttl =
+      !options.deletes_volumes && ttl != options.creation.ttl &&
+      (options.creation.ttl != 0s || std::chrono::abs(ttl - kTemporaryVolumeTtl) < 1ms);
   if (!volume.is_read_only && (has_other_size || has_other_ttl)) {
     print_warning(fmt::format("volume={} exists, and keeps its size={} and ttl={}",
                               volume.route.name, format_size(size_bytes),
@@ -68,11 +75,9 @@ class JobRun {
 
   Result<void> mount_and_execute(const std::vector<MountRequest>& requests,
                                  const RunOptions& options, MountedVolumes& volumes) {
-    for (const MountRequest& request : requests) {
-      RAMVOL_RETURN_IF_ERROR(volumes.mount_volume(request, [this] { return has_ended(); }));
-      if (has_ended()) {
-        return {};
-      }
+    RAMVOL_RETURN_IF_ERROR(volumes.mount_volumes(requests, [this] { return has_ended(); }));
+    if (has_ended()) {
+      return {};
     }
     for (const JobVolume& volume : volumes.list_volumes()) {
       warn_of_other_parameters(volume, options);
@@ -104,7 +109,7 @@ class JobRun {
                         "reach the volume",
                         request->options.directory);
     }
-    return volumes.check_operations();
+    return combine_results(volumes.check_operations(), volumes.check_visibility());
   }
 
   JobProcess process_;

@@ -4,17 +4,15 @@
 
 #include <algorithm>
 
+#include "api/temporary_volume.h"
 #include "base/error.h"
+#include "cli/mount_table.h"
 #include "control/limits.h"
 
 namespace ramvol {
 namespace {
 
 namespace fs = std::filesystem;
-
-bool is_within_directory(const fs::path& path, const fs::path& directory) {
-  return std::ranges::mismatch(directory, path).in1 == directory.end();
-}
 
 // NAME:DIR or NAME:DIR:FLAG.
 struct MountArgument {
@@ -40,7 +38,8 @@ Result<MountRequest> complete_request(MountRequest request, const std::string& d
     request.options.root_uid = options.user->uid;
     request.options.root_gid = options.user->gid;
   }
-  RAMVOL_RETURN_IF_ERROR(request.open_directory(directory, /*creates_missing=*/true));
+  request.is_job = true;
+  RAMVOL_RETURN_IF_ERROR(request.resolve_directory(directory));
   return request;
 }
 

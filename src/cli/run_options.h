@@ -6,11 +6,6 @@
 
 namespace ramvol {
 
-// Of a volume of --rm, and of a cache's clone. After a kill, the attachment lapses and this passes
-// within 30 s. It also leaves time to attach after the creation, and to publish after the seal,
-// across a failover.
-inline constexpr Duration kTemporaryVolumeTtl = 15s;
-
 struct RunOptions {
   std::vector<std::string> volume_arguments;
   std::vector<std::string> cache_arguments;
@@ -26,7 +21,7 @@ struct RunOptions {
   std::string result_path;
 };
 
-// Creates and opens the directories. The volumes are ordered by name, so that jobs that wait for
+// Resolves the directories. The volumes are ordered by name, so that jobs that wait for
 // the same volumes cannot deadlock. The caches follow, so that they are cloned after any such wait.
 Result<std::vector<MountRequest>> parse_mount_requests(const RunOptions& options);
 

@@ -73,27 +73,29 @@ Json convert_to_json(const control::VolumeSummary& volume) {
                         {"condition", replica.condition()},
                         {"replica_id", replica.replica_id()}});
   }
-  return {
-      {"name", volume.name()},
-      {"kind", get_kind_name(volume)},
-      {"size_bytes", volume.size_bytes()},
-      {"used_bytes", volume.used_bytes()},
-      {"stored_bytes", volume.stored_bytes()},
-      {"last_used", volume.has_idle_ns() ? Json(format_last_use(volume.idle_ns())) : Json()},
-      {"state", get_state_name(volume.state())},
-      {"reason", convert_empty_to_null(volume.reason())},
-      {"leader", convert_empty_to_null(volume.leader())},
-      {"replicas", replicas},
-      {"raft_term", volume.raft_term()},
-      {"writer_term", volume.writer_term()},
-      {"volume_id", volume.volume_id()},
-      {"attached", volume.attached()},
-      {"sealed", volume.sealed()},
-      {"layers", std::vector(volume.layers().begin(), volume.layers().end())},
-      {"deleted", volume.deleted()},
-      {"cache_key", convert_empty_to_null(volume.cache_key())},
-      {"possibly_incomplete", volume.possibly_incomplete()},
-      {"ttl_seconds", volume.ttl_ns() == 0 ? Json() : Json(to_seconds(Duration(volume.ttl_ns())))}};
+  return {{"name", volume.name()},
+          {"kind", get_kind_name(volume)},
+          {"size_bytes", volume.size_bytes()},
+          {"used_bytes", volume.used_bytes()},
+          {"stored_bytes", volume.stored_bytes()},
+          {"last_used", volume.has_idle_ns() ? Json(format_last_use(volume.idle_ns())) : Json()},
+          {"state", get_state_name(volume.state())},
+          {"reason", convert_empty_to_null(volume.reason())},
+          {"leader", convert_empty_to_null(volume.leader())},
+          {"replicas", replicas},
+          {"raft_term", volume.raft_term()},
+          {"writer_term", volume.writer_term()},
+          {"volume_id", volume.volume_id()},
+          {"attached", volume.attached()},
+          {"sealed", volume.sealed()},
+          {"layers", std::vector(volume.layers().begin(), volume.layers().end())},
+          {"deleted", volume.deleted()},
+          {"cache_key", convert_empty_to_null(volume.cache_key())},
+          {"possibly_incomplete", volume.possibly_incomplete()},
+          {"ttl_seconds", volume.ttl_ns() == 0
+                              ? Json()
+                              : Json(to_seconds(std::chrono::floor<std::chrono::microseconds>(
+                                    Duration(volume.ttl_ns()))))}};
 }
 
 Json convert_to_json(const control::CacheSummary& cache) {

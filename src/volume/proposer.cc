@@ -13,6 +13,16 @@ std::size_t get_heap_bytes(const Proposal& proposal) {
   return sizeof(Proposal) + proposal.body.size() + proposal.payload.size();
 }
 
+// Grants and renewals change no page, and waiting clients can keep one in the log at all times.
+bool has_unapplied_operations(const ReplicaStore& store) {
+  for (LogIndex index = store.log.get_last_index(); index > store.get_applied_index(); --index) {
+    if (store.log.get_entry(index).header.operation_count > 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void Proposer::check_leadership() {
@@ -153,7 +163,7 @@ bool Proposer::append_waiting_writes() {
   return !waiting_writes_.empty();
 }
 
-// Far from the limit an upper bound decides. Near it, the batch waits until the entries before it
+// Far from the limit an upper bound decides. Near it, the batch waits until the batches before it
 // are applied, and its exact effect decides. A block volume cannot exceed its size.
 Proposer::QuotaVerdict Proposer::check_quota(const Proposal& proposal) const {
   const VolumeParameters& parameters = store_.identity->parameters;
@@ -169,7 +179,7 @@ Proposer::QuotaVerdict Proposer::check_quota(const Proposal& proposal) const {
   if (used_pages + pending_pages + batch.get_piece_count() <= limit_pages) {
     return QuotaVerdict::kFits;
   }
-  if (pending_pages > 0) {
+  if (has_unapplied_operations(store_)) {
     return QuotaVerdict::kUndecided;
   }
   mark_rare_branch("volume.exact_quota");

@@ -1,0 +1,24 @@
+# Two jobs in one directory received each other's files
+
+**Found by** a model-run design review.
+
+**Symptom.** A second `ramvol run` mounted on the directory of a running job. The first job's later files, although fsynced, were published under the
+second job's key. Both exited 0.
+
+**Cause.** Only the directories of one run were compared. A mount could cover another, be hidden by one on an ancestor, or take over a subdirectory.
+
+**Fix.** `DirectoryGuard` refuses a directory at or above a live mount of a volume, and one inside the mount of a run that did not start this process.
+It reads the mount table before the attach, after the grant and after the mount. `run` also fails, and publishes nothing, if any mount covers its own
+when the command exits.
+
+A run locks all its directories at once before it attaches a volume, so jobs that wait cannot deadlock. The locks are byte ranges in a file of the user.
+`flock` on the directory was rejected: an untrusted job can hold it, and `flock DIR ramvol run` would wait for itself. Processes of different users or
+mount namespaces share no lock. If they race, the check after the mount fails one or both.
+
+A mount's owner holds a lock too, so a paused job cannot block the check. Any other mount is probed from a thread, and counts as live after 2 s.
+
+**Cost.** Four reads of the mount table for each mount. A refusal takes 1 s, in which a killed predecessor can exit. A mount of release 0.2.0, or of another
+file system, that covers a job and leaves again before the job ends is not noticed.
+
+**Tests.** In `tests/system/test_run_isolation.py`: `test_job_cannot_cover_the_directory_of_another`, `test_jobs_that_start_together_take_turns_in_a_directory`,
+`test_covered_job_fails_and_publishes_nothing` and three more.

@@ -1,0 +1,33 @@
+// Volumes that belong to the process that created them: those of `ramvol run --rm`, and the clones
+// of caches. Their ttl deletes them after that process is killed, so no other writer may use one.
+#pragma once
+
+#include "base/error.h"
+#include "wire/volume_route.h"
+
+namespace ramvol {
+
+// After a kill, the attachment lapses and this passes within 30 s. It also leaves time to attach
+// after the creation, and to publish after the seal, across a failover.
+//
+// The odd nanosecond distinguishes it from a ttl that a user chose. So the mark is stored and
+// recovered wherever the ttl is, and `volume update --ttl` removes both at once.
+inline constexpr Duration kTemporaryVolumeTtl = 15s + 1ns;
+
+// Between the lookups of a writer that waits for the deletion of a temporary volume.
+inline constexpr Duration kVolumeLookupInterval = 250ms;
+
+// Returns kBusy if `route` is that of a temporary volume which its request did not create. Call it
+// before the attach, which would restart the ttl.
+inline Result<void> check_volume_owner(const VolumeRoute& route) {
+  if (route.parameters.ttl != kTemporaryVolumeTtl || route.is_created) {
+    return {};
+  }
+  return make_error(ErrorCode::kBusy,
+                    "volume \"{}\" is a temporary volume of another job, as from `ramvol run "
+                    "--rm`. It is deleted when that job ends, or within 30 s of a kill unless it "
+                    "has readers; `ramvol volume update {} --ttl 0s` keeps it after a kill",
+                    route.name, route.name);
+}
+
+}  // namespace ramvol

@@ -1,0 +1,73 @@
+#include "cli/directory_locks.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+namespace ramvol {
+namespace {
+
+// The locks of directories have the first range of this length, and those of owners the second.
+constexpr off_t kLockRangeLength = off_t{1} << 61;
+
+FileDescriptor open_lock_file() {
+  const uid_t uid = geteuid();
+  const std::string path = fmt::format("{}/ramvol-mounts-{}.lock", uid == 0 ? "/run" : "/tmp", uid);
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  struct stat status{};
+  return fstat(file.get(), &status) == 0 && status.st_uid == uid ? std::move(file)
+                                                                 : FileDescriptor();
+}
+
+}  // namespace
+
+DirectoryLocks::DirectoryLocks() : file_(open_lock_file()) {
+  std::error_code error;
+  namespace_name_ = std::filesystem::read_symlink("/proc/self/ns/mnt", error);
+}
+
+off_t DirectoryLocks::get_offset(const std::string& key) const {
+  return static_cast<off_t>(std::hash<std::string>()(namespace_name_ + key) % kLockRangeLength);
+}
+
+off_t DirectoryLocks::get_offset(const MountEntry& mount, Ownership ownership) const {
+  return kLockRangeLength + get_offset(fmt::format("{} {} {}", static_cast<int>(ownership),
+                                                   mount.device, mount.directory.string()));
+}
+
+bool DirectoryLocks::set_lock(int type, off_t offset, off_t length) const {
+  const struct flock lock{.l_type = static_cast<std::int16_t>(type),
+                          .l_whence = SEEK_SET,
+                          .l_start = offset,
+                          .l_len = length};
+  return fcntl(file_.get(), F_SETLK, &lock) == 0 || (errno != EAGAIN && errno != EACCES);
+}
+
+bool DirectoryLocks::try_lock_directory(const std::filesystem::path& directory) const {
+  for (std::filesystem::path ancestor = directory; ancestor.has_relative_path();) {
+    ancestor = ancestor.parent_path();
+    if (!set_lock(F_RDLCK, get_offset(ancestor))) {
+      return false;
+    }
+  }
+  return set_lock(F_WRLCK, get_offset(directory));
+}
+
+void DirectoryLocks::unlock_directories() const {
+  std::ignore = set_lock(F_UNLCK, 0, kLockRangeLength);
+}
+
+void DirectoryLocks::declare_ownership(const MountEntry& mount, Ownership ownership) const {
+  std::ignore = set_lock(F_RDLCK, get_offset(mount, ownership));
+}
+
+std::optional<pid_t> DirectoryLocks::find_owner(const MountEntry& mount,
+                                                Ownership ownership) const {
+  struct flock lock{
+      .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = get_offset(mount, ownership), .l_len = 1};
+  return fcntl(file_.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK
+             ? std::optional(lock.l_pid)
+             : std::nullopt;
+}
+
+}  // namespace ramvol

@@ -1,0 +1,43 @@
+// Locks on paths, shared by the mounting processes of one user in one mount namespace.
+//
+// They are POSIX record locks in a file that only that user can open, at the hash of the path. So
+// they end with their process, no child inherits them, and no other user can hold them. A process
+// has at most one object. If the file cannot be used, every lock is granted and has no holder.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "cli/mount_table.h"
+
+namespace ramvol {
+
+class DirectoryLocks {
+ public:
+  // What a process states about a mount of its own, until it exits.
+  enum class Ownership : std::uint8_t { kServer, kJob };
+
+  DirectoryLocks();
+
+  // Fails if another process has locked `directory`, an ancestor or a descendant.
+  [[nodiscard]] bool try_lock_directory(const std::filesystem::path& directory) const;
+  void unlock_directories() const;
+
+  void declare_ownership(const MountEntry& mount, Ownership ownership) const;
+  // The id is 0 if the process is outside this PID namespace.
+  [[nodiscard]] std::optional<pid_t> find_owner(const MountEntry& mount, Ownership ownership) const;
+
+ private:
+  [[nodiscard]] off_t get_offset(const std::string& key) const;
+  [[nodiscard]] off_t get_offset(const MountEntry& mount, Ownership ownership) const;
+  [[nodiscard]] bool set_lock(int type, off_t offset, off_t length = 1) const;
+
+  FileDescriptor file_;
+  std::string namespace_name_;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,38 @@
+// A snapshot of this process's mount namespace. No method sends a request to a file system.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace ramvol {
+
+bool is_within_directory(const std::filesystem::path& path, const std::filesystem::path& directory);
+
+struct MountEntry {
+  std::uint64_t mount_id = 0;
+  std::uint64_t parent_id = 0;
+  std::string device;  // "MAJOR:MINOR".
+  std::filesystem::path directory;
+  bool is_volume = false;
+
+  bool operator==(const MountEntry&) const = default;
+};
+
+class MountTable {
+ public:
+  MountTable();
+
+  // Includes the mounts that are covered.
+  [[nodiscard]] std::vector<MountEntry> list_volumes() const;
+  // Returns whether another mount is on top of that one, or on a directory of its path.
+  [[nodiscard]] bool is_covered(std::uint64_t mount_id) const;
+
+ private:
+  [[nodiscard]] const MountEntry* find_entry(std::uint64_t mount_id) const;
+
+  std::vector<MountEntry> entries_;
+};
+
+}  // namespace ramvol

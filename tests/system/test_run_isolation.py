@@ -1,0 +1,189 @@
+"""A job of `ramvol run` inherits neither the lifetime nor the directory of another job."""
+
+import os
+import subprocess
+import time
+
+import pytest
+
+from harness.files import requires_root
+from harness.front_ends import is_mounted, mount_volume
+from harness.processes import kill_processes, pause_processes
+from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
+from harness.waiting import assert_duration_below, wait_until
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3)
+
+
+def make_arguments(source, directory, script, *options, source_option="--volume"):
+    mount = (source_option, f"{source}:{directory}")
+    return ("run", "--size", "4MiB", *options, *mount, "--", "sh", "-ec", script, directory)
+
+
+def start_job(cluster, source, directory, *options, script="", **keywords):
+    """Start a job that runs `script` after finish_job()."""
+    script = f"echo started; read line; {script}"
+    arguments = make_arguments(source, directory, script, *options, **keywords)
+    process, log_path = cluster.spawn(*arguments, stdin=subprocess.PIPE)
+    wait_until(lambda: "started" in log_path.read_text(), "the command started")
+    return process
+
+
+def finish_job(process):
+    process.communicate(b"\n", timeout=30)
+    return process.returncode
+
+
+def run_job(cluster, *arguments, cwd=None, **keywords):
+    return cluster.run(*make_arguments(*arguments, **keywords), check=False, cwd=cwd)
+
+
+@pytest.mark.long_fault
+def test_successor_of_a_killed_rm_job_gets_a_new_volume(cluster, tmp_path):
+    kill_processes([start_job(cluster, "job", tmp_path, "--rm")])
+    first_id = cluster.get_volume_info("job")["volume_id"]
+    result = run_job(cluster, "job", tmp_path, "echo data > $0/file", "--wait=60s", "--ttl=1h")
+    assert (result.returncode, result.stderr) == (0, b"")
+    info = cluster.get_volume_info("job")
+    assert info["ttl_seconds"] == 3600 and info["volume_id"] != first_id
+
+
+@pytest.mark.long_fault
+def test_no_writer_attaches_the_volume_of_a_killed_rm_job(cluster, tmp_path):
+    job = start_job(cluster, "job", tmp_path, "--rm")
+    with mount_volume(cluster, "job", "--read-only"):  # It holds the ttl.
+        kill_processes([job])
+        wait_until(lambda: not cluster.get_volume_info("job")["attached"], "the writer lapsed")
+        for arguments in (
+            make_arguments("job", tmp_path, "true"),
+            make_arguments("job", tmp_path, "true", "--no-create", "--wait=1s"),
+            make_arguments("job", tmp_path, "true", "--rm"),
+            ("mount", "job", tmp_path, "--detach", "--wait=1s"),
+            ("write", "job", "--wait=1s"),
+            ("nbd", "job", "--socket", cluster.make_path("nbd.sock"), "--wait=1s"),
+        ):
+            result = cluster.run(*arguments, check=False, timeout=20)
+            assert "temporary volume" in assert_error(result, "busy")
+        assert run_job(cluster.use_token("job"), "job", tmp_path, "true").returncode == 0
+        cluster.run("volume", "update", "job", "--ttl", "0s")
+        assert run_job(cluster, "job", tmp_path, "true").returncode == 0
+
+
+def test_volume_with_a_chosen_ttl_of_15_s_is_writable(cluster, tmp_path):
+    cluster.create_volume("job", "--ttl", "15s")
+    assert run_job(cluster, "job", tmp_path, "touch $0/file").returncode == 0
+
+
+def test_each_queued_rm_job_gets_an_empty_volume(cluster, tmp_path):
+    script = 'test -z "$(ls $0)"; touch $0/file; sleep 0.3'
+    jobs = [
+        cluster.spawn(*make_arguments("job", tmp_path / str(index), script, "--rm", "--wait=60s"))
+        for index in range(6)
+    ]
+    assert [process.wait(90) for process, _ in jobs] == [0] * len(jobs)
+    assert cluster.run_json("volume", "list") == []
+
+
+@pytest.mark.parametrize("source_option", ["--volume", "--cache"])
+def test_job_cannot_cover_the_directory_of_another(cluster, tmp_path, source_option):
+    directory = tmp_path / "outer/job"
+    options = {"source_option": source_option}
+    job = start_job(cluster, "first", directory, script="touch $0/file", **options)
+    for path in (directory, directory.parent, directory / "inner"):
+        assert_error(run_job(cluster, "second", path, "true", **options), "busy")
+    assert len(cluster.run_json("volume", "list")) == 1
+    result = cluster.run("mount", cluster.create_volume("idle"), directory, "--detach", check=False)
+    assert_error(result, "busy")
+    assert finish_job(job) == 0
+    assert run_job(cluster, "first", directory, "ls $0", **options).stdout == b"file\n"
+
+
+def test_jobs_that_start_together_take_turns_in_a_directory(cluster, tmp_path):
+    directories = [tmp_path / "job", tmp_path / "job", tmp_path / "job/inner", tmp_path] * 2
+    jobs = []
+    for index, directory in enumerate(directories):
+        script = f"mkdir $0/early-{index}; sleep 0.2; mkdir $0/late-{index}"
+        jobs.append(cluster.spawn(*make_arguments(f"job-{index}", directory, script, "--wait=60s")))
+    assert [process.wait(90) for process, _ in jobs] == [0] * len(jobs)
+    for index in range(len(jobs)):
+        listing = run_job(cluster, f"job-{index}", tmp_path, "ls $0").stdout
+        assert listing.decode().split() == [f"early-{index}", f"late-{index}"]
+
+
+def test_job_that_waits_for_its_volume_keeps_its_directory(cluster, tmp_path):
+    holder = start_job(cluster, "shared", tmp_path / "holder")
+    directory = tmp_path / "job"
+    waiter, _ = cluster.spawn(*make_arguments("shared", directory, "touch $0/file", "--wait=60s"))
+    wait_until(directory.exists, "the job had its directory")
+    assert_error(run_job(cluster, "other", directory, "true"), "busy")
+    directory.rmdir()
+    assert (finish_job(holder), waiter.wait(30)) == (0, 0)
+    assert run_job(cluster, "shared", directory, "ls $0").stdout == b"file\n"
+
+
+def test_command_of_a_job_and_any_user_of_a_mount_may_mount_inside_it(cluster, tmp_path):
+    script = f"{RAMVOL} run --config {cluster.config_path} --size 1MiB --volume inner:$0/in -- true"
+    assert run_job(cluster, "outer", tmp_path, script).returncode == 0
+    with mount_volume(cluster, "outer") as mount:
+        assert run_job(cluster, "inner", mount.path / "in", "true").returncode == 0
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["exit", "sigkill"])
+def test_waiting_retry_mounts_the_directory_of_its_predecessor(cluster, tmp_path, is_killed):
+    job = start_job(cluster, "job", tmp_path)
+    retry, _ = cluster.spawn(*make_arguments("job", tmp_path, "touch $0/file", "--wait=60s"))
+    time.sleep(1)
+    if is_killed:
+        kill_processes([job])
+    else:
+        assert finish_job(job) == 0
+    assert retry.wait(60) == 0 and not is_mounted(tmp_path)
+    assert run_job(cluster, "job", tmp_path, "ls $0").stdout == b"file\n"
+
+
+def test_paused_job_does_not_block_the_refusal(cluster, tmp_path):
+    job = start_job(cluster, "first", tmp_path)
+    with pause_processes([job]), assert_duration_below(6, "the refusal"):
+        result = cluster.run(*make_arguments("second", tmp_path, "true"), check=False, timeout=6)
+    assert_error(result, "busy")
+    assert finish_job(job) == 0
+
+
+@requires_root
+def test_job_cannot_cover_a_mount_of_another_namespace(cluster, tmp_path):
+    job = start_job(cluster, "first", tmp_path)
+    command = ("unshare", "--mount", RAMVOL, *make_arguments("second", tmp_path, "true"))
+    result = run_command(*command, env=cluster.environment, check=False)
+    assert result.returncode == EXIT_CODES["busy"] and finish_job(job) == 0
+
+
+@requires_root
+@pytest.mark.parametrize("covered_name", ["outer", "outer/job"])
+def test_covered_job_fails_and_publishes_nothing(cluster, tmp_path, covered_name):
+    directory, covered_path = tmp_path / "outer/job", tmp_path / covered_name
+    script = "mkdir -p $0; touch $0/late"
+    job = start_job(cluster, "key", directory, script=script, source_option="--cache")
+    (directory / "early").touch()
+    run_command("mount", "-t", "tmpfs", "tmpfs", covered_path)
+    try:
+        assert finish_job(job) == 1
+    finally:
+        run_command("umount", covered_path)
+        run_command("umount", "--lazy", directory, check=False)
+    assert cluster.run_json("cache", "list") == []
+
+
+def test_retry_removes_the_dead_mount_on_the_working_directory(cluster, tmp_path):
+    covered_directory = os.open(tmp_path, os.O_PATH)
+    try:
+        kill_processes([start_job(cluster, "first", tmp_path)])
+        working_directory = f"/proc/{os.getpid()}/fd/{covered_directory}"
+        assert run_job(cluster, "second", ".", "touch file", cwd=working_directory).returncode == 0
+        assert not is_mounted(tmp_path) and os.listdir(tmp_path) == []
+    finally:
+        os.close(covered_directory)
+        while is_mounted(tmp_path):
+            run_command("fusermount3", "-u", "-z", tmp_path)
