@@ -70,9 +70,18 @@ Result<void> run_update(CommandContext& context, const UpdateOptions& options) {
     request.route.layers.clear();            // A lost one would refuse it.
     reader = client->call_data<std::shared_ptr<VolumeIo>>(&DataClient::attach, request);
   }
-  RAMVOL_RETURN_IF_ERROR(reader);
+  // The removal of a ttl is stored also while the volume is unavailable, so that it survives.
+  if (!reader && (reader.error().code != ErrorCode::kNoQuorum || update.ttl != 0s)) {
+    return tl::unexpected(reader.error());
+  }
   RAMVOL_RETURN_IF_ERROR(
       client->call_root<void>(&RootClient::update_volume, route->volume_id, update));
+  if (!reader) {
+    return make_error(ErrorCode::kUnknownOutcome,
+                      "the update of volume={} is stored, but its old ttl may have ended; repeat "
+                      "the command once the volume is available: {}",
+                      route->name, reader.error().message);
+  }
   const std::uint64_t size_bytes = update.size_bytes.value_or(route->parameters.size_bytes);
   const Duration ttl = update.ttl.value_or(route->parameters.ttl);
   print_result(context,

@@ -146,17 +146,28 @@ Result<control::UpgradeStatus> watch_upgrade(ClusterClient& client, std::uint64_
 Result<void> finalize_upgrade(const CommandContext& context, ClusterClient& client) {
   ProgressBar progress_bar;
   std::uint32_t feature_level = 0;
-  RAMVOL_RETURN_IF_ERROR(client.wait_until([&] {
-    return client.call_root<control::Finalization>(&RootClient::finalize_upgrade)
-        .map([&](const control::Finalization& step) {
-          feature_level = step.feature_level();
-          if (step.node_count() > 0) {
-            progress_bar.show_progress(step.marked_count(), step.node_count(), "nodes finalized",
-                                       "each daemon must first run for 13 s");
-          }
-          return step.marked_count() == step.node_count();
-        });
-  }));
+  bool may_have_marked = false;
+  const Result<void> result = client.wait_until([&]() -> Result<bool> {
+    const auto step = client.call_root<control::Finalization>(&RootClient::finalize_upgrade);
+    const bool is_interrupted = !step && step.error().code == ErrorCode::kUnknownOutcome;
+    may_have_marked |= step || is_interrupted;
+    if (is_interrupted) {  // The step is idempotent, and wait_until() repeats it after kNoQuorum.
+      return tl::unexpected(Error{ErrorCode::kNoQuorum, step.error().message});
+    }
+    RAMVOL_RETURN_IF_ERROR(step);
+    feature_level = step->feature_level();
+    if (step->node_count() > 0) {
+      progress_bar.show_progress(step->marked_count(), step->node_count(), "nodes finalized",
+                                 "each daemon must first run for 13 s");
+    }
+    return step->marked_count() == step->node_count();
+  });
+  if (!result && result.error().code == ErrorCode::kNoQuorum && may_have_marked) {
+    return make_error(ErrorCode::kUnknownOutcome,
+                      "some nodes may be finalized; repeat the command, because {}",
+                      result.error().message);
+  }
+  RAMVOL_RETURN_IF_ERROR(result);
   print_result(context, {{"feature_level", feature_level}},
                fmt::format("The cluster has feature_level={}", feature_level));
   return {};

@@ -157,7 +157,7 @@ void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& 
     if (options_.handle_view) {
       options_.handle_view(probe.view());
     }
-    if (accept_leader({address}, probe)) {
+    if (accept_leader({address}, *result)) {
       return;
     }
     probe_through_node(address, probe);
@@ -168,13 +168,14 @@ void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& 
   }
 }
 
-bool LeaderFinder::accept_leader(const Path& path, const control::ProbeResponse& probe) {
+bool LeaderFinder::accept_leader(const Path& path, const control::Response& response) {
+  const control::ProbeResponse& probe = response.probe();
   if (!is_searching_ || !probe.is_leader() || probe.view().cluster_id() != view_.cluster_id() ||
       probe.view().epoch() != view_.epoch()) {
     return false;
   }
   stop_search();
-  options_.handle_leader(path);
+  options_.handle_leader(path, response);
   return true;
 }
 
@@ -201,7 +202,7 @@ void LeaderFinder::probe_through_node(const Address& proxy_address,
                         [this, path](const RpcResult& result) {
                           candidates_[path.node_address].is_probed_through_node = false;
                           if (result && result->has_probe()) {
-                            accept_leader(path, result->probe());
+                            accept_leader(path, *result);
                           }
                         });
 }

@@ -23,7 +23,8 @@ class LeaderFinder {
     // limit.
     bool is_node = false;
     std::function<void(const control::ClusterView&)> handle_view;  // Optional.
-    std::function<void(const Path&)> handle_leader;                // The search has stopped.
+    // With the leader's answer to the probe. The search has stopped.
+    std::function<void(const Path&, const control::Response&)> handle_leader;
   };
 
   // `channel` must not call back after the finder is destroyed.
@@ -72,8 +73,8 @@ class LeaderFinder {
   void probe_next_candidate();
   void handle_probe_result(const Address& address, const RpcResult& result);
   void probe_through_node(const Address& proxy_address, const control::ProbeResponse& probe);
-  // Returns whether `probe` is from the current leader, and has ended the search.
-  bool accept_leader(const Path& path, const control::ProbeResponse& probe);
+  // Returns whether `response` is from the current leader, and has ended the search.
+  bool accept_leader(const Path& path, const control::Response& response);
   [[nodiscard]] Duration take_round_delay();
   // Returns null unless `address` has answered or failed during the current search.
   [[nodiscard]] const Candidate* find_result(const Address& address) const;

@@ -28,9 +28,7 @@ void erase_cache(ClusterState& state, const std::string& key) {
 
 }  // namespace
 
-std::optional<Result<void>> publish_version(ClusterState& state,
-                                            const control::PublishCacheRequest& request,
-                                            bool is_overdue) {
+Result<void> publish_version(ClusterState& state, const control::PublishCacheRequest& request) {
   Volume* volume = state.find_volume(VolumeId{request.volume_id()});
   if (volume != nullptr && (volume->lineage.is_published() ||
                             state.get_caches().find_key(volume->volume_id) != nullptr)) {
@@ -43,14 +41,11 @@ std::optional<Result<void>> publish_version(ClusterState& state,
                       "volume_id={} was deleted, so it cannot become the version of cache key={}",
                       request.volume_id(), request.key());
   }
-  if (volume->parameters.kind != VolumeKind::kFiles || (!volume->is_sealed && is_overdue)) {
+  if (volume->parameters.kind != VolumeKind::kFiles || !volume->is_sealed) {
     return make_error(ErrorCode::kInvalidArgument,
                       "volume={} cannot become the version of cache key={}: no replica has "
                       "reported that it is a sealed files volume",
                       volume->get_name(), request.key());
-  }
-  if (!volume->is_sealed) {
-    return std::nullopt;
   }
   release_version(state, request.key());
   control::CacheRecord record;

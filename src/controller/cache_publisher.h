@@ -2,17 +2,14 @@
 // leaves without a key (volume_lifetime.h). Not thread-safe.
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "controller/controller_context.h"
 
 namespace ramvol {
 
-// Returns nothing while no replica has reported the volume's seal, unless `is_overdue`.
-std::optional<Result<void>> publish_version(ClusterState& state,
-                                            const control::PublishCacheRequest& request,
-                                            bool is_overdue);
+// Fails unless a replica has reported the volume's seal.
+Result<void> publish_version(ClusterState& state, const control::PublishCacheRequest& request);
 
 Result<const control::CacheRecord*> find_cache(ClusterState& state, const std::string& key);
 

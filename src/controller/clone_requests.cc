@@ -5,6 +5,7 @@
 #include "controller/cache_publisher.h"
 #include "controller/clone_source.h"
 #include "controller/controller.h"
+#include "controller/volume_health.h"
 #include "controller/volume_parameters.h"
 
 namespace ramvol {
@@ -40,32 +41,74 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
 }
 
 // The report of a seal can be later than the answer to the client that made it.
+void Controller::run_with_known_seals(const RequestOrigin& origin, std::vector<VolumeId> volume_ids,
+                                      Duration timeout, std::function<void(Duration)> function) {
+  const Time deadline = context_.runtime.get_time() + timeout;
+  std::vector<VolumeRefresh> refreshes(volume_ids.size(), VolumeRefresh(parts_->membership));
+  pending_answers_.add_step(timeout, [=, this](bool is_overdue) mutable {
+    const Volume* unknown_volume = nullptr;
+    for (std::size_t index = 0; index < volume_ids.size(); ++index) {
+      const Volume* volume = find_active_volume(volume_ids[index]).value_or(nullptr);
+      if (volume != nullptr && !volume->is_sealed &&
+          assess_volume(*volume, context_.runtime.get_time()) != control::VOLUME_LOST) {
+        refreshes[index].request_reports(*volume);
+        unknown_volume = refreshes[index].has_committed_state(*volume) ? unknown_volume : volume;
+      }
+    }
+    if (unknown_volume == nullptr) {
+      function(std::max(deadline - context_.runtime.get_time(), Duration::zero()));
+    } else if (is_overdue) {
+      context_.respond_done(
+          origin, make_error(ErrorCode::kNoQuorum,
+                             "no leader of volume={0} has reported whether it is sealed; see "
+                             "`ramvol volume info {0}`",
+                             unknown_volume->get_name()));
+    }
+    return unknown_volume == nullptr || is_overdue;
+  });
+}
+
 void Controller::clone_volume(const RequestOrigin& origin,
                               const control::CreateVolumeRequest& request, Duration timeout) {
-  const std::vector<Node*> nodes = find_nodes_of_unsealed_sources(state_, request.source());
-  if (nodes.empty()) {
-    return parts_->creator.create_volume(origin, request, timeout);
+  std::vector<VolumeId> source_ids = decode_volume_ids(request.source().layer_ids());
+  if (const Volume* parent = state_.find_volume_by_name(request.source().parent_name())) {
+    source_ids.push_back(parent->volume_id);
   }
-  const Time deadline = context_.runtime.get_time() + timeout;
-  parts_->refresher.run_after_refresh(nodes, std::nullopt, [this, origin, request, deadline] {
-    parts_->creator.create_volume(
-        origin, request, std::max(deadline - context_.runtime.get_time(), Duration::zero()));
+  run_with_known_seals(origin, std::move(source_ids), timeout, [=, this](Duration time_left) {
+    parts_->creator.create_volume(origin, request, time_left);
   });
 }
 
 void Controller::update_volume(const RequestOrigin& origin,
                                const control::UpdateVolumeRequest& request, Duration timeout) {
   const VolumeId volume_id{request.volume_id()};
+  const Volume* volume = state_.find_volume(volume_id);
+  if (volume == nullptr || request.size_bytes() <= volume->parameters.size_bytes) {
+    return store_update(origin, request, timeout);
+  }
+  run_with_known_seals(origin, {volume_id}, timeout,
+                       [=, this](Duration time_left) { store_update(origin, request, time_left); });
+}
+
+void Controller::store_update(const RequestOrigin& origin,
+                              const control::UpdateVolumeRequest& request, Duration timeout) {
+  const VolumeId volume_id{request.volume_id()};
   const Result<void> start = find_active_volume(volume_id).and_then(
       [&](Volume* volume) { return start_update(state_, *volume, request); });
   if (!start) {
     return context_.respond_done(origin, start);
   }
-  pending_answers_.add_request(origin, timeout, [this, volume_id, request](bool is_overdue) {
-    const Result<Volume*> volume = find_active_volume(volume_id);
-    return volume ? check_update(**volume, request, is_overdue)
-                  : Result<void>(tl::unexpected(volume.error()));
-  });
+  pending_answers_.add_request(origin, timeout,
+                               [this, volume_id, refresh = VolumeRefresh(parts_->membership)](
+                                   bool is_overdue) mutable -> std::optional<Result<void>> {
+                                 const Result<Volume*> volume = find_active_volume(volume_id);
+                                 if (!volume) {
+                                   return tl::unexpected(volume.error());
+                                 }
+                                 refresh.request_reports(**volume);
+                                 return check_update(**volume, refresh, context_.runtime.get_time(),
+                                                     is_overdue);
+                               });
 }
 
 void Controller::publish_cache(const RequestOrigin& origin,
@@ -73,17 +116,10 @@ void Controller::publish_cache(const RequestOrigin& origin,
   if (const Result<void> validation = validate_publish_request(request); !validation) {
     return context_.respond_done(origin, validation);
   }
-  const auto publish = [this, request](bool is_overdue) {
-    return publish_version(state_, request, is_overdue);
-  };
-  if (pending_answers_.add_request(origin, timeout, publish)) {
-    const Volume& volume = *state_.find_volume(VolumeId{request.volume_id()});
-    for (const PlacedReplica& replica : volume.replicas) {
-      if (replica.node->liveness <= Liveness::kReconnecting) {
-        parts_->membership.request_refresh(*replica.node, volume.volume_id);
-      }
-    }
-  }
+  run_with_known_seals(origin, {VolumeId{request.volume_id()}}, timeout,
+                       [=, this](Duration /*time_left*/) {
+                         context_.respond_done(origin, publish_version(state_, request));
+                       });
 }
 
 }  // namespace ramvol

@@ -178,21 +178,6 @@ std::vector<Node*> find_nodes_of_sources(ClusterState& state, const control::Clo
   return nodes;
 }
 
-std::vector<Node*> find_nodes_of_unsealed_sources(ClusterState& state,
-                                                  const control::CloneSource& source) {
-  std::vector<Node*> nodes;
-  const auto add_if_unsealed = [&](Volume* volume) {
-    if (find_active_source(volume) != nullptr && !volume->is_sealed) {
-      add_nodes(volume, nodes);
-    }
-  };
-  add_if_unsealed(state.find_volume_by_name(source.parent_name()));
-  for (const VolumeId layer_id : decode_volume_ids(source.layer_ids())) {
-    add_if_unsealed(state.find_volume(layer_id));
-  }
-  return nodes;
-}
-
 Resolution resolve_clone_source(ClusterState& state, control::CreateVolumeRequest& request,
                                 const CloneTiming& timing) {
   if (!request.has_source()) {

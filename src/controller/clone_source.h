@@ -18,10 +18,6 @@ struct CloneTiming {
 // Returns the nodes of every volume that can become a layer of a clone of `source`.
 std::vector<Node*> find_nodes_of_sources(ClusterState& state, const control::CloneSource& source);
 
-// Returns the nodes of the volumes that `source` names, and whose seal no report has shown.
-std::vector<Node*> find_nodes_of_unsealed_sources(ClusterState& state,
-                                                  const control::CloneSource& source);
-
 // Sets the parameters of `request`, and returns the lineage of its volume, which is empty if it has
 // no source. Returns nothing while the parent is unavailable, but expected back in a moment.
 Result<std::optional<control::Lineage>> resolve_clone_source(ClusterState& state,

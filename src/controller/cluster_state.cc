@@ -153,6 +153,15 @@ void ClusterState::store_volume(Volume& volume) {
   store_.put_record(volume.location, root_record.SerializeAsString());
 }
 
+void ClusterState::randomize_sequence(std::uint64_t random_bits) {
+  constexpr std::uint64_t kMinOffset = std::uint64_t{1} << 40;
+  constexpr std::uint64_t kOffsetCount = std::uint64_t{1} << (kRootEpochShift - 1);
+  const std::uint64_t min_sequence = get_epoch_base(epoch_) + kMinOffset;
+  if (record_.next_sequence() < min_sequence) {
+    record_.set_next_sequence(min_sequence + random_bits % kOffsetCount);
+  }
+}
+
 std::uint64_t ClusterState::allocate_sequence() {
   const std::uint64_t sequence = record_.next_sequence();
   record_.set_next_sequence(sequence + 1);

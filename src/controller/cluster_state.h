@@ -42,6 +42,10 @@ class ClusterState {
     return get_value(volume_id) >> kRootEpochShift < epoch_;
   }
 
+  // Moves a sequence that is near the start of its epoch to a random position. Tokens, routes and
+  // read caches outlive a cluster, and must not match the ids of one with the same secret.
+  void randomize_sequence(std::uint64_t random_bits);
+
   // Returns a number that this cluster has never used, and that exceeds all earlier ones.
   std::uint64_t allocate_sequence();
 

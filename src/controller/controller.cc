@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/coverage.h"
 #include "base/error.h"
 #include "control/control_tuning.h"
 #include "control/limits.h"
@@ -51,6 +52,7 @@ void Controller::load_next_records() {
     has_all_records = state_.load_next_records();
   } while (!has_all_records && context_.runtime.get_time() < deadline);
   if (has_all_records) {
+    state_.randomize_sequence(context_.runtime.generate_random());
     apply_root_configuration(state_, decode_configuration(initial_view_.configuration()));
     state_.raise_feature_level(initial_view_.feature_level());
     parts_.emplace(context_, initial_view_).membership.view_observer = view_observer_;
@@ -98,7 +100,11 @@ void Controller::respond_as_leader(const RequestOrigin& origin, control::Respons
 }
 
 void Controller::handle_request(const RequestOrigin& origin, const Principal& principal,
-                                const control::Request& request) {
+                                control::Request request) {
+  const std::optional<AttemptFence::Admission> admission = context_.fence.admit_request(request);
+  if (!admission) {
+    return refuse_attempt(origin);
+  }
   context_.open_requests.insert(origin);
   switch (request.body_case()) {
     case control::Request::kLocateVolumeId:
@@ -113,16 +119,25 @@ void Controller::handle_request(const RequestOrigin& origin, const Principal& pr
     case control::Request::kPublishCache:
     case control::Request::kDeleteCache:
     case control::Request::kInspectVolumeName:
-      return volume_requests_.add_request({origin, request});
+      return volume_requests_.add_request({origin, std::move(request), *admission});
     case control::Request::kListVolumesAfter:
     case control::Request::kListCachesAfter:
     case control::Request::kListNodes:
     case control::Request::kListNodeCounters:
     case control::Request::kGetStatus:
-      return listing_requests_.add_request({origin, request});
+      return listing_requests_.add_request({origin, std::move(request), *admission});
     default:
       return start_request(origin, request);
   }
+}
+
+// A client that still waits for this attempt reads the leader's clock again, and sends another.
+void Controller::refuse_attempt(const RequestOrigin& origin) {
+  mark_rare_branch("root.refuse_attempt");
+  context_.open_requests.erase(origin);
+  control::Response response;
+  *response.mutable_redirect() = parts_->membership.get_view();
+  send_response(context_.runtime, origin, std::move(response));
 }
 
 void Controller::handle_close(ConnectionId connection_id) {
@@ -137,7 +152,11 @@ void Controller::start_queued_requests(RequestQueue& queue) {
       context_.runtime.get_time() +
       (state_.has_dirty_volumes(WorkClass::kForeground) ? 0s : ControlTuning::kTimeSlice);
   while (const std::optional<RequestQueue::Entry> entry = queue.take_request()) {
-    start_request(entry->origin, entry->request);
+    if (entry->admission.is_superseded()) {
+      refuse_attempt(entry->origin);
+    } else {
+      start_request(entry->origin, entry->request);
+    }
     context_.runtime.request_poll();
     if (context_.runtime.get_time() >= deadline) {
       break;
@@ -184,7 +203,7 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
                                    parts.membership.drain_node(request.drain_node().name(),
                                                                request.drain_node().is_draining()));
     case control::Request::kRemoveNodeName:
-      return remove_node(origin, request.remove_node_name());
+      return remove_node(origin, request.remove_node_name(), request.attempt().operation_id());
     case control::Request::kStartUpgrade:
       return context_.respond_done(origin, parts.upgrader.start_upgrade(request.start_upgrade()));
     case control::Request::kCancelUpgrade:
@@ -276,14 +295,24 @@ void Controller::list_volumes(const RequestOrigin& origin, const std::string& pr
   });
 }
 
-void Controller::remove_node(const RequestOrigin& origin, const std::string& name) {
-  std::vector<Node*> nodes;
-  if (Node* node = state_.find_node_by_name(name)) {
-    nodes.push_back(node);
-  }
-  parts_->refresher.run_after_refresh(nodes, std::nullopt, [this, origin, name] {
-    context_.respond_done(origin, parts_->membership.remove_node(name));
+// The name may pass to another node during the refresh.
+void Controller::remove_node(const RequestOrigin& origin, const std::string& name,
+                             std::uint64_t operation_id) {
+  Node* node = state_.find_node_by_name(name);
+  const bool is_repeated = std::ranges::any_of(state_.get_nodes(), [&](const auto& entry) {
+    const control::NodeRecord& record = entry.second.record;
+    return record.is_removed() && record.name() == name &&
+           (node == nullptr ||
+            (operation_id != 0 && record.removal_operation_id() == operation_id));
   });
+  if (is_repeated || node == nullptr) {
+    return context_.respond_done(origin,
+                                 is_repeated ? Result<void>() : make_unknown_node_error(name));
+  }
+  parts_->refresher.run_after_refresh(
+      {node}, std::nullopt, [this, origin, operation_id, incarnation = node->incarnation] {
+        context_.respond_done(origin, parts_->membership.remove_node(incarnation, operation_id));
+      });
 }
 
 void Controller::respond_after_refresh(const RequestOrigin& origin, const std::vector<Node*>& nodes,

@@ -27,7 +27,7 @@ class Controller {
   // The caller has checked that `principal` may send this kind of request. Changes and listings
   // wait for their admission, so that no burst of them delays a heartbeat.
   void handle_request(const RequestOrigin& origin, const Principal& principal,
-                      const control::Request& request);
+                      control::Request request);
   void handle_close(ConnectionId connection_id);
 
   // Sends `response` once the leadership is confirmed.
@@ -60,6 +60,7 @@ class Controller {
   };
 
   void load_next_records();
+  void refuse_attempt(const RequestOrigin& origin);
   void start_queued_requests(RequestQueue& queue);
   void start_request(const RequestOrigin& origin, const control::Request& request);
 
@@ -69,13 +70,19 @@ class Controller {
                           const Result<Volume*>& volume);
   void inspect_volume(const RequestOrigin& origin, const std::string& name);
   void list_volumes(const RequestOrigin& origin, const std::string& previous_name);
-  void remove_node(const RequestOrigin& origin, const std::string& name);
+  void remove_node(const RequestOrigin& origin, const std::string& name,
+                   std::uint64_t operation_id);
   void respond_after_refresh(const RequestOrigin& origin, const std::vector<Node*>& nodes,
                              std::function<void(control::Response&)> fill_response);
 
   // In clone_requests.cc.
   void start_clone_request(const RequestOrigin& origin, const control::Request& request,
                            Duration timeout);
+  // Runs `function` with the remaining time once it is known whether each volume is sealed.
+  void run_with_known_seals(const RequestOrigin& origin, std::vector<VolumeId> volume_ids,
+                            Duration timeout, std::function<void(Duration)> function);
+  void store_update(const RequestOrigin& origin, const control::UpdateVolumeRequest& request,
+                    Duration timeout);
   void clone_volume(const RequestOrigin& origin, const control::CreateVolumeRequest& request,
                     Duration timeout);
   void update_volume(const RequestOrigin& origin, const control::UpdateVolumeRequest& request,

@@ -61,6 +61,7 @@ void ControllerContext::respond(const RequestOrigin& origin, control::Response r
     answer_time = runtime.get_time();
     open_requests.erase(origin);
     unplaced_requests.erase(origin);
+    *response.mutable_leader_clock() = fence.read_clock();
     send_response(runtime, origin, std::move(response));
   });
 }

@@ -6,6 +6,7 @@
 #include "base/timer_queue.h"
 #include "control/control_tuning.h"
 #include "control/encoding.h"
+#include "controller/attempt_fence.h"
 #include "controller/cluster_state.h"
 
 namespace ramvol {
@@ -35,6 +36,7 @@ struct ControllerContext {
   TimerQueue& timers;
   RecordStore& store;
   ClusterState& state;
+  AttemptFence fence{runtime};
   std::function<void(Node&)> expedite_session;  // Set by Membership.
   Time answer_time = Time::min();               // Of the latest response.
   std::set<RequestOrigin> open_requests;        // Received and not yet answered.

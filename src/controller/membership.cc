@@ -335,15 +335,13 @@ Result<void> Membership::drain_node(const std::string& name, bool is_draining) {
   return {};
 }
 
-Result<void> Membership::remove_node(const std::string& name) {
-  Node* node = state_.find_node_by_name(name);
-  if (node == nullptr) {
-    const bool is_repeated = std::ranges::any_of(state_.get_nodes(), [&](const auto& entry) {
-      return entry.second.record.is_removed() && entry.second.get_name() == name;
-    });
-    return is_repeated ? Result<void>() : make_unknown_node_error(name);
+Result<void> Membership::remove_node(const Incarnation& incarnation, std::uint64_t operation_id) {
+  Node* node = state_.find_node(incarnation);
+  if (node == nullptr || node->is_gone()) {
+    return {};
   }
-  if (node->is_connected() && !node->volume_ids.empty()) {
+  const std::string name = node->get_name();
+  if ((node->is_connected() || node->is_reporting()) && !node->volume_ids.empty()) {
     return make_error(ErrorCode::kBusy,
                       "node={} is up and has replica_count={}; run `ramvol node drain {}` first",
                       name, node->volume_ids.size(), name);
@@ -351,6 +349,7 @@ Result<void> Membership::remove_node(const std::string& name) {
   spdlog::warn("node={} incarnation={} is removed", name, node->incarnation);
   state_.update_node(*node, [&] {
     node->record.set_is_removed(true);
+    node->record.set_removal_operation_id(operation_id);
     node->liveness = Liveness::kGone;
   });
   close_session(*node);

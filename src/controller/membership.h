@@ -47,7 +47,7 @@ class Membership {
   void mark_suspect(Node& node);
 
   Result<void> drain_node(const std::string& name, bool is_draining);
-  Result<void> remove_node(const std::string& name);
+  Result<void> remove_node(const Incarnation& incarnation, std::uint64_t operation_id);
 
   // Called with each view that a probed node returns.
   ViewObserver view_observer;

@@ -14,18 +14,29 @@ class PendingAnswers {
   // Returns the answer, or nothing to keep waiting. It must answer if `is_overdue`.
   using Check = std::function<std::optional<Result<void>>(bool is_overdue)>;
 
+  // Returns false to keep waiting. It must answer its request, or pass it on, if `is_overdue`.
+  using Step = std::function<bool(bool is_overdue)>;
+
   explicit PendingAnswers(ControllerContext& context) : context_(context) {}
 
-  // The client waits for `timeout`. Returns whether the request has to wait.
-  bool add_request(const RequestOrigin& origin, Duration timeout, Check check) {
+  // The client waits for `timeout`.
+  void add_step(Duration timeout, Step step) {
     constexpr Duration kMaxWaitTime = 5s;
-    Request request{origin, context_.runtime.get_time() + std::min(timeout * 2 / 3, kMaxWaitTime),
-                    std::move(check)};
-    if (try_answer(request)) {
-      return false;
+    Request request{context_.runtime.get_time() + std::min(timeout * 2 / 3, kMaxWaitTime),
+                    std::move(step)};
+    if (!try_answer(request)) {
+      requests_.push_back(std::move(request));
     }
-    requests_.push_back(std::move(request));
-    return true;
+  }
+
+  void add_request(const RequestOrigin& origin, Duration timeout, Check check) {
+    add_step(timeout, [this, origin, check = std::move(check)](bool is_overdue) {
+      const auto answer = check(is_overdue);
+      if (answer) {
+        context_.respond_done(origin, *answer);
+      }
+      return answer.has_value();
+    });
   }
 
   // Call it in every poll.
@@ -35,17 +46,12 @@ class PendingAnswers {
 
  private:
   struct Request {
-    RequestOrigin origin;
     Time deadline;
-    Check check;
+    Step step;
   };
 
   bool try_answer(const Request& request) {
-    const auto answer = request.check(context_.runtime.get_time() >= request.deadline);
-    if (answer) {
-      context_.respond_done(request.origin, *answer);
-    }
-    return answer.has_value();
+    return request.step(context_.runtime.get_time() >= request.deadline);
   }
 
   ControllerContext& context_;

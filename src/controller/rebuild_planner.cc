@@ -1,6 +1,7 @@
 #include "controller/rebuild_planner.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "control/limits.h"
 
@@ -62,9 +63,32 @@ bool is_sound_voter(const PlacedReplica& leader, const PlacedReplica& replica) {
   return replica.is_voter() && replica.is_reachable() && is_current(leader, replica);
 }
 
+std::size_t get_max_domain_size(const Replicas& replicas) {
+  std::size_t max_size = 0;
+  for (const PlacedReplica* replica : replicas) {
+    max_size = std::max(max_size, count_in_domain(replicas, *replica));
+  }
+  return max_size;
+}
+
+// Returns whether a node without a replica is in a domain that has at least two replicas fewer than
+// another. Five root voters in three domains can still have their majority in one.
+bool has_emptier_domain(const ClusterState& state, const Replicas& kept) {
+  const std::size_t max_size = get_max_domain_size(kept);
+  if (max_size < 2) {
+    return false;
+  }
+  const std::vector<Node*> nodes = get_nodes(kept);
+  return std::ranges::any_of(state.get_node_counts().available_by_domain, [&](const auto& domain) {
+    const std::size_t size = std::ranges::count(nodes, domain.first, &Node::get_domain);
+    return size + 2 <= max_size && size < domain.second;
+  });
+}
+
 bool should_spread(const ClusterState& state, const Volume& volume, const PlacedReplica& leader,
                    const Replicas& kept) {
-  return count_domains(get_nodes(kept)) < state.get_required_domain_count() &&
+  return (volume.is_root() ? has_emptier_domain(state, kept)
+                           : count_domains(get_nodes(kept)) < state.get_required_domain_count()) &&
          !volume.has_pending_intent() &&
          std::ranges::all_of(kept, [&](auto* replica) { return is_sound_voter(leader, *replica); });
 }
@@ -109,13 +133,19 @@ Placement place_replicas(const ControllerContext& context, const Volume& volume,
 tl::expected<RebuildPlan, PlanFailure> plan_spread(const ControllerContext& context,
                                                    const Volume& volume,
                                                    const PlacedReplica& leader, Replicas kept) {
-  const std::size_t domain_count = count_domains(get_nodes(kept));
+  const std::size_t max_size = get_max_domain_size(kept);
+  const std::size_t domain_count = volume.is_root() ? 0 : count_domains(get_nodes(kept)) + 1;
   kept.erase(std::ranges::max_element(kept, {}, [&](const PlacedReplica* replica) {
     return std::pair(count_in_domain(kept, *replica), replica != &leader);
   }));
   Placement placement =
-      place_replicas(context, volume, kept, 1, domain_count + 1, SpaceLimit::kNewVolume);
-  if (placement.nodes.empty()) {
+      place_replicas(context, volume, kept, 1, domain_count, SpaceLimit::kNewVolume);
+  if (placement.nodes.empty() ||
+      std::cmp_greater_equal(
+          std::ranges::count(get_nodes(kept), placement.nodes.front()->get_domain(),
+                             &Node::get_domain) +
+              1,
+          max_size)) {
     return tl::unexpected(get_failure(placement));
   }
   return make_plan(kept, std::move(placement.nodes));
@@ -181,7 +211,7 @@ std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
                                              const Volume& volume) {
   const PlacedReplica* leader = volume.find_leader();
   if (leader == nullptr || volume.phase != control::PHASE_ACTIVE ||
-      volume.counted_state == control::VOLUME_LOST) {  // Its leader has yet to notice that.
+      volume.own_state == control::VOLUME_LOST) {  // Its leader has yet to notice that.
     return std::nullopt;
   }
   const Targets targets = classify_targets(context, volume, *leader);

@@ -17,6 +17,7 @@ class RequestQueue {
   struct Entry {
     RequestOrigin origin;
     control::Request request;
+    AttemptFence::Admission admission;
   };
 
   // A request is in progress from take_request() until it leaves context.open_requests, or is 1 s

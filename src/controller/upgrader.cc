@@ -211,7 +211,7 @@ std::optional<std::string> Upgrader::find_wait_reason(const Node& node) const {
         volume.replicas,
         [&](const PlacedReplica& replica) { return replica.node == &node && replica.is_voter(); });
     if (volume.phase != control::PHASE_ACTIVE || !has_voter_here ||
-        !volume.has_quorum(is_possible) || volume.counted_state == control::VOLUME_LOST) {
+        !volume.has_quorum(is_possible) || volume.own_state == control::VOLUME_LOST) {
       continue;
     }
     const PlacedReplica* leader = volume.find_leader();

@@ -62,7 +62,7 @@ bool is_lost(const Volume& volume, Time now) {
   // The group may be further through a membership change than its reports show. If so, its
   // survivors can elect a leader. Once they have failed to, a restart of one changes nothing.
   return is_grace_period_over(volume, now) &&
-         (volume.counted_state == control::VOLUME_LOST ||
+         (volume.own_state == control::VOLUME_LOST ||
           std::ranges::all_of(volume.replicas, [&](const PlacedReplica& replica) {
             return !is_survivor(replica) || replica.node->is_connected();
           }));

@@ -7,6 +7,7 @@
 #include "base/feature_level.h"
 #include "base/units.h"
 #include "control/limits.h"
+#include "controller/volume_health.h"
 
 namespace ramvol {
 namespace {
@@ -46,16 +47,25 @@ bool has_current_parameters(const Volume& volume, const PlacedReplica& replica) 
 
 // A replica that has not applied the seal may need the full size to replay its log.
 // Meanwhile, a creation that needs the space waits for it.
+// One that is being replaced does not count, or the full size would block its own rebuild.
 void shrink_reservation(ClusterState& state, Volume& volume) {
-  const bool is_imminent = std::ranges::all_of(volume.replicas, [&](const PlacedReplica& replica) {
-    return volume.is_removed(replica) || (replica.is_voter() && replica.is_reachable());
-  });
+  const auto is_leaving = [&](const PlacedReplica& replica) {
+    return volume.is_removed(replica) || replica.is_destroyed() || replica.node->is_dead_or_gone();
+  };
+  const bool has_replica = !std::ranges::all_of(volume.replicas, is_leaving);
+  const bool is_imminent =
+      has_replica && std::ranges::all_of(volume.replicas, [&](const PlacedReplica& replica) {
+        return is_leaving(replica) || (replica.is_voter() && replica.is_reachable());
+      });
   if (volume.is_shrinking != is_imminent) {
     state.update_volume(volume, [&] { volume.is_shrinking = is_imminent; });
   }
+  if (!has_replica) {
+    return;
+  }
   std::uint64_t stored_bytes = kPageSize;
   for (const PlacedReplica& replica : volume.replicas) {
-    if (volume.is_removed(replica)) {
+    if (is_leaving(replica)) {
       continue;
     }
     const std::optional<Observation>& observation = replica.observation;
@@ -88,26 +98,30 @@ Result<void> start_update(ClusterState& state, Volume& volume,
   if (parameters.size_bytes != volume.parameters.size_bytes) {
     RAMVOL_RETURN_IF_ERROR(check_growth(volume, parameters));
   }
-  if (parameters.ttl != volume.parameters.ttl) {
+  if (request.has_ttl_ns()) {
     volume.lost_time.reset();
   }
   state.update_volume(volume, [&] { volume.parameters = parameters; });
   return {};
 }
 
-// Any replica that may yet lead would retire the volume at its old ttl. With an old size it would
-// only refuse writes, explicitly, until it reconnects.
-std::optional<Result<void>> check_update(const Volume& volume,
-                                         const control::UpdateVolumeRequest& request,
-                                         bool is_overdue) {
-  const bool has_majority = volume.has_quorum(
-      [&](const PlacedReplica& replica) { return has_current_parameters(volume, replica); });
+// Any replica that may yet lead would retire the volume at its old ttl, or refuse writes beyond its
+// old size. That includes a member on a removed node, whose anchor may still run.
+std::optional<Result<void>> check_update(const Volume& volume, const VolumeRefresh& refresh,
+                                         Time now, bool is_overdue) {
+  if (volume.is_retired) {
+    return make_error(ErrorCode::kNotFound, "the ttl of volume={} has ended before the update",
+                      volume.get_name());
+  }
+  const bool is_lost = assess_volume(volume, now) == control::VOLUME_LOST;
   std::vector<std::string> node_names;
   for (const PlacedReplica& replica : volume.replicas) {
-    const bool may_lag = has_majority && !request.has_ttl_ns() && !replica.node->is_connected();
-    if (!volume.is_removed(replica) && !replica.is_destroyed() && !may_lag &&
-        !has_current_parameters(volume, replica)) {
-      node_names.push_back(replica.node->get_name());
+    const control::NodeRecord& node = replica.node->record;
+    const bool may_run =
+        !replica.is_destroyed() || (!is_lost && node.is_removed() && !node.is_replaced());
+    if (!volume.is_removed(replica) && may_run &&
+        !(refresh.has_report(replica) && has_current_parameters(volume, replica))) {
+      node_names.push_back(node.name());
     }
   }
   if (node_names.empty()) {

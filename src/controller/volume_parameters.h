@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "controller/controller_context.h"
+#include "controller/volume_refresh.h"
 
 namespace ramvol {
 
@@ -12,10 +13,10 @@ namespace ramvol {
 Result<void> start_update(ClusterState& state, Volume& volume,
                           const control::UpdateVolumeRequest& request);
 
-// Returns nothing while a replica lacks the update, unless `is_overdue`.
-std::optional<Result<void>> check_update(const Volume& volume,
-                                         const control::UpdateVolumeRequest& request,
-                                         bool is_overdue);
+// Returns nothing while a replica that may yet lead has not confirmed the update, unless
+// `is_overdue`. `refresh` must have started after start_update().
+std::optional<Result<void>> check_update(const Volume& volume, const VolumeRefresh& refresh,
+                                         Time now, bool is_overdue);
 
 // Gives back the reservation that a sealed volume does not use, and updates the replicas.
 void reconcile_parameters(ControllerContext& context, Volume& volume);

@@ -130,7 +130,13 @@ void add_node_gauges(MetricWriter& writer, const std::vector<NodeSummary>& nodes
   add_metric("node_used_bytes", "Stored pages.", &NodeSummary::used_bytes);
   add_metric("node_replicas", "Replicas on the node.", &NodeSummary::replica_count);
   add_metric("node_leaders", "Groups that the node leads.", &NodeSummary::leader_count);
-  add_metric("node_daemon_starts_total", "Daemons of this anchor.", &NodeSummary::generation);
+  // A node that has not registered with this root leader is left out, like its other counters.
+  writer.start_metric("node_daemon_starts_total", "Daemons of this anchor.");
+  for (const NodeSummary& node : nodes) {
+    if (node.generation() != 0) {
+      writer.add_sample(format_label("node", node.name()), node.generation());
+    }
+  }
 }
 
 // A node without counters is left out, because a zero would look like a counter reset.

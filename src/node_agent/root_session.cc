@@ -46,7 +46,8 @@ RootSession::RootSession(Runtime& runtime, ReplicaHost& host, LocalState& local_
       finder_(runtime, channel_,
               {.is_node = true,
                .handle_view = [this](const auto& view) { learn_view(view); },
-               .handle_leader = [this](const Path& path) { handle_leader(path); }}),
+               .handle_leader = [this](const Path& path,
+                                       const auto& /*response*/) { handle_leader(path); }}),
       reporter_(host),
       marker_(runtime, host) {
   for (const Address& address : options.node.seed_addresses) {

@@ -14,7 +14,7 @@ bool is_mutation(const control::Request& request) {
          request.has_drain_node() || request.has_remove_node_name() ||
          request.has_start_upgrade() || request.has_cancel_upgrade() ||
          request.has_clone_volume() || request.has_update_volume() || request.has_publish_cache() ||
-         request.has_delete_cache();
+         request.has_delete_cache() || request.has_finalize_upgrade();
 }
 
 }  // namespace
@@ -25,7 +25,7 @@ LeaderChannel::LeaderChannel(Runtime& runtime, Duration timeout)
       timers_(runtime),
       channel_(runtime),
       finder_(runtime, channel_,
-              {.handle_leader = [this](const Path& path) { handle_leader(path); }}) {}
+              {.handle_leader = std::bind_front(&LeaderChannel::handle_leader, this)}) {}
 
 void LeaderChannel::send_request(control::Request request, Time start_time,
                                  Callback<control::Response> callback) {
@@ -72,8 +72,23 @@ void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operatio
   operation.receiver = leader_path_;
   operation.send_time = runtime_.get_time();
   ++operation.unresolved_count;
-  channel_.send_request(*leader_path_, operation.request, get_time_left(operation),
-                        [this, operation_id, attempt_number = ++operation.attempt_count,
+  ++operation.attempt_count;
+  control::Request request = operation.request;
+  if (is_mutation(request) && leader_clock_) {
+    if (!operation.random_id) {
+      operation.random_id = runtime_.generate_random();
+    }
+    control::Attempt& attempt = *request.mutable_attempt();
+    attempt.set_operation_id(*operation.random_id);
+    attempt.set_number(operation.attempt_count);
+    // The clock was read before leader_answer_time_, so this deadline is not later than the call's.
+    *attempt.mutable_deadline() = *leader_clock_;
+    attempt.mutable_deadline()->set_time_ns(
+        leader_clock_->time_ns() +
+        (operation.send_time - leader_answer_time_ + get_time_left(operation)).count());
+  }
+  channel_.send_request(*leader_path_, std::move(request), get_time_left(operation),
+                        [this, operation_id, attempt_number = operation.attempt_count,
                          receiver = *leader_path_](RpcResult result) {
                           handle_result(operation_id, attempt_number, receiver, std::move(result));
                         });
@@ -85,34 +100,48 @@ void LeaderChannel::handle_result(std::uint64_t operation_id, std::uint32_t atte
   if (entry == operations_.end()) {
     return;
   }
+  Operation& operation = entry->second;
+  const bool is_latest_attempt = attempt_number == operation.attempt_count;
   if (result && !result->has_redirect() && !result->has_interrupted()) {
     if (receiver == leader_path_) {
-      leader_answer_time_ = runtime_.get_time();
+      record_leader_answer(*result);
     }
-    if (result->has_error()) {
-      complete_operation(operation_id, tl::unexpected(decode_error(result->error())));
-    } else {
+    // A later attempt may be in transit, and must not start after the call has returned.
+    if (!is_latest_attempt && is_mutation(operation.request)) {
+      return;
+    }
+    --operation.unresolved_count;
+    if (!result->has_error()) {
       complete_operation(operation_id, std::move(*result));
+    } else if (Error error = decode_error(result->error()); error.code == ErrorCode::kNoQuorum) {
+      fail_operation(operation_id, std::move(error));  // An earlier attempt may have taken effect.
+    } else {
+      complete_operation(operation_id, tl::unexpected(std::move(error)));
     }
     return;
   }
-  Operation& operation = entry->second;
   if (result ? result->has_redirect() : result.error() != RpcFailure::kUnanswered) {
     --operation.unresolved_count;
   }
   if (result && result->has_redirect()) {
     finder_.add_view(result->redirect());
   }
-  if (attempt_number == operation.attempt_count) {
+  if (is_latest_attempt) {
     operation.receiver.reset();
     leader_path_.reset();
     finder_.start_search();
   }
 }
 
-void LeaderChannel::handle_leader(const Path& path) {
-  leader_path_ = path;
+void LeaderChannel::record_leader_answer(const control::Response& response) {
   leader_answer_time_ = runtime_.get_time();
+  leader_clock_ =
+      response.has_leader_clock() ? std::optional(response.leader_clock()) : std::nullopt;
+}
+
+void LeaderChannel::handle_leader(const Path& path, const control::Response& response) {
+  leader_path_ = path;
+  record_leader_answer(response);
   for (auto& [operation_id, operation] : operations_) {
     if (operation.receiver != path) {
       send_attempt(operation_id, operation);
@@ -128,9 +157,15 @@ void LeaderChannel::check_progress() {
       timers_.schedule(ControlTuning::kProgressInterval, [this] { check_progress(); });
   if (finder_.has_failed()) {
     const Error error = finder_.describe_failure();
-    const std::uint64_t last_id = operation_count_;  // A callback may start further operations.
-    while (!operations_.empty() && operations_.begin()->first <= last_id) {
-      fail_operation(operations_.begin()->first, error);
+    // An attempt that may be in transit stays valid until its deadline.
+    std::vector<std::uint64_t> failed_ids;
+    for (const auto& [operation_id, operation] : operations_) {
+      if (operation.unresolved_count == 0 || !operation.random_id) {
+        failed_ids.push_back(operation_id);
+      }
+    }
+    for (const std::uint64_t operation_id : failed_ids) {
+      fail_operation(operation_id, error);
     }
     return;
   }

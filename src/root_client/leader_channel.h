@@ -14,7 +14,8 @@ class LeaderChannel {
  public:
   LeaderChannel(Runtime& runtime, Duration timeout);
 
-  // `request` may be executed more than once, so it must be idempotent. An error response becomes
+  // `request` may be executed more than once, so it must be idempotent, but no execution starts
+  // after the call has completed (controller/attempt_fence.h). An error response becomes
   // an Error. The call fails with the errors that root_client.h lists at `timeout` after
   // `start_time`, or after the leader's latest queue notice.
   void send_request(control::Request request, Time start_time,
@@ -30,6 +31,7 @@ class LeaderChannel {
     Callback<control::Response> callback;
     std::optional<Path> receiver;  // Of the latest attempt, until that one fails.
     Time send_time{};
+    std::optional<std::uint64_t> random_id;  // Once an attempt has carried it.
     std::uint32_t attempt_count = 0;
     std::uint32_t unresolved_count = 0;  // Attempts that may have taken effect.
     TimerId deadline_timer;
@@ -41,7 +43,8 @@ class LeaderChannel {
   void send_attempt(std::uint64_t operation_id, Operation& operation);
   void handle_result(std::uint64_t operation_id, std::uint32_t attempt_number, const Path& receiver,
                      RpcResult result);
-  void handle_leader(const Path& path);
+  void record_leader_answer(const control::Response& response);
+  void handle_leader(const Path& path, const control::Response& response);
   void check_progress();
   void fail_operation(std::uint64_t operation_id, Error error);
   void complete_operation(std::uint64_t operation_id, Result<control::Response> result);
@@ -56,6 +59,7 @@ class LeaderChannel {
   std::uint64_t operation_count_ = 0;
   std::optional<Path> leader_path_;
   Time leader_answer_time_{};
+  std::optional<control::LeaderClock> leader_clock_;  // From the answer at that time.
 };
 
 }  // namespace ramvol

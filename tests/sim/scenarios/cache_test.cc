@@ -34,24 +34,37 @@ TEST_F(Caches, RestoreTheFirstKeyThatHasAUsableVersion) {
   EXPECT_THAT(clone.warnings, testing::ElementsAre(testing::HasSubstr("key=branch/a is skipped")));
 }
 
-TEST_F(Caches, WarnOfASkippedVersionThatReturnsBeforeTheAnswer) {
-  const std::vector<SimulatedNode*> voters = get_voters(publish_version("key", "version1"));
-  voters[1]->stop_daemon();
-  voters[2]->stop_daemon();
-  cluster.advance_time(7s);
-  filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
-    return envelope.command().has_create_replica() ? FrameAction::kHold : FrameAction::kDeliver;
-  });
-  const CloneCacheOptions options{.keys = {"key"}, .default_size_bytes = kMiB};
-  const auto clone = cluster.add_client().call_root(&RootClient::clone_cache, options);
-  cluster.advance_time(100ms);
-  voters[1]->start_daemon();
-  voters[2]->start_daemon();
-  cluster.advance_time(3s);
-  network.release_held_frames();
+TEST(SkippedVersion, CausesAWarningAlsoIfItReturnsBeforeTheAnswer) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    CloneScenario scenario({.seed = seed, .node_count = 7});
+    SimulatedCluster& cluster = scenario.cluster;
+    const VolumeId version_id = scenario.publish_version("key", "version1");
+    const std::vector<SimulatedNode*> followers = cluster.get_followers(version_id);
+    std::ranges::for_each(followers, &SimulatedNode::stop_daemon);
+    const std::string name =
+        scenario.call_root(&RootClient::locate_volume, version_id).value().name;
+    ASSERT_TRUE(scenario.wait_for_state(name, control::VOLUME_UNAVAILABLE));
+    cluster.advance_time(ControlTuning::kElectionGracePeriod + 2s);
+    bool has_plan = false;
+    scenario.filter_control_messages([&](const Host&, const Host&, const auto& envelope) {
+      const control::CreateReplica& command = envelope.command().create_replica();
+      const bool is_clone = command.initial_leader() != 0;
+      has_plan |= is_clone;
+      return is_clone ? FrameAction::kHold : FrameAction::kDeliver;
+    });
+    const CloneCacheOptions options{.keys = {"key"}, .default_size_bytes = kMiB};
+    const auto clone = cluster.add_client().call_root(&RootClient::clone_cache, options);
+    ASSERT_TRUE(cluster.wait_until([&] { return has_plan; }));
 
-  EXPECT_THAT(clone.wait_for_result().value().warnings,
-              testing::ElementsAre("cache key=key is skipped: its version was unavailable"));
+    std::ranges::for_each(followers, &SimulatedNode::start_daemon);
+    ASSERT_TRUE(scenario.wait_for_state(name, control::VOLUME_HEALTHY));
+    scenario.network.set_frame_filter({});
+    scenario.network.release_held_frames();
+
+    EXPECT_THAT(clone.wait_for_result().value().warnings,
+                testing::ElementsAre("cache key=key is skipped: its version was unavailable"));
+  }
 }
 
 TEST_F(Caches, RestoreAVersionRightAfterEveryDaemonHasRestarted) {

@@ -242,7 +242,9 @@ TEST_F(VolumeUpdates, ConfirmATtlOnlyOnceEveryReplicaHasIt) {
   follower.stop_daemon();
   const VolumeUpdate removal{.ttl = 0s};
 
-  EXPECT_OK(call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.size_bytes = 2 * kMiB}));
+  EXPECT_ERROR(
+      call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.size_bytes = 2 * kMiB}),
+      ErrorCode::kUnknownOutcome);
   EXPECT_ERROR(call_root(&RootClient::update_volume, volume_id, removal),
                ErrorCode::kUnknownOutcome);
   follower.start_daemon();

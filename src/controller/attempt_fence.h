@@ -1,0 +1,50 @@
+// Keeps an abandoned attempt of a request from taking effect. A broken path can deliver one long
+// after its call has completed through another node, or has timed out. Not thread-safe.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/runtime.h"
+#include "control/encoding.h"
+
+namespace ramvol {
+
+class AttemptFence {
+ public:
+  struct Operation {
+    std::uint32_t latest_number = 0;
+    Time expiry_time{};
+  };
+
+  // An attempt that has arrived in time. It may wait in a queue before it starts.
+  struct Admission {
+    std::uint32_t number = 0;
+    std::shared_ptr<const Operation> operation;  // Null for a request without an Attempt.
+
+    [[nodiscard]] bool is_superseded() const {
+      return operation && number < operation->latest_number;
+    }
+  };
+
+  explicit AttemptFence(Runtime& runtime)
+      : runtime_(runtime), leadership_nonce_(runtime.generate_random()) {}
+
+  [[nodiscard]] control::LeaderClock read_clock() const;
+
+  // Returns nothing if the attempt is for another leadership, late or superseded. Otherwise
+  // deducts its time in transit from request.timeout_ns.
+  std::optional<Admission> admit_request(control::Request& request);
+
+ private:
+  void erase_expired_operations(Time now);
+
+  Runtime& runtime_;
+  std::uint64_t leadership_nonce_;
+  std::map<std::uint64_t, std::shared_ptr<Operation>> operations_;  // By id.
+  std::deque<std::pair<Time, std::uint64_t>> check_times_;          // One for each operation.
+};
+
+}  // namespace ramvol

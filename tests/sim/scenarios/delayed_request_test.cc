@@ -1,0 +1,148 @@
+// An attempt of a root request that a broken path delivers after its call has returned.
+#include "sim/cluster/request_replayer.h"
+#include "sim/scenarios/clone_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+class DelayedRequest : public testing::Test, protected CloneScenario {
+ protected:
+  // Makes a call from `client`, whose path to the root leader breaks as it sends the request.
+  // The call then completes through another node, unless `is_isolated`.
+  template <typename Method, typename... Arguments>
+  auto call_with_held_attempt(bool is_isolated, Method method, const Arguments&... arguments) {
+    const Host& leader = cluster.get_leader(get_root_id());
+    filter_control_messages([&](const Host& source, const Host&, const auto& envelope) {
+      if (&source == &client && !envelope.request().has_probe()) {
+        is_isolated ? network.isolate_host(client) : network.block_link(client, leader);
+      }
+      return FrameAction::kDeliver;
+    });
+    const auto result = client.call_root(method, arguments...).wait_for_result();
+    network.set_frame_filter({});
+    return result;
+  }
+
+  void deliver_held_attempt() {
+    network.heal_partitions();
+    cluster.advance_time(1s);
+  }
+
+  SimulatedClient& client = cluster.add_client();
+};
+
+TEST_F(DelayedRequest, DoesNotRestoreATtl) {
+  const VolumeId volume_id = create_files_volume({"volume", {kMiB}}).value().volume_id;
+  ASSERT_OK(call_with_held_attempt(false, &RootClient::update_volume, volume_id,
+                                   VolumeUpdate{.ttl = 1h}));
+  ASSERT_OK(call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.ttl = 0s}));
+
+  deliver_held_attempt();
+
+  EXPECT_EQ(get_volume("volume").ttl_ns(), 0);
+}
+
+TEST_F(DelayedRequest, DoesNotRestoreATtlInALaterLeadership) {
+  const VolumeId volume_id = create_files_volume({"volume", {kMiB}}).value().volume_id;
+  SimulatedNode& leader = cluster.get_leader(get_root_id());
+  ASSERT_OK(call_with_held_attempt(false, &RootClient::update_volume, volume_id,
+                                   VolumeUpdate{.ttl = 1h}));
+  ASSERT_OK(call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.ttl = 0s}));
+  // The same daemon leads again, without its memory of the operation.
+  for (SimulatedNode* successor : {get_voters(get_root_id())[1], &leader}) {
+    const ReplicaId successor_id = successor->get_status(get_root_id())->replica_id;
+    cluster.get_leader(get_root_id()).call_data_plane([&](DataPlane& data_plane) {
+      data_plane.transfer_leadership(get_root_id(), successor_id);
+    });
+    cluster.advance_time(500ms);
+    ASSERT_EQ(&cluster.get_leader(get_root_id()), successor);
+  }
+
+  deliver_held_attempt();
+
+  EXPECT_EQ(get_volume("volume").ttl_ns(), 0);
+}
+
+TEST_F(DelayedRequest, DoesNotMoveACacheKeyBack) {
+  RequestReplayer replayer(cluster, client);
+  const VolumeId old_id = clone_cache({"key"}).route.volume_id;
+  ASSERT_OK(write_and_release(old_id, "version1"));
+  EXPECT_ERROR(
+      call_with_held_attempt(true, &RootClient::publish_cache, "key", old_id, Duration(1h)),
+      ErrorCode::kUnknownOutcome);
+  const VolumeId new_id = publish_version("key", "version2");
+
+  replayer.replay_attempts(0s);  // Without the close of its connection, which would dequeue it.
+  cluster.advance_time(1s);
+
+  EXPECT_EQ(clone_cache({"key"}).route.layers.back().volume_id, new_id);
+}
+
+TEST_F(DelayedRequest, DoesNotCreateADeletedVolumeAgain) {
+  ASSERT_OK(call_with_held_attempt(false, &RootClient::create_volume,
+                                   CreateVolumeOptions{"volume", {kMiB}}));
+  ASSERT_OK(call_root(&RootClient::delete_volume, "volume"));
+  cluster.advance_time(ControlTuning().deleted_record_retention + 2s);
+
+  deliver_held_attempt();
+
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "volume"), ErrorCode::kNotFound);
+}
+
+TEST_F(DelayedRequest, DoesNotRemoveAReplacementNode) {
+  SimulatedNode& node = cluster.get_node(6);
+  node.kill_anchor();
+  ASSERT_OK(call_with_held_attempt(false, &RootClient::remove_node, node.get_name()));
+  node.replace_anchor();
+  cluster.advance_time(2s);
+
+  deliver_held_attempt();
+
+  EXPECT_EQ(get_node_summary(node).state(), control::NODE_UP);
+}
+
+TEST_F(DelayedRequest, DoesNotCancelALaterDrain) {
+  const SimulatedNode& node = cluster.get_node(6);
+  ASSERT_OK(call_with_held_attempt(false, &RootClient::drain_node, node.get_name(), false));
+  ASSERT_OK(call_root(&RootClient::drain_node, node.get_name(), true));
+
+  deliver_held_attempt();
+
+  EXPECT_EQ(get_node_summary(node).state(), control::NODE_DRAINING);
+}
+
+TEST_F(DelayedRequest, DoesNotCancelALaterUpgrade) {
+  cluster.get_node(1).stop_daemon();  // The upgrade waits, so the root leader does not restart.
+  cluster.get_node(2).stop_daemon();
+  cluster.advance_time(4s);
+  ASSERT_OK(call_with_held_attempt(false, &RootClient::cancel_upgrade));
+  ASSERT_OK(call_root(&RootClient::start_upgrade, "/opt/ramvold", 0.1));
+
+  deliver_held_attempt();
+
+  EXPECT_EQ(get_status().upgrade().state(), control::UPGRADE_RUNNING);
+}
+
+TEST_F(DelayedRequest, ARetryDoesNotRemoveAReplacementNode) {
+  SimulatedNode& node = cluster.get_node(6);
+  node.kill_anchor();
+  filter_control_messages([&](const Host&, const Host& destination, const auto& envelope) {
+    if (&destination == &client && envelope.response().has_done()) {
+      network.isolate_host(client);
+    }
+    return FrameAction::kDeliver;
+  });
+  const auto removal = client.call_root(&RootClient::remove_node, node.get_name());
+  cluster.advance_time(1s);
+  network.set_frame_filter({});
+  node.replace_anchor();
+  cluster.advance_time(2s);
+  network.reset_connections(client);
+  network.heal_partitions();
+
+  EXPECT_OK(removal.wait_for_result());
+  EXPECT_EQ(get_node_summary(node).state(), control::NODE_UP);
+}
+
+}  // namespace
+}  // namespace ramvol::sim

@@ -1,0 +1,36 @@
+"""The root's answers to operators and the monitor while nodes are silent."""
+
+import pytest
+
+from harness.monitor import Monitor
+from harness.programs import assert_error
+
+
+def test_daemon_start_counter_is_absent_instead_of_zero_after_a_root_failover(start_cluster):
+    cluster = start_cluster(6, "128MiB")
+    nodes = cluster.list_nodes()
+    silent_name = next(node["name"] for node in nodes if not node["root_voter"])
+    leader_name = next(node["name"] for node in nodes if node["root_leader"])
+    monitor = Monitor(cluster)
+
+    with cluster.pause_daemons(silent_name):
+        cluster.kill_daemons(leader_name)
+        monitor.wait_for_metric(f'ramvol_node_daemon_starts_total{{node="{leader_name}"}}', 2)
+        metrics = monitor.get_metrics()
+
+    series = f'ramvol_node_daemon_starts_total{{node="{silent_name}"}}'
+    assert metrics.get(series, 1) == 1
+    monitor.wait_for_metric(series, 1)
+
+
+@pytest.mark.long_fault
+def test_ttl_of_an_unavailable_volume_is_removed(start_cluster):
+    cluster = start_cluster(5, "128MiB")
+    cluster.run("volume", "create", "kept", "--size", "1MiB", "--ttl", "1h")
+
+    with cluster.pause_daemons(*cluster.get_replica_nodes("kept")[:2]):
+        cluster.wait_for_volume_state("kept", "unavailable")
+        update = cluster.run("volume", "update", "kept", "--ttl", "0s", check=False)
+
+    assert_error(update, "unknown_outcome")
+    assert cluster.get_volume_info("kept")["ttl_seconds"] is None
