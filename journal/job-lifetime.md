@@ -16,7 +16,7 @@ protected the directory, but only until a retry had removed it; the old job's ch
 | **A supervisor process as the subreaper** | Works without privileges, and sees its parent's death as the end of a socket |
 
 The supervisor is forked before any connection exists, so it holds no `/dev/fuse` descriptor that would keep a dead mount
-blocking. It signals only its direct children, so no reused id is hit. A descendant gets 0.5 s before SIGTERM, because
+blocking. It signals through descriptors of `/proc`, so no reused id is hit. A descendant gets 0.5 s before SIGTERM, because
 `command > >(tee log)` finishes just after its shell; a job without descendants waits for nothing.
 
 The supervisor first left the job's process group with `setpgid`. Eleven tests with paused processes then failed by SIGHUP: the command's

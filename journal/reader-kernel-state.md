@@ -72,7 +72,7 @@ A thread that waits for a request which the mount has read, or for a page that s
 If it keeps `/dev/fuse` open, nothing ever aborts the connection. That rules out every notification that can block, which
 is what the two earlier threads sent. The helper has its own descriptor table without the device, and uses only ordinary system calls.
 Without that table, `test_killed_reader_exits_during_updates` left a process that SIGKILL could not end.
-A core dump waits for all threads before it closes descriptors, so a crash of the mount during an update still needs `umount -f`.
+A core dump waits for all threads before it closes descriptors, so the mount [closes them first](bug-stuck-mount.md) when it crashes.
 
 The helper holds no descriptor of the mount between updates, and enters through the mount point each time. The price is
 that a detached mount cannot be updated, and refuses instead. An update runs while a caller waits or a changed file is open, when

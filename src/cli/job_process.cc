@@ -1,23 +1,21 @@
 #include "cli/job_process.h"
 
-#include <fcntl.h>
 #include <grp.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <cstdlib>
-#include <fstream>
-#include <iterator>
+#include <optional>
 #include <set>
 
 #include "api/client_config.h"
 #include "base/error.h"
 #include "base/signals.h"
 #include "base/socket_pair.h"
+#include "cli/job_descendants.h"
 #include "net/boot_clock.h"
 
 namespace ramvol {
@@ -26,10 +24,15 @@ namespace {
 // Both count from the command's exit. The first lets a process substitution finish its output.
 constexpr Duration kDescendantTerminationDelay = 500ms;
 constexpr Duration kDescendantKillDelay = 2500ms;
+// After SIGKILL. A process of another user, or one in an uninterruptible wait, may never exit.
+constexpr Duration kDescendantExitTimeout = 10s;
 constexpr int kAdoptionCheckIntervalMs = 10;  // No signal reports the adoption of an orphan.
 
-// A message to the supervisor is this or a signal number. Its only reply is the exit code.
+// A message to the supervisor is this, a signal number, or the negated number of a terminal's
+// signal. The replies are the exit code and then kAllExitedMessage.
 constexpr int kStartCommandMessage = 0;
+constexpr int kAllExitedMessage = -1;
+constexpr int kKilledExitCode = kSignalExitCodeBase + SIGKILL;
 constexpr int kCannotExecuteExitCode = 126;
 constexpr int kNotFoundExitCode = 127;
 
@@ -37,10 +40,14 @@ void send_number(const FileDescriptor& socket, int number) {
   send(socket.get(), &number, sizeof(number), MSG_NOSIGNAL | MSG_DONTWAIT);
 }
 
-// Returns nothing once the other process has exited.
+// Returns nothing once the other processes have exited. If they have left a message unread, one
+// receive fails with ECONNRESET although their own are queued.
 std::optional<int> receive_number(const FileDescriptor& socket) {
   int number = 0;
-  const ssize_t length = TEMP_FAILURE_RETRY(recv(socket.get(), &number, sizeof(number), 0));
+  ssize_t length = 0;
+  do {
+    length = recv(socket.get(), &number, sizeof(number), 0);
+  } while (length < 0 && (errno == EINTR || errno == ECONNRESET));
   return length == sizeof(number) ? std::optional(number) : std::nullopt;
 }
 
@@ -73,31 +80,32 @@ std::optional<int> receive_number(const FileDescriptor& socket) {
   _exit(exit_code);
 }
 
-// The ids are those of /proc, which may belong to another PID namespace.
-std::vector<pid_t> list_child_ids() {
-  std::ifstream file("/proc/thread-self/children");
-  return {std::istream_iterator<pid_t>(file), {}};
+// Returns whether all descendants have exited within kDescendantExitTimeout.
+bool kill_descendants() {
+  for (const Time deadline = read_boot_clock() + kDescendantExitTimeout;
+       read_boot_clock() < deadline;) {
+    const pid_t pid = waitpid(-1, nullptr, WNOHANG | __WALL);
+    if (pid < 0) {
+      return true;
+    }
+    if (pid == 0) {
+      visit_descendants(
+          [](const Descendant& process) { std::ignore = process.send_signal(SIGKILL); });
+      poll(nullptr, 0, kAdoptionCheckIntervalMs);
+    }
+  }
+  return false;
 }
 
-bool signal_child(pid_t child_id, int signal_number) {
-  const FileDescriptor child(open(fmt::format("/proc/{}", child_id).c_str(), O_DIRECTORY));
-  return syscall(SYS_pidfd_send_signal, child.get(), signal_number, nullptr, 0) == 0;
-}
-
-// Signals only its own children, whose ids cannot be reused before it has reaped them. Their
-// children are adopted when they exit.
 class JobSupervisor {
  public:
-  explicit JobSupervisor(FileDescriptor socket) : socket_(std::move(socket)) {}
+  JobSupervisor(FileDescriptor socket, pid_t guard_pid)
+      : socket_(std::move(socket)), guard_pid_(guard_pid) {}
 
-  Result<void> run_job(const JobCommand& command) {
-    sigset_t all_signals;
-    sigset_t original_mask;
-    sigfillset(&all_signals);
-    sigprocmask(SIG_SETMASK, &all_signals, &original_mask);
-    std::signal(SIGCHLD, SIG_DFL);  // SIG_IGN would discard the exit code.
+  Result<void> run_job(const JobCommand& command, const sigset_t& original_mask) {
     prctl(PR_SET_NAME, "ramvol-job");
     prctl(PR_SET_CHILD_SUBREAPER, 1);
+    prctl(PR_SET_PDEATHSIG, SIGCHLD);
     const Result<FileDescriptor> child_signals = open_signal_descriptor({SIGCHLD});
     RAMVOL_RETURN_IF_ERROR(child_signals);
     if (receive_number(socket_) != kStartCommandMessage) {
@@ -114,11 +122,15 @@ class JobSupervisor {
     // Survives a SIGKILL of the job's process group, which some descendants may have left. From
     // another group of the same session, the command's exit could cause SIGHUP for an orphaned one.
     setsid();
-    while (reap_children()) {
-      signal_remaining_children();
+    while (reap_children() && !is_abandoned() &&
+           read_boot_clock() - exit_time_ < kDescendantKillDelay) {
+      terminate_descendants();
       wait_for_event(*child_signals);
     }
     send_number(socket_, exit_code_);
+    if (kill_descendants()) {
+      send_number(socket_, kAllExitedMessage);
+    }
     return {};
   }
 
@@ -136,19 +148,34 @@ class JobSupervisor {
     return pid == 0;
   }
 
-  void signal_remaining_children() {
-    const Duration delay = socket_.is_valid() ? read_boot_clock() - exit_time_ : Duration::max();
-    if (delay < kDescendantTerminationDelay) {
+  // The mounts have died with `ramvol run`, or nothing would follow this process's own death.
+  [[nodiscard]] bool is_abandoned() const { return !socket_.is_valid() || getppid() != guard_pid_; }
+
+  // A process that is started after the first SIGTERM may belong to its parent's handler. It is
+  // signalled only once it has lost that parent.
+  void terminate_descendants() {
+    if (read_boot_clock() - exit_time_ < kDescendantTerminationDelay) {
       return;
     }
-    for (const pid_t child_id : list_child_ids()) {
-      if (delay >= kDescendantKillDelay) {
-        signal_child(child_id, SIGKILL);
-      } else if (terminated_ids_.insert(child_id).second) {
-        // Unlike fmt::print, this does not throw if stderr is closed.
-        std::fprintf(stderr, "warning: pid=%d outlives the command; %s\n", child_id,
-                     signal_child(child_id, SIGTERM) ? "ending it" : "waiting until it exits");
+    const bool is_first_pass = terminated_ids_.empty();
+    visit_descendants([&](const Descendant& process) {
+      if ((is_first_pass || process.is_child) && terminated_ids_.insert(process.id).second) {
+        const bool is_signalled = process.send_signal(SIGTERM);
+        if (process.is_child) {
+          // Unlike fmt::print, this does not throw if stderr is closed.
+          std::fprintf(stderr, "warning: pid=%d outlives the command; %s\n", process.id,
+                       is_signalled ? "ending it" : "waiting until it exits");
+        }
       }
+    });
+  }
+
+  // A terminal signals a whole process group. Ids cannot be reused before the command is reaped.
+  void signal_command(int message) const {
+    if (message > 0) {
+      kill(command_pid_, message);
+    } else if (getpgid(command_pid_) == command_pid_) {
+      kill(-command_pid_, -message);
     }
   }
 
@@ -156,24 +183,50 @@ class JobSupervisor {
     std::array<pollfd, 2> descriptors{{{child_signals.get(), POLLIN}, {socket_.get(), POLLIN}}};
     const bool is_command_running = exit_time_ == kNever;
     poll(descriptors.data(), descriptors.size(),
-         is_command_running && socket_.is_valid() ? -1 : kAdoptionCheckIntervalMs);
+         is_command_running ? -1 : kAdoptionCheckIntervalMs);
     receive_signal(child_signals);
     if (descriptors[1].revents == 0) {
       return;
     }
-    if (const std::optional<int> signal_number = receive_number(socket_); !signal_number) {
+    if (const std::optional<int> message = receive_number(socket_); !message) {
       socket_.reset();
     } else if (is_command_running) {
-      kill(command_pid_, *signal_number);
+      signal_command(*message);
     }
   }
 
-  FileDescriptor socket_;  // Invalid once the parent has died, and its mounts with it.
+  FileDescriptor socket_;  // Invalid once `ramvol run` has died.
+  pid_t guard_pid_;
   pid_t command_pid_ = 0;
   Time exit_time_ = kNever;  // Of the command.
-  int exit_code_ = 0;
+  int exit_code_ = kKilledExitCode;
   std::set<pid_t> terminated_ids_;
 };
+
+Result<void> run_guard(FileDescriptor socket, const JobCommand& command) {
+  sigset_t all_signals;
+  sigset_t original_mask;
+  sigfillset(&all_signals);
+  sigprocmask(SIG_SETMASK, &all_signals, &original_mask);
+  std::signal(SIGCHLD, SIG_DFL);  // SIG_IGN would discard the exit code.
+  prctl(PR_SET_NAME, "ramvol-guard");
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  const pid_t guard_pid = getpid();
+  const pid_t supervisor_pid = fork();
+  if (supervisor_pid < 0) {
+    return make_system_error("fork");
+  }
+  if (supervisor_pid == 0) {
+    return JobSupervisor(std::move(socket), guard_pid).run_job(command, original_mask);
+  }
+  setsid();
+  int status = 0;
+  waitpid(supervisor_pid, &status, 0);
+  if (status != 0 && kill_descendants()) {
+    send_number(socket, kAllExitedMessage);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -191,7 +244,7 @@ Result<JobProcess> JobProcess::create(const JobCommand& command) {
   }
   if (pid == 0) {
     sockets->first.reset();
-    const Result<void> result = JobSupervisor(std::move(sockets->second)).run_job(command);
+    const Result<void> result = run_guard(std::move(sockets->second), command);
     _exit(result ? 0 : report_error(result.error()));
   }
   return JobProcess(pid, std::move(sockets->first));
@@ -201,13 +254,19 @@ void JobProcess::start_command() const { send_number(socket_, kStartCommandMessa
 
 void JobProcess::forward_signal(int signal_number) const { send_number(socket_, signal_number); }
 
-// The command is killed with its supervisor. If that has left a signal unread, the first receive
-// fails with ECONNRESET although the exit code is queued.
-int JobProcess::wait_for_exit_code() const {
-  std::optional<int> exit_code = receive_number(socket_);
-  exit_code = exit_code ? exit_code : receive_number(socket_);
-  waitpid(supervisor_pid_, nullptr, 0);
-  return exit_code.value_or(kSignalExitCodeBase + SIGKILL);
+void JobProcess::forward_terminal_signal(int signal_number) const {
+  send_number(socket_, -signal_number);
+}
+
+// The command is killed with its supervisor, which then sends no exit code.
+std::optional<JobExit> JobProcess::receive_exit() {
+  const std::optional<int> message = receive_number(socket_);
+  if (message && *message != kAllExitedMessage) {
+    exit_code_ = message;
+    return std::nullopt;
+  }
+  waitpid(guard_pid_, nullptr, 0);
+  return JobExit{exit_code_.value_or(kKilledExitCode), !message};
 }
 
 }  // namespace ramvol

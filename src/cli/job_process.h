@@ -2,7 +2,8 @@
 //
 // A process that outlived the mounts would write to the directories beneath them, or to the mounts
 // of a later job. So a supervisor process adopts every descendant, and ends them all when the
-// command exits or when its own parent dies.
+// command exits or when `ramvol run` dies. Its parent is a guard process, which adopts and kills
+// them if the supervisor is killed.
 #pragma once
 
 #include <filesystem>
@@ -31,26 +32,34 @@ struct JobCommand {
   std::optional<JobUser> user;                             // With no supplementary group.
 };
 
+struct JobExit {
+  int exit_code = 0;  // The command's, as a shell would give it.
+  bool may_have_descendants = false;
+};
+
 class JobProcess {
  public:
-  // Forks the supervisor. Call it before this process has threads, connections or blocked signals,
-  // so that the command inherits none of them.
+  // Forks the guard and the supervisor. Call it before this process has threads, connections or
+  // blocked signals, so that the command inherits none of them.
   static Result<JobProcess> create(const JobCommand& command);
 
   void start_command() const;
   void forward_signal(int signal_number) const;
+  // For a signal that a terminal has sent to this process group, which the command may have left.
+  void forward_terminal_signal(int signal_number) const;
 
-  // Readable once the command and all its descendants have exited.
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
-  // Waits for that, and returns the command's exit code as a shell would.
-  [[nodiscard]] int wait_for_exit_code() const;
+  // Call it when the descriptor is readable. Returns a value once the command and all its
+  // descendants have exited, or cannot be ended.
+  std::optional<JobExit> receive_exit();
 
  private:
-  JobProcess(pid_t supervisor_pid, FileDescriptor socket)
-      : supervisor_pid_(supervisor_pid), socket_(std::move(socket)) {}
+  JobProcess(pid_t guard_pid, FileDescriptor socket)
+      : guard_pid_(guard_pid), socket_(std::move(socket)) {}
 
-  pid_t supervisor_pid_;
+  pid_t guard_pid_;
   FileDescriptor socket_;
+  std::optional<int> exit_code_;
 };
 
 }  // namespace ramvol

@@ -1,8 +1,10 @@
 #include "cli/mount_directory.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <spawn.h>
 #include <sys/mount.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/wait.h>
@@ -11,6 +13,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/socket_pair.h"
 #include "mount/mount_users.h"
 
 namespace ramvol {
@@ -106,13 +109,54 @@ bool detach_mount(const FileDescriptor& directory) {
          waitpid(pid, &status, 0) == pid && status == 0;
 }
 
+bool is_disconnection(int errno_value) {
+  return errno_value == ENOTCONN || errno_value == ECONNABORTED;
+}
+
+// Asks from a child with the ids of the mount's owner, who could otherwise signal this process. The
+// child keeps no connection of another mount open while it waits.
+bool is_dead_for_owner(const fs::path& directory) {
+  const FileDescriptor mount(open(directory.c_str(), O_PATH | O_CLOEXEC));
+  const std::string line =
+      find_mount_table_line("/proc/self", read_device(mount.get(), "")).value_or("");
+  const std::size_t position = line.rfind(",user_id=");
+  const auto sockets = create_socket_pair();
+  uid_t uid = 0;
+  gid_t gid = 0;
+  if (!sockets || position == std::string::npos ||
+      std::sscanf(&line[position], ",user_id=%u,group_id=%u", &uid, &gid) != 2) {  // NOLINT(cert-*)
+    return false;
+  }
+  const pid_t pid = fork();
+  if (pid == 0) {
+    struct statfs status{};
+    if (dup2(mount.get(), STDIN_FILENO) >= 0 && dup2(sockets->second.get(), STDOUT_FILENO) >= 0 &&
+        close_range(STDERR_FILENO, ~0U, 0) == 0 && setgid(gid) == 0 && setuid(uid) == 0 &&
+        fstatfs(STDIN_FILENO, &status) != 0 && is_disconnection(errno)) {
+      std::ignore = write(STDOUT_FILENO, "", 1);
+    }
+    _exit(0);
+  }
+  if (pid > 0) {
+    waitpid(pid, nullptr,
+            0);  // With SIGCHLD ignored it gives no status, so the child sends a byte.
+  }
+  char byte = 0;
+  return recv(sockets->first.get(), &byte, 1, MSG_DONTWAIT) == 1;
+}
+
 }  // namespace
 
 // The kernel can answer stat from its cache, but not statfs. A request that is waiting when the
-// process dies gets ECONNABORTED.
+// process dies gets ECONNABORTED. On a mount without allow_other, it gives other users an empty
+// status, and sends no request.
 bool is_dead_mount(const fs::path& directory) {
   struct statfs status{};
-  return statfs(directory.c_str(), &status) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+  if (statfs(directory.c_str(), &status) != 0) {
+    return is_disconnection(errno);
+  }
+  return status.f_type == FUSE_SUPER_MAGIC && status.f_namelen == 0 && geteuid() == 0 &&
+         is_dead_for_owner(directory);
 }
 
 // Another process may remove the mount first.

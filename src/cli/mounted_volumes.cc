@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "base/feature_level.h"
 #include "base/thread_priority.h"
+#include "cli/crash_handler.h"
 #include "cli/output.h"
 #include "net/socket.h"
 #include "root_client/root_client.h"
@@ -13,6 +14,7 @@ namespace ramvol {
 Result<std::unique_ptr<MountedVolumes>> MountedVolumes::create(const CommandContext& context,
                                                                SignalHandler signal_handler) {
   raise_thread_priority();
+  close_descriptors_on_crash();
   const Result<ClientConfig> config = load_client_config(context.config_path);
   RAMVOL_RETURN_IF_ERROR(config);
   Result<std::unique_ptr<ClientStack>> stack = ClientStack::create(*config);
@@ -20,7 +22,8 @@ Result<std::unique_ptr<MountedVolumes>> MountedVolumes::create(const CommandCont
   auto volumes = std::make_unique<MountedVolumes>();
   volumes->stack_ = std::move(*stack);
   volumes->affinity_.emplace(volumes->get_loop());
-  Result<std::unique_ptr<RenewalThread>> renewal_thread = RenewalThread::start(*config);
+  Result<std::unique_ptr<RenewalThread>> renewal_thread =
+      RenewalThread::start(*config, volumes->get_loop());
   RAMVOL_RETURN_IF_ERROR(renewal_thread);
   volumes->renewal_thread_ = std::move(*renewal_thread);
   RAMVOL_RETURN_IF_ERROR(volumes->receive_signals(std::move(signal_handler)));
@@ -135,7 +138,8 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
     if (attachment || is_cancelled()) {
       return {};
     }
-    const bool can_create = attachment.error().code == ErrorCode::kNotFound && request.creation;
+    const bool can_create =
+        *route && attachment.error().code == ErrorCode::kNotFound && request.creation;
     const bool should_retry = get_time_left() > 0s
                                   ? can_create || attachment.error().code == ErrorCode::kBusy
                                   : can_create && attempt_count < kMinCreationCount;

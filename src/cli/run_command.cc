@@ -12,6 +12,7 @@
 #include "cli/mounted_volumes.h"
 #include "cli/output.h"
 #include "cli/run_options.h"
+#include "mount/mount_point.h"
 #include "mount/mount_users.h"
 
 namespace ramvol {
@@ -67,8 +68,9 @@ class JobRun {
     const auto signal_number = static_cast<int>(signal.ssi_signo);
     if (!is_started_) {
       exit_code_ = exit_code_.value_or(kSignalExitCodeBase + signal_number);
-    } else if (signal.ssi_code != SI_KERNEL || signal_number == SIGHUP) {
-      // A terminal sends its keyboard signals to the command itself.
+    } else if (signal.ssi_code == SI_KERNEL && signal_number != SIGHUP) {
+      process_.forward_terminal_signal(signal_number);
+    } else {
       process_.forward_signal(signal_number);
     }
   }
@@ -82,7 +84,15 @@ class JobRun {
     for (const JobVolume& volume : volumes.list_volumes()) {
       warn_of_other_parameters(volume, options);
     }
-    return execute_command(volumes);
+    const Result<void> result = execute_command(volumes);
+    if (!may_have_descendants_) {
+      return result;
+    }
+    MountPoint::keep_all_mounted();  // It would write to the directories beneath.
+    return combine_results(
+        result, make_error(ErrorCode::kSystem,
+                           "a descendant of the command may still run, so its directories stay "
+                           "mounted and return ENOTCONN; end it before the next job"));
   }
 
   [[nodiscard]] int get_exit_code() const { return exit_code_.value_or(0); }
@@ -94,8 +104,11 @@ class JobRun {
   Result<void> execute_command(MountedVolumes& volumes) {
     EventLoop& loop = volumes.get_loop();
     RAMVOL_RETURN_IF_ERROR(loop.watch_descriptor(process_.get_descriptor(), [this, &loop] {
-      exit_code_ = process_.wait_for_exit_code();
-      loop.unwatch_descriptor(process_.get_descriptor());
+      if (const std::optional<JobExit> exit = process_.receive_exit()) {
+        exit_code_ = exit->exit_code;
+        may_have_descendants_ = exit->may_have_descendants;
+        loop.unwatch_descriptor(process_.get_descriptor());
+      }
     }));
     is_started_ = true;
     process_.start_command();
@@ -114,6 +127,7 @@ class JobRun {
 
   JobProcess process_;
   bool is_started_ = false;
+  bool may_have_descendants_ = false;
   std::optional<int> exit_code_;
 };
 

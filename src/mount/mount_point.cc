@@ -20,7 +20,7 @@ bool MountPoint::is_topmost_mount() const {
   std::error_code error;
   const std::filesystem::path path =
       is_target_link_ ? std::filesystem::read_symlink(mount_target_, error) : mount_target_;
-  return !error && read_device(AT_FDCWD, path.c_str()) == device_;
+  return !keeps_mounts && !error && read_device(AT_FDCWD, path.c_str()) == device_;
 }
 
 }  // namespace ramvol

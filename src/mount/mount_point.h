@@ -20,7 +20,12 @@ class MountPoint {
   // Returns whether unmounting `mount_target` would remove this file system, and no other.
   [[nodiscard]] bool is_topmost_mount() const;
 
+  // Makes is_topmost_mount() false for all mounts of this process, so they stay when they end.
+  static void keep_all_mounted() { keeps_mounts = true; }
+
  private:
+  static inline bool keeps_mounts = false;
+
   dev_t device_;
   std::filesystem::path mount_target_;
   bool is_target_link_;

@@ -1,0 +1,178 @@
+"""The signals that reach a job's processes, and what a killed or stuck process leaves behind."""
+
+import fcntl
+import itertools
+import os
+import pty
+import re
+import resource
+import shutil
+import signal
+import termios
+import time
+
+import psutil
+import pytest
+
+from harness.files import MIB, PROVIDE_FUSE, requires_root
+from harness.front_ends import is_mounted, mount_volume
+from harness.known_issues import mark_known_issue
+from harness.processes import is_alive, kill_processes, pause_processes, send_signal, wait_for_exit
+from harness.programs import EXIT_CODES, RAMVOL, run_command
+from harness.waiting import wait_until
+from test_file_kernel_state import copy_with_sendfile, repeat_in_threads
+from test_renewal import block_thread
+from test_run_cleanup import DESCENDANTS_SCRIPT, start_job
+
+AS_NOBODY = "setpriv --reuid nobody --regid nogroup --clear-groups"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3)
+
+
+@pytest.fixture
+def home(cluster):
+    """A directory of the user nobody, with the program and `config`, a token for volume "job"."""
+    path = cluster.make_path("home")
+    (path / "work").mkdir(parents=True)
+    cluster.directory.chmod(0o755)
+    shutil.copy(RAMVOL, path)
+    shutil.copy(cluster.use_token(cluster.create_volume("job")).config_path, path / "config")
+    run_command("chown", "-R", "nobody", path)
+    return path
+
+
+@pytest.mark.parametrize("names", ["job", "guard", "job run", "guard run", "job guard"])
+def test_killed_helper_lets_no_descendant_write_beneath_the_mount(cluster, tmp_path, names):
+    process, log_path = start_job(cluster, tmp_path, DESCENDANTS_SCRIPT)
+    writers = [psutil.Process(int(pid)) for pid in re.findall(r"pid (\d+)", log_path.read_text())]
+    processes = {child.name(): child for child in process.children(recursive=True)}
+    processes["ramvol-run"] = process
+    victims = [processes[f"ramvol-{name}"] for name in names.split()]
+    try:
+        with pause_processes(victims):
+            kill_processes(victims)
+        assert process.wait(30) != 0
+        if names == "job guard":
+            assert is_mounted(tmp_path) and "may still run" in log_path.read_text()
+        elif "run" in names:
+            wait_for_exit(writers)
+        else:
+            assert not any(map(is_alive, writers)) and not is_mounted(tmp_path)
+        time.sleep(0.1)
+    finally:
+        kill_processes(writers)
+        run_command("fusermount3", "-u", "-z", tmp_path, check=False)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_grandchild_gets_sigterm_and_may_run_its_handler(cluster, tmp_path):
+    script = """
+    server='trap "sleep 0.1 && echo saved > $0; exit" TERM; echo unsaved > $0; sleep 60 & wait'
+    sh -c 'trap "exit 1" TERM; sh -c "$1" $0; exit' $0/state "$server" &
+    until test -s $0/state; do sleep 0.02; done
+    """
+    arguments = ("run", "--size", "1MiB", "--volume", f"job:{tmp_path}", "--")
+    cluster.run(*arguments, "sh", "-c", script, tmp_path)
+    assert cluster.run(*arguments, "cat", tmp_path / "state").stdout == b"saved\n"
+
+
+@pytest.mark.parametrize("prefix", [(), ("timeout", "60"), ("setsid",)])
+def test_interrupt_from_the_terminal_reaches_the_command(cluster, tmp_path, prefix):
+    controller, terminal = pty.openpty()
+    process, log_path = cluster.spawn(
+        "run", "--size", "1MiB", "--volume", f"job:{tmp_path}", "--",
+        *prefix, "sh", "-c", "echo started; exec sleep 60",
+        stdin=terminal, start_new_session=True,
+        preexec_fn=lambda: fcntl.ioctl(0, termios.TIOCSCTTY, 0),
+    )
+    try:
+        wait_until(lambda: "started" in log_path.read_text(), "the command started")
+        os.write(controller, b"\x03")
+        assert process.wait(20) == 128 + signal.SIGINT
+    finally:
+        os.close(controller)
+        os.close(terminal)
+
+
+@requires_root
+@pytest.mark.long_fault
+def test_run_ends_although_it_cannot_signal_a_descendant(cluster, home):
+    # The setuid program stands in for sudo.
+    script = f"""
+    mkdir bin; mount -t tmpfs -o mode=755 none bin; install -m 4755 $(which setpriv) bin
+    job='echo data > work/file; bin/setpriv --reuid 0 sleep 60 > /dev/null 2>&1 & echo $! > pid'
+    code=0; timeout -s KILL 30 {AS_NOBODY} ./ramvol run --config config --async \\
+        --volume job:work -- sh -c "$job" || code=$?
+    kill $(cat pid); echo $code
+    {AS_NOBODY} touch work/late 2>&1 | grep -c 'not connected'
+    {AS_NOBODY} ./ramvol run --config config --volume job:work -- cat work/file
+    """
+    assert run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home).stdout == b"1\n1\ndata\n"
+
+
+@requires_root
+def test_root_removes_the_dead_mount_of_a_user(home):
+    script = f"""
+    {AS_NOBODY} ./ramvol mount --config config job work &
+    until grep -q " $PWD/work " /proc/self/mountinfo; do kill -0 $!; sleep 0.05; done
+    {AS_NOBODY} touch work/file
+    kill -KILL $!; wait $! || true
+    ./ramvol unmount work || echo $?
+    ! grep " $PWD/work " /proc/self/mountinfo
+    """
+    result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home)
+    assert int(result.stdout) == EXIT_CODES["unknown_outcome"]
+
+
+@pytest.mark.long_fault
+def test_mount_whose_serving_thread_is_stuck_loses_its_volume(cluster, tmp_path):
+    with mount_volume(cluster, cluster.create_volume("files")) as writer:
+        (writer.path / "file").write_text("data")
+        with block_thread(writer.process.pid):
+            retry = ("run", "--wait", "60s", "--volume", f"files:{tmp_path}")
+            assert cluster.run(*retry, "--", "cat", tmp_path / "file").stdout == b"data"
+        assert writer.stop() == EXIT_CODES["expired"]
+
+
+def test_crashed_reader_exits_during_updates(cluster, writer):
+    """Its helper thread is then waiting for a reply, which no signal interrupts."""
+    sizes = itertools.count(MIB)
+
+    def copy_file():
+        try:
+            copy_with_sendfile(mount.path / "file")
+        except OSError:
+            time.sleep(0.001)
+
+    with open(writer.path / "file", "wb") as output:
+        for _ in range(10):
+            with mount_volume(cluster, "files", "--read-only") as mount:
+                mount.process.rlimit(resource.RLIMIT_CORE, (0, 0))
+                with repeat_in_threads(lambda: output.truncate(next(sizes)), *[copy_file] * 3):
+                    time.sleep(0.05)
+                    send_signal([mount.process], signal.SIGABRT)
+                    try:
+                        assert mount.process.wait(10) == -signal.SIGABRT
+                    except psutil.TimeoutExpired:
+                        run_command("umount", "--force", "-c", mount.path, check=False)
+                        raise
+
+
+@requires_root
+def test_command_of_another_user_cannot_read_the_secret(cluster, tmp_path):
+    script = f"cat {cluster.directory}/secret /proc/$PPID/environ /proc/$PPID/root/$0/secret"
+    cluster.directory.chmod(0o755)
+    result = cluster.run(
+        "run", "--size", "1MiB", "--cache", f"key:{tmp_path}", "--user", "65534:65534", "--",
+        "sh", "-c", script, cluster.directory, check=False
+    )
+    assert (result.stdout, result.stderr.count(b"Permission denied")) == (b"", 3)
+
+
+@mark_known_issue("without --user, the command of `ramvol run --cache` can read the secret file")
+def test_command_of_the_same_user_cannot_read_the_secret(cluster, tmp_path):
+    job = ("run", "--size", "1MiB", "--cache", f"key:{tmp_path}", "--", "test", "-r")
+    assert cluster.run(*job, cluster.directory / "secret", check=False).returncode == 1
