@@ -58,6 +58,11 @@ Result<void> run_anchor(const AnchorOptions& options) {
   for (const std::string& warning : check_host(host, options.segment_bytes)) {
     spdlog::warn("{}", warning);
   }
+  for (const Seed& seed : options.seeds) {
+    if (seed.error) {
+      spdlog::warn("a seed is skipped: {}", seed.error->message);
+    }
+  }
 
   raise_thread_priority();
   Supervisor supervisor(*resources,
@@ -81,5 +86,5 @@ int main(int argument_count, char** arguments) {
       ramvol::parse_anchor_options(argument_count, arguments).and_then([](const auto& options) {
         return options ? ramvol::run_anchor(*options) : ramvol::Result<void>();
       });
-  return result ? 0 : ramvol::report_error(result.error());
+  return result ? 0 : ramvol::log_fatal_error(result.error());
 }

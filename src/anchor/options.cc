@@ -67,8 +67,7 @@ auto make_setter(Target& target, Parse parse) {
 
 std::vector<Setting> create_settings(AnchorOptions& options) {
   const auto add_seed = [&options](const std::string& text) {
-    return resolve_address(text).map(
-        [&](const Address& address) { options.seed_addresses.push_back(address); });
+    return resolve_seed(text).map([&](const Seed& seed) { options.seeds.push_back(seed); });
   };
   return {
       {{"secret_file", make_setter(options.secret_file, parse_path), false, true},
@@ -174,10 +173,16 @@ Result<AnchorOptions> complete_options(AnchorOptions options) {
                       "--advertise HOST:PORT",
                       options.advertised_address);
   }
-  if (options.seed_addresses.size() > kMaxSeedCount) {
+  if (options.seeds.size() > kMaxSeedCount) {
     return make_error(ErrorCode::kInvalidArgument, "seed_count={} exceeds max_seed_count={}",
-                      options.seed_addresses.size(), kMaxSeedCount);
+                      options.seeds.size(), kMaxSeedCount);
   }
+  const Result<std::vector<Address>> addresses = list_seed_addresses(options.seeds);
+  if (!addresses) {
+    return make_error(ErrorCode::kInvalidArgument, "--seed: {}", addresses.error().message);
+  }
+  options.seed_addresses = *addresses;
+  options.seed_addresses.resize(std::min(addresses->size(), kMaxSeedCount));
   return options;
 }
 

@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "base/address.h"
 #include "base/bytes.h"
+#include "base/seed_addresses.h"
 
 namespace ramvol {
 
@@ -21,9 +21,10 @@ struct AnchorOptions {
   std::string failure_domain;
   Address listen_address;
   Address advertised_address;  // Port 0 stands for the port that was bound.
-  std::vector<Address> seed_addresses;
-  std::uint64_t segment_bytes = 0;  // A multiple of the huge page size.
-  bool allows_overcommit = false;   // The segment may exceed the memory limit.
+  std::vector<Seed> seeds;
+  std::vector<Address> seed_addresses;  // Of those.
+  std::uint64_t segment_bytes = 0;      // A multiple of the huge page size.
+  bool allows_overcommit = false;       // The segment may exceed the memory limit.
   std::filesystem::path secret_file;
   std::string tls_policy = "between-hosts";
   std::filesystem::path daemon_path;

@@ -158,7 +158,10 @@ void Supervisor::poll_candidate() {
       daemon_->terminate("was stopped for an upgrade");
       return;
     }
-    rollback_binary_ = std::exchange(binary_, candidate_->get_binary());
+    if (!rollback_binary_) {  // Otherwise binary_ is itself unconfirmed.
+      rollback_binary_ = binary_;
+    }
+    binary_ = candidate_->get_binary();
     daemon_ = std::move(candidate_);
     parameters_.node.last_upgrade = {.upgrade_id = requested_upgrade_id_};
     failure_count_ = 0;

@@ -49,7 +49,7 @@ class Supervisor {
   std::filesystem::path configured_path_;
 
   std::shared_ptr<DaemonBinary> binary_;
-  std::shared_ptr<DaemonBinary> rollback_binary_;  // Set until an upgrade is confirmed.
+  std::shared_ptr<DaemonBinary> rollback_binary_;  // The last confirmed one, during upgrades.
   std::unique_ptr<DaemonProcess> daemon_;
   std::unique_ptr<DaemonProcess> candidate_;  // A new binary that is loading.
   std::uint64_t requested_upgrade_id_ = 0;

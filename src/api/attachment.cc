@@ -22,18 +22,32 @@ Result<void> check_output_size(const ReadRequest& request, std::size_t output_by
 class SharedAttachment final : public Attachment {
  public:
   SharedAttachment(std::shared_ptr<ClientCore> core, std::shared_ptr<VolumeIo> volume)
-      : core_(std::move(core)), loop_(*core_->shared_loop), volume_(std::move(volume)) {}
+      : core_(std::move(core)),
+        loop_(*core_->shared_loop),
+        volume_(std::move(volume)),
+        initial_info_(loop_.run_locked([&] { return volume_->get_info(); })) {}
 
   ~SharedAttachment() override {
-    loop_.run_locked([&] { volume_.reset(); });
+    if (loop_.check_process()) {
+      loop_.run_locked([&] { volume_.reset(); });
+    } else {
+      std::ignore = new std::shared_ptr(std::move(volume_));  // Never destroyed.
+    }
   }
 
   [[nodiscard]] AttachmentInfo get_info() const override {
-    return loop_.run_locked([&] { return volume_->get_info(); });
+    return loop_.check_process() ? loop_.run_locked([&] { return volume_->get_info(); })
+                                 : initial_info_;
   }
 
   Result<void> check_attachment() override {
+    RAMVOL_RETURN_IF_ERROR(loop_.check_process());
     return loop_.run_locked([&] { return volume_->check_attachment(); });
+  }
+
+  Duration get_remaining_time() override {
+    return loop_.check_process() ? loop_.run_locked([&] { return volume_->get_remaining_time(); })
+                                 : Duration::zero();
   }
 
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override {
@@ -81,6 +95,7 @@ class SharedAttachment final : public Attachment {
   std::shared_ptr<ClientCore> core_;
   SharedLoop& loop_;
   std::shared_ptr<VolumeIo> volume_;
+  AttachmentInfo initial_info_;
 };
 
 }  // namespace

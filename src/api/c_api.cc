@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 #include <initializer_list>
 #include <string>
 
@@ -24,14 +25,15 @@ static_assert(RAMVOL_MAX_BATCH_BYTES == kMaxBatchBytes &&
               RAMVOL_MAX_BATCH_EXTENTS == kMaxBatchExtents &&
               RAMVOL_SYSTEM_ERROR == get_value(ErrorCode::kSystem));
 
-thread_local std::string last_error;
+// Has no destructor, because the handlers of exit() run after those of their thread's variables.
+thread_local std::array<char, 4096> last_error;
 
 template <typename T>
 ramvol_status to_status(const Result<T>& result) {
   if (result) {
     return RAMVOL_OK;
   }
-  last_error = format_error(result.error());
+  last_error[format_error(result.error()).copy(last_error.data(), last_error.size() - 1)] = 0;
   return static_cast<ramvol_status>(result.error().code);
 }
 
@@ -97,7 +99,7 @@ using namespace ramvol;
 
 #define REQUIRED(argument) {#argument, (argument) != nullptr}
 
-const char* ramvol_get_last_error() { return last_error.c_str(); }
+const char* ramvol_get_last_error() { return last_error.data(); }
 
 const char* ramvol_get_status_name(ramvol_status status) {
   // The names are string literals, so they end with a zero byte.

@@ -1,5 +1,7 @@
 #include "ramvol/client.h"
 
+#include <openssl/crypto.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -14,6 +16,12 @@ static_assert(int{control::VOLUME_HEALTHY} == get_value(VolumeHealth::kHealthy) 
               int{control::VOLUME_DEGRADED} == get_value(VolumeHealth::kDegraded) &&
               int{control::VOLUME_UNAVAILABLE} == get_value(VolumeHealth::kUnavailable) &&
               int{control::VOLUME_LOST} == get_value(VolumeHealth::kLost));
+
+// A client can outlive main(), in a static object or an exit handler, and its thread runs until the
+// process ends. So OpenSSL must not free its state at exit, which only its first use can request.
+[[gnu::constructor]] void disable_openssl_cleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
 
 VolumeInfo to_volume_info(const control::VolumeSummary& summary) {
   VolumeInfo info{.name = summary.name(),
@@ -31,6 +39,9 @@ VolumeInfo to_volume_info(const control::VolumeSummary& summary) {
 
 // A callback may drop the last reference, and its thread cannot wait for itself.
 void destroy_core(ClientCore* core) {
+  if (!core->shared_loop->check_process()) {
+    return;
+  }
   if (SharedLoop::is_in_callback()) {
     std::thread([core] { delete core; }).detach();
   } else {

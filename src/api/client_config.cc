@@ -30,13 +30,7 @@ Result<void> validate_config(const std::filesystem::path& path, const ClientConf
 }
 
 Result<void> add_seed(ClientConfig& config, const std::string& text) {
-  const Result<Address> address = resolve_address(text);
-  RAMVOL_RETURN_IF_ERROR(address);
-  if (address->port == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "address=\"{}\" has port=0", text);
-  }
-  config.seeds.push_back(*address);
-  return {};
+  return resolve_seed(text).map([&](const Seed& seed) { config.named_seeds.push_back(seed); });
 }
 
 Result<void> set_read_cache_size(ClientConfig& config, const std::string& text) {
@@ -80,6 +74,12 @@ Result<ClientConfig> parse_config_file(const std::filesystem::path& path) {
        .set_value = [&](const std::string& value) { return set_read_cache_size(config, value); }},
   }};
   RAMVOL_RETURN_IF_ERROR(load_config_file(path, keys));
+  if (const auto addresses = list_seed_addresses(config.named_seeds)) {
+    config.seeds = *addresses;
+  } else if (config.token.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "{}: key=seeds: {}", path.string(),
+                      addresses.error().message);
+  }
   RAMVOL_RETURN_IF_ERROR(validate_config(path, config));
   return config;
 }

@@ -17,7 +17,7 @@ struct ClientCore {
   template <typename T, typename Start>
   Result<T> wait_for_result(Start&& start) {
     Result<T> result = shared_loop->wait_for_result<T>(std::forward<Start>(start));
-    if (!result) {
+    if (!result && shared_loop->check_process()) {
       shared_loop->run_locked([&] { stack->add_connection_warning(result.error()); });
     }
     return result;

@@ -42,6 +42,15 @@ SharedLoop::~SharedLoop() {
   eventfd_write(background_event_.get(), 1);
 }
 
+Result<void> SharedLoop::check_process() const {
+  if (getpid() != process_id_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the client belongs to pid={}, and does not survive fork(); open another one",
+                      process_id_);
+  }
+  return {};
+}
+
 bool SharedLoop::is_in_callback() { return is_thread_in_callback; }
 
 // Another thread may now submit an operation, which the loop's users cannot tell from a submission

@@ -9,6 +9,7 @@
 
 #include <absl/functional/function_ref.h>
 #include <semaphore.h>
+#include <unistd.h>
 
 #include <deque>
 #include <functional>
@@ -33,6 +34,10 @@ class SharedLoop {
   // Returns whether this thread is inside a callback that was passed to submit_operation().
   static bool is_in_callback();
 
+  // Fails in a child of the process that created this object. The child shares that process's
+  // connections and lacks its threads, so it must neither use nor destroy the loop and its users.
+  [[nodiscard]] Result<void> check_process() const;
+
   // Calls `function` under the lock, and returns its result.
   template <typename Function>
   auto run_locked(Function&& function) {
@@ -44,6 +49,7 @@ class SharedLoop {
   // callback has run.
   template <typename T, typename Start>
   Result<T> wait_for_result(Start&& start) {
+    RAMVOL_RETURN_IF_ERROR(check_process());
     if (is_in_callback()) {
       return make_error(ErrorCode::kInvalidArgument,
                         "a blocking call from a callback would stop the client's event loop; use "
@@ -65,6 +71,12 @@ class SharedLoop {
   // in the order of completion and without the lock.
   template <typename T, typename Start>
   void submit_operation(Start&& start, Callback<T> callback) {
+    if (const Result<void> check = check_process(); !check) {
+      if (callback) {
+        std::thread(std::move(callback), Result<T>(tl::unexpected(check.error()))).detach();
+      }
+      return;
+    }
     std::unique_lock lock(mutex_);
     ++async_operation_count_;
     std::forward<Start>(start)(
@@ -140,6 +152,7 @@ class SharedLoop {
   void wake_background_if_needed();
 
   EventLoop& loop_;
+  pid_t process_id_ = getpid();
   std::mutex queue_mutex_;
   std::vector<Waiter*> queued_waiters_;  // Not started yet. Guarded by queue_mutex_.
 

@@ -12,8 +12,6 @@ namespace {
 // The text is the prefix and, in base64url: a CRC32C of the rest, a TokenHeader, the members, a
 // TokenLayer and the members for each layer, and the volume name. Only the volume id, is_read_only
 // and the layers' ids are authenticated; the rest is a hint.
-constexpr const char* kTokenPrefix = "ramvol1_";
-
 struct TokenHeader {
   Key key{};
   VolumeId volume_id{};

@@ -4,13 +4,14 @@
 #include <arpa/inet.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/error.h"
 
 namespace ramvol {
 
-Result<Address> resolve_address(std::string_view text) {
+Result<HostAndPort> split_address(std::string_view text) {
   const std::size_t colon_index = text.rfind(':');
   std::uint32_t port = 0;
   if (colon_index == std::string_view::npos ||
@@ -22,17 +23,37 @@ Result<Address> resolve_address(std::string_view text) {
   if (host.starts_with('[') && host.ends_with(']')) {
     host = host.substr(1, host.size() - 2);
   }
-  const addrinfo hints{.ai_flags = AI_V4MAPPED, .ai_family = AF_INET6, .ai_socktype = SOCK_STREAM};
+  return HostAndPort{std::move(host), static_cast<std::uint16_t>(port)};
+}
+
+Result<std::vector<Address>> resolve_addresses(std::string_view text) {
+  const Result<HostAndPort> parts = split_address(text);
+  RAMVOL_RETURN_IF_ERROR(parts);
+  const addrinfo hints{
+      .ai_flags = AI_V4MAPPED | AI_ALL, .ai_family = AF_INET6, .ai_socktype = SOCK_STREAM};
   addrinfo* results = nullptr;
-  if (const int status = getaddrinfo(host.c_str(), nullptr, &hints, &results); status != 0) {
+  if (const int status = getaddrinfo(parts->host.c_str(), nullptr, &hints, &results); status != 0) {
     return make_error(ErrorCode::kInvalidArgument, "cannot resolve address=\"{}\": {}", text,
                       gai_strerror(status));
   }
-  Address address{.port = static_cast<std::uint16_t>(port)};
-  std::memcpy(address.ip.data(), &reinterpret_cast<sockaddr_in6*>(results->ai_addr)->sin6_addr,
-              address.ip.size());
+  std::vector<Address> addresses;
+  std::vector<Address> ipv4_addresses;
+  for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
+    const in6_addr& ip = reinterpret_cast<sockaddr_in6*>(result->ai_addr)->sin6_addr;
+    Address address{.port = parts->port};
+    std::memcpy(address.ip.data(), &ip, address.ip.size());
+    std::vector<Address>& list = IN6_IS_ADDR_V4MAPPED(&ip) ? ipv4_addresses : addresses;
+    if (std::ranges::find(list, address) == list.end()) {
+      list.push_back(address);
+    }
+  }
   freeaddrinfo(results);
-  return address;
+  addresses.insert(addresses.end(), ipv4_addresses.begin(), ipv4_addresses.end());
+  return addresses;
+}
+
+Result<Address> resolve_address(std::string_view text) {
+  return resolve_addresses(text).map([](const auto& addresses) { return addresses.front(); });
 }
 
 std::string format_address(const Address& address) {

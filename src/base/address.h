@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "ramvol/error.h"
 
@@ -20,7 +21,16 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
-// Parses "HOST:PORT" or "[IPV6]:PORT". A host name is resolved, which may block.
+struct HostAndPort {
+  std::string host;
+  std::uint16_t port = 0;
+};
+
+// Parses "HOST:PORT" or "[IPV6]:PORT".
+Result<HostAndPort> split_address(std::string_view text);
+// Also resolves the host, which may block. Its IPv6 addresses come first.
+Result<std::vector<Address>> resolve_addresses(std::string_view text);
+// Returns the first of those.
 Result<Address> resolve_address(std::string_view text);
 
 std::string format_address(const Address& address);

@@ -1,5 +1,7 @@
 #include "base/error.h"
 
+#include <algorithm>
+#include <cctype>
 #include <cerrno>
 #include <cstdio>
 #include <system_error>
@@ -45,6 +47,23 @@ ErrorTraits get_traits(ErrorCode code) {
 
 }  // namespace
 
+// The key is within the first 48 characters after the prefix. A shorter text may be a name.
+std::string redact_tokens(std::string text) {
+  constexpr std::ptrdiff_t kMinRedactedLength = 32;
+  const auto is_base64url = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '-' || character == '_';
+  };
+  for (std::size_t index = 0; (index = text.find(kTokenPrefix, index)) != std::string::npos;) {
+    index += std::string_view(kTokenPrefix).size();
+    const auto start = text.begin() + static_cast<std::ptrdiff_t>(index);
+    if (const auto end = std::find_if_not(start, text.end(), is_base64url);
+        end - start >= kMinRedactedLength) {
+      text.replace(start, end, "<redacted>");
+    }
+  }
+  return text;
+}
+
 std::string_view get_error_name(ErrorCode code) { return get_traits(code).name; }
 
 Result<void> combine_results(const Result<void>& first, const Result<void>& second) {
@@ -59,7 +78,7 @@ int get_exit_code(ErrorCode code) { return get_traits(code).exit_code; }
 int get_errno(ErrorCode code) { return get_traits(code).errno_value; }
 
 std::string format_error(const Error& error) {
-  return fmt::format("{}: {}", get_error_name(error.code), error.message);
+  return fmt::format("{}: {}", get_error_name(error.code), redact_tokens(error.message));
 }
 
 int report_error(const Error& error) {

@@ -9,11 +9,18 @@
 
 namespace ramvol {
 
+inline constexpr const char* kTokenPrefix = "ramvol1_";
+
+// Shortens each token in `text`. An error that repeats its input would otherwise put a misplaced
+// one into a job's log.
+std::string redact_tokens(std::string text);
+
 template <typename... Arguments>
 [[nodiscard]] tl::unexpected<Error> make_error(ErrorCode code,
                                                fmt::format_string<Arguments...> format,
                                                Arguments&&... arguments) {
-  return tl::unexpected(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  return tl::unexpected(
+      Error{code, redact_tokens(fmt::format(format, std::forward<Arguments>(arguments)...))});
 }
 
 // Returns kSystem with the message "<operation>: <strerror(errno)>".

@@ -12,6 +12,13 @@
 #include "base/small_file.h"
 
 namespace ramvol {
+namespace {
+
+bool is_secret_text(const std::string& text) {
+  return text.size() == 2 * sizeof(Key) && std::ranges::all_of(text, absl::ascii_isxdigit);
+}
+
+}  // namespace
 
 Key generate_key() {
   Key key;
@@ -28,6 +35,11 @@ Result<Key> create_secret_file(const std::filesystem::path& path) {
 
 Result<Key> load_secret_file(const std::filesystem::path& path) {
   Result<std::string> text = read_small_file(path, "secret_file", 4 * kKiB);
+  if (!text && is_secret_text(path.filename())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "secret_file has 64 hexadecimal digits as its value; give the path of a file "
+                      "that holds them");
+  }
   RAMVOL_RETURN_IF_ERROR(text);
 
   using std::filesystem::perms;
@@ -43,7 +55,7 @@ Result<Key> load_secret_file(const std::filesystem::path& path) {
   Key secret;
   *text = std::string(absl::StripPrefix(*text, "\xEF\xBB\xBF"));  // The byte order mark of UTF-8.
   absl::StripAsciiWhitespace(&*text);
-  if (text->size() != 2 * secret.size() || !std::ranges::all_of(*text, absl::ascii_isxdigit)) {
+  if (!is_secret_text(*text)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "secret_file=\"{}\" does not consist of 64 hexadecimal digits; "
                       "`openssl rand -hex 32` generates a secret for a new cluster",

@@ -1,6 +1,7 @@
 #include "block/stream_copy.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -78,6 +79,15 @@ std::uint64_t get_remaining_bytes(int input) {
   return std::max<off_t>(end - position, 0);
 }
 
+// Returns whether to repeat the call on `descriptor` that has just failed. It may be non-blocking.
+bool wait_for_retry(int descriptor, std::int16_t events) {
+  if (errno != EAGAIN) {
+    return errno == EINTR;
+  }
+  pollfd entry{.fd = descriptor, .events = events};
+  return poll(&entry, 1, /*timeout=*/-1) >= 0 || errno == EINTR;
+}
+
 // Returns the filled prefix of `buffer`, which is shorter only at the end of the input.
 Result<Bytes> read_chunk(int input, MutableBytes buffer) {
   std::size_t length = 0;
@@ -86,7 +96,7 @@ Result<Bytes> read_chunk(int input, MutableBytes buffer) {
     if (count == 0) {
       break;
     }
-    if (count < 0 && errno != EINTR) {
+    if (count < 0 && !wait_for_retry(input, POLLIN)) {
       return make_system_error("cannot read the input");
     }
     length += std::max<ssize_t>(count, 0);
@@ -97,7 +107,7 @@ Result<Bytes> read_chunk(int input, MutableBytes buffer) {
 Result<void> write_chunk(int output, Bytes data) {
   while (!data.empty()) {
     const ssize_t count = ::write(output, data.data(), data.size());
-    if (count < 0 && errno != EINTR) {
+    if (count < 0 && !wait_for_retry(output, POLLOUT)) {
       return make_system_error("cannot write the output");
     }
     data = data.subspan(std::max<ssize_t>(count, 0));

@@ -4,7 +4,12 @@
 #define THREAD_MODEL NBDKIT_THREAD_MODEL_PARALLEL
 #include <nbdkit-plugin.h>
 
+#include <unistd.h>
+
+#include <csignal>
 #include <cstdlib>
+#include <fstream>
+#include <optional>
 #include <string_view>
 
 #include "base/error.h"
@@ -12,6 +17,7 @@
 #include "block/block_session.h"
 #include "nbd/error_reporter.h"
 #include "nbd/protocol.h"
+#include "net/boot_clock.h"
 
 namespace ramvol {
 namespace {
@@ -22,7 +28,9 @@ struct Export {
   std::string config_path;
   std::string volume_name;
   AttachOptions attach_options{.mode = AttachMode::kWrite};
+  pid_t first_process_id = getpid();  // nbdkit may fork later.
   std::unique_ptr<BlockSession> session;
+  std::optional<Error> attach_error;  // If there is no session.
   nbd::ErrorReporter errors{print_error};
 };
 
@@ -69,7 +77,24 @@ int set_parameter(const char* key, const char* value) {
   return 0;
 }
 
+// nbdkit tells a plugin of this option only when a client connects, which is after the attach.
+bool has_read_only_option() {
+  std::ifstream file("/proc/self/cmdline");
+  for (std::string argument; std::getline(file, argument, '\0') && argument != "--";) {
+    const bool has_only_flags =
+        argument.starts_with('-') && argument.find_first_not_of("46fnorsv", 1) == std::string::npos;
+    if ((has_only_flags && argument.find('r') != std::string::npos) || argument == "--readonly" ||
+        argument == "--read-only") {
+      return true;
+    }
+  }
+  return false;
+}
+
 int check_parameters() {
+  if (has_read_only_option()) {
+    nbd_export.attach_options.mode = AttachMode::kRead;
+  }
   if (nbd_export.volume_name.empty()) {
     nbdkit_error("the parameter volume=NAME is required");
     return -1;
@@ -83,20 +108,47 @@ int check_parameters() {
   std::_Exit(result ? 0 : get_exit_code(result.error().code));
 }
 
+Result<std::unique_ptr<BlockSession>> open_session() {
+  return BlockSession::open(nbd_export.config_path, nbd_export.volume_name,
+                            nbd_export.attach_options, release_and_exit)
+      .or_else(print_error);
+}
+
+// With --run or in the background, only a failure before the fork sets nbdkit's exit code. A client
+// does not survive the fork, so this attachment is released at once.
+int check_attach() {
+  sigset_t signal_mask;
+  pthread_sigmask(SIG_SETMASK, nullptr, &signal_mask);
+  const bool is_attached = open_session().has_value();
+  pthread_sigmask(SIG_SETMASK, &signal_mask, nullptr);
+  return is_attached ? 0 : -1;
+}
+
+// The parent of --run keeps the listening socket, so its clients would wait for a server that has
+// exited. A forked one therefore stays, and refuses them.
 int start_export() {
-  auto session = BlockSession::open(nbd_export.config_path, nbd_export.volume_name,
-                                    nbd_export.attach_options, release_and_exit);
+  auto session = open_session();
   if (!session) {
-    print_error(session.error());
-    return -1;
+    nbd_export.attach_error = session.error();
+    return getpid() == nbd_export.first_process_id ? -1 : 0;
   }
   nbd_export.session = std::move(*session);
   return 0;
 }
 
-void stop_export() { std::ignore = release_attachment(get_device().get_attachment()); }
+void stop_export() {
+  if (nbd_export.session) {
+    std::ignore = release_attachment(get_device().get_attachment());
+  }
+}
 
-void* open_connection(int /*is_read_only*/) { return NBDKIT_HANDLE_NOT_NEEDED; }
+void* open_connection(int /*is_read_only*/) {
+  if (nbd_export.attach_error) {
+    print_error(*nbd_export.attach_error);
+    return nullptr;
+  }
+  return NBDKIT_HANDLE_NOT_NEEDED;
+}
 
 std::int64_t get_size(void*) { return static_cast<std::int64_t>(get_device().get_size_bytes()); }
 
@@ -110,8 +162,21 @@ int get_block_sizes(void*, std::uint32_t* minimum, std::uint32_t* preferred,
 
 int can_write(void*) { return nbd_export.attach_options.mode == AttachMode::kWrite ? 1 : 0; }
 
+// A connection has a fixed number of threads, and its other requests wait in the socket. An idle
+// thread takes the next one. So a read that reaches a thread just after its timeout has waited
+// through the same outage, and does not get another timeout.
 int read_range(void*, void* buffer, std::uint32_t length, std::uint64_t offset, std::uint32_t) {
-  return complete_request(get_device().read(offset, {static_cast<std::byte*>(buffer), length}));
+  constexpr Duration kBacklogTime = 1s;
+  thread_local Time backlog_end_time{};
+  if (read_boot_clock() < backlog_end_time) {
+    nbdkit_set_error(EIO);
+    return -1;
+  }
+  const Result<void> result = get_device().read(offset, {static_cast<std::byte*>(buffer), length});
+  if (!result && result.error().code == ErrorCode::kNoQuorum) {
+    backlog_end_time = read_boot_clock() + kBacklogTime;
+  }
+  return complete_request(result);
 }
 
 int write_range(void*, const void* buffer, std::uint32_t length, std::uint64_t offset,
@@ -152,6 +217,7 @@ nbdkit_plugin plugin{
     .zero = discard_range,
     .can_multi_conn = [](void*) { return 1; },
     .can_fast_zero = [](void*) { return 1; },
+    .get_ready = check_attach,
     .after_fork = start_export,
     .cleanup = stop_export,
     .block_size = get_block_sizes,

@@ -125,5 +125,5 @@ int main(int argument_count, char** arguments) {
     return 0;
   }
   const ramvol::Result<void> result = ramvol::run_under_anchor();
-  return result ? 0 : ramvol::report_error(result.error());
+  return result ? 0 : ramvol::log_fatal_error(result.error());
 }

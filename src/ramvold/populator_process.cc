@@ -36,7 +36,7 @@ ChunkIndex receive_unused_chunk() {
   configure_logging("populator");
   const auto mapping = SegmentMapping::create(FileDescriptor(kSegmentDescriptor), PROT_READ);
   if (!mapping) {
-    _exit(report_error(mapping.error()));
+    _exit(log_fatal_error(mapping.error()));
   }
   PagePopulator populator(**mapping, first_unused_chunk);
   while (true) {

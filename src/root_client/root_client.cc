@@ -11,6 +11,8 @@
 #include "control/limits.h"
 #include "root_client/leader_channel.h"
 #include "root_client/root_bootstrap.h"
+#include "root_client/seed_selector.h"
+#include "root_client/view_refresher.h"
 
 namespace ramvol {
 namespace {
@@ -58,7 +60,11 @@ class RootClient::Implementation {
       : runtime(runtime),
         options(std::move(options)),
         channel(runtime, this->options.operation_timeout),
-        timers_(runtime) {}
+        timers_(runtime) {
+    if (this->options.refreshes_view) {
+      view_refresher_.emplace(runtime, channel);
+    }
+  }
 
   // Sends `request` unless `validation` has failed, and passes convert(response) to `callback`.
   template <typename T, typename Convert>
@@ -74,6 +80,15 @@ class RootClient::Implementation {
                          [convert, callback = std::move(callback)](auto response) {
                            callback(std::move(response).map(convert));
                          });
+  }
+
+  void select_seeds(Callback<std::vector<Address>> callback) {
+    if (options.named_seeds.empty()) {
+      callback(options.seed_addresses);
+    } else {
+      seed_selectors_.emplace_back(runtime, channel.get_rpc_channel(), options.named_seeds,
+                                   options.operation_timeout, std::move(callback));
+    }
   }
 
   RootBootstrap& create_bootstrap(Callback<control::ClusterView> callback) {
@@ -180,6 +195,8 @@ class RootClient::Implementation {
  private:
   TimerQueue timers_;
   std::list<RootBootstrap> bootstraps_;
+  std::list<SeedSelector> seed_selectors_;
+  std::optional<ViewRefresher> view_refresher_;
 };
 
 RootClient::RootClient(Runtime& runtime, RootClientOptions options)
@@ -201,12 +218,18 @@ void RootClient::init_cluster(Callback<ClusterId> callback) {
 
 void RootClient::init_cluster_with_cell_size(std::uint32_t cell_size,
                                              Callback<ClusterId> callback) {
-  implementation_
-      ->create_bootstrap([callback = std::move(callback)](const auto& result) {
-        callback(result.map(
-            [](const auto& view) { return decode_record<ClusterId>(view.cluster_id()); }));
-      })
-      .init_cluster(implementation_->options.seed_addresses, cell_size);
+  implementation_->select_seeds([=, this](const Result<std::vector<Address>>& addresses) {
+    if (!addresses) {
+      callback(tl::unexpected(addresses.error()));
+      return;
+    }
+    implementation_
+        ->create_bootstrap([callback](const auto& result) {
+          callback(result.map(
+              [](const auto& view) { return decode_record<ClusterId>(view.cluster_id()); }));
+        })
+        .init_cluster(*addresses, cell_size);
+  });
 }
 
 void RootClient::recover_root(Callback<std::uint64_t> callback) {

@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "base/runtime.h"
+#include "base/seed_addresses.h"
 #include "control/control.pb.h"
 #include "wire/volume_route.h"
 
@@ -27,6 +28,9 @@ namespace ramvol {
 struct RootClientOptions {
   std::vector<Address> seed_addresses;  // Any nodes of the cluster.
   Duration operation_timeout = 8500ms;
+  // If seed_addresses comes from a file, its entries. Only the creation of a cluster needs them.
+  std::vector<Seed> named_seeds;
+  bool refreshes_view = false;  // See ViewRefresher.
 };
 
 struct CreateVolumeOptions {

@@ -96,20 +96,25 @@ def export_volume(cluster: Cluster, volume_name: str, *options: object) -> Itera
         yield front_end
 
 
+def get_nbdkit_command(plugin_path: Path) -> list[str]:
+    # nbdkit is not instrumented, so it must load a sanitizer's runtime, and the C++ library whose
+    # exceptions that intercepts, before the plugin.
+    preloaded_paths = re.findall(
+        r"/\S*/lib(?:asan|tsan|stdc\+\+)\.so\S*", run_command("ldd", plugin_path).stdout.decode()
+    )
+    return ["/usr/bin/env", f"LD_PRELOAD={':'.join(preloaded_paths)}", "nbdkit"]
+
+
 @contextlib.contextmanager
 def export_with_nbdkit(
     cluster: Cluster, plugin_path: Path, *parameters: str
 ) -> Iterator[FrontEnd]:
     """Run nbdkit with the plugin on a new socket, which is FrontEnd.path."""
     socket_path, pid_path = cluster.make_path("nbd.sock"), cluster.make_path("nbdkit.pid")
-    # nbdkit is not instrumented, so it must load a sanitizer's runtime, and the C++ library whose
-    # exceptions that intercepts, before the plugin.
-    preloaded_paths = re.findall(
-        r"/\S*/lib(?:asan|tsan|stdc\+\+)\.so\S*", run_command("ldd", plugin_path).stdout.decode()
-    )
+    program, *arguments = get_nbdkit_command(plugin_path)
     process, log_path = cluster.spawn(
-        f"LD_PRELOAD={':'.join(preloaded_paths)}", "nbdkit", "--foreground", "--unix", socket_path,
-        "--pidfile", pid_path, plugin_path, *parameters, program=Path("/usr/bin/env"),
+        *arguments, "--foreground", "--unix", socket_path, "--pidfile", pid_path, plugin_path,
+        *parameters, program=Path(program),
     )
     front_end = FrontEnd(socket_path, process, log_path)
     with run_front_end(front_end, lambda _: pid_path.exists()):

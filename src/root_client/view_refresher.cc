@@ -1,0 +1,56 @@
+#include "root_client/view_refresher.h"
+
+#include "control/control_tuning.h"
+#include "control/limits.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kRefreshIntervalPerNode = 1s;
+constexpr std::uint32_t kMinRefreshNodeCount = 3;
+constexpr Duration kMinRefreshBackoff = 20ms;
+constexpr Duration kMaxRefreshBackoff = 5s;
+
+}  // namespace
+
+ViewRefresher::ViewRefresher(Runtime& runtime, LeaderChannel& channel)
+    : channel_(channel),
+      timers_(runtime),
+      address_cursor_(runtime.generate_random() % kMaxNodeCount),
+      backoff_(kMinRefreshBackoff, kMaxRefreshBackoff) {
+  schedule_probe(kRefreshIntervalPerNode * kMinRefreshNodeCount);
+}
+
+void ViewRefresher::schedule_probe(Duration delay) {
+  timers_.schedule(delay, [this] { send_probe(); });
+}
+
+// The nodes take turns, because a removed one may keep answering with its last view.
+void ViewRefresher::send_probe() {
+  LeaderFinder& finder = channel_.get_finder();
+  const std::vector<Address>& addresses = finder.get_addresses();
+  if (addresses.empty() || finder.is_searching()) {
+    schedule_probe(kMaxRefreshBackoff);
+    return;
+  }
+  address_cursor_ %= addresses.size();
+  control::Request request;
+  request.mutable_probe();
+  channel_.get_rpc_channel().send_request(
+      {addresses[address_cursor_]}, std::move(request), ControlTuning::kProbeTimeout,
+      [this, &finder](const RpcResult& result) {
+        if (result && result->has_probe()) {
+          finder.add_view(result->probe().view());
+        }
+        ++address_cursor_;
+        if (!result || result->probe().view().cluster_id().empty()) {
+          schedule_probe(backoff_.take_delay());
+          return;
+        }
+        backoff_.reset_delay();
+        schedule_probe(kRefreshIntervalPerNode *
+                       std::max(finder.get_view().node_count(), kMinRefreshNodeCount));
+      });
+}
+
+}  // namespace ramvol

@@ -1,0 +1,27 @@
+// Keeps a client's list of nodes current while it sends no request to the root group. Otherwise a
+// long-lived client would know no node once those of its start had been replaced.
+#pragma once
+
+#include "base/backoff.h"
+#include "root_client/leader_channel.h"
+
+namespace ramvol {
+
+// Probes one known node at a time. The interval grows with the cluster, as does the time that it
+// takes to replace every node.
+class ViewRefresher {
+ public:
+  // `channel` must not call back after this object is destroyed.
+  ViewRefresher(Runtime& runtime, LeaderChannel& channel);
+
+ private:
+  void schedule_probe(Duration delay);
+  void send_probe();
+
+  LeaderChannel& channel_;
+  TimerQueue timers_;
+  std::size_t address_cursor_;
+  Backoff backoff_;
+};
+
+}  // namespace ramvol

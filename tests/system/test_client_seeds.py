@@ -1,0 +1,92 @@
+"""A client reaches a healthy cluster although some of the addresses that it knows are useless."""
+
+import json
+import os
+import time
+
+import pytest
+
+from harness.files import MIB, requires_root
+from harness.front_ends import export_volume, mount_volume
+from harness.programs import RAMVOL_ANCHOR, assert_error
+from harness.waiting import wait_until
+
+ABSENT_SEED = "removed-node.invalid:7400"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, "256MiB")
+
+
+def make_resolver_prefix(directory):
+    """Return a command prefix under which only the name "node" resolves, to IPv6 and IPv4."""
+    (directory / "hosts").write_text("::1 node\n127.0.0.1 node\n")
+    (directory / "nsswitch.conf").write_text("hosts: files\n")
+    script = 'for name in hosts nsswitch.conf; do mount --bind $0/$name /etc/$name; done; exec "$@"'
+    return ["unshare", "--mount", "sh", "-ec", script, str(directory)]
+
+
+def use_seeds(cluster, seeds):
+    config_path = cluster.make_path("seeds.toml")
+    config_path.write_text(f'seeds = {json.dumps(seeds)}\nsecret_file = "secret"\n')
+    return cluster.use_config(config_path)
+
+
+def convert_to_name(address):
+    return address.replace("127.0.0.1", "node")
+
+
+def start_anchor(cluster, name, *options, secret_path=None):
+    """Return its address."""
+    _, log_path = cluster.spawn(
+        f"--name={name}", f"--failure-domain={name}", "--segment-size=256MiB", *options,
+        f"--secret-file={secret_path or cluster.directory / 'secret'}", program=RAMVOL_ANCHOR,
+    )
+    wait_until(lambda: "ready address=" in log_path.read_text(), f"{name} was ready")
+    return log_path.read_text().split("ready address=")[1].split()[0]
+
+
+@requires_root
+def test_client_and_anchor_use_every_address_of_the_seeds_that_resolve(cluster, tmp_path):
+    seed = convert_to_name(cluster.list_nodes()[0]["address"])
+    cluster.command_prefix = make_resolver_prefix(tmp_path)
+    use_seeds(cluster, [ABSENT_SEED, seed]).run("status")
+    result = use_seeds(cluster, [ABSENT_SEED]).run("status", check=False)
+    assert "cannot resolve" in assert_error(result, "invalid_argument")
+    start_anchor(cluster, "new", "--listen=127.0.0.1:0", f"--seed={ABSENT_SEED}", f"--seed={seed}")
+    wait_until(lambda: len(cluster.list_nodes()) == 4, "the anchor joined")
+
+
+@requires_root
+def test_init_needs_one_address_of_each_seed(cluster, tmp_path):
+    addresses = [start_anchor(cluster, name, "--listen=127.0.0.1:0") for name in "abc"]
+    seeds = [convert_to_name(address) for address in addresses]
+    cluster.command_prefix = make_resolver_prefix(tmp_path)
+    result = use_seeds(cluster, [*seeds, ABSENT_SEED]).run("cluster", "init", check=False)
+    assert ABSENT_SEED in assert_error(result, "invalid_argument")
+    use_seeds(cluster, seeds).run("cluster", "init")
+
+
+@pytest.mark.long_fault
+def test_idle_clients_outlive_the_replacement_of_every_node(cluster, tmp_path):
+    data = os.urandom(MIB)
+    job = ("run", "--size", "8MiB", "--seal", "--volume", f"parent:{tmp_path}", "--")
+    cluster.run(*job, "sh", "-c", f"cat > {tmp_path}/file", input=data)
+    cluster.run("volume", "clone", "parent", "clone")
+    cluster.write_volume(cluster.create_volume("disk", kind="block", size="1MiB"), b"data")
+    with (
+        mount_volume(cluster, "clone") as mount,
+        export_volume(cluster.use_token("disk"), "disk", "--read-only") as export,
+    ):
+        for index, old_node in enumerate(cluster.list_nodes()):
+            seed = f"--seed={old_node['address']}"
+            address = start_anchor(cluster, f"new-{index}", "--listen=127.0.0.1:0", seed)
+            operator = use_seeds(cluster, [address])
+            wait_until(lambda: len(operator.list_nodes()) == 4, "the anchor joined")
+            operator.run("node", "drain", old_node["name"])
+            operator.run("node", "remove", old_node["name"])
+            cluster.kill_anchors(old_node["name"])
+            time.sleep(6)
+        assert (mount.path / "file").read_bytes() == data
+        assert export.connect_nbd().pread(4, 0) == b"data"

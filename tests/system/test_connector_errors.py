@@ -1,0 +1,106 @@
+"""How nbdkit, `ramvol read` and `ramvol write` handle unusual arguments and streams."""
+
+import contextlib
+import os
+import sys
+import time
+
+import nbd
+import pytest
+
+from harness.files import MIB
+from harness.front_ends import export_volume, export_with_nbdkit, get_nbdkit_command
+from harness.programs import assert_error, run_command
+from harness.waiting import FAILOVER_SECONDS, assert_duration_below, wait_until
+from test_nbd import PLUGIN_PATH
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(3)
+    cluster.create_volume("disk", kind="block")
+    return cluster
+
+
+def run_nbdkit(cluster, volume_name, *options):
+    command = (*get_nbdkit_command(PLUGIN_PATH), *options, PLUGIN_PATH, f"volume={volume_name}")
+    return run_command(*command, env=cluster.environment, check=False, timeout=20)
+
+
+def test_failed_attach_is_the_exit_code_of_nbdkit(cluster):
+    client = f"{sys.executable} -m nbd -u $uri -c 'print(h.get_size())'"
+    for options in (("--unix", "-", "--run", client), ("--unix", cluster.make_path("nbd.sock"))):
+        result = run_nbdkit(cluster, "absent", *options)
+        assert result.returncode != 0 and b"not_found" in result.stderr
+    result = run_nbdkit(cluster, "disk", "--unix", "-", "--run", client)
+    assert (result.returncode, int(result.stdout)) == (0, 64 * MIB)
+
+
+@pytest.mark.parametrize("option", ["-r", "--readonly", "-fr"])
+def test_read_only_nbdkit_attaches_as_a_reader(cluster, option):
+    with export_volume(cluster, "disk") as writer:
+        writer.connect_nbd().pwrite(b"data", 0)
+        with export_with_nbdkit(cluster, PLUGIN_PATH, "volume=disk", option) as reader:
+            assert reader.connect_nbd().pread(4, 0) == b"data"
+
+
+@pytest.mark.long_fault
+def test_queued_reads_through_nbdkit_fail_within_the_bound(cluster):
+    with export_with_nbdkit(cluster, PLUGIN_PATH, "volume=disk", "read-only=true") as export:
+        connection = export.connect_nbd()
+        with cluster.pause_daemons(*cluster.get_replica_nodes("disk")[:2]):
+            with assert_duration_below(FAILOVER_SECONDS, "the reads"):
+                cookies = [connection.aio_pread(nbd.Buffer(4096), 0) for _ in range(64)]
+                while connection.aio_in_flight() > 0:
+                    connection.poll(-1)
+        for cookie in cookies:
+            with pytest.raises(nbd.Error):
+                connection.aio_command_completed(cookie)
+
+        def read_page():
+            with contextlib.suppress(nbd.Error):
+                return connection.pread(4096, 0)
+
+        wait_until(read_page, "the export read again", FAILOVER_SECONDS)
+
+
+def test_read_and_write_wait_for_a_non_blocking_pipe(cluster):
+    data = os.urandom(MIB)
+    reader, writer = os.pipe()
+    os.set_blocking(reader, False)
+    process, _ = cluster.spawn("write", "disk", stdin=reader)
+    os.close(reader)
+    wait_until(lambda: cluster.get_volume_info("disk")["writer_term"], "the writer attached")
+    time.sleep(0.2)
+    with open(writer, "wb") as pipe:
+        pipe.write(data)
+    assert process.wait(30) == 0
+
+    reader, writer = os.pipe()
+    os.set_blocking(writer, False)
+    process, _ = cluster.spawn("read", "disk", "--length", len(data), stdout=writer)
+    os.close(writer)
+    with open(reader, "rb") as pipe:
+        output = os.read(reader, 1)
+        time.sleep(0.2)
+        assert output + pipe.read() == data
+    assert process.wait(30) == 0
+
+
+def test_misplaced_credential_is_not_printed(cluster):
+    token, secret = cluster.create_token("disk"), (cluster.directory / "secret").read_text().strip()
+    seeds = 'seeds = ["127.0.0.1:1"]'
+    commands = [("status", "--config", token), ("status", token), ("read", token)]
+    for text in (
+        f'{seeds}\nsecret_file = "{token}"',
+        f'{seeds}\nsecret_file = "{secret}"',
+        f'seeds = ["{token}"]',
+        f'tls = "{token}"',
+        f"{token} = 1",
+    ):
+        config_path = cluster.make_path("bad.toml")
+        config_path.write_text(text)
+        commands.append(("status", "--config", config_path))
+    for command in commands:
+        message = assert_error(cluster.run(*command, check=False), "invalid_argument")
+        assert token[8:40] not in message and secret not in message
