@@ -13,6 +13,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "base/read_backoff.h"
 #include "base/units.h"
 #include "block/block_session.h"
 #include "nbd/error_reporter.h"
@@ -166,15 +167,13 @@ int can_write(void*) { return nbd_export.attach_options.mode == AttachMode::kWri
 // thread takes the next one. So a read that reaches a thread just after its timeout has waited
 // through the same outage, and does not get another timeout.
 int read_range(void*, void* buffer, std::uint32_t length, std::uint64_t offset, std::uint32_t) {
-  constexpr Duration kBacklogTime = 1s;
-  thread_local Time backlog_end_time{};
-  if (read_boot_clock() < backlog_end_time) {
-    nbdkit_set_error(EIO);
-    return -1;
+  thread_local ReadBackoff backoff;
+  if (const std::optional<Error>& error = backoff.find_error(read_boot_clock)) {
+    return complete_request<void>(tl::unexpected(*error));
   }
   const Result<void> result = get_device().read(offset, {static_cast<std::byte*>(buffer), length});
-  if (!result && result.error().code == ErrorCode::kNoQuorum) {
-    backlog_end_time = read_boot_clock() + kBacklogTime;
+  if (!result) {
+    backoff.record_failure(result.error(), read_boot_clock());
   }
   return complete_request(result);
 }
