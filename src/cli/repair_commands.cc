@@ -2,12 +2,16 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/feature_level.h"
+#include "block/termination_signals.h"
 #include "cli/cluster_client.h"
 #include "cli/command_line.h"
 #include "cli/commands.h"
+#include "cli/interruptible_wait.h"
 #include "cli/output.h"
 #include "control/limits.h"
 #include "wire/clocked_volume_io.h"
+#include "wire/salvage_marker.h"
 
 namespace ramvol {
 namespace {
@@ -103,13 +107,16 @@ Result<void> run_verify(CommandContext& context, const RepairOptions& options) {
 }
 
 // The copy of a layer is sealed, and only a replica that has applied the seal has all its pages.
-Result<LogIndex> copy_replica(ClusterClient& client, const VolumeRoute& source,
-                              const VolumeRoute& target, bool is_layer) {
+Result<LogIndex> copy_replica(ClusterClient& client, InterruptibleWait& wait,
+                              const VolumeRoute& source, VolumeRoute target, bool is_layer) {
+  target.parameters.ttl = {};  // No other client may attach a partial copy.
   const auto attachment = client.call_data<std::shared_ptr<VolumeIo>>(
       &DataClient::attach, AttachRequest{.route = target, .is_writer = true});
   RAMVOL_RETURN_IF_ERROR(attachment);
-  auto log_index = client.call_data<LogIndex>(&DataClient::salvage_volume, source,
-                                              /*needs_seal=*/is_layer, *attachment);
+  auto log_index = wait.wait_for_result<LogIndex>([&](Callback<LogIndex> callback) {
+    client.get_stack().get_data_client().salvage_volume(source, /*needs_seal=*/is_layer,
+                                                        *attachment, std::move(callback));
+  });
   const bool seals = is_layer && log_index;
   const auto release = client.get_stack().wait_for_result<void>([&](Callback<void> callback) {
     dynamic_cast<ClockedVolumeIo&>(**attachment)
@@ -122,7 +129,8 @@ Result<LogIndex> copy_replica(ClusterClient& client, const VolumeRoute& source,
 
 // Returns the layers of `source`, with a copy in place of each lost one. Appends the copies to
 // `copy_ids`. They have a ttl, in case this process ends before it deletes them.
-Result<std::vector<VolumeId>> salvage_layers(ClusterClient& client, const VolumeRoute& source,
+Result<std::vector<VolumeId>> salvage_layers(ClusterClient& client, InterruptibleWait& wait,
+                                             const VolumeRoute& source,
                                              std::vector<VolumeId>& copy_ids) {
   std::vector<VolumeId> layer_ids;
   for (const VolumeRoute& layer : source.layers) {
@@ -136,20 +144,21 @@ Result<std::vector<VolumeId>> salvage_layers(ClusterClient& client, const Volume
     const auto copy = client.call_root<VolumeRoute>(&RootClient::create_volume, request);
     RAMVOL_RETURN_IF_ERROR(copy);
     copy_ids.push_back(layer_ids.emplace_back(copy->volume_id));
-    RAMVOL_RETURN_IF_ERROR(copy_replica(client, layer, *copy, /*is_layer=*/true));
+    RAMVOL_RETURN_IF_ERROR(copy_replica(client, wait, layer, *copy, /*is_layer=*/true));
   }
   return layer_ids;
 }
 
-Result<VolumeRoute> create_salvage_target(ClusterClient& client, const VolumeRoute& source,
-                                          const std::string& name) {
-  RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
+Result<VolumeRoute> create_salvage_target(ClusterClient& client, InterruptibleWait& wait,
+                                          const VolumeRoute& source, const std::string& name,
+                                          Duration ttl) {
   std::vector<VolumeId> copy_ids;
-  auto target = salvage_layers(client, source, copy_ids).and_then([&](const auto& layer_ids) {
+  auto target = salvage_layers(client, wait, source, copy_ids).and_then([&](const auto& layer_ids) {
     return client.call_root<VolumeRoute>(
         &RootClient::create_volume,
         CreateVolumeOptions{.name = name,
                             .parameters = {.size_bytes = source.parameters.size_bytes,
+                                           .ttl = ttl,
                                            .kind = source.parameters.kind},
                             .possibly_incomplete = true,
                             .layer_ids = layer_ids});
@@ -160,25 +169,77 @@ Result<VolumeRoute> create_salvage_target(ClusterClient& client, const VolumeRou
   return target;
 }
 
+Result<void> remove_ttl(ClusterClient& client, const VolumeRoute& route) {
+  return client.call_root<void>(&RootClient::update_volume, route.volume_id,
+                                VolumeUpdate{.ttl = Duration::zero()});
+}
+
+// No attachment can hold the ttl of a lost volume, so it would delete the source during the copy,
+// or before a failed salvage is repeated. If it stays, the copy is the only way to keep the data.
+void keep_salvage_source(ClusterClient& client, const VolumeRoute& source) {
+  if (source.parameters.ttl == Duration::zero() ||
+      (!source.is_lost && std::ranges::none_of(source.layers, &VolumeRoute::is_lost))) {
+    return;
+  }
+  const Result<void> removal = remove_ttl(client, source);
+  print_warning(removal ? fmt::format("volume={} no longer has a ttl; delete it when you are done",
+                                      source.name)
+                        : fmt::format("volume={} may still be deleted by its ttl: {}", source.name,
+                                      format_error(removal.error())));
+}
+
+// Leaves a complete copy, or none. A cluster that cannot remove a ttl gets none for the copy.
+Result<LogIndex> create_copy(ClusterClient& client, InterruptibleWait& wait,
+                             const VolumeRoute& source, const std::string& name) {
+  const auto level_check = client.call_root<void>(&RootClient::check_feature_level,
+                                                  kCloneFeatureLevel, std::string("volume update"));
+  if (!level_check && level_check.error().code != ErrorCode::kInvalidArgument) {
+    return tl::unexpected(level_check.error());
+  }
+  const auto target = create_salvage_target(client, wait, source, name,
+                                            level_check ? kPartialCopyTtl : Duration::zero());
+  RAMVOL_RETURN_IF_ERROR(target);
+  auto log_index = copy_replica(client, wait, source, *target, /*is_layer=*/false);
+  if (!log_index) {
+    if (!client.call_root<void>(&RootClient::delete_volume_by_id, target->volume_id) &&
+        !level_check) {
+      log_index.error().message += fmt::format("; delete the partial copy volume={}", name);
+    }
+    return log_index;
+  }
+  if (const auto removal = level_check ? remove_ttl(client, *target) : Result<void>(); !removal) {
+    return make_error(ErrorCode::kUnknownOutcome,
+                      "the copy is complete, but its ttl may still delete it; keep volume={} until "
+                      "`ramvol volume update {} --ttl 0s` or another salvage succeeds: {}",
+                      source.name, name, format_error(removal.error()));
+  }
+  return log_index;
+}
+
 Result<void> run_salvage(CommandContext& context, const RepairOptions& options) {
+  const std::string& name = options.new_volume_name;
+  RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
+  auto signal_descriptor = block_termination_signals();
+  RAMVOL_RETURN_IF_ERROR(signal_descriptor);
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
   const auto source = client->find_route(options.volume_name);
   RAMVOL_RETURN_IF_ERROR(source);
-  const auto target = create_salvage_target(*client, *source, options.new_volume_name);
-  RAMVOL_RETURN_IF_ERROR(target);
-  auto log_index = copy_replica(*client, *source, *target, /*is_layer=*/false);
-  if (!log_index && !client->call_root<void>(&RootClient::delete_volume, target->name)) {
-    log_index.error().message += fmt::format("; delete the partial copy volume={}", target->name);
+  keep_salvage_source(*client, *source);
+  InterruptibleWait wait(client->get_stack(), std::move(*signal_descriptor));
+  const auto log_index = create_copy(*client, wait, *source, name);
+  if (wait.get_signal_number() != 0) {
+    print_warning(log_index.error().message);
+    exit_by_signal(wait.get_signal_number());
   }
   RAMVOL_RETURN_IF_ERROR(log_index);
   print_result(context,
-               {{"name", target->name},
+               {{"name", name},
                 {"source", source->name},
                 {"log_index", *log_index},
                 {"possibly_incomplete", true}},
                fmt::format("Copied {} at log_index={} to {}, which may lack acknowledged writes",
-                           source->name, *log_index, target->name));
+                           source->name, *log_index, name));
   return {};
 }
 

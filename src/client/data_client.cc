@@ -6,6 +6,7 @@
 #include "client/inspection.h"
 #include "client/session.h"
 #include "client/verdict_error.h"
+#include "wire/salvage_marker.h"
 
 namespace ramvol {
 namespace {
@@ -22,6 +23,16 @@ Result<void> check_layers(const VolumeRoute& route) {
                       "volume \"{}\" depends on its layer \"{}\", which has lost a majority of its "
                       "anchors for good; `ramvol volume salvage {}` copies what is left",
                       route.name, lost_layer->name, route.name);
+  }
+  return {};
+}
+
+Result<void> check_completeness(const VolumeRoute& route) {
+  if (is_partial_copy(route)) {
+    return make_error(ErrorCode::kBusy,
+                      "volume \"{}\" is the partial copy of a `ramvol volume salvage` that is "
+                      "running, or that was killed; in that case it is deleted within 25 s",
+                      route.name);
   }
   return {};
 }
@@ -52,7 +63,8 @@ DataClient::~DataClient() = default;
 
 void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo>> callback) {
   Dispatcher& dispatcher = *dispatcher_;
-  const Result<void> layer_check = check_layers(request.route);
+  const Result<void> layer_check =
+      check_completeness(request.route).and_then([&] { return check_layers(request.route); });
   if (!layer_check) {
     dispatcher.post_task([error = layer_check.error(), callback = std::move(callback)] {
       callback(tl::unexpected(error));
@@ -96,6 +108,10 @@ void DataClient::start_standby_renewal(VolumeIo& attachment) {
 }
 
 void DataClient::seal_volume(VolumeRoute route, Duration busy_timeout, Callback<void> callback) {
+  if (const Result<void> check = check_completeness(route); !check) {
+    dispatcher_->post_task([check, callback = std::move(callback)] { callback(check); });
+    return;
+  }
   const auto channel = std::make_shared<Channel>(*dispatcher_, std::move(route));
   submit_exclusive_call(
       *dispatcher_, channel, {.type = RequestType::kSeal},

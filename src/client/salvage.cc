@@ -32,7 +32,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
 
   void request_chunk(const std::shared_ptr<Channel>& channel, PageKey first_key,
                      ChunkHandler handler) {
-    Call call{{.type = RequestType::kSalvage}};
+    Call call{{.argument = kSalvageKeepsLayers, .type = RequestType::kSalvage}};
     append_bytes(call.trailer, get_record_bytes(first_key));
     call.callback = [self = shared_from_this(), channel, handler = std::move(handler)](
                         const Call&, const Result<Reply>& reply) {

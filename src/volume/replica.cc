@@ -67,7 +67,7 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
           requester, Verdict::kOk,
           get_record_bytes(page_guard_.get_verify_report(request.argument)));
     case RequestType::kSalvage:
-      return handle_salvage(requester, trailer);
+      return handle_salvage(requester, request, trailer);
     case RequestType::kWatch:
       return watch_list_.add_watch(requester, request.argument);
   }
@@ -171,9 +171,12 @@ void Replica::handle_attachment_request(const Requester& requester, const Client
   proposer_.propose_entry({requester, header, body});
 }
 
-void Replica::handle_salvage(const Requester& requester, Bytes trailer) {
+void Replica::handle_salvage(const Requester& requester, const ClientRequest& request,
+                             Bytes trailer) {
   const auto first_key = consume_record<PageKey>(trailer);
-  if (!first_key) {
+  // The choice of a source asks for kEndPageKey. A client takes its refusal for a missing replica.
+  if (!first_key || (store_.identity->parameters.layer_count != 0 && *first_key != kEndPageKey &&
+                     request.argument != kSalvageKeepsLayers)) {
     responder_.send_response(requester, Verdict::kInvalid);
     return;
   }

@@ -58,7 +58,7 @@ class Replica {
                             Bytes trailer);
   void handle_attachment_request(const Requester& requester, const ClientRequest& request,
                                  EntryKind kind, Bytes body);
-  void handle_salvage(const Requester& requester, Bytes trailer);
+  void handle_salvage(const Requester& requester, const ClientRequest& request, Bytes trailer);
 
   // Returns whether a committed entry is waiting for a free page.
   bool apply_committed_entries();

@@ -24,7 +24,8 @@ enum class RequestType : std::uint8_t {
   kSeal = 7,
   kVerify = 8,
   kGetVerifyReport = 9,  // Argument: the index of the kVerify entry. Response: a VerifyReport.
-  kSalvage = 10,         // Followed by a PageKey. Response: the copy chunk from that key.
+  // Followed by a PageKey. Argument: kSalvageKeepsLayers. Response: the copy chunk from that key.
+  kSalvage = 10,
   // Argument: a log index. Any replica answers with kIsUnchanged that it holds the watch, and
   // without that flag once it has applied a later write. This notice is followed by the Duration
   // that the client should wait before its next watch. Release 0.1.0 refuses the request.
@@ -33,6 +34,9 @@ enum class RequestType : std::uint8_t {
   kSealByHolder = 20,  // Argument: 1 to empty the list of layers.
   kRetireByHolder = 21,
 };
+
+// Without it, a clone's replica sends no page: the copy would show zeros for the inherited ones.
+inline constexpr std::uint64_t kSalvageKeepsLayers = 1;
 
 inline constexpr Duration kMaxWatchTime = 1s;      // How long a client waits for a notice.
 inline constexpr Duration kMaxWatchDelay = 250ms;  // The limit of the Duration in a notice.

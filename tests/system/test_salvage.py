@@ -1,0 +1,85 @@
+"""`volume salvage` keeps its source, and leaves a complete copy or none."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from harness.programs import assert_error
+from harness.volume_loss import lose_volume
+from harness.waiting import wait_until
+
+MIB = 1 << 20
+DATA = os.urandom(MIB)
+
+
+def has_volume(cluster, name):
+    return cluster.run("volume", "info", name, check=False).returncode == 0
+
+
+@contextlib.contextmanager
+def stall_salvage(cluster):
+    """Yield a salvage of "source" to "copy" that waits for the paused daemon of its source."""
+    cluster.create_volume("source", kind="block")
+    cluster.write_volume("source", DATA)
+    survivor = lose_volume(cluster, "source")
+    with cluster.pause_daemons(survivor):
+        wait_until(lambda: cluster.get_node(survivor)["state"] != "up", "the pause was noticed")
+        salvage, _ = cluster.spawn("volume", "salvage", "source", "copy")
+        wait_until(lambda: has_volume(cluster, "copy"), "the copy existed")
+        wait_until(lambda: cluster.get_volume_info("copy")["attached"], "the copy was attached")
+        yield salvage
+
+
+@pytest.mark.long_fault
+def test_failed_salvage_keeps_a_later_volume_with_the_name_of_its_copy(start_cluster):
+    cluster = start_cluster(7)
+    with stall_salvage(cluster) as salvage:
+        cluster.run("volume", "delete", "copy")
+        cluster.write_volume(cluster.create_volume("copy", kind="block"), b"acknowledged")
+        assert salvage.poll() is None
+        assert salvage.wait(30) != 0
+    assert cluster.read_volume("copy", 12) == b"acknowledged"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_signal_deletes_the_partial_copy(start_cluster, signal_number):
+    cluster = start_cluster(7)
+    with stall_salvage(cluster) as salvage:
+        salvage.send_signal(signal_number)
+        assert salvage.wait(30) == -signal_number
+        assert not has_volume(cluster, "copy")
+    cluster.run("volume", "salvage", "source", "copy")
+    assert cluster.read_volume("copy", MIB) == DATA
+    assert cluster.get_volume_info("copy")["ttl_seconds"] is None
+
+
+@pytest.mark.long_fault
+def test_partial_copy_of_a_killed_salvage_is_never_readable(start_cluster):
+    cluster = start_cluster(7)
+    with stall_salvage(cluster) as salvage:
+        assert "partial copy" in assert_error(cluster.run("read", "copy", check=False), "busy")
+        salvage.kill()
+
+    def is_deleted():
+        for command in (("read", "copy"), ("write", "copy"), ("volume", "seal", "copy")):
+            assert_error(cluster.run(*command, check=False), "busy", "not_found")
+        return not has_volume(cluster, "copy")
+
+    wait_until(is_deleted, "the partial copy was deleted", timeout=40, interval=0.5)
+
+
+def test_failed_salvage_leaves_its_source_without_a_ttl(start_cluster):
+    cluster = start_cluster(7)
+    cluster.write_volume(cluster.create_volume("source", "--ttl", "1h", kind="block"), DATA)
+    cluster.create_volume("healthy", "--ttl", "1h", kind="block")
+    cluster.run("volume", "salvage", "healthy", "taken")
+    assert cluster.get_volume_info("healthy")["ttl_seconds"] == 3600
+    cluster.run("volume", "delete", "healthy")
+    lose_volume(cluster, "source")
+
+    result = cluster.run("volume", "salvage", "source", "taken", check=False)
+
+    assert "no longer has a ttl" in assert_error(result, "already_exists")
+    assert cluster.get_volume_info("source")["ttl_seconds"] is None
