@@ -2,7 +2,8 @@
 //
 //   header | undo log | node record | replica slots | page descriptors | free ring | pages
 //
-// Changing any struct that is stored in a segment needs a new feature level and a migration.
+// Changing any struct that is stored in a segment needs a new feature level and a migration, unless
+// every earlier release ignores the change.
 #pragma once
 
 #include <array>
@@ -40,13 +41,24 @@ struct SegmentHeader {
   Incarnation incarnation;
   std::uint64_t segment_bytes;
   std::uint64_t generation;
-  std::uint64_t undo_bytes;  // Nonzero while a transaction is open.
+  std::uint64_t undo_bytes;  // Above kUndoMarkerBytes while a transaction is open.
   std::uint64_t command_watermark;
   std::uint64_t node_record_bytes;
   std::uint64_t slot_count;  // The slots at and above this index were never used.
   AllocatorState allocator;
   std::uint64_t level_2_start_count;  // The generations whose daemon supported that feature level.
+  // Releases before 0.3.0 do not maintain the checksums. Their recovery applies the marker, a
+  // permanent first undo record that sets undo_checksum to 0. The next epoch then computes them
+  // anew.
+  std::uint64_t checksum_epoch;
+  std::uint64_t table_checksum;
+  // undo_bytes << 32 | the CRC32C of those bytes. The first is stored before undo_bytes and the
+  // second after it, so one of them always matches.
+  std::uint64_t next_undo_checksum;
+  std::uint64_t undo_checksum;
 };
+
+inline constexpr std::size_t kUndoMarkerBytes = 16;
 
 struct ReplicaSlot {
   static constexpr std::uint32_t kIsDeleted = 1;  // Its pages are being freed.

@@ -30,13 +30,35 @@ struct EntryCount {
   std::uint64_t complement;
 };
 
+// Earlier releases leave arbitrary bytes here, and change the count alone. So it is valid only if
+// it has the tag of the segment's current checksum epoch.
+struct NodeCheck {
+  std::uint64_t epoch_tag;
+  std::uint32_t node_id;
+  std::uint32_t count_checksum;
+};
+
+std::uint64_t get_epoch_tag(const ReplicaPages& pages) {
+  const SegmentHeader& header = pages.get_segment().get_header();
+  return (kSegmentMagic ^ header.incarnation.low) + header.checksum_epoch;
+}
+
+// Splits and merges change neither the first key nor the height of a node.
+std::uint32_t compute_node_id(const ReplicaPages& pages, PageKey first_key, std::size_t height) {
+  return compute_crc32c(get_record_bytes(first_key), pages.get_slot_index() << 8 | height);
+}
+
+std::uint32_t compute_count_checksum(std::uint64_t count) {
+  return compute_crc32c(get_record_bytes(count));
+}
+
 }  // namespace
 
 // The first key of an inner node equals its key in the parent, or kFirstPageKey on the left edge.
 // A leaf may be empty.
 struct PageIndex::Node {
   EntryCount count;
-  std::array<std::uint64_t, 2> reserved;
+  NodeCheck check;
   std::array<IndexEntry, kNodeCapacity> entries;
 
   [[nodiscard]] std::span<const IndexEntry> get_entries() const {
@@ -45,26 +67,36 @@ struct PageIndex::Node {
 };
 
 IndexRoot PageIndex::create_root(ReplicaPages& pages) {
-  const PageId page_id = pages.allocate_page();
-  pages.get_segment().get_unpublished(pages.get_page_as<Node>(page_id).count) = EntryCount(0);
-  return {.page_id = page_id};
+  return {.page_id = create_node(pages, kFirstPageKey, 1, {})};
 }
 
 PageIndex::PageIndex(ReplicaPages& pages, const CheckedCell<IndexRoot>& root)
     : pages_(pages), root_(pages, root) {}
 
-const PageIndex::Node& PageIndex::load_node(PageId page_id) const {
-  return verify_node(pages_.get_page_as<Node>(page_id));
+PageIndex::Step PageIndex::load_step(PageId page_id, PageKey first_key, std::size_t height) const {
+  return {&pages_.get_page_as<Node>(page_id), compute_node_id(pages_, first_key, height)};
 }
 
-// NOLINTBEGIN(bugprone-return-const-ref-from-parameter): the arguments are in the segment.
-const PageIndex::Node& PageIndex::verify_node(const Node& node) const {
+const PageIndex::Node& PageIndex::load_child(const IndexEntry& entry, std::size_t height) const {
+  return verify_node(load_step(verify_entry(entry).page_id, entry.get_key(), height));
+}
+
+const PageIndex::Node& PageIndex::load_root() const {
+  return verify_node(load_step(root_->page_id, kFirstPageKey, root_->height));
+}
+
+const PageIndex::Node& PageIndex::verify_node(const Step& step) const {
+  const Node& node = *step.node;
   pages_.verify_metadata(
-      node.count.value == ~node.count.complement && node.count.value <= kNodeCapacity,
+      node.count.value == ~node.count.complement && node.count.value <= kNodeCapacity &&
+          (node.check.epoch_tag != get_epoch_tag(pages_) ||
+           (node.check.node_id == step.node_id &&
+            node.check.count_checksum == compute_count_checksum(node.count.value))),
       "index node");
   return node;
 }
 
+// NOLINTBEGIN(bugprone-return-const-ref-from-parameter): the argument is in the segment.
 const IndexEntry& PageIndex::verify_entry(const IndexEntry& entry) const {
   pages_.verify_metadata(entry.entry_checksum == compute_entry_checksum(entry), "index entry");
   return entry;
@@ -95,22 +127,22 @@ const IndexEntry* PageIndex::locate_key(PageKey key) {
   if (key < leaf_first_key_ || key >= leaf_end_key_) {
     leaf_first_key_ = kFirstPageKey;
     leaf_end_key_ = kEndPageKey;
-    const Node* node = &load_node(root_->page_id);
+    path_[0] = load_step(root_->page_id, kFirstPageKey, root_->height);
     for (std::size_t depth = 0; depth + 1 < root_->height; ++depth) {
+      const Node* node = &verify_node(path_[depth]);
       const std::size_t position = search_node(*node, key);
       pages_.verify_metadata(position > 0, "index order");
-      path_[depth] = {node, position};
+      path_[depth].position = position;
       if (position < node->count.value) {
         leaf_end_key_ = verify_entry(node->entries[position]).get_key();
       }
       const IndexEntry& child = verify_entry(node->entries[position - 1]);
       leaf_first_key_ = child.get_key();
-      node = &load_node(child.page_id);
+      path_[depth + 1] = load_step(child.page_id, leaf_first_key_, root_->height - depth - 1);
     }
-    get_leaf_step().node = node;
   }
-  auto& [leaf, position] = get_leaf_step();
-  position = search_node(verify_node(*leaf), key);
+  auto& [leaf, node_id, position] = get_leaf_step();
+  position = search_node(verify_node(get_leaf_step()), key);
   if (position > 0 && verify_entry(leaf->entries[position - 1]).get_key() == key) {
     return &leaf->entries[position - 1];
   }
@@ -153,7 +185,7 @@ void PageIndex::put_page(PageKey key, PageId page_id, LogIndex write_index,
 }
 
 void PageIndex::insert_entry(std::size_t depth, std::size_t position, const IndexEntry& entry) {
-  const Node& node = verify_node(*path_[depth].node);
+  const Node& node = verify_node(path_[depth]);
   if (node.count.value < kNodeCapacity) {
     splice_entries(node, position, 0, {&entry, 1});
     return;
@@ -162,23 +194,26 @@ void PageIndex::insert_entry(std::size_t depth, std::size_t position, const Inde
   const bool is_append = position == kNodeCapacity && leaf_end_key_ == kEndPageKey;
   const std::size_t kept_count = is_append ? kNodeCapacity : kNodeCapacity / 2 + 1;
   leaf_end_key_ = kFirstPageKey;
-  const PageId right_page_id = create_node(node.get_entries().subspan(kept_count));
-  const Node& right_node = load_node(right_page_id);
+  const PageKey right_key =
+      (position == kept_count ? entry : verify_entry(node.entries[kept_count])).get_key();
+  const PageId right_page_id =
+      create_node(pages_, right_key, root_->height - depth, node.get_entries().subspan(kept_count));
+  const Node& right_node = pages_.get_page_as<Node>(right_page_id);
   splice_entries(node, kept_count, kNodeCapacity - kept_count, {});
   if (position < kept_count) {
     splice_entries(node, position, 0, {&entry, 1});
   } else {
     splice_entries(right_node, position - kept_count, 0, {&entry, 1});
   }
-  const IndexEntry separator =
-      create_entry(verify_entry(right_node.entries[0]).get_key(), right_page_id);
+  const IndexEntry separator = create_entry(right_key, right_page_id);
   if (depth > 0) {
     insert_entry(depth - 1, path_[depth - 1].position, separator);
     return;
   }
   RAMVOL_CHECK(root_->height < kMaxHeight);
   const PageId root_page_id =
-      create_node(std::array{create_entry(kFirstPageKey, root_->page_id), separator});
+      create_node(pages_, kFirstPageKey, root_->height + 1,
+                  std::array{create_entry(kFirstPageKey, root_->page_id), separator});
   root_.store({root_page_id, root_->height + 1, root_->entry_count});
 }
 
@@ -193,12 +228,16 @@ void PageIndex::splice_entries(const Node& node, std::size_t position, std::size
                moved_entries.size_bytes());
   std::ranges::copy(inserted_entries, changed_entries.begin());
   segment.modify(node.count) = EntryCount(position + changed_count);
+  segment.modify(node.check.count_checksum) = compute_count_checksum(position + changed_count);
 }
 
-PageId PageIndex::create_node(std::span<const IndexEntry> entries) {
-  const PageId page_id = pages_.allocate_page();
-  Node& node = pages_.get_segment().get_unpublished(pages_.get_page_as<Node>(page_id));
+PageId PageIndex::create_node(ReplicaPages& pages, PageKey first_key, std::size_t height,
+                              std::span<const IndexEntry> entries) {
+  const PageId page_id = pages.allocate_page();
+  Node& node = pages.get_segment().get_unpublished(pages.get_page_as<Node>(page_id));
   node.count = EntryCount(entries.size());
+  node.check = {get_epoch_tag(pages), compute_node_id(pages, first_key, height),
+                compute_count_checksum(entries.size())};
   std::ranges::copy(entries, node.entries.begin());
   return page_id;
 }
@@ -226,10 +265,11 @@ PageKey PageIndex::erase_prefix(PageKey first_key, PageKey end_key) {
   return next_key;
 }
 
-bool PageIndex::merge_children(const Node& parent, std::size_t left_position) {
-  const Node& left_node = load_node(verify_entry(parent.entries[left_position]).page_id);
-  const PageId right_page_id = verify_entry(parent.entries[left_position + 1]).page_id;
-  const Node& right_node = load_node(right_page_id);
+bool PageIndex::merge_children(const Node& parent, std::size_t left_position,
+                               std::size_t child_height) {
+  const Node& left_node = load_child(parent.entries[left_position], child_height);
+  const Node& right_node = load_child(parent.entries[left_position + 1], child_height);
+  const PageId right_page_id = parent.entries[left_position + 1].page_id;
   const std::size_t left_count = left_node.count.value;
   const std::size_t right_count = right_node.count.value;
   if (left_count > 0 && right_count > 0 && left_count + right_count > kMergeThreshold) {
@@ -244,17 +284,18 @@ bool PageIndex::merge_children(const Node& parent, std::size_t left_position) {
 void PageIndex::rebalance_path() {
   leaf_end_key_ = kFirstPageKey;
   for (std::size_t depth = root_->height - 1; depth > 0; --depth) {
-    const Node& parent = verify_node(*path_[depth - 1].node);
+    const Node& parent = verify_node(path_[depth - 1]);
+    const std::size_t height = root_->height - depth;
     const std::size_t position = path_[depth - 1].position;
     const bool has_merged_right =
-        position < parent.count.value && merge_children(parent, position - 1);
-    const bool has_merged_left = position > 1 && merge_children(parent, position - 2);
+        position < parent.count.value && merge_children(parent, position - 1, height);
+    const bool has_merged_left = position > 1 && merge_children(parent, position - 2, height);
     if (!has_merged_right && !has_merged_left && parent.count.value > 1) {
       break;
     }
   }
-  while (root_->height > 1 && load_node(root_->page_id).count.value == 1) {
-    const PageId child_page_id = verify_entry(load_node(root_->page_id).entries[0]).page_id;
+  while (root_->height > 1 && load_root().count.value == 1) {
+    const PageId child_page_id = verify_entry(load_root().entries[0]).page_id;
     pages_.remove_reference(root_->page_id);
     root_.store({child_page_id, root_->height - 1, root_->entry_count});
   }
@@ -264,7 +305,7 @@ void PageIndex::scan_entries(PageKey first_key,
                              absl::FunctionRef<bool(const IndexEntry&)> visitor) {
   for (PageKey key = first_key; key < kEndPageKey;) {
     const bool is_present = locate_key(key) != nullptr;
-    const auto [leaf, position] = get_leaf_step();
+    const auto [leaf, node_id, position] = get_leaf_step();
     key = leaf_end_key_;
     for (const IndexEntry& entry : leaf->get_entries().subspan(position - (is_present ? 1 : 0))) {
       if (!visitor(verify_entry(entry))) {
@@ -275,15 +316,16 @@ void PageIndex::scan_entries(PageKey first_key,
 }
 
 void PageIndex::visit_references(absl::FunctionRef<void(PageId)> visitor) const {
-  visit_subtree(root_->page_id, root_->height, visitor);
+  visit_subtree(root_->page_id, kFirstPageKey, root_->height, visitor);
 }
 
-void PageIndex::visit_subtree(PageId page_id, std::size_t height,
+void PageIndex::visit_subtree(PageId page_id, PageKey first_key, std::size_t height,
                               absl::FunctionRef<void(PageId)> visitor) const {
   visitor(page_id);
   if (height > 0) {
-    for (const IndexEntry& entry : load_node(page_id).get_entries()) {
-      visit_subtree(verify_entry(entry).page_id, height - 1, visitor);
+    for (const IndexEntry& entry :
+         verify_node(load_step(page_id, first_key, height)).get_entries()) {
+      visit_subtree(verify_entry(entry).page_id, entry.get_key(), height - 1, visitor);
     }
   }
 }

@@ -1,8 +1,10 @@
 // The map from (stream, page number) to page: a B+tree whose nodes are segment pages.
 //
 // Every entry has its own checksum. A search verifies the two entries between which it ends, at
-// each level, which proves the result whatever else in the node is corrupt. The index holds one
-// reference to each page. Changes join the open transaction; nothing here commits.
+// each level, which proves the result whatever else in the node is corrupt. Each node also names
+// its position in the tree, so a page that a corrupt reference count has freed is not taken for it.
+// The index holds one reference to each page. Changes join the open transaction; nothing here
+// commits.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -73,11 +75,15 @@ class PageIndex {
 
   struct Step {
     const Node* node;
+    std::uint32_t node_id;
     std::size_t position;  // The number of the node's entries whose key is at most the search key.
   };
 
-  [[nodiscard]] const Node& load_node(PageId page_id) const;
-  [[nodiscard]] const Node& verify_node(const Node& node) const;
+  // `first_key` is the node's key in its parent, and `height` is 1 for a leaf.
+  [[nodiscard]] Step load_step(PageId page_id, PageKey first_key, std::size_t height) const;
+  [[nodiscard]] const Node& load_child(const IndexEntry& entry, std::size_t height) const;
+  [[nodiscard]] const Node& load_root() const;
+  [[nodiscard]] const Node& verify_node(const Step& step) const;
   [[nodiscard]] const IndexEntry& verify_entry(const IndexEntry& entry) const;
   [[nodiscard]] std::size_t search_node(const Node& node, PageKey key) const;
 
@@ -88,10 +94,11 @@ class PageIndex {
   void insert_entry(std::size_t depth, std::size_t position, const IndexEntry& entry);
   void splice_entries(const Node& node, std::size_t position, std::size_t erased_count,
                       std::span<const IndexEntry> inserted_entries);
-  PageId create_node(std::span<const IndexEntry> entries);
-  bool merge_children(const Node& parent, std::size_t left_position);
+  static PageId create_node(ReplicaPages& pages, PageKey first_key, std::size_t height,
+                            std::span<const IndexEntry> entries);
+  bool merge_children(const Node& parent, std::size_t left_position, std::size_t child_height);
   void rebalance_path();
-  void visit_subtree(PageId page_id, std::size_t height,
+  void visit_subtree(PageId page_id, PageKey first_key, std::size_t height,
                      absl::FunctionRef<void(PageId)> visitor) const;
 
   ReplicaPages& pages_;

@@ -36,6 +36,13 @@ Result<void> validate_header(const SegmentHeader& header, Incarnation incarnatio
   return {};
 }
 
+tl::unexpected<Error> make_corruption_error(std::string_view subject) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the segment's {} is corrupt, so none of its replicas can be trusted; restart "
+                    "the anchor, and the node is rebuilt from its peers",
+                    subject);
+}
+
 }  // namespace
 
 Segment::Layout Segment::get_layout(std::size_t segment_bytes) {
@@ -58,8 +65,14 @@ Result<std::unique_ptr<Segment>> Segment::open(MutableBytes memory, Incarnation 
     segment->format(incarnation);
   }
   RAMVOL_RETURN_IF_ERROR(validate_header(header, incarnation, memory.size()));
-  segment->roll_back();
-  RAMVOL_CHECK(validate_header(header, incarnation, memory.size()), "the undo log is corrupt");
+  if (header.undo_checksum != 0) {
+    RAMVOL_RETURN_IF_ERROR(segment->recover_checked_state());
+  } else {
+    segment->roll_back(0);
+    RAMVOL_CHECK(validate_header(header, incarnation, memory.size()), "the undo log is corrupt");
+    segment->begin_checksum_epoch();
+  }
+  segment->marker_crc_ = segment->undo_crc_;
   ++segment->modify(header.generation);
   ++segment->modify(header.level_2_start_count);
   segment->commit();
@@ -86,10 +99,34 @@ void Segment::format(Incarnation incarnation) {
   publish_word(regions_->header.magic, kSegmentMagic);
 }
 
+Result<void> Segment::recover_checked_state() {
+  const SegmentHeader& header = regions_->header;
+  const std::uint64_t checksum =
+      header.undo_bytes << 32 | compute_crc32c(Bytes(regions_->undo_log).first(header.undo_bytes));
+  if (checksum != header.undo_checksum && checksum != header.next_undo_checksum) {
+    return make_corruption_error("undo log");
+  }
+  regions_->header.undo_checksum = checksum;  // The next store may replace next_undo_checksum.
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  roll_back();
+  if (table_checksum_.emplace(*regions_).get_value() != header.table_checksum) {
+    return make_corruption_error("header, node record or table of replicas");
+  }
+  return {};
+}
+
+// The checksums mean nothing until the marker is published, so they need no undo record.
+void Segment::begin_checksum_epoch() {
+  SegmentHeader& header = get_unpublished(regions_->header);
+  ++header.checksum_epoch;
+  header.table_checksum = table_checksum_.emplace(*regions_).get_value();
+  save_bytes(get_record_bytes(header.undo_checksum));
+}
+
 // Idempotent, so a crash during recovery needs no special case.
-void Segment::roll_back() {
+void Segment::roll_back(std::size_t kept_bytes) {
   Bytes records = Bytes(regions_->undo_log).first(regions_->header.undo_bytes);
-  while (!records.empty()) {
+  while (records.size() > kept_bytes) {
     mark_rare_branch("segment.roll_back");
     RAMVOL_CHECK(records.size() >= sizeof(std::uint64_t));
     const auto trailer = load_record<std::uint64_t>(records.last(sizeof(std::uint64_t)));
@@ -101,7 +138,7 @@ void Segment::roll_back() {
     std::memcpy(&memory_[offset], records.last(record_size).data(), size);
     records = records.first(records.size() - record_size);
   }
-  commit();
+  publish_undo_log(records.size(), compute_crc32c(records));
 }
 
 void Segment::fail_replica(SlotIndex slot_index, std::string_view cause) {

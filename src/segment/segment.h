@@ -9,11 +9,13 @@
 #include <atomic>
 #include <cstring>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/check.h"
 #include "segment/layout.h"
 #include "segment/segment_hooks.h"
+#include "segment/table_checksum.h"
 
 namespace ramvol {
 
@@ -26,7 +28,8 @@ class Segment {
   };
   static Layout get_layout(std::size_t segment_bytes);
 
-  // Formats or recovers `memory`, and increments the generation. On failure stores nothing.
+  // Formats or recovers `memory`, and increments the generation. Fails if the segment is foreign,
+  // or if its undo log or a shared table is corrupt. It then stores nothing but a rollback.
   static Result<std::unique_ptr<Segment>> open(MutableBytes memory, Incarnation incarnation,
                                                SegmentHooks hooks);
 
@@ -46,7 +49,9 @@ class Segment {
   // Makes `target` part of the open transaction. The result is writable until commit().
   template <typename T>
   std::span<T> modify(std::span<const T> target) {
-    save_bytes(std::as_bytes(target));
+    const Bytes bytes = std::as_bytes(target);
+    table_checksum_->begin_change(bytes.data() - memory_.data(), bytes.size());
+    save_bytes(bytes);
     return get_unpublished(target);
   }
 
@@ -68,7 +73,12 @@ class Segment {
   }
 
   // The commit point of everything modified since the previous call.
-  void commit() { publish_undo_bytes(0); }
+  void commit() {
+    if (table_checksum_->apply_changes()) {
+      modify(regions_->header.table_checksum) = table_checksum_->get_value();
+    }
+    publish_undo_log(kUndoMarkerBytes, marker_crc_);
+  }
 
   // Returns whether a long operation should commit at its next consistent state.
   [[nodiscard]] bool is_transaction_large() const { return undo_bytes_ > kUndoLogBytes / 2; }
@@ -85,7 +95,10 @@ class Segment {
   Segment(MutableBytes memory, SegmentHooks hooks);
 
   void format(Incarnation incarnation);
-  void roll_back();
+  Result<void> recover_checked_state();
+  void begin_checksum_epoch();
+  // Applies the undo records after the first `kept_bytes`, and removes them.
+  void roll_back(std::size_t kept_bytes = kUndoMarkerBytes);
 
   void call_store_hook() const {
     if (hooks_.before_store) [[unlikely]] {
@@ -101,12 +114,18 @@ class Segment {
     std::byte* record = regions_->undo_log.data() + undo_bytes_;
     std::memcpy(record, target.data(), target.size());
     std::memcpy(record + padded_size, &trailer, sizeof(trailer));
-    publish_undo_bytes(undo_bytes_ + padded_size + sizeof(trailer));
+    const Bytes record_bytes(record, padded_size + sizeof(trailer));
+    publish_undo_log(undo_bytes_ + record_bytes.size(), compute_crc32c(record_bytes, undo_crc_));
   }
 
-  void publish_undo_bytes(std::uint64_t undo_bytes) {
+  void publish_undo_log(std::uint64_t undo_bytes, std::uint32_t crc) {
     undo_bytes_ = undo_bytes;
-    publish_word(regions_->header.undo_bytes, undo_bytes);
+    undo_crc_ = crc;
+    SegmentHeader& header = regions_->header;
+    header.next_undo_checksum = undo_bytes << 32 | crc;
+    publish_word(header.undo_bytes, undo_bytes);
+    header.undo_checksum = undo_bytes << 32 | crc;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
   }
 
   // The fences keep the compiler from moving any other store across this one, in either direction.
@@ -124,6 +143,9 @@ class Segment {
   std::span<const PageId> free_ring_;
   std::uint64_t first_page_;
   std::uint64_t undo_bytes_ = 0;
+  std::uint32_t undo_crc_ = 0;
+  std::uint32_t marker_crc_ = 0;
+  std::optional<TableChecksum> table_checksum_;  // Present once the segment is recovered.
 };
 
 }  // namespace ramvol

@@ -122,7 +122,7 @@ Image build_image(bool is_interrupted) {
     image.runtime.run_polls(1);
     RAMVOL_CHECK(!is_interrupted);
   } catch (const DaemonExit&) {
-    RAMVOL_CHECK(load_record<SegmentHeader>(get_memory()).undo_bytes > 0);
+    RAMVOL_CHECK(load_record<SegmentHeader>(get_memory()).undo_bytes > kUndoMarkerBytes);
   }
   const Bytes used_bytes = get_memory().first(data_plane->get_unused_offset());
   image.bytes.assign(used_bytes.begin(), used_bytes.end());
@@ -134,24 +134,15 @@ Image build_image(bool is_interrupted) {
   return image;
 }
 
-bool is_in_undo_log(std::size_t offset) {
-  return offset - offsetof(FixedRegions, undo_log) < kUndoLogBytes ||
-         offset - offsetof(SegmentHeader, undo_bytes) < sizeof(SegmentHeader::undo_bytes);
-}
-
-// Most of a segment is zero and unused, so each mutation is near a word that is not. Returns
-// whether wrong contents are a violation: the undo log has no checksum (docs/guarantees.md).
-bool load_mutated_image(const Image& image, FuzzReader& reader) {
+// Most of a segment is zero and unused, so each mutation is near a word that is not.
+void load_mutated_image(const Image& image, FuzzReader& reader) {
   std::memcpy(get_memory().data(), image.bytes.data(), image.bytes.size());
-  bool is_protected = true;
   for (int count = 0; count < kMaxMutationCount && !reader.is_empty(); ++count) {
     const std::size_t word_index = reader.read_record<std::uint16_t>();
     const std::size_t offset =
         image.nonzero_offsets[word_index % image.nonzero_offsets.size()] + reader.read_byte() % 32;
     get_memory()[offset] ^= std::byte{reader.read_byte()};
-    is_protected &= !is_in_undo_log(offset);
   }
-  return is_protected;
 }
 
 struct ServedCounts {
@@ -203,7 +194,7 @@ void fuzz_input(Bytes input) {
   FuzzReader reader(input);
   const Image& image = kImages[reader.read_byte() % 2];
   const bool is_mutated = !reader.is_empty();
-  const bool is_protected = load_mutated_image(image, reader);
+  load_mutated_image(image, reader);
   IsolatedRuntime runtime = image.runtime;
   ServedCounts counts;
   for (int start_count = 0; start_count < kMaxStartCount; ++start_count) {
@@ -215,7 +206,7 @@ void fuzz_input(Bytes input) {
     }
   }
   // These two throw out of the fuzzer, which reports that as a crash.
-  RAMVOL_CHECK(!is_protected || counts.wrong_count == 0);
+  RAMVOL_CHECK(counts.wrong_count == 0);
   RAMVOL_CHECK(is_mutated || counts.correct_count == 2 * kVolumeIds.size());
 }
 

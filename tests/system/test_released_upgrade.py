@@ -1,4 +1,4 @@
-"""The upgrade from the last release. `make test-upgrade` builds that release and runs this."""
+"""The upgrade from each earlier release. `make test-upgrade` builds them and runs this."""
 
 import contextlib
 import errno
@@ -25,9 +25,14 @@ pytestmark = requires_releases
 
 
 @pytest.fixture
-def old_cluster(cluster_directory_factory):
-    """Anchors, daemons and commands of the last release."""
-    cluster = Cluster(cluster_directory_factory(), get_released_program("0.1.0", "ramvol"))
+def old_version():
+    return "0.1.0"
+
+
+@pytest.fixture
+def old_cluster(cluster_directory_factory, old_version):
+    """Anchors, daemons and commands of an earlier release."""
+    cluster = Cluster(cluster_directory_factory(), get_released_program(old_version, "ramvol"))
     try:
         cluster.start(5, "1GiB")
         yield cluster
@@ -57,6 +62,32 @@ def assert_stored_tree(cluster, name):
         return describe_tree(reader.path, has_attributes=False)  # An old mount has none.
 
 
+@contextlib.contextmanager
+def run_mixed_load(old_cluster, cluster):
+    """Check writes and reads of old and new clients. Yield the volumes of the recorded history."""
+    loaded_names = [cluster.create_volume(kind, kind=kind) for kind in ("block", "files")]
+    clients = [
+        ("nbd", "block", old_cluster, cluster),
+        ("mount", "files", old_cluster, cluster),
+        ("mount", "files", cluster, old_cluster),
+    ]
+    with contextlib.ExitStack() as exit_stack:
+        exit_stack.enter_context(run_checked_load(cluster, loaded_names))
+        for index, (interface, kind, writing_side, reading_side) in enumerate(clients):
+            name = cluster.create_volume(f"mixed-{index}", kind=kind)
+            writer = exit_stack.enter_context(attach_client(writing_side, name, interface, "write"))
+            writer.write_bytes(0, b"first")
+            reader = exit_stack.enter_context(attach_client(reading_side, name, interface, "read"))
+            exit_stack.enter_context(check_in_background(writer, reader))
+        yield loaded_names
+
+
+def get_terms(cluster):
+    names = [volume["name"] for volume in cluster.run_json("volume", "list")]
+    terms = {name: cluster.get_volume_info(name)["raft_term"] for name in names}
+    return {**terms, "root group": cluster.run_json("status")["root"]["raft_term"]}
+
+
 def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_path):
     cluster = old_cluster.use_current_program()
     stored_data = StoredData(old_cluster, 4 * MIB)
@@ -68,27 +99,9 @@ def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_pa
     old_cluster.run("volume", "seal", "old-tree")
     use_cache = ("run", "--size", "32MiB", "--cache", f"main:{tmp_path}")
     clone_tree = ("volume", "clone", "old-tree", "cloned-tree")
-    loaded_names = [cluster.create_volume(kind, kind=kind) for kind in ("block", "files")]
-    clients = [
-        ("nbd", "block", old_cluster, cluster),
-        ("mount", "files", old_cluster, cluster),
-        ("mount", "files", cluster, old_cluster),
-    ]
 
-    def get_terms():
-        names = [volume["name"] for volume in cluster.run_json("volume", "list")]
-        terms = {name: cluster.get_volume_info(name)["raft_term"] for name in names}
-        return {**terms, "root group": cluster.run_json("status")["root"]["raft_term"]}
-
-    with contextlib.ExitStack() as exit_stack:
-        exit_stack.enter_context(run_checked_load(cluster, loaded_names))
-        for index, (interface, kind, writing_side, reading_side) in enumerate(clients):
-            name = cluster.create_volume(f"mixed-{index}", kind=kind)
-            writer = exit_stack.enter_context(attach_client(writing_side, name, interface, "write"))
-            writer.write_bytes(0, b"first")
-            reader = exit_stack.enter_context(attach_client(reading_side, name, interface, "read"))
-            exit_stack.enter_context(check_in_background(writer, reader))
-        initial_terms = get_terms()
+    with run_mixed_load(old_cluster, cluster) as loaded_names:
+        initial_terms = get_terms(cluster)
 
         for daemon in (RAMVOLD, RELEASED_DAEMON, RAMVOLD):
             for command in (seal_tree + copy_tree, use_cache + copy_tree, clone_tree):
@@ -99,7 +112,7 @@ def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_pa
                 result = cluster.run("cluster", "upgrade", "--finalize", check=False)
                 assert_error(result, "invalid_argument")
         assert cluster.run_json("cluster", "upgrade", "--finalize") == {"feature_level": 2}
-        assert get_terms() == initial_terms
+        assert get_terms(cluster) == initial_terms
         for command in (seal_tree + copy_tree, use_cache + copy_tree, clone_tree):
             cluster.run(*command)
         cluster.run(*use_cache, "--", "touch", tmp_path / "second-version")
@@ -125,6 +138,42 @@ def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_pa
     for argument in (f"cloned-tree:{tmp_path}", f"cloned-tree:{tmp_path}:ro"):
         result = old_cluster.run("run", "--volume", argument, "--", "echo", "ran", check=False)
         assert "version" in assert_error(result, "invalid_argument") and result.stdout == b""
+
+
+@pytest.mark.parametrize("old_version", ["0.2.0"])
+def test_upgrade_and_rollback_with_clones_caches_and_tokens(old_cluster, old_version, tmp_path):
+    cluster = old_cluster.use_current_program()
+    stored_data = StoredData(old_cluster, 4 * MIB)
+    stored_data.add_volumes(3)
+    copy_tree = ("--", "cp", "-r", SOURCE_TREE, tmp_path / "tree")
+    use_cache = ("run", "--size", "32MiB", "--cache", f"main:{tmp_path}")
+    old_cluster.run("run", "--seal", "--size", "32MiB", "--volume", f"tree:{tmp_path}", *copy_tree)
+    old_tree = assert_stored_tree(old_cluster, "tree")
+    old_cluster.run("volume", "clone", "tree", "clone")
+    old_cluster.run("volume", "delete", "tree")
+    old_cluster.run(*use_cache, *copy_tree)
+    old_job = old_cluster.use_token("clone", "--read-only")
+    daemons = (RAMVOLD, get_released_program(old_version, "ramvold"), RAMVOLD)
+
+    with run_mixed_load(old_cluster, cluster) as loaded_names:
+        for index, daemon in enumerate(daemons):
+            initial_terms = get_terms(cluster)
+            cluster.run("cluster", "upgrade", "--daemon", daemon, "--rate", 5)
+            assert {cluster.get_daemon(name).exe() for name in cluster.anchors} == {str(daemon)}
+            assert get_terms(cluster).items() & initial_terms.items() >= {
+                (name, term) for name, term in initial_terms.items() if "." not in name
+            }  # The old versions of the cache, whose names have a dot, may have been freed.
+            for job in (old_job, old_job.use_current_program()):
+                assert assert_stored_tree(job, "clone") == old_tree
+            for side, name in ((old_cluster, f"old-{index}"), (cluster, f"new-{index}")):
+                side.run(*use_cache, "--", "touch", tmp_path / name)
+
+    stored_data.assert_intact()
+    assert_replicas_agree(cluster, [*loaded_names, "clone"])
+    cluster.run(*use_cache, "--", "diff", "-r", SOURCE_TREE, tmp_path / "tree")
+    assert cluster.run(*use_cache, "--", "ls", tmp_path).stdout.split() == [
+        b"new-0", b"new-1", b"new-2", b"old-0", b"old-1", b"old-2", b"tree"
+    ]
 
 
 def test_finalization_is_refused_while_one_node_is_old(old_cluster):

@@ -3,12 +3,22 @@
 
 #include <array>
 
-#include "segment/layout.h"
+#include "segment/segment.h"
 #include "sim/scenarios/root_scenario.h"
 #include "wire/frame_type.h"
 
 namespace ramvol::sim {
 namespace {
+
+// The node's daemon must be stopped.
+void mark_slots_corrupt(SimulatedNode& node, std::size_t slot_count) {
+  const Incarnation incarnation = load_record<SegmentHeader>(node.get_segment()).incarnation;
+  const auto segment = Segment::open(node.get_segment(), incarnation, {}).value();
+  for (const ReplicaSlot& slot : std::span(segment->get_regions().slots).first(slot_count)) {
+    segment->modify(slot.flags) |= ReplicaSlot::kIsCorrupt;
+  }
+  segment->commit();
+}
 
 using testing::HasSubstr;
 
@@ -165,10 +175,7 @@ TEST(RootRebuild, ReplacesACorruptReplicaEvenIfOnlyItsOwnNodeHasSpace) {
     // Marks the root replica, if any, and the volume's, as a daemon does on finding bad metadata.
     const std::size_t replica_count = node.get_data_plane()->list_volumes().size();
     node.stop_daemon();
-    auto& regions = *reinterpret_cast<FixedRegions*>(node.get_segment().data());
-    for (ReplicaSlot& slot : std::span(regions.slots).first(replica_count)) {
-      slot.flags |= ReplicaSlot::kIsCorrupt;
-    }
+    mark_slots_corrupt(node, replica_count);
     node.start_daemon();
     scenario.cluster.advance_time(10ms);
     ASSERT_EQ(scenario.get_volume("loaded-0").state(), control::VOLUME_DEGRADED);
@@ -217,8 +224,7 @@ TEST(RootRebuild, ReplacesACorruptLearnerOnItsOwnNodeWhileAnotherLearnerWaits) {
   ASSERT_TRUE(scenario.cluster.wait_until([&] { return get_members().size() == 5; }));
 
   node.stop_daemon();
-  reinterpret_cast<FixedRegions*>(node.get_segment().data())->slots[0].flags |=
-      ReplicaSlot::kIsCorrupt;
+  mark_slots_corrupt(node, 1);
   node.start_daemon();
   scenario.network.set_frame_filter({});
 

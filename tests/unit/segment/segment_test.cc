@@ -48,7 +48,8 @@ TEST(Segment, RefusesAnotherIncarnation) {
 TEST(SegmentDeathTest, StopsIfTheUndoLogRestoresAnImpossibleHeader) {
   TestSegment test;
   test.segment->modify(test.segment->get_header().slot_count);
-  test.get_memory()[offsetof(FixedRegions, undo_log) + 4] = std::byte{1};
+  test.get_memory()[offsetof(FixedRegions, undo_log) + kUndoMarkerBytes + 4] = std::byte{1};
+  test.get_header().undo_checksum = 0;  // As a daemon without checksums leaves it.
 
   EXPECT_DEATH(test.recover_segment(), "the undo log is corrupt");
 }

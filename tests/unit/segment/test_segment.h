@@ -35,6 +35,10 @@ class TestSegment {
 
   [[nodiscard]] MutableBytes get_memory() const { return memory_; }
 
+  [[nodiscard]] SegmentHeader& get_header() const {
+    return *reinterpret_cast<SegmentHeader*>(memory_.data());
+  }
+
   // Discards the heap state, as a restart does. `store` is empty if the replica is not usable.
   void recover_segment() {
     store.reset();
