@@ -1,41 +1,22 @@
 """`volume salvage` keeps its source, and leaves a complete copy or none."""
 
-import contextlib
 import os
 import signal
 
 import pytest
 
 from harness.programs import assert_error
-from harness.volume_loss import lose_volume
+from harness.volume_loss import has_volume, lose_volume, stall_salvage
 from harness.waiting import wait_until
 
 MIB = 1 << 20
 DATA = os.urandom(MIB)
 
 
-def has_volume(cluster, name):
-    return cluster.run("volume", "info", name, check=False).returncode == 0
-
-
-@contextlib.contextmanager
-def stall_salvage(cluster):
-    """Yield a salvage of "source" to "copy" that waits for the paused daemon of its source."""
-    cluster.create_volume("source", kind="block")
-    cluster.write_volume("source", DATA)
-    survivor = lose_volume(cluster, "source")
-    with cluster.pause_daemons(survivor):
-        wait_until(lambda: cluster.get_node(survivor)["state"] != "up", "the pause was noticed")
-        salvage, _ = cluster.spawn("volume", "salvage", "source", "copy")
-        wait_until(lambda: has_volume(cluster, "copy"), "the copy existed")
-        wait_until(lambda: cluster.get_volume_info("copy")["attached"], "the copy was attached")
-        yield salvage
-
-
 @pytest.mark.long_fault
 def test_failed_salvage_keeps_a_later_volume_with_the_name_of_its_copy(start_cluster):
     cluster = start_cluster(7)
-    with stall_salvage(cluster) as salvage:
+    with stall_salvage(cluster, DATA) as salvage:
         cluster.run("volume", "delete", "copy")
         cluster.write_volume(cluster.create_volume("copy", kind="block"), b"acknowledged")
         assert salvage.poll() is None
@@ -46,7 +27,7 @@ def test_failed_salvage_keeps_a_later_volume_with_the_name_of_its_copy(start_clu
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
 def test_signal_deletes_the_partial_copy(start_cluster, signal_number):
     cluster = start_cluster(7)
-    with stall_salvage(cluster) as salvage:
+    with stall_salvage(cluster, DATA) as salvage:
         salvage.send_signal(signal_number)
         assert salvage.wait(30) == -signal_number
         assert not has_volume(cluster, "copy")
@@ -58,7 +39,7 @@ def test_signal_deletes_the_partial_copy(start_cluster, signal_number):
 @pytest.mark.long_fault
 def test_partial_copy_of_a_killed_salvage_is_never_readable(start_cluster):
     cluster = start_cluster(7)
-    with stall_salvage(cluster) as salvage:
+    with stall_salvage(cluster, DATA) as salvage:
         assert "partial copy" in assert_error(cluster.run("read", "copy", check=False), "busy")
         salvage.kill()
 

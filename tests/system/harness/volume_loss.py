@@ -1,6 +1,12 @@
-"""Makes a volume lose its majority."""
+"""Makes a volume lose its majority, and stalls its salvage."""
+
+import contextlib
+from collections.abc import Iterator
+
+import psutil
 
 from harness.cluster import Cluster
+from harness.waiting import wait_until
 
 
 def lose_volume(cluster: Cluster, name: str) -> str:
@@ -14,3 +20,20 @@ def lose_volume(cluster: Cluster, name: str) -> str:
         cluster.start_node(node_name)
     cluster.wait_for_volume_state(name, "lost")
     return survivor
+
+
+def has_volume(cluster: Cluster, name: str) -> bool:
+    return cluster.run("volume", "info", name, check=False).returncode == 0
+
+
+@contextlib.contextmanager
+def stall_salvage(cluster: Cluster, data: bytes) -> Iterator[psutil.Popen]:
+    """Yield a salvage of "source" to "copy" that waits for the paused daemon of its source."""
+    cluster.write_volume(cluster.create_volume("source", kind="block"), data)
+    survivor = lose_volume(cluster, "source")
+    with cluster.pause_daemons(survivor):
+        wait_until(lambda: cluster.get_node(survivor)["state"] != "up", "the pause was noticed")
+        salvage, _ = cluster.spawn("volume", "salvage", "source", "copy")
+        wait_until(lambda: has_volume(cluster, "copy"), "the copy existed")
+        wait_until(lambda: cluster.get_volume_info("copy")["attached"], "the copy was attached")
+        yield salvage
