@@ -23,4 +23,9 @@ and starts a new epoch, and checks only the index nodes that were created in it.
 A daemon that finds an error refuses the segment, and leaves it in place. Ending the anchor would heal the node sooner, but would turn a
 false alarm into a loss.
 
+## Cost
+
+None that five alternating runs of `ramvol bench` on three local nodes could show. Medians before and after, with the range before: 4 KiB writes 28,800 and
+29,400/s (26,800 to 34,900); the same at depth 64, 153,000 and 159,000/s (126,000 to 215,000); 1 MiB writes 1,460 and 1,470/s (1,280 to 1,760).
+
 Tests: `SegmentCorruption.*`, `test_segment_corruption.py`, the image `checksums.tar.xz`, and `segment_fuzzer`, which has no exemption any more.

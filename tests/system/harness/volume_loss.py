@@ -32,8 +32,8 @@ def stall_salvage(cluster: Cluster, data: bytes) -> Iterator[psutil.Popen]:
     cluster.write_volume(cluster.create_volume("source", kind="block"), data)
     survivor = lose_volume(cluster, "source")
     with cluster.pause_daemons(survivor):
-        wait_until(lambda: cluster.get_node(survivor)["state"] != "up", "the pause was noticed")
+        wait_until(lambda: bool(cluster.get_node(survivor)["state"] != "up"), "it was suspect")
         salvage, _ = cluster.spawn("volume", "salvage", "source", "copy")
         wait_until(lambda: has_volume(cluster, "copy"), "the copy existed")
-        wait_until(lambda: cluster.get_volume_info("copy")["attached"], "the copy was attached")
+        wait_until(lambda: bool(cluster.get_volume_info("copy")["attached"]), "it was attached")
         yield salvage
