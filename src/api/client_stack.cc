@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <climits>
 
@@ -15,6 +16,12 @@ namespace {
 
 // An operation fails within this time of the handshake that made it fail.
 constexpr Duration kWarningLifetime = 10s;
+
+// A root leader knows no version until the node has registered with it.
+bool may_lack_node_proof(const control::NodeSummary& node) {
+  return node.state() != control::NODE_DEAD &&
+         (node.version().empty() || node.version() == "0.1.0" || node.version() == "0.2.0");
+}
 
 std::string get_default_holder_name() {
   std::array<char, HOST_NAME_MAX + 1> host_name{};
@@ -106,9 +113,9 @@ void ClientStack::prepare_attach(const std::string& volume_name, const AttachOpt
     }
     const Duration time_left =
         options.busy_timeout - std::min(options.busy_timeout, loop_->get_time() - start_time);
-    const AttachRequest request{std::move(*route), options.mode == AttachMode::kWrite, time_left};
+    AttachRequest request{std::move(*route), options.mode == AttachMode::kWrite, time_left};
     if (const Result<void> check = check_owner(request); check || time_left == 0s) {
-      callback(check.map([&] { return request; }));
+      callback(check.map([&] { return std::move(request); }));
       return;
     }
     const Duration delay = std::min(time_left, kVolumeLookupInterval);
@@ -140,13 +147,17 @@ Result<std::shared_ptr<VolumeIo>> ClientStack::wait_for_attachment(
   });
 }
 
-Result<std::string> ClientStack::create_token(const VolumeRoute& route, bool is_read_only) const {
+Result<std::string> ClientStack::create_token(const VolumeRoute& route, bool is_read_only) {
   if (token_route_) {
     return make_error(
         ErrorCode::kPermissionDenied,
         "a token for volume={} can only be created with secret_file, not with a token", route.name);
   }
-  return encode_token(credential_.key, route, is_read_only);
+  const auto nodes = wait_for_result<std::vector<control::NodeSummary>>(
+      [&](const auto& callback) { root_client_->list_nodes(callback); });
+  RAMVOL_RETURN_IF_ERROR(nodes);
+  return encode_token(credential_.key, route, is_read_only,
+                      std::ranges::none_of(*nodes, may_lack_node_proof));
 }
 
 void ClientStack::report_seal(const std::string& volume_name) {

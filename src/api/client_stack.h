@@ -42,8 +42,9 @@ class ClientStack {
   void attach(const std::string& volume_name, const AttachOptions& options,
               Callback<std::shared_ptr<VolumeIo>> callback);
 
-  // Fails with kPermissionDenied without the cluster secret.
-  [[nodiscard]] Result<std::string> create_token(const VolumeRoute& route, bool is_read_only) const;
+  // Fails with kPermissionDenied without the cluster secret. Runs the loop, to ask the root whether
+  // every node can prove itself to the token's holder.
+  [[nodiscard]] Result<std::string> create_token(const VolumeRoute& route, bool is_read_only);
 
   // Calls start(callback), and runs the loop until that callback has run. For example:
   //   stack.wait_for_result<void>([&](auto callback) { volume->release_async(callback); });

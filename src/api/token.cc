@@ -5,6 +5,7 @@
 #include <absl/strings/strip.h>
 
 #include "base/error.h"
+#include "net/node_proof.h"
 
 namespace ramvol {
 namespace {
@@ -12,6 +13,10 @@ namespace {
 // The text is the prefix and, in base64url: a CRC32C of the rest, a TokenHeader, the members, a
 // TokenLayer and the members for each layer, and the volume name. Only the volume id, is_read_only
 // and the layers' ids are authenticated; the rest is a hint.
+// A last member with this id has the NodeKeyDigest as its incarnation. Earlier releases take it for
+// a learner that does not answer.
+constexpr ReplicaId kNodeKeyMemberId{UINT32_MAX};
+
 struct TokenHeader {
   Key key{};
   VolumeId volume_id{};
@@ -73,23 +78,39 @@ std::optional<Token> decode_records(Bytes input) {
                            [&](VolumeRoute& layer) { return consume_layer(input, layer); })) {
     return std::nullopt;
   }
+  Configuration& configuration = token.route.configuration;
+  if (configuration.member_count > 0 &&
+      configuration.get_members().back().replica_id == kNodeKeyMemberId) {
+    const Incarnation digest =
+        std::exchange(configuration.members[--configuration.member_count], {}).incarnation;
+    token.credential.node_key_digest = NodeKeyDigest{digest.high, digest.low};
+  }
   token.route.name = to_string_view(input);
   return token;
 }
 
 }  // namespace
 
-std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_read_only) {
+std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_read_only,
+                         bool verifies_nodes) {
+  Configuration configuration = route.configuration;
+  if (verifies_nodes) {
+    const NodeKeyDigest digest = net::derive_node_key_digest(secret);
+    configuration.member_count =
+        std::min<std::uint32_t>(configuration.member_count, kMaxMembers - 1);
+    configuration.add_member(
+        {.incarnation = {digest.high, digest.low}, .replica_id = kNodeKeyMemberId});
+  }
   TokenHeader header{.key = derive_credential(secret, {route.volume_id, is_read_only}).key,
                      .volume_id = route.volume_id,
                      .parameters = route.parameters,
                      .configuration_version = route.configuration.version,
                      .leader_hint = route.leader_hint,
-                     .member_count = static_cast<std::uint16_t>(route.configuration.member_count),
+                     .member_count = static_cast<std::uint16_t>(configuration.member_count),
                      .is_read_only = is_read_only};
   header.parameters.layer_count = static_cast<std::uint8_t>(route.layers.size());
   std::string records(to_string_view(get_record_bytes(header)));
-  records += to_string_view(std::as_bytes(route.configuration.get_members()));
+  records += to_string_view(std::as_bytes(configuration.get_members()));
   for (const VolumeRoute& layer : route.layers) {
     records += to_string_view(get_record_bytes(TokenLayer{
         derive_layer_key(secret, route.volume_id, layer.volume_id), layer.volume_id,

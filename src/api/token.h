@@ -15,8 +15,9 @@ struct Token {
   VolumeRoute route;
 };
 
-// Returns one line of URL-safe text.
-std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_read_only);
+// Returns one line of URL-safe text. With `verifies_nodes`, a client refuses daemons before 0.3.0.
+std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_read_only,
+                         bool verifies_nodes = true);
 
 // Detects a truncated or mistyped token. Only a node can tell whether the key is valid.
 Result<Token> decode_token(std::string_view text);

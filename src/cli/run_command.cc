@@ -84,7 +84,7 @@ class JobRun {
     for (const JobVolume& volume : volumes.list_volumes()) {
       warn_of_other_parameters(volume, options);
     }
-    const Result<void> result = execute_command(volumes);
+    Result<void> result = execute_command(volumes);
     if (!may_have_descendants_) {
       return result;
     }

@@ -7,9 +7,12 @@
 
 namespace ramvol::net {
 
-ConnectionProtocol::ConnectionProtocol(BufferPool& pool, const Hello& hello,
-                                       const Credential& credential)
+ConnectionProtocol::ConnectionProtocol(BufferPool& pool, Hello hello, const Credential& credential)
     : output_(pool), held_frames_(pool) {
+  if (credential.node_key_digest) {
+    hello.version = kNodeProofVersion;
+    expected_proof_ = std::make_unique<ExpectedProof>(ExpectedProof{*credential.node_key_digest});
+  }
   if (hello.transport_kind == TransportKind::kTls) {
     tls_session_ = std::make_unique<TlsSession>(hello, credential, output_);
   } else {
@@ -24,7 +27,7 @@ ConnectionProtocol::ConnectionProtocol(BufferPool& pool, const AcceptPolicy& pol
     : output_(pool), held_frames_(pool), accept_policy_(policy) {}
 
 Result<void> ConnectionProtocol::advance_handshake(Bytes& input) {
-  if (accept_policy_) {
+  if (!tls_session_ && !plaintext_handshake_) {  // The first byte selects it.
     if (input.empty()) {
       return {};
     }
@@ -33,7 +36,6 @@ Result<void> ConnectionProtocol::advance_handshake(Bytes& input) {
     } else {
       plaintext_handshake_ = make_acceptor_handshake(*accept_policy_, output_);
     }
-    accept_policy_.reset();
   }
   Handshake& handshake = tls_session_ ? *tls_session_ : *plaintext_handshake_;
   const std::size_t input_bytes = input.size();
@@ -49,8 +51,24 @@ Result<void> ConnectionProtocol::advance_handshake(Bytes& input) {
     return {};
   }
   uses_shared_memory_ = handshake.uses_shared_memory();
+  if (const std::optional<Key> binding = handshake.get_proof_binding()) {
+    RAMVOL_RETURN_IF_ERROR(start_node_proof(*binding));
+  }
   plaintext_handshake_.reset();
+  accept_policy_.reset();
   return release_held_frames();
+}
+
+// The initiator does not wait for the proof before it sends. Only a holder of its own token, who
+// has the same access, can read those frames.
+Result<void> ConnectionProtocol::start_node_proof(const Key& binding) {
+  if (expected_proof_) {
+    expected_proof_->binding = binding;
+    return {};
+  }
+  const NodeProof proof = create_node_proof(accept_policy_->secret, binding);
+  const iovec part = to_iovec(get_record_bytes(proof));
+  return encode_output({&part, 1}).map([](std::size_t) {});
 }
 
 Result<void> ConnectionProtocol::release_held_frames() {
@@ -63,6 +81,23 @@ Result<void> ConnectionProtocol::release_held_frames() {
 }
 
 Result<std::size_t> ConnectionProtocol::decode_input(Bytes& input, MutableBytes output) {
+  while (expected_proof_) {
+    auto& [digest, binding, proof, received_bytes] = *expected_proof_;
+    Result<std::size_t> byte_count =
+        decode_bytes(input, std::as_writable_bytes(std::span(&proof, 1)).subspan(received_bytes));
+    if (byte_count.value_or(0) == 0) {
+      return byte_count;
+    }
+    received_bytes += *byte_count;
+    if (received_bytes == sizeof(NodeProof)) {
+      RAMVOL_RETURN_IF_ERROR(verify_node_proof(proof, digest, binding));
+      expected_proof_.reset();
+    }
+  }
+  return decode_bytes(input, output);
+}
+
+Result<std::size_t> ConnectionProtocol::decode_bytes(Bytes& input, MutableBytes output) {
   if (tls_session_) {
     return tls_session_->decrypt_input(input, output);
   }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "net/handshake.h"
+#include "net/node_proof.h"
 #include "net/tls_session.h"
 
 namespace ramvol::net {
@@ -15,13 +16,15 @@ class ConnectionProtocol {
   static constexpr std::size_t kMaxHandshakeBytes = 4 * kKiB;
 
   // The initiator uses TLS if hello.transport_kind says so. The acceptor follows the initiator.
-  ConnectionProtocol(BufferPool& pool, const Hello& hello, const Credential& credential);
+  ConnectionProtocol(BufferPool& pool, Hello hello, const Credential& credential);
   ConnectionProtocol(BufferPool& pool, const AcceptPolicy& policy);
 
   // The initiator's principal, once the peer is authenticated.
   [[nodiscard]] const std::optional<Principal>& get_principal() const { return principal_; }
   // True if frames now pass unchanged, so that the socket can use the caller's memory directly.
-  [[nodiscard]] bool is_transparent() const { return principal_ && !tls_session_; }
+  [[nodiscard]] bool is_transparent() const {
+    return principal_ && !tls_session_ && !expected_proof_;
+  }
 
   // See Handshake. An acceptor keeps its answer once get_principal() is set.
   [[nodiscard]] bool uses_shared_memory() const {
@@ -33,7 +36,8 @@ class ConnectionProtocol {
   Result<void> advance_handshake(Bytes& input);
 
   // Consumes `input` after the handshake, and returns the number of frame bytes written to
-  // `output`. Returns 0 only when all of `input` has been delivered.
+  // `output`. Returns 0 only when all of `input` has been delivered. If the credential asks for a
+  // NodeProof, nothing is written before that is verified.
   Result<std::size_t> decode_input(Bytes& input, MutableBytes output);
 
   // Copies or encrypts up to `max_bytes` of frames into the output, and returns how many it took.
@@ -47,11 +51,21 @@ class ConnectionProtocol {
   }
 
  private:
+  struct ExpectedProof {
+    NodeKeyDigest digest;
+    Key binding{};
+    NodeProof proof;
+    std::size_t received_bytes = 0;
+  };
+
+  Result<void> start_node_proof(const Key& binding);
   Result<void> release_held_frames();
+  Result<std::size_t> decode_bytes(Bytes& input, MutableBytes output);
 
   ByteQueue output_;
   ByteQueue held_frames_;
-  std::optional<AcceptPolicy> accept_policy_;  // Until the first byte selects the handshake.
+  std::optional<AcceptPolicy> accept_policy_;  // Until the end of the handshake.
+  std::unique_ptr<ExpectedProof> expected_proof_;
   std::unique_ptr<Handshake> plaintext_handshake_;
   std::unique_ptr<TlsSession> tls_session_;
   std::size_t handshake_bytes_ = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <initializer_list>
+#include <optional>
 #include <string_view>
 
 #include "base/runtime.h"
@@ -9,10 +10,13 @@
 
 namespace ramvol {
 
+using NodeKeyDigest = RandomId<struct NodeKeyDigestTag>;
+
 // What one side of a connection can prove.
 struct Credential {
   Principal principal;  // By default, a holder of the cluster secret.
   Key key{};            // The cluster secret, or the token key of `principal`.
+  std::optional<NodeKeyDigest> node_key_digest;  // Of a token. See node_proof.h.
 };
 
 // Returns the HMAC-SHA256 of `label`, a zero byte and the concatenated `parts`.

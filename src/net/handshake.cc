@@ -47,6 +47,11 @@ Proofs compute_proofs(const Key& key, const Hello& hello, const Key& nonce) {
           compute_hmac(key, "initiator of rings", {get_record_bytes(hello), nonce})};
 }
 
+// A relay cannot use the Hello for another session, since that names an address and a transport.
+std::optional<Key> select_proof_binding(const Hello& hello, const Proofs& proofs) {
+  return hello.version == kNodeProofVersion ? std::optional(proofs.acceptor) : std::nullopt;
+}
+
 Result<void> verify_proof(const Key& proof, const Key& expected_proof) {
   if (CRYPTO_memcmp(proof.data(), expected_proof.data(), proof.size()) != 0) {
     return make_error(ErrorCode::kPermissionDenied, "{}", kKeyMismatchMessage);
@@ -86,6 +91,8 @@ class InitiatorHandshake final : public Handshake {
     return hello_.transport_kind == TransportKind::kSharedMemory && !has_rings_;
   }
 
+  [[nodiscard]] std::optional<Key> get_proof_binding() const override { return binding_; }
+
   void record_rings() override { has_rings_ = true; }
 
  private:
@@ -96,6 +103,7 @@ class InitiatorHandshake final : public Handshake {
     }
     const Proofs proofs = compute_proofs(credential_.key, hello_, challenge.nonce);
     RAMVOL_RETURN_IF_ERROR(verify_proof(challenge.acceptor_proof, proofs.acceptor));
+    binding_ = select_proof_binding(hello_, proofs);
     requests_rings_ = uses_shared_memory();
     output_.append_bytes(requests_rings_ ? proofs.ring_initiator : proofs.initiator);
     has_sent_proof_ = true;
@@ -106,6 +114,7 @@ class InitiatorHandshake final : public Handshake {
   Credential credential_;
   ByteQueue& output_;
   RecordAssembler<Challenge> challenge_;
+  std::optional<Key> binding_;
   bool has_sent_proof_ = false;
   bool has_rings_ = false;
   bool requests_rings_ = false;
@@ -138,6 +147,7 @@ class AcceptorHandshake final : public Handshake {
   }
 
   [[nodiscard]] bool uses_shared_memory() const override { return uses_shared_memory_; }
+  [[nodiscard]] std::optional<Key> get_proof_binding() const override { return binding_; }
 
  private:
   Result<void> answer_hello(const Hello& hello) {
@@ -152,6 +162,7 @@ class AcceptorHandshake final : public Handshake {
     challenge.nonce = generate_key();
     proofs_ = compute_proofs(credential.key, hello, challenge.nonce);
     challenge.acceptor_proof = proofs_.acceptor;
+    binding_ = select_proof_binding(hello, proofs_);
     output_.append_bytes(get_record_bytes(challenge));
     claimed_principal_ = credential.principal;
     may_request_rings_ = hello.transport_kind == TransportKind::kSharedMemory;
@@ -164,6 +175,7 @@ class AcceptorHandshake final : public Handshake {
   RecordAssembler<Key> proof_;
   std::optional<Principal> claimed_principal_;
   Proofs proofs_{};
+  std::optional<Key> binding_;
   bool may_request_rings_ = false;
   bool uses_shared_memory_ = false;
 };

@@ -30,6 +30,10 @@ class Handshake {
   // authenticated, and nothing while more input is needed. An initiator starts with empty input.
   virtual Result<std::optional<Principal>> advance_handshake(Bytes& input) = 0;
 
+  // Once the peer is authenticated, and if the Hello asks for a NodeProof: returns a value that
+  // both sides share, and that no other session has, even one that a relay holds with the same key.
+  [[nodiscard]] virtual std::optional<Key> get_proof_binding() const = 0;
+
   // On an initiator, returns whether input may come with the descriptor of the rings. On an
   // acceptor, returns whether its last output should.
   [[nodiscard]] virtual bool uses_shared_memory() const { return false; }

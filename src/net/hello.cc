@@ -22,7 +22,8 @@ Hello make_hello(const Principal& principal, TransportKind transport_kind,
 
 HelloVerdict check_hello(const Hello& hello, TransportKind transport_kind,
                          const AcceptPolicy& policy) {
-  if (hello.magic != kHandshakeMagic || hello.version != kHandshakeVersion ||
+  if (hello.magic != kHandshakeMagic ||
+      (hello.version != kHandshakeVersion && hello.version != kNodeProofVersion) ||
       hello.access < Access::kCluster || hello.access > Access::kReadOnlyToken) {
     return HelloVerdict::kUnsupported;
   }
@@ -52,7 +53,9 @@ Credential derive_claimed_credential(const Hello& hello, const Key& secret) {
 
 Error make_verdict_error(HelloVerdict verdict, const Hello& hello) {
   std::string cause = fmt::format("the node does not support handshake version={}", hello.version);
-  if (verdict == HelloVerdict::kWrongNode) {
+  if (verdict == HelloVerdict::kUnsupported && hello.version == kNodeProofVersion) {
+    cause += "; after a rollback below release 0.3.0, create the token again";
+  } else if (verdict == HelloVerdict::kWrongNode) {
     cause = fmt::format("address={} is not an address of the node; use the one that it advertises",
                         hello.node_address);
   } else if (verdict == HelloVerdict::kWrongTransport) {

@@ -17,6 +17,7 @@ enum class Access : std::uint8_t { kCluster = 1, kReadWriteToken = 2, kReadOnlyT
 
 inline constexpr std::array<char, 4> kHandshakeMagic = {'r', 'm', 'v', 'l'};
 inline constexpr std::uint16_t kHandshakeVersion = 1;
+inline constexpr std::uint16_t kNodeProofVersion = 2;  // The same, followed by a NodeProof.
 
 struct Hello {
   std::array<char, 4> magic = kHandshakeMagic;

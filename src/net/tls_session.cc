@@ -168,6 +168,18 @@ Result<std::optional<Principal>> TlsSession::advance_handshake(Bytes& input) {
                     kKeyMismatchMessage, hello_.node_address, cause);
 }
 
+std::optional<Key> TlsSession::get_proof_binding() const {
+  constexpr std::string_view kLabel = "EXPORTER-ramvol-node-proof";
+  if (hello_.version != kNodeProofVersion) {
+    return std::nullopt;
+  }
+  Key binding{};
+  RAMVOL_CHECK(SSL_export_keying_material(ssl_, reinterpret_cast<unsigned char*>(binding.data()),
+                                          binding.size(), kLabel.data(), kLabel.size(), nullptr, 0,
+                                          /*use_context=*/0) == 1);
+  return binding;
+}
+
 Result<void> TlsSession::write_records(Bytes plaintext) {
   if (plaintext.empty()) {
     return {};

@@ -34,6 +34,7 @@ class TlsSession final : public Handshake {
   ~TlsSession() override;
 
   Result<std::optional<Principal>> advance_handshake(Bytes& input) override;
+  [[nodiscard]] std::optional<Key> get_proof_binding() const override;
 
   // Writes full records, and leaves the rest in `record` for the next call or finish_record().
   Result<void> encrypt_bytes(Bytes plaintext, RecordBuffer& record);
