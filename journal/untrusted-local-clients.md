@@ -43,4 +43,4 @@ the last reference runs the file's release in the caller. A TCP socket with `SO_
 
 Without `SO_OOBINLINE` the peek skips an urgent byte, and the read then discards it with its descriptors. The peek costs one system
 call for each read of the socket; rings read it only after a sleep. One window remains: a daemon that is killed releases what is
-unread at that moment itself. It does not linger then, but another kind of release could delay its exit.
+unread at that moment itself. It does not linger then, but another kind of release can delay its exit, so the anchor [does not wait for that](bug-client-delays-daemon-exit.md).

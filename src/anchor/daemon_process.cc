@@ -11,6 +11,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "anchor/exiting_process.h"
 #include "base/error.h"
 #include "base/socket_pair.h"
 #include "base/thread_priority.h"
@@ -151,10 +152,16 @@ void DaemonProcess::kill_child(DaemonExit exit) {
   }
 }
 
-std::optional<DaemonExit> DaemonProcess::reap_child() {
+std::optional<DaemonExit> DaemonProcess::reap_child(Duration now) {
   int wait_status = 0;
   if (waitpid(pid_, &wait_status, WNOHANG) != pid_) {
-    return std::nullopt;
+    const std::optional<int> pending_status = read_pending_exit_status(pid_);
+    exit_deadline_ =
+        pending_status ? std::optional(exit_deadline_.value_or(now + kExitTimeout)) : std::nullopt;
+    if (!exit_deadline_ || now < *exit_deadline_) {
+      return std::nullopt;
+    }
+    wait_status = *pending_status;
   }
   is_reaped_ = true;
   receive_messages(progress_time_);  // Its last message may give the reason.

@@ -40,6 +40,8 @@ class DaemonProcess {
  public:
   enum class State : std::uint8_t { kLoading, kLoaded, kRecovering, kReady };
 
+  static constexpr Duration kExitTimeout = 200ms;
+
   // The child receives SIGKILL when the calling thread exits. A failed exec() is reported as an
   // exit of the child.
   static Result<std::unique_ptr<DaemonProcess>> spawn(std::shared_ptr<DaemonBinary> binary,
@@ -70,7 +72,11 @@ class DaemonProcess {
   void fail(std::string description);
 
   // Returns the exit once every thread of the child is gone, so that none can store any more.
-  std::optional<DaemonExit> reap_child();
+  // A child that has left its address space but does not finish its exit counts as gone after
+  // kExitTimeout. The caller must reap it later.
+  std::optional<DaemonExit> reap_child(Duration now);
+  // Returns when reap_child() must be called although no signal has arrived, if ever.
+  [[nodiscard]] std::optional<Duration> get_exit_deadline() const { return exit_deadline_; }
 
  private:
   DaemonProcess(std::shared_ptr<DaemonBinary> binary, pid_t pid, FileDescriptor channel,
@@ -87,6 +93,7 @@ class DaemonProcess {
   Duration ready_time_{};
   std::string reported_failure_;
   std::optional<DaemonExit> forced_exit_;
+  std::optional<Duration> exit_deadline_;
 };
 
 }  // namespace ramvol

@@ -108,6 +108,9 @@ void Supervisor::wait_for_event(int signal_descriptor) {
   Duration deadline = daemon_ ? get_time() + kMaxWait : restart_time_;
   std::vector<pollfd> descriptors = {{.fd = signal_descriptor, .events = POLLIN}};
   for (const DaemonProcess* process : {daemon_.get(), candidate_.get()}) {
+    if (process != nullptr) {
+      deadline = std::min(deadline, process->get_exit_deadline().value_or(deadline));
+    }
     if (process != nullptr && !process->is_killed()) {
       descriptors.push_back({.fd = process->get_channel(), .events = POLLIN});
       deadline = std::min(deadline, process->get_progress_time() + get_timeout(*process));
@@ -124,7 +127,7 @@ std::optional<DaemonExit> Supervisor::poll_process(DaemonProcess& process) {
   if (get_time() >= process.get_progress_time() + timeout) {
     process.fail(fmt::format("made no progress for {} and was killed", format_duration(timeout)));
   }
-  return process.reap_child();
+  return process.reap_child(get_time());
 }
 
 void Supervisor::poll_daemon() {

@@ -1,8 +1,8 @@
 // Keeps one daemon running on the node's segment: restarts, crash-loop backoff, the progress
 // timeout, and upgrades with rollback. Single-threaded.
 //
-// Only `daemon_` is ever sent the segment, and it is replaced only after it has been reaped. So at
-// most one process can store to the segment.
+// Only `daemon_` is ever sent the segment, and it is replaced only after it has left its address
+// space. So at most one process can store to the segment.
 #pragma once
 
 #include <functional>

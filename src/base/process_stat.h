@@ -16,7 +16,9 @@ enum class StatField : std::uint8_t {
   kSystemTime = 15,
   kChildUserTime = 16,
   kChildSystemTime = 17,
+  kVirtualBytes = 23,
   kCpu = 39,
+  kExitStatus = 52,
 };
 
 // Returns nothing if `text` ends before `field`.
