@@ -23,6 +23,10 @@ struct InitOptions {
   std::uint32_t cell_size = ControlTuning{}.cell_size;
 };
 
+struct RecoveryOptions {
+  bool is_forced = false;
+};
+
 struct UpgradeOptions {
   std::string daemon_path;
   double nodes_per_second = 20;
@@ -101,10 +105,11 @@ Result<void> run_init(CommandContext& context, const InitOptions& options) {
   return {};
 }
 
-Result<void> run_recover_root(CommandContext& context) {
+Result<void> run_recover_root(CommandContext& context, const RecoveryOptions& options) {
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
-  const auto epoch = client->call_root<std::uint64_t>(&RootClient::recover_root);
+  const auto epoch =
+      client->call_root<std::uint64_t>(&RootClient::start_root_recovery, options.is_forced);
   RAMVOL_RETURN_IF_ERROR(epoch);
   print_result(context, {{"root_epoch", *epoch}},
                fmt::format("Recovered the root group with root_epoch={}", *epoch));
@@ -264,10 +269,11 @@ void add_cluster_commands(CommandLine& command_line) {
   add_configure_command(command_line);
   add_init_command(command_line);
   add_upgrade_command(command_line);
-  command_line
-      .add_command("cluster recover-root", "Replace a root group that has lost its majority",
-                   run_recover_root)
-      .footer("The new root group rebuilds its records from the nodes. No volume is changed.");
+  auto [command, options] = command_line.add_command(
+      "cluster recover-root", "Replace a root group that has lost its majority", run_recover_root);
+  command.add_flag("--force", options.is_forced,
+                   "Also if most nodes are silent; they must be gone for good");
+  command.footer("The new root group rebuilds its records from the nodes. No volume is changed.");
 }
 
 }  // namespace ramvol

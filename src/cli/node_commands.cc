@@ -16,6 +16,7 @@ struct NodeOptions {
   std::string node_name;
   bool is_detached = false;
   bool is_cancellation = false;
+  bool selects_unknown_nodes = false;
 };
 
 Result<void> run_node_list(CommandContext& context) {
@@ -118,8 +119,16 @@ Result<void> run_drain(CommandContext& context, const NodeOptions& options) {
 }
 
 Result<void> run_remove(CommandContext& context, const NodeOptions& options) {
+  if (options.node_name.empty() && !options.selects_unknown_nodes) {
+    return make_error(ErrorCode::kInvalidArgument, "NAME or --unknown is required");
+  }
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
+  if (options.selects_unknown_nodes) {
+    RAMVOL_RETURN_IF_ERROR(client->call_root<void>(&RootClient::remove_unknown_nodes));
+    print_result(context, {{"name", nullptr}, {"removed", true}}, "Removed the unknown nodes");
+    return {};
+  }
   RAMVOL_RETURN_IF_ERROR(client->call_root<void>(&RootClient::remove_node, options.node_name));
   print_result(context, {{"name", options.node_name}, {"removed", true}},
                "Removed node " + options.node_name);
@@ -138,7 +147,11 @@ void add_drain_command(CommandLine& command_line) {
 void add_remove_command(CommandLine& command_line) {
   auto [command, options] = command_line.add_command(
       "node remove", "Forget a drained or dead node, and its memory, for good", run_remove);
-  command.add_option("NAME", options.node_name, "Node name")->required();
+  CLI::Option* name = command.add_option("NAME", options.node_name, "Node name");
+  command
+      .add_flag("--unknown", options.selects_unknown_nodes,
+                "The nodes that have not reported since recover-root, and are not listed")
+      ->excludes(name);
   command.footer("A volume with two of its three replicas on removed nodes is lost.");
 }
 

@@ -144,6 +144,16 @@ std::vector<TableRow> summarize_cluster(const control::ClusterStatus& status) {
                     fmt::format("{} ({}{})", format_count(count, "volume"),
                                 absl::StrJoin(names, ", "), count > names.size() ? ", ..." : "")});
   }
+  if (status.unreported_node_count() != 0) {
+    const std::uint32_t unknown_count = status.unknown_node_count();
+    rows.push_back(
+        {"Recovery",
+         fmt::format("{} yet to report or be removed{}; no older sealed volume is freed until then",
+                     format_count(status.unreported_node_count(), "node"),
+                     unknown_count == 0 ? ""
+                                        : fmt::format(" ({} with 'ramvol node remove --unknown')",
+                                                      unknown_count))});
+  }
   if (const auto& upgrade = status.upgrade(); upgrade.state() == control::UPGRADE_RUNNING) {
     rows.push_back(
         {"Upgrade", fmt::format("{} of {} nodes run {}{}{}", upgrade.upgraded_count(),

@@ -27,6 +27,10 @@ void LeaderFinder::add_address(const Address& address) {
 }
 
 void LeaderFinder::add_view(const control::ClusterView& view) {
+  // A node starts a search with its own view, and passes that sample on to new anchors.
+  if (options_.is_node && !is_searching_) {
+    view_.clear_other_addresses();
+  }
   merge_view(view_, view);
   if (view.cluster_id() != view_.cluster_id()) {
     return;

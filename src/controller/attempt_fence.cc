@@ -35,7 +35,7 @@ std::optional<AttemptFence::Admission> AttemptFence::admit_request(control::Requ
     operation = std::make_shared<Operation>();
     check_times_.emplace_back(now + kOperationRetentionMargin, attempt.operation_id());
   }
-  if (attempt.number() < operation->latest_number) {
+  if (attempt.number() <= operation->latest_number) {
     return std::nullopt;
   }
   *operation = {attempt.number(), now + time_left + kOperationRetentionMargin};

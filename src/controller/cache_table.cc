@@ -67,6 +67,12 @@ void CacheTable::record_use(const std::string& key) {
   }
 }
 
+void CacheTable::erase_key_of(VolumeId volume_id) {
+  if (const std::string* key = find_key(volume_id)) {
+    erase_key(std::string(*key));
+  }
+}
+
 void CacheTable::erase_key(const std::string& key) {
   Entry entry = std::move(entries_.extract(key).mapped());
   remove_from_indexes(entry.record);

@@ -36,6 +36,8 @@ class CacheTable {
   // Restarts the ttl of an existing key.
   void record_use(const std::string& key);
   void erase_key(const std::string& key);
+  // Does nothing if no key names the volume.
+  void erase_key_of(VolumeId volume_id);
 
  private:
   void add_to_indexes(const control::CacheRecord& record);

@@ -57,6 +57,9 @@ bool ClusterState::load_next_records() {
     if (record.has_cluster()) {
       record_ = record.cluster();
       record_location_ = location;
+      if (epoch_ > 1 && !record_.has_recovery()) {  // A root of an earlier release has served them.
+        record_.mutable_recovery()->set_serves_names(true);
+      }
     } else if (record.has_node()) {
       load_node(location, record.node());
     } else if (record.has_volume()) {
@@ -96,6 +99,7 @@ void ClusterState::load_volume(RecordLocation location, const control::VolumeRec
             .lineage = record.lineage(),
             .location = location};
   volume.answers_retries = record.answers_retries();
+  volume.may_hide_majority = may_hide_majority_ && is_from_earlier_epoch(volume.volume_id);
   volume.replicas.reserve(record.replicas_size());
   for (const control::ReplicaRecord& stored : record.replicas()) {
     // The record of the node may be on a later page.
@@ -172,6 +176,31 @@ std::uint64_t ClusterState::allocate_sequence() {
 void ClusterState::set_upgrade(control::UpgradeRecord upgrade) {
   *record_.mutable_upgrade() = std::move(upgrade);
   store_cluster_record();
+}
+
+void ClusterState::set_recovery(const control::RecoveryRecord& recovery) {
+  const bool was_complete = has_complete_inventory();
+  *record_.mutable_recovery() = recovery;
+  store_cluster_record();
+  if (has_complete_inventory() != was_complete) {
+    ++view_version_;
+    reassess_inherited_volumes();
+  }
+}
+
+void ClusterState::set_may_hide_majority(bool may_hide_majority) {
+  if (std::exchange(may_hide_majority_, may_hide_majority) != may_hide_majority) {
+    reassess_inherited_volumes();
+  }
+}
+
+void ClusterState::reassess_inherited_volumes() {
+  for (auto& [volume_id, volume] : volumes_) {
+    if (is_from_earlier_epoch(volume_id)) {
+      volume.may_hide_majority = may_hide_majority_;
+      mark_dirty(volume);
+    }
+  }
 }
 
 std::uint32_t ClusterState::get_feature_level() const {
@@ -320,6 +349,7 @@ Volume* ClusterState::find_deleted_volume(const std::string& request_key, const 
 const Volume& ClusterState::get_root_volume() { return volumes_.at(get_root_volume_id(epoch_)); }
 
 Volume& ClusterState::add_volume(Volume volume) {
+  volume.may_hide_majority = may_hide_majority_ && is_from_earlier_epoch(volume.volume_id);
   const auto [entry, is_new] = volumes_.emplace(volume.volume_id, std::move(volume));
   RAMVOL_CHECK(is_new);
   account_volume(entry->second, 1);

@@ -52,6 +52,16 @@ class ClusterState {
   [[nodiscard]] const control::UpgradeRecord& get_upgrade() const { return record_.upgrade(); }
   void set_upgrade(control::UpgradeRecord upgrade);
 
+  [[nodiscard]] const control::RecoveryRecord& get_recovery() const { return record_.recovery(); }
+  // Marks every volume as dirty once the recovery is complete.
+  void set_recovery(const control::RecoveryRecord& recovery);
+  [[nodiscard]] bool serves_names() const { return epoch_ == 1 || get_recovery().serves_names(); }
+  [[nodiscard]] bool has_complete_inventory() const {
+    return epoch_ == 1 || get_recovery().is_complete();
+  }
+  // Says whether the nodes that have not reported since a recovery suffice for a group's majority.
+  void set_may_hide_majority(bool may_hide_majority);
+
   [[nodiscard]] std::uint32_t get_feature_level() const;
   // Does nothing unless `feature_level` is higher.
   void raise_feature_level(std::uint32_t feature_level);
@@ -135,6 +145,7 @@ class ClusterState {
   void account_volume(Volume& volume, int sign);
   void load_node(RecordLocation location, const control::NodeRecord& record);
   void load_volume(RecordLocation location, const control::VolumeRecord& record);
+  void reassess_inherited_volumes();
   void store_cluster_record();
   void store_node(Node& node);
   void store_volume(Volume& volume);
@@ -144,6 +155,7 @@ class ClusterState {
   std::size_t cell_size_;
   control::ClusterRecord record_;
   RecordLocation record_location_;
+  bool may_hide_majority_ = true;
 
   std::map<Incarnation, Node> nodes_;
   std::map<std::string, Node*> nodes_by_name_;

@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "base/units.h"
 #include "control/control_tuning.h"
 #include "control/limits.h"
 #include "controller/cache_publisher.h"
@@ -13,16 +14,34 @@
 #include "controller/volume_lifetime.h"
 
 namespace ramvol {
+namespace {
+
+Duration get_timeout(const control::Request& request) {
+  return std::clamp<Duration>(Duration(request.timeout_ns()), 0s, 1h);
+}
+
+// Even a known name is unsafe after a recovery: a deleted volume with that name may report first.
+bool needs_inventories(const control::Request& request) {
+  return request.has_create_volume() || request.has_clone_volume() ||
+         request.has_find_volume_name() || request.has_inspect_volume_name() ||
+         request.has_list_volumes_after() || request.has_delete_volume_id() ||
+         request.has_update_volume() || request.has_publish_cache() || request.has_delete_cache() ||
+         request.has_find_cache_key() || request.has_list_caches_after();
+}
+
+}  // namespace
 
 Controller::Parts::Parts(ControllerContext& context, const control::ClusterView& view)
     : membership(context, view),
+      recovery(context),
       creator(context, membership),
       rebuilder(context),
       reconciler(context, creator, rebuilder),
       upgrader(context, membership),
       refresher(context, membership),
       summarizer(context, reconciler, rebuilder, upgrader) {
-  membership.registration_observer = [this](const Node& node) {
+  membership.registration_observer = [this](Node& node) {
+    recovery.handle_registration(node);
     upgrader.handle_registration(node);
     rebuilder.retry_blocked_volumes();
   };
@@ -106,6 +125,28 @@ void Controller::handle_request(const RequestOrigin& origin, const Principal& pr
     return refuse_attempt(origin);
   }
   context_.open_requests.insert(origin);
+  if (state_.serves_names() || !needs_inventories(request)) {
+    return dispatch_request(principal, {origin, std::move(request), *admission});
+  }
+  const Duration timeout = get_timeout(request);
+  pending_answers_.add_step(timeout, [=, this, deadline = context_.runtime.get_time() + timeout](
+                                         bool is_overdue) mutable {
+    if (state_.serves_names()) {
+      request.set_timeout_ns((deadline - context_.runtime.get_time()).count());
+      dispatch_request(principal, {origin, request, *admission});
+    } else if (is_overdue) {
+      context_.respond_done(origin, make_error(ErrorCode::kNoQuorum,
+                                               "the recovered root group waits up to {} for the "
+                                               "nodes to report their volumes; try again",
+                                               format_duration(context_.tuning.dead_timeout)));
+    }
+    return state_.serves_names() || is_overdue;
+  });
+}
+
+void Controller::dispatch_request(const Principal& principal, RequestQueue::Entry entry) {
+  const RequestOrigin origin = entry.origin;
+  const control::Request& request = entry.request;
   switch (request.body_case()) {
     case control::Request::kLocateVolumeId:
       return respond_with_route(origin, {},
@@ -119,13 +160,13 @@ void Controller::handle_request(const RequestOrigin& origin, const Principal& pr
     case control::Request::kPublishCache:
     case control::Request::kDeleteCache:
     case control::Request::kInspectVolumeName:
-      return volume_requests_.add_request({origin, std::move(request), *admission});
+      return volume_requests_.add_request(std::move(entry));
     case control::Request::kListVolumesAfter:
     case control::Request::kListCachesAfter:
     case control::Request::kListNodes:
     case control::Request::kListNodeCounters:
     case control::Request::kGetStatus:
-      return listing_requests_.add_request({origin, std::move(request), *admission});
+      return listing_requests_.add_request(std::move(entry));
     default:
       return start_request(origin, request);
   }
@@ -166,7 +207,7 @@ void Controller::start_queued_requests(RequestQueue& queue) {
 
 void Controller::start_request(const RequestOrigin& origin, const control::Request& request) {
   Parts& parts = *parts_;
-  const Duration timeout = std::clamp<Duration>(Duration(request.timeout_ns()), 0s, 1h);
+  const Duration timeout = get_timeout(request);
   switch (request.body_case()) {
     case control::Request::kCreateVolume:
       return parts.creator.create_volume(origin, request.create_volume(), timeout);
@@ -178,10 +219,7 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
     case control::Request::kListCachesAfter:
       return start_clone_request(origin, request, timeout);
     case control::Request::kDeleteVolumeId:
-      if (const auto volume = find_active_volume(VolumeId{request.delete_volume_id()})) {
-        delete_volume_on_request(state_, **volume);
-      }
-      return context_.respond_done(origin, {});
+      return delete_volume_by_id(origin, VolumeId{request.delete_volume_id()});
     case control::Request::kInspectVolumeName:
       return inspect_volume(origin, request.inspect_volume_name());
     case control::Request::kListVolumesAfter:
@@ -197,6 +235,7 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
     case control::Request::kGetStatus:
       return respond_after_refresh(origin, {}, [&](auto& out) {
         *out.mutable_status() = parts.summarizer.summarize_cluster(parts.membership.get_view());
+        parts.recovery.describe_recovery(*out.mutable_status());
       });
     case control::Request::kDrainNode:
       return context_.respond_done(origin,
@@ -204,6 +243,9 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
                                                                request.drain_node().is_draining()));
     case control::Request::kRemoveNodeName:
       return remove_node(origin, request.remove_node_name(), request.attempt().operation_id());
+    case control::Request::kRemoveUnknownNodes:
+      parts.recovery.remove_unknown_nodes();
+      return context_.respond_done(origin, {});
     case control::Request::kStartUpgrade:
       return context_.respond_done(origin, parts.upgrader.start_upgrade(request.start_upgrade()));
     case control::Request::kCancelUpgrade:
@@ -228,6 +270,16 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
                              "the root leader runs version={}, which does not know this request",
                              RAMVOL_VERSION));
   }
+}
+
+void Controller::delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id) {
+  const Result<Volume*> volume = find_active_volume(volume_id);
+  if (volume) {
+    delete_volume_on_request(state_, **volume);
+  } else if (volume.error().code == ErrorCode::kNoQuorum && !state_.has_complete_inventory()) {
+    return context_.respond(origin, encode_error(volume.error()));
+  }
+  context_.respond_done(origin, {});
 }
 
 Result<Volume*> Controller::find_active_volume(const std::string& name) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "controller/pending_answers.h"
+#include "controller/recovery_tracker.h"
 #include "controller/refresher.h"
 #include "controller/request_queue.h"
 #include "controller/summarizer.h"
@@ -51,6 +52,7 @@ class Controller {
     Parts(ControllerContext& context, const control::ClusterView& view);
 
     Membership membership;
+    RecoveryTracker recovery;
     VolumeCreator creator;
     Rebuilder rebuilder;
     Reconciler reconciler;
@@ -60,6 +62,8 @@ class Controller {
   };
 
   void load_next_records();
+  void dispatch_request(const Principal& principal, RequestQueue::Entry entry);
+  void delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id);
   void refuse_attempt(const RequestOrigin& origin);
   void start_queued_requests(RequestQueue& queue);
   void start_request(const RequestOrigin& origin, const control::Request& request);

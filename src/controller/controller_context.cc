@@ -42,7 +42,7 @@ void ControllerContext::send_creation(const Volume& volume, const PlacedReplica&
   create.set_volume_id(get_value(volume.volume_id));
   create.set_replica_id(get_value(replica.replica_id));
   create.set_parameters(encode_record(volume.parameters));
-  create.set_label(volume.label.SerializeAsString());
+  create.set_label(encode_replica_label(volume.label, volume.request_key, volume.lineage));
   for (const VolumeId layer_id : volume.get_layer_ids()) {
     create.add_layer_ids(get_value(layer_id));
   }

@@ -36,7 +36,7 @@ void Membership::check_node(Node& node) {
     if (node.record.is_removed()) {
       return;
     }
-    if (node.volume_ids.empty() && !node.is_being_probed) {
+    if (node.volume_ids.empty() && !node.is_being_probed && state_.has_complete_inventory()) {
       state_.erase_node(node);
     } else {
       schedule_check(node, tuning.heartbeat_interval);

@@ -40,14 +40,19 @@ const control::ClusterView& Membership::get_view() {
     const Volume& root = state_.get_root_volume();
     view_.set_configuration(encode_configuration(root.get_configuration()));
     view_.set_feature_level(state_.get_feature_level());
-    view_.set_node_count(static_cast<std::uint32_t>(state_.get_node_counts().total_count));
-    // Incarnations are random, so the first ones are a uniform sample, and a stable one.
+    // The next recovery must also wait for the nodes that this one has not heard of.
+    const control::RecoveryRecord& recovery = state_.get_recovery();
+    const bool may_lack_nodes = !recovery.is_complete() && !recovery.ignores_unknown_nodes();
+    view_.set_node_count(std::max<std::uint32_t>(
+        state_.get_node_counts().total_count, may_lack_nodes ? recovery.previous_node_count() : 0));
+    // Incarnations are random, so the first ones are a uniform sample, and a stable one. It has the
+    // dead nodes too, because `cluster recover-root` needs a majority of it.
     view_.clear_other_addresses();
     for (const auto& [incarnation, node] : state_.get_nodes()) {
       if (std::cmp_equal(view_.other_addresses_size(), ControlTuning::kAddressSampleSize)) {
         break;
       }
-      if (!node.is_dead_or_gone()) {
+      if (!node.is_gone()) {
         view_.add_other_addresses(node.record.address());
       }
     }
@@ -67,7 +72,10 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   if (node == nullptr && report.has_registration()) {
     node = open_session(connection_id, report.registration());
   }
-  if (node == nullptr) {
+  if (node != nullptr) {
+    apply_previous_records(report);
+  }
+  if (node == nullptr || node->is_gone()) {
     return;
   }
   node->last_report_time = clock_.get_elapsed();
@@ -177,10 +185,18 @@ std::optional<std::string> Membership::admit_node(const control::Registration& r
   if (state_.get_node_counts().total_count >= kMaxNodeCount) {
     return fmt::format("the cluster has its maximum of {} nodes", kMaxNodeCount);
   }
-  if (Node* other = state_.find_node_by_name(registration.name())) {
-    if (other->liveness < Liveness::kSuspect ||
-        (!other->is_refusing && !other->is_dead_or_gone() &&
-         get_silence(*other) < context_.tuning.suspect_timeout)) {
+  // A node that has lost its name under an earlier root does not take it back.
+  const std::string unique_name = make_unique_node_name(registration.name(), incarnation);
+  Node* other = state_.find_node_by_name(registration.name());
+  const bool is_name_in_use =
+      other != nullptr && (other->liveness < Liveness::kSuspect ||
+                           (!other->is_refusing && !other->is_dead_or_gone() &&
+                            get_silence(*other) < context_.tuning.suspect_timeout));
+  const bool takes_unique_name =
+      state_.find_node_by_name(unique_name) != nullptr ||
+      (is_name_in_use && registration.previous_node_count() > 0 && state_.serves_names());
+  if (other != nullptr && !takes_unique_name) {
+    if (is_name_in_use) {
       return fmt::format("name={} belongs to the running node at {}", other->get_name(),
                          other->address);
     }
@@ -196,7 +212,7 @@ std::optional<std::string> Membership::admit_node(const control::Registration& r
   }
   Node& node = state_.find_or_add_node(incarnation, address);
   state_.update_node(node, [&] {
-    node.record.set_name(registration.name());
+    node.record.set_name(takes_unique_name ? unique_name : registration.name());
     node.record.set_failure_domain(registration.failure_domain());
     node.record.set_segment_bytes(registration.segment_bytes());
     node.record.set_capacity_bytes(registration.capacity_bytes());

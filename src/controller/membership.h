@@ -51,7 +51,7 @@ class Membership {
 
   // Called with each view that a probed node returns.
   ViewObserver view_observer;
-  std::function<void(const Node&)> registration_observer;
+  std::function<void(Node&)> registration_observer;
 
  private:
   Node* open_session(ConnectionId connection_id, const control::Registration& registration);
@@ -63,6 +63,9 @@ class Membership {
   void close_session(Node& node);
   void reject_session(ConnectionId connection_id, const std::string& reason, bool is_permanent);
   void send_view(Node& node);
+
+  void apply_previous_records(const control::NodeReport& report);
+  void apply_previous_node(const control::NodeRecord& record);
 
   void watch_node(Node& node);
   void schedule_check(Node& node, Duration delay);

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/coverage.h"
 #include "control/control_tuning.h"
+#include "control/limits.h"
 #include "control/state_names.h"
 #include "controller/layer_health.h"
 #include "controller/volume_health.h"
@@ -22,10 +24,29 @@ Duration get_retention_after_loss(const Volume& volume) {
   return kAttachmentDuration + volume.parameters.ttl;
 }
 
-bool has_outlived_loss(const Volume& volume, Time now) {
-  return volume.lost_time && volume.parameters.ttl > Duration::zero() &&
+// A recovered root may have its ttl only from a replica that has missed the update.
+bool has_outlived_loss(const ClusterState& state, const Volume& volume, Time now) {
+  const bool is_ttl_known = !state.is_from_earlier_epoch(volume.volume_id) ||
+                            volume.lineage.has_served() || volume.lineage.has_own_ttl();
+  return is_ttl_known && volume.lost_time && volume.parameters.ttl > Duration::zero() &&
          now - *volume.lost_time >= get_retention_after_loss(volume) &&
          assess_volume(volume, now) == control::VOLUME_LOST;
+}
+
+// Returns whether only an outdated record of the previous root has the volume: no replica of it is
+// known, and nodes that kept their memory have deleted theirs.
+bool is_outdated_record(const ClusterState& state, const Volume& volume) {
+  if (!state.is_from_earlier_epoch(volume.volume_id) || volume.lineage.has_served()) {
+    return false;
+  }
+  const std::size_t deleted_count = std::ranges::count_if(volume.replicas, [](const auto& replica) {
+    return replica.is_voter() && replica.is_absent() && !replica.node->is_gone();
+  });
+  return deleted_count > 0 && std::ranges::all_of(volume.replicas, [&](const auto& replica) {
+           return replica.is_absent() ||
+                  (deleted_count > kReplicaCount / 2 && !replica.observation &&
+                   !replica.node->record.is_inventoried() && !state.has_complete_inventory());
+         });
 }
 
 // Until such a node's inventory has arrived, its replica may be the leader.
@@ -55,11 +76,15 @@ void Reconciler::reconcile_volume(Volume& volume) {
     creator_.advance_creation(std::string(volume.get_name()));
     return;
   }
+  if (volume.phase == control::PHASE_ACTIVE && is_outdated_record(state_, volume)) {
+    erase_outdated_record(volume);
+    return;
+  }
   if (volume.phase == control::PHASE_ACTIVE) {
     collect_garbage(state_, volume);
   }
   if (volume.phase == control::PHASE_ACTIVE && volume.parameters.is_deleted == 0 &&
-      (volume.is_retired || has_outlived_loss(volume, context_.runtime.get_time()))) {
+      (volume.is_retired || has_outlived_loss(state_, volume, context_.runtime.get_time()))) {
     spdlog::info("volume={} is deleted: its ttl has ended", volume.get_name());
     delete_volume(state_, volume);
   }
@@ -78,6 +103,20 @@ void Reconciler::reconcile_volume(Volume& volume) {
   if (volume.replicas.empty() && volume.volume_id > get_root_volume_id(state_.get_epoch())) {
     deleted_records_.release_record(volume);
   }
+}
+
+// Unlike a deletion, this leaves no record, so a replica that is reported later is adopted.
+void Reconciler::erase_outdated_record(Volume& volume) {
+  mark_rare_branch("root.erase_outdated_record");
+  state_.get_caches().erase_key_of(volume.volume_id);
+  state_.update_volume(volume, [&] {
+    volume.phase = control::PHASE_DELETED;
+    volume.answers_retries = false;
+    volume.replicas.clear();
+  });
+  set_counted_state(volume, std::nullopt);
+  rebuilder_.update_volume(volume);
+  state_.erase_volume(volume);
 }
 
 void Reconciler::release_removed_replicas(Volume& volume) {

@@ -29,6 +29,7 @@ class Reconciler {
 
  private:
   void reconcile_volume(Volume& volume);
+  void erase_outdated_record(Volume& volume);
   void release_removed_replicas(Volume& volume);
   void update_state(Volume& volume);
   void set_counted_state(Volume& volume, std::optional<control::VolumeState> state);

@@ -76,12 +76,13 @@ void rename_superseded_volume(ClusterState& state, Volume& volume) {
   }
 }
 
-Volume& adopt_volume(ClusterState& state, const control::ReplicaReport& report) {
+Volume& adopt_volume(ClusterState& state, VolumeId volume_id, const std::string& parameters,
+                     const std::string& label) {
   mark_rare_branch("root.adopt_volume");
-  Volume volume{.volume_id = VolumeId{report.volume_id()},
-                .parameters = decode_record<VolumeParameters>(report.parameters())};
-  if (!volume.label.ParseFromString(report.label()) || volume.get_name().empty()) {
-    volume.label.set_name(fmt::format("unnamed.{:x}", report.volume_id()));
+  Volume volume{.volume_id = volume_id, .parameters = decode_record<VolumeParameters>(parameters)};
+  decode_replica_label(label, volume);
+  if (volume.get_name().empty()) {
+    volume.label.set_name(fmt::format("unnamed.{:x}", get_value(volume_id)));
   }
   if (Volume* other = state.find_volume_by_name(volume.get_name())) {
     rename_superseded_volume(state, other->volume_id < volume.volume_id ? *other : volume);
@@ -122,28 +123,54 @@ void apply_observation(ClusterState& state, Volume& volume, PlacedReplica& repli
   volume.writer_term = std::max(volume.writer_term, WriterTerm{report.writer_term()});
   volume.is_sealed |= report.is_sealed();
   volume.is_retired |= report.is_retired();
+  if (report.is_serving() && state.is_from_earlier_epoch(volume.volume_id) &&
+      !volume.lineage.has_served()) {
+    state.update_volume(volume, [&] {
+      volume.lineage.set_has_served(true);
+      volume.lineage.set_was_unsealed(!volume.is_sealed);
+    });
+  }
+}
+
+// The previous root may have updated only some replicas, and none that it had replaced. No report
+// proves that its ttl is the latest, so the longest applies.
+VolumeParameters merge_inherited_parameters(const Volume& volume, const VolumeParameters& other) {
+  VolumeParameters parameters = merge_parameters(other, volume.parameters);
+  if (!volume.lineage.has_own_ttl()) {
+    const bool is_unlimited = other.ttl == 0s || parameters.ttl == 0s;
+    parameters.ttl = is_unlimited ? 0s : std::max(other.ttl, parameters.ttl);
+  }
+  return parameters;
+}
+
+void store_lineage(ClusterState& state, Volume& volume, const VolumeParameters& parameters,
+                   const google::protobuf::RepeatedField<std::uint64_t>& layer_ids) {
+  // The previous root has deleted this version, so the key is from an outdated record.
+  if (parameters.is_deleted != volume.parameters.is_deleted) {
+    state.get_caches().erase_key_of(volume.volume_id);
+  }
+  const bool learns_layers = volume.lineage.layer_ids().empty() && !layer_ids.empty();
+  if (parameters != volume.parameters || learns_layers) {
+    state.update_volume(volume, [&] {
+      volume.parameters = parameters;
+      if (learns_layers) {
+        *volume.lineage.mutable_layer_ids() = layer_ids;
+      }
+    });
+  }
 }
 
 // Whoever knows of the seal thus knows the final list of layers.
 void apply_lineage(ClusterState& state, Volume& volume, const Observation& observation,
                    const control::ReplicaReport& report) {
   VolumeParameters parameters = volume.parameters;
-  // The previous root may have updated only some replicas.
   if (observation.parameters && state.is_from_earlier_epoch(volume.volume_id)) {
-    parameters = merge_parameters(*observation.parameters, parameters);
+    parameters = merge_inherited_parameters(volume, *observation.parameters);
   }
   if (report.has_dropped_layers()) {
     parameters.layer_count = 0;
   }
-  const bool learns_layers = volume.lineage.layer_ids().empty() && !report.layer_ids().empty();
-  if (parameters != volume.parameters || learns_layers) {
-    state.update_volume(volume, [&] {
-      volume.parameters = parameters;
-      if (learns_layers) {
-        *volume.lineage.mutable_layer_ids() = report.layer_ids();
-      }
-    });
-  }
+  store_lineage(state, volume, parameters, report.layer_ids());
 }
 
 void apply_usage(Volume& volume, const control::ReplicaReport& report, Time now) {
@@ -157,7 +184,60 @@ void apply_usage(Volume& volume, const control::ReplicaReport& report, Time now)
   volume.use_time = std::max(volume.use_time.value_or(use_time), use_time);
 }
 
+Configuration decode_recorded_configuration(ClusterState& state,
+                                            const control::VolumeRecord& record) {
+  Configuration configuration{.version = record.configuration_version(),
+                              .intent_id = record.configuration_intent_id()};
+  for (const control::ReplicaRecord& replica : record.replicas()) {
+    const Node* node = state.find_node(decode_record<Incarnation>(replica.incarnation()));
+    if (node == nullptr) {
+      return {};
+    }
+    if (replica.has_member_flags()) {
+      configuration.add_member({node->incarnation, node->address,
+                                static_cast<std::uint16_t>(replica.member_flags()),
+                                ReplicaId{replica.replica_id()}});
+    }
+  }
+  return configuration;
+}
+
 }  // namespace
+
+void apply_previous_record(ClusterState& state, const control::VolumeRecord& record) {
+  const VolumeId volume_id{record.volume_id()};
+  if (!state.is_from_earlier_epoch(volume_id) || is_root_volume(volume_id)) {
+    return;
+  }
+  Volume* volume = state.find_volume(volume_id);
+  if (record.phase() == control::PHASE_DELETED) {
+    mark_rare_branch("root.inherit_deletion");
+    if (volume == nullptr) {
+      add_inherited_volume(state, {.volume_id = volume_id, .phase = control::PHASE_DELETED});
+      return;
+    }
+    state.get_caches().erase_key_of(volume_id);
+    state.update_volume(*volume, [&] { volume->phase = control::PHASE_DELETED; });
+    return;
+  }
+  if (record.phase() != control::PHASE_ACTIVE || state.has_complete_inventory()) {
+    return;
+  }
+  const std::string& name = record.label().name();
+  if (volume == nullptr) {
+    volume =
+        &adopt_volume(state, volume_id, record.parameters(),
+                      encode_replica_label(record.label(), record.request_key(), record.lineage()));
+  } else if (name.ends_with(fmt::format(".{:x}", record.volume_id())) &&
+             state.find_volume_by_name(name) == nullptr) {
+    state.update_volume(*volume, [&] { volume->label.set_name(name); });  // No replica has it.
+  }
+  apply_configuration(state, *volume, decode_recorded_configuration(state, record));
+  store_lineage(
+      state, *volume,
+      merge_inherited_parameters(*volume, decode_record<VolumeParameters>(record.parameters())),
+      record.lineage().layer_ids());
+}
 
 void apply_replica_report(ClusterState& state, Node& node, const control::ReplicaReport& report,
                           Time now) {
@@ -169,7 +249,7 @@ void apply_replica_report(ClusterState& state, Node& node, const control::Replic
         report.parameters().empty()) {
       return;
     }
-    volume = &adopt_volume(state, report);
+    volume = &adopt_volume(state, volume_id, report.parameters(), report.label());
   }
   state.mark_dirty(*volume);
   for (PlacedReplica& replica : volume->replicas) {

@@ -10,6 +10,10 @@ namespace ramvol {
 void apply_replica_report(ClusterState& state, Node& node, const control::ReplicaReport& report,
                           Time now);
 
+// Takes a volume's record from a replica of a superseded root group. It may be outdated, so it
+// counts like the report of one more replica. Its nodes must have been added.
+void apply_previous_record(ClusterState& state, const control::VolumeRecord& record);
+
 // Adds the record of the root group itself if there is none, and updates its configuration.
 void apply_root_configuration(ClusterState& state, const Configuration& configuration);
 

@@ -87,6 +87,30 @@ bool Volume::is_removed(const PlacedReplica& replica) const {
                                              configuration_intent_id >= replica.dropped_intent_id);
 }
 
+std::string encode_replica_label(control::VolumeLabel label, const std::string& request_key,
+                                 const control::Lineage& lineage) {
+  label.set_request_key(request_key);
+  label.set_skipped_key_bits(lineage.skipped_key_bits());
+  if (lineage.has_restored_key_index()) {
+    label.set_restored_key_index(lineage.restored_key_index());
+  }
+  return label.SerializeAsString();
+}
+
+void decode_replica_label(const std::string& bytes, Volume& volume) {
+  control::VolumeLabel label;
+  if (!label.ParseFromString(bytes)) {
+    return;
+  }
+  volume.label.set_name(label.name());
+  volume.label.set_possibly_incomplete(label.possibly_incomplete());
+  volume.request_key = label.request_key();
+  volume.lineage.set_skipped_key_bits(label.skipped_key_bits());
+  if (label.has_restored_key_index()) {
+    volume.lineage.set_restored_key_index(label.restored_key_index());
+  }
+}
+
 bool is_responsive(const PlacedReplica& leader, const PlacedReplica& member) {
   return &leader == &member ||
          absl::c_linear_search(leader.observation->responsive_ids, get_value(member.replica_id));

@@ -86,7 +86,8 @@ struct Volume {
   bool is_sealed = false;
   bool is_retired = false;
   bool is_nearly_full = false;
-  bool is_shrinking = false;  // Sealed, and about to give back most of its reservation.
+  bool may_hide_majority = false;  // It is from an earlier epoch, and see ClusterState.
+  bool is_shrinking = false;       // Sealed, and about to give back most of its reservation.
   std::optional<std::uint64_t> live_bytes;  // See VolumeSummary::used_bytes.
   std::optional<Time> use_time;
   std::optional<control::VolumeState> own_state;  // Without its layers'.
@@ -102,6 +103,11 @@ struct Volume {
 
   [[nodiscard]] const std::string& get_name() const { return label.name(); }
   [[nodiscard]] bool is_root() const { return is_root_volume(volume_id); }
+
+  // A recovered root may know it only from a replica that was replaced long ago.
+  [[nodiscard]] bool may_have_later_configuration() const {
+    return may_hide_majority && !lineage.has_served();
+  }
 
   // Returns the layers to which it refers: none once it is deleted.
   [[nodiscard]] std::vector<VolumeId> get_layer_ids() const;
@@ -136,6 +142,12 @@ struct Volume {
         [&](const Member& member) { return predicate(*find_replica(member.replica_id)); });
   }
 };
+
+// Returns the label for a replica of the volume with these fields.
+std::string encode_replica_label(control::VolumeLabel label, const std::string& request_key,
+                                 const control::Lineage& lineage);
+// Sets those fields of `volume`. Leaves its name empty if `bytes` is malformed.
+void decode_replica_label(const std::string& bytes, Volume& volume);
 
 // Returns whether `leader` has reported that `member` answers it, or is up to date.
 bool is_responsive(const PlacedReplica& leader, const PlacedReplica& member);

@@ -47,7 +47,7 @@ bool is_lost_in_transition(const Volume& volume) {
 
 bool is_lost(const Volume& volume, Time now) {
   // Version 0 is a volume of which a recovered root has seen only a learner.
-  if (volume.configuration_version == 0) {
+  if (volume.configuration_version == 0 || volume.may_have_later_configuration()) {
     return false;
   }
   if (volume.has_quorum(std::not_fn(&PlacedReplica::is_destroyed))) {
@@ -120,6 +120,10 @@ std::string describe_volume_state(const Volume& volume, control::VolumeState sta
     causes.emplace_back(
         "a majority is gone for good; `ramvol volume salvage` copies a remaining replica, which "
         "may lack acknowledged writes");
+  } else if (state == control::VOLUME_UNAVAILABLE && volume.may_have_later_configuration()) {
+    causes.emplace_back(
+        "no leader has reported since the root group was recovered; bring the silent nodes back, "
+        "or remove them");
   } else if (state == control::VOLUME_UNAVAILABLE) {
     causes.emplace_back("no leader has a majority; the volume resumes when one returns");
   } else if (count_voters(volume) < kReplicaCount) {

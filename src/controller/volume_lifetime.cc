@@ -9,10 +9,13 @@ namespace {
 
 // After `cluster recover-root`, a clone may exist whose nodes have not reported.
 bool may_have_unknown_clone(const ClusterState& state, const Volume& volume) {
-  const bool may_be_layer =
-      volume.is_sealed || volume.parameters.is_deleted != 0 || volume.lineage.is_published();
+  const bool is_unsealed_for_good =
+      volume.is_retired && !volume.is_sealed && volume.parameters.is_deleted == 0;
+  const bool may_be_layer = volume.parameters.kind == VolumeKind::kFiles &&
+                            !volume.lineage.was_unsealed() && !is_unsealed_for_good;
   return may_be_layer && state.get_feature_level() >= kCloneFeatureLevel &&
-         state.is_from_earlier_epoch(volume.volume_id) && !volume.lineage.is_deleted_on_request();
+         state.is_from_earlier_epoch(volume.volume_id) &&
+         !(volume.lineage.is_deleted_on_request() && state.has_complete_inventory());
 }
 
 bool may_have_reference(ClusterState& state, const Volume& volume) {

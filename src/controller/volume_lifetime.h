@@ -11,7 +11,8 @@ namespace ramvol {
 // Idempotent. Unless the volume is needed, the reconciler then deletes its replicas.
 void delete_volume(ClusterState& state, Volume& volume);
 
-// Also frees a sealed volume from before a recovery of the root, unless a known clone needs it.
+// Also frees a sealed volume from before a recovery of the root, once every node has reported and
+// no clone needs it.
 void delete_volume_on_request(ClusterState& state, Volume& volume);
 
 // Idempotent. From now on the volume has no ttl, and lives as long as its key.

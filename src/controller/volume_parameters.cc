@@ -101,7 +101,12 @@ Result<void> start_update(ClusterState& state, Volume& volume,
   if (request.has_ttl_ns()) {
     volume.lost_time.reset();
   }
-  state.update_volume(volume, [&] { volume.parameters = parameters; });
+  state.update_volume(volume, [&] {
+    volume.parameters = parameters;
+    if (request.has_ttl_ns() && state.is_from_earlier_epoch(volume.volume_id)) {
+      volume.lineage.set_has_own_ttl(true);
+    }
+  });
   return {};
 }
 

@@ -2,11 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+#include <ranges>
+
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "control/encoding.h"
+#include "controller/record_page.h"
 
 namespace ramvol {
 namespace {
@@ -39,8 +44,19 @@ const control::ClusterView& LocalState::get_view() {
 
 bool LocalState::learn_view(const control::ClusterView& view) {
   const std::uint64_t previous_epoch = get_epoch();
-  if (view.ByteSizeLong() > kMaxMessageBytes || !merge_view(*record_.mutable_view(), view)) {
+  const std::uint32_t previous_node_count = is_newcomer() ? 0 : record_.view().node_count();
+  std::string previous_configuration = record_.view().configuration();
+  // Only release 0.1.0 omits the level, and a root group that it has created would free layers.
+  const bool is_from_older_root = view.epoch() > previous_epoch && view.feature_level() == 0 &&
+                                  record_.view().feature_level() > kInitialFeatureLevel;
+  if (view.ByteSizeLong() > kMaxMessageBytes || is_from_older_root ||
+      !merge_view(*record_.mutable_view(), view)) {
     return false;
+  }
+  if (get_epoch() != previous_epoch) {
+    record_.set_is_newcomer(record_.is_newcomer() || previous_epoch == 0);
+    record_.set_previous_node_count(previous_node_count);
+    record_.set_previous_configuration(std::move(previous_configuration));
   }
   store_record();
   if (get_epoch() == previous_epoch) {
@@ -55,12 +71,40 @@ bool LocalState::learn_view(const control::ClusterView& view) {
 void LocalState::learn_leader_view(const control::ClusterView& view) {
   record_.mutable_view()->clear_other_addresses();
   learn_view(view);
+  record_.set_is_newcomer(false);
   store_record();
   for (std::uint64_t epoch = 1; epoch < view.epoch(); ++epoch) {
     if (const std::optional<ReplicaStatus> status = host_.get_status(get_root_volume_id(epoch))) {
       host_.delete_replica(status->volume_id, status->replica_id);
     }
   }
+}
+
+void LocalState::describe_previous_root(control::Registration& registration) const {
+  registration.set_previous_node_count(record_.previous_node_count());
+  registration.set_previous_configuration(record_.previous_configuration());
+}
+
+std::vector<std::string> LocalState::read_previous_records() {
+  std::multimap<control::RootRecord::BodyCase, std::string> records;
+  const auto add_record = [&](std::size_t /*offset*/, std::string_view bytes) {
+    if (control::RootRecord record;
+        record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      records.emplace(record.body_case(), bytes);
+    }
+  };
+  for (std::uint64_t epoch = 1; epoch < get_epoch(); ++epoch) {
+    const std::optional<ReplicaStatus> status = host_.get_status(get_root_volume_id(epoch));
+    if (status && status->is_complete && !status->is_corrupt) {
+      // The records before a corrupt page are still of use.
+      std::ignore = host_.scan_pages(status->volume_id, [&](auto, auto, Bytes page) {
+        RecordPage(std::string(to_string_view(page))).visit_records(add_record);
+      });
+    }
+  }
+  std::vector<std::string> ordered_records;
+  std::ranges::move(std::views::values(records), std::back_inserter(ordered_records));
+  return ordered_records;
 }
 
 void LocalState::create_initial_root_replica() {
@@ -94,6 +138,13 @@ Result<control::RootPlan> LocalState::grant_claim(const control::RootPlan& plan)
     return make_error(ErrorCode::kAlreadyExists,
                       "node={} already belongs to cluster_id={} with root epoch={}", node_.name,
                       decode_record<ClusterId>(record_.view().cluster_id()), get_epoch());
+  }
+  if (std::max(plan.view().feature_level(), kInitialFeatureLevel) <
+      record_.view().feature_level()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "node={} is in a cluster with feature_level={}, which this `ramvol` does not "
+                      "support; use that of the daemons' release",
+                      node_.name, record_.view().feature_level());
   }
   if (plan.view().epoch() > get_claimed_epoch()) {
     *record_.mutable_claim() = plan;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/node_info.h"
 #include "control/records.pb.h"
@@ -19,6 +20,12 @@ class LocalState {
   [[nodiscard]] bool has_joined() const { return !record_.view().cluster_id().empty(); }
   [[nodiscard]] std::uint64_t get_epoch() const { return record_.view().epoch(); }
   [[nodiscard]] std::uint64_t get_claimed_epoch() const { return record_.claim().view().epoch(); }
+  [[nodiscard]] bool is_newcomer() const { return !has_joined() || record_.is_newcomer(); }
+  void describe_previous_root(control::Registration& registration) const;
+
+  // Returns the records in this node's replicas of superseded root groups: those of nodes, then of
+  // volumes, then of caches.
+  std::vector<std::string> read_previous_records();
 
   // A node joins the cluster of the first view that it learns, and never another. Returns whether
   // the epoch changed.

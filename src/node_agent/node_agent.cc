@@ -171,6 +171,7 @@ void NodeAgent::answer_probe(const RequestOrigin& origin, const Principal& princ
     probe.set_failure_domain(options_.node.failure_domain);
     probe.set_claimed_epoch(local_state_.get_claimed_epoch());
     probe.set_max_feature_level(kMaxFeatureLevel);
+    probe.set_is_newcomer(local_state_.is_newcomer());
     probe.set_is_removed(!local_state_.get_rejection().empty());
   }
   *probe.mutable_view() = local_state_.get_view();

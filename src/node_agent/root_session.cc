@@ -140,11 +140,32 @@ void RootSession::open_session(const Path& path, ConnectionId offered_id) {
   marker_.mark_segment(local_state_.get_view().feature_level());
   control::NodeReport report;
   *report.mutable_registration() = make_registration();
+  send_previous_records(report.registration());
   reporter_.start_inventory();
   // A leader that has not offered its connection may be of release 0.1.0, which does not pull.
   send_reports(reporter_.collect_inventory(heartbeat_time_, is_offered ? 0 : SIZE_MAX),
                std::move(report));
   scan_timer_ = timers_.schedule(options_.tuning.scan_interval, [this] { run_scan(); });
+}
+
+// The leader accepts the session only after it has stored them, and then their replica is deleted.
+void RootSession::send_previous_records(const control::Registration& registration) {
+  constexpr std::size_t kMaxPartBytes = 64 * kKiB;
+  std::vector<std::string> records = local_state_.read_previous_records();
+  for (auto record = records.begin(); record != records.end();) {
+    control::Envelope envelope;
+    control::NodeReport& part = *envelope.mutable_report();
+    if (record == records.begin()) {
+      *part.mutable_registration() = registration;
+    }
+    part.set_has_more(true);
+    for (std::size_t part_bytes = 0; record != records.end() && part_bytes < kMaxPartBytes;
+         ++record) {
+      part_bytes += record->size();
+      part.add_previous_records(std::move(*record));
+    }
+    send_envelope(runtime_, connection_id_, envelope);
+  }
 }
 
 void RootSession::close_session() {
@@ -179,6 +200,7 @@ control::Registration RootSession::make_registration() {
   registration.set_max_feature_level(kMaxFeatureLevel);
   registration.set_segment_feature_level(usage.feature_level);
   registration.set_can_probe_peers(true);
+  local_state_.describe_previous_root(registration);
   return registration;
 }
 

@@ -43,6 +43,7 @@ class RootSession final : private ConnectionHandler {
   void open_session(const Path& path, ConnectionId offered_id = kNoConnection);
   [[nodiscard]] bool is_session_broken() const;
   void probe_peer(const control::ProbePeer& command);
+  void send_previous_records(const control::Registration& registration);
   void close_session();
   void search_leader(Duration delay);
   void log_search_failure();

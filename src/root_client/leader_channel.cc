@@ -14,7 +14,8 @@ bool is_mutation(const control::Request& request) {
          request.has_drain_node() || request.has_remove_node_name() ||
          request.has_start_upgrade() || request.has_cancel_upgrade() ||
          request.has_clone_volume() || request.has_update_volume() || request.has_publish_cache() ||
-         request.has_delete_cache() || request.has_finalize_upgrade();
+         request.has_delete_cache() || request.has_finalize_upgrade() ||
+         request.has_remove_unknown_nodes();
 }
 
 }  // namespace

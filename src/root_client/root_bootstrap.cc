@@ -13,7 +13,8 @@
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kMaxClaimCount = 128;  // Besides the voters. A plan fits into a node record.
+constexpr std::size_t kMaxClaimCount =
+    128;  // Besides voters and sample. A plan fits into a node record.
 
 // Takes nodes from the failure domains in turn. The first member leads term 1.
 Configuration choose_root_voters(const std::map<Address, control::ProbeResponse>& nodes) {
@@ -50,12 +51,12 @@ void RootBootstrap::init_cluster(const std::vector<Address>& addresses, std::uin
   probe_nodes(addresses, step_timeout_, &RootBootstrap::plan_first_root);
 }
 
-void RootBootstrap::recover_root() {
+void RootBootstrap::recover_root(bool is_forced) {
+  is_forced_ = is_forced;
   control::Request request;
   request.mutable_get_status();
   channel_.send_request(
-      std::move(request), runtime_.get_time() + step_timeout_,
-      [this](const Result<control::Response>& response) {
+      std::move(request), runtime_.get_time(), [this](const Result<control::Response>& response) {
         if (response) {
           fail({ErrorCode::kInvalidArgument,
                 fmt::format("the root group has a leader, node={}, so it needs no recovery",
@@ -99,7 +100,10 @@ void RootBootstrap::send_probe(const Address& address) {
           const control::ProbeResponse& node = result->probe();
           if (node.address().empty()) {
             is_unauthenticated_ = true;  // The credential is a token.
-          } else if (!node.is_removed()) {
+          } else if (node.is_removed()) {
+            nodes_.erase(decode_record<Address>(node.address()));
+            removed_addresses_.insert(decode_record<Address>(node.address()));
+          } else {
             nodes_[decode_record<Address>(node.address())] = node;
           }
         } else if (!result && result.error() == RpcFailure::kUnauthenticated) {
@@ -110,6 +114,9 @@ void RootBootstrap::send_probe(const Address& address) {
           return;
         } else {
           silent_addresses_.push_back(address);
+          if (!result && result.error() == RpcFailure::kRefused) {
+            refusing_addresses_.insert(address);
+          }
         }
         --active_probe_count_;
         start_probes();
@@ -159,12 +166,70 @@ void RootBootstrap::survey_further_nodes() {
   std::vector<Address> addresses = channel_.get_finder().get_addresses();
   std::erase_if(addresses,
                 [&](const auto& address) { return probed_addresses_.contains(address); });
-  if (addresses.empty() || nodes_.size() >= kMaxClaimCount) {
+  if (addresses.empty()) {
     plan_next_root();
   } else {
     probe_nodes(std::move(addresses), ControlTuning::kRecoverySurveyTimeout,
                 &RootBootstrap::survey_further_nodes);
   }
+}
+
+// Every node has the same sample of the cluster, which is the whole of a small one.
+std::set<Address> RootBootstrap::list_known_addresses(const control::ClusterView& view) const {
+  std::set<Address> addresses;
+  const Configuration configuration = decode_configuration(view.configuration());
+  for (const Member& member : configuration.get_members()) {
+    addresses.insert(member.address);
+  }
+  const auto get_rank = [&](const control::ProbeResponse& node) {
+    return std::tuple(node.view().cluster_id() == view.cluster_id(), !node.is_newcomer(),
+                      node.view().epoch(),
+                      decode_configuration(node.view().configuration()).version);
+  };
+  const auto max_rank =
+      std::ranges::max(std::views::values(nodes_) | std::views::transform(get_rank));
+  for (const auto& [address, node] : nodes_) {
+    if (get_rank(node) == max_rank) {
+      for (const std::string& other_address : node.view().other_addresses()) {
+        addresses.insert(decode_record<Address>(other_address));
+      }
+    }
+  }
+  return addresses;
+}
+
+// An anchor that is gone can join no other recovery. A refused connection may also be a firewall's,
+// so it counts only for the majority of voters whose loss the operator asserts.
+Result<void> RootBootstrap::check_majority(const control::ClusterView& view) const {
+  const Configuration configuration = decode_configuration(view.configuration());
+  const auto members = configuration.get_members();
+  const std::size_t max_refusal_count = std::ranges::count_if(members, &Member::is_voter) / 2 + 1;
+  std::size_t refusal_count = 0;
+  std::size_t answered_count = 0;
+  std::vector<Address> silent_addresses;
+  for (const Address& address : known_addresses_) {
+    const auto member = std::ranges::find(members, address, &Member::address);
+    if (const auto node = nodes_.find(address); node != nodes_.end()) {
+      const bool is_replaced =
+          member == members.end()
+              ? node->second.is_newcomer()
+              : member->incarnation != decode_record<Incarnation>(node->second.incarnation());
+      answered_count += is_replaced ? 0 : 1;
+    } else if (member != members.end() && refusing_addresses_.contains(address) &&
+               refusal_count < max_refusal_count) {
+      ++refusal_count;
+    } else if (!removed_addresses_.contains(address)) {
+      silent_addresses.push_back(address);
+    }
+  }
+  if (is_forced_ || answered_count > silent_addresses.size()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kNoQuorum,
+      "only {} of the cluster's anchors answered, and {} are silent ({}), which could form "
+      "another root group; bring them back, or add --force if they are gone for good",
+      answered_count, silent_addresses.size(), fmt::join(silent_addresses, ", "));
 }
 
 void RootBootstrap::plan_next_root() {
@@ -174,6 +239,10 @@ void RootBootstrap::plan_next_root() {
     merge_view(view, node.view());
     claimed_epoch = std::max(claimed_epoch, node.claimed_epoch());
   }
+  if (!view.cluster_id().empty()) {
+    known_addresses_ = list_known_addresses(view);
+  }
+  const Result<void> majority = check_majority(view);
   std::erase_if(nodes_, [&](const auto& entry) {
     return std::max(entry.second.max_feature_level(), kInitialFeatureLevel) < view.feature_level();
   });
@@ -183,6 +252,8 @@ void RootBootstrap::plan_next_root() {
                       "node_count={} answered{}; start more anchors",
                       kReplicaCount, nodes_.size(),
                       view.cluster_id().empty() ? " and none is a member" : "")});
+  } else if (!majority) {
+    fail(majority.error());
   } else {
     plan_.mutable_view()->set_cell_size(view.cell_size());
     plan_.mutable_view()->set_feature_level(view.feature_level());
@@ -201,6 +272,7 @@ void RootBootstrap::make_plan(const std::string& cluster_id, std::uint64_t epoch
   for (const auto& [address, node] : nodes_) {
     const auto members = configuration.get_members();
     if (std::cmp_less(plan_.addresses_size(), kMaxClaimCount) ||
+        known_addresses_.contains(address) ||
         std::ranges::find(members, address, &Member::address) != members.end()) {
       plan_.add_addresses(node.address());
     }
@@ -211,7 +283,9 @@ void RootBootstrap::make_plan(const std::string& cluster_id, std::uint64_t epoch
 
 void RootBootstrap::request_claim(int address_index) {
   if (address_index == plan_.addresses_size()) {
-    publish_view(plan_.view(), &RootBootstrap::start_waiting);
+    wait_deadline_ = runtime_.get_time() + step_timeout_ + 2 * ControlTuning().dead_timeout;
+    publish_view(plan_.view(), plan_.view().epoch() == 1 ? &RootBootstrap::start_waiting
+                                                         : &RootBootstrap::wait_for_inventories);
     return;
   }
   control::Request request;
@@ -253,6 +327,24 @@ void RootBootstrap::publish_view(const control::ClusterView& view, Step next_ste
   probe_nodes({addresses.begin(), addresses.end()}, step_timeout_, next_step);
 }
 
+void RootBootstrap::wait_for_inventories() {
+  control::Request request;
+  request.mutable_get_status();
+  channel_.send_request(
+      std::move(request), runtime_.get_time(), [this](const Result<control::Response>& response) {
+        if (response && !response->status().is_awaiting_inventories()) {
+          // The new root may have rejected a node that the previous one had removed.
+          publish_view(plan_.view(), &RootBootstrap::start_waiting);
+        } else if (runtime_.get_time() < wait_deadline_) {
+          timers_.schedule(ControlTuning::kProgressInterval, [this] { wait_for_inventories(); });
+        } else {
+          fail({ErrorCode::kUnknownOutcome, "the root group was created, but " +
+                                                (response ? "it still waits for the nodes' reports"
+                                                          : response.error().message)});
+        }
+      });
+}
+
 void RootBootstrap::start_waiting() {
   step_deadline_ = runtime_.get_time() + step_timeout_;
   wait_for_nodes();
@@ -270,7 +362,7 @@ void RootBootstrap::wait_for_nodes() {
         }
         if (response) {
           for (const control::NodeSummary& node : response->node_list().nodes()) {
-            if (node.state() == control::NODE_UP) {
+            if (node.state() == control::NODE_UP || node.state() == control::NODE_DRAINING) {
               missing_addresses.erase(node.address());
             }
           }

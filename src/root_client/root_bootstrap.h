@@ -23,7 +23,8 @@ class RootBootstrap {
                 Callback<control::ClusterView> callback);
 
   void init_cluster(const std::vector<Address>& addresses, std::uint32_t cell_size);
-  void recover_root();
+  // Unless `is_forced`, needs a majority of the nodes, so that no partition has two recoveries.
+  void recover_root(bool is_forced);
 
  private:
   using Step = void (RootBootstrap::*)();
@@ -37,10 +38,13 @@ class RootBootstrap {
   void report_existing_cluster();
   void survey_further_nodes();
   void plan_next_root();
+  [[nodiscard]] std::set<Address> list_known_addresses(const control::ClusterView& view) const;
+  [[nodiscard]] Result<void> check_majority(const control::ClusterView& view) const;
   void make_plan(const std::string& cluster_id, std::uint64_t epoch);
   void request_claim(int address_index);
   void handle_claim_result(int address_index, const RpcResult& result);
   void publish_view(const control::ClusterView& view, Step next_step);
+  void wait_for_inventories();
   void start_waiting();
   void wait_for_nodes();
   void fail(Error error);
@@ -51,12 +55,17 @@ class RootBootstrap {
   Callback<control::ClusterView> callback_;
   TimerQueue timers_;
   Time step_deadline_{};
+  Time wait_deadline_{};  // For the inventories.
 
   std::vector<Address> probe_queue_;
   std::size_t active_probe_count_ = 0;
   Step next_step_ = nullptr;
   std::set<Address> probed_addresses_;
   std::vector<Address> silent_addresses_;
+  std::set<Address> refusing_addresses_;  // Of the silent ones.
+  std::set<Address> removed_addresses_;
+  std::set<Address> known_addresses_;  // Of which a recovery needs a majority.
+  bool is_forced_ = false;
   bool is_unauthenticated_ = false;
   std::map<Address, control::ProbeResponse> nodes_;
 

@@ -233,11 +233,15 @@ void RootClient::init_cluster_with_cell_size(std::uint32_t cell_size,
 }
 
 void RootClient::recover_root(Callback<std::uint64_t> callback) {
+  start_root_recovery(/*is_forced=*/false, std::move(callback));
+}
+
+void RootClient::start_root_recovery(bool is_forced, Callback<std::uint64_t> callback) {
   implementation_
       ->create_bootstrap([callback = std::move(callback)](const auto& result) {
         callback(result.map([](const auto& view) { return view.epoch(); }));
       })
-      .recover_root();
+      .recover_root(is_forced);
 }
 
 void RootClient::create_volume(const CreateVolumeOptions& options, Callback<VolumeRoute> callback) {
@@ -288,7 +292,7 @@ void RootClient::clone_cache(const CloneCacheOptions& options, Callback<CacheClo
                           options.ttl},
            .near_node = options.near_node,
            .near_addresses = options.near_addresses});
-  // The random name identifies this request, also to a recovered root, which has no request keys.
+  // The random name identifies this request, also to a root that has lost its request key.
   create.set_accepts_existing(true);
   create.mutable_source()->mutable_cache_keys()->Add(options.keys.begin(), options.keys.end());
   create.mutable_source()->set_size_bytes(options.size_bytes);
@@ -409,6 +413,12 @@ void RootClient::remove_node(const std::string& name, Callback<void> callback) {
   request.set_remove_node_name(name);
   implementation_->call_leader(validate_node_name(name), std::move(request), discard_response,
                                std::move(callback));
+}
+
+void RootClient::remove_unknown_nodes(Callback<void> callback) {
+  control::Request request;
+  request.mutable_remove_unknown_nodes();
+  implementation_->call_leader({}, std::move(request), discard_response, std::move(callback));
 }
 
 void RootClient::start_upgrade(const std::string& daemon_path, double nodes_per_second,

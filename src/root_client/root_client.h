@@ -88,7 +88,10 @@ class RootClient : public VolumeLocator {
   // Replaces a root group that has lost its majority by a new one, which rebuilds its records from
   // the nodes' reports. Fails with kInvalidArgument if a root leader answers. Returns the new
   // epoch. Waits for a leader first, so it takes more than operation_timeout.
+  // Fails with kNoQuorum unless most of the nodes that may still run answer.
   void recover_root(Callback<std::uint64_t> callback);
+  // With `is_forced`, also without that majority. The silent nodes must be gone for good.
+  void start_root_recovery(bool is_forced, Callback<std::uint64_t> callback);
 
   // Succeeds once all three replicas exist. The limits are in control/limits.h.
   void create_volume(const CreateVolumeOptions& options, Callback<VolumeRoute> callback);
@@ -134,6 +137,9 @@ class RootClient : public VolumeLocator {
 
   // Declares the node's memory gone for good. Fails with kBusy if the node is up and has replicas.
   void remove_node(const std::string& name, Callback<void> callback);
+
+  // The same for the nodes of which a recovered root knows only the count.
+  void remove_unknown_nodes(Callback<void> callback);
 
   // Starts a rolling upgrade to the binary at the absolute `daemon_path` of each node, and returns
   // its id. The root group carries it out; ClusterStatus::upgrade shows the progress. Fails with

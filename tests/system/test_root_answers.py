@@ -3,6 +3,7 @@
 import pytest
 
 from harness.monitor import Monitor
+from harness.processes import pause_processes
 from harness.programs import assert_error
 
 
@@ -34,3 +35,21 @@ def test_ttl_of_an_unavailable_volume_is_removed(start_cluster):
 
     assert_error(update, "unknown_outcome")
     assert cluster.get_volume_info("kept")["ttl_seconds"] is None
+
+
+@pytest.mark.long_fault
+def test_recovery_by_a_minority_needs_force(start_cluster):
+    cluster = start_cluster(7, "128MiB")
+    names = cluster.get_root_voters()[:4]
+    anchors = [cluster.anchors[name] for name in names]  # They would restart their daemons.
+
+    with cluster.pause_daemons(*names), pause_processes(anchors):
+        refusal = cluster.run("cluster", "recover-root", check=False)
+        assert "--force" in assert_error(refusal, "no_quorum")
+        cluster.run("cluster", "recover-root", "--force")
+        assert cluster.run_json("status")["unreported_node_count"] == 4
+        for node in cluster.list_nodes():
+            if node["state"] != "up":
+                cluster.run("node", "remove", node["name"])
+        cluster.run("node", "remove", "--unknown")
+        assert cluster.run_json("status")["unreported_node_count"] == 0

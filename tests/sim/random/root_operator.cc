@@ -1,12 +1,15 @@
 #include <set>
 
 #include "base/coverage.h"
+#include "sim/cluster/request_replayer.h"
 #include "sim/random/operator.h"
 
 namespace ramvol::sim {
 namespace {
 
 constexpr Duration kRepairTimeout = 90s;
+constexpr Duration kReplayDelay = 11s;  // Every root call has ended by then.
+constexpr Duration kUnreachedTtl = 24h * 365;
 constexpr std::size_t kMaxVolumeCount = 5;
 constexpr std::size_t kMaxNodeCount = 8;
 
@@ -30,7 +33,9 @@ class RootOperator : public Operator {
             ? random_.draw_choice({&Self::create_volume, &Self::start_upgrade, &Self::query_root})
             : random_.draw_choice({&Self::create_volume, &Self::create_volume, &Self::delete_volume,
                                    &Self::drain_node, &Self::drain_node, &Self::add_node,
-                                   &Self::start_upgrade, &Self::query_root});
+                                   &Self::start_upgrade, &Self::query_root, &Self::toggle_ttl,
+                                   &Self::toggle_ttl});
+    replayer_.replay_attempts(kReplayDelay);
     ++pending_count_;
     client_.post_task([this, action] { (this->*action)(); });
   }
@@ -63,6 +68,8 @@ class RootOperator : public Operator {
                   20s),
               "cannot end the drain of " + name);
     }
+    replayer_.replay_attempts(0s);
+    cluster_.advance_time(1s);
     std::string difference;
     require(cluster_.poll_until([&] { return (difference = find_difference()).empty(); },
                                 kRepairTimeout, 1s),
@@ -137,6 +144,26 @@ class RootOperator : public Operator {
                                     [this, volume_id = volume.volume_id](const void* /*result*/) {
                                       deleted_volume_ids_.insert(volume_id);
                                     }));
+  }
+
+  // Sets a ttl, or removes the one that it has set. A confirmed removal must last.
+  void toggle_ttl() {
+    const VolumeWorkload& volume = random_.draw_element(workload_.get_volumes());
+    const VolumeId volume_id = volume.volume_id;
+    if (volume.may_be_deleted || !updated_volume_ids_.insert(volume_id).second) {
+      return query_root();
+    }
+    const Duration ttl = volume_ids_with_ttl_.insert(volume_id).second ? kUnreachedTtl : 0s;
+    const Callback<void> callback = create_callback<void>(
+        fmt::format("set ttl={}s of volume_id={}", to_seconds(ttl), volume_id),
+        {ErrorCode::kNotFound});
+    client_.get_root_client().update_volume(volume_id, {.ttl = ttl}, [=, this](const auto& result) {
+      updated_volume_ids_.erase(volume_id);
+      if (result && ttl == 0s) {
+        volume_ids_with_ttl_.erase(volume_id);
+      }
+      callback(result);
+    });
   }
 
   void drain_node() {
@@ -230,8 +257,8 @@ class RootOperator : public Operator {
     if (summary.state() == control::VOLUME_LOST) {
       return may_be_lost || summary.reason().starts_with("its layer");
     }
-    return summary.ttl_ns() == 0 && summary.state() == control::VOLUME_HEALTHY &&
-           is_fully_replicated(cluster_, volume_id);
+    return (summary.ttl_ns() == 0 || volume_ids_with_ttl_.contains(volume_id)) &&
+           summary.state() == control::VOLUME_HEALTHY && is_fully_replicated(cluster_, volume_id);
   }
 
   SimulatedCluster& cluster_;
@@ -244,6 +271,9 @@ class RootOperator : public Operator {
   std::size_t creation_count_ = 0;
   std::set<std::string> drained_node_names_;
   std::set<VolumeId> deleted_volume_ids_;
+  std::set<VolumeId> volume_ids_with_ttl_;  // Possibly.
+  std::set<VolumeId> updated_volume_ids_;   // By a call in progress.
+  RequestReplayer replayer_{cluster_, client_};
 };
 
 }  // namespace

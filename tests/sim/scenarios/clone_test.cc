@@ -206,7 +206,7 @@ TEST_F(Clones, KeepTheirLayersAcrossARecoveryOfTheRoot) {
   }
   cluster.advance_time(1s);
   std::ranges::for_each(silent_nodes, &SimulatedNode::stop_daemon);
-  root_epoch = call_root(&RootClient::recover_root).value();
+  root_epoch = call_root(&RootClient::start_root_recovery, /*is_forced=*/true).value();
   cluster.advance_time(3s);
   std::ranges::for_each(silent_nodes, &SimulatedNode::start_daemon);
 

@@ -232,15 +232,27 @@ TEST_F(RootRecoveryTest, FencesTheOldRootGroupWhenItReturns) {
 
 TEST_F(RootRecoveryTest, KeepsAVolumeWhoseNameWasTakenWhileItsNodesWereSilent) {
   const VolumeId volume_id{volume_ids.at("salvaged")};
+  // No replica of the previous root group tells the new one of the name.
   std::vector<SimulatedNode*> silent_nodes = get_voters(volume_id);
-  silent_nodes.insert(silent_nodes.end(), majority.begin(), majority.end());
+  for (SimulatedNode* node : get_voters(get_root_id())) {
+    if (!node->get_status(volume_id)) {
+      node->replace_anchor();
+    }
+  }
   std::ranges::for_each(silent_nodes, [](SimulatedNode* node) { node->stop_daemon(); });
   recover_root();
   EXPECT_ERROR(call_root(&RootClient::locate_volume, volume_id), ErrorCode::kNoQuorum);
   const VolumeId successor_id = create_volume("salvaged")->volume_id;
 
   std::ranges::for_each(silent_nodes, [](SimulatedNode* node) { node->start_daemon(); });
-  ASSERT_TRUE(wait_until_settled(15s));
+  cluster.advance_time(5s);
+  // Those that had two replicas on the five root voters.
+  for (const auto& [name, other_id] : volume_ids) {
+    if (cluster.count_lost_members(VolumeId{other_id}) > 1) {
+      ASSERT_OK(call_root(&RootClient::delete_volume_by_id, VolumeId{other_id}));
+    }
+  }
+  ASSERT_TRUE(wait_until_settled(10s));
   EXPECT_EQ(call_root(&RootClient::find_volume, "salvaged")->volume_id, successor_id);
   EXPECT_THAT(call_root(&RootClient::locate_volume, volume_id)->name, HasSubstr("salvaged."));
 }

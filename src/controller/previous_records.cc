@@ -1,0 +1,66 @@
+// The part of Membership that takes over the records of a superseded root group, from the nodes
+// that had its replicas. Such a replica may lack the latest changes. So only deletions and
+// removals, which are final, count as facts.
+#include "controller/membership.h"
+#include "controller/replica_reports.h"
+
+namespace ramvol {
+namespace {
+
+// A key may have moved or ended in this epoch once names are served.
+void apply_previous_key(ClusterState& state, const control::CacheRecord& record) {
+  CacheTable& caches = state.get_caches();
+  const Volume* version = state.find_volume(VolumeId{record.volume_id()});
+  const control::CacheRecord* known_record = caches.find_record(record.key());
+  if (state.serves_names() || version == nullptr || version->phase != control::PHASE_ACTIVE ||
+      version->parameters.is_deleted != 0 || caches.find_key(version->volume_id) != nullptr ||
+      (known_record != nullptr && known_record->publication_id() > record.publication_id())) {
+    return;
+  }
+  caches.put_record(record);
+}
+
+}  // namespace
+
+void Membership::apply_previous_records(const control::NodeReport& report) {
+  for (const std::string& bytes : report.previous_records()) {
+    control::RootRecord record;
+    if (!record.ParseFromString(bytes)) {
+      continue;
+    }
+    if (record.has_node()) {
+      apply_previous_node(record.node());
+    } else if (record.has_volume()) {
+      apply_previous_record(state_, record.volume());
+    } else if (record.has_cache()) {
+      apply_previous_key(state_, record.cache());
+    }
+  }
+}
+
+void Membership::apply_previous_node(const control::NodeRecord& record) {
+  if (state_.has_complete_inventory() && !record.is_removed()) {
+    return;
+  }
+  const auto incarnation = decode_record<Incarnation>(record.incarnation());
+  Node& node = state_.find_or_add_node(incarnation, decode_record<Address>(record.address()));
+  const bool is_gone = record.is_removed() || record.is_replaced();
+  const bool has_lost_name = record.is_draining() &&
+                             record.name().ends_with(make_unique_node_name("", incarnation)) &&
+                             state_.find_node_by_name(record.name()) == nullptr;
+  if (node.is_gone() || (!is_gone && !has_lost_name)) {
+    return;
+  }
+  state_.update_node(node, [&] {
+    node.record.set_name(record.name());
+    node.record.set_is_draining(record.is_draining());
+    node.record.set_is_removed(record.is_removed());
+    node.record.set_is_replaced(record.is_replaced());
+    node.liveness = is_gone ? Liveness::kGone : node.liveness;
+  });
+  if (is_gone) {
+    close_session(node);
+  }
+}
+
+}  // namespace ramvol

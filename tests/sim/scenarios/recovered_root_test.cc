@@ -1,0 +1,277 @@
+// A recovered root deletes nothing, and frees no name, because of what it has not seen.
+#include <ranges>
+
+#include "sim/scenarios/clone_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+using Nodes = std::vector<SimulatedNode*>;
+
+// Node 0 to 4 are the root voters. The parameter says whether two of them survive, with their
+// replicas of the previous root group.
+class RecoveredRoot : public testing::TestWithParam<bool>, protected CloneScenario {
+ protected:
+  RecoveredRoot() : CloneScenario({.node_count = 14}) {}
+
+  // Repeats `create` until its volume has no replica on a root voter or on `excluded_nodes`.
+  VolumeId place_volume(const std::function<VolumeId()>& create, const Nodes& excluded_nodes = {}) {
+    while (true) {
+      const VolumeId volume_id = create();
+      if (std::ranges::none_of(get_voters(volume_id), [&](const SimulatedNode* node) {
+            return node->get_status(get_root_id()) || std::ranges::count(excluded_nodes, node) != 0;
+          })) {
+        return volume_id;
+      }
+      EXPECT_OK(call_root(&RootClient::delete_volume_by_id, volume_id));
+      cluster.advance_time(100ms);
+    }
+  }
+
+  VolumeId create_kept_volume(Duration ttl = {}) {
+    return place_volume(
+        [&] { return create_files_volume({"kept", {kMiB, ttl}}).value().volume_id; });
+  }
+
+  // Returns the node, which is stopped with a replica that the group has replaced.
+  SimulatedNode& make_stale_replica(VolumeId volume_id) {
+    SimulatedNode& node = *get_voters(volume_id)[1];
+    node.stop_daemon();
+    cluster.advance_time(25s);
+    EXPECT_TRUE(wait_for_state("kept", control::VOLUME_HEALTHY));
+    return node;
+  }
+
+  void lose_root() {
+    cluster.advance_time(2s);
+    const Nodes voters = get_voters(get_root_id());
+    std::for_each_n(voters.begin(), GetParam() ? 3 : 5,
+                    std::mem_fn(&SimulatedNode::replace_anchor));
+  }
+
+  void recover_root() {
+    const auto epoch = call_root(&RootClient::recover_root);
+    ASSERT_OK(epoch);
+    root_epoch = *epoch;
+  }
+
+  static void stop_daemons(const Nodes& nodes) {
+    std::ranges::for_each(nodes, &SimulatedNode::stop_daemon);
+  }
+  static void start_daemons(const Nodes& nodes) {
+    std::ranges::for_each(nodes, &SimulatedNode::start_daemon);
+  }
+};
+
+TEST_P(RecoveredRoot, GivesNoNameAwayBeforeTheInventories) {
+  const VolumeId volume_id = create_kept_volume();
+  const Nodes nodes = get_voters(volume_id);
+  lose_root();
+  stop_daemons(nodes);
+  const auto recovery = cluster.add_client().call_root(&RootClient::recover_root);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_leader(get_root_volume_id(2)); }, 30s));
+  const CreateVolumeOptions options{.name = "kept", .parameters = {kMiB}, .accepts_existing = true};
+
+  EXPECT_ERROR(call_root(&RootClient::create_volume, options), ErrorCode::kNoQuorum);
+  EXPECT_ERROR(call_root(&RootClient::delete_volume_by_id, volume_id), ErrorCode::kNoQuorum);
+  start_daemons(nodes);
+
+  EXPECT_EQ(call_root(&RootClient::create_volume, options).value().volume_id, volume_id);
+  EXPECT_OK(recovery.wait_for_result());
+}
+
+TEST_P(RecoveredRoot, TakesNoTtlFromAReplacedReplica) {
+  const VolumeId volume_id = create_kept_volume(1h);
+  SimulatedNode& stale_node = make_stale_replica(volume_id);
+  ASSERT_OK(call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.ttl = 0s}));
+  const Nodes nodes = get_voters(volume_id);
+  lose_root();
+  stop_daemons(nodes);
+  stale_node.start_daemon();
+  recover_root();
+
+  start_daemons(nodes);
+  ASSERT_TRUE(wait_until_settled());
+
+  EXPECT_EQ(get_volume("kept").ttl_ns(), 0);
+  ASSERT_OK(call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.ttl = 2h}));
+  cluster.get_leader(get_root_id()).crash_daemon();
+  EXPECT_EQ(Duration(get_volume("kept").ttl_ns()), 2h);
+}
+
+TEST_P(RecoveredRoot, DoesNotTakeAVolumeForLostByAReplacedReplica) {
+  const VolumeId volume_id = create_kept_volume(3s);
+  const Attachment writer = cluster.attach_writer(volume_id).value();
+  const Nodes first_nodes = get_voters(volume_id);
+  SimulatedNode& stale_node = make_stale_replica(volume_id);
+  for (SimulatedNode* node : first_nodes) {
+    if (node != &stale_node) {
+      node->replace_anchor();
+      cluster.advance_time(5s);
+    }
+  }
+  const Nodes nodes = get_voters(volume_id);
+  lose_root();
+  filter_control_messages([&](const Host& source, const Host& destination, const auto&) {
+    return std::ranges::count(nodes, &source) + std::ranges::count(nodes, &destination) != 0
+               ? FrameAction::kDrop
+               : FrameAction::kDeliver;
+  });
+  stale_node.start_daemon();
+  recover_root();
+
+  cluster.advance_time(20s);
+  EXPECT_EQ(get_volume("kept").state(), control::VOLUME_UNAVAILABLE);
+  network.set_frame_filter({});
+  for (SimulatedNode* node : nodes) {
+    node->crash_daemon();
+  }
+  ASSERT_TRUE(wait_for_state("kept", control::VOLUME_HEALTHY, 30s));
+  EXPECT_OK(writer.write_bytes(0, "saved"));
+}
+
+TEST_P(RecoveredRoot, FreesAParentOnlyOnceEveryNodeHasReported) {
+  const VolumeId parent_id = place_volume([&] { return create_parent("parent", "inherits"); });
+  const VolumeId clone_id = place_volume(
+      [&] { return clone_volume("parent", "clone").value().volume_id; }, get_voters(parent_id));
+  const Nodes nodes = get_voters(clone_id);
+  lose_root();
+  stop_daemons(nodes);
+  recover_root();
+
+  ASSERT_OK(call_root(&RootClient::delete_volume, "parent"));
+  cluster.advance_time(1s);
+  ASSERT_OK(call_root(&RootClient::delete_volume_by_id, parent_id));
+  cluster.advance_time(1s);
+  start_daemons(nodes);
+
+  ASSERT_TRUE(wait_for_volumes({parent_id, clone_id}));
+  cluster.get_volumes().at(clone_id).route = call_root(&RootClient::find_volume, "clone").value();
+  EXPECT_EQ(read_layer(cluster.attach_reader(clone_id).value(), 0), "inherits");
+  ASSERT_OK(call_root(&RootClient::delete_volume, "clone"));
+  EXPECT_TRUE(wait_for_volumes({}));
+}
+
+TEST_P(RecoveredRoot, NeedsAMajorityOfTheNodes) {
+  lose_root();
+  for (std::size_t index = 8; index < 14; ++index) {
+    network.isolate_host(cluster.get_node(index));
+  }
+
+  const auto epoch = call_root(&RootClient::recover_root);
+
+  EXPECT_ERROR(epoch, ErrorCode::kNoQuorum);
+  network.heal_partitions();
+  recover_root();
+}
+
+TEST_P(RecoveredRoot, TakesTheOperatorsWordForNodesThatAreGone) {
+  const VolumeId parent_id = place_volume([&] { return create_parent("parent", "inherits"); });
+  const Nodes voters = get_voters(parent_id);
+  lose_root();
+  for (SimulatedNode& node : cluster.get_nodes() | std::views::drop(5)) {
+    if (std::ranges::count(voters, &node) == 0) {
+      node.kill_anchor(AnchorLoss::kPowerLoss);
+    }
+  }
+  root_epoch = call_root(&RootClient::start_root_recovery, /*is_forced=*/true).value();
+  ASSERT_OK(call_root(&RootClient::delete_volume, "parent"));
+  cluster.advance_time(1s);
+  ASSERT_TRUE(voters[0]->get_status(parent_id));
+
+  const auto nodes = call_root(&RootClient::list_nodes);
+  for (const control::NodeSummary& node : nodes.value()) {
+    if (node.state() != control::NODE_UP) {
+      ASSERT_OK(call_root(&RootClient::remove_node, node.name()));
+    }
+  }
+  ASSERT_OK(call_root(&RootClient::remove_unknown_nodes));
+
+  EXPECT_TRUE(wait_for_volumes({}));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithOrWithoutItsPreviousReplicas, RecoveredRoot, testing::Bool());
+
+class InheritedRecords : public RecoveredRoot {
+ protected:
+  VolumeId publish_placed_version() {
+    const VolumeId version_id = place_volume([&] { return clone_cache({}).route.volume_id; });
+    EXPECT_OK(write_and_release(version_id, "version1"));
+    EXPECT_OK(call_root(&RootClient::publish_cache, "key", version_id, Duration(1h)));
+    return version_id;
+  }
+};
+
+TEST_P(InheritedRecords, KeepTheNameOfAVolumeWhoseNodesStaySilent) {
+  const VolumeId volume_id = create_kept_volume();
+  const Nodes nodes = get_voters(volume_id);
+  lose_root();
+  stop_daemons(nodes);
+  recover_root();
+
+  EXPECT_ERROR(create_files_volume({"kept", {kMiB}}), ErrorCode::kAlreadyExists);
+  start_daemons(nodes);
+  EXPECT_TRUE(wait_for_volumes({volume_id}));
+}
+
+TEST_P(InheritedRecords, KeepTheKeysOfCaches) {
+  const VolumeId version_id = publish_placed_version();
+  lose_root();
+  recover_root();
+
+  const CacheClone clone = clone_cache({"key"});
+
+  ASSERT_EQ(clone.restored_key, "key");
+  EXPECT_EQ(clone.route.layers.back().volume_id, version_id);
+}
+
+TEST_P(InheritedRecords, KeepADeletionThatANodeHasMissed) {
+  SimulatedNode& node = *get_voters(create_kept_volume())[1];
+  node.stop_daemon();
+  ASSERT_OK(call_root(&RootClient::delete_volume, "kept"));
+  lose_root();
+  recover_root();
+
+  node.start_daemon();
+  cluster.advance_time(5s);
+
+  EXPECT_TRUE(wait_for_volumes({}));
+}
+
+TEST_P(InheritedRecords, KeepARemovalThatItsAnchorHasMissed) {
+  SimulatedNode& node = cluster.get_node(13);
+  node.stop_daemon();
+  cluster.advance_time(4s);
+  ASSERT_OK(call_root(&RootClient::remove_node, node.get_name()));
+  lose_root();
+  node.start_daemon();
+
+  recover_root();
+
+  cluster.advance_time(5s);
+  EXPECT_EQ(get_status().up_node_count(), 13);
+}
+
+TEST_P(InheritedRecords, RestoreNothingThatWasDeletedAfterTheirLastChange) {
+  create_kept_volume();
+  publish_placed_version();
+  cluster.advance_time(1s);
+  const Nodes voters = get_voters(get_root_id());
+  const Nodes outdated_voters = {voters[3], voters[4]};
+  stop_daemons(outdated_voters);
+  ASSERT_OK(call_root(&RootClient::delete_volume, "kept"));
+  ASSERT_OK(call_root(&RootClient::delete_cache, "key"));
+  cluster.advance_time(1s);
+  std::for_each_n(voters.begin(), 3, std::mem_fn(&SimulatedNode::replace_anchor));
+  start_daemons(outdated_voters);
+
+  recover_root();
+
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "kept"), ErrorCode::kNotFound);
+  EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(OfTwoVoters, InheritedRecords, testing::Values(true));
+
+}  // namespace
+}  // namespace ramvol::sim
