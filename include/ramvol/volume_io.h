@@ -54,7 +54,8 @@ class WriteBatch {
   [[nodiscard]] std::size_t get_payload_bytes() const { return payload_bytes_; }
 
   // If the previous batch is still in flight when this one is submitted, and is then refused as
-  // kNoSpace, this batch is refused too.
+  // kNoSpace, this batch is refused too. A batch is in flight until its callback has returned,
+  // except for the batches that this callback submits.
   bool depends_on_previous = false;
 
  private:

@@ -1,7 +1,11 @@
 #include <algorithm>
+#include <atomic>
+#include <functional>
+#include <thread>
 
 #include "api/client_core.h"
 #include "base/error.h"
+#include "client/session.h"
 
 namespace ramvol {
 namespace {
@@ -18,6 +22,31 @@ Result<void> check_output_size(const ReadRequest& request, std::size_t output_by
   }
   return {};
 }
+
+// Counts the asynchronous writes whose callbacks have not returned. Callbacks run without the lock,
+// so another thread cannot know that one has started.
+class PendingCallbacks {
+ public:
+  void add_callback() { ++count_; }
+
+  void run_callback(const Callback<WriteResult>& callback, Result<WriteResult> result) {
+    running_thread_id_ = std::this_thread::get_id();
+    if (callback) {
+      callback(std::move(result));
+    }
+    running_thread_id_ = std::thread::id();
+    --count_;
+  }
+
+  // Omits the callback from which it is called.
+  [[nodiscard]] bool has_callback() const {
+    return count_ > (running_thread_id_ == std::this_thread::get_id() ? 1 : 0);
+  }
+
+ private:
+  std::atomic<std::int64_t> count_ = 0;
+  std::atomic<std::thread::id> running_thread_id_;
+};
 
 class SharedAttachment final : public Attachment {
  public:
@@ -52,8 +81,12 @@ class SharedAttachment final : public Attachment {
 
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override {
     loop_.submit_operation(
-        [&](auto wrapper) { volume_->write_async(std::move(batch), std::move(wrapper)); },
-        std::move(callback));
+        [&](auto wrapper) {
+          submit_write(std::move(batch), std::move(wrapper));
+          write_callbacks_->add_callback();
+        },
+        Callback<WriteResult>(std::bind_front(&PendingCallbacks::run_callback, write_callbacks_,
+                                              std::move(callback))));
   }
 
   void read_async(ReadRequest request, Callback<ReadResult> callback) override {
@@ -69,7 +102,7 @@ class SharedAttachment final : public Attachment {
 
   Result<WriteResult> write(WriteBatch batch) override {
     return core_->wait_for_result<WriteResult>(
-        [&](auto callback) { volume_->write_async(std::move(batch), std::move(callback)); });
+        [&](auto callback) { submit_write(std::move(batch), std::move(callback)); });
   }
 
   Result<ReadResult> read(ReadRequest request, std::span<std::byte> output) override {
@@ -92,10 +125,19 @@ class SharedAttachment final : public Attachment {
   }
 
  private:
+  void submit_write(WriteBatch batch, Callback<WriteResult> callback) {
+    if (batch.depends_on_previous && write_callbacks_->has_callback()) {
+      dynamic_cast<Session&>(*volume_).submit_write(std::move(batch), std::move(callback));
+    } else {
+      volume_->write_async(std::move(batch), std::move(callback));
+    }
+  }
+
   std::shared_ptr<ClientCore> core_;
   SharedLoop& loop_;
   std::shared_ptr<VolumeIo> volume_;
   AttachmentInfo initial_info_;
+  std::shared_ptr<PendingCallbacks> write_callbacks_ = std::make_shared<PendingCallbacks>();
 };
 
 }  // namespace

@@ -39,6 +39,7 @@ struct Call {
   // The rest is set by the channel.
   CallTime time;
   std::uint64_t batch_id = 0;  // Of the ReadBatch that a read is in, or 0.
+  int unanswered_count = 0;    // Of the copies sent to targets. Each may still be applied.
 };
 
 // Returns the bytes that a write sends, or a read asks for.

@@ -96,6 +96,7 @@ bool Channel::send_to_target(ConnectionId connection_id, const Member& target,
   }
   sender_.send_call(connection_id, target, call_id, calls_.get_attempt(), *call);
   call->first_send_time = call->first_send_time.value_or(now);
+  ++call->unanswered_count;
   return true;
 }
 
@@ -164,6 +165,7 @@ void Channel::handle_call_reply(const Reply& reply) {
   if (call == nullptr) {
     return;
   }
+  --call->unanswered_count;
   if (call->request.type == RequestType::kRenew && response.verdict == Verdict::kOk) {
     group_clock_.record_renewal(response.group_time, call->submit_time);
   }

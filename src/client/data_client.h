@@ -70,7 +70,8 @@ class DataClient {
   // clients must be idle during this call; afterwards they may run on different threads.
   void start_standby_renewal(VolumeIo& attachment);
 
-  // Makes the volume immutable. Fails with kBusy if a writer is still attached after busy_timeout.
+  // Makes the volume immutable. Fails with kBusy if a writer is still attached after busy_timeout,
+  // or with kUnknownOutcome if a copy of the request may still arrive.
   void seal_volume(VolumeRoute route, Duration busy_timeout, Callback<void> callback);
 
   // Asks route.leader_hint first. The result does not depend on the root group's record.

@@ -8,14 +8,19 @@
 
 namespace ramvol {
 
-// Each attempt has a new attachment id, so that the grant which succeeds cannot be older than the
+namespace {
+
+// Each round has a new attachment id, so that the grant which succeeds cannot be older than the
 // call from which the client counts its deadline.
-void submit_exclusive_call(Dispatcher& dispatcher, const std::shared_ptr<Channel>& channel,
-                           ClientRequest request, Time busy_deadline,
-                           const decltype(Call::callback)& callback) {
-  Call call{request};
+void submit_round(Dispatcher& dispatcher, const std::shared_ptr<Channel>& channel,
+                  ClientRequest request, Time busy_deadline, int unanswered_count,
+                  const decltype(Call::callback)& callback) {
+  request.attachment_id = generate_random_id<AttachmentId>(dispatcher.get_runtime());
+  if (request.writer_term == WriterTerm{}) {  // All rounds have the operation id of the first.
+    request.writer_term = WriterTerm{request.attachment_id.low};
+  }
+  Call call{.request = request, .unanswered_count = unanswered_count};
   if (request.type == RequestType::kGrant) {
-    call.request.attachment_id = generate_random_id<AttachmentId>(dispatcher.get_runtime());
     call.request.argument = get_value(channel->find_only_local_voter());
     const std::string_view holder_name = dispatcher.get_options().holder_name;
     append_bytes(call.trailer, to_bytes(holder_name.substr(0, kMaxHolderNameBytes)));
@@ -29,11 +34,21 @@ void submit_exclusive_call(Dispatcher& dispatcher, const std::shared_ptr<Channel
     const Duration time_left = reply->response.expiry_time - reply->response.group_time;
     const Time retry_time =
         now + std::clamp(time_left, client_tuning::kMinBusyDelay, client_tuning::kMaxBusyDelay);
-    dispatcher.start_timer(std::min(retry_time, busy_deadline), [=, &dispatcher] {
-      submit_exclusive_call(dispatcher, channel, request, busy_deadline, callback);
-    });
+    dispatcher.start_timer(std::min(retry_time, busy_deadline),
+                           [=, &dispatcher, count = finished_call.unanswered_count] {
+                             submit_round(dispatcher, channel, request, busy_deadline, count,
+                                          callback);
+                           });
   };
   channel->submit_call(std::move(call));
+}
+
+}  // namespace
+
+void submit_exclusive_call(Dispatcher& dispatcher, const std::shared_ptr<Channel>& channel,
+                           ClientRequest request, Time busy_deadline,
+                           const decltype(Call::callback)& callback) {
+  submit_round(dispatcher, channel, request, busy_deadline, /*unanswered_count=*/0, callback);
 }
 
 }  // namespace ramvol

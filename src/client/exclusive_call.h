@@ -8,7 +8,8 @@
 namespace ramvol {
 
 // Submits the request again while it is refused as busy, until `busy_deadline`. Passes the call and
-// its last reply, checked by check_verdict(), to `callback`.
+// its last reply, checked by check_verdict(), to `callback`. The call's unanswered_count includes
+// that of the earlier ones.
 void submit_exclusive_call(Dispatcher& dispatcher, const std::shared_ptr<Channel>& channel,
                            ClientRequest request, Time busy_deadline,
                            const decltype(Call::callback)& callback);

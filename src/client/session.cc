@@ -219,7 +219,7 @@ Result<Call> Session::prepare_write(WriteBatch batch) {
   Call call{create_request(RequestType::kWrite), std::move(*body)};
   call.request.argument = ++last_sequence_;
   call.request.extent_count = static_cast<std::uint16_t>(batch.get_operations().size());
-  if (batch.depends_on_previous && !writes_.empty()) {
+  if (batch.depends_on_previous) {
     call.request.flags = ClientRequest::kDependsOnPrevious;
   }
   call.batch = std::move(batch);
@@ -227,6 +227,11 @@ Result<Call> Session::prepare_write(WriteBatch batch) {
 }
 
 void Session::write_async(WriteBatch batch, Callback<WriteResult> callback) {
+  batch.depends_on_previous &= !writes_.empty();
+  submit_write(std::move(batch), std::move(callback));
+}
+
+void Session::submit_write(WriteBatch batch, Callback<WriteResult> callback) {
   auto call = prepare_write(std::move(batch));
   PendingWrite& write = writes_.emplace_back();
   write.callback = std::move(callback);

@@ -26,6 +26,9 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
 
   [[nodiscard]] AttachmentInfo get_info() const override;
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
+  // Like write_async(), for a caller that delivers the results later than this session does. Its
+  // depends_on_previous counts even if the previous batch has completed here.
+  void submit_write(WriteBatch batch, Callback<WriteResult> callback);
   void read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
                         Callback<ReadResult> callback) override;
   [[nodiscard]] std::vector<LayerInfo> get_layers() const override { return layers_.get_layers(); }

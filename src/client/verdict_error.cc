@@ -63,10 +63,16 @@ Result<void> check_final_verdict(const VolumeRoute& route, const Call& call,
   if (verdict || (is_retirement && verdict.error().code == ErrorCode::kNotFound)) {
     return {};
   }
-  if (!reply && reply.error().code == ErrorCode::kNoQuorum && call.first_send_time &&
-      call.request.type != RequestType::kRelease) {
+  // After a holder's refusal its attachment has ended, so no other copy of its request can succeed.
+  const ErrorCode code = verdict.error().code;
+  const bool may_be_applied =
+      code == ErrorCode::kNoQuorum
+          ? call.first_send_time || call.unanswered_count > 0
+          : call.unanswered_count > 0 &&
+                (code == ErrorCode::kBusy || code == ErrorCode::kPermissionDenied);
+  if (may_be_applied && call.request.type != RequestType::kRelease) {
     return make_error(ErrorCode::kUnknownOutcome, "the {} may or may not be applied: {}",
-                      is_retirement ? "deletion" : "seal", format_error(reply.error()));
+                      is_retirement ? "deletion" : "seal", format_error(verdict.error()));
   }
   return tl::unexpected(verdict.error());
 }

@@ -8,8 +8,8 @@ namespace ramvol {
 // Returns `reply` if its verdict is kOk, and the corresponding error otherwise.
 Result<Reply> check_verdict(const VolumeRoute& route, const Result<Reply>& reply);
 
-// For a release, a seal or a retirement. The last two have an unknown outcome if they were sent and
-// not answered. A retirement that finds the volume deleted has succeeded.
+// For a release, a seal or a retirement. The last two have an unknown outcome if any copy was not
+// answered. A retirement that finds the volume deleted has succeeded.
 Result<void> check_final_verdict(const VolumeRoute& route, const Call& call,
                                  const Result<Reply>& reply);
 

@@ -184,6 +184,9 @@ void Follower::send_response(Body body, std::uint16_t flags) const {
   response.read_round = leader_round_;
   response.copied_page_count = copied_page_count_;
   response.flags = flags | (store.is_complete() ? RaftMessage::kIsComplete : 0);
+  response.flags |= state_.has_unrenewed_reader() ? RaftMessage::kHasUnrenewedReader : 0;
+  response.flags |= state_.has_time_gap() ? RaftMessage::kHasTimeGap : 0;
+  response.flags |= state_.has_ttl_left() ? RaftMessage::kHasTtlLeft : 0;
   state_.send_message(leader_, response);
 }
 

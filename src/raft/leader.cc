@@ -46,10 +46,50 @@ bool Leader::is_throttled() const {
   return std::ranges::any_of(replicators_, &Replicator::is_throttle_exhausted);
 }
 
+bool Leader::must_restart_ttl() const {
+  const auto is_reported = [&](bool Progress::* flag) {
+    return std::ranges::any_of(replicators_, [&](const Replicator& replicator) {
+      return replicator.get_progress().*flag &&
+             replicator.get_progress().is_responsive(state_.context);
+    });
+  };
+  return state_.has_unrenewed_reader() || is_reported(&Progress::has_unrenewed_reader) ||
+         ((state_.has_time_gap() || is_reported(&Progress::has_time_gap)) &&
+          !has_responsive_quorum(!state_.has_time_gap(), std::not_fn(&Progress::has_time_gap)));
+}
+
+bool Leader::is_ttl_end_confirmed(std::uint64_t round) const {
+  return has_responsive_quorum(!state_.has_time_gap() && !state_.has_ttl_left(),
+                               [&](const Progress& progress) {
+                                 return progress.acknowledged_round >= round &&
+                                        !progress.has_time_gap && !progress.has_ttl_left;
+                               });
+}
+
+bool Leader::has_responsive_quorum(bool counts_self,
+                                   absl::FunctionRef<bool(const Progress&)> predicate) const {
+  return state_.get_configuration().has_quorum([&](const Member& member) {
+    const auto is_counted = [&](const Progress& progress) {
+      return progress.member.replica_id == member.replica_id &&
+             progress.is_responsive(state_.context) && predicate(progress);
+    };
+    return member.replica_id == state_.get_own_id()
+               ? counts_self
+               : std::ranges::any_of(replicators_, is_counted, &Replicator::get_progress);
+  });
+}
+
 LogIndex Leader::append_entry(EntryHeader header, Bytes body, Bytes payload) {
-  // Every message that carries an entry or a snapshot has advanced the group time past its stamp.
+  const LogStore& log = state_.store.log;
+  const GroupTime previous_stamp = log.get_last_index() > log.get_base_index()
+                                       ? log.get_entry(log.get_last_index()).header.stamp
+                                       : state_.store.get_volume_state().applied_stamp;
   header.term = state_.get_term();
   header.stamp = state_.get_group_time();
+  if (header.stamp < previous_stamp) {  // This node's clock has stepped back.
+    state_.advance_group_time(previous_stamp);
+    header.stamp = previous_stamp;
+  }
   state_.append_entry(header, body, payload, state_.context.runtime.get_time());
   if (header.kind == EntryKind::kConfiguration) {
     standbys_.clear_selection();
@@ -92,6 +132,15 @@ void Leader::advance_membership() {
             replicator->get_progress().get_lag_pages(state_.store.log) <=
                 tuning.max_follower_lag_pages + tuning.max_uncommitted_pages);
   };
+  // If a voter fails in the joint phase, that lasts until the learner has stored its lag. A rebuild
+  // cannot wait for a short one, which a busy writer might never allow.
+  const auto is_lagging_learner = [&](const Progress& progress) {
+    return !progress.member.is_voter() && progress.is_far_behind(state_);
+  };
+  if (is_ready_voter_leaving(current, is_ready) &&
+      std::ranges::any_of(replicators_, is_lagging_learner, &Replicator::get_progress)) {
+    return;
+  }
   if (can_advance_configuration(current, is_ready)) {
     mark_rare_branch("raft.advance_configuration");
     append_entry({.kind = EntryKind::kConfiguration},

@@ -41,6 +41,10 @@ class Leader {
 
   // Returns whether entries with a payload should wait for a member that is falling behind.
   [[nodiscard]] bool is_throttled() const;
+  // Returns whether a member has an unrenewed reader, or a time gap that no quorum contradicts.
+  [[nodiscard]] bool must_restart_ttl() const;
+  // Returns whether a quorum has answered `round` with no time gap and no ttl left.
+  [[nodiscard]] bool is_ttl_end_confirmed(std::uint64_t round) const;
 
   // Sets the entry's term and stamp, and returns its index.
   LogIndex append_entry(EntryHeader header, Bytes body, Bytes payload);
@@ -78,6 +82,9 @@ class Leader {
   [[nodiscard]] LogIndex get_releasable_index(bool is_memory_short) const;
 
  private:
+  // Unlike in ReplicatorSet::has_quorum(), this replica counts only if `counts_self`.
+  [[nodiscard]] bool has_responsive_quorum(
+      bool counts_self, absl::FunctionRef<bool(const Progress&)> predicate) const;
   [[nodiscard]] bool can_change_configuration() const;
   void advance_membership();
   void check_payload(LogIndex index);

@@ -49,12 +49,21 @@ Configuration advance_configuration(const Configuration& current) {
   return next;
 }
 
+bool is_ready_voter_leaving(const Configuration& current,
+                            absl::FunctionRef<bool(const Member&)> is_ready) {
+  return std::ranges::any_of(current.get_members(), [&](const Member& member) {
+    return member.flags == Member::kVoter && is_ready(member);
+  });
+}
+
 bool can_advance_configuration(const Configuration& current,
                                absl::FunctionRef<bool(const Member&)> is_ready) {
-  const auto is_voter_or_ready = [&](const Member& member) {
-    return member.is_voter() || is_ready(member);
+  const bool is_move = is_ready_voter_leaving(current, is_ready);
+  const auto permits_change = [&](const Member& member) {
+    const bool is_target = (member.flags & Member::kTarget) != 0;
+    return is_ready(member) || (member.is_voter() && !(is_move && is_target));
   };
-  return current.is_joint() || (std::ranges::all_of(current.get_members(), is_voter_or_ready) &&
+  return current.is_joint() || (std::ranges::all_of(current.get_members(), permits_change) &&
                                 advance_configuration(current).has_quorum(is_ready));
 }
 

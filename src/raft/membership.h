@@ -27,7 +27,14 @@ bool is_target_reached(const Configuration& current);
 // Returns the joint configuration after a plan, or the final one after a joint configuration.
 Configuration advance_configuration(const Configuration& current);
 
-// Returns whether the next configuration could commit with the members that are ready now.
+// Returns whether a voter that is ready is outside the target. Otherwise the change replaces only
+// failed voters.
+bool is_ready_voter_leaving(const Configuration& current,
+                            absl::FunctionRef<bool(const Member&)> is_ready);
+
+// Returns whether the next configuration could commit with the members that are ready now. A ready
+// voter leaves only while the whole target is ready: beside a failed voter, the joint configuration
+// would not survive the loss of the learner.
 bool can_advance_configuration(const Configuration& current,
                                absl::FunctionRef<bool(const Member&)> is_ready);
 

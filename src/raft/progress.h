@@ -19,6 +19,9 @@ struct Progress {
   Mode mode = Mode::kProbe;
   bool has_responded = false;  // To this leader, on the current connection.
   bool is_complete = false;
+  bool has_unrenewed_reader = false;
+  bool has_time_gap = false;
+  bool has_ttl_left = false;
   LogIndex match_index = 0;
   std::uint64_t acknowledged_round = 0;
   Duration response_time{};              // In running time. Starts at the leadership's start.

@@ -52,6 +52,12 @@ void RaftState::store_election_state(RaftTerm term, ReplicaId voted_for, Replica
 
 void RaftState::record_contact() {
   const Time now = context.runtime.get_time();
+  // Longer than a failover, and shorter than what an attachment survives.
+  constexpr Duration kMaxContactInterval = 4s;
+  if (now - store.hard_state->last_contact_time > kMaxContactInterval &&
+      store.get_applied_index() > 0) {
+    gap_time_ = get_group_time();
+  }
   if (now - store.hard_state->last_contact_time >= context.tuning.tick_interval) {
     store.hard_state.update([&](HardState& state) { state.last_contact_time = now; });
     store.commit();
@@ -70,7 +76,44 @@ void RaftState::advance_group_time(GroupTime group_time) {
   if (const Duration lag = group_time - get_group_time(); lag > Duration::zero()) {
     store.hard_state.update([&](HardState& state) { state.time_offset += lag; });
     store.commit();
+    if (store.get_applied_index() > 0) {  // A new replica starts at zero.
+      record_time_skip(lag);
+    }
   }
+}
+
+GroupTime RaftState::get_ttl_start_time() const {
+  const VolumeState& state = store.get_volume_state();
+  return std::max(state.expiry_time, state.reader_expiry_time);
+}
+
+Duration RaftState::get_skipped_time() const {
+  return skip_start_time_ == get_ttl_start_time() ? skipped_time_ : Duration::zero();
+}
+
+// A restart forgets skipped_time_, so a large one goes into the log as a gap.
+void RaftState::record_time_skip(Duration skipped_time) {
+  constexpr Duration kMaxSkip = 1s;
+  skipped_time_ = get_skipped_time() + skipped_time;
+  skip_start_time_ = get_ttl_start_time();
+  if (skipped_time > kMaxSkip ||
+      skipped_time_ > store.identity->parameters.ttl + kAttachmentDuration) {
+    gap_time_ = get_group_time();
+  }
+}
+
+bool RaftState::has_ttl_left() const {
+  const Duration ttl = store.identity->parameters.ttl;
+  return ttl > Duration::zero() &&
+         get_group_time() - get_skipped_time() - get_ttl_start_time() < ttl;
+}
+
+bool RaftState::is_after_renewals(std::optional<GroupTime> time) const {
+  return time && store.get_volume_state().reader_expiry_time < *time + kRenewalInterval;
+}
+
+bool RaftState::has_unrenewed_reader() const {
+  return is_after_renewals(reader_time_) && get_group_time() < *reader_time_ + kAttachmentDuration;
 }
 
 void RaftState::append_entry(const EntryHeader& header, Bytes body, Bytes payload,

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <initializer_list>
+#include <optional>
 
 #include "raft/raft_context.h"
 #include "raft/read_rounds.h"
@@ -41,6 +42,17 @@ class RaftState {
   // Derives the commit index and the configuration from the store, after a recovery or a copy pass.
   void reload_position();
 
+  // A reader of release 0.1.0 never renews if the volume had no ttl at its attach, and any other
+  // does so only after kRenewalInterval. Until a renewal follows, a read counts as one.
+  void record_reader(GroupTime read_time) { reader_time_ = read_time; }
+  [[nodiscard]] bool has_unrenewed_reader() const;
+  // Returns whether group time has advanced while no client could renew, and the ttl has not been
+  // restarted since. It has if this replica was long without a quorum, or if it has adopted a time
+  // that ran ahead of its own clock: group time follows the fastest member, even a faulty one.
+  [[nodiscard]] bool has_time_gap() const { return is_after_renewals(gap_time_); }
+  // Returns whether the volume's ttl has yet to pass on this node's own clock.
+  [[nodiscard]] bool has_ttl_left() const;
+
   // Returns a message from this replica in its current term.
   [[nodiscard]] RaftMessage create_message(RaftMessageType type, const Member& receiver) const;
 
@@ -54,10 +66,18 @@ class RaftState {
 
  private:
   void reload_configuration();
+  [[nodiscard]] bool is_after_renewals(std::optional<GroupTime> time) const;
+  [[nodiscard]] GroupTime get_ttl_start_time() const;
+  [[nodiscard]] Duration get_skipped_time() const;
+  void record_time_skip(Duration skipped_time);
 
   LogIndex commit_index_ = 0;
   Configuration configuration_;
   LogIndex configuration_index_ = 0;
+  std::optional<GroupTime> reader_time_;
+  std::optional<GroupTime> gap_time_;
+  Duration skipped_time_{};      // What other clocks have added to group time.
+  GroupTime skip_start_time_{};  // The get_ttl_start_time() to which skipped_time_ refers.
 };
 
 }  // namespace ramvol

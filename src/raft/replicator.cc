@@ -56,6 +56,9 @@ std::optional<LogIndex> Replicator::handle_response(const RaftMessage& message) 
   progress_.has_responded = true;
   progress_.response_time = state_->context.get_running_time();
   progress_.is_complete = message.has_flag(RaftMessage::kIsComplete);
+  progress_.has_unrenewed_reader = message.has_flag(RaftMessage::kHasUnrenewedReader);
+  progress_.has_time_gap = message.has_flag(RaftMessage::kHasTimeGap);
+  progress_.has_ttl_left = message.has_flag(RaftMessage::kHasTtlLeft);
   progress_.acknowledged_round = std::max(progress_.acknowledged_round, message.read_round);
   if (message.has_flag(RaftMessage::kIsCopying)) {
     handle_copy_report(message.get_body<CopyReport>(), message.copied_page_count);

@@ -146,7 +146,9 @@ LogIndex prefetch_entries(const ReplicaStore& store, LogIndex last_index) {
 Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
   const LogIndex index = store.get_applied_index() + 1;
   const LogEntry& entry = store.log.get_entry(index);
-  const EntryHeader& header = entry.header;
+  EntryHeader header = entry.header;
+  // A leader whose clock has stepped back can have stamped it too early.
+  header.stamp = std::max(header.stamp, store.get_volume_state().applied_stamp);
   WriteDecision decision{Verdict::kOk, false};
   if (header.kind == EntryKind::kWrite) {
     decision = decide_write(store.get_volume_state(), header);
@@ -159,7 +161,7 @@ Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
   store.apply_state.update([&](ApplyState& state) {
     VolumeState& volume = state.volume;
     const Duration previous_age = volume.attachment_age;
-    RAMVOL_CHECK(header.stamp >= volume.applied_stamp, "stamp decreases at index={}", index);
+
     if (header.kind != EntryKind::kWrite) {
       decision.verdict = apply_attachment_entry(volume, index, header, entry.body);
     } else if (decision.is_new) {

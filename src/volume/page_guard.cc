@@ -84,8 +84,8 @@ void PageGuard::handle_repair_response(const RepairMessage& response, Bytes payl
   mark_rare_branch("volume.repaired_page");
   corrupt_keys_.erase(version.key);
   ++context_.counters.repaired_page_count;
-  if (verification_) {
-    ++verification_->report.repaired_page_count;
+  for (Verification& verification : verifications_) {
+    ++verification.report.repaired_page_count;
   }
 }
 
@@ -105,33 +105,43 @@ bool PageGuard::check_pages(PageKey& next_key, std::uint64_t& page_budget) {
 }
 
 void PageGuard::start_verification() {
-  verification_ = Verification{
-      .index = store_.get_applied_index(),
-      .report = {.digest = compute_digest(store_), .page_count = store_.index.get_page_count()}};
+  const Duration now = context_.raft.get_running_time();
+  std::erase_if(verifications_, [&](const Verification& verification) {
+    return now - verification.start_time > client_tuning::kVerifyReportTimeout;
+  });
+  verifications_.push_back(
+      {.index = store_.get_applied_index(),
+       .report = {.digest = compute_digest(store_), .page_count = store_.index.get_page_count()},
+       .end_position = {verify_position_.first + 1, verify_position_.second},
+       .start_time = now});
 }
 
 bool PageGuard::advance_verification() {
-  if (!verification_ || !verification_->next_key) {
+  if (verifications_.empty() || verifications_.back().repair_deadline) {
     return false;
   }
   std::uint64_t page_budget = volume_tuning::kVerifiedPagesPerStep;
-  if (check_pages(*verification_->next_key, page_budget)) {
-    verification_->next_key.reset();
-    verification_->repair_deadline =
-        context_.raft.get_running_time() + volume_tuning::kVerifyRepairTimeout;
+  verify_position_.first += check_pages(verify_position_.second, page_budget) ? 1 : 0;
+  for (Verification& verification : verifications_) {
+    if (!verification.repair_deadline && verify_position_ >= verification.end_position) {
+      verification.repair_deadline =
+          context_.raft.get_running_time() + volume_tuning::kVerifyRepairTimeout;
+    }
   }
-  return verification_->next_key.has_value();
+  return !verifications_.back().repair_deadline;
 }
 
 VerifyReport PageGuard::get_verify_report(LogIndex index) const {
-  if (!verification_ || verification_->index != index) {
+  const auto verification = std::ranges::find(verifications_, index, &Verification::index);
+  if (verification == verifications_.end()) {
     const bool is_pending = store_.is_complete() && store_.get_applied_index() < index;
     return {.state = is_pending ? VerifyReport::State::kRunning : VerifyReport::State::kMissed};
   }
-  VerifyReport report = verification_->report;
+  VerifyReport report = verification->report;
   report.corrupt_page_count = corrupt_keys_.size();
-  if (!verification_->next_key && (corrupt_keys_.empty() || context_.raft.get_running_time() >=
-                                                                verification_->repair_deadline)) {
+  if (verification->repair_deadline &&
+      (corrupt_keys_.empty() ||
+       context_.raft.get_running_time() >= *verification->repair_deadline)) {
     report.state = VerifyReport::State::kComplete;
   }
   return report;

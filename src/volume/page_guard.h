@@ -4,6 +4,8 @@
 
 #include <optional>
 #include <set>
+#include <utility>
+#include <vector>
 
 #include "raft/raft_state.h"
 #include "volume/volume_context.h"
@@ -38,11 +40,17 @@ class PageGuard {
   [[nodiscard]] VerifyReport get_verify_report(LogIndex index) const;
 
  private:
+  // The number of a pass over the pages, and the next key in it.
+  using ScanPosition = std::pair<std::uint64_t, PageKey>;
+
+  // Those that overlap share one scan, which repeats until each has seen every page.
   struct Verification {
     LogIndex index;
     VerifyReport report;
-    std::optional<PageKey> next_key = kFirstPageKey;
-    Duration repair_deadline{};
+    ScanPosition end_position;
+    // In running time.
+    Duration start_time;
+    std::optional<Duration> repair_deadline;  // Set at end_position.
   };
 
   bool check_pages(PageKey& next_key, std::uint64_t& page_budget);
@@ -53,7 +61,8 @@ class PageGuard {
   ReplicaStore& store_;
   std::set<PageKey> corrupt_keys_;
   PageKey scrub_key_;
-  std::optional<Verification> verification_;
+  std::vector<Verification> verifications_;  // By index.
+  ScanPosition verify_position_;
 };
 
 // Returns a digest of the replicated state, with the checksums of the pages in place of their

@@ -80,13 +80,29 @@ void Proposer::propose_write(const Proposal& proposal) {
   responder_.send_response(proposal.requester, Verdict::kRetry);
 }
 
+void Proposer::propose_reader_renewal() {
+  Leader* leader = raft_.get_leader();
+  const VolumeState& state = store_.get_volume_state();
+  if (leader != nullptr && store_.identity->parameters.ttl > Duration::zero() &&
+      state.is_retired == 0 && state.applied_index == store_.log.get_last_index() &&
+      leader->can_append(0) &&
+      state.reader_expiry_time < raft_.get_state().get_group_time() + kRenewalInterval &&
+      leader->must_restart_ttl()) {
+    leader->append_entry({.kind = EntryKind::kReaderRenewal}, {}, {});
+  }
+}
+
 void Proposer::propose_retirement() {
   Leader* leader = raft_.get_leader();
   const VolumeState& state = store_.get_volume_state();
-  if (leader != nullptr && state.is_retired == 0 &&
-      state.applied_index == store_.log.get_last_index() && leader->can_append(0) &&
-      is_ttl_over(state, store_.identity->parameters.ttl, raft_.get_state().get_group_time()) &&
-      get_aged_renewal_index() == state.renewal_index) {
+  if (leader == nullptr || state.is_retired != 0 ||
+      !is_ttl_over(state, store_.identity->parameters.ttl, raft_.get_state().get_group_time())) {
+    retirement_round_.reset();
+  } else if (!retirement_round_) {
+    retirement_round_ = raft_.get_state().read_rounds.request_round();
+  } else if (state.applied_index == store_.log.get_last_index() && leader->can_append(0) &&
+             get_aged_renewal_index() == state.renewal_index &&
+             leader->is_ttl_end_confirmed(*retirement_round_)) {
     leader->append_entry({.argument = state.renewal_index, .kind = EntryKind::kRetire}, {}, {});
   }
 }

@@ -30,7 +30,9 @@ class Proposer {
   // The entry must be valid. The spans of `proposal` need to last only for this call.
   void propose_entry(const Proposal& proposal);
 
-  // Proposes the end of the volume if its ttl has passed.
+  // Restarts the ttl if Leader::must_restart_ttl(). Call it before propose_retirement().
+  void propose_reader_renewal();
+  // Proposes the end of the volume if its ttl has passed on the clocks of a quorum.
   void propose_retirement();
 
   // Returns whether writes are still waiting.
@@ -80,6 +82,7 @@ class Proposer {
   ReplicaStore& store_;
   const Responder& responder_;
   std::uint64_t leadership_id_ = 0;
+  std::optional<std::uint64_t> retirement_round_;  // The first read round after the ttl's end.
   // The highest (writer_term, sequence) that this leadership has appended or queued.
   std::pair<WriterTerm, std::uint64_t> last_proposed_write_;
   std::deque<WaitingWrite> waiting_writes_;

@@ -47,7 +47,7 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
     case RequestType::kWrite:
       return handle_write(requester, request, trailer, payload);
     case RequestType::kGrant:
-      return handle_attachment_request(requester, request, EntryKind::kGrant, trailer);
+      return handle_exclusive_request(requester, request, EntryKind::kGrant, trailer);
     case RequestType::kRenew:
       return handle_attachment_request(requester, request, EntryKind::kRenewal, trailer);
     case RequestType::kRelease:
@@ -55,7 +55,7 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
     case RequestType::kRenewReader:
       return handle_attachment_request(requester, request, EntryKind::kReaderRenewal, trailer);
     case RequestType::kSeal:
-      return handle_attachment_request(requester, request, EntryKind::kSeal, trailer);
+      return handle_exclusive_request(requester, request, EntryKind::kSeal, trailer);
     case RequestType::kSealByHolder:
       return handle_attachment_request(requester, request, EntryKind::kSealByHolder, trailer);
     case RequestType::kRetireByHolder:
@@ -74,17 +74,32 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
   responder_.send_response(requester, Verdict::kInvalid);
 }
 
+// The size is not in the log, so the client may know a larger one than this replica.
+bool Replica::check_extent(const Requester& requester, const Extent& extent) {
+  VolumeParameters parameters = store_.identity->parameters;
+  if (is_inside_volume(parameters, extent)) {
+    return true;
+  }
+  parameters.size_bytes = kMaxStreamBytes;
+  const Verdict retry_verdict =
+      raft_.get_leader() != nullptr ? Verdict::kRetry : Verdict::kNotLeader;
+  responder_.send_response(
+      requester, is_inside_volume(parameters, extent) ? retry_verdict : Verdict::kInvalid);
+  return false;
+}
+
 void Replica::handle_write(const Requester& requester, const ClientRequest& request, Bytes body,
                            Bytes payload) {
   const BatchView batch(body, request.extent_count);
-  bool is_valid = request.argument > 0 && request.writer_term != WriterTerm{} &&
-                  BatchView::is_valid(body, request.extent_count, payload.size());
-  for (std::size_t index = 0; is_valid && index < batch.get_operation_count(); ++index) {
-    is_valid = is_inside_volume(store_.identity->parameters, batch.get_operation(index).extent);
-  }
-  if (!is_valid) {
+  if (request.argument == 0 || request.writer_term == WriterTerm{} ||
+      !BatchView::is_valid(body, request.extent_count, payload.size())) {
     responder_.send_response(requester, Verdict::kInvalid);
     return;
+  }
+  for (std::size_t index = 0; index < batch.get_operation_count(); ++index) {
+    if (!check_extent(requester, batch.get_operation(index).extent)) {
+      return;
+    }
   }
   if (!store_.verify_payload(batch, payload)) {
     mark_rare_branch("volume.bad_client_payload");
@@ -137,15 +152,32 @@ void Replica::handle_read(ReadQueue& queue, const Requester& requester,
   std::uint64_t total_bytes = 0;
   for (std::size_t index = 0; is_valid && index < request.extent_count; ++index) {
     const auto extent = load_record<Extent>(extents, index);
+    if (!check_extent(requester, extent)) {
+      return;
+    }
     total_bytes += extent.length;
-    is_valid =
-        is_inside_volume(store_.identity->parameters, extent) && total_bytes <= kMaxBatchBytes;
+    is_valid = total_bytes <= kMaxBatchBytes;
   }
   if (is_valid) {
     read_time_ = raft_.get_state().get_group_time();
+    // A read without extents may only be an operator's inspection.
+    if (&queue == &read_queue_ && request.writer_term == WriterTerm{} &&
+        (request.extent_count > 0 || requester.asks_for_parameters)) {
+      raft_.get_state().record_reader(read_time_);
+    }
     queue.add_read(requester, request, extents);
   } else {
     responder_.send_response(requester, Verdict::kInvalid);
+  }
+}
+
+void Replica::handle_exclusive_request(const Requester& requester, ClientRequest request,
+                                       EntryKind kind, Bytes body) {
+  const std::uint64_t operation_id = get_value(std::exchange(request.writer_term, {}));
+  if (delayed_call_filter_.admit_attempt(operation_id, request.tag.attempt)) {
+    handle_attachment_request(requester, request, kind, body);
+  } else {
+    responder_.send_response(requester, Verdict::kRetry);
   }
 }
 
@@ -194,6 +226,7 @@ void Replica::tick(bool is_heartbeat_due) {
   }
   if (is_heartbeat_due) {
     page_guard_.request_repairs();
+    proposer_.propose_reader_renewal();
     proposer_.propose_retirement();
     proposer_.return_stalled_tickets();
     is_quorum_waiting_ = raft_.get_leader() != nullptr && raft_.get_leader()->is_quorum_waiting();

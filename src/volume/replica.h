@@ -5,6 +5,7 @@
 #pragma once
 
 #include "volume/copy_target.h"
+#include "volume/delayed_call_filter.h"
 #include "volume/page_guard.h"
 #include "volume/proposer.h"
 #include "volume/read_queue.h"
@@ -54,10 +55,14 @@ class Replica {
                     Bytes payload);
   void handle_read(ReadQueue& queue, const Requester& requester, const ClientRequest& request,
                    Bytes extents);
+  // Returns whether `extent` is valid here. Otherwise answers the request.
+  bool check_extent(const Requester& requester, const Extent& extent);
   void handle_layer_request(const Requester& requester, const ClientRequest& request,
                             Bytes trailer);
   void handle_attachment_request(const Requester& requester, const ClientRequest& request,
                                  EntryKind kind, Bytes body);
+  void handle_exclusive_request(const Requester& requester, ClientRequest request, EntryKind kind,
+                                Bytes body);
   void handle_salvage(const Requester& requester, const ClientRequest& request, Bytes trailer);
 
   // Returns whether a committed entry is waiting for a free page.
@@ -78,6 +83,7 @@ class Replica {
   LogIndex usage_record_index_ = 0;  // The last write that it reflects.
   WatchList watch_list_{context_, raft_, responder_};
   CopyTarget copy_target_;
+  DelayedCallFilter delayed_call_filter_;
   bool is_quorum_waiting_ = false;  // As of the latest heartbeat.
 };
 

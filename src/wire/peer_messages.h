@@ -111,6 +111,10 @@ struct RaftMessage {
   static constexpr std::uint16_t kIsRelayed = 1 << 9;  // An append that a follower has passed on.
   // The leader's link drops packets, so its follower waits longer for the next heartbeat.
   static constexpr std::uint16_t kIsLossy = 1 << 10;
+  // These three are in append responses. See the methods of RaftState with the same names.
+  static constexpr std::uint16_t kHasUnrenewedReader = 1 << 11;
+  static constexpr std::uint16_t kHasTimeGap = 1 << 12;
+  static constexpr std::uint16_t kHasTtlLeft = 1 << 13;
 
   VolumeId volume_id{};
   ReplicaId sender_id{};

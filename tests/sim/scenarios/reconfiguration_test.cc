@@ -126,7 +126,26 @@ void fail_node_during_move(ReplicaId replica_id, std::uint64_t version, std::siz
   }
 
   EXPECT_TRUE(scenario.write_within_failover("BE"));
-  if (!is_anchor_lost || node_index != 3) {
+  // Until the joint configuration, a move waits for the replacement of a lost voter that should
+  // stay.
+  if (is_anchor_lost && version == 2 && node_index != 3 &&
+      node_index + 1 != get_value(replica_id)) {
+    const ReplicaId lost_id{static_cast<std::uint32_t>(node_index + 1)};
+    const Member spare = *cluster.create_joining_replica(scenario.volume_id, cluster.get_node(4));
+    const auto members =
+        cluster.get_volumes().at(scenario.volume_id).initial_route.configuration.get_members();
+    std::vector target(members.begin(), members.end());
+    *std::ranges::find(target, replica_id, &Member::replica_id) = learner;
+    *std::ranges::find(target, lost_id, &Member::replica_id) = spare;
+    const auto is_replaced = [&] {
+      cluster.get_leader(scenario.volume_id).call_data_plane([&](DataPlane& data_plane) {
+        data_plane.reconfigure(scenario.volume_id, 2, target);
+      });
+      const Configuration& configuration = cluster.get_configuration(scenario.volume_id);
+      return configuration.intent_id == 2 && configuration.member_count == target.size();
+    };
+    EXPECT_TRUE(cluster.poll_until(is_replaced, 20s, 1ms));
+  } else if (!is_anchor_lost || node_index != 3) {
     EXPECT_TRUE(complete_replacement(scenario, 1, replica_id, learner));
   }
   EXPECT_EQ(scenario.read_text(6), "BEfore");

@@ -1,0 +1,14 @@
+# One node's fast clock deleted volumes before their ttl
+
+**Found by.** An independent, model-run test of the core.
+
+**Symptom.** After one follower's clock had jumped by two hours, every volume there with a ttl of one hour was deleted.
+
+**Cause.** Group time is the maximum of the members' clocks, and alone decided the ttl.
+
+**Fix.** Each replica counts what other clocks have added to group time. A leader retires a volume only after a quorum has
+answered a read round with the ttl over on their own clocks, which delays a deletion by up to 0.5 s. That count is in memory, so a
+jump of over 1 s also restarts the ttl in the log, unless a quorum contradicts it. Restarting it after any accumulated second was
+tried first: with clocks 20% apart, the simulator's volumes then never expired. Replicas of older versions never object.
+
+**Test.** `TtlUnderClockFault.*`.

@@ -1,0 +1,95 @@
+// Neither a fault of one node's clock nor time without a quorum costs data.
+#include "sim/scenarios/group_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+void step_clock(Host& host, Duration step) {
+  host.get_clock().reset_time(host.get_clock().read_time() + step);
+}
+
+TEST(ClockStep, BackwardOnTheLeaderKeepsTheVolumeReadable) {
+  GroupScenario scenario;
+  for (int index = 0; index < 5; ++index) {
+    ASSERT_OK(scenario.writer.write_bytes(0, "before"));
+    scenario.cluster.advance_time(2ms);
+    step_clock(scenario.node_a, -20ms);
+    ASSERT_OK(scenario.writer.write_bytes(0, "after"));
+  }
+
+  EXPECT_EQ(scenario.read_text(5), "after");
+}
+
+TEST(TtlAfterOutage, WaitsForAReaderThatReconnectsLate) {
+  for (const bool is_paused : {false, true}) {
+    GroupScenario scenario({}, {.ttl = 5s});
+    ASSERT_OK(scenario.writer.release_attachment());
+    const Attachment reader = scenario.cluster.attach_reader(scenario.volume_id).value();
+    scenario.network.isolate_host(reader.get_client());
+    for (SimulatedNode& node : scenario.cluster.get_nodes()) {
+      is_paused ? node.pause_host() : scenario.network.isolate_host(node);
+    }
+    scenario.cluster.advance_time(30s);
+    for (SimulatedNode& node : scenario.cluster.get_nodes()) {
+      is_paused ? node.resume_host() : scenario.network.reconnect_host(node);
+    }
+    scenario.cluster.advance_time(6s);
+    scenario.network.heal_partitions();
+
+    EXPECT_OK(reader.read_bytes(0, 1)) << "is_paused=" << is_paused;
+  }
+}
+
+// The parameter is the index of the faulty node. Node 0 leads.
+class TtlUnderClockFault : public testing::TestWithParam<std::size_t>, protected GroupScenario {
+ protected:
+  TtlUnderClockFault() : GroupScenario({}, {.ttl = 60s}) {
+    EXPECT_OK(writer.release_attachment());
+    cluster.advance_time(1s);
+  }
+
+  [[nodiscard]] bool wait_until_retired(Duration timeout) {
+    const auto is_retired = [&](const SimulatedNode& node) {
+      return node.get_status(volume_id).value_or(ReplicaStatus{}).is_retired;
+    };
+    return cluster.poll_until([&] { return std::ranges::any_of(cluster.get_nodes(), is_retired); },
+                              timeout);
+  }
+
+  SimulatedNode& faulty_node = cluster.get_node(GetParam());
+};
+
+TEST_P(TtlUnderClockFault, IsNotShortenedByAJump) {
+  step_clock(faulty_node, 2h);
+
+  EXPECT_FALSE(wait_until_retired(5s));
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.crash_daemon();
+  }
+  EXPECT_FALSE(wait_until_retired(53s));
+  EXPECT_TRUE(wait_until_retired(15s));
+}
+
+TEST_P(TtlUnderClockFault, IsNotShortenedByAFastClock) {
+  faulty_node.get_clock().set_rate(3);
+
+  EXPECT_FALSE(wait_until_retired(58s));
+}
+
+TEST_P(TtlUnderClockFault, EndsOnTimeDespiteAModeratelyFastClock) {
+  faulty_node.get_clock().set_rate(1.5);
+
+  EXPECT_FALSE(wait_until_retired(58s));
+  EXPECT_TRUE(wait_until_retired(3s));
+}
+
+TEST_P(TtlUnderClockFault, IsNotExtendedByASlowClock) {
+  faulty_node.get_clock().set_rate(0.8);
+
+  EXPECT_TRUE(wait_until_retired(61s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, TtlUnderClockFault, testing::Values(0, 2));
+
+}  // namespace
+}  // namespace ramvol::sim

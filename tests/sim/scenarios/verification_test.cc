@@ -1,0 +1,28 @@
+// Verifications of one volume that overlap.
+#include "sim/scenarios/group_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+TEST(Verification, EveryVoterAnswersEachOfSeveralConcurrentCalls) {
+  GroupScenario scenario({}, {.size_bytes = 8 * kMiB});
+  for (std::uint64_t offset = 0; offset < 4 * kMiB; offset += kMiB) {
+    ASSERT_OK(scenario.writer.write_bytes(offset, std::string(kMiB, 'x')));
+  }
+  std::vector<PendingResult<VerifyResult>> verifications;
+  verifications.reserve(16);
+  while (verifications.size() < 16) {
+    verifications.push_back(scenario.cluster.add_client().start_verify(scenario.volume_id));
+  }
+
+  for (const auto& verification : verifications) {
+    const VerifyResult result = verification.wait_for_result().value();
+    for (const ReplicaDigest& replica : result.replicas) {
+      EXPECT_TRUE(replica.has_answered);
+      EXPECT_EQ(replica.digest, result.replicas.front().digest);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace ramvol::sim
