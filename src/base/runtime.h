@@ -138,6 +138,9 @@ class Runtime {
   // complete.
   virtual bool check_transfer_progress(ConnectionId connection_id) = 0;
 
+  // Returns whether TCP is repeating lost packets. That tells a lossy path from a slow one.
+  virtual bool is_retransmitting(ConnectionId /*connection_id*/) { return false; }
+
   // Returns false once the peer's kernel has accepted an outbound connection, which it also does
   // for a busy or paused process. That tells such a process from a broken path.
   virtual bool is_connecting(ConnectionId connection_id) = 0;

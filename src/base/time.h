@@ -37,6 +37,7 @@ class RunningClock {
   }
 
   [[nodiscard]] Duration get_elapsed() const { return elapsed_; }
+  [[nodiscard]] Time get_last_time() const { return previous_time_; }
   [[nodiscard]] std::uint64_t get_step_count() const { return step_count_; }
 
  private:

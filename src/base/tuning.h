@@ -39,8 +39,8 @@ struct FlowTuning {
   // its first round trip shows no queue.
   std::uint64_t max_floor_bytes = 16 * kMiB;
   // A lost ping divides the floor, once in each silence_timeout, and an answered one adds a part.
-  // So it falls if over 0.2% are lost, which a few slow or silent peers do not cause.
-  std::uint64_t floor_loss_divisor = 8;
+  // So it falls if over 0.1% are lost, which a few slow or silent peers do not cause.
+  std::uint64_t floor_loss_divisor = 32;
   std::uint64_t floor_growth_divisor = 256;
   Duration loss_memory = 4s;      // After this time without a loss, it also grows by what arrives.
   Duration onset_interval = 30s;  // A busy machine's delay comes and goes more often.
@@ -140,6 +140,8 @@ namespace client_tuning {
 
 // Of one attachment's writes: 1 GB/s at a commit time of 8 ms.
 inline constexpr std::size_t kMaxInFlightBytes = 8 * kMiB;
+// Of one volume. A replica holds max_connection_blocked_reads, which covers one repetition of each.
+inline constexpr std::size_t kMaxInFlightReads = 512;
 // The resolution of a channel's timeouts, and so of a failover.
 inline constexpr Duration kTickInterval = 25ms;
 // A longer gap between polls is a pause of the process.
@@ -153,6 +155,8 @@ inline constexpr Duration kMinProbeInterval = 50ms;
 inline constexpr int kRoundTripsPerProbe = 4;
 // Of a stalled channel's requests to the root group, which all clients share.
 inline constexpr Duration kLookupInterval = 500ms;
+// With the operation timeout of 8 s, it stays within the failover bound.
+inline constexpr Duration kMaxTimeoutGrace = 1500ms;
 // An error blames the group for a longer stall, as one election takes.
 inline constexpr Duration kMinOutageTime = 1s;
 // Between attempts to attach a busy volume. Each costs a log entry, and delays a takeover.
@@ -199,6 +203,10 @@ inline constexpr std::size_t kMaxCorruptKeys = 4096;  // The scrub finds any oth
 // These two bound the time of a poll.
 inline constexpr std::size_t kMaxRepairsPerTick = 64;
 inline constexpr std::uint64_t kVerifiedPagesPerStep = 512;
+// Partial writes to a corrupt page wait for three heartbeats, in which a standby applies and
+// answers.
+inline constexpr Duration kMaxRepairWait = 1s;
+inline constexpr Duration kRepairWaitInterval = 5s;
 // A page that no replica supplies within this is reported as corrupt.
 inline constexpr Duration kVerifyRepairTimeout = 3s;
 // A replica permits one watch in each interval, and saves up kMaxWatchBurst of them while idle.

@@ -22,20 +22,33 @@ class CallClock {
   // Returns whether any member has answered a probe during that time.
   [[nodiscard]] bool has_member_answered() const { return member_answer_time_ > progress_time_; }
 
-  void record_first_call(Duration now) { progress_time_ = leader_answer_time_ = now; }
+  void record_first_call(Duration now) {
+    progress_time_ = leader_answer_time_ = now;
+    congested_time_ = {};
+  }
   void record_verdict(Duration now) { progress_time_ = now; }
   // The write was the oldest open call, and has consumed its sequence number.
   void record_write_verdict(Duration now) { write_verdict_time_ = get_time(now); }
+  // The read has made room for one that has waited.
+  void record_read_verdict(Duration now) { read_verdict_time_ = get_time(now); }
   void record_member_answer(Duration now) { member_answer_time_ = now; }
+  // Answers are rare on a congested link, so the client's own measurement covers the time between.
+  void record_tick(Duration now, bool is_link_congested) {
+    const Duration previous_time = std::max(std::exchange(tick_time_, now), leader_answer_time_);
+    congested_time_ += is_link_congested ? now - previous_time : Duration::zero();
+  }
   // With a moving queue, no call times out within `grace_time`. Otherwise there is none.
   void record_leader_answer(Duration now, std::optional<Duration> grace_time) {
     const Duration previous_time = std::exchange(leader_answer_time_, now);
+    const Duration congested_time = std::exchange(congested_time_, {});
     if (!grace_time) {
       return;
     }
     if (std::exchange(moving_time_, now) == previous_time &&
         now - previous_time < 3 * client_tuning::kMaxProbeInterval) {
       queue_time_ += now - previous_time;
+    } else {
+      queue_time_ += congested_time;
     }
     grace_time_ = *grace_time;
   }
@@ -44,29 +57,45 @@ class CallClock {
   // A call that is refused again and again does not wait for any queue.
   void record_refusal(Call& call) const { call.time.queue_time = queue_time_; }
   [[nodiscard]] bool is_past_deadline(const Call& call, Duration now) const {
-    return has_expired(call.time, now);
+    return now - call.time.start_time >= timeout_;
   }
-  // A write does not time out while the writes before it are getting their verdicts.
+  // A call does not time out while those for which it waits are getting their verdicts.
   [[nodiscard]] bool has_timed_out(const Call& call, Duration now) const {
-    return is_past_deadline(call, now) &&
-           (call.request.type != RequestType::kWrite || has_expired(write_verdict_time_, now));
+    return has_expired(get_start_time(call), now);
+  }
+  [[nodiscard]] Duration get_wait_time(const Call& call, Duration now) const {
+    return now - get_start_time(call).start_time;
   }
 
  private:
-  // The short backlog that any fault leaves does not explain a timeout.
+  [[nodiscard]] const CallTime& get_start_time(const Call& call) const {
+    const CallTime& verdict_time = call.request.type == RequestType::kWrite ? write_verdict_time_
+                                   : call.has_waited                        ? read_verdict_time_
+                                                                            : call.time;
+    return verdict_time.start_time > call.time.start_time ? verdict_time : call.time;
+  }
+
+  // Any fault leaves a short backlog, and can look like saturation for a moment. That defers a
+  // timeout only within the failover bound.
   [[nodiscard]] bool has_expired(const CallTime& time, Duration now) const {
+    const Duration age = now - time.start_time;
     const Duration queue_time = queue_time_ - time.queue_time;
-    return now - time.start_time >= timeout_ &&
-           (queue_time == Duration::zero() ||
-            now - moving_time_ >= (queue_time > timeout_ / 2 ? timeout_ : grace_time_));
+    if (queue_time > timeout_ / 2) {
+      return age >= timeout_ && now - moving_time_ >= timeout_;
+    }
+    const bool has_grace = queue_time > Duration::zero() && now - moving_time_ < grace_time_;
+    return age >= timeout_ + (has_grace ? client_tuning::kMaxTimeoutGrace : Duration::zero());
   }
 
   Duration timeout_;
   Duration queue_time_{};  // The total between consecutive answers that found the queue moving.
   Duration moving_time_ = -timeout_;  // Of the latest such answer.
   Duration grace_time_{};
+  Duration tick_time_{};
+  Duration congested_time_{};  // Since leader_answer_time_.
   Duration progress_time_{};
   CallTime write_verdict_time_;
+  CallTime read_verdict_time_;
   Duration member_answer_time_{};
   Duration leader_answer_time_{};
 };

@@ -45,7 +45,10 @@ bool Channel::send_calls(Time now) {
   if (target_.is_unreachable()) {
     lose_target();
   }
-  target_.send_due_probes();
+  const Call* oldest_call = calls_.find_call(calls_.get_first_id());
+  target_.send_due_probes(oldest_call != nullptr && get_lane(*oldest_call) == Lane::kWrite
+                              ? clock_.get_wait_time(*oldest_call, dispatcher_.get_running_time())
+                              : Duration::zero());
   const Member* target = target_.find_usable_target();
   // Acquiring the connection makes the link expect an answer, so it waits for the first use.
   ConnectionId connection_id = kNoConnection;
@@ -95,7 +98,8 @@ bool Channel::send_to_target(ConnectionId connection_id, const Member& target,
     return false;
   }
   sender_.send_call(connection_id, target, call_id, calls_.get_attempt(), *call);
-  call->first_send_time = call->first_send_time.value_or(now);
+  calls_.record_send(*call, now);
+  call->attempt = calls_.get_attempt();
   ++call->unanswered_count;
   return true;
 }
@@ -172,16 +176,27 @@ void Channel::handle_call_reply(const Reply& reply) {
   const bool has_wrong_target = !target_.is_pinned() && is_misdirected(response);
   if (!has_wrong_target && !needs_retry(*call, reply)) {
     accept_reply(reply);
-  } else if (response.tag.attempt == calls_.get_attempt()) {
+  } else if (calls_.is_latest_copy(*call, response.tag)) {
     mark_rare_branch("client.retry");
-    rewind_calls();
     if (has_wrong_target) {
+      rewind_calls();
       target_.mark_lost();
     } else {
-      clock_.record_refusal(*call);
+      repeat_refused_call(*call, response.tag.call_id);
     }
     schedule_retry();
   }
+}
+
+// The target still holds the other calls, and their copies would only add to its load.
+void Channel::repeat_refused_call(Call& call, std::uint64_t call_id) {
+  clock_.record_refusal(call);
+  if (get_lane(call) == Lane::kWrite) {
+    calls_.rewind_writes(call_id);
+  } else {
+    reads_.get_resent_ids().push_back(call_id);
+  }
+  sender_.request_send();
 }
 
 // Answers of other replicas must not hide that the target is silent.
@@ -199,12 +214,18 @@ void Channel::accept_reply(const Reply& reply) {
       (response.verdict == Verdict::kOk || response.verdict == Verdict::kNoSpace)) {
     clock_.record_write_verdict(now);
   }
+  if (get_lane(call) == Lane::kRead && calls_.has_waiting_reads()) {
+    clock_.record_read_verdict(now);
+  }
   finish_call(response.tag.call_id, reply);
 }
 
 void Channel::finish_call(std::uint64_t call_id, const Result<Reply>& reply) {
   reads_.remove_from_batch(*calls_.find_call(call_id));
   Call call = calls_.remove_call(call_id);
+  if (calls_.has_waiting_reads()) {
+    sender_.request_send();
+  }
   std::exchange(call.callback, nullptr)(call, reply);
 }
 
@@ -325,6 +346,7 @@ void Channel::look_up_route() {
 void Channel::tick() {
   const auto self = shared_from_this();
   const Duration now = dispatcher_.get_running_time();
+  clock_.record_tick(now, dispatcher_.get_flow().is_saturated());
   if (clock_.is_past_deadline(*calls_.find_call(calls_.get_first_id()), now)) {
     fail_calls(describe_outage(),
                [&](const Call& call) { return clock_.has_timed_out(call, now); });

@@ -1,7 +1,7 @@
 // Delivers calls to one volume's group, the writes in order, until each has a verdict or times out.
 //
-// Calls go to one target replica. When that replica refuses, its link breaks or it falls silent,
-// the TargetTracker finds the leader and every open call is sent again. The group detects
+// Calls go to one target replica. When that replica does not lead, its link breaks or it falls
+// silent, the TargetTracker finds the leader and every open call is sent again. The group detects
 // duplicates, so repeating a call is always safe. Only the first transmission of a read may go to
 // another replica, through the ReadBatcher.
 #pragma once
@@ -78,6 +78,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void handle_batch_reply(const Reply& reply);
   void handle_probe_response(const ClientResponse& response);
   void handle_call_reply(const Reply& reply);
+  void repeat_refused_call(Call& call, std::uint64_t call_id);
   void accept_reply(const Reply& reply);
   void finish_call(std::uint64_t call_id, const Result<Reply>& reply);
   void fail_all_calls(const Error& error);

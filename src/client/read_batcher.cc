@@ -90,7 +90,7 @@ void ReadBatcher::send_batch(const Member& server, Time now) {
   do {
     batch.open_page_count += count_pages(*call);
     call->batch_id = batch_id;
-    call->first_send_time = now;
+    calls_.record_send(*call, now);
     sender_.send_call(connection_id, server, calls_.get_unsent_id(Lane::kRead),
                       batch_id | kBatchAttemptBit, *call, flags);
     calls_.mark_sent(Lane::kRead);

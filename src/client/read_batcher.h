@@ -45,7 +45,8 @@ class ReadBatcher {
   // Call it before any call leaves the queue.
   void remove_from_batch(Call& call);
 
-  // The reads that have left their batch, and wait for the target. The channel removes them.
+  // The reads that have left their batch, and wait for the target. The channel removes them, and
+  // adds the calls other than writes that the target has refused.
   std::deque<std::uint64_t>& get_resent_ids() { return resent_ids_; }
   // Resends the reads that wait for `replica_id`, as their server or their witness.
   void resend_batches_of(ReplicaId replica_id);

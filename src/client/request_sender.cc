@@ -44,9 +44,10 @@ void RequestSender::send_call(ConnectionId connection_id, const Member& member,
 }
 
 void RequestSender::send_probe(ConnectionId connection_id, const Member& member,
-                               std::uint64_t attempt) const {
+                               std::uint64_t attempt, Duration write_wait_time) const {
   send_call(connection_id, member, kProbeCallId, attempt,
-            {.request = {.type = RequestType::kProbe}});
+            {.request = {.argument = static_cast<std::uint64_t>(write_wait_time.count()),
+                         .type = RequestType::kProbe}});
 }
 
 bool RequestSender::is_queue_moving() const {

@@ -409,7 +409,8 @@ void Session::release_with_action(ReleaseAction action, Callback<void> callback)
   post_delivery();
 }
 
-// The group may count from a grant or renewal that arrived late, and keep a successor waiting.
+// The group may count from a grant or renewal that arrived late, or that has passed a write which
+// then timed out. That would keep a successor waiting.
 void Session::send_late_release() {
   channel_->submit_call({.request = create_request(RequestType::kRelease),
                          .callback = [channel = channel_](const Call&, const Result<Reply>&) {}});
@@ -423,7 +424,8 @@ void Session::advance_release() {
     stop_renewal();
     if (!is_writer() || !status) {
       release_result_ = status;
-      if (dispatcher_.get_runtime().get_time() >= deadline_) {
+      if (is_writer() && (dispatcher_.get_runtime().get_time() >= deadline_ ||
+                          status.error().code == ErrorCode::kUnknownOutcome)) {
         send_late_release();
       }
     } else {

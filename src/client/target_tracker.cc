@@ -37,18 +37,24 @@ void TargetTracker::check_probe_timer(Duration now) {
   }
 }
 
-void TargetTracker::send_due_probes() {
+void TargetTracker::send_due_probes(Duration write_wait_time) {
   if (std::exchange(is_probe_due_, false) && !is_pinned_) {
-    send_probes();
+    send_probes(write_wait_time);
   }
 }
 
 // The attempt of such a probe is its send time, so the answer gives the round-trip time.
-void TargetTracker::send_probes() const {
+void TargetTracker::send_probes(Duration write_wait_time) const {
   const auto attempt =
       static_cast<std::uint64_t>(dispatcher_.get_runtime().get_time().time_since_epoch().count());
-  for (const Member& member : route_.configuration.get_members()) {
-    sender_.send_probe(dispatcher_.get_links().acquire_connection(member), member, attempt);
+  LinkTable& links = dispatcher_.get_links();
+  const auto members = route_.configuration.get_members();
+  for (const Member& member : members) {
+    sender_.send_probe(links.acquire_connection(member), member, attempt, write_wait_time);
+    // For a token, only the members of its own volume forward.
+    for (const Member& other : route_.is_layer() ? members.first(0) : members) {
+      links.suggest_proxy(member.incarnation, other.address);
+    }
   }
 }
 

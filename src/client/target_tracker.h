@@ -42,8 +42,9 @@ class TargetTracker {
   void request_probes_if_lost() { is_probe_due_ |= is_lost_; }
   void handle_link_opened() { is_probe_due_ |= is_lost_ || is_probe_unanswered_; }
   void check_probe_timer(Duration now);
-  void send_due_probes();
-  void send_probes() const;
+  // See RequestType::kProbe for `write_wait_time`.
+  void send_due_probes(Duration write_wait_time);
+  void send_probes(Duration write_wait_time = {}) const;
 
   // `response` must answer a probe of send_probes().
   [[nodiscard]] Duration get_round_trip_time(const ClientResponse& response) const;

@@ -45,8 +45,39 @@ void FrameRouter::handle_accept(ConnectionId connection_id, const Principal& pri
   connections_[connection_id] = {principal};
 }
 
+void FrameRouter::erase_connection(ConnectionId connection_id) {
+  const auto entry = connections_.extract(connection_id);
+  const auto senders = entry && entry.mapped().principal.token_volume_id
+                           ? chunk_senders_.find(*entry.mapped().principal.token_volume_id)
+                           : chunk_senders_.end();
+  if (senders != chunk_senders_.end() && std::erase(senders->second, connection_id) > 0 &&
+      senders->second.empty()) {
+    chunk_senders_.erase(senders);
+  }
+}
+
+// Chunks stay in memory until their frame arrives, here or behind the proxy. A volume has one
+// writer, so its token needs few such connections, and a read-only one none.
+bool FrameRouter::admit_chunk(ConnectionId connection_id, const Principal& principal) {
+  constexpr std::size_t kMaxSenderCount = 8;
+  ConnectionId closed_id = connection_id;
+  if (!principal.is_read_only) {
+    std::vector<ConnectionId>& sender_ids = chunk_senders_[*principal.token_volume_id];
+    if (std::ranges::count(sender_ids, connection_id) == 0) {
+      sender_ids.push_back(connection_id);
+    }
+    if (sender_ids.size() <= kMaxSenderCount) {
+      return true;
+    }
+    closed_id = sender_ids.front();
+  }
+  context_.raft.runtime.close(closed_id);
+  handle_close(closed_id, CloseReason::kBroken);
+  return closed_id != connection_id;
+}
+
 void FrameRouter::handle_close(ConnectionId connection_id, CloseReason reason) {
-  connections_.erase(connection_id);
+  erase_connection(connection_id);
   proxy_.handle_close(connection_id, reason);
   context_.raft.peers.handle_close(connection_id, reason);
   context_.raft.flow.remove_connection(connection_id);
@@ -59,6 +90,10 @@ void FrameRouter::handle_frame(ConnectionId connection_id, const Frame& frame) {
     return;
   }
   AcceptedConnection& connection = found_connection->second;
+  if (frame.type == FrameType::kPayloadChunk && !connection.principal.has_cluster_secret() &&
+      !admit_chunk(connection_id, connection.principal)) {
+    return;
+  }
   if (proxy_.is_forwarding(connection_id)) {
     forward_frame(connection_id, connection.principal, frame);
   } else if (!connection.has_sent_hello) {
@@ -88,7 +123,9 @@ void FrameRouter::handle_hello(ConnectionId connection_id, AcceptedConnection& c
       .role = Hello::Role::kPeer, .sender = incarnation_, .receiver = hello->sender};
   context_.raft.runtime.send(
       connection_id, FrameType::kHello,
-      {get_record_bytes(response), options ? get_record_bytes(*options) : Bytes()}, {});
+      {get_record_bytes(response), options ? get_record_bytes(*options) : Bytes(),
+       body.first(std::min(body.size(), kProbePaddingBytes))},
+      {});
   connection.has_sent_hello = hello->receiver == incarnation_;
   if (connection.has_sent_hello) {
     context_.raft.flow.add_connection(connection_id, options);

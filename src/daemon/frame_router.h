@@ -36,7 +36,10 @@ class FrameRouter {
     bool has_sent_hello = false;  // With this node's incarnation as the receiver.
   };
 
+  // Returns false if it has closed the connection.
+  bool admit_chunk(ConnectionId connection_id, const Principal& principal);
   void handle_hello(ConnectionId connection_id, AcceptedConnection& connection, Bytes body);
+  void erase_connection(ConnectionId connection_id);
   void handle_proxy_request(ConnectionId connection_id, const Principal& principal, Bytes body);
   void forward_frame(ConnectionId connection_id, const Principal& principal, const Frame& frame);
   void handle_client_request(ConnectionId connection_id, const Principal& principal,
@@ -49,7 +52,9 @@ class FrameRouter {
   CopyScheduler& copy_scheduler_;
   // A peer's connection leaves this map when the link table adopts it.
   absl::flat_hash_map<ConnectionId, AcceptedConnection> connections_;
-  FrameProxy proxy_{context_.raft.runtime, [this](ConnectionId id) { connections_.erase(id); }};
+  // The connections of each volume's token that have most recently started to send chunks.
+  absl::flat_hash_map<VolumeId, std::vector<ConnectionId>> chunk_senders_;
+  FrameProxy proxy_{context_.raft.runtime, [this](ConnectionId id) { erase_connection(id); }};
 };
 
 }  // namespace ramvol

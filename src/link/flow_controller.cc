@@ -20,6 +20,7 @@ void FlowController::add_connection(ConnectionId connection_id,
       *(peers_[connection_id] = std::make_unique<Peer>(
             Peer{connection_id, options.has_value(), is_local,
                  is_local ? tuning_.local_window_bytes : tuning_.connection_window.initial_bytes}));
+  peer.is_remote_control = options && options->is_local == 0 && options->is_control != 0;
   if (!is_local) {
     remote_peers_.push_back(&peer);
     output_budget_.add_share(peer.output);
@@ -198,6 +199,10 @@ void FlowController::handle_status(Peer& peer, const FlowStatus& status) {
     peer.transfer_time = runtime_.get_time();
   }
   limit_.record_arrival(peer.is_local ? 0 : std::min(moved_bytes, tuning_.max_budget_bytes));
+  if (!peer.is_local) {
+    totals_.output_bytes += arrived_bytes - peer.output.arrived_bytes;
+    totals_.input_bytes += sent_bytes - peer.input.sent_bytes;
+  }
   peer.output.arrived_bytes = arrived_bytes;
   peer.input.arrived_bytes = peer.input.sent_bytes = sent_bytes;
   peer.received_status = status;
@@ -213,6 +218,12 @@ void FlowController::handle_pong(Peer& peer) {
   peer.round_trip_time = now - std::exchange(peer.ping_time, kNever);
   peer.pong_time = now;
   peer.min_round_trip_time = std::min(peer.min_round_trip_time, peer.round_trip_time);
+  if (!peer.is_local || peer.is_remote_control) {
+    const Duration delay = peer.round_trip_time - limit_.get_target();
+    totals_.prompt_pong_count += delay <= Duration::zero() ? 1 : 0;
+    totals_.queued_pong_count +=
+        delay > Duration::zero() && peer.round_trip_time < tuning_.silence_timeout ? 1 : 0;
+  }
   if (peer.is_local) {
     return;
   }
@@ -272,7 +283,8 @@ void FlowController::check_ping(Peer& peer, Time now) {
   const Duration ping_age = now - std::min(peer.ping_time, now);
   const bool is_silent = ping_age > peer.round_trip_time + tuning_.silence_timeout;
   // A peer's own full link explains the loss. Otherwise it would spread to every busy machine.
-  if (is_silent && !peer.input.is_silent &&
+  // One that has never answered could not report that.
+  if (is_silent && !peer.input.is_silent && peer.pong_time != Time{} &&
       (peer.received_status.flags & FlowStatus::kIsSaturated) == 0) {
     limit_.record_lost_ping(remote_peers_.size(), now);
   }
@@ -299,6 +311,8 @@ Time FlowController::poll(Time now) {
   is_congested_ = limit_.is_congested(now);
   is_saturated_ = limit_.is_saturated(now);
   is_lossy_ = limit_.is_lossy(now);
+  lossy_time_ = is_lossy_ ? now : lossy_time_;
+  was_lossy_ = now - tuning_.loss_memory < lossy_time_;
   if (active_peers_.empty()) {
     return kNever;
   }

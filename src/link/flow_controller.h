@@ -50,7 +50,19 @@ class FlowController {
   [[nodiscard]] bool is_congested() const { return is_congested_; }
   [[nodiscard]] bool is_saturated() const { return is_saturated_; }
   [[nodiscard]] bool is_lossy() const { return is_lossy_; }
+  // Within loss_memory. is_lossy() needs recent answers, which the worst losses leave out.
+  [[nodiscard]] bool was_lossy() const { return was_lossy_; }
   [[nodiscard]] std::uint64_t get_limit_bytes() const { return limit_.get_bytes(); }
+
+  // Of the traffic that has arrived between this process and other machines.
+  struct Totals {
+    std::uint64_t output_bytes = 0;
+    std::uint64_t input_bytes = 0;
+    // The round trips that were in time, and those that show a queue but no retransmission.
+    std::uint64_t prompt_pong_count = 0;
+    std::uint64_t queued_pong_count = 0;
+  };
+  [[nodiscard]] const Totals& get_totals() const { return totals_; }
 
   struct State {
     bool has_credits = false;
@@ -80,6 +92,7 @@ class FlowController {
     bool has_credits;
     bool is_local;  // It is outside the budgets.
     std::uint64_t window_bytes;
+    bool is_remote_control = false;
     bool is_active = false;  // In active_peers_.
 
     FairQueue flows{FlowTuning::kTurnSlackBytes};
@@ -126,9 +139,12 @@ class FlowController {
   Budget output_budget_{tuning_};
   Budget input_budget_{tuning_};
   std::vector<std::byte> joined_payload_;
+  Totals totals_;
   bool is_congested_ = false;
   bool is_saturated_ = false;
   bool is_lossy_ = false;
+  bool was_lossy_ = false;
+  Time lossy_time_ = Time::min();
 };
 
 }  // namespace ramvol

@@ -299,16 +299,45 @@ void LinkTable::scan_control_connection(Link& link) {
   }
 }
 
+std::optional<Address> LinkTable::find_proxy_address(Incarnation node) const {
+  const Link* link = find_link(node);
+  return link != nullptr ? link->path.proxy_address : std::nullopt;
+}
+
+void LinkTable::suggest_proxy(Incarnation node, const Address& address) {
+  Link* link = find_link(node);
+  if (link == nullptr || std::ranges::count(link->suggested_proxies, address) > 0 ||
+      !has_other_path(*link, address)) {
+    return;
+  }
+  if (link->suggested_proxies.size() == link_tuning::kProbedProxyCount) {
+    link->suggested_proxies.erase(link->suggested_proxies.begin());
+  }
+  link->suggested_proxies.push_back(address);
+}
+
 // A node on this machine or on that of the link's node has the same path.
+bool LinkTable::has_other_path(const Link& link, const Address& proxy_address) const {
+  return proxy_address.port != 0 && proxy_address.ip != link.path.node_address.ip &&
+         !runtime_.is_local_address(proxy_address);
+}
+
+// Every other round starts with the suggested proxies.
 std::vector<Address> LinkTable::select_proxies(const Link& link) const {
   std::vector<Address> addresses;
   for (const auto& [node, other] : links_) {
     const Address& address = other.path.node_address;
     if (other.is_open && other.outage_scan_count < link_tuning::kOutageScans &&
-        !other.path.proxy_address && address.port != 0 && address.ip != link.path.node_address.ip &&
-        !runtime_.is_local_address(address)) {
+        !other.path.proxy_address && has_other_path(link, address)) {
       addresses.push_back(address);
       std::swap(addresses.back(), addresses[runtime_.generate_random() % addresses.size()]);
+    }
+  }
+
+  if (addresses.empty() || link.outage_scan_count / link_tuning::kMaxSilentScans % 2 == 0) {
+    for (const Address& address : link.suggested_proxies) {
+      std::erase(addresses, address);
+      addresses.insert(addresses.begin(), address);
     }
   }
   addresses.resize(std::min(addresses.size(), link_tuning::kProbedProxyCount));
@@ -324,15 +353,17 @@ void LinkTable::probe_paths(Link& link) {
   const Time deadline = now + link_tuning::kMaxSilentScans * link_tuning::kScanInterval;
   link.outage_scan_count += link.is_awaiting_frame && !runtime_.is_local_address(address) ? 1 : 0;
   const int phase = link.outage_scan_count % link_tuning::kMaxSilentScans;
+  // On a full link, padding would add to the load that has caused the silence.
+  const bool is_padded = !flow_.is_saturated() && !flow_.is_peer_saturated(link.connection_id);
   // An attempt to connect is itself a probe of its path.
   if ((phase == link_tuning::kSuspectScans && link.is_open) ||
       (link.path.proxy_address && now >= link.direct_probe_time)) {
     link.direct_probe_time = now + link_tuning::kDirectProbeInterval;
-    prober_.start_probe(link.node, {address}, deadline);
+    prober_.start_probe(link.node, {address}, deadline, is_padded);
   }
   if (phase == link_tuning::kOutageScans) {
     for (const Address& proxy_address : select_proxies(link)) {
-      prober_.start_probe(link.node, {address, proxy_address}, deadline);
+      prober_.start_probe(link.node, {address, proxy_address}, deadline, is_padded);
     }
   }
 }

@@ -75,6 +75,11 @@ class LinkTable final : public ConnectionHandler {
   // Returns whether the last connection or attempt has failed, and none has opened since.
   [[nodiscard]] bool has_failed(Incarnation node) const;
 
+  // Returns the proxy of the connections that this side opens, if they have one.
+  [[nodiscard]] std::optional<Address> find_proxy_address(Incarnation node) const;
+  // Names a node that is likely to forward to `node`. Does nothing if there is no link to `node`.
+  void suggest_proxy(Incarnation node, const Address& address);
+
   // Takes over a connection that the peer `node` opened. The owner must forward its later events.
   void adopt_connection(ConnectionId connection_id, Incarnation node);
   void adopt_control_connection(ConnectionId connection_id, Incarnation node);
@@ -88,7 +93,8 @@ class LinkTable final : public ConnectionHandler {
  private:
   struct Link {
     Incarnation node;
-    Path path;  // Of the connections that this side opens.
+    Path path;                               // Of the connections that this side opens.
+    std::vector<Address> suggested_proxies;  // The latest.
     ConnectionId connection_id{};
     ConnectionId control_id{};
     bool has_used_control = false;  // Since the last scan.
@@ -127,6 +133,7 @@ class LinkTable final : public ConnectionHandler {
   bool check_silence(Link& link);
   void scan_control_connection(Link& link);
   void scan_links();
+  [[nodiscard]] bool has_other_path(const Link& link, const Address& proxy_address) const;
   [[nodiscard]] std::vector<Address> select_proxies(const Link& link) const;
   void probe_paths(Link& link);
   void change_path(Incarnation node, const Path& path);

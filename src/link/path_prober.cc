@@ -13,9 +13,11 @@ PathProber::~PathProber() {
   cancel_probes([](const Probe&) { return true; });
 }
 
-void PathProber::start_probe(Incarnation node, const Path& path, Time deadline) {
+void PathProber::start_probe(Incarnation node, const Path& path, Time deadline, bool is_padded) {
   const Hello hello{.receiver = node};
-  probes_[connect_path(runtime_, path, {get_record_bytes(hello)}, *this)] = {node, path, deadline};
+  static constexpr std::array<std::byte, kProbePaddingBytes> kPadding{};
+  probes_[connect_path(runtime_, path, {get_record_bytes(hello), is_padded ? kPadding : Bytes()},
+                       *this)] = {node, path, deadline};
 }
 
 bool PathProber::expire_probes(Time now) {

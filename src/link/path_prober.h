@@ -25,7 +25,8 @@ class PathProber final : private ConnectionHandler {
       : runtime_(runtime), handle_success_(std::move(handle_success)) {}
   ~PathProber() override;
 
-  void start_probe(Incarnation node, const Path& path, Time deadline);
+  // With `is_padded`, the probe fails on a path that drops full-size packets.
+  void start_probe(Incarnation node, const Path& path, Time deadline, bool is_padded);
   // Returns whether any probe remains.
   bool expire_probes(Time now);
 

@@ -9,28 +9,63 @@ void Admission::start_handshake(ConnectionId connection_id, Time now) {
   handshake_deadlines_[connection_id] = clock_.get_elapsed() + options_.handshake_timeout;
 }
 
+// Readers must not keep out a writer, nor tokens the node's peers.
+Result<void> Admission::check_token_limits(const TokenKey& token) const {
+  const auto [volume_id, is_read_only] = token;
+  const auto counts = token_counts_.find(token);
+  if (counts != token_counts_.end() &&
+      counts->second.connection_count >= options_.max_connections_per_volume) {
+    return make_error(ErrorCode::kBusy,
+                      "the {} tokens of volume_id={} have reached max_connections_per_volume={}",
+                      is_read_only ? "read-only" : "read-write", volume_id,
+                      options_.max_connections_per_volume);
+  }
+  if (token_connection_count_ >= options_.max_accepted_connections * 7 / 8 ||
+      (is_read_only && read_only_connection_count_ >= options_.max_accepted_connections * 3 / 4)) {
+    return make_error(ErrorCode::kBusy,
+                      "tokens have reached their share of max_accepted_connections={}",
+                      options_.max_accepted_connections);
+  }
+  return {};
+}
+
 Result<void> Admission::finish_handshake(ConnectionId connection_id, const Principal& principal) {
   handshake_deadlines_.erase(connection_id);
+  std::optional<TokenKey> token;
   if (principal.token_volume_id) {
-    std::size_t& connection_count = token_connection_counts_[*principal.token_volume_id];
-    if (connection_count >= options_.max_connections_per_volume) {
-      return make_error(ErrorCode::kBusy, "volume_id={} has reached max_connections_per_volume={}",
-                        *principal.token_volume_id, options_.max_connections_per_volume);
-    }
-    ++connection_count;
+    token = {*principal.token_volume_id, principal.is_read_only};
+    RAMVOL_RETURN_IF_ERROR(check_token_limits(*token));
+    ++token_counts_[*token].connection_count;
+    ++token_connection_count_;
+    read_only_connection_count_ += principal.is_read_only ? 1 : 0;
   }
-  principals_[connection_id] = principal;
+  connections_[connection_id] = {token};
   return {};
+}
+
+bool Admission::admit_rings(ConnectionId connection_id) {
+  AdmittedConnection& connection = connections_.at(connection_id);
+  if (!connection.token) {
+    return true;
+  }
+  std::size_t& ring_count = token_counts_[*connection.token].ring_count;
+  connection.has_rings = ring_count < options_.max_rings_per_volume;
+  ring_count += connection.has_rings ? 1 : 0;
+  return connection.has_rings;
 }
 
 void Admission::remove_connection(ConnectionId connection_id) {
   handshake_deadlines_.erase(connection_id);
-  const auto node = principals_.extract(connection_id);
-  if (!node.empty() && node.mapped().token_volume_id) {
-    const auto position = token_connection_counts_.find(*node.mapped().token_volume_id);
-    if (--position->second == 0) {
-      token_connection_counts_.erase(position);
-    }
+  const auto node = connections_.extract(connection_id);
+  if (node.empty() || !node.mapped().token) {
+    return;
+  }
+  const auto counts = token_counts_.find(*node.mapped().token);
+  --token_connection_count_;
+  read_only_connection_count_ -= counts->first.second ? 1 : 0;
+  counts->second.ring_count -= node.mapped().has_rings ? 1 : 0;
+  if (--counts->second.connection_count == 0) {
+    token_counts_.erase(counts);
   }
 }
 

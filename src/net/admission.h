@@ -18,12 +18,14 @@ class Admission {
   explicit Admission(const TransportOptions& options) : options_(options) {}
 
   [[nodiscard]] bool is_full() const {
-    return handshake_deadlines_.size() + principals_.size() >= options_.max_accepted_connections;
+    return handshake_deadlines_.size() + connections_.size() >= options_.max_accepted_connections;
   }
 
   void start_handshake(ConnectionId connection_id, Time now);
-  // Fails if the principal's volume has too many connections.
+  // Fails if the principal is a token, and its kind has too many connections.
   Result<void> finish_handshake(ConnectionId connection_id, const Principal& principal);
+  // Returns whether an admitted connection may have shared rings, and counts them if so.
+  bool admit_rings(ConnectionId connection_id);
   // Does nothing for an unknown connection.
   void remove_connection(ConnectionId connection_id);
 
@@ -35,11 +37,25 @@ class Admission {
   std::optional<ConnectionId> take_expired_handshake();
 
  private:
+  using TokenKey = std::pair<VolumeId, bool>;  // With is_read_only.
+  struct TokenCounts {
+    std::size_t connection_count = 0;
+    std::size_t ring_count = 0;
+  };
+  struct AdmittedConnection {
+    std::optional<TokenKey> token;
+    bool has_rings = false;
+  };
+
+  [[nodiscard]] Result<void> check_token_limits(const TokenKey& token) const;
+
   const TransportOptions& options_;
   RunningClock clock_{2 * kClockInterval};
   std::map<ConnectionId, Duration> handshake_deadlines_;  // Ids increase with the accept time.
-  absl::flat_hash_map<ConnectionId, Principal> principals_;
-  absl::flat_hash_map<VolumeId, std::size_t> token_connection_counts_;
+  absl::flat_hash_map<ConnectionId, AdmittedConnection> connections_;
+  absl::flat_hash_map<TokenKey, TokenCounts> token_counts_;  // Has no zero connection_count.
+  std::size_t token_connection_count_ = 0;
+  std::size_t read_only_connection_count_ = 0;
 };
 
 }  // namespace ramvol::net

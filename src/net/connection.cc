@@ -226,9 +226,6 @@ void Connection::advance_handshake(Bytes& input) {
     ::send(socket_.get(), refusal.data(), refusal.size(), MSG_NOSIGNAL);
     fail_with_error(result.error());
   } else if (get_principal() && handler_ == nullptr) {
-    if (protocol_.uses_shared_memory()) {
-      offer_rings();
-    }
     context_.admit_connection(*this);
   } else if (handler_ == nullptr && epoll_ != context_.control_epoll &&
              !protocol_.get_output().is_empty()) {
@@ -242,6 +239,10 @@ void Connection::dispatch_frames() {
     const Result<std::optional<Frame>> frame = decoder_.decode_frame();
     if (!frame) {
       fail_with_error(frame.error());
+    } else if (*frame && (*frame)->type == FrameType::kRefusal &&
+               context_.control_epoll == nullptr) {
+      fail_with_error(
+          {ErrorCode::kBusy, fmt::format("refused: {}", to_string_view((*frame)->body))});
     } else if (*frame) {
       Epoll& epoll = (*frame)->type == FrameType::kControl && context_.control_epoll != nullptr
                          ? *context_.control_epoll

@@ -59,6 +59,10 @@ class Connection {
     return read_tcp_counters(socket_.get()).is_connecting;
   }
 
+  [[nodiscard]] bool is_retransmitting() const {
+    return read_tcp_counters(socket_.get()).is_retransmitting;
+  }
+
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   [[nodiscard]] const std::optional<Principal>& get_principal() const {
     return protocol_.get_principal();
@@ -71,6 +75,13 @@ class Connection {
     if (rings_) {
       rings_->populate_output();
     }
+  }
+
+  // Of an accepted connection, right after its handshake.
+  void offer_rings();
+  [[nodiscard]] bool has_requested_rings() const { return protocol_.uses_shared_memory(); }
+  [[nodiscard]] bool holds_input_buffer() const {
+    return !close_reason_ && decoder_.holds_buffer();
   }
 
   void handle_events(std::uint32_t events);
@@ -103,7 +114,7 @@ class Connection {
   std::size_t receive_bytes(MutableBytes space);
   ssize_t read_socket(MutableBytes space);
   std::size_t take_ring_result(const Result<std::size_t>& byte_count);
-  void offer_rings();
+
   void accept_rings(const FileDescriptor& memory);
   void consume_input(Bytes input);
   void advance_handshake(Bytes& input);

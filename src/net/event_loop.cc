@@ -199,6 +199,10 @@ bool EventLoop::is_connecting(ConnectionId connection_id) {
   return transport_->is_connecting(connection_id);
 }
 
+bool EventLoop::is_retransmitting(ConnectionId connection_id) {
+  return transport_->is_retransmitting(connection_id);
+}
+
 void EventLoop::close(ConnectionId connection_id) { transport_->close(connection_id); }
 
 bool EventLoop::is_local_address(const Address& address) {

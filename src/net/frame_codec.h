@@ -63,6 +63,7 @@ class FrameDecoder {
   // verified.
   [[nodiscard]] std::optional<IncompleteFrame> get_incomplete_frame() const;
 
+  [[nodiscard]] bool holds_buffer() const { return buffer_ != nullptr; }
   // Returns the buffer to the pool unless it holds a partial frame.
   void release_idle_buffer();
 

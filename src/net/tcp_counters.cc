@@ -13,7 +13,7 @@ TcpCounters read_tcp_counters(int descriptor) {
   socklen_t length = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length);
   return {info.tcpi_bytes_received, info.tcpi_bytes_acked, info.tcpi_notsent_bytes > 0,
-          info.tcpi_state == kSynSentState};
+          info.tcpi_state == kSynSentState, info.tcpi_ca_state >= TCP_CA_Recovery};
 }
 
 }  // namespace ramvol::net

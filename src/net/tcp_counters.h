@@ -10,6 +10,7 @@ struct TcpCounters {
   std::uint64_t acknowledged_bytes = 0;
   bool has_backlog = false;    // The socket holds bytes that it could not send yet.
   bool is_connecting = false;  // The SYN is unanswered.
+  bool is_retransmitting = false;
 };
 
 // Returns zeros for a Unix socket.

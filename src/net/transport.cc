@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "net/boot_clock.h"
+#include "wire/frame_type.h"
 
 namespace ramvol::net {
 namespace {
@@ -35,9 +36,15 @@ Transport::Transport(TransportOptions options, Epoll& epoll)
                .report_warning = [this](const std::string& message) { report_warning(message); }},
       encoder_(context_.pool),
       admission_(options_),
-      output_budget_(options_.max_token_queued_bytes, [this](ConnectionId connection_id) {
+      output_budget_(options_.max_token_queued_bytes,
+                     [this](ConnectionId connection_id) {
+                       const Connection* connection = find_open_connection(connection_id);
+                       return connection != nullptr ? connection->get_queued_bytes() : 0;
+                     }),
+      input_budget_(options_.max_token_input_bytes, [this](ConnectionId connection_id) {
         const Connection* connection = find_open_connection(connection_id);
-        return connection != nullptr ? connection->get_queued_bytes() : 0;
+        return connection != nullptr && connection->holds_input_buffer() ? BufferPool::kBufferBytes
+                                                                         : 0;
       }) {}
 
 Connection* Transport::find_open_connection(ConnectionId connection_id) {
@@ -129,6 +136,26 @@ void Transport::limit_token_output(const Connection& connection) {
   }
 }
 
+// A buffer's pages stay resident from its earlier uses, so one byte of a frame can hold all of
+// them.
+void Transport::limit_token_input(const Connection& connection) {
+  const std::optional<Principal>& principal = connection.get_principal();
+  if (!connection.holds_input_buffer() || listeners_.empty() || !principal ||
+      !principal->token_volume_id) {
+    return;
+  }
+  input_budget_.record_queue(connection.get_id(), *principal->token_volume_id,
+                             BufferPool::kBufferBytes);
+  while (const std::optional<ConnectionId> excess_id = input_budget_.find_excess_connection()) {
+    find_open_connection(*excess_id)
+        ->fail_with_error(
+            {ErrorCode::kBusy,
+             fmt::format(
+                 "the peer does not complete its frame: max_token_input_bytes={} is reached",
+                 options_.max_token_input_bytes)});
+  }
+}
+
 // Short output goes first, so that no response or acknowledgement waits for another's payload.
 void Transport::flush() {
   absl::InlinedVector<Connection*, 8> bulk_connections;
@@ -168,6 +195,11 @@ bool Transport::check_transfer_progress(ConnectionId connection_id) {
 bool Transport::is_connecting(ConnectionId connection_id) {
   Connection* connection = find_open_connection(connection_id);
   return connection != nullptr && connection->is_connecting();
+}
+
+bool Transport::is_retransmitting(ConnectionId connection_id) {
+  Connection* connection = find_open_connection(connection_id);
+  return connection != nullptr && connection->is_retransmitting();
 }
 
 void Transport::close(ConnectionId connection_id) {
@@ -289,8 +321,13 @@ bool Transport::evict_oldest_handshake() {
 void Transport::admit_connection(Connection& connection) {
   const Principal& principal = *connection.get_principal();
   if (const auto result = admission_.finish_handshake(connection.get_id(), principal); !result) {
+    send(connection.get_id(), FrameType::kRefusal, {to_bytes(result.error().message)}, {});
+    connection.flush_output();
     connection.fail_with_error(result.error());
     return;
+  }
+  if (connection.has_requested_rings() && admission_.admit_rings(connection.get_id())) {
+    connection.offer_rings();
   }
   connection.set_handler(accept_handler_);
   accept_handler_->handle_accept(connection.get_id(), principal);
@@ -309,6 +346,7 @@ void Transport::handle_event(EventKey key, std::uint32_t events) {
 void Transport::handle_connection_event(EventKey key, std::uint32_t events) {
   if (Connection* connection = find_open_connection(ConnectionId{key.id})) {
     connection->handle_events(events);
+    limit_token_input(*connection);
   }
 }
 

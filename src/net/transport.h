@@ -34,6 +34,7 @@ class Transport {
   std::size_t get_queued_bytes(ConnectionId connection_id);
   bool check_transfer_progress(ConnectionId connection_id);
   bool is_connecting(ConnectionId connection_id);
+  bool is_retransmitting(ConnectionId connection_id);
   void close(ConnectionId connection_id);
   bool is_local_address(const Address& address) {
     return local_addresses_.contains_address(address);
@@ -84,6 +85,7 @@ class Transport {
   bool evict_oldest_handshake();
   void admit_connection(Connection& connection);
   void limit_token_output(const Connection& connection);
+  void limit_token_input(const Connection& connection);
 
   void retry_pending_connects(Time now);
   void run_maintenance(Time now);
@@ -108,6 +110,7 @@ class Transport {
   bool is_accept_paused_ = false;
   Admission admission_;
   OutputBudget output_budget_;
+  OutputBudget input_budget_;  // Its queues are the buffers of incomplete frames.
 
   Time maintenance_time_ = kNever;
   Time next_trim_time_{};

@@ -41,8 +41,14 @@ struct TransportOptions {
 
   std::size_t max_queued_bytes = 64 * kMiB;       // A connection whose output exceeds it is closed.
   std::size_t max_token_queued_bytes = 1 * kGiB;  // The output for all token holders together.
+  // The buffers that hold incomplete frames of all token holders, each counted at its full size.
+  std::size_t max_token_input_bytes = 768 * kMiB;
+  // All tokens together may take 7/8 of these, and read-only tokens 3/4.
   std::size_t max_accepted_connections = 16384;
-  std::size_t max_connections_per_volume = 1024;  // Of holders of tokens for one volume.
+  // These two are for the holders of one volume's tokens of one mode. A remote client has two
+  // connections, and a local one that gets no rings stays on the socket.
+  std::size_t max_connections_per_volume = 2048;
+  std::size_t max_rings_per_volume = 64;
   // For accepted connections. Time during which this process was stalled does not count.
   Duration handshake_timeout = 5s;
 

@@ -4,6 +4,13 @@
 #include "raft/append_sender.h"
 
 namespace ramvol {
+namespace {
+
+// A rolling upgrade restarts a daemon once, and a rollback twice.
+constexpr int kMinCrashLoopRestarts = 3;
+constexpr Duration kMaxCrashLoopInterval = 3s;
+
+}  // namespace
 
 // Every committed entry is in the log of every leader that this replica can still follow.
 bool Follower::has_entry(LogIndex index, RaftTerm term) const {
@@ -12,11 +19,28 @@ bool Follower::has_entry(LogIndex index, RaftTerm term) const {
          (index <= log.get_last_index() && log.get_term(index) == term);
 }
 
+// A round starts with the generation of its daemon.
+void Follower::record_leader_round(std::uint64_t round) {
+  if (leader_round_ != 0 &&
+      round >> RaftContext::kGenerationShift > leader_round_ >> RaftContext::kGenerationShift) {
+    leader_restart_count_ = count_leader_restarts() + 1;
+    leader_restart_time_ = state_.context.get_running_time();
+  }
+  leader_round_ = std::max(leader_round_, round);
+}
+
+int Follower::count_leader_restarts() const {
+  return state_.context.get_running_time() - leader_restart_time_ < kMaxCrashLoopInterval
+             ? leader_restart_count_
+             : 0;
+}
+
 void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes payload) {
-  leader_round_ = std::max(leader_round_, message.read_round);
+  record_leader_round(message.read_round);
   if (message.has_flag(RaftMessage::kHasCopySource)) {
     copy_source_ = consume_record<Member>(trailer);
     leader_.address = consume_record<Address>(trailer).value_or(leader_.address);
+    proxy_address_ = consume_record<Address>(trailer);
   }
   if (state_.store.is_copying()) {
     is_response_due_ = true;
@@ -187,6 +211,8 @@ void Follower::send_response(Body body, std::uint16_t flags) const {
   response.flags |= state_.has_unrenewed_reader() ? RaftMessage::kHasUnrenewedReader : 0;
   response.flags |= state_.has_time_gap() ? RaftMessage::kHasTimeGap : 0;
   response.flags |= state_.has_ttl_left() ? RaftMessage::kHasTtlLeft : 0;
+  response.flags |=
+      count_leader_restarts() >= kMinCrashLoopRestarts ? RaftMessage::kHasSeenCrashLoop : 0;
   state_.send_message(leader_, response);
 }
 

@@ -16,6 +16,8 @@ class Follower {
   // The replica that the leader last named as the source of copy passes.
   [[nodiscard]] const std::optional<Member>& get_copy_source() const { return copy_source_; }
 
+  // The node through which the leader then reached this one, if it needed one.
+  [[nodiscard]] const std::optional<Address>& get_proxy_address() const { return proxy_address_; }
   [[nodiscard]] LogIndex get_matched_index() const { return matched_index_; }
 
   void handle_append(const RaftMessage& message, Bytes trailer, Bytes payload);
@@ -37,6 +39,8 @@ class Follower {
 
  private:
   [[nodiscard]] bool has_entry(LogIndex index, RaftTerm term) const;
+  void record_leader_round(std::uint64_t round);
+  [[nodiscard]] int count_leader_restarts() const;
   void handle_mismatch(LogIndex previous_index, bool has_copy_source);
   bool store_entries(LogIndex previous_index, Bytes trailer, Bytes payload);
   bool store_entry(LogIndex index, const EntryHeader& header, Bytes body, Bytes payload,
@@ -51,8 +55,11 @@ class Follower {
   RaftState& state_;
   Member leader_;
   std::optional<Member> copy_source_;
+  std::optional<Address> proxy_address_;
   LogIndex matched_index_ = 0;  // The log equals this leader's up to here.
   std::uint64_t leader_round_ = 0;
+  int leader_restart_count_ = 0;    // Each soon after the previous one.
+  Duration leader_restart_time_{};  // Of the latest, in running time.
   std::uint32_t copied_page_count_ = 0;
   int idle_response_count_ = 0;
   bool is_response_due_ = true;

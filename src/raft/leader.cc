@@ -204,6 +204,9 @@ void Leader::tick(bool is_heartbeat_due) {
     replicator.tick(is_heartbeat_due);
   }
   transfer_.check_timeout();
+  if (stall_detector_.check_stall()) {
+    transfer_.resign_leadership();
+  }
   if (replicators_.has_quorum([&](const Replicator& replicator) {
         return replicator.get_progress().is_responsive(context);
       })) {
@@ -218,7 +221,7 @@ void Leader::tick(bool is_heartbeat_due) {
 }
 
 bool Leader::is_quiet() const {
-  return !transfer_.is_running() && !must_step_down_ &&
+  return !transfer_.is_running() && !must_step_down_ && !stall_detector_.is_active() &&
          std::ranges::all_of(replicators_, &Replicator::is_quiet);
 }
 

@@ -11,12 +11,17 @@
 #include "raft/follower_reads.h"
 #include "raft/leadership_transfer.h"
 #include "raft/replicator_set.h"
+#include "raft/stall_detector.h"
 #include "raft/standby_selector.h"
 
 namespace ramvol {
 
 class Leader {
  public:
+  // The free pages with which can_append() has space for any batch.
+  static constexpr std::uint64_t kMaxRequiredPages =
+      LogStore::kIndexMarginPages + 2 * kMaxBatchBytes / kPageSize + kMaxBatchExtents;
+
   explicit Leader(RaftState& state);
   Leader(const Leader&) = delete;
   Leader& operator=(const Leader&) = delete;
@@ -54,6 +59,8 @@ class Leader {
   // See LeadershipTransfer.
   void transfer_leadership(ReplicaId successor) { transfer_.start_transfer(successor); }
   void follow_writer(ReplicaId successor) { transfer_.follow_writer(successor); }
+
+  void record_waiting_write(Duration wait_time) { stall_detector_.record_waiting_write(wait_time); }
 
   void handle_append_response(const RaftMessage& message);
   void handle_read_request(const RaftMessage& message);
@@ -100,6 +107,7 @@ class Leader {
   StandbySelector standbys_{replicators_, state_.context.hedge_delay};
   FollowerReads follower_reads_;
   LeadershipTransfer transfer_{state_, replicators_};
+  StallDetector stall_detector_{state_, replicators_};
 };
 
 }  // namespace ramvol

@@ -51,6 +51,28 @@ void LeadershipTransfer::follow_writer(ReplicaId successor_id) {
   }
 }
 
+void LeadershipTransfer::resign_leadership() {
+  const Progress* best = nullptr;
+  const bool can_elect = state_.get_configuration().has_quorum([&](const Member& member) {
+    const auto replicator = std::ranges::find(replicators_, member, &Replicator::get_member);
+    if (replicator == replicators_.end() || !member.is_voter() ||
+        !replicator->get_progress().is_current(state_)) {
+      return false;
+    }
+    if (best == nullptr || replicator->get_progress().match_index > best->match_index) {
+      best = &replicator->get_progress();
+    }
+    return true;
+  });
+  if (can_elect && state_.context.get_running_time() >= state_.min_resignation_time) {
+    mark_rare_branch("raft.resign_leadership");
+
+    RaftMessage request = state_.create_message(RaftMessageType::kTimeoutNow, best->member);
+    request.flags = RaftMessage::kIsResignation;
+    state_.send_message(best->member, request);
+  }
+}
+
 void LeadershipTransfer::record_restart() {
   settle_time_ = state_.context.get_running_time() + kSettleTime;
 }

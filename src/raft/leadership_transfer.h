@@ -20,6 +20,11 @@ class LeadershipTransfer {
   // may have released.
   void follow_writer(ReplicaId successor_id);
 
+  // For a leader that cannot deliver its log: asks the voter with the most of it to campaign now.
+  // Does nothing unless the other voters are a quorum, or soon after the previous leader has
+  // resigned, since the fault is then not that of one node.
+  void resign_leadership();
+
   void record_restart();
   void check_timeout();
   void send_messages();

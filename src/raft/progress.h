@@ -22,6 +22,7 @@ struct Progress {
   bool has_unrenewed_reader = false;
   bool has_time_gap = false;
   bool has_ttl_left = false;
+  bool has_seen_crash_loop = false;
   LogIndex match_index = 0;
   std::uint64_t acknowledged_round = 0;
   Duration response_time{};              // In running time. Starts at the leadership's start.

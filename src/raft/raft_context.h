@@ -31,11 +31,12 @@ struct RaftContext {
 
   // Returns how long a leader waits for a quorum before it steps down.
   [[nodiscard]] Duration get_quorum_timeout() const {
-    return flow.is_lossy() ? tuning.election_timeout * 3 / 2 : tuning.election_timeout;
+    return flow.was_lossy() ? tuning.election_timeout * 3 / 2 : tuning.election_timeout;
   }
 
   // Returns the start of a counter whose values exceed those of every earlier daemon.
-  [[nodiscard]] std::uint64_t get_generation_base() const { return generation << 40; }
+  static constexpr int kGenerationShift = 40;
+  [[nodiscard]] std::uint64_t get_generation_base() const { return generation << kGenerationShift; }
 
   Duration generate_duration(Duration minimum, Duration maximum) {
     return minimum + Duration(runtime.generate_random() % ((maximum - minimum).count() + 1));

@@ -11,6 +11,7 @@ namespace ramvol {
 namespace {
 
 constexpr int kMaxFastCampaigns = 8;
+constexpr Duration kMinResignationInterval = 30s;
 constexpr Duration kCampaignStagger = 10ms;  // Between the voters that got the same hint.
 
 }  // namespace
@@ -38,6 +39,12 @@ RaftNode::RaftNode(RaftContext& context, ReplicaStore& store) : state_(context, 
   const Duration silence = state_.get_time_since_contact();
   election_deadline_ -= std::min(silence, has_extended_timeout_ ? timeout * 3 / 2 : timeout / 2);
   leader_live_deadline_ -= silence;
+  // Daemons that each run for less than that would never campaign. A live leader's followers
+  // refuse.
+  if (silence > 3 * timeout) {
+    election_deadline_ = context.get_running_time() +
+                         context.generate_duration(2 * kCampaignStagger, 6 * kCampaignStagger);
+  }
 }
 
 // A restart has closed the link to the leader, or that link drops packets. A heartbeat takes one
@@ -294,6 +301,9 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
     spdlog::info("volume_id={} replica_id={} campaigns by transfer in raft_term={}",
                  state_.store.identity->volume_id, state_.get_own_id(),
                  get_next(state_.get_term()));
+    if (message.has_flag(RaftMessage::kIsResignation)) {
+      state_.min_resignation_time = state_.context.get_running_time() + kMinResignationInterval;
+    }
     start_campaign(Candidacy::kVote, RaftMessage::kIsTransfer);
   }
 }

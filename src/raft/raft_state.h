@@ -63,6 +63,7 @@ class RaftState {
   RaftContext& context;
   ReplicaStore& store;
   ReadRounds read_rounds;
+  Duration min_resignation_time{};  // In running time. See LeadershipTransfer.
 
  private:
   void reload_configuration();

@@ -59,6 +59,7 @@ std::optional<LogIndex> Replicator::handle_response(const RaftMessage& message) 
   progress_.has_unrenewed_reader = message.has_flag(RaftMessage::kHasUnrenewedReader);
   progress_.has_time_gap = message.has_flag(RaftMessage::kHasTimeGap);
   progress_.has_ttl_left = message.has_flag(RaftMessage::kHasTtlLeft);
+  progress_.has_seen_crash_loop = message.has_flag(RaftMessage::kHasSeenCrashLoop);
   progress_.acknowledged_round = std::max(progress_.acknowledged_round, message.read_round);
   if (message.has_flag(RaftMessage::kIsCopying)) {
     handle_copy_report(message.get_body<CopyReport>(), message.copied_page_count);
@@ -168,7 +169,7 @@ RaftMessage Replicator::create_append(const Append& append) const {
   if (state_->get_time_since_contact() < context.get_quorum_timeout()) {
     message.flags = RaftMessage::kHasQuorum;
   }
-  message.flags |= context.flow.is_lossy() ? RaftMessage::kIsLossy : 0;
+  message.flags |= context.flow.was_lossy() ? RaftMessage::kIsLossy : 0;
   message.flags |= is_deferred_ ? RaftMessage::kIsIdle : 0;
   return message;
 }
@@ -288,6 +289,10 @@ void Replicator::send_heartbeat(CopySourceFinder find_copy_source) {
     flags = RaftMessage::kHasCopySource;
     append_bytes(trailer, get_record_bytes(source.member));
     append_bytes(trailer, get_record_bytes(source.leader_address));
+    if (const auto proxy_address =
+            state_->context.peers.find_proxy_address(progress_.member.incarnation)) {
+      append_bytes(trailer, get_record_bytes(*proxy_address));
+    }
   } else if (is_streaming && progress_.is_current(*state_) &&
              progress_.match_index == log.get_last_index() &&
              !state_->read_rounds.has_unconfirmed_round()) {

@@ -6,8 +6,6 @@ namespace ramvol {
 namespace {
 
 constexpr std::size_t kMaxBodyBytes = 16 * kKiB;
-// An append leaves this many pages free: more than applying any one entry adds to the index.
-constexpr std::size_t kIndexMarginPages = 640;
 
 struct LogPage {
   PageId next_page_id;  // Meaningful only once the tail has left this page.

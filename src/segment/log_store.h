@@ -46,6 +46,9 @@ struct LogEntry {
 // Each mutator commits, except reset().
 class LogStore {
  public:
+  // An append leaves this many pages free: more than applying any one entry adds to the index.
+  static constexpr std::size_t kIndexMarginPages = 640;
+
   // Allocates an empty log.
   static LogBounds create_bounds(ReplicaPages& pages, LogIndex base_index, RaftTerm base_term);
 

@@ -95,6 +95,9 @@ std::optional<std::uint64_t> CopyTarget::send_request() {
       .floor_index = store_.copy_state->floor_index,
       .first_key = get_first_key()};
   const ConnectionId connection_id = context_.copy_links.acquire_connection(get_source());
+  if (const auto& proxy_address = raft_.get_follower()->get_proxy_address()) {
+    context_.copy_links.suggest_proxy(source_node_, *proxy_address);
+  }
   raft_context.runtime.send(connection_id, FrameType::kCopyRequest, {get_record_bytes(request)},
                             {});
   requests_.push_back({request.request_id, request.max_page_count, now});

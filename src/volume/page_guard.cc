@@ -21,7 +21,8 @@ std::optional<Bytes> PageGuard::load_page(const IndexEntry& entry) {
 }
 
 void PageGuard::report_corrupt_page(PageKey key) {
-  if (corrupt_keys_.size() < volume_tuning::kMaxCorruptKeys && corrupt_keys_.insert(key).second) {
+  if (repairs_.size() < volume_tuning::kMaxCorruptKeys &&
+      repairs_.try_emplace(key, Repair{context_.raft.get_running_time()}).second) {
     mark_rare_branch("volume.corrupt_page");
     ++context_.counters.corrupt_page_count;
     spdlog::warn("volume_id={} stream_id={} page_number={} fails its checksum; repairing it",
@@ -31,21 +32,21 @@ void PageGuard::report_corrupt_page(PageKey key) {
 
 void PageGuard::request_repairs() {
   std::size_t request_count = 0;
-  for (auto key = corrupt_keys_.begin();
-       key != corrupt_keys_.end() && request_count < volume_tuning::kMaxRepairsPerTick;) {
-    const IndexEntry* entry = store_.index.find_entry(*key);
+  for (auto repair = repairs_.begin();
+       repair != repairs_.end() && request_count < volume_tuning::kMaxRepairsPerTick;) {
+    const IndexEntry* entry = store_.index.find_entry(repair->first);
     if (entry == nullptr || is_intact(*entry)) {  // Overwritten or discarded since.
-      key = corrupt_keys_.erase(key);
+      repair = repairs_.erase(repair);
       continue;
     }
-    const RepairMessage request{store_.identity->volume_id, {*key, entry->write_index}};
+    const RepairMessage request{store_.identity->volume_id, {repair->first, entry->write_index}};
     for (const Member& member : raft_state_.get_configuration().get_members()) {
       if (member.replica_id != raft_state_.get_own_id()) {
         context_.raft.runtime.send(context_.copy_links.acquire_connection(member),
                                    FrameType::kRepairRequest, {get_record_bytes(request)}, {});
       }
     }
-    ++key;
+    ++repair;
     ++request_count;
   }
 }
@@ -56,7 +57,8 @@ void PageGuard::handle_repair_request(ConnectionId connection_id, const RepairMe
   Bytes page;
   const IndexEntry* entry = store_.index.find_entry(request.version.key);
   if (store_.is_complete() && entry != nullptr &&
-      entry->write_index == request.version.write_index) {
+      entry->write_index >= request.version.write_index) {
+    response.version.write_index = entry->write_index;
     response.version.checksum = entry->page_checksum;
     page = load_page(*entry).value_or(Bytes());
   }
@@ -66,23 +68,63 @@ void PageGuard::handle_repair_request(ConnectionId connection_id, const RepairMe
 
 void PageGuard::handle_repair_response(const RepairMessage& response, Bytes payload) {
   const PageVersion& version = response.version;
-  if (!corrupt_keys_.contains(version.key) || payload.size() != kPageSize ||
+  const auto repair = repairs_.find(version.key);
+  const IndexEntry* entry = store_.index.find_entry(version.key);
+  if (repair == repairs_.end() || entry == nullptr || payload.size() != kPageSize ||
       compute_crc32c(payload) != version.checksum) {
     return;
   }
-  const IndexEntry* entry = store_.index.find_entry(version.key);
-  if (entry == nullptr || entry->write_index != version.write_index) {
-    return;
+  Repair& pending = repair->second;
+  if (entry->write_index == version.write_index) {
+    install_page(*entry, version, payload);
+    repairs_.erase(repair);
+  } else if (entry->write_index < version.write_index &&
+             pending.version.write_index <= entry->write_index) {
+    pending.version = version;
+    pending.page.assign(payload.begin(), payload.end());
   }
-  // The repair is in place, so it also repairs the log entry that may still refer to the page.
-  const PageId page_id = entry->page_id;
-  std::ranges::copy(payload,
+}
+
+// A replica that is not complete replays entries onto pages that may be newer.
+void PageGuard::install_pending_repairs() {
+  std::erase_if(repairs_, [&](const auto& item) {
+    const Repair& repair = item.second;
+    const IndexEntry* entry =
+        repair.version.write_index == store_.get_applied_index() && store_.is_complete()
+            ? store_.index.find_entry(item.first)
+            : nullptr;
+    const bool is_due = entry != nullptr && entry->write_index == repair.version.write_index;
+    if (is_due) {
+      install_page(*entry, repair.version, repair.page);
+    }
+    return is_due;
+  });
+}
+
+bool PageGuard::delays_repair(const BatchView& batch) const {
+  bool is_delaying = false;
+  if (!repairs_.empty()) {
+    batch.visit_written_pieces([&](std::size_t /*piece_index*/, const Piece& piece) {
+      const auto repair = repairs_.find(piece.key);
+      // Each wait is followed by a longer time without one, since no member may have the page.
+      is_delaying |= piece.length < kPageSize && repair != repairs_.end() &&
+                     (context_.raft.get_running_time() - repair->second.start_time) %
+                             volume_tuning::kRepairWaitInterval <
+                         volume_tuning::kMaxRepairWait;
+    });
+  }
+  return is_delaying;
+}
+
+// The repair is in place, so it also repairs the log entry that may still refer to the page.
+void PageGuard::install_page(const IndexEntry& entry, const PageVersion& version, Bytes page) {
+  const PageId page_id = entry.page_id;
+  std::ranges::copy(page,
                     store_.pages.get_segment().modify(store_.pages.get_page(page_id)).begin());
   store_.pages.add_reference(page_id);
   store_.index.put_page(version.key, page_id, version.write_index, version.checksum);
   store_.commit();
   mark_rare_branch("volume.repaired_page");
-  corrupt_keys_.erase(version.key);
   ++context_.counters.repaired_page_count;
   for (Verification& verification : verifications_) {
     ++verification.report.repaired_page_count;
@@ -138,10 +180,9 @@ VerifyReport PageGuard::get_verify_report(LogIndex index) const {
     return {.state = is_pending ? VerifyReport::State::kRunning : VerifyReport::State::kMissed};
   }
   VerifyReport report = verification->report;
-  report.corrupt_page_count = corrupt_keys_.size();
+  report.corrupt_page_count = repairs_.size();
   if (verification->repair_deadline &&
-      (corrupt_keys_.empty() ||
-       context_.raft.get_running_time() >= *verification->repair_deadline)) {
+      (repairs_.empty() || context_.raft.get_running_time() >= *verification->repair_deadline)) {
     report.state = VerifyReport::State::kComplete;
   }
   return report;

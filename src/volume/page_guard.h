@@ -2,8 +2,8 @@
 // version. Also runs the background scrub and the scan of a verification.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 #include <utility>
 #include <vector>
 
@@ -26,6 +26,11 @@ class PageGuard {
   void handle_repair_request(ConnectionId connection_id, const RepairMessage& request);
   void handle_repair_response(const RepairMessage& response, Bytes payload);
 
+  // Installs the repairs that were newer than their pages. Call it after each applied entry.
+  void install_pending_repairs();
+  // Returns whether `batch` should wait, because it changes part of a page under repair. A leader
+  // applies first, so no other member has its version of a page that keeps changing.
+  [[nodiscard]] bool delays_repair(const BatchView& batch) const;
   // Repeats the requests of unfinished repairs.
   void request_repairs();
 
@@ -53,13 +58,21 @@ class PageGuard {
     std::optional<Duration> repair_deadline;  // Set at end_position.
   };
 
+  struct Repair {
+    Duration start_time;  // In running time.
+    // The oldest version of another member that this replica has yet to reach, unless empty.
+    PageVersion version;
+    std::vector<std::byte> page;
+  };
+
+  void install_page(const IndexEntry& entry, const PageVersion& version, Bytes page);
   bool check_pages(PageKey& next_key, std::uint64_t& page_budget);
   [[nodiscard]] bool is_intact(const IndexEntry& entry) const;
 
   VolumeContext& context_;
   const RaftState& raft_state_;
   ReplicaStore& store_;
-  std::set<PageKey> corrupt_keys_;
+  std::map<PageKey, Repair> repairs_;  // Of the corrupt pages.
   PageKey scrub_key_;
   std::vector<Verification> verifications_;  // By index.
   ScanPosition verify_position_;

@@ -234,10 +234,11 @@ bool Proposer::is_throttled(const Proposal& proposal) const {
 bool Proposer::append_proposal(Proposal proposal) {
   Leader& leader = *raft_.get_leader();
   EntryHeader& header = proposal.header;
-  const std::size_t piece_count =
-      BatchView(proposal.body, header.operation_count).get_piece_count();
+  const BatchView batch(proposal.body, header.operation_count);
+  const std::size_t piece_count = batch.get_piece_count();
   // Only entries with a payload are throttled, so renewals pass a slow follower.
-  if (!leader.can_append(piece_count) || (piece_count > 0 && is_throttled(proposal))) {
+  if (!leader.can_append(piece_count) ||
+      (piece_count > 0 && (is_throttled(proposal) || page_guard_.delays_repair(batch)))) {
     return false;
   }
   const QuotaVerdict quota_verdict = check_quota(proposal);
@@ -259,7 +260,8 @@ bool Proposer::append_proposal(Proposal proposal) {
     if (!leader.can_commit()) {
       return false;
     }
-    ticket = context_.write_admission.admit_write(flow_, proposal.payload.size());
+    ticket = context_.write_admission.admit_write(flow_, proposal.payload.size(),
+                                                  context_.get_spare_log_bytes());
   }
   if (!ticket) {
     is_waiting_for_admission_ = true;

@@ -24,7 +24,7 @@ Replica::Replica(VolumeContext& context, SlotIndex slot_index)
       raft_(context.raft, store_),
       responder_(context, raft_),
       page_guard_(context, raft_.get_state()),
-      proposer_(context, raft_, responder_),
+      proposer_(context, raft_, responder_, page_guard_),
       read_queue_(context, raft_, responder_, page_guard_),
       copy_target_(context, raft_) {
   apply_committed_entries();
@@ -41,6 +41,9 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
   }
   switch (request.type) {
     case RequestType::kProbe:
+      if (Leader* leader = raft_.get_leader(); leader != nullptr) {
+        leader->record_waiting_write(Duration(static_cast<Duration::rep>(request.argument)));
+      }
       return responder_.send_response(requester, Verdict::kOk);
     case RequestType::kRead:
       return handle_read(read_queue_, requester, request, trailer);
@@ -276,6 +279,7 @@ bool Replica::apply_committed_entries() {
       return true;
     }
     const Verdict verdict = apply_next_entry(store_, page_guard_);
+    page_guard_.install_pending_repairs();
     if (entry.header.kind == EntryKind::kWrite) {
       context_.record_applied_write(entry.page_ids.size());
     }

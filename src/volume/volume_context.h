@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "raft/leader.h"
 #include "raft/raft_context.h"
 #include "segment/page_allocator.h"
 #include "volume/counters.h"
@@ -58,9 +59,18 @@ struct VolumeContext {
   [[nodiscard]] bool is_log_pool_full() const { return log_pages >= log_pool_pages * 3 / 4; }
 
   // Then logs keep no applied entry. So the entries that one node keeps for another never prevent
-  // it from storing that node's, and full nodes cannot wait for each other.
+  // it from storing that node's or appending its own, and full nodes cannot wait for each other.
   [[nodiscard]] bool is_memory_exhausted() const {
-    return allocator.get_available_count() < log_pool_pages / 4;
+    return allocator.get_available_count() <
+           std::max(log_pool_pages / 4, Leader::kMaxRequiredPages);
+  }
+
+  // Returns the free memory beyond what a leader needs for the smallest write.
+  [[nodiscard]] std::uint64_t get_spare_log_bytes() const {
+    const std::uint64_t required_pages = LogStore::kIndexMarginPages + kMaxBatchBytes / kPageSize;
+    return (std::max<std::uint64_t>(allocator.get_available_count(), required_pages) -
+            required_pages) *
+           kPageSize;
   }
 
   // A queue of requests, which now holds `queue_bytes`, may not grow past what remains free. So it

@@ -17,8 +17,11 @@ class WriteAdmission {
   WriteAdmission(Runtime& runtime, const FlowController& flow, const WindowTuning& tuning)
       : runtime_(runtime), flow_(flow), tuning_(tuning), limit_bytes_(tuning.initial_bytes) {}
 
-  // Returns nothing if the write must wait. Then ask again in every poll.
-  std::optional<Ticket> admit_write(Flow& flow, std::uint64_t payload_bytes) {
+  // Returns nothing if the write must wait. Then ask again in every poll. `spare_bytes` is the
+  // memory that logs may still take.
+  std::optional<Ticket> admit_write(Flow& flow, std::uint64_t payload_bytes,
+                                    std::uint64_t spare_bytes) {
+    spare_bytes_ = spare_bytes;
     if (!flows_.acquire_turn(flow, payload_bytes, has_space())) {
       return std::nullopt;
     }
@@ -40,9 +43,10 @@ class WriteAdmission {
   }
 
  private:
-  // The budget notices a congested link long before a slow commit does.
+  // The budget notices a congested link long before a slow commit does. An entry that loses its
+  // quorum keeps its pages for as long as the volume exists, so it must leave room for others.
   [[nodiscard]] bool has_space() const {
-    return admitted_bytes_ < limit_bytes_ &&
+    return admitted_bytes_ < limit_bytes_ && admitted_bytes_ <= spare_bytes_ / 2 &&
            (!flow_.is_congested() || admitted_bytes_ < 2 * flow_.get_limit_bytes());
   }
 
@@ -51,6 +55,7 @@ class WriteAdmission {
   const WindowTuning& tuning_;
   std::uint64_t limit_bytes_;
   std::uint64_t admitted_bytes_ = 0;
+  std::uint64_t spare_bytes_ = 0;
   FairQueue flows_{FlowTuning::kTurnSlackBytes};
 };
 

@@ -10,7 +10,9 @@
 namespace ramvol {
 
 enum class RequestType : std::uint8_t {
-  kProbe = 0,  // Asks whether the replica leads. Any replica answers.
+  // Asks whether the replica leads. Any replica answers. Argument: the Duration for which the
+  // client's oldest write has waited, or 0.
+  kProbe = 0,
   // Followed by the Extents. Argument: with kIsConditional, the "unchanged since" index. The
   // response has one CRC32C for each piece, and the data as its payload.
   kRead = 1,

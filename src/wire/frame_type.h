@@ -18,6 +18,9 @@ enum class FrameType : std::uint16_t {
   kFlowStatus = 3,
   kPayloadChunk = 4,  // The payload precedes that of the next other frame that has one.
 
+  // From the accepting transport, which then closes the connection. The body names the limit.
+  kRefusal = 5,
+
   // Between replicas.
   kRaftMessage = 10,
   kCopyRequest = 11,

@@ -18,7 +18,7 @@ namespace ramvol {
 
 // Names both ends of a data connection. If `receiver` is not its own incarnation, the accepting
 // daemon answers with a Hello and ignores everything else on the connection. May be followed by
-// FlowOptions.
+// FlowOptions, and then by padding, which the answer repeats.
 struct Hello {
   enum class Role : std::uint32_t { kClient = 0, kPeer = 1, kPeerControl = 2 };
 
@@ -28,6 +28,10 @@ struct Hello {
   Incarnation receiver;
 };
 
+// Follows the Hello of a path's probe. It exceeds a jumbo frame, so that a path which drops
+// full-size packets fails the probe.
+inline constexpr std::size_t kProbePaddingBytes = 9216;
+
 // The comments name the body of a RaftMessage of that type, if it has one.
 enum class RaftMessageType : std::uint16_t {
   kPreVoteRequest = 1,  // VoteRequest. `term` is the proposed term.
@@ -35,7 +39,7 @@ enum class RaftMessageType : std::uint16_t {
   kVoteRequest = 3,  // VoteRequest.
   kVoteResponse = 4,
   // Append. Followed by AppendedEntries (kHasEntry), or by a Member (kHasCopySource) and optionally
-  // the leader's Address.
+  // the leader's Address, and that of the proxy through which it reaches the receiver.
   kAppend = 5,
   // CopyReport if kIsCopying, AppendRejection if kIsRejected, and otherwise AppendMatch.
   kAppendResponse = 6,
@@ -115,6 +119,9 @@ struct RaftMessage {
   static constexpr std::uint16_t kHasUnrenewedReader = 1 << 11;
   static constexpr std::uint16_t kHasTimeGap = 1 << 12;
   static constexpr std::uint16_t kHasTtlLeft = 1 << 13;
+  // In an append response: the leader's daemon keeps restarting.
+  static constexpr std::uint16_t kHasSeenCrashLoop = 1 << 14;
+  static constexpr std::uint16_t kIsResignation = 1 << 15;  // A kTimeoutNow of a stalled leader.
 
   VolumeId volume_id{};
   ReplicaId sender_id{};

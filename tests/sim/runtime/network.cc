@@ -41,6 +41,10 @@ void Network::unblock_link(const Host& source, const Host& destination) {
   blocked_links_.erase({&source, &destination});
 }
 
+void Network::block_large_packets(const Host& source, const Host& destination) {
+  small_packet_links_.emplace(&source, &destination);
+}
+
 void Network::partition_hosts(const Host& first, const Host& second) {
   block_link(first, second);
   block_link(second, first);
@@ -59,6 +63,7 @@ void Network::reconnect_host(const Host& host) {
 void Network::heal_partitions() {
   scheduler_.trace_event("network", "heal partitions");
   blocked_links_.clear();
+  small_packet_links_.clear();
   isolated_hosts_.clear();
 }
 
@@ -171,6 +176,11 @@ bool Network::is_transferring(const Socket& socket) const {
          is_reachable(*peer.host, *socket.host);
 }
 
+bool Network::is_retransmitting(const Socket& socket) const {
+  return socket.congestion.is_retransmission_pending ||
+         (!socket.sent_packets.empty() && !can_deliver_packet(socket));
+}
+
 Packet Network::read_packet(Socket& socket) {
   Packet packet = std::move(socket.received_packets.front());
   socket.received_packets.pop_front();
@@ -198,6 +208,12 @@ bool Network::is_reachable(const Host& source, const Host& destination) const {
   return &source == &destination ||
          !(blocked_links_.contains({&source, &destination}) || isolated_hosts_.contains(&source) ||
            isolated_hosts_.contains(&destination));
+}
+
+bool Network::can_deliver_packet(const Socket& sender) const {
+  return is_reachable(*sender.host, *sender.peer->host) &&
+         (sender.sent_packets.front().get_wire_bytes() < kShortFrameBytes ||
+          !small_packet_links_.contains({sender.host, sender.peer->host}));
 }
 
 Duration Network::get_next_timeout(Duration timeout) const {
@@ -354,7 +370,7 @@ void Network::deliver_packets(const std::shared_ptr<Socket>& socket,
     packets.clear();
     return;
   }
-  if (!is_reachable(source, *receiver.host)) {
+  if (!can_deliver_packet(*socket)) {
     scheduler_.schedule_after(retransmission_timeout, [=, this] {
       deliver_packets(socket, get_next_timeout(retransmission_timeout));
     });
@@ -370,7 +386,8 @@ void Network::deliver_packets(const std::shared_ptr<Socket>& socket,
     return;
   }
   const SimulatedTime due_time = scheduler_.get_time() + options_.coalescing_time;
-  while (!packets.empty() && packets.front().arrival_time <= due_time) {
+  while (!packets.empty() && packets.front().arrival_time <= due_time &&
+         can_deliver_packet(*socket)) {
     receiver.received_packets.push_back(std::move(packets.front()));
     packets.pop_front();
   }

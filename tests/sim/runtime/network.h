@@ -106,6 +106,8 @@ class Network {
   // A new connection needs both directions.
   void block_link(const Host& source, const Host& destination);
   void unblock_link(const Host& source, const Host& destination);
+  // Like block_link(), from the first packet of each connection that exceeds a typical MTU.
+  void block_large_packets(const Host& source, const Host& destination);
   // Blocks both directions between the two hosts.
   void partition_hosts(const Host& first, const Host& second);
   // Blocks everything to and from `host`, also for hosts that are added later.
@@ -155,12 +157,14 @@ class Network {
   void transmit_packets(const std::shared_ptr<Socket>& socket);
   // Returns whether either end is in the middle of sending a packet that can arrive.
   [[nodiscard]] bool is_transferring(const Socket& socket) const;
+  [[nodiscard]] bool is_retransmitting(const Socket& socket) const;
   // Removes the first received packet.
   Packet read_packet(Socket& socket);
   void close_socket(const std::shared_ptr<Socket>& socket);
 
  private:
   [[nodiscard]] bool is_reachable(const Host& source, const Host& destination) const;
+  [[nodiscard]] bool can_deliver_packet(const Socket& sender) const;  // The first sent one.
   [[nodiscard]] Duration get_next_timeout(Duration timeout) const;
   Duration draw_latency();
   // Occupies a link, and returns when it has carried `packet`.
@@ -186,6 +190,7 @@ class Network {
   PacketEditor packet_editor_;
   std::map<Address, Host*> hosts_;
   std::set<std::pair<const Host*, const Host*>> blocked_links_;       // Never iterated.
+  std::set<std::pair<const Host*, const Host*>> small_packet_links_;  // Never iterated.
   std::set<const Host*> isolated_hosts_;                              // Never iterated.
   std::map<std::pair<const Host*, const Host*>, double> link_rates_;  // Never iterated.
   std::vector<std::pair<std::shared_ptr<Socket>, Packet>> held_frames_;

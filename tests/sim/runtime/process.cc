@@ -163,6 +163,11 @@ bool Process::check_transfer_progress(ConnectionId connection_id) {
   return entry != sockets_.end() && network_.is_transferring(*entry->second);
 }
 
+bool Process::is_retransmitting(ConnectionId connection_id) {
+  const auto entry = sockets_.find(connection_id);
+  return entry != sockets_.end() && network_.is_retransmitting(*entry->second);
+}
+
 void Process::close(ConnectionId connection_id) {
   if (const auto entry = sockets_.extract(connection_id)) {
     network_.close_socket(entry.mapped());

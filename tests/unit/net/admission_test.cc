@@ -144,6 +144,30 @@ TEST_F(AdmissionTest, LimitsConnectionsOfOneVolumesTokens) {
   EXPECT_TRUE(other_job.closed.empty());
 }
 
+TEST_F(AdmissionTest, KeepsRoomForWritersAndPeersAndNamesTheLimit) {
+  Endpoint server({.credential = credential_, .max_accepted_connections = 8});
+  const Address address = server.start_listening();
+  const auto connect_until_refused = [&](Endpoint& client) {
+    while (client.closed.empty()) {
+      const std::size_t count = server.accepted.size();
+      client.connect(address);
+      ASSERT_TRUE(run_until({&client, &server}, [&] {
+        return server.accepted.size() > count || !client.closed.empty();
+      }));
+    }
+  };
+  Endpoint reader({.credential = derive_credential(credential_.key, {VolumeId{1}, true})});
+  Endpoint writer({.credential = derive_credential(credential_.key, {VolumeId{1}, false})});
+
+  connect_until_refused(reader);
+  EXPECT_EQ(server.accepted.size(), 6);
+  EXPECT_THAT(reader.warnings, HasSubstr("refused: tokens have reached their share"));
+  connect_until_refused(writer);
+  EXPECT_EQ(server.accepted.size(), 7);
+  connect_until_refused(client_);
+  EXPECT_EQ(server.accepted.size(), 8);
+}
+
 TEST_F(AdmissionTest, LimitsTheOutputOfAllTokensAndClosesTheLargestVolumesConnections) {
   Endpoint server({.credential = credential_, .max_token_queued_bytes = 64 * kMiB});
   const Address address = server.start_listening();

@@ -1,0 +1,16 @@
+# No failover from a leader that could not commit
+
+**Found by.** Independent, model-run tests of the core and of availability.
+
+**Symptom.** Writes hung or failed although two followers were healthy: with 30% packet loss on the leader's link, with an MTU
+black hole, and with a daemon that restarted every 0.2 s. Two restarting followers never elected a leader.
+
+**Cause.** Only heartbeats counted, and those passed. A restarted follower always waited at least 0.5 s before it campaigned.
+
+**Fix.** A leader asks its best follower to campaign once a write has waited 2.5 s, in the log or by a client's probe, if its own
+node shows a cause: a crash loop that followers report, or retransmissions to every voter on a link that carries under 128 KiB/s
+and has no queue. Without the last condition `CappedLink.*` had up to 14 elections in a run, since a node with little load can
+share a full link. A follower that starts after 3 s of silence campaigns at once. Not fixed: with losses on all links no successor
+does better, and a trickle still defers a write's timeout.
+
+**Test.** `PartialFault.*Leader*`, and `test_leader_on_lossy_link_is_replaced`.

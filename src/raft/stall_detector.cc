@@ -1,0 +1,86 @@
+#include "raft/stall_detector.h"
+
+#include <algorithm>
+
+namespace ramvol {
+namespace {
+
+// Leaves the successor time to commit the write before its timeout of 8 s.
+constexpr Duration kMaxWaitTime = 2500ms;
+constexpr Duration kMinMeasuredWaitTime = 500ms;
+constexpr Duration kMinMeasurementTime = 1500ms;
+constexpr Duration kClientWaitLifetime = 2 * client_tuning::kMaxProbeInterval;
+// At this rate, a write of 1 MiB outlasts an attachment.
+constexpr double kMinBytesPerSecond = 128 * kKiB;
+// A link has no queue if this many round trips are in time, and twice as many for each late one.
+constexpr std::uint64_t kMinPromptPongCount = 4;
+
+}  // namespace
+
+void StallDetector::record_waiting_write(Duration wait_time) {
+  const Duration now = state_.context.get_running_time();
+  if (wait_time >= kMinMeasuredWaitTime) {
+    client_wait_ = {now - std::min(wait_time, kMaxWaitTime), now};
+  }
+}
+
+Duration StallDetector::get_wait_time() const {
+  RaftContext& context = state_.context;
+  const LogStore& log = state_.store.log;
+  Duration wait_time =
+      client_wait_ ? context.get_running_time() - client_wait_->start_time : Duration::zero();
+  if (const LogIndex index = state_.get_commit_index(); index < log.get_last_index()) {
+    wait_time = std::max(
+        wait_time, context.running_clock.get_last_time() - log.get_entry(index + 1).local_time);
+  }
+  return wait_time;
+}
+
+bool StallDetector::check_stall() {
+  const Duration now = state_.context.get_running_time();
+  if (client_wait_ && now - client_wait_->report_time > kClientWaitLifetime) {
+    client_wait_.reset();
+  }
+  const Duration wait_time = get_wait_time();
+  if (wait_time < kMinMeasuredWaitTime) {
+    measurement_.reset();
+    return false;
+  }
+  const bool has_fault =
+      check_link(now) ||
+      std::ranges::any_of(replicators_, &Progress::has_seen_crash_loop, &Replicator::get_progress);
+  return has_fault && wait_time >= kMaxWaitTime;
+}
+
+// Returns whether the link is faulty. Input counts only if it may be what fills the link.
+bool StallDetector::check_link(Duration now) {
+  RaftContext& context = state_.context;
+  const FlowController::Totals& totals = context.flow.get_totals();
+  if (!measurement_ || now - measurement_->start_time > 2 * kMinMeasurementTime) {
+    measurement_ = Measurement{now, totals};
+  }
+  bool are_all_lossy = true;
+  for (const Replicator& replicator : replicators_) {
+    const Member& member = replicator.get_member();
+    if (!member.is_voter() || std::ranges::count(measurement_->lossy_ids, member.replica_id) > 0) {
+      continue;
+    }
+    if (context.runtime.is_retransmitting(context.peers.find_connection(member.incarnation))) {
+      measurement_->lossy_ids.push_back(member.replica_id);
+    } else {
+      are_all_lossy = false;
+    }
+  }
+  const FlowController::Totals& start = measurement_->start_totals;
+  const std::uint64_t byte_count =
+      totals.output_bytes - start.output_bytes +
+      (context.flow.is_congested() ? totals.input_bytes - start.input_bytes : 0);
+  const Duration duration = now - measurement_->start_time;
+  const bool has_queue =
+      totals.prompt_pong_count - start.prompt_pong_count <
+      kMinPromptPongCount * (1 + 2 * (totals.queued_pong_count - start.queued_pong_count));
+  return are_all_lossy && !has_queue && duration >= kMinMeasurementTime &&
+         static_cast<double>(byte_count) < kMinBytesPerSecond * to_seconds(duration);
+}
+
+}  // namespace ramvol

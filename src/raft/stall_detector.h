@@ -1,0 +1,49 @@
+// Detects a leader whose heartbeats pass, but whose writes do not, by a fault of its own node.
+//
+// A write must have waited for seconds, in the log or on its way from the client, and the node must
+// show a cause: its daemon keeps restarting, or it loses packets to every other voter while its
+// link carries almost nothing and has no queue. A link that is merely full has one, also if other
+// processes fill it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "raft/replicator_set.h"
+
+namespace ramvol {
+
+class StallDetector {
+ public:
+  StallDetector(const RaftState& state, const ReplicatorSet& replicators)
+      : state_(state), replicators_(replicators) {}
+
+  // A client's oldest write has had no verdict for `wait_time`.
+  void record_waiting_write(Duration wait_time);
+  // Returns whether check_stall() must run at every tick.
+  [[nodiscard]] bool is_active() const { return client_wait_ || measurement_; }
+  // Returns whether another voter should lead.
+  bool check_stall();
+
+ private:
+  // Times are in running time.
+  struct ClientWait {
+    Duration start_time;
+    Duration report_time;
+  };
+  struct Measurement {
+    Duration start_time;
+    FlowController::Totals start_totals;
+    std::vector<ReplicaId> lossy_ids;
+  };
+
+  [[nodiscard]] Duration get_wait_time() const;
+  bool check_link(Duration now);
+
+  const RaftState& state_;
+  const ReplicatorSet& replicators_;
+  std::optional<ClientWait> client_wait_;
+  std::optional<Measurement> measurement_;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,51 @@
+// The traces that a fault leaves must not extend the bounds of 10 s.
+#include "sim/scenarios/group_scenario.h"
+#include "wire/flow_messages.h"
+
+namespace ramvol::sim {
+namespace {
+
+using LateTimeout = GroupTest;
+
+TEST_F(LateTimeout, IsNotCausedByAMomentOfSaturation) {
+  const Attachment reader = cluster.attach_reader(volume_id).value();
+  bool is_saturated = false;
+  bool has_reported = false;
+  network.set_packet_editor([&](const Host& source, const Host& destination, Packet& packet) {
+    if (is_saturated && &destination == &reader.get_client() &&
+        packet.frame_type == FrameType::kFlowStatus) {
+      auto status = load_record<FlowStatus>(to_bytes(packet.content));
+      status.flags |= FlowStatus::kIsSaturated;
+      has_reported |= &source == &node_a;
+      packet.content = to_string_view(get_record_bytes(status));
+    }
+  });
+  filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
+    return parse_client_request(frame).value_or(ClientRequest{}).type == RequestType::kRead;
+  });
+
+  const SimulatedTime start_time = cluster.get_time();
+  const auto read = reader.start_read(0, 1);
+  cluster.advance_time(2s);
+  is_saturated = true;
+  ASSERT_TRUE(cluster.wait_until([&] { return has_reported; }, 4s));
+  cluster.advance_time(3s);
+  network.isolate_host(reader.get_client());
+
+  EXPECT_ERROR(read.wait_for_result(start_time + 10s - cluster.get_time()), ErrorCode::kNoQuorum);
+  network.set_packet_editor({});
+}
+
+TEST_F(LateTimeout, OfAWriteDoesNotKeepASuccessorWaiting) {
+  filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
+    return parse_client_request(frame).value_or(ClientRequest{}).type == RequestType::kWrite;
+  });
+  ASSERT_TRUE(is_error(writer.write_bytes(0, "lost"), ErrorCode::kUnknownOutcome));
+
+  EXPECT_ERROR(writer.release_attachment(), ErrorCode::kUnknownOutcome);
+
+  EXPECT_OK(cluster.attach_writer(volume_id, /*busy_timeout=*/1s));
+}
+
+}  // namespace
+}  // namespace ramvol::sim

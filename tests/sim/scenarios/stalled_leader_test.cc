@@ -1,0 +1,79 @@
+// Faults that heartbeats pass and writes do not.
+#include "sim/scenarios/group_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+class PartialFault : public testing::Test, protected GroupScenario {
+ protected:
+  PartialFault()
+      : GroupScenario({.node_count = 5, .network = {.has_retransmission_backoff = true}}) {
+    cluster.advance_time(1s);  // The links have their control connections.
+  }
+
+  void restart_repeatedly(SimulatedNode& node, Duration interval) {
+    node.crash_daemon();
+    cluster.get_scheduler().schedule_after(
+        interval, [this, &node, interval] { restart_repeatedly(node, interval); });
+  }
+
+  // Runs for longer than an attachment lasts without a renewal.
+  void write_and_read(std::size_t byte_count, Duration timeout) {
+    for (char letter = 'a'; letter <= 'l'; ++letter) {
+      const std::string data(byte_count, letter);
+      ASSERT_OK(writer.start_write(0, data).wait_for_result(timeout));
+      const auto text = writer.start_read(0, data.size()).wait_for_result(timeout);
+      ASSERT_OK(text);
+      ASSERT_EQ(*text, data);
+      cluster.advance_time(1s);
+    }
+  }
+};
+
+TEST_F(PartialFault, ALeaderThatCannotSendLargePacketsIsReplaced) {
+  for (const Host* host :
+       std::initializer_list<const Host*>{&node_b, &node_c, &writer.get_client()}) {
+    network.block_large_packets(node_a, *host);
+  }
+
+  write_and_read(kPageSize, 5s);
+}
+
+TEST_F(PartialFault, ALeaderThatRestartsBeforeAWriteHasArrivedIsReplaced) {
+  network.set_link_rate(writer.get_client(), node_a, 2e6);
+  restart_repeatedly(node_a, 400ms);
+
+  write_and_read(1 * kMiB, 5s);
+}
+
+TEST_F(PartialFault, ALeaderThatCommitsBetweenItsRestartsStays) {
+  restart_repeatedly(node_a, 400ms);
+
+  write_and_read(kPageSize, 1s);
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+}
+
+TEST_F(PartialFault, TwoFollowersThatKeepRestartingElectALeader) {
+  node_a.pause_host();
+  restart_repeatedly(node_b, 400ms);
+  restart_repeatedly(node_c, 400ms);
+
+  write_and_read(kPageSize, 5s);
+}
+
+TEST_F(PartialFault, APathThatDropsTheLargePacketsOfAClientIsBypassed) {
+  network.block_large_packets(writer.get_client(), node_a);
+
+  write_and_read(kPageSize, 3s);
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+}
+
+TEST_F(PartialFault, APathThatDropsLargePacketsToAClientIsBypassed) {
+  network.block_large_packets(node_a, writer.get_client());
+
+  write_and_read(kPageSize, 3s);
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+}
+
+}  // namespace
+}  // namespace ramvol::sim

@@ -1,0 +1,26 @@
+"""A leader whose link drops packets at random, while its heartbeats still pass."""
+
+import os
+import time
+
+import pytest
+
+from harness.clients import attach_client
+from harness.waiting import FAILOVER_SECONDS
+
+
+@pytest.mark.long_fault
+def test_leader_on_lossy_link_is_replaced(start_cluster):
+    cluster = start_cluster(4, "256MiB", uses_namespaces=True)
+    cluster.create_volume("v", kind="block", size="8MiB")
+    leader = cluster.get_leader("v")
+    (client_node,) = set(cluster.hosts) - set(cluster.get_replica_nodes("v"))
+
+    with (
+        attach_client(cluster.hosts[client_node], "v", "nbd", "write") as writer,
+        cluster.drop_packets(cluster.get_links_across([leader]), percent=30),
+    ):
+        for _ in range(10):
+            start_time = time.monotonic()
+            writer.write_bytes(0, os.urandom(1 << 20))
+            assert time.monotonic() - start_time < FAILOVER_SECONDS
