@@ -27,7 +27,8 @@ def cluster(start_cluster):
 @pytest.fixture
 def open_session(cluster):
     """A function that connects to the leader of the volume v with a read-only token."""
-    node, token = cluster.get_node(cluster.get_leader("v")), cluster.create_token("v", "--read-only")
+    node = cluster.get_node(cluster.get_leader("v"))
+    token = cluster.create_token("v", "--read-only")
     limits = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
     with contextlib.ExitStack() as exit_stack:
