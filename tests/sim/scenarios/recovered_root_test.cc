@@ -100,16 +100,26 @@ TEST_P(RecoveredRoot, TakesNoTtlFromAReplacedReplica) {
 }
 
 TEST_P(RecoveredRoot, DoesNotTakeAVolumeForLostByAReplacedReplica) {
-  const VolumeId volume_id = create_kept_volume(3s);
-  const Attachment writer = cluster.attach_writer(volume_id).value();
-  const Nodes first_nodes = get_voters(volume_id);
-  SimulatedNode& stale_node = make_stale_replica(volume_id);
-  for (SimulatedNode* node : first_nodes) {
-    if (node != &stale_node) {
-      node->replace_anchor();
+  std::optional<Attachment> writer;
+  SimulatedNode* stale_node = nullptr;
+  // The rebuilds must not move it to the root voters, with which it would really be lost.
+  const VolumeId volume_id = place_volume([&] {
+    if (stale_node != nullptr) {
+      stale_node->start_daemon();
       cluster.advance_time(5s);
     }
-  }
+    const VolumeId new_id = create_kept_volume(3s);
+    writer = cluster.attach_writer(new_id).value();
+    const Nodes first_nodes = get_voters(new_id);
+    stale_node = &make_stale_replica(new_id);
+    for (SimulatedNode* node : first_nodes) {
+      if (node != stale_node) {
+        node->replace_anchor();
+        cluster.advance_time(5s);
+      }
+    }
+    return new_id;
+  });
   const Nodes nodes = get_voters(volume_id);
   lose_root();
   filter_control_messages([&](const Host& source, const Host& destination, const auto&) {
@@ -117,7 +127,7 @@ TEST_P(RecoveredRoot, DoesNotTakeAVolumeForLostByAReplacedReplica) {
                ? FrameAction::kDrop
                : FrameAction::kDeliver;
   });
-  stale_node.start_daemon();
+  stale_node->start_daemon();
   recover_root();
 
   cluster.advance_time(20s);
@@ -127,7 +137,7 @@ TEST_P(RecoveredRoot, DoesNotTakeAVolumeForLostByAReplacedReplica) {
     node->crash_daemon();
   }
   ASSERT_TRUE(wait_for_state("kept", control::VOLUME_HEALTHY, 30s));
-  EXPECT_OK(writer.write_bytes(0, "saved"));
+  EXPECT_OK(writer->write_bytes(0, "saved"));
 }
 
 TEST_P(RecoveredRoot, FreesAParentOnlyOnceEveryNodeHasReported) {
