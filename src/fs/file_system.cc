@@ -38,6 +38,21 @@ bool is_deferred(const Caller& caller, WriterMode mode) {
            (mode == WriterMode::kWriteBack && caller.defers_acknowledgement)));
 }
 
+bool share_page(const Extent& first, const Extent& second) {
+  const PageRange first_pages = get_touched_pages(first.offset, first.length);
+  const PageRange second_pages = get_touched_pages(second.offset, second.length);
+  return first_pages.first < second_pages.end && second_pages.first < first_pages.end;
+}
+
+// Returns the first page from `page` on that the file does not occupy.
+std::uint64_t find_missing_page(const FileTree& tree, InodeId inode_id, std::uint64_t page) {
+  const Inode* inode = tree.find_inode(inode_id);
+  while (inode != nullptr && inode->pages.contains(page)) {
+    page = inode->pages.find_next_range(page).end;
+  }
+  return page;
+}
+
 FileResult<Bytes> check_readable(const Inode* inode, Bytes data) {
   if (inode == nullptr) {
     return tl::unexpected(ESTALE);
@@ -504,19 +519,24 @@ void FileSystem::commit_write(const Caller& caller, InodeId inode_id, std::uint6
       });
     });
   };
+  const Extent range{inode_id, offset, data.size()};
+  if (const auto refusal = refusals_.find(inode_id);
+      refusal != refusals_.end() && share_page(refusal->second.range, range)) {
+    fail_page_save(range, refusal->second.error);
+  }
   FileResult<Commit> commit = commit_part(data);
-  if (const std::uint64_t end = count_pages(old_size) * kPageSize;
-      !commit && caller.is_file_mapped && offset < end && writer_) {
-    const int error = commit.error();
-    commit = commit_part(data.first(std::min(data.size(), end - offset)));
-    if (!commit) {
-      writer_->fail_writer(
-          make_error(error == ENOSPC ? ErrorCode::kNoSpace : ErrorCode::kSystem,
-                     "volume {} cannot save the pages at offset={} of inode_id={}, which can hold "
-                     "mapped stores: {}; the mount has failed, and its size_bytes={}",
-                     channel_.get_info().volume_name, offset, inode_id, std::strerror(error),
-                     channel_.get_info().size_bytes)
-              .value());
+  if (!commit && caller.is_page_write_back) {
+    fail_page_save(range, commit.error());
+  } else if (!commit && caller.has_cached_data) {
+    Refusal& refusal = refusals_[inode_id] = {range, commit.error()};
+    // The pages that a short write accepts keep their stores. Those beyond the end can have none.
+    for (const std::uint64_t end_page :
+         {count_pages(old_size), find_missing_page(get_tree(), inode_id, offset / kPageSize)}) {
+      const std::uint64_t end = end_page * kPageSize;
+      if (!commit && caller.is_file_mapped && offset < end && end < offset + data.size()) {
+        commit = commit_part(data.first(end - offset));
+        refusal.range = commit ? Extent{inode_id, end, offset + data.size() - end} : range;
+      }
     }
   }
   complete_change(caller, commit, std::move(callback));
@@ -524,6 +544,27 @@ void FileSystem::commit_write(const Caller& caller, InodeId inode_id, std::uint6
   // larger file's first write, the daemons are awake for its close (journal/write-back.md).
   if (old_size == 0 && writer_ && options_.mode != WriterMode::kAsync) {
     writer_->send_changes();
+  }
+}
+
+void FileSystem::fail_page_save(const Extent& range, int error) {
+  writer_->fail_writer(
+      make_error(error == ENOSPC ? ErrorCode::kNoSpace : ErrorCode::kSystem,
+                 "volume {} cannot save the pages at offset={} of inode_id={}, which can hold "
+                 "mapped stores: {}; the mount has failed, and its size_bytes={}",
+                 channel_.get_info().volume_name, range.offset, range.stream_id,
+                 std::strerror(error), channel_.get_info().size_bytes)
+          .value());
+}
+
+std::optional<std::uint64_t> FileSystem::find_refused_offset(InodeId inode_id) const {
+  const auto refusal = refusals_.find(inode_id);
+  return refusal == refusals_.end() ? std::nullopt : std::optional(refusal->second.range.offset);
+}
+
+void FileSystem::end_refusal(InodeId inode_id, int drop_error) {
+  if (const auto refusal = refusals_.extract(inode_id); refusal && drop_error != 0) {
+    fail_page_save(refusal.mapped().range, drop_error);
   }
 }
 

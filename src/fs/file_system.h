@@ -84,10 +84,15 @@ class FileSystem {
                                  const ExtendedAttributeChange& change, ChangeCallback callback);
   void change_attributes(const Caller& caller, InodeId inode_id, const AttributeChange& change,
                          ChangeCallback callback);
-  // Copies `data`, which has at most kMaxTransferBytes. Of a mapped file, only the pages beyond its
-  // end can be refused, by a write that stops there; any other refusal ends the writer for good.
+  // Copies `data`, which has at most kMaxTransferBytes. Of a mapped file it can accept only the
+  // first pages. The refusal of a write-back ends the writer for good.
   void write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
                   ChangeCallback callback);
+  // After a write with Caller::has_cached_data was refused in whole or in part, the first returns
+  // where, until the second says that the kernel has dropped those pages. Their write-back would
+  // mix the refused bytes with stores, so it ends the writer, and so does a `drop_error`.
+  [[nodiscard]] std::optional<std::uint64_t> find_refused_offset(InodeId inode_id) const;
+  void end_refusal(InodeId inode_id, int drop_error);
   void allocate_range(const Caller& caller, InodeId inode_id, std::uint64_t offset,
                       std::uint64_t length, AllocateMode mode, ChangeCallback callback);
 
@@ -158,6 +163,7 @@ class FileSystem {
   // `copy_result` is that of the partial pages.
   void commit_write(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
                     const FileResult<void>& copy_result, ChangeCallback callback);
+  void fail_page_save(const Extent& range, int error);
   void read_as_reader(const Extent& range, ReadPriority priority, FileCallback<Bytes> callback);
   Result<void> start_writer();
   template <typename T>
@@ -165,12 +171,18 @@ class FileSystem {
   [[nodiscard]] bool needs_confirmation(const Caller& caller) const;
   Callback<void> add_failure_check(Callback<void> callback);
 
+  struct Refusal {
+    Extent range;
+    int error = 0;
+  };
+
   FileSystemOptions options_;
   VolumeChannel channel_;
   JournalReader reader_;
   std::optional<JournalWriter> writer_;
   std::optional<ChangeQueue> queue_;
   std::optional<Flattener> flattener_;  // With may_publish.
+  absl::btree_map<InodeId, Refusal> refusals_;
 };
 
 }  // namespace ramvol

@@ -83,11 +83,12 @@ struct Caller {
   bool defers_acknowledgement = false;
   // A write under O_SYNC or O_DSYNC, whose acknowledgement no mode defers.
   bool is_synchronous = false;
-  // The pages of the file can hold mapped stores, which the kernel discards if their write fails.
+  // The data of the write is in the kernel's pages already. See FileSystem::end_refusal().
+  bool has_cached_data = false;
+  // Those pages can also hold mapped stores.
   bool is_file_mapped = false;
   // The change is the kernel's write-back of mapped stores. It completes before it is acknowledged.
   bool is_page_write_back = false;
-  bool keeps_modification_time = false;
   // A read that nobody waits for yet. It yields to other traffic, and on a reader it is not
   // confirmed: its result is only as recent as the tree during its callback.
   bool is_prefetch = false;
@@ -120,11 +121,6 @@ struct TimeChange {
   Timestamp value;
 };
 
-// Returns the bits of `mode` that would give privileges to whoever executes the file.
-constexpr std::uint32_t get_set_id_bits(std::uint32_t mode) {
-  return S_ISDIR(mode) ? 0 : mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
-}
-
 struct AttributeChange {
   std::optional<std::uint32_t> mode;
   std::optional<std::uint32_t> uid;
@@ -132,7 +128,6 @@ struct AttributeChange {
   std::optional<std::uint64_t> size;
   TimeChange access_time;
   TimeChange modification_time;
-  bool clears_set_id_bits = false;  // Those of get_set_id_bits().
 };
 
 struct ExtendedAttributeChange {

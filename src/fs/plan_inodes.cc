@@ -38,9 +38,7 @@ InodeAttributes Planner::mark_changed(const Inode& inode) const {
 
 InodeAttributes Planner::mark_modified(const Inode& inode) const {
   InodeAttributes attributes = mark_changed(inode);
-  if (!caller_.keeps_modification_time) {
-    attributes.modification_time = now_;
-  }
+  attributes.modification_time = now_;
   return attributes;
 }
 
@@ -80,9 +78,6 @@ FileResult<Transaction> Planner::plan_attribute_change(InodeId inode_id,
   }
   if (change.mode) {
     attributes.mode = (attributes.mode & S_IFMT) | (*change.mode & ALLPERMS);
-  }
-  if (change.clears_set_id_bits) {
-    attributes.mode &= ~get_set_id_bits(attributes.mode);
   }
   apply_time_change(change.access_time, now_, attributes.access_time);
   apply_time_change(change.modification_time, now_, attributes.modification_time);

@@ -68,12 +68,22 @@ void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mo
 void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
   request.get_file_system().link_inode(request.get_caller(), inode_id, {parent_id, name},
-                                       request.make_callback(&FuseRequest::reply_entry));
+                                       request.make_callback(&FuseRequest::reply_linked_entry));
+}
+
+// The kernel decrements its link count after the reply. If it had accepted the new count by then,
+// it would reach 0 too early, and refuse link().
+void protect_link_count(const FuseRequest& request, const EntryName& entry) {
+  const FileResult<const Inode*> inode = look_up_inode(request.get_file_system().get_tree(), entry);
+  if (inode && !(*inode)->directory && (*inode)->get_status().link_count > 1) {
+    request.get_mount().kernel_inodes.get_inode((*inode)->get_id()).mark_modified();
+  }
 }
 
 template <bool kIsDirectory>
 void handle_remove(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
+  protect_link_count(request, {parent_id, name});
   request.get_file_system().remove_entry(request.get_caller(), {parent_id, name}, kIsDirectory,
                                          request.make_callback(&FuseRequest::reply_success));
 }
@@ -89,6 +99,7 @@ void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* s
   const RenameMode mode = mode_flags == 0                  ? RenameMode::kReplace
                           : mode_flags == RENAME_NOREPLACE ? RenameMode::kNoReplace
                                                            : RenameMode::kExchange;
+  protect_link_count(request, {target_parent_id, target_name});
   std::invoke(flags == mode_flags ? &FileSystem::rename_entry : &FileSystem::rename_with_whiteout,
               request.get_file_system(), request.get_caller(),
               EntryName{source_parent_id, source_name}, EntryName{target_parent_id, target_name},

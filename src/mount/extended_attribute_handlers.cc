@@ -37,31 +37,11 @@ void reply_text(FuseRequest request, std::string_view text, std::size_t capacity
   }
 }
 
-// The kernel asks for the length of the capabilities before it writes, truncates or chowns a file.
-// That change is fenced itself, so it needs no confirmation.
-bool is_known_to_lack_capabilities(FileSystem& file_system, InodeId inode_id) {
-  const Inode* inode = file_system.get_tree().find_inode(inode_id);
-  return inode != nullptr && inode->extended_attributes.find_value(kCapabilityName) == nullptr &&
-         file_system.check_failure();
-}
-
-void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
+void reply_attribute(const FuseRequest& request, InodeId inode_id, const std::string& name,
                      std::size_t capacity) {
-  const FuseRequest request(handle);
-  if (const int error = check_attribute_name(name); error != 0) {
-    request.reply_error(error);
-    return;
-  }
-  if (capacity == 0 && name == kCapabilityName && request.get_file_system().is_writer()) {
-    request.get_mount().kernel_inodes.get_inode(inode_id).follows_mode_change = false;
-    if (is_known_to_lack_capabilities(request.get_file_system(), inode_id)) {
-      request.reply_error(ENODATA);
-      return;
-    }
-  }
   // For a user attribute the kernel has just checked the read permission, which confirms.
-  const bool has_confirmed = std::string_view(name).starts_with(kUserPrefix) ||
-                             request.track_confirmation(nullptr).has_confirmed;
+  const bool has_confirmed =
+      name.starts_with(kUserPrefix) || request.track_confirmation(nullptr).has_confirmed;
   request.get_file_system().get_extended_attributes(
       {.has_confirmed = has_confirmed}, inode_id, name,
       request.make_callback([capacity](FuseRequest request, const auto& values) {
@@ -71,6 +51,44 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
           reply_text(request, values.begin()->second, capacity);
         }
       }));
+}
+
+// The kernel asks for the length of the capabilities before it writes, truncates or chowns a file.
+// That change is fenced itself, so it needs no confirmation, and it ignores any error. getxattr()
+// starts with the same request, but after EOPNOTSUPP it sends another, which is then confirmed.
+void reply_capability_length(const FuseRequest& request, InodeId inode_id) {
+  constexpr std::size_t kMaxThreadCount = 1 << 16;
+  MountState& mount = request.get_mount();
+  const Inode* inode = mount.file_system->get_tree().find_inode(inode_id);
+  const bool is_repeated = mount.capability_query_thread_ids.erase(request.get_thread_id()) > 0;
+  if (inode == nullptr || inode->extended_attributes.find_value(kCapabilityName) != nullptr ||
+      !mount.file_system->check_failure() ||
+      (mount.cache == KernelCache::kEntries && (is_repeated || request.get_thread_id() == 0))) {
+    reply_attribute(request, inode_id, std::string(kCapabilityName), /*capacity=*/0);
+  } else if (mount.cache == KernelCache::kEntries) {
+    if (mount.capability_query_thread_ids.size() == kMaxThreadCount) {
+      mount.capability_query_thread_ids.clear();  // Of calls that failed before their change.
+    }
+    mount.capability_query_thread_ids.insert(request.get_thread_id());
+    request.reply_error(EOPNOTSUPP);
+  } else {
+    request.reply_error(ENODATA);
+  }
+}
+
+void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
+                     std::size_t capacity) {
+  const FuseRequest request(handle);
+  MountState& mount = request.get_mount();
+  if (const int error = check_attribute_name(name); error != 0) {
+    request.reply_error(error);
+  } else if (capacity == 0 && name == kCapabilityName && mount.file_probes) {
+    mount.file_probes->run_between_drops(inode_id,
+                                         [=] { reply_capability_length(request, inode_id); });
+  } else {
+    mount.capability_query_thread_ids.erase(request.get_thread_id());
+    reply_attribute(request, inode_id, name, capacity);
+  }
 }
 
 // A local file system lists trusted attributes for CAP_SYS_ADMIN, but a request has only a uid.
@@ -98,8 +116,7 @@ void change_extended_attribute(fuse_req_t handle, InodeId inode_id,
     return;
   }
   request.get_file_system().change_extended_attribute(
-      request.get_caller(/*defers_acknowledgement=*/request.is_from_writing_thread(inode_id)),
-      inode_id, change, request.make_callback(&FuseRequest::reply_success));
+      request.get_caller(), inode_id, change, request.make_callback(&FuseRequest::reply_success));
 }
 
 void handle_setxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name, const char* value,

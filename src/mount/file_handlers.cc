@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "mount/fuse_request.h"
+#include "mount/killed_writes.h"
 #include "mount/writer_pages.h"
 
 namespace ramvol {
@@ -45,23 +46,41 @@ void complete_creation(const FuseRequest& request, InodeId inode_id) {
       });
 }
 
+// Only a request without `file_info` can be that of stat().
+void reply_with_status(const FuseRequest& request, InodeId inode_id, bool has_file_info,
+                       const ConfirmationTracker::Request& tracked) {
+  MountState& mount = request.get_mount();
+  Caller caller = request.get_caller();
+  caller.has_confirmed = tracked.has_confirmed;
+  const FileCallback<FileStatus> reply = request.make_status_callback(tracked);
+  mount.file_system->get_status(caller, inode_id, [=, &mount](const auto& status) {
+    status&& mount.size_limiter && !has_file_info ? mount.size_limiter->limit_size(*status, reply)
+                                                  : reply(status);
+  });
+}
+
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
-  if (request.is_from_thread(mount.kernel_inodes.get_inode(inode_id).creating_thread_id)) {
+  KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+  if (request.is_from_thread(inode.creating_thread_id)) {
     complete_creation(request, inode_id);
     return;
   }
-  Caller caller = request.get_caller();
-  if (mount.time_pusher && mount.time_pusher->is_push_due(inode_id)) {
-    mount.time_pusher->push_time(inode_id, [=] {
-      request.get_file_system().get_status(caller, inode_id, request.make_status_callback({}));
-    });
+  inode.end_extension(request.get_thread_id());
+  const auto reply = [=, has_file_info = file_info != nullptr,
+                      tracked = request.track_confirmation(file_info)] {
+    reply_with_status(request, inode_id, has_file_info, tracked);
+  };
+  if (!mount.file_probes || !mount.file_system->check_failure()) {
+    reply();
     return;
   }
-  const ConfirmationTracker::Request tracked = request.track_confirmation(file_info);
-  caller.has_confirmed |= tracked.has_confirmed;
-  request.get_file_system().get_status(caller, inode_id, request.make_status_callback(tracked));
+  mount.file_probes->run_between_drops(inode_id, [=, &mount] {
+    mount.time_pusher&& mount.time_pusher->is_push_due(inode_id)
+        ? mount.time_pusher->push_time(inode_id, reply)
+        : reply();
+  });
 }
 
 // Also opens directories. The kernel's permission check has just confirmed the attachment.
@@ -81,7 +100,8 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   if ((file_info->flags & (O_ACCMODE | O_DIRECT)) == O_RDONLY) {
     store_pages(mount, *status);
   }
-  mount.kernel_inodes.add_open_file(inode_id, file_info->flags, request.get_thread_id());
+  mount.kernel_inodes.add_open_file(inode_id, file_info->flags,
+                                    mount.session->get_withdrawal_count());
   if (request.count_reported_pages(*status) != status->page_count) {
     mount.session->invalidate_attributes(inode_id);
   }
@@ -90,9 +110,13 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
 
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  request.get_mount().kernel_inodes.remove_open_file(inode_id, file_info->flags);
-  if (request.get_mount().time_pusher && (file_info->flags & O_ACCMODE) != O_RDONLY) {
-    request.get_mount().time_pusher->record_use(inode_id);
+  MountState& mount = request.get_mount();
+  mount.kernel_inodes.remove_open_file(inode_id, file_info->flags);
+  if ((file_info->flags & O_ACCMODE) != O_RDONLY) {
+    revert_killed_writes_at_release(mount, inode_id);
+    if (mount.time_pusher) {
+      mount.time_pusher->record_use(inode_id);
+    }
   }
   request.reply_error(0);
 }

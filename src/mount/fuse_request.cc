@@ -70,6 +70,16 @@ double FuseRequest::get_attribute_timeout(const FileStatus& status) const {
              : 0;
 }
 
+// A write-back takes no lock of the inode, so it can change the times before the kernel applies
+// this reply.
+double FuseRequest::get_changed_attribute_timeout(const FileStatus& status) const {
+  const FileResult<FileStatus> latest = get_file_system().get_known_status(status.inode_id);
+  return latest && static_cast<const InodeAttributes&>(*latest) == status &&
+                 !get_mount().kernel_inodes.get_inode(status.inode_id).is_mapped()
+             ? get_attribute_timeout(status)
+             : 0;
+}
+
 // A read or a write names its open file.
 ConfirmationTracker::Request FuseRequest::track_confirmation(
     const fuse_file_info* file_info) const {
@@ -90,17 +100,17 @@ FileCallback<FileStatus> FuseRequest::make_status_callback(
 
 void FuseRequest::reply_status(const FileStatus& status) const {
   protect_pages(get_mount(), status);
-  send_status(status);
+  send_status(status, get_attribute_timeout(status));
 }
 
 void FuseRequest::reply_changed_status(const FileStatus& status) const {
   record_applied_status(get_mount(), status, get_thread_id());
-  send_status(status);
+  send_status(status, get_changed_attribute_timeout(status));
 }
 
-void FuseRequest::send_status(const FileStatus& status) const {
+void FuseRequest::send_status(const FileStatus& status, double timeout) const {
   const struct stat attributes = make_stat(status);
-  fuse_reply_attr(request_, &attributes, get_attribute_timeout(status));
+  fuse_reply_attr(request_, &attributes, timeout);
 }
 
 fuse_entry_param FuseRequest::make_entry(const FileStatus& status) const {
@@ -114,6 +124,14 @@ void FuseRequest::reply_entry(const FileStatus& status) const {
   get_mount().kernel_inodes.add_reference(status);
   protect_pages(get_mount(), status);
   send_entry(status);
+}
+
+void FuseRequest::reply_linked_entry(const FileStatus& status) const {
+  get_mount().kernel_inodes.add_reference(status);
+  protect_pages(get_mount(), status);
+  fuse_entry_param entry = make_entry(status);
+  entry.attr_timeout = get_changed_attribute_timeout(status);
+  fuse_reply_entry(request_, &entry);
 }
 
 void FuseRequest::send_entry(const FileStatus& status, bool keeps_name) const {
@@ -147,7 +165,8 @@ fuse_file_info FuseRequest::open_file(int open_flags) const {
 void FuseRequest::reply_created_file(const FileStatus& status, int open_flags) const {
   MountState& mount = get_mount();
   mount.kernel_inodes.add_reference(status);
-  mount.kernel_inodes.add_open_file(status.inode_id, open_flags, get_thread_id());
+  mount.kernel_inodes.add_open_file(status.inode_id, open_flags,
+                                    mount.session->get_withdrawal_count());
   mount.kernel_inodes.get_inode(status.inode_id).creating_thread_id = get_thread_id();
   const fuse_entry_param entry = make_entry(status);
   const fuse_file_info file_info = open_file(open_flags | O_CREAT);

@@ -17,6 +17,8 @@
 #include "mount/inode_updater.h"
 #include "mount/kernel_inodes.h"
 #include "mount/memory_reserve.h"
+#include "mount/refused_writes.h"
+#include "mount/size_limiter.h"
 #include "mount/time_pusher.h"
 
 namespace ramvol {
@@ -55,6 +57,8 @@ struct MountState {
   AppliedStatuses applied_statuses;
   // Their write under O_SYNC or O_DSYNC is acknowledged, and its FUSE_FSYNC has not arrived yet.
   absl::flat_hash_set<pid_t> synchronous_writer_ids;
+  // They got an unconfirmed answer about a file's capabilities, and have changed nothing since.
+  absl::flat_hash_set<pid_t> capability_query_thread_ids;
   std::optional<TimePusher> time_pusher;  // Only with KernelCache::kAllUntilDeadline.
   std::optional<MemoryReserve> memory_reserve;
   std::unique_ptr<Prefetcher> prefetcher;
@@ -64,7 +68,12 @@ struct MountState {
   fuse_lowlevel_ops caller_operations{};        // For the requests of all other threads.
   bool refuses_reads = false;                   // The mount ends, so no page may be cached again.
   std::unique_ptr<InodeUpdater> inode_updater;  // Only on a reader that caches nothing.
-  std::unique_ptr<HolePuncher> hole_puncher;    // Only on a writer.
+  // Only on a writer.
+  std::unique_ptr<FileProbes> file_probes;
+  std::unique_ptr<HolePuncher> hole_puncher;
+  std::unique_ptr<SizeLimiter> size_limiter;
+  std::unique_ptr<RefusedWrites> refused_writes;
+
   std::unique_ptr<FileSystem> file_system;  // Destroyed first: its callbacks reply to the session.
 };
 
@@ -83,11 +92,6 @@ class FuseRequest {
   [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(request_)->pid; }
   [[nodiscard]] bool is_from_thread(pid_t thread_id) const {
     return thread_id != 0 && thread_id == get_thread_id();
-  }
-  // fchmod, fchown, futimens, fsetxattr and O_TRUNC come without their descriptor, so the thread
-  // that has opened the file for writing identifies them.
-  [[nodiscard]] bool is_from_writing_thread(InodeId inode_id) const {
-    return is_from_thread(get_mount().kernel_inodes.get_inode(inode_id).writing_thread_id);
   }
   [[nodiscard]] struct stat make_stat(const FileStatus& status) const;
   // Returns the pages that st_blocks counts. Tools skip the holes that it implies.
@@ -114,9 +118,11 @@ class FuseRequest {
 
   void reply_error(int error) const { fuse_reply_err(request_, error); }
   void reply_success(const FileStatus& /*status*/) const { reply_error(0); }
+  void reply_written_length(std::size_t length) const { fuse_reply_write(request_, length); }
   void reply_status(const FileStatus& status) const;
   void reply_changed_status(const FileStatus& status) const;  // For FUSE_SETATTR.
   void reply_entry(const FileStatus& status) const;
+  void reply_linked_entry(const FileStatus& status) const;  // For FUSE_LINK.
   // Like reply_entry(), for a caller that counts the reference itself. With `keeps_name` the kernel
   // does not look up the name again.
   void send_entry(const FileStatus& status, bool keeps_name = false) const;
@@ -132,7 +138,9 @@ class FuseRequest {
   // These return seconds.
   [[nodiscard]] double get_entry_timeout() const;
   [[nodiscard]] double get_attribute_timeout(const FileStatus& status) const;
-  void send_status(const FileStatus& status) const;
+  // For the replies whose attributes the kernel never discards.
+  [[nodiscard]] double get_changed_attribute_timeout(const FileStatus& status) const;
+  void send_status(const FileStatus& status, double timeout) const;
   [[nodiscard]] fuse_entry_param make_entry(const FileStatus& status) const;
   [[nodiscard]] fuse_file_info open_file(int open_flags) const;
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cerrno>
 #include <cstdlib>
 #include <cstring>
 
@@ -88,7 +89,11 @@ bool FuseSession::handle_request() {
   if (fuse_session_receive_buf(session_, &buffer_) <= 0) {
     return false;
   }
-  affinity_.record_request(*static_cast<const fuse_in_header*>(buffer_.mem));
+  const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
+  withdrawals_.record_request(header.opcode, header.unique);
+  if (header.opcode != FUSE_NOTIFY_REPLY) {
+    affinity_.record_request(header);
+  }
   fuse_session_process_buf(session_, &buffer_);
   affinity_.update_affinity();
   return true;
@@ -107,7 +112,24 @@ void FuseSession::store_pages(fuse_ino_t inode_id, Bytes contents) {
   fuse_lowlevel_notify_store(session_, inode_id, /*offset=*/0, &buffers, FUSE_BUF_NO_SPLICE);
 }
 
-// libfuse 3.14 cannot request three capabilities, so these hooks add them to its FUSE_INIT reply.
+bool FuseSession::retrieve_byte(fuse_ino_t inode_id, std::uint64_t offset, void* cookie) {
+  return fuse_lowlevel_notify_retrieve(session_, inode_id, /*size=*/1, static_cast<off_t>(offset),
+                                       cookie) == 0;
+}
+
+// libfuse would call write_reply(), which is only for the serving thread.
+int FuseSession::invalidate_pages(const Extent& range) const {
+  const struct {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out body;
+  } message = {{.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_INODE},
+               {.ino = range.stream_id,
+                .off = static_cast<std::int64_t>(range.offset),
+                .len = static_cast<std::int64_t>(range.length)}};
+  return write(get_descriptor(), &message, sizeof(message)) < 0 ? errno : 0;
+}
+
+// libfuse 3.14 cannot request two capabilities, so these hooks add them to its FUSE_INIT reply.
 // Nor does it know FUSE_TMPFILE, which is a FUSE_CREATE of kUnnamedFileName.
 ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size, void* session) {
   const ssize_t length = read(descriptor, buffer, size);
@@ -130,8 +152,7 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   if (self.is_init_pending_ && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     self.is_init_pending_ = false;
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    // Without FUSE_HANDLE_KILLPRIV_V2, every write would first ask for the file's capabilities.
-    reply.flags |= FUSE_INIT_EXT | FUSE_HANDLE_KILLPRIV_V2;
+    reply.flags |= FUSE_INIT_EXT;
     reply.flags2 |= kRequestTimeoutFlag | (self.can_map_direct_files_ ? kDirectIoAllowMmap : 0);
     const auto seconds = static_cast<std::uint16_t>(self.request_timeout_.count());
     std::memcpy(static_cast<char*>(parts[1].iov_base) + kRequestTimeoutOffset, &seconds,

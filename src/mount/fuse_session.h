@@ -11,7 +11,9 @@
 #include "base/bytes.h"
 #include "mount/caller_affinity.h"
 #include "mount/mount_point.h"
+#include "mount/withdrawal_counter.h"
 #include "ramvol/error.h"
+#include "ramvol/volume_io.h"
 
 namespace ramvol {
 
@@ -52,6 +54,18 @@ class FuseSession {
   // Copies the whole contents of a file into the kernel's page cache. Waits for the pages' locks.
   void store_pages(fuse_ino_t inode_id, Bytes contents);
 
+  // Asks for one byte of the page cache, which the operation `retrieve_reply` then gets with
+  // `cookie`. It gets none beyond the kernel's size, or of a page that is not up to date. Does not
+  // wait. Returns false if no reply will come.
+  bool retrieve_byte(fuse_ino_t inode_id, std::uint64_t offset, void* cookie);
+
+  // Writes back and drops the pages that `range` touches, and returns 0 or an errno value. Waits
+  // for their locks and write-backs, so it is for another thread.
+  [[nodiscard]] int invalidate_pages(const Extent& range) const;
+
+  // See WithdrawalCounter.
+  [[nodiscard]] std::uint64_t get_withdrawal_count() const { return withdrawals_.get_count(); }
+
   // Readable while a request is queued, or after an unmount.
   [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }
   [[nodiscard]] bool is_unmounted() const { return fuse_session_exited(session_) != 0; }
@@ -67,6 +81,7 @@ class FuseSession {
   CallerAffinity& affinity_;
   fuse_session* session_ = nullptr;
   fuse_buf buffer_{};
+  WithdrawalCounter withdrawals_;
   std::optional<MountPoint> mount_point_;
   std::chrono::seconds request_timeout_{};
   bool is_init_pending_ = false;

@@ -2,17 +2,9 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <climits>
 #include <utility>
 
 namespace ramvol {
-namespace {
-
-// The probe needs the lock of the root directory, whose holder may be waiting for the file's lock
-// in order to unlink or rename it.
-constexpr Duration kProbeLookupTimeout = 500ms;
-
-}  // namespace
 
 void HolePuncher::punch_hole(const Caller& caller, InodeId inode_id, std::uint64_t offset,
                              std::uint64_t length, FileCallback<FileStatus> callback) {
@@ -20,41 +12,17 @@ void HolePuncher::punch_hole(const Caller& caller, InodeId inode_id, std::uint64
     callback(tl::unexpected(EFBIG));
     return;
   }
-  const auto probe_state = std::make_shared<std::atomic<ProbeState>>(ProbeState::kLookingUp);
-  holes_[inode_id] = {.caller = caller,
-                      .offset = offset,
-                      .end = offset + length,
-                      .callback = std::move(callback),
-                      .probe_state = probe_state,
-                      .deadline = loop_.get_time() + kProbeLookupTimeout};
-  probes_.submit_task(
-      [inode_id, probe_state](InodeProbe& probe) {
-        return probe.drop_pages_if(inode_id, /*max_refresh_count=*/INT_MAX,
-                                   [&] { return end_lookup(*probe_state, ProbeState::kHasFile); });
-      },
-      [this, inode_id, probe_state](int error) {
-        if (Hole* hole = find_hole(inode_id, probe_state)) {
-          hole->probe_error = error;
-          complete_if_ready(inode_id);
-        }
-      });
-}
-
-bool HolePuncher::end_lookup(std::atomic<ProbeState>& state, ProbeState new_state) {
-  ProbeState expected = ProbeState::kLookingUp;
-  return state.compare_exchange_strong(expected, new_state);
-}
-
-HolePuncher::Hole* HolePuncher::find_hole(InodeId inode_id, const SharedProbeState& probe_state) {
-  const auto entry = holes_.find(inode_id);
-  return entry != holes_.end() && entry->second.probe_state == probe_state ? &entry->second
-                                                                           : nullptr;
+  holes_[inode_id] = {
+      .caller = caller, .offset = offset, .end = offset + length, .callback = std::move(callback)};
+  probes_.drop_pages(inode_id, [this, inode_id](int error) {
+    holes_.at(inode_id).probe_error = error;
+    complete_if_ready(inode_id);
+  });
 }
 
 void HolePuncher::commit_hole(InodeId inode_id) {
   const auto entry = holes_.find(inode_id);
-  if (entry == holes_.end() || *entry->second.probe_state != ProbeState::kHasFile ||
-      std::exchange(entry->second.is_committed, true)) {
+  if (entry == holes_.end() || std::exchange(entry->second.is_committed, true)) {
     return;
   }
   Hole& hole = entry->second;
@@ -64,28 +32,6 @@ void HolePuncher::commit_hole(InodeId inode_id) {
                                 hole.result = result;
                                 complete_if_ready(inode_id);
                               });
-}
-
-// The holder of the root directory's lock may instead be waiting for a failover, so the first
-// timeout only waits until the volume answers.
-void HolePuncher::handle_timeout(InodeId inode_id) {
-  Hole& hole = holes_.at(inode_id);
-  hole.deadline = kNever;
-  if (!std::exchange(hole.has_awaited_volume, true)) {
-    const auto restart_timer = [this, inode_id, probe_state = hole.probe_state](const auto&) {
-      if (Hole* hole = find_hole(inode_id, probe_state)) {
-        hole->deadline = loop_.get_time() + kProbeLookupTimeout;
-        loop_.wake();
-      }
-    };
-    file_system_.get_status(
-        hole.caller, kRootInodeId, [this, restart_timer](const FileResult<FileStatus>& status) {
-          status ? file_system_.await_changes(restart_timer) : restart_timer(status);
-        });
-  } else if (end_lookup(*hole.probe_state, ProbeState::kCancelled)) {
-    hole.probe_error = EINTR;
-    complete_if_ready(inode_id);
-  }
 }
 
 void HolePuncher::complete_if_ready(InodeId inode_id) {
@@ -109,19 +55,6 @@ Bytes HolePuncher::apply_hole(InodeId inode_id, std::uint64_t offset, Bytes data
   buffer_.assign(data.begin(), data.end());
   std::ranges::fill(std::span(buffer_).subspan(first - offset, end - first), std::byte{0});
   return buffer_;
-}
-
-Time HolePuncher::poll() {
-  Time next_time = kNever;
-  for (auto entry = holes_.begin(); entry != holes_.end();) {
-    auto& [inode_id, hole] = *entry++;
-    if (loop_.get_time() < hole.deadline) {
-      next_time = std::min(next_time, hole.deadline);
-    } else {
-      handle_timeout(inode_id);
-    }
-  }
-  return next_time;
 }
 
 }  // namespace ramvol

@@ -8,8 +8,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
+#include <climits>
+#include <random>
 
 #include "base/error.h"
 
@@ -19,7 +20,6 @@ namespace {
 // The kernel discards a reply if it has accepted another one for the inode since the request.
 constexpr int kMaxRefreshCount = 1000;
 constexpr mode_t kSearchPermissions = S_IXUSR | S_IXGRP | S_IXOTH;
-constexpr mode_t kReadPermissions = S_IRUSR | S_IRGRP | S_IROTH;
 constexpr Duration kSizePollInterval = 50us;
 
 // Counts up from about 140 billion years ago, so no file has one of these times.
@@ -29,11 +29,26 @@ std::string make_private_name(InodeId inode_id) {
   return fmt::format("{:->{}}", inode_id, kMaxNameBytes + 1);
 }
 
+const std::string& get_private_directory_name() {
+  static const std::string name = [] {
+    std::random_device random;
+    return make_private_name(0) + fmt::format("-{:x}{:x}", random(), random());
+  }();
+  return name;
+}
+
 // Returns the kernel's copy without a request, or zeros after a failure.
 struct statx read_kernel_status(int descriptor) {
   struct statx result{};
   statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &result);
   return result;
+}
+
+int refresh_status(int descriptor) {
+  struct statx reply{};
+  return statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &reply) == 0
+             ? 0
+             : errno;
 }
 
 // Has the kernel ask for the attributes until its copy satisfies `predicate`.
@@ -43,10 +58,8 @@ int refresh_until(int descriptor, int max_count, Predicate predicate) {
     if (count == max_count) {
       return ESTALE;
     }
-    struct statx reply{};
-    if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &reply) !=
-        0) {
-      return errno;
+    if (const int error = refresh_status(descriptor); error != 0) {
+      return error;
     }
   }
   return 0;
@@ -78,7 +91,12 @@ int InodeProbe::run_task(const std::function<int(InodeProbe&)>& task) {
     return root.error();
   }
   root_ = root->get();
-  return task(*this);
+  const int error = task(*this);
+  if (std::exchange(has_private_entry_, false)) {  // It would keep a removed file referenced.
+    open_in_private_directory(/*inode_id=*/0, O_PATH);
+  }
+  private_directory_.reset();
+  return error;
 }
 
 FileStatus InodeProbe::adjust_status(FileStatus status) const {
@@ -86,7 +104,7 @@ FileStatus InodeProbe::adjust_status(FileStatus status) const {
     status.mode |= granted_permissions_;
   } else if (const std::int64_t seconds = modification_seconds_; seconds != 0) {
     status.modification_time.seconds = seconds;
-    status.size += needs_extra_byte_ ? 1 : 0;
+    status.size += extra_bytes_;
   }
   return status;
 }
@@ -133,58 +151,125 @@ FileResult<ThreadDescriptor> InodeProbe::open_private_entry(InodeId inode_id) {
   return open_entry(root_, make_private_name(inode_id), inode_id);
 }
 
-int InodeProbe::write_back_pages() {
-  const FileResult<ThreadDescriptor> root =
-      open_with_permissions(root_, kSearchPermissions | kReadPermissions, [this] {
-        return ThreadDescriptor::adopt(syscall(SYS_openat, root_, ".", O_RDONLY | O_DIRECTORY));
-      });
-  if (!root) {
-    return root.error();
+int InodeProbe::open_private_directory() {
+  if (!private_directory_) {
+    FileResult<ThreadDescriptor> directory =
+        open_entry(root_, get_private_directory_name(), kPrivateDirectoryId);
+    if (!directory) {
+      return directory.error();
+    }
+    private_directory_ = std::move(*directory);
   }
-  return syncfs(root->get()) == 0 ? 0 : errno;
+  return 0;
 }
 
-int InodeProbe::drop_pages(InodeId inode_id) {
-  return drop_pages_if(inode_id, kMaxRefreshCount, [] { return true; });
+int InodeProbe::keep_private_directory() {
+  const int error = open_private_directory();
+  if (error == 0 && !keeps_private_directory_.exchange(true)) {
+    std::exchange(private_directory_, std::nullopt)->release();
+  }
+  return error;
+}
+
+// Each thread has one name there, which the kernel looks up at each use.
+FileResult<ThreadDescriptor> InodeProbe::open_in_private_directory(InodeId inode_id, int flags) {
+  lookup_target_ = inode_id;
+  return ThreadDescriptor::adopt(syscall(SYS_openat, private_directory_->get(),
+                                         std::to_string(gettid()).c_str(), flags | O_NOFOLLOW));
+}
+
+FileResult<ThreadDescriptor> InodeProbe::open_writer_inode(InodeId inode_id, int flags) {
+  if (const int error = open_private_directory(); error != 0) {
+    return tl::unexpected(error);
+  }
+  has_private_entry_ = true;
+  return open_in_private_directory(inode_id, flags);
+}
+
+// syncfs only queues the write-backs, and the last request is queued behind them.
+int InodeProbe::write_back_pages() {
+  const FileResult<ThreadDescriptor> directory =
+      open_writer_inode(kPrivateSubdirectoryId, O_RDONLY | O_DIRECTORY);
+  if (!directory) {
+    return directory.error();
+  }
+  return syncfs(directory->get()) == 0 ? refresh_status(directory->get()) : errno;
 }
 
 // With FUSE_AUTO_INVAL_DATA, the thread that applies another modification time drops the pages. The
 // last request is queued behind the write-backs that had already left them.
-int InodeProbe::drop_pages_if(InodeId inode_id, int max_refresh_count,
-                              const std::function<bool()>& predicate) {
-  const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
-  if (!file || !predicate()) {
-    return file ? ECANCELED : file.error();
-  }
+int InodeProbe::drop_open_file_pages(int descriptor, int max_refresh_count) {
   const std::int64_t seconds = modification_seconds_ = next_unique_seconds++;
-  const int error = refresh_until(file->get(), max_refresh_count, [&](const struct statx& status) {
+  const int error = refresh_until(descriptor, max_refresh_count, [&](const struct statx& status) {
     return status.stx_mtime.tv_sec == seconds;
   });
-  struct statx status{};
-  statx(file->get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status);
+  refresh_status(descriptor);
   modification_seconds_ = 0;
   return error;
 }
 
 // The pages go first, because a larger size would expose the zeros at the end of the last one.
-int InodeProbe::expire_file(InodeId inode_id) {
-  int error = drop_pages(inode_id);
+int InodeProbe::expire_open_file(int descriptor, std::uint64_t extra_bytes) {
+  int error = drop_open_file_pages(descriptor, kMaxRefreshCount);
   if (error == 0) {
-    needs_extra_byte_ = true;
-    error = drop_pages(inode_id);
-    needs_extra_byte_ = false;
+    extra_bytes_ = extra_bytes;
+    error = drop_open_file_pages(descriptor, kMaxRefreshCount);
+    extra_bytes_ = 0;
   }
   return error;
 }
 
-// All files share one name, because its entry would keep a removed file referenced.
-int InodeProbe::request_attribute_change(InodeId inode_id) {
-  const FileResult<ThreadDescriptor> file = open_entry(root_, make_private_name(0), inode_id);
+int InodeProbe::drop_pages(InodeId inode_id) {
+  const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
+  return file ? drop_open_file_pages(file->get(), kMaxRefreshCount) : file.error();
+}
+
+int InodeProbe::expire_file(InodeId inode_id) {
+  const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
+  return file ? expire_open_file(file->get(), /*extra_bytes=*/1) : file.error();
+}
+
+int InodeProbe::drop_writer_pages(InodeId inode_id) {
+  const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_PATH);
   if (!file) {
     return file.error();
   }
-  const std::array<timespec, 2> times = {{{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}};
-  return utimensat(file->get(), "", times.data(), AT_EMPTY_PATH) == 0 ? 0 : errno;
+  dropped_inode_id_ = inode_id;
+  const int error = drop_open_file_pages(file->get(), /*max_refresh_count=*/INT_MAX);
+  dropped_inode_id_ = 0;
+  return error;
+}
+
+int InodeProbe::expire_writer_file(InodeId inode_id) {
+  const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_PATH);
+  if (!file) {
+    return file.error();
+  }
+  dropped_inode_id_ = inode_id;
+  const int error = expire_open_file(file->get(), kMaxFileBytes);
+  dropped_inode_id_ = 0;
+  return error == ESTALE ? EAGAIN : error;
+}
+
+// This call needs no permission and raises no inotify event, unless the file has a set-id bit.
+int InodeProbe::request_attribute_change(InodeId inode_id) {
+  const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_PATH);
+  if (!file) {
+    return file.error();
+  }
+  return fchownat(file->get(), "", -1, -1, AT_EMPTY_PATH) == 0 ? 0 : errno;
+}
+
+int InodeProbe::request_locked_drop(InodeId inode_id) {
+  needs_locked_drop_ = true;
+  const int error = request_attribute_change(inode_id);
+  needs_locked_drop_ = false;
+  return error == ECANCELED ? 0 : error;
+}
+
+std::optional<std::uint64_t> InodeProbe::read_kernel_size(InodeId inode_id) {
+  const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_PATH);
+  return file ? std::optional(read_kernel_status(file->get()).stx_size) : std::nullopt;
 }
 
 int InodeProbe::apply_file_status(const FileStatus& status) {

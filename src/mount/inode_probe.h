@@ -5,6 +5,9 @@
 // volume by then. A file is reached by a private name in the root directory, so it needs no entry.
 // The mount voids the attributes of that lookup: applying them can wait for a page, and must not
 // hold the directory's lock meanwhile.
+//
+// A writer's files are reached in the private directory instead. It is not on the volume, its name
+// is random and too long for any file, and no caller takes its lock or watches it.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -31,6 +34,10 @@ struct DirectoryPlan {
   std::vector<EntryName> removed_entries;  // Stale names in directories that have been removed.
 };
 
+// The private directory, and the subdirectory that can be opened without an event in the root.
+inline constexpr InodeId kPrivateDirectoryId = 2;
+inline constexpr InodeId kPrivateSubdirectoryId = 3;
+
 class InodeProbe {
  public:
   // `descriptor` is the helper thread's copy of MountAccess::get_descriptor().
@@ -41,18 +48,30 @@ class InodeProbe {
   // another thread interfered.
   int run_task(const std::function<int(InodeProbe&)>& task);
 
-  // Has the kernel queue a FUSE_WRITE for each dirty page.
+  // For a writer. The first keeps the directory until the end of the task, and the second until
+  // the end of the thread. The others call the first.
+  int open_private_directory();
+  int keep_private_directory();
+  // Returns once the mount has received a FUSE_WRITE for each page that was dirty.
   int write_back_pages();
+  // Like drop_pages(), with as many attempts as it takes. The mount has then received every
+  // write-back of the dropped pages.
+  int drop_writer_pages(InodeId inode_id);
+  // Drops the pages, and raises the kernel's size so that no read ends without a request. Fails
+  // with EAGAIN while a call extends the file.
+  int expire_writer_file(InodeId inode_id);
+  // Sends a FUSE_SETATTR that the mount must not apply, with the inode's lock held.
+  int request_attribute_change(InodeId inode_id);
+  // The same. The mount must drop the pages, and then fail with ECANCELED.
+  int request_locked_drop(InodeId inode_id);
+  // Also makes the kernel discard the replies to earlier requests for the file's attributes.
+  std::optional<std::uint64_t> read_kernel_size(InodeId inode_id);
+
+  // For a reader.
   // Waits for the reads of the file's pages, writes the dirty ones back, and drops all of them.
   int drop_pages(InodeId inode_id);
-  // The same, if `predicate` holds once the file is looked up, which waits for the lock of the root
-  // directory. The mount has then received every write-back of the dropped pages.
-  int drop_pages_if(InodeId inode_id, int max_refresh_count,
-                    const std::function<bool()>& predicate);
   // Also adds a byte to the kernel's size, so that finding the end of the file needs a request.
   int expire_file(InodeId inode_id);
-  // Sends a FUSE_SETATTR for the access time, which the mount must answer without applying it.
-  int request_attribute_change(InodeId inode_id);
   // The mount must answer with `status`.
   int apply_file_status(const FileStatus& status);
   // The mount must answer with at most `size`. After the kernel has lowered its size, the first
@@ -72,6 +91,10 @@ class InodeProbe {
   // Returns what the reply to FUSE_GETATTR must carry in place of `status`, with no timeout.
   [[nodiscard]] FileStatus adjust_status(FileStatus status) const;
   [[nodiscard]] bool is_granting_search() const { return is_granting_search_; }
+  // Returns the inode whose pages a writer's probe is dropping, or 0.
+  [[nodiscard]] InodeId get_dropped_inode_id() const { return dropped_inode_id_; }
+  [[nodiscard]] bool needs_locked_drop() const { return needs_locked_drop_; }
+  [[nodiscard]] bool keeps_private_directory() const { return keeps_private_directory_; }
 
  private:
   using DirectoryAction = std::function<int(int descriptor, const DirectoryPlan::Directory&)>;
@@ -81,6 +104,10 @@ class InodeProbe {
       absl::FunctionRef<FileResult<ThreadDescriptor>()> open_once);
   FileResult<ThreadDescriptor> open_entry(int parent, const std::string& name, InodeId target_id);
   FileResult<ThreadDescriptor> open_private_entry(InodeId inode_id);
+  FileResult<ThreadDescriptor> open_writer_inode(InodeId inode_id, int flags);
+  FileResult<ThreadDescriptor> open_in_private_directory(InodeId inode_id, int flags);
+  int drop_open_file_pages(int descriptor, int max_refresh_count);
+  int expire_open_file(int descriptor, std::uint64_t extra_bytes);
   int revalidate_entry(int parent, const std::string& name);
   int revalidate_removed_entry(const EntryName& entry);
   int visit_directories(const DirectoryPlan& plan, const DirectoryAction& action);
@@ -93,7 +120,12 @@ class InodeProbe {
   std::atomic<bool> needs_restart_ = false;
   std::atomic<bool> is_granting_search_ = false;
   std::atomic<mode_t> granted_permissions_ = 0;
-  std::atomic<bool> needs_extra_byte_ = false;
+  std::optional<ThreadDescriptor> private_directory_;  // During a task.
+  bool has_private_entry_ = false;                     // In that directory.
+  std::atomic<bool> keeps_private_directory_ = false;
+  std::atomic<bool> needs_locked_drop_ = false;
+  std::atomic<InodeId> dropped_inode_id_ = 0;
+  std::atomic<std::uint64_t> extra_bytes_ = 0;
   std::atomic<std::int64_t> modification_seconds_ = 0;  // Replaces a file's time, unless 0.
 };
 

@@ -17,12 +17,13 @@ void KernelInodes::remove_references(InodeId inode_id, std::uint64_t count) {
   erase_if_unused(inode_id, inode);
 }
 
-void KernelInodes::add_open_file(InodeId inode_id, int open_flags, pid_t thread_id) {
+void KernelInodes::add_open_file(InodeId inode_id, int open_flags, std::uint64_t withdrawal_count) {
   KernelInode& inode = inodes_[inode_id];
   ++inode.open_count;
   if ((open_flags & O_ACCMODE) != O_RDONLY) {
     ++inode.writable_count;
-    inode.writing_thread_id = thread_id;
+    ++writable_file_count_;
+    inode.reverted_withdrawal_count = inode.reverted_withdrawal_count.value_or(withdrawal_count);
   }
   if ((open_flags & O_ACCMODE) == O_RDWR && inode.read_write_count++ == 0) {
     ++mapped_inode_count_;
@@ -33,12 +34,13 @@ void KernelInodes::remove_open_file(InodeId inode_id, int open_flags) {
   KernelInode& inode = inodes_[inode_id];
   --inode.open_count;
   if ((open_flags & O_ACCMODE) != O_RDONLY) {
-    --inode.writable_count;
-    inode.writing_thread_id = 0;
+    --writable_file_count_;
+    if (--inode.writable_count == 0 && !inode.is_extended_by_path) {
+      inode.extended_size = 0;
+    }
   }
   if ((open_flags & O_ACCMODE) == O_RDWR && --inode.read_write_count == 0) {
     --mapped_inode_count_;
-    inode.has_explicit_time = false;
   }
   erase_if_unused(inode_id, inode);
 }

@@ -22,12 +22,15 @@ struct KernelInode {
     applying_thread_id = 0;
   }
 
+  // For a request that the thread cannot send during a call that extends the file.
+  void end_extension(pid_t thread_id) {
+    extended_size = thread_id != 0 && thread_id == extending_thread_id ? 0 : extended_size;
+  }
+
   std::uint64_t reference_count = 0;
   std::uint32_t open_count = 0;
   std::uint32_t writable_count = 0;    // Open files with O_WRONLY or O_RDWR.
   std::uint32_t read_write_count = 0;  // Open files with O_RDWR.
-  // The thread that last opened it for writing, while it is open. An id of 0 matches no thread.
-  pid_t writing_thread_id = 0;
   // The thread that created it, until the permission check of that same open().
   pid_t creating_thread_id = 0;
   // Of the first reply, or of the last one to FUSE_SETATTR.
@@ -39,10 +42,14 @@ struct KernelInode {
   std::uint32_t discarded_reply_count = 0;  // Since the last change of the data, or push.
   // It has read the file since the last change of the data. Only an estimate.
   bool has_pages = false;
-  // Its modification time was set while it was mapped, so the write-back of a page must keep it.
-  bool has_explicit_time = false;
-  // The last FUSE_SETATTR had a mode, and the kernel has not asked for its capabilities since.
-  bool follows_mode_change = false;
+  // The size that the last extension asked for, or 0 once that call is known to have returned.
+  std::uint64_t extended_size = 0;
+  std::uint32_t extension_count = 0;
+  pid_t extending_thread_id = 0;
+  bool is_extended_by_path = false;
+  // No write() among this many withdrawn requests has left bytes in its pages. Empty if no later
+  // one can have either.
+  std::optional<std::uint64_t> reverted_withdrawal_count;
 };
 
 // The inode of each thread's last FUSE_SETATTR, or 0 (writer_pages.h).
@@ -59,7 +66,7 @@ class KernelInodes {
   void add_reference(const FileStatus& status);
   void remove_references(InodeId inode_id, std::uint64_t count);
 
-  void add_open_file(InodeId inode_id, int open_flags, pid_t thread_id);
+  void add_open_file(InodeId inode_id, int open_flags, std::uint64_t withdrawal_count);
   void remove_open_file(InodeId inode_id, int open_flags);
 
   // Returns default values for an inode that has no reference, and discards their changes. The
@@ -67,6 +74,7 @@ class KernelInodes {
   KernelInode& get_inode(InodeId inode_id);
   [[nodiscard]] InodeUse get_use(InodeId inode_id) const;
   [[nodiscard]] std::size_t get_mapped_inode_count() const { return mapped_inode_count_; }
+  [[nodiscard]] bool has_writable_files() const { return writable_file_count_ > 0; }
 
   [[nodiscard]] std::vector<InodeId> list_inode_ids() const;
 
@@ -76,6 +84,7 @@ class KernelInodes {
   absl::flat_hash_map<InodeId, KernelInode> inodes_;
   KernelInode absent_inode_;
   std::size_t mapped_inode_count_ = 0;
+  std::size_t writable_file_count_ = 0;
 };
 
 }  // namespace ramvol

@@ -123,7 +123,10 @@ Result<void> Mount::start() {
     }
   }
   if (state_.file_system->is_writer()) {
-    state_.hole_puncher = std::make_unique<HolePuncher>(loop_, *state_.file_system, *state_.probes);
+    state_.file_probes = std::make_unique<FileProbes>(loop_, *state_.probes);
+    state_.hole_puncher = std::make_unique<HolePuncher>(*state_.file_system, *state_.file_probes);
+    state_.size_limiter = std::make_unique<SizeLimiter>(state_.kernel_inodes, *state_.file_probes);
+    state_.refused_writes = std::make_unique<RefusedWrites>(loop_, *state_.session);
   }
   if (state_.cache == KernelCache::kAllUntilDeadline) {
     state_.time_pusher.emplace(loop_, state_);
@@ -154,9 +157,16 @@ Time Mount::poll() {
   if (state_.memory_reserve) {
     poll_memory_reserve();
   }
-  return std::min({state_.file_system->poll(), state_.probes ? state_.probes->poll() : kNever,
+  if (state_.refused_writes) {
+    state_.refused_writes->poll();
+    state_.probes->keep_private_directory(state_.kernel_inodes.has_writable_files() &&
+                                          !state_.refuses_reads);
+  }
+  // The probes' completions and the handlers that they release start changes, so they come first.
+  return std::min({state_.probes ? state_.probes->poll() : kNever,
+                   state_.file_probes ? state_.file_probes->poll() : kNever,
                    state_.time_pusher ? state_.time_pusher->poll() : kNever,
-                   state_.hole_puncher ? state_.hole_puncher->poll() : kNever,
+                   state_.file_system->poll(),
                    state_.inode_updater ? state_.inode_updater->poll() : kNever,
                    state_.confirmations ? state_.confirmations->poll() : kNever});
 }
@@ -226,12 +236,21 @@ Result<void> Mount::unmount_directory() {
   }
   const Result<void> mapping_result = save_mapped_stores();
   state_.refuses_reads = true;
+  if (state_.file_probes) {
+    state_.file_probes->stop();
+  }
   if (state_.file_system->is_writer() && !is_unmounted() &&
       !std::exchange(has_evicted_pages_, true)) {
     evict_open_files(state_);
   }
   while (state_.probes && !state_.probes->is_idle()) {
     loop_.run_once();
+  }
+  if (state_.refused_writes) {
+    state_.refused_writes->stop();
+    while (!state_.refused_writes->is_idle()) {
+      loop_.run_once();
+    }
   }
   if (!is_unmounted()) {
     loop_.unwatch_descriptor(state_.session->get_descriptor());
@@ -271,6 +290,7 @@ void Mount::release_resources() {
     affinity_.remove_companion(state_.inode_updater->get_interceptor()->get_thread_id());
   }
   state_.inode_updater.reset();
+  state_.refused_writes.reset();
   state_.probes.reset();
   state_.session.reset();
 }

@@ -30,6 +30,8 @@ class MountAccess {
   // Returns what HelperThread::start() must copy, or -1 if the mount cannot be reached any more.
   [[nodiscard]] int get_descriptor() const;
 
+  [[nodiscard]] bool has_detached_mount() const { return entry_name_.empty(); }
+
   // These two are for a helper thread. The first must be its first action: it replaces the thread's
   // copy of get_descriptor() with a handle for the second. Both fail with ENOTCONN if the mount
   // cannot be reached.

@@ -1,12 +1,17 @@
 #include "mount/page_eviction.h"
 
 #include <cerrno>
+#include <thread>
 
 #include "base/error.h"
 
 namespace ramvol {
+namespace {
 
-// Only a failed writer may have a wrong size in the kernel, since an append would use it.
+constexpr Duration kEvictionRetryInterval = 5ms;
+
+}  // namespace
+
 void evict_open_files(MountState& mount) {
   std::vector<InodeId> inode_ids = mount.kernel_inodes.list_inode_ids();
   std::erase_if(inode_ids, [&](InodeId inode_id) {
@@ -18,9 +23,11 @@ void evict_open_files(MountState& mount) {
     return;
   }
   mount.probes->submit_task(
-      [inode_ids, has_failed = !mount.file_system->check_failure()](InodeProbe& probe) {
-        for (const InodeId inode_id : inode_ids) {
-          has_failed ? probe.expire_file(inode_id) : probe.drop_pages(inode_id);
+      [inode_ids](InodeProbe& probe) mutable {
+        const auto expire_file = [&](InodeId id) { return probe.expire_writer_file(id) != EAGAIN; };
+        for (std::erase_if(inode_ids, expire_file); !inode_ids.empty();
+             std::erase_if(inode_ids, expire_file)) {
+          std::this_thread::sleep_for(kEvictionRetryInterval);
         }
         return 0;
       },

@@ -7,7 +7,8 @@
 namespace ramvol {
 
 // Starts to drop the pages of the open files, after which each access needs a request. Those must
-// fail by now. The requests of the mount must be handled until the probes are idle.
+// fail by now, and so must each write(). The requests of the mount must be handled until the probes
+// are idle.
 void evict_open_files(MountState& mount);
 
 // Runs `loop`, which must serve the mount, until the kernel has queued a FUSE_WRITE for each page

@@ -1,6 +1,7 @@
 #include "mount/probe_pool.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ramvol {
 namespace {
@@ -30,6 +31,16 @@ void ProbePool::submit_task(Task task, HelperThread::Completion completion) {
       std::move(completion));
 }
 
+// A descriptor of the mount point's own mount would make an unmount fail.
+void ProbePool::keep_private_directory(bool is_needed) {
+  if (!std::exchange(needs_private_directory_, is_needed) && is_needed &&
+      access_->has_detached_mount() && std::ranges::none_of(workers_, [](const Worker& worker) {
+        return worker.probe->keeps_private_directory();
+      })) {
+    submit_task(&InodeProbe::keep_private_directory, [](int /*error*/) {});
+  }
+}
+
 Time ProbePool::poll() {
   // NOLINTNEXTLINE(modernize-loop-convert): a completion can add workers.
   for (std::size_t index = 0; index < workers_.size(); ++index) {
@@ -40,12 +51,16 @@ Time ProbePool::poll() {
     return deadline;
   }
   const Time now = loop_.get_time();
-  end_idle_threads(now);
   for (Worker& worker : workers_) {
-    if (worker.thread->is_idle()) {
+    if (needs_private_directory_ && worker.probe->keeps_private_directory()) {
+      worker.exit_time = kNever;
+    } else if (worker.thread->is_idle()) {
       worker.exit_time = std::min(worker.exit_time, now + kIdleThreadTimeout);
-      deadline = std::min(deadline, worker.exit_time);
     }
+  }
+  end_idle_threads(now);
+  for (const Worker& worker : workers_) {
+    deadline = std::min(deadline, worker.exit_time);
   }
   return deadline;
 }
@@ -69,6 +84,12 @@ InodeProbe* ProbePool::find_probe(pid_t thread_id) const {
 bool ProbePool::is_granting_search() const {
   return std::ranges::any_of(
       workers_, [](const Worker& worker) { return worker.probe->is_granting_search(); });
+}
+
+bool ProbePool::is_dropping_pages(InodeId inode_id) const {
+  return std::ranges::any_of(workers_, [inode_id](const Worker& worker) {
+    return worker.probe->get_dropped_inode_id() == inode_id;
+  });
 }
 
 bool ProbePool::is_idle() const {

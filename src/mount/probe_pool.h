@@ -22,6 +22,8 @@ class ProbePool {
 
   // `completion` is called by poll(), or inside this call if no thread can be started.
   void submit_task(Task task, HelperThread::Completion completion);
+  // While `is_needed`, one thread stays and keeps the private directory in the kernel's cache.
+  void keep_private_directory(bool is_needed);
   // Returns when to call again.
   Time poll();
 
@@ -29,6 +31,7 @@ class ProbePool {
   [[nodiscard]] InodeProbe* find_probe(pid_t thread_id) const;
   // Returns whether the kernel may have a mode that InodeProbe::adjust_status() has changed.
   [[nodiscard]] bool is_granting_search() const;
+  [[nodiscard]] bool is_dropping_pages(InodeId inode_id) const;
   // Requests must be handled until this returns true; only then may the object be destroyed.
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] const MountAccess& get_access() const { return *access_; }
@@ -46,6 +49,7 @@ class ProbePool {
   CallerAffinity& affinity_;
   std::unique_ptr<MountAccess> access_;
   std::vector<Worker> workers_;
+  bool needs_private_directory_ = false;
 };
 
 }  // namespace ramvol

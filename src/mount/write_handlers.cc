@@ -4,12 +4,13 @@
 // sent at once; mapped stores arrive at any later time. journal/one-copy.md has the kernel's rules.
 #include <fcntl.h>
 
-#include <algorithm>
 #include <cerrno>
+#include <functional>
 #include <utility>
 
 #include "base/error.h"
 #include "mount/fuse_request.h"
+#include "mount/killed_writes.h"
 
 namespace ramvol {
 namespace {
@@ -29,85 +30,116 @@ AttributeChange decode_attribute_change(const struct stat& values, int fields) {
           .size = decode_field(FUSE_SET_ATTR_SIZE, static_cast<std::uint64_t>(values.st_size)),
           .access_time = decode_time(FUSE_SET_ATTR_ATIME, FUSE_SET_ATTR_ATIME_NOW, values.st_atim),
           .modification_time =
-              decode_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim),
-          .clears_set_id_bits = fields == 0 || (fields & FUSE_SET_ATTR_KILL_SUID) != 0};
+              decode_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim)};
 }
 
-void record_modification(const FuseRequest& request, InodeId inode_id, bool sets_time = false) {
-  KernelInode& inode = request.get_mount().kernel_inodes.get_inode(inode_id);
+// The request may extend the file to `end`.
+void record_modification(const FuseRequest& request, InodeId inode_id, std::uint64_t end = 0,
+                         bool is_by_path = false) {
+  MountState& mount = request.get_mount();
+  KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
   inode.has_pages = false;
   inode.discarded_reply_count = 0;
-  inode.has_explicit_time = sets_time && inode.is_mapped();
+  if (const Inode* stored = mount.file_system->get_tree().find_inode(inode_id);
+      stored != nullptr && end > stored->attributes.size) {
+    inode.extended_size = end;
+    ++inode.extension_count;
+    inode.extending_thread_id = request.get_thread_id();
+    inode.is_extended_by_path = is_by_path;
+  }
 }
 
-// A FUSE_SETATTR without fields precedes a write or fallocate that must clear the set-id bits. But
-// chown(-1, -1) sends the same request, and the kernel does not check who calls that.
-bool may_clear_set_id_bits(const FuseRequest& request, InodeId inode_id) {
-  const FileResult<FileStatus> status = request.get_file_system().get_known_status(inode_id);
-  const std::uint32_t uid = request.get_caller().uid;
-  return !status || get_set_id_bits(status->mode) == 0 || uid == 0 || uid == status->uid ||
-         request.get_mount().kernel_inodes.get_inode(inode_id).writable_count > 0;
+// The change of a thread follows its query of the file's capabilities.
+Caller begin_change(const FuseRequest& request, bool defers_acknowledgement) {
+  request.get_mount().capability_query_thread_ids.erase(request.get_thread_id());
+  return request.get_caller(defers_acknowledgement);
 }
 
-// The kernel tells every change of the owner to clear the set-id bits, also the one with which
-// overlayfs completes a copy, right after its mode. Only chown asks for the capabilities first.
-bool track_copied_owner(KernelInode& inode, const AttributeChange& change) {
-  return std::exchange(inode.follows_mode_change, change.mode.has_value()) && change.uid &&
-         change.gid;
-}
-
+// Only ftruncate names its descriptor. Any other call may have used a path, so it is not deferred.
 void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values, int fields,
                     fuse_file_info* file_info) {
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
-  if (mount.probes && mount.probes->find_probe(request.get_thread_id()) != nullptr) {
-    request.make_callback (&FuseRequest::reply_changed_status)(
-        mount.file_system->get_known_status(inode_id));
-    return;
-  }
-  if (fields == 0 && !may_clear_set_id_bits(request, inode_id)) {
-    request.reply_error(EPERM);
-    return;
-  }
-  AttributeChange change = decode_attribute_change(*values, fields);
-  change.clears_set_id_bits &= !track_copied_owner(mount.kernel_inodes.get_inode(inode_id), change);
+  const Caller caller = begin_change(request, /*defers_acknowledgement=*/file_info != nullptr);
+  const AttributeChange change = decode_attribute_change(*values, fields);
   const bool sets_time = change.modification_time.kind != TimeChange::Kind::kKeep;
   if (change.size || sets_time) {
-    record_modification(request, inode_id, sets_time);
+    record_modification(request, inode_id, change.size.value_or(0), file_info == nullptr);
   }
-  const bool is_through_descriptor =
-      file_info != nullptr ||
-      (change.size.value_or(0) == 0 && request.is_from_writing_thread(inode_id));
-  request.get_file_system().change_attributes(
-      request.get_caller(/*defers_acknowledgement=*/is_through_descriptor), inode_id, change,
-      request.make_callback(&FuseRequest::reply_changed_status));
+  const auto apply_change = [=](int /*error*/) {
+    request.get_file_system().change_attributes(
+        caller, inode_id, change, request.make_callback(&FuseRequest::reply_changed_status));
+  };
+  // Each write-back sets the time, so those of earlier stores must come first. The kernel sends
+  // none during a truncation.
+  if (sets_time && !change.size && mount.kernel_inodes.get_inode(inode_id).is_mapped()) {
+    mount.file_probes->submit_task(&InodeProbe::write_back_pages, apply_change);
+  } else {
+    apply_change(0);
+  }
+}
+
+// Replies to a write(), once the kernel's pages have only the accepted part of `range`.
+void complete_write(const FuseRequest& request, const Caller& caller, const Extent& range,
+                    const FileResult<FileStatus>& status) {
+  MountState& mount = request.get_mount();
+  const InodeId inode_id = range.stream_id;
+  const std::uint64_t end = range.offset + range.length;
+  const std::uint64_t accepted_end =
+      status ? mount.file_system->find_refused_offset(inode_id).value_or(end) : range.offset;
+  const auto reply = [=, &mount] {
+    if (status && caller.is_synchronous) {
+      mount.synchronous_writer_ids.insert(request.get_thread_id());
+    }
+    status ? request.reply_written_length(accepted_end - range.offset)
+           : request.reply_error(status.error());
+  };
+  if (accepted_end == end) {
+    reply();
+    return;
+  }
+  mount.refused_writes->drop_pages(range, accepted_end, [=, &mount](int error) {
+    mount.file_system->end_refusal(inode_id, mount.refuses_reads ? 0 : error);
+    reply();
+  });
+}
+
+// The kernel may be about to apply a reply with the previous times.
+void handle_write_back(const FuseRequest& request, const Extent& range, Bytes data) {
+  MountState& mount = request.get_mount();  // A reply frees the request.
+  const InodeId inode_id = range.stream_id;
+  record_modification(request, inode_id);
+  mount.session->invalidate_attributes(inode_id);
+  mount.file_system->write_file({.is_page_write_back = true}, inode_id, range.offset,
+                                mount.hole_puncher->apply_hole(inode_id, range.offset, data),
+                                request.make_callback([range](FuseRequest request, const auto&) {
+                                  request.reply_written_length(range.length);
+                                }));
+  if (mount.memory_reserve) {
+    mount.memory_reserve->record_write_back(range.length);
+  }
 }
 
 void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std::size_t length,
                   off_t offset, fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  const KernelInode inode = request.get_mount().kernel_inodes.get_inode(inode_id);
-  Caller caller = request.get_caller(/*defers_acknowledgement=*/true);
-  caller.is_file_mapped = inode.is_mapped();
-  caller.is_page_write_back = file_info->writepage != 0;
-  caller.is_synchronous = !caller.is_page_write_back && (file_info->flags & O_DSYNC) != 0;
-  caller.keeps_modification_time = caller.is_page_write_back && inode.has_explicit_time;
-  if (!caller.keeps_modification_time) {
-    record_modification(request, inode_id);
+  const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
+  if (file_info->writepage != 0) {
+    handle_write_back(request, range, to_bytes({data, length}));
+    return;
   }
-  MountState& mount = request.get_mount();  // A reply frees the request.
-  request.get_file_system().write_file(
-      caller, inode_id, offset,
-      request.get_mount().hole_puncher->apply_hole(inode_id, offset, to_bytes({data, length})),
-      request.make_callback([=, &mount](FuseRequest request, const FileStatus& status) {
-        if (caller.is_synchronous) {
-          mount.synchronous_writer_ids.insert(request.get_thread_id());
-        }
-        fuse_reply_write(request.get_handle(), std::min(length, status.size - offset));
-      }));
-  if (mount.memory_reserve && caller.is_page_write_back) {
-    mount.memory_reserve->record_write_back(length);
+  MountState& mount = request.get_mount();
+  Caller caller = begin_change(request, /*defers_acknowledgement=*/true);
+  caller.is_file_mapped = mount.kernel_inodes.get_inode(inode_id).is_mapped();
+  caller.has_cached_data = true;
+  caller.is_synchronous = (file_info->flags & O_DSYNC) != 0;
+  const auto complete = std::bind_front(complete_write, request, caller, range);
+  if (mount.refuses_reads) {  // Its pages would outlive the mount.
+    complete(tl::unexpected(ENOTCONN));
+    return;
   }
+  record_modification(request, inode_id, range.offset + length);
+  mount.file_system->write_file(caller, inode_id, offset, to_bytes({data, length}), complete);
 }
 
 void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t offset, off_t length,
@@ -117,19 +149,16 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t o
     request.reply_error(EOPNOTSUPP);
     return;
   }
-  record_modification(request, inode_id);
+  const bool keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0;
+  record_modification(request, inode_id, keeps_size ? 0 : offset + length);
   MountState& mount = request.get_mount();
-  const Caller caller = request.get_caller(/*defers_acknowledgement=*/true);
+  const Caller caller = begin_change(request, /*defers_acknowledgement=*/true);
   const auto reply = request.make_callback(&FuseRequest::reply_success);
   if ((flags & FALLOC_FL_PUNCH_HOLE) == 0) {
-    const bool keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0;
     mount.file_system->allocate_range(
         caller, inode_id, offset, length,
         keeps_size ? AllocateMode::kKeepSize : AllocateMode::kExtendSize, reply);
-  } else if (mount.refuses_reads) {
-    request.reply_error(ENOTCONN);
   } else {
-    mount.kernel_inodes.get_inode(inode_id).mark_modified();  // The probe gives it another time.
     mount.hole_puncher->punch_hole(caller, inode_id, offset, length, reply);
   }
 }
@@ -157,7 +186,13 @@ void handle_fsync(fuse_req_t handle, fuse_ino_t /*inode_id*/, int /*is_data_only
 // reports it to every one.
 void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
-  request.get_file_system().await_inode(inode_id, make_acknowledgement_callback(request));
+  MountState& mount = request.get_mount();
+  mount.kernel_inodes.get_inode(inode_id).end_extension(request.get_thread_id());
+  revert_killed_writes_at_close(mount, inode_id, request.get_thread_id(), [=, &mount] {
+    mount.options.mode == WriterMode::kAsync
+        ? request.reply_error(0)
+        : mount.file_system->await_inode(inode_id, make_acknowledgement_callback(request));
+  });
 }
 
 }  // namespace
@@ -168,8 +203,8 @@ void add_write_handlers(fuse_lowlevel_ops& operations, const MountState& mount) 
   if (mount.file_system->is_writer()) {
     operations.write = handle_write;
     operations.fallocate = handle_fallocate;
-    // Without a handler the kernel stops sending FUSE_FLUSH; close still writes mapped stores back.
-    operations.flush = mount.options.mode != WriterMode::kAsync ? handle_flush : nullptr;
+    operations.flush = handle_flush;
+    operations.retrieve_reply = RefusedWrites::handle_retrieved_page;
   }
 }
 

@@ -9,7 +9,7 @@ constexpr std::uint64_t kMaxStoredBytes = 128 * kKiB;
 
 void protect_pages(MountState& mount, const FileStatus& status) {
   KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
-  if (!S_ISREG(status.mode) || inode.reference_count == 0) {
+  if (S_ISDIR(status.mode) || inode.reference_count == 0) {
     return;
   }
   if (inode.modification_time != status.modification_time) {

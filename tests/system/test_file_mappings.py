@@ -87,13 +87,9 @@ def test_punched_hole_survives_concurrent_store_to_its_page(cluster, writer, rea
 
 @pytest.mark.parametrize("mount_options", [()])
 def test_punching_does_not_deadlock_with_renames(writer):
-    def punch_with_retries():
-        results = (punch_hole(file.fileno(), 1) for _ in range(5))
-        return next(result for result in results if result != errno.EINTR)
-
     (writer.path / "0").write_bytes(b"o" * PAGE_SIZE)
     with open(writer.path / "0", "r+b") as file, ThreadPoolExecutor(1) as executor:
-        future = executor.submit(lambda: [punch_with_retries() for _ in range(3)])
+        future = executor.submit(lambda: [punch_hole(file.fileno(), 1) for _ in range(3)])
         for index in itertools.takewhile(lambda _: not future.done(), itertools.count()):
             os.rename(writer.path / str(index), writer.path / str(index + 1))
         assert future.result() == [0] * 3
@@ -101,9 +97,9 @@ def test_punching_does_not_deadlock_with_renames(writer):
 
 
 @pytest.mark.parametrize("mount_options", [()])
-def test_hole_is_refused_unless_the_pages_can_be_dropped(writer, reader):
+def test_hole_is_punched_while_the_root_directory_is_locked(writer, reader):
     """A write from a mapping of the paused reader holds the lock of `blocked`. So its removal holds
-    the lock of the root directory, which the mount needs to drop pages."""
+    the lock of the root directory."""
     for name in ("source", "file"):
         (writer.path / name).write_bytes(b"old")
     with open(reader.path / "source", "rb") as file:
@@ -113,9 +109,7 @@ def test_hole_is_refused_unless_the_pages_can_be_dropped(writer, reader):
             with pause_processes(reader.get_processes()):
                 for call in [(os.write, blocked.fileno(), source), (os.unlink, blocked.name)]:
                     assert not wait([executor.submit(*call)], timeout=0.3).done
-                assert punch_hole(file.fileno(), 1) == errno.EINTR
-            assert (file.read(), (reader.path / "file").read_bytes()) == (b"old", b"old")
-            assert punch_hole(file.fileno(), 1) == 0
+                assert punch_hole(file.fileno(), 1) == 0
     assert [(mount.path / "file").read_bytes() for mount in (writer, reader)] == [b"\0ld"] * 2
 
 

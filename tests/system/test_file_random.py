@@ -2,9 +2,7 @@
 
 import collections
 import contextlib
-import fcntl
 import os
-import stat
 
 import pytest
 
@@ -17,9 +15,7 @@ from harness.guest import scale_count
 from harness.programs import run_command
 
 # The namespace maps the owners 1001 and 1002, but not 0 and 3000.
-MAPPED_ROOT_UID = 1000
-ID_MAP = f"1001 1001 2\n0 {MAPPED_ROOT_UID} 1"
-SET_ID_BITS = stat.S_ISUID | stat.S_ISGID
+ID_MAP = "1001 1001 2\n0 1000 1"
 CREDENTIALS = [
     Credentials(),
     Credentials(capabilities=()),
@@ -28,6 +24,7 @@ CREDENTIALS = [
     Credentials(3000, 3000, groups=(1002,), has_pid_namespace=True),
     Credentials(1001, 1002, real_uid=1002),
     Credentials(id_map=ID_MAP),
+    Credentials(1002, 1002, capabilities=(callers.CAP_DAC_OVERRIDE, callers.CAP_FSETID)),
     Credentials(1001, 1001, capabilities=(callers.CAP_DAC_READ_SEARCH, callers.CAP_CHOWN)),
     Credentials(3000, 3000, capabilities=(callers.CAP_FOWNER,)),
 ]
@@ -58,41 +55,7 @@ def tmpfs(cluster):
     run_command("umount", directory)
 
 
-def is_open_for_writing(path):
-    with open(path, "rb") as file:
-        try:
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        except BlockingIOError:
-            return True
-    return False
-
-
-def run_reference_chown(reference, credentials, name, arguments):
-    """Give tmpfs the rule of docs/files.md for another user's set-id file: CAP_FOWNER does not
-    matter, and both ids may be -1 only for uid 0, or while the file is open for writing."""
-    outcome, descriptor = reference.run_call("open_chown_target", arguments)
-    if outcome != "ok":
-        return reference.run_call(name, arguments)
-    with contextlib.ExitStack() as exit_stack:
-        exit_stack.callback(reference.run_call, "close_descriptor", {"descriptor": descriptor})
-        path = reference.proc_directory / "fd" / str(descriptor)
-        status, uid = path.stat(), MAPPED_ROOT_UID if credentials.id_map else credentials.uid
-        mode = status.st_mode
-        if not mode & SET_ID_BITS or stat.S_ISDIR(mode) or status.st_uid == uid:
-            return reference.run_call(name, arguments)
-        path.chmod(mode & ~SET_ID_BITS)
-        result = reference.run_call(name, arguments)
-        if result[0] == "ok" and (arguments["uid"], arguments["gid"]) == (-1, -1) and uid != 0:
-            if not (stat.S_ISREG(mode) and is_open_for_writing(path)):
-                result = ("EPERM", None)
-        if result[0] != "ok":
-            path.chmod(mode)
-        return result
-
-
-def run_reference_call(reference, credentials, name, arguments):
-    if name in ("call_chown", "call_fchown"):
-        return run_reference_chown(reference, credentials, name, arguments)
+def run_reference_call(reference, name, arguments):
     result = reference.run_call(name, arguments)
     if (name, result[0]) == ("call_truncate", "ok"):
         # If the size stays, ext4 and a mount set mtime, but tmpfs only if the file has pages.
@@ -117,7 +80,7 @@ class Comparison:
             credentials = self._generator.random.choice(CREDENTIALS)
             reference, caller = caller_pairs[credentials]
             name, arguments = self._generator.draw_call(call_names, reference.proc_directory)
-            expected = run_reference_call(reference, credentials, name, arguments)
+            expected = run_reference_call(reference, name, arguments)
             description = f"{role} caller={CREDENTIALS.index(credentials)} {name} {arguments}"
             with self._log_path.open("a") as log_file:
                 print(description, expected, file=log_file)

@@ -43,7 +43,6 @@ def test_only_changes_through_descriptor_are_deferred(cluster, writer):
             for descriptor in (*descriptors[:2], descriptors[3]):
                 os.write(descriptor, b"data")
                 os.ftruncate(descriptor, 3)
-                os.fchmod(descriptor, 0o600)
             assert (writer.path / "new").stat().st_size == 3
             futures = [
                 executor.submit(os.close, descriptors.pop(0)),

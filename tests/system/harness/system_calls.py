@@ -323,17 +323,6 @@ class SystemCalls:
     def call_fchown(self, index: int, uid: int, gid: int) -> None:
         os.fchown(self._get_descriptor(index), uid, gid)
 
-    def open_chown_target(
-        self, location: Location | None = None, follows: bool = True, index: int = 0, **_: object
-    ) -> int:
-        """Takes the arguments of call_chown or call_fchown. close_descriptor ends the result."""
-        if location is None:
-            return os.dup(self._get_descriptor(index))
-        return self._open_location(location, os.O_PATH | (0 if follows else os.O_NOFOLLOW))
-
-    def close_descriptor(self, descriptor: int) -> None:
-        os.close(descriptor)
-
     def call_utimensat(self, location: Location, times: tuple[int, ...], follows: bool) -> None:
         flags = 0 if follows else AT_SYMLINK_NOFOLLOW
         directory, path = self._get_directory(location), location[1].encode()

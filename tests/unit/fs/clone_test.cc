@@ -205,7 +205,7 @@ TEST_F(Clone, FailsTheWriterIfAMappedPageCannotBeMerged) {
   const Volume clone = seal_and_clone(parent);
   TestMount writer(*clone, true);
   parent->read_error = ErrorCode::kLost;
-  writer.caller.is_file_mapped = true;
+  writer.caller.is_page_write_back = true;
   EXPECT_FALSE(writer.write(file_id, 5000, "part"));
   EXPECT_FALSE(writer.file_system.check_failure());
 }

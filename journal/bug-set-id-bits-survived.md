@@ -1,0 +1,14 @@
+# Set-id bits survived a truncation through overlayfs
+
+Found in a model-run review of the docs. `FUSE_HANDLE_KILLPRIV_V2` leaves the clearing of those bits to the mount, and saves a request for each write. But overlayfs
+truncates with its mounter's credentials, so the request did not ask for it. The mount also could not tell `chown(-1, -1)` of any user from the request that precedes a write, and did not know
+the caller's `CAP_FOWNER`.
+
+The mount no longer asks for that capability, so the kernel decides as for a local disk. It then asks for `security.capability` before every `write`, which costs one local request.
+
+In the default mode that answer came from memory, also for a user's `getxattr`. The first request now gets `EOPNOTSUPP`. A write ignores that, and is fenced itself;
+`getxattr` repeats the request, and the second one is confirmed.
+
+The comparison with tmpfs has its caller with `CAP_DAC_OVERRIDE` and `CAP_FSETID` again, and an unchanged `chown` as its reference.
+
+Tests: `test_truncation_through_overlayfs_clears_the_set_id_bits`, `test_capability_query_of_a_user_is_confirmed` and `test_file_random.py`.

@@ -1,0 +1,55 @@
+// Removes the bytes of a refused write() from the kernel's page cache, before its reply.
+//
+// The kernel copies them into its pages before it sends FUSE_WRITE. After an error or a short reply
+// it keeps those pages, or clears only a flag that mappings ignore. A probe cannot drop them: the
+// kernel discards all attributes during an extending write. So a thread sends a notification, which
+// waits only for pages that the write has just filled.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "mount/fuse_session.h"
+#include "mount/helper_thread.h"
+
+namespace ramvol {
+
+class RefusedWrites {
+ public:
+  RefusedWrites(EventLoop& loop, FuseSession& session) : loop_(loop), session_(session) {}
+
+  // Drops the pages of the FUSE_WRITE of `range` from `refused_offset` on. Its reply must wait for
+  // `completion`, which gets 0 or an errno value.
+  void drop_pages(const Extent& range, std::uint64_t refused_offset,
+                  HelperThread::Completion completion);
+  // The handler of FUSE_NOTIFY_REPLY.
+  static void handle_retrieved_page(fuse_req_t handle, void* cookie, fuse_ino_t inode_id,
+                                    off_t offset, fuse_bufvec* data);
+
+  void poll();
+  // Later calls complete with ENOTCONN.
+  void stop() { is_stopped_ = true; }
+  // Requests must be handled until this returns true; only then may the object be destroyed.
+  [[nodiscard]] bool is_idle() const { return drops_.empty(); }
+
+ private:
+  struct Drop {
+    Extent range;
+    HelperThread::Completion completion;
+    std::uint64_t last_page_offset = 0;
+    bool awaits_last_page = false;
+  };
+
+  void complete_first_drop(int error);
+
+  EventLoop& loop_;
+  FuseSession& session_;
+  std::deque<Drop> drops_;  // The thread works on the first.
+  // Unlike a probe it holds /dev/fuse, so after SIGKILL nothing ends its wait for a page. That
+  // needs a page with stores, which only a failing mount drops.
+  std::unique_ptr<HelperThread> thread_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace ramvol

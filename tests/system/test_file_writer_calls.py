@@ -1,0 +1,93 @@
+"""Calls on the writer that must behave as on a local disk, although FUSE hides their details."""
+
+import ctypes
+import errno
+import os
+import stat
+import struct
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from harness.files import WRITER_MODES, assert_errno, requires_root
+from harness.forked_calls import fork_call, wait_for_exit_code
+from harness.programs import run_command
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+IN_ALL_EVENTS = 0xFFF
+INOTIFY_EVENT = struct.Struct("iIII")
+NAME_MAX = 255
+PATH_CHANGES = {
+    "truncate": lambda path: os.truncate(path, 0),
+    "chmod": lambda path: os.chmod(path, 0o600),
+    "utime": lambda path: os.utime(path, (1, 1)),
+    "setxattr": lambda path: os.setxattr(path, "user.name", b"value"),
+}
+
+
+@pytest.mark.parametrize("mount_options", [("--write-back",)], ids="".join)
+@pytest.mark.parametrize("call_name", PATH_CHANGES)
+def test_change_by_path_waits_although_its_thread_has_the_file_open(cluster, writer, call_name):
+    path = writer.path / "file"
+    path.write_bytes(b"old")
+    with ThreadPoolExecutor(1) as executor, executor.submit(open, path, "ab").result():
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            future = executor.submit(PATH_CHANGES[call_name], path)
+            assert not wait([future], timeout=0.5).done
+        future.result()
+
+
+def test_capability_query_of_a_user_is_confirmed(cluster, writer):
+    (writer.path / "file").touch()
+    with open(writer.path / "file") as file, ThreadPoolExecutor(1) as executor:
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            future = executor.submit(os.getxattr, file.fileno(), "security.capability")
+            assert not wait([future], timeout=0.5).done
+        with assert_errno(errno.ENODATA):
+            future.result()
+
+
+@requires_root
+@pytest.mark.parametrize("mount_options", WRITER_MODES, ids="".join)
+def test_truncation_through_overlayfs_clears_the_set_id_bits(cluster, writer):
+    truncations = {
+        "truncate": lambda path: os.truncate(path, 1),
+        "ftruncate": lambda path: os.ftruncate(os.open(path, os.O_WRONLY), 1),
+        "O_TRUNC": lambda path: os.open(path, os.O_WRONLY | os.O_TRUNC),
+    }
+
+    def truncate_as_user():
+        os.chdir(merged)
+        os.setgid(61234)
+        os.setuid(61234)
+        for name, truncate in truncations.items():
+            truncate(name)
+
+    lower, merged = cluster.make_path("lower"), cluster.make_path("merged")
+    for directory in (lower, merged, writer.path / "upper", writer.path / "work"):
+        directory.mkdir()
+    options = f"lowerdir={lower},upperdir={writer.path}/upper,workdir={writer.path}/work"
+    run_command("mount", "-t", "overlay", "-o", options, "overlay", merged)
+    try:
+        for name in truncations:
+            (merged / name).write_bytes(bytes(100))
+            (merged / name).chmod(0o6777)
+        assert wait_for_exit_code(fork_call(truncate_as_user)) == 0
+        assert [stat.S_IMODE((merged / name).stat().st_mode) for name in truncations] == [0o777] * 3
+    finally:
+        run_command("umount", merged)
+
+
+@pytest.mark.parametrize("mount_options", WRITER_MODES, ids="".join)
+def test_inotify_reports_no_call_of_the_mount_itself(writer):
+    (writer.path / "directory").mkdir()
+    with open(LIBC.inotify_init1(0), "rb", buffering=0) as watch:
+        assert LIBC.inotify_add_watch(watch.fileno(), bytes(writer.path), IN_ALL_EVENTS) >= 0
+        with open(writer.path / "directory/file", "wb") as file:
+            time.sleep(0.02)
+            file.write(b"data")
+        time.sleep(1)
+        os.mknod(writer.path / "marker")
+        event = watch.read(INOTIFY_EVENT.size + NAME_MAX + 1)
+    assert event[INOTIFY_EVENT.size:].rstrip(b"\0") == b"marker"
