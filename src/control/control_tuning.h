@@ -153,6 +153,8 @@ struct ControlTuning {
   static constexpr Duration kUpgradeStepInterval = 25ms;
   // For which a new binary serves on one node before any other gets it.
   static constexpr Duration kFirstNodeTrialTime = 1s;
+  // The anchor keeps the previous binary for 10 s of a daemon's service.
+  static constexpr Duration kRollbackPeriod = 13s;
   // The nodes that a view names, through which to find a recovered root.
   static constexpr std::size_t kAddressSampleSize = 16;
 

@@ -8,8 +8,8 @@
 namespace ramvol {
 namespace {
 
-GroupTime get_expiry_time(const control::CacheRecord& record) {
-  return GroupTime(Duration(record.last_use_time_ns() + record.ttl_ns()));
+Duration get_expiry_time(const control::CacheRecord& record) {
+  return Duration(record.last_use_time_ns() + record.ttl_ns());
 }
 
 }  // namespace
@@ -40,17 +40,17 @@ const std::string* CacheTable::find_key(VolumeId volume_id) const {
 }
 
 const std::string* CacheTable::find_expired_key() const {
-  return !keys_by_expiry_.empty() && keys_by_expiry_.begin()->first <= store_.get_group_time()
+  return !keys_by_expiry_.empty() && keys_by_expiry_.begin()->first <= clock_.get_time()
              ? &keys_by_expiry_.begin()->second
              : nullptr;
 }
 
 Duration CacheTable::get_idle_time(const control::CacheRecord& record) const {
-  return store_.get_group_time() - GroupTime(Duration(record.last_use_time_ns()));
+  return std::max(clock_.get_time() - Duration(record.last_use_time_ns()), Duration::zero());
 }
 
 void CacheTable::put_record(control::CacheRecord record) {
-  record.set_last_use_time_ns(store_.get_group_time().time_since_epoch().count());
+  record.set_last_use_time_ns(clock_.get_time().count());
   Entry& entry = entries_[record.key()];
   remove_from_indexes(entry.record);
   entry.record = std::move(record);

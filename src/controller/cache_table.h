@@ -1,5 +1,5 @@
 // The keys of caches. Each is one root record that names a sealed volume, so a publication is
-// atomic. Times are the root group's own, which continue across its failovers. Not thread-safe.
+// atomic. Times are those of the TtlClock. Not thread-safe.
 #pragma once
 
 #include <map>
@@ -8,6 +8,7 @@
 
 #include "control/records.pb.h"
 #include "controller/record_store.h"
+#include "controller/ttl_clock.h"
 
 namespace ramvol {
 
@@ -18,7 +19,7 @@ class CacheTable {
     RecordLocation location;
   };
 
-  explicit CacheTable(RecordStore& store) : store_(store) {}
+  CacheTable(RecordStore& store, const TtlClock& clock) : store_(store), clock_(clock) {}
 
   void load_record(RecordLocation location, const control::CacheRecord& record);
 
@@ -44,9 +45,10 @@ class CacheTable {
   void remove_from_indexes(const control::CacheRecord& record);
 
   RecordStore& store_;
+  const TtlClock& clock_;
   std::map<std::string, Entry> entries_;
   std::map<VolumeId, std::string> keys_by_volume_;
-  std::set<std::pair<GroupTime, std::string>> keys_by_expiry_;
+  std::set<std::pair<Duration, std::string>> keys_by_expiry_;
 };
 
 }  // namespace ramvol

@@ -173,6 +173,23 @@ std::uint64_t ClusterState::allocate_sequence() {
   return sequence;
 }
 
+void ClusterState::start_ttl_clock(Time now) {
+  ttl_clock_.start_clock(record_.has_ttl_clock() ? &record_.ttl_clock() : nullptr,
+                         store_.get_group_time(), now);
+}
+
+// Only keys have stored times, so a cluster without them stays idle.
+void ClusterState::advance_ttl_clock(Time now) {
+  ttl_clock_.advance_clock(now);
+  if (caches_.get_entries().empty()) {
+    return;
+  }
+  if (auto record = ttl_clock_.take_record(store_.get_group_time())) {
+    *record_.mutable_ttl_clock() = std::move(*record);
+    store_cluster_record();
+  }
+}
+
 void ClusterState::set_upgrade(control::UpgradeRecord upgrade) {
   *record_.mutable_upgrade() = std::move(upgrade);
   store_cluster_record();

@@ -116,6 +116,11 @@ class ClusterState {
   // Returns the volumes that have `layer_id` in their list of layers.
   [[nodiscard]] const std::set<VolumeId>& get_clone_ids(VolumeId layer_id) const;
 
+  // Call the first once the records are loaded, and the second in every poll.
+  void start_ttl_clock(Time now);
+  void advance_ttl_clock(Time now);
+  [[nodiscard]] Duration get_ttl_time() const { return ttl_clock_.get_time(); }
+
   CacheTable& get_caches() { return caches_; }
 
   void set_leader_hint(Volume& volume, ReplicaId leader_hint);
@@ -169,7 +174,8 @@ class ClusterState {
   std::set<std::pair<std::string, VolumeId>> deleted_request_keys_;
   std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;       // By WorkClass.
   std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;  // Has no empty sets.
-  CacheTable caches_{store_};
+  TtlClock ttl_clock_;
+  CacheTable caches_{store_, ttl_clock_};
 };
 
 // Returns "<name>.<the first half of the incarnation>".

@@ -71,6 +71,7 @@ void Controller::load_next_records() {
     has_all_records = state_.load_next_records();
   } while (!has_all_records && context_.runtime.get_time() < deadline);
   if (has_all_records) {
+    state_.start_ttl_clock(context_.runtime.get_time());
     state_.randomize_sequence(context_.runtime.generate_random());
     apply_root_configuration(state_, decode_configuration(initial_view_.configuration()));
     state_.raise_feature_level(initial_view_.feature_level());
@@ -86,6 +87,7 @@ Time Controller::poll() {
     return kNever;
   }
   parts_->membership.advance_clock();
+  state_.advance_ttl_clock(context_.runtime.get_time());
   delete_expired_caches(state_);
   pending_answers_.answer_ready_requests();
   for (const WorkClass work_class : {WorkClass::kForeground, WorkClass::kBulk}) {

@@ -32,8 +32,13 @@ void Membership::check_node(Node& node) {
   advance_clock();
   const ControlTuning& tuning = context_.tuning;
   if (node.is_gone()) {
-    // A removed node may still be running, so its record stays, and rejects it.
+    // A removed node may still be running, so its record stays, and rejects it. A new anchor at
+    // its address may have no other way to find the cluster than an invitation.
     if (node.record.is_removed()) {
+      if (!node.record.is_replaced()) {
+        invitations_.enqueue_last(node);
+        schedule_check(node, tuning.suspect_timeout);
+      }
       return;
     }
     if (node.volume_ids.empty() && !node.is_being_probed && state_.has_complete_inventory()) {
@@ -97,7 +102,8 @@ void Membership::expedite_session(Node& node) {
 }
 
 bool Membership::invite_node(Node& node) {
-  if (node.is_reporting() || node.is_gone() || std::exchange(node.is_being_probed, true)) {
+  if (node.is_reporting() || node.record.is_replaced() ||
+      std::exchange(node.is_being_probed, true)) {
     return false;
   }
   if (!node.reconnect_deadline) {
@@ -111,7 +117,7 @@ bool Membership::invite_node(Node& node) {
 void Membership::handle_probe_result(Node& node, const RpcResult& result) {
   node.is_being_probed = false;
   invitations_.finish_step(node);
-  if (node.is_gone()) {
+  if (node.record.is_replaced()) {
     return;
   }
   node.is_refusing = !result && result.error() == RpcFailure::kRefused && !node.is_reporting();
@@ -135,7 +141,19 @@ void Membership::handle_probe_result(Node& node, const RpcResult& result) {
       node.liveness = Liveness::kGone;
     });
     close_session(node);
+    if (!node.record.is_removed() && node.has_registered() && !state_.find_node(incarnation)) {
+      add_successor(node, incarnation);
+    }
   }
+}
+
+// An anchor that cannot join, because its daemon crashes or is too old, shows as a silent node.
+void Membership::add_successor(const Node& node, const Incarnation& incarnation) {
+  Node& successor = state_.find_or_add_node(incarnation, node.address);
+  state_.update_node(successor, [&] {
+    successor.record.set_name(node.get_name());
+    successor.record.set_is_newcomer(true);
+  });
 }
 
 void Membership::mark_suspect(Node& node) {

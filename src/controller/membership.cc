@@ -188,6 +188,9 @@ std::optional<std::string> Membership::admit_node(const control::Registration& r
   // A node that has lost its name under an earlier root does not take it back.
   const std::string unique_name = make_unique_node_name(registration.name(), incarnation);
   Node* other = state_.find_node_by_name(registration.name());
+  if (other != nullptr && other->incarnation == incarnation) {
+    other = nullptr;
+  }
   const bool is_name_in_use =
       other != nullptr && (other->liveness < Liveness::kSuspect ||
                            (!other->is_refusing && !other->is_dead_or_gone() &&
@@ -357,7 +360,7 @@ Result<void> Membership::remove_node(const Incarnation& incarnation, std::uint64
     return {};
   }
   const std::string name = node->get_name();
-  if ((node->is_connected() || node->is_reporting()) && !node->volume_ids.empty()) {
+  if (node->liveness <= Liveness::kReconnecting && !node->volume_ids.empty()) {
     return make_error(ErrorCode::kBusy,
                       "node={} is up and has replica_count={}; run `ramvol node drain {}` first",
                       name, node->volume_ids.size(), name);

@@ -25,7 +25,11 @@ void Rebuilder::update_volume(const Volume& volume) {
   if (queue_.empty() && active_bytes_.empty()) {
     completed_bytes_ = 0;
   }
-  if (volume.phase == control::PHASE_ACTIVE && volume.has_pending_intent() && !volume.is_stalled) {
+  const PlacedReplica* target = find_new_replica(volume);
+  const bool has_failed_target =
+      target != nullptr && (target->is_destroyed() || target->node->is_dead_or_gone());
+  if (volume.phase == control::PHASE_ACTIVE && volume.has_pending_intent() && !volume.is_stalled &&
+      !has_failed_target) {
     if (active_bytes_.empty() && completed_bytes_ == 0) {
       start_time_ = context_.runtime.get_time();
     }

@@ -29,7 +29,7 @@ bool has_outlived_loss(const ClusterState& state, const Volume& volume, Time now
   const bool is_ttl_known = !state.is_from_earlier_epoch(volume.volume_id) ||
                             volume.lineage.has_served() || volume.lineage.has_own_ttl();
   return is_ttl_known && volume.lost_time && volume.parameters.ttl > Duration::zero() &&
-         now - *volume.lost_time >= get_retention_after_loss(volume) &&
+         state.get_ttl_time() - *volume.lost_time >= get_retention_after_loss(volume) &&
          assess_volume(volume, now) == control::VOLUME_LOST;
 }
 
@@ -166,10 +166,14 @@ void Reconciler::update_state(Volume& volume) {
   }
   if (state != control::VOLUME_LOST) {
     volume.lost_time.reset();
-  } else if (!volume.lost_time && volume.parameters.ttl > Duration::zero()) {
-    volume.lost_time = now;
-    context_.timers.schedule(get_retention_after_loss(volume),
-                             [this, volume_id = volume.volume_id] { mark_dirty(volume_id); });
+  } else if (volume.parameters.ttl > Duration::zero()) {
+    volume.lost_time = volume.lost_time.value_or(state_.get_ttl_time());
+    const Duration time_left =
+        *volume.lost_time + get_retention_after_loss(volume) - state_.get_ttl_time();
+    if (time_left > 0s) {
+      context_.timers.reschedule(volume.retention_timer, time_left,
+                                 [this, volume_id = volume.volume_id] { mark_dirty(volume_id); });
+    }
   }
 
   // The log leaves out the short gaps of daemon restarts and root failovers.

@@ -34,7 +34,19 @@ bool Upgrader::is_upgraded(const Node& node) const {
 }
 
 bool Upgrader::is_restarting(const Node& node) const {
-  return node.registration.pending_upgrade_id() != 0;
+  return node.record.pending_upgrade_id() != 0;
+}
+
+Duration Upgrader::get_time() const { return context_.store.get_group_time().time_since_epoch(); }
+
+Duration Upgrader::get_next_restart_time() const {
+  return Duration(state_.get_upgrade().next_restart_time_ns());
+}
+
+void Upgrader::set_next_restart_time(Duration time) {
+  control::UpgradeRecord record = state_.get_upgrade();
+  record.set_next_restart_time_ns(time.count());
+  state_.set_upgrade(std::move(record));
 }
 
 Result<void> Upgrader::start_upgrade(const control::StartUpgradeRequest& request) {
@@ -52,7 +64,6 @@ Result<void> Upgrader::start_upgrade(const control::StartUpgradeRequest& request
   *record.mutable_request() = request;
   record.set_state(control::UPGRADE_RUNNING);
   state_.set_upgrade(std::move(record));
-  next_restart_time_ = {};
   has_started_trial_ = false;
   wait_reason_.clear();
   schedule_step();
@@ -112,8 +123,17 @@ Result<control::Finalization> Upgrader::finalize_upgrade() {
   return finalization;
 }
 
-void Upgrader::handle_registration(const Node& node) {
+void Upgrader::handle_registration(Node& node) {
   const control::Registration& registration = node.registration;
+  state_.update_node(node, [&] {
+    node.record.set_pending_upgrade_id(registration.pending_upgrade_id());
+    if (!registration.upgrade_failure().empty()) {
+      node.record.clear_rollback_end_time_ns();
+    } else if (registration.upgrade_id() != node.record.upgrade_id()) {
+      node.record.set_rollback_end_time_ns((get_time() + ControlTuning::kRollbackPeriod).count());
+    }
+    node.record.set_upgrade_id(registration.upgrade_id());
+  });
   if (registration.upgrade_id() == get_upgrade_id() && !registration.upgrade_failure().empty() &&
       state_.get_upgrade().state() != control::UPGRADE_FAILED) {
     finish_upgrade(control::UPGRADE_FAILED, fmt::format("node={} rolled back: {}", node.get_name(),
@@ -141,9 +161,8 @@ Upgrader::Survey Upgrader::survey_nodes() const {
     if (is_upgraded(*node)) {
       ++survey.upgraded_count;
     } else if (node->liveness == Liveness::kDead) {
-      // The death of an anchor says nothing about the binary.
-      if (node->registration.pending_upgrade_id() == get_upgrade_id() && !node->is_refusing) {
-        survey.missing_node = node;
+      if (node->record.pending_upgrade_id() == get_upgrade_id()) {
+        survey.missing_nodes.push_back(node);
       }
     } else if (is_restarting(*node)) {
       survey.restarting_node = node;
@@ -162,29 +181,33 @@ void Upgrader::run_step() {
   if (membership_.is_warming_up()) {
     return;
   }
-  const auto [candidates, restarting_node, missing_node, upgraded_count] = survey_nodes();
-  if (missing_node != nullptr) {
-    finish_upgrade(control::UPGRADE_FAILED, fmt::format("node={} did not return after its restart",
-                                                        missing_node->get_name()));
-    return;
+  const auto [candidates, restarting_node, missing_nodes, upgraded_count] = survey_nodes();
+  for (Node* node : missing_nodes) {
+    if (!node->is_refusing) {  // The death of an anchor says nothing about the binary.
+      finish_upgrade(control::UPGRADE_FAILED,
+                     fmt::format("node={} did not return after its restart", node->get_name()));
+      return;
+    }
+    state_.update_node(*node, [&] { node->record.clear_pending_upgrade_id(); });
   }
   if (restarting_node == nullptr && candidates.empty()) {
     finish_upgrade(control::UPGRADE_DONE);
     return;
   }
   // Until the new binary has served for a while on one node, no other gets it.
-  const Time now = context_.runtime.get_time();
+  const Duration now = get_time();
   if (restarting_node != nullptr && (upgraded_count == 0 || candidates.empty())) {
     wait_reason_ = fmt::format("node={} is restarting", restarting_node->get_name());
     return;
   }
   if (upgraded_count == 1 && !std::exchange(has_started_trial_, true) &&
       restarting_node == nullptr) {
-    next_restart_time_ = std::max(next_restart_time_, now + ControlTuning::kFirstNodeTrialTime);
+    set_next_restart_time(
+        std::max(get_next_restart_time(), now + ControlTuning::kFirstNodeTrialTime));
   }
   for (std::size_t count = 0;
        count < std::min(candidates.size(), ControlTuning::kMaxCandidatesPerStep) &&
-       now >= next_restart_time_;
+       now >= get_next_restart_time();
        ++count) {
     Node& node = *candidates[candidate_cursor_++ % candidates.size()];
     const std::optional<std::string> reason = find_wait_reason(node);
@@ -201,6 +224,10 @@ void Upgrader::run_step() {
 std::optional<std::string> Upgrader::find_wait_reason(const Node& node) const {
   if (!node.is_connected()) {
     return fmt::format("node={} is not up", node.get_name());
+  }
+  // An anchor of release 0.2.0 or earlier would keep the untried binary as its fallback.
+  if (get_time() < Duration(node.record.rollback_end_time_ns())) {
+    return fmt::format("node={} may still roll back its previous upgrade", node.get_name());
   }
   for (const VolumeId volume_id : node.volume_ids) {
     const Volume& volume = *state_.find_volume(volume_id);
@@ -227,12 +254,12 @@ std::optional<std::string> Upgrader::find_wait_reason(const Node& node) const {
 }
 
 void Upgrader::restart_node(Node& node) {
-  const control::StartUpgradeRequest& request = state_.get_upgrade().request();
-  next_restart_time_ = std::max(next_restart_time_,
-                                context_.runtime.get_time() - ControlTuning::kUpgradeStepInterval) +
-                       std::chrono::duration_cast<Duration>(1s / request.nodes_per_second());
+  const control::StartUpgradeRequest request = state_.get_upgrade().request();
+  set_next_restart_time(
+      std::max(get_next_restart_time(), get_time() - ControlTuning::kUpgradeStepInterval) +
+      std::chrono::duration_cast<Duration>(1s / request.nodes_per_second()));
   // The node's next registration replaces this, and so tells whether the command arrived.
-  node.registration.set_pending_upgrade_id(request.upgrade_id());
+  state_.update_node(node, [&] { node.record.set_pending_upgrade_id(request.upgrade_id()); });
   control::NodeCommand command;
   command.mutable_upgrade_daemon()->set_upgrade_id(request.upgrade_id());
   command.mutable_upgrade_daemon()->set_daemon_path(request.daemon_path());

@@ -1,5 +1,6 @@
 // Restarts the daemons with another binary, at a given rate. The progress is in the nodes'
-// registrations, so a new root leader continues where the previous one stopped. Not thread-safe.
+// records and registrations, so a new root leader continues where the previous one stopped. Not
+// thread-safe.
 #pragma once
 
 #include <optional>
@@ -22,7 +23,7 @@ class Upgrader {
   Result<control::Finalization> finalize_upgrade();
 
   // Stops the upgrade if the node's anchor has rolled it back.
-  void handle_registration(const Node& node);
+  void handle_registration(Node& node);
 
   [[nodiscard]] control::UpgradeStatus get_status() const;
 
@@ -30,7 +31,7 @@ class Upgrader {
   struct Survey {
     std::vector<Node*> candidates;  // Neither upgraded, nor restarting, nor dead.
     const Node* restarting_node = nullptr;
-    const Node* missing_node = nullptr;  // Was told to restart, and is now dead.
+    std::vector<Node*> missing_nodes;  // Were told to restart, and are now dead.
     std::size_t upgraded_count = 0;
   };
 
@@ -38,6 +39,9 @@ class Upgrader {
   [[nodiscard]] std::uint64_t get_upgrade_id() const;
   [[nodiscard]] bool is_upgraded(const Node& node) const;
   [[nodiscard]] bool is_restarting(const Node& node) const;
+  [[nodiscard]] Duration get_time() const;
+  [[nodiscard]] Duration get_next_restart_time() const;
+  void set_next_restart_time(Duration time);
   void schedule_step();
   void run_step();
   // Returns why the daemon of `node` must not restart now, if anything.
@@ -49,7 +53,6 @@ class Upgrader {
   ClusterState& state_;
   Membership& membership_;
   TimerId step_timer_;
-  Time next_restart_time_{};
   bool has_started_trial_ = false;
   std::size_t candidate_cursor_ = 0;
   std::string wait_reason_;

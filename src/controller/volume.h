@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/timer_queue.h"
 #include "controller/node.h"
 
 namespace ramvol {
@@ -98,7 +99,9 @@ struct Volume {
   control::VolumeState logged_state = control::VOLUME_HEALTHY;
   std::optional<Time> leaderless_time;     // Since when no replica is known to serve.
   std::optional<Time> learner_stall_time;  // Since when a learner does not answer its leader.
-  std::optional<Time> lost_time;           // Since when this controller knows that it is lost.
+  std::optional<Duration>
+      lost_time;  // On the TtlClock: since when this controller knows of the loss.
+  TimerId retention_timer;
   Time last_command_time{};
 
   [[nodiscard]] const std::string& get_name() const { return label.name(); }

@@ -55,6 +55,7 @@ RootSession::RootSession(Runtime& runtime, ReplicaHost& host, LocalState& local_
   }
   if (!local_state_.get_rejection().empty()) {
     spdlog::error("this node is not in its cluster: {}", local_state_.get_rejection());
+    schedule_leadership_transfers();
   }
   search_leader(generate_invitation_wait());
 }
@@ -293,11 +294,25 @@ void RootSession::handle_rejection(const control::Rejection& rejection) {
   if (rejection.is_permanent()) {
     local_state_.store_rejection(rejection.reason());
     spdlog::error("{}; stop this anchor, and start a new one to rejoin", rejection.reason());
+    schedule_leadership_transfers();
     return;
   }
   marker_.mark_segment(rejection.feature_level());
   log_warning("the root leader refused this node for now: " + rejection.reason());
   search_leader(options_.tuning.heartbeat_interval);
+}
+
+// The root replaces a replica through its group's leader, which a rejected node must thus not be.
+// Its replicas still vote, so that no group loses its majority before that.
+void RootSession::schedule_leadership_transfers() {
+  timers_.schedule(options_.tuning.scan_interval, [this] {
+    for (const VolumeId volume_id : host_.list_volumes()) {
+      if (host_.get_leadership(volume_id)) {
+        host_.transfer_leadership(volume_id, kNoReplica);
+      }
+    }
+    schedule_leadership_transfers();
+  });
 }
 
 // A daemon that is too old for the cluster cannot follow its groups, so its answer does not count.

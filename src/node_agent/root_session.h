@@ -51,6 +51,7 @@ class RootSession final : private ConnectionHandler {
   void handle_leader(const Path& path);
   void execute_command(const control::NodeCommand& command);
   void handle_rejection(const control::Rejection& rejection);
+  void schedule_leadership_transfers();
   void create_replica(const control::CreateReplica& command);
   void delete_replica(const control::DeleteReplica& command);
   void skip_command_sequence(std::uint64_t command_sequence);

@@ -3,13 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/feature_level.h"
+#include "control/control_tuning.h"
 
 namespace ramvol {
 namespace {
 
-// The anchor keeps the previous binary for 10 s of a daemon's service, and does not count a pause.
-// Counting short steps leaves pauses out here too.
-constexpr Duration kRollbackPeriod = 13s;
+// The anchor does not count a pause. Counting short steps leaves pauses out here too.
 constexpr Duration kRollbackStep = 250ms;
 
 }  // namespace
@@ -17,7 +16,7 @@ constexpr Duration kRollbackStep = 250ms;
 SegmentMarker::SegmentMarker(Runtime& runtime, ReplicaHost& host) : host_(host), timers_(runtime) {
   const SegmentUsage usage = host.get_segment_usage();
   if (usage.has_run_older_daemon && usage.feature_level < kMaxFeatureLevel) {
-    remaining_step_count_ = kRollbackPeriod / kRollbackStep;
+    remaining_step_count_ = ControlTuning::kRollbackPeriod / kRollbackStep;
     count_down();
   }
 }

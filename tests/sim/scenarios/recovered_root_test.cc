@@ -100,26 +100,21 @@ TEST_P(RecoveredRoot, TakesNoTtlFromAReplacedReplica) {
 }
 
 TEST_P(RecoveredRoot, DoesNotTakeAVolumeForLostByAReplacedReplica) {
-  std::optional<Attachment> writer;
-  SimulatedNode* stale_node = nullptr;
-  // The rebuilds must not move it to the root voters, with which it would really be lost.
-  const VolumeId volume_id = place_volume([&] {
-    if (stale_node != nullptr) {
-      stale_node->start_daemon();
-      cluster.advance_time(5s);
+  const VolumeId volume_id = create_kept_volume(3s);
+  const Attachment writer = cluster.attach_writer(volume_id).value();
+  const Nodes first_nodes = get_voters(volume_id);
+  SimulatedNode& stale_node = make_stale_replica(volume_id);
+  const auto is_unsuitable = [&](const SimulatedNode* node) {
+    return std::ranges::count(first_nodes, node) != 0 || node->get_status(get_root_id());
+  };
+  for (Nodes voters = get_voters(volume_id); std::ranges::any_of(voters, is_unsuitable);
+       voters = get_voters(volume_id)) {
+    const std::string name = (*std::ranges::find_if(voters, is_unsuitable))->get_name();
+    for (const bool is_draining : {true, false}) {
+      ASSERT_OK(call_root(&RootClient::drain_node, name, is_draining));
+      cluster.advance_time(2s);
     }
-    const VolumeId new_id = create_kept_volume(3s);
-    writer = cluster.attach_writer(new_id).value();
-    const Nodes first_nodes = get_voters(new_id);
-    stale_node = &make_stale_replica(new_id);
-    for (SimulatedNode* node : first_nodes) {
-      if (node != stale_node) {
-        node->replace_anchor();
-        cluster.advance_time(5s);
-      }
-    }
-    return new_id;
-  });
+  }
   const Nodes nodes = get_voters(volume_id);
   lose_root();
   filter_control_messages([&](const Host& source, const Host& destination, const auto&) {
@@ -127,7 +122,7 @@ TEST_P(RecoveredRoot, DoesNotTakeAVolumeForLostByAReplacedReplica) {
                ? FrameAction::kDrop
                : FrameAction::kDeliver;
   });
-  stale_node->start_daemon();
+  stale_node.start_daemon();
   recover_root();
 
   cluster.advance_time(20s);
@@ -137,7 +132,7 @@ TEST_P(RecoveredRoot, DoesNotTakeAVolumeForLostByAReplacedReplica) {
     node->crash_daemon();
   }
   ASSERT_TRUE(wait_for_state("kept", control::VOLUME_HEALTHY, 30s));
-  EXPECT_OK(writer->write_bytes(0, "saved"));
+  EXPECT_OK(writer.write_bytes(0, "saved"));
 }
 
 TEST_P(RecoveredRoot, FreesAParentOnlyOnceEveryNodeHasReported) {
@@ -260,6 +255,28 @@ TEST_P(InheritedRecords, KeepARemovalThatItsAnchorHasMissed) {
 
   cluster.advance_time(5s);
   EXPECT_EQ(get_status().up_node_count(), 13);
+}
+
+TEST_P(InheritedRecords, KeepTheNameOfAReplacementNode) {
+  SimulatedNode& superseded_node = cluster.get_node(13);
+  superseded_node.stop_daemon();
+  cluster.advance_time(4s);
+  const NodeOptions options{
+      .control_tuning = ControlTuning{}, .failure_domain = "rack", .get_seed_addresses = [&] {
+        return std::vector{cluster.get_node(5).get_address()};
+      }};
+  SimulatedNode replacement(network, superseded_node.get_name(), options);
+  cluster.advance_time(3s);
+  superseded_node.start_daemon();
+  lose_root();
+  replacement.stop_daemon();
+  recover_root();
+
+  replacement.start_daemon();
+  cluster.advance_time(5s);
+
+  EXPECT_EQ(get_node_summary(replacement).name(), "node-13");
+  EXPECT_EQ(get_node_summary(superseded_node).state(), control::NODE_DRAINING);
 }
 
 TEST_P(InheritedRecords, RestoreNothingThatWasDeletedAfterTheirLastChange) {

@@ -1,0 +1,13 @@
+# A jump of one root voter's clock ended cache keys and lost volumes
+
+**Found by** an independent, model-run test of the core, which showed it for volumes and read it in the root's code.
+
+**Symptom.** A forward jump of 2 h deleted keys, and the remains of lost volumes, that had a ttl of 1 h.
+
+**Cause.** Keys expired by the root group's time, which follows its fastest voter, and lost volumes by the leader's clock.
+
+**Fix.** Both use `controller/ttl_clock.h`: the leader's clock, counted in steps of at most 0.5 s. A successor adds at most 10 s to the last stored reading.
+
+**Cost.** While any key exists, the root stores a reading every 5 s. An outage of the root extends the keys' lives. A leader whose own clock runs fast still ends them early.
+
+**Tests.** `RootOperations.AJumpOfOneVotersClockEndsNoKey`, `RootOperations.AJumpOfTheLeadersClockDeletesNoLostVolume`.
