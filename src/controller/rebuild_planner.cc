@@ -182,7 +182,7 @@ bool can_replace_in_place(const PlacedReplica& leader, const Targets& targets) {
 tl::expected<RebuildPlan, PlanFailure> plan_replacement(const ControllerContext& context,
                                                         const Volume& volume, Targets targets,
                                                         std::size_t voter_count,
-                                                        SpaceLimit space_limit) {
+                                                        SpaceLimit space_limit, bool has_waited) {
   Replicas leaving = targets.draining;
   leaving.insert(leaving.end(), targets.failed.begin(), targets.failed.end());
   Replicas& kept = targets.kept;
@@ -191,8 +191,12 @@ tl::expected<RebuildPlan, PlanFailure> plan_replacement(const ControllerContext&
     Placement placement = place_replicas(context, volume, kept, node_count,
                                          context.state.get_required_domain_count(), space_limit);
     if (placement.nodes.empty() && !placement.should_wait) {
-      // Two replicas in one failure domain are better than a missing replica.
+      // Two replicas in one failure domain are better than a missing replica. But in a full
+      // fleet, that takes the space of a volume that needs no second copy, and jobs soon free more.
       placement = place_replicas(context, volume, kept, node_count, 0, space_limit);
+      if (!placement.nodes.empty() && !has_waited && !volume.is_root()) {
+        return tl::unexpected(PlanFailure::kWait);
+      }
     }
     if (!placement.nodes.empty()) {
       return make_plan(kept, std::move(placement.nodes));
@@ -239,7 +243,7 @@ std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
 
 tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& context,
                                                     const Volume& volume, SpaceLimit space_limit,
-                                                    bool may_shrink) {
+                                                    bool has_waited) {
   const PlacedReplica* leader = volume.find_leader();
   if (leader == nullptr || volume.replicas.size() >= kMaxRecordedReplicaCount) {
     return tl::unexpected(PlanFailure::kWait);
@@ -252,7 +256,7 @@ tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& con
     }
     return plan_spread(context, volume, *leader, targets.kept);
   }
-  if (voter_count < targets.get_size() && !may_shrink) {
+  if (voter_count < targets.get_size() && !has_waited) {
     return tl::unexpected(PlanFailure::kWait);
   }
   // A voter that an earlier intent dropped may have returned.
@@ -268,7 +272,7 @@ tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& con
   if (targets.kept.size() == voter_count) {
     return make_plan(targets.kept);
   }
-  auto plan = plan_replacement(context, volume, targets, voter_count, space_limit);
+  auto plan = plan_replacement(context, volume, targets, voter_count, space_limit, has_waited);
   if (!plan && plan.error() == PlanFailure::kNoSpace && can_replace_in_place(*leader, targets)) {
     return make_plan(targets.kept);
   }

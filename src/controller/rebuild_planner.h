@@ -37,9 +37,10 @@ enum class PlanFailure : std::uint8_t { kWait, kNoSpace };
 std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
                                              const Volume& volume);
 
-// `may_shrink` lets the root group go from 5 voters to 3 if fewer than 5 nodes are eligible.
+// `has_waited` lets the root group go from 5 voters to 3 if fewer than 5 nodes are eligible, and a
+// volume use a failure domain twice if no other has space.
 tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& context,
                                                     const Volume& volume, SpaceLimit space_limit,
-                                                    bool may_shrink);
+                                                    bool has_waited);
 
 }  // namespace ramvol
