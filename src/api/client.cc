@@ -58,8 +58,7 @@ class SharedClient final : public Client {
     const CreateVolumeOptions request{
         .name = name,
         .parameters = {.size_bytes = options.size_bytes, .ttl = options.ttl, .kind = options.kind},
-        .near_node =
-            options.near_node.empty() ? core_->stack->get_config().local_node : options.near_node};
+        .near_node = options.near_node};
     RAMVOL_RETURN_IF_ERROR(core_->wait_for_result<VolumeRoute>(
         [&](auto callback) { root_.create_volume(request, std::move(callback)); }));
     return {};

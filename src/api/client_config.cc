@@ -105,8 +105,13 @@ Result<void> write_client_config(const std::filesystem::path& path, const Client
   toml::table table;
   if (!config.seeds.empty()) {
     toml::array seeds;
-    for (const Address& seed : config.seeds) {
-      seeds.push_back(format_address(seed));
+    // Each entry must be one node, so a name with several addresses stays a name.
+    for (const Seed& seed : config.named_seeds) {
+      seeds.push_back(seed.addresses.size() == 1 ? format_address(seed.addresses[0]) : seed.text);
+    }
+    for (std::size_t index = 0; config.named_seeds.empty() && index < config.seeds.size();
+         ++index) {
+      seeds.push_back(format_address(config.seeds[index]));
     }
     table.insert("seeds", std::move(seeds));
   }

@@ -22,7 +22,7 @@ struct ClientConfig {
   std::string local_node;  // The default for the node that holds one replica of a new volume.
   TlsPolicy tls_policy = TlsPolicy::kBetweenHosts;
   std::uint64_t read_cache_bytes = kDefaultReadCacheBytes;
-  std::vector<Seed> named_seeds;  // The entries of the file, from which `seeds` was resolved.
+  std::vector<Seed> named_seeds;  // If not empty, the entries of the file, which give `seeds`.
 };
 
 // Reads `path` or, if it is empty, the file that RAMVOL_CONFIG names. Errors name the line.

@@ -73,10 +73,11 @@ Result<void> ClientStack::create_clients(DataClientOptions options) {
       seeds.push_back(member.address);
     }
   }
-  root_client_ =
-      std::make_unique<RootClient>(*loop_, RootClientOptions{.seed_addresses = std::move(seeds),
-                                                             .named_seeds = config_.named_seeds,
-                                                             .refreshes_view = true});
+  root_client_ = std::make_unique<RootClient>(
+      *loop_, RootClientOptions{.seed_addresses = std::move(seeds),
+                                .named_seeds = config_.named_seeds,
+                                .default_near_node = config_.local_node,
+                                .refreshes_view = true});
   if (options.holder_name.empty()) {
     options.holder_name = get_default_holder_name();
   }

@@ -13,7 +13,8 @@ Result<Seed> resolve_seed(std::string_view text) {
     return make_error(ErrorCode::kInvalidArgument, "address=\"{}\" has port=0", text);
   }
   const Result<std::vector<Address>> addresses = resolve_addresses(text);
-  return addresses ? Seed{*addresses} : Seed{.error = addresses.error()};
+  return addresses ? Seed{std::string(text), *addresses}
+                   : Seed{.text = std::string(text), .error = addresses.error()};
 }
 
 Result<std::vector<Address>> list_seed_addresses(const std::vector<Seed>& seeds) {

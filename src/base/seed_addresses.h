@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/address.h"
@@ -10,6 +11,7 @@
 namespace ramvol {
 
 struct Seed {
+  std::string text;
   std::vector<Address> addresses;
   std::optional<Error> error;  // Why it has none.
 };

@@ -28,13 +28,10 @@ struct CacheDeleteOptions {
 };
 
 Result<void> run_clone(CommandContext& context, const CloneOptions& options) {
-  CreateVolumeOptions request = options.request;
+  const CreateVolumeOptions& request = options.request;
   RAMVOL_RETURN_IF_ERROR(validate_volume_name(request.parent_name));
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
-  if (request.near_node.empty()) {
-    request.near_node = client->get_stack().get_config().local_node;
-  }
   const auto route = client->call_root<VolumeRoute>(&RootClient::create_volume, request);
   RAMVOL_RETURN_IF_ERROR(route);
   const std::uint64_t size_bytes = route->parameters.size_bytes;

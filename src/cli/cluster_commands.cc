@@ -66,10 +66,14 @@ Result<void> run_status(CommandContext& context) {
 
 Result<void> run_configure(CommandContext& context, const ConfigureOptions& options) {
   ClientConfig config{.secret_file = "secret"};
-  for (const std::string& seed : options.seeds) {
-    const auto address = resolve_address(seed);
-    RAMVOL_RETURN_IF_ERROR(address);
-    config.seeds.push_back(*address);
+  for (const std::string& text : options.seeds) {
+    const Result<Seed> seed = resolve_seed(text);
+    RAMVOL_RETURN_IF_ERROR(seed);
+    if (seed->error) {
+      return tl::unexpected(*seed->error);
+    }
+    config.named_seeds.push_back(*seed);
+    config.seeds.insert(config.seeds.end(), seed->addresses.begin(), seed->addresses.end());
   }
   const std::filesystem::path directory = options.directory;
   const std::filesystem::path secret_path = directory / config.secret_file;

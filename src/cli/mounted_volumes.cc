@@ -58,7 +58,7 @@ void MountedVolumes::find_route(Volume& volume, Callback<VolumeRoute> callback) 
   const CreateVolumeOptions creation{
       .name = request.volume_name,
       .parameters = {.size_bytes = options.size_bytes, .ttl = options.ttl, .kind = options.kind},
-      .near_node = options.near_node.empty() ? config.local_node : options.near_node,
+      .near_node = options.near_node,
       .accepts_existing = true,
       .near_addresses = net::list_interface_addresses()};
   if (volume.cache) {

@@ -99,8 +99,7 @@ Result<void> run_create(CommandContext& context, const CreateOptions& options) {
       .parameters = {.size_bytes = options.volume.size_bytes,
                      .ttl = options.volume.ttl,
                      .kind = options.kind == "block" ? VolumeKind::kBlock : VolumeKind::kFiles},
-      .near_node = options.volume.near_node.empty() ? client->get_stack().get_config().local_node
-                                                    : options.volume.near_node};
+      .near_node = options.volume.near_node};
   const auto route = client->call_root<VolumeRoute>(&RootClient::create_volume, request);
   RAMVOL_RETURN_IF_ERROR(route);
   const std::uint64_t size_bytes = route->parameters.size_bytes;

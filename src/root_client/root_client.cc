@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include <functional>
 #include <list>
 #include <utility>
 
@@ -43,6 +44,25 @@ CacheClone convert_cache_clone(control::Response&& response) {
   return {decode_route(route),
           route.has_restored_key() ? std::optional(route.restored_key()) : std::nullopt,
           {route.warnings().begin(), route.warnings().end()}};
+}
+
+// A default only states a preference, and its node may have been removed since it was configured.
+template <typename Options, typename T, typename Send>
+void call_near_default_node(const Options& options, const std::string& default_node,
+                            Callback<T> callback, const Send& send) {
+  if (!options.near_node.empty() || default_node.empty()) {
+    send(options, std::move(callback));
+    return;
+  }
+  Options near_options = options;
+  near_options.near_node = default_node;
+  send(near_options, [=, callback = std::move(callback)](Result<T> result) {
+    if (!result && result.error().code == ErrorCode::kNotFound) {
+      send(options, callback);
+    } else {
+      callback(std::move(result));
+    }
+  });
 }
 
 void discard_response(control::Response&& /*response*/) {}
@@ -218,7 +238,8 @@ void RootClient::init_cluster(Callback<ClusterId> callback) {
 
 void RootClient::init_cluster_with_cell_size(std::uint32_t cell_size,
                                              Callback<ClusterId> callback) {
-  implementation_->select_seeds([=, this](const Result<std::vector<Address>>& addresses) {
+  implementation_->select_seeds([cell_size, this, callback = std::move(callback)](
+                                    const Result<std::vector<Address>>& addresses) {
     if (!addresses) {
       callback(tl::unexpected(addresses.error()));
       return;
@@ -245,6 +266,12 @@ void RootClient::start_root_recovery(bool is_forced, Callback<std::uint64_t> cal
 }
 
 void RootClient::create_volume(const CreateVolumeOptions& options, Callback<VolumeRoute> callback) {
+  call_near_default_node(options, implementation_->options.default_near_node, std::move(callback),
+                         std::bind_front(&RootClient::request_volume, this));
+}
+
+void RootClient::request_volume(const CreateVolumeOptions& options,
+                                Callback<VolumeRoute> callback) {
   control::Request request;
   control::CreateVolumeRequest create = implementation_->encode_creation(options);
   if (options.parent_name.empty() && options.layer_ids.empty()) {
@@ -284,6 +311,12 @@ void RootClient::update_volume(VolumeId volume_id, const VolumeUpdate& update,
 }
 
 void RootClient::clone_cache(const CloneCacheOptions& options, Callback<CacheClone> callback) {
+  call_near_default_node(options, implementation_->options.default_near_node, std::move(callback),
+                         std::bind_front(&RootClient::request_cache_clone, this));
+}
+
+void RootClient::request_cache_clone(const CloneCacheOptions& options,
+                                     Callback<CacheClone> callback) {
   control::Request request;
   control::CreateVolumeRequest& create = *request.mutable_clone_volume() =
       implementation_->encode_creation(

@@ -30,6 +30,8 @@ struct RootClientOptions {
   Duration operation_timeout = 8500ms;
   // If seed_addresses comes from a file, its entries. Only the creation of a cluster needs them.
   std::vector<Seed> named_seeds;
+  // The near_node of a creation that names none. It is dropped if the cluster has no such node.
+  std::string default_near_node;
   bool refreshes_view = false;  // See ViewRefresher.
 };
 
@@ -158,6 +160,9 @@ class RootClient : public VolumeLocator {
 
  private:
   class Implementation;
+
+  void request_volume(const CreateVolumeOptions& options, Callback<VolumeRoute> callback);
+  void request_cache_clone(const CloneCacheOptions& options, Callback<CacheClone> callback);
   std::unique_ptr<Implementation> implementation_;
 };
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import time
 
 import pytest
@@ -65,7 +66,23 @@ def test_init_needs_one_address_of_each_seed(cluster, tmp_path):
     cluster.command_prefix = make_resolver_prefix(tmp_path)
     result = use_seeds(cluster, [*seeds, ABSENT_SEED]).run("cluster", "init", check=False)
     assert ABSENT_SEED in assert_error(result, "invalid_argument")
-    use_seeds(cluster, seeds).run("cluster", "init")
+    directory = cluster.directory / "configured"
+    directory.mkdir()
+    shutil.copy(cluster.directory / "secret", directory)
+    cluster.run("cluster", "configure", "--dir", directory, "--seed", ",".join(seeds))
+    cluster.use_config(directory / "client.toml").run("cluster", "init")
+
+
+def test_creations_succeed_after_the_removal_of_the_local_node(cluster, tmp_path):
+    config_path = cluster.make_path("local.toml")
+    config_path.write_text(cluster.config_path.read_text() + 'local_node = "removed"\n')
+    client = cluster.use_config(config_path)
+    client.create_volume("volume")
+    mounts = (f"--volume=parent:{tmp_path}/parent", f"--cache=key:{tmp_path}/cache")
+    client.run("run", "--size", "1MiB", "--seal", *mounts, "--", "true")
+    client.run("volume", "clone", "parent", "clone")
+    result = client.run("volume", "create", "near", "--near", "removed", check=False)
+    assert_error(result, "not_found")
 
 
 @pytest.mark.long_fault

@@ -26,7 +26,7 @@ while True:
         3: struct.pack("<Q8x", 600) + attributes(node, 0o40777 if node == 1 else 0o100666),
         14: struct.pack("<QI4x", 0, 2),  # OPEN, with KEEP_CACHE.
     }
-    if opcode not in (2, 16, 42):  # FORGET, WRITE and BATCH_FORGET.
+    if opcode not in (2, 4, 16, 42):  # FORGET, SETATTR, WRITE and BATCH_FORGET.
         reply = replies.get(opcode, b"")
         os.write(0, struct.pack("<IiQ", 16 + len(reply), 0 if reply else -38, unique) + reply)
 """
