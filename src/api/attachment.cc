@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <atomic>
 #include <functional>
+#include <new>
 #include <thread>
 
 #include "api/client_core.h"
@@ -60,7 +61,7 @@ class SharedAttachment final : public Attachment {
     if (loop_.check_process()) {
       loop_.run_locked([&] { volume_.reset(); });
     } else {
-      std::ignore = new std::shared_ptr(std::move(volume_));  // Never destroyed.
+      std::ignore = new (std::nothrow) std::shared_ptr(std::move(volume_));  // Never destroyed.
     }
   }
 

@@ -112,9 +112,10 @@ void ClientStack::prepare_attach(const std::string& volume_name, const AttachOpt
       callback(tl::unexpected(std::move(route.error())));
       return;
     }
-    const Duration time_left =
-        options.busy_timeout - std::min(options.busy_timeout, loop_->get_time() - start_time);
-    AttachRequest request{std::move(*route), options.mode == AttachMode::kWrite, time_left};
+    AttachRequest request =
+        make_attach_request(std::move(*route), options.mode == AttachMode::kWrite,
+                            options.busy_timeout, loop_->get_time() - start_time);
+    const Duration time_left = request.busy_timeout;
     if (const Result<void> check = check_owner(request); check || time_left == 0s) {
       callback(check.map([&] { return std::move(request); }));
       return;

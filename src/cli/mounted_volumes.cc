@@ -122,14 +122,18 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
     return std::max(request.busy_timeout - (get_loop().get_time() - start_time), Duration::zero());
   };
   for (int attempt_count = 1;; ++attempt_count) {
+    const Time lookup_start_time = get_loop().get_time();
+    const Duration busy_timeout = get_time_left();
     const auto route = wait_for_root<VolumeRoute>(
         [&](const auto& callback) { find_route(volume, callback); }, is_cancelled);
     if (!route) {
       return {};
     }
     const auto attachment = route->and_then([&](const VolumeRoute& found_route) {
-      return stack_->wait_for_attachment({found_route, !request.is_read_only, get_time_left()},
-                                         is_cancelled);
+      return stack_->wait_for_attachment(
+          make_attach_request(found_route, !request.is_read_only, busy_timeout,
+                              get_loop().get_time() - lookup_start_time),
+          is_cancelled);
     });
     if (attachment) {
       volume.route = **route;

@@ -34,7 +34,8 @@ struct Call {
   std::optional<LogIndex> min_log_index;  // Of a read that needs no confirmation.
   Time submit_time{};                     // For the callback's own use.
   std::optional<Time> first_send_time;
-  bool is_bulk = false;  // Of a read.
+  bool is_bulk = false;   // Of a read.
+  Duration spent_time{};  // The part of its timeout that has passed before its submission.
 
   // The rest is set by the channel.
   CallTime time;

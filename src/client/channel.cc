@@ -37,6 +37,10 @@ void Channel::submit_call(Call call) {
     target_.request_probes_if_lost();
   }
   call.time = clock_.get_time(now);
+  if (call.spent_time > Duration::zero()) {
+    call.time.start_time -= call.spent_time;
+    scan_end_time_ = now + dispatcher_.get_options().operation_timeout;
+  }
   calls_.add_call(std::move(call));
   sender_.request_send();
 }
@@ -266,14 +270,15 @@ void Channel::handle_link_event(Incarnation node, LinkEvent event) {
   // A node has two members while a corrupt replica is being replaced on it.
   const Member* target = target_.find_target();
   const bool is_target = target != nullptr && target->incarnation == node;
+  if (event == LinkEvent::kOpened || event == LinkEvent::kDenied) {
+    std::erase(denying_nodes_, node);
+  }
+  if (event == LinkEvent::kDenied) {
+    denying_nodes_.push_back(node);
+  }
   if (event == LinkEvent::kOpened) {
     target_.handle_link_opened();
     sender_.request_send();
-  } else if (is_target && event == LinkEvent::kDenied) {
-    fail_all_calls({ErrorCode::kPermissionDenied,
-                    fmt::format("the node at {} rejects the credential for volume \"{}\"; check "
-                                "the secret or token in the configuration",
-                                target->address, route_.name)});
   } else if (is_target) {
     lose_target();
   } else {
@@ -340,15 +345,38 @@ void Channel::look_up_route() {
           self->fail_all_calls(
               {ErrorCode::kNotFound, fmt::format("volume \"{}\" was deleted", self->route_.name)});
         }
+        const std::optional<Error> denial = self->find_denial();
+        if (denial && ((!route && route.error().code == ErrorCode::kPermissionDenied) ||
+                       std::ranges::all_of(self->route_.configuration.get_members(),
+                                           std::bind_front(&Channel::is_denying, self.get())))) {
+          self->fail_all_calls(*denial);
+        }
       });
+}
+
+bool Channel::is_denying(const Member& member) const {
+  return std::ranges::find(denying_nodes_, member.incarnation) != denying_nodes_.end();
+}
+
+std::optional<Error> Channel::find_denial() const {
+  const auto members = route_.configuration.get_members();
+  const auto member = std::ranges::find_if(members, std::bind_front(&Channel::is_denying, this));
+  if (member == members.end() || clock_.has_member_answered()) {
+    return std::nullopt;
+  }
+  return Error{ErrorCode::kPermissionDenied,
+               fmt::format("the node at {} rejects the credential for volume \"{}\"; check the "
+                           "secret or token in the configuration",
+                           member->address, route_.name)};
 }
 
 void Channel::tick() {
   const auto self = shared_from_this();
   const Duration now = dispatcher_.get_running_time();
   clock_.record_tick(now, dispatcher_.get_flow().is_saturated());
-  if (clock_.is_past_deadline(*calls_.find_call(calls_.get_first_id()), now)) {
-    fail_calls(describe_outage(),
+  if (now < scan_end_time_ ||
+      clock_.is_past_deadline(*calls_.find_call(calls_.get_first_id()), now)) {
+    fail_calls(find_denial().value_or(describe_outage()),
                [&](const Call& call) { return clock_.has_timed_out(call, now); });
     if (is_idle()) {
       return;

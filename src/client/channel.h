@@ -87,6 +87,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void rewind_calls();
   void schedule_retry();
   void look_up_route();
+  [[nodiscard]] bool is_denying(const Member& member) const;
+  // Returns an error if a member rejects the credential, and no other has answered.
+  [[nodiscard]] std::optional<Error> find_denial() const;
 
   Dispatcher& dispatcher_;
   std::uint64_t id_;
@@ -98,6 +101,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   TargetTracker target_;
   ReadBatcher reads_{dispatcher_, route_.configuration, calls_, sender_, target_};
 
+  // One of these may be a node of another cluster, at the address of a lost member.
+  std::vector<Incarnation> denying_nodes_;
+  Duration scan_end_time_{};  // Until then, a call may time out before the first one does.
   bool is_holding_calls_ = false;
   bool is_root_lost_ = false;  // As of the latest look_up_route().
 };

@@ -39,22 +39,39 @@ Result<void> check_completeness(const VolumeRoute& route) {
 
 // The first request shows that the volume is available, and whether it has a ttl that the route
 // lacks. That could end before the first periodic renewal.
-void submit_reader_attach(const std::shared_ptr<Channel>& channel,
+void submit_reader_attach(const std::shared_ptr<Channel>& channel, Duration spent_time,
                           std::function<void(const Call&, const Result<Reply>&)> callback) {
   const auto has_ttl = [channel] { return channel->get_route().parameters.ttl > Duration::zero(); };
   channel->submit_call(
       {.request = {.type = has_ttl() ? RequestType::kRenewReader : RequestType::kRead,
                    .flags = ClientRequest::kAsksForParameters},
-       .callback = [=, callback = std::move(callback)](const Call& call, const auto& reply) {
-         if (reply && call.request.type == RequestType::kRead && has_ttl()) {
-           submit_reader_attach(channel, callback);
-         } else {
-           callback(call, reply);
-         }
-       }});
+       .callback =
+           [=, callback = std::move(callback)](const Call& call, const auto& reply) {
+             if (reply && call.request.type == RequestType::kRead && has_ttl()) {
+               submit_reader_attach(channel, spent_time, callback);
+             } else {
+               callback(call, reply);
+             }
+           },
+       .spent_time = spent_time});
 }
 
 }  // namespace
+
+// The first second of a lookup fits between a call's timeout and the bound of 10 s. Only the queue
+// of an overloaded root makes a lookup exceed the maximum, and no bound applies then. The replicas
+// of a new volume have just answered the root.
+AttachRequest make_attach_request(VolumeRoute route, bool is_writer, Duration busy_timeout,
+                                  Duration lookup_time) {
+  constexpr Duration kFreeLookupTime = 1s;
+  constexpr Duration kMaxLookupTime = 8500ms;
+  const Duration waited_time = std::min(busy_timeout, lookup_time);
+  const Duration spent_time = route.is_created || lookup_time > kMaxLookupTime
+                                  ? 0s
+                                  : lookup_time - waited_time - kFreeLookupTime;
+  return {std::move(route), is_writer, busy_timeout - waited_time,
+          std::max(spent_time, Duration::zero())};
+}
 
 DataClient::DataClient(Runtime& runtime, VolumeLocator& locator, DataClientOptions options)
     : dispatcher_(std::make_unique<Dispatcher>(runtime, locator, std::move(options))) {}
@@ -97,10 +114,11 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
   if (request.is_writer) {
     submit_exclusive_call(dispatcher, channel,
                           {.type = RequestType::kGrant, .flags = ClientRequest::kAsksForParameters},
-                          compute_deadline(dispatcher, request.busy_timeout), start_session);
+                          compute_deadline(dispatcher, request.busy_timeout), start_session,
+                          request.spent_time);
     return;
   }
-  submit_reader_attach(channel, std::move(start_session));
+  submit_reader_attach(channel, request.spent_time, std::move(start_session));
 }
 
 void DataClient::start_standby_renewal(VolumeIo& attachment) {

@@ -31,7 +31,13 @@ struct AttachRequest {
   VolumeRoute route;
   bool is_writer = false;
   Duration busy_timeout{};  // How long to wait for another writer before failing with kBusy.
+  Duration spent_time{};    // The part of the operation's timeout that has already passed.
 };
+
+// Returns the request for a `route` whose lookup took `lookup_time`. That counts against
+// `busy_timeout`, and then against the bound on the time until an attach fails.
+AttachRequest make_attach_request(VolumeRoute route, bool is_writer, Duration busy_timeout,
+                                  Duration lookup_time);
 
 struct ReplicaDigest {
   Member member;

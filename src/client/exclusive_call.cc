@@ -14,12 +14,12 @@ namespace {
 // call from which the client counts its deadline.
 void submit_round(Dispatcher& dispatcher, const std::shared_ptr<Channel>& channel,
                   ClientRequest request, Time busy_deadline, int unanswered_count,
-                  const decltype(Call::callback)& callback) {
+                  const decltype(Call::callback)& callback, Duration spent_time = {}) {
   request.attachment_id = generate_random_id<AttachmentId>(dispatcher.get_runtime());
   if (request.writer_term == WriterTerm{}) {  // All rounds have the operation id of the first.
     request.writer_term = WriterTerm{request.attachment_id.low};
   }
-  Call call{.request = request, .unanswered_count = unanswered_count};
+  Call call{.request = request, .spent_time = spent_time, .unanswered_count = unanswered_count};
   if (request.type == RequestType::kGrant) {
     call.request.argument = get_value(channel->find_only_local_voter());
     const std::string_view holder_name = dispatcher.get_options().holder_name;
@@ -47,8 +47,9 @@ void submit_round(Dispatcher& dispatcher, const std::shared_ptr<Channel>& channe
 
 void submit_exclusive_call(Dispatcher& dispatcher, const std::shared_ptr<Channel>& channel,
                            ClientRequest request, Time busy_deadline,
-                           const decltype(Call::callback)& callback) {
-  submit_round(dispatcher, channel, request, busy_deadline, /*unanswered_count=*/0, callback);
+                           const decltype(Call::callback)& callback, Duration spent_time) {
+  submit_round(dispatcher, channel, request, busy_deadline, /*unanswered_count=*/0, callback,
+               spent_time);
 }
 
 }  // namespace ramvol

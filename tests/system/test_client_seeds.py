@@ -85,6 +85,21 @@ def test_creations_succeed_after_the_removal_of_the_local_node(cluster, tmp_path
     assert_error(result, "not_found")
 
 
+@pytest.mark.parametrize("command", ["write", "read"])
+def test_token_works_beside_a_foreign_node_at_its_leader_hint(cluster, tmp_path, command):
+    cluster.write_volume(cluster.create_volume("disk", kind="block"), b"data")
+    job = cluster.use_token("disk")
+    node = cluster.get_node(cluster.get_leader("disk"))
+    cluster.kill_anchors(node["name"])
+    secret_path = tmp_path / "secret"
+    secret_path.touch(mode=0o600)
+    secret_path.write_text(os.urandom(32).hex())
+    start_anchor(cluster, "foreign", f"--listen={node['address']}", secret_path=secret_path)
+    if command == "write":
+        job.write_volume("disk", b"data")
+    assert job.read_volume("disk", 4) == b"data"
+
+
 @pytest.mark.long_fault
 def test_idle_clients_outlive_the_replacement_of_every_node(cluster, tmp_path):
     data = os.urandom(MIB)
