@@ -132,6 +132,13 @@ Result<void> FileSystem::check_failure() {
   return writer_ ? writer_->check_failure() : Result<void>();
 }
 
+void FileSystem::record_failed_call(int error) {
+  if (const std::optional<Error>& cause = get_last_error();
+      cause && get_file_errno(*cause) == error) {
+    call_error_ = cause;
+  }
+}
+
 std::uint64_t FileSystem::get_known_version(InodeId inode_id) const {
   const Inode* inode = get_tree().find_inode(inode_id);
   return inode == nullptr ? 0 : inode->version;

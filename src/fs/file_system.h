@@ -124,6 +124,11 @@ class FileSystem {
   [[nodiscard]] const std::optional<Error>& get_last_error() const {
     return channel_.get_last_error();
   }
+  // Call it when a caller gets the errno value `error`. An operation can also fail unnoticed, as a
+  // prefetch does.
+  void record_failed_call(int error);
+  // Returns the cause of the latest such call that failed because of the volume.
+  [[nodiscard]] const std::optional<Error>& get_call_error() const { return call_error_; }
   [[nodiscard]] bool is_writer() const { return channel_.get_info().writer_term != 0; }
   [[nodiscard]] bool is_sealed() const { return reader_.is_sealed(); }
 
@@ -183,6 +188,7 @@ class FileSystem {
   std::optional<ChangeQueue> queue_;
   std::optional<Flattener> flattener_;  // With may_publish.
   absl::btree_map<InodeId, Refusal> refusals_;
+  std::optional<Error> call_error_;
 };
 
 }  // namespace ramvol

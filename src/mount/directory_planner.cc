@@ -10,12 +10,6 @@ namespace {
 // Bounds the recursion for a chain of renames, each to the former name of the next.
 constexpr std::size_t kMaxWaitingCount = 256;
 
-std::string find_name(const Inode& parent, InodeId child_id) {
-  return std::string(std::ranges::find(parent.directory->entries, child_id, [](const auto& pair) {
-                       return pair.second.inode_id;
-                     })->first);
-}
-
 }  // namespace
 
 void DirectoryPlanner::plan_update(const Inode& directory) {
@@ -32,6 +26,19 @@ void DirectoryPlanner::plan_update(const Inode& directory) {
 const Inode* DirectoryPlanner::find_directory(InodeId inode_id) const {
   const Inode* directory = tree_.find_inode(inode_id);
   return directory == nullptr || directory->is_orphan() ? nullptr : directory;
+}
+
+// Each parent is scanned once, however many directories have moved into it.
+std::string DirectoryPlanner::find_name(const Inode& directory) {
+  if (!names_.contains(directory.get_id())) {
+    for (const auto& [name, entry] :
+         tree_.get_inode(directory.parent_ids.front()).directory->entries) {
+      if (tree_.get_inode(entry.inode_id).directory) {
+        names_.emplace(entry.inode_id, name);
+      }
+    }
+  }
+  return std::string(names_.at(directory.get_id()));
 }
 
 // Does nothing if the path leads through a waiting directory.
@@ -58,8 +65,7 @@ void DirectoryPlanner::add_directory(const Inode& directory) {
   const bool has_moved = !view_.has_location(tree_, directory);
   DirectoryPlan::Directory step{.inode_id = inode_id};
   if (has_moved) {
-    const InodeId parent_id = directory.parent_ids.front();
-    step.entry = {parent_id, find_name(tree_.get_inode(parent_id), inode_id)};
+    step.entry = {directory.parent_ids.front(), find_name(directory)};
     vacate_entry(step.entry, inode_id);
     take_old_entries(inode_id);
   } else if (inode_id != kRootInodeId) {

@@ -21,6 +21,7 @@ class DirectoryPlanner {
  private:
   // Returns null if the directory has been removed.
   [[nodiscard]] const Inode* find_directory(InodeId inode_id) const;
+  std::string find_name(const Inode& directory);
   void add_path(const Inode& directory);
   void add_directory(const Inode& directory);
   void vacate_entry(const EntryName& entry, InodeId successor_id);
@@ -34,6 +35,7 @@ class DirectoryPlanner {
   absl::flat_hash_set<InodeId> waiting_ids_;  // For another directory to leave their name.
   std::vector<InodeId> required_ids_;         // Must be planned too, unless they have been removed.
   absl::flat_hash_map<std::pair<InodeId, std::string>, InodeId> stale_entries_;
+  absl::flat_hash_map<InodeId, std::string_view> names_;  // Of directories, in `tree_`.
 };
 
 }  // namespace ramvol

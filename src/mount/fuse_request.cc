@@ -98,6 +98,11 @@ FileCallback<FileStatus> FuseRequest::make_status_callback(
   });
 }
 
+void FuseRequest::reply_error(int error) const {
+  get_file_system().record_failed_call(error);
+  fuse_reply_err(request_, error);
+}
+
 void FuseRequest::reply_status(const FileStatus& status) const {
   protect_pages(get_mount(), status);
   send_status(status, get_attribute_timeout(status));

@@ -116,7 +116,7 @@ class FuseRequest {
   [[nodiscard]] FileCallback<FileStatus> make_status_callback(
       const ConfirmationTracker::Request& tracked) const;
 
-  void reply_error(int error) const { fuse_reply_err(request_, error); }
+  void reply_error(int error) const;
   void reply_success(const FileStatus& /*status*/) const { reply_error(0); }
   void reply_written_length(std::size_t length) const { fuse_reply_write(request_, length); }
   void reply_status(const FileStatus& status) const;

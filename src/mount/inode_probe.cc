@@ -11,6 +11,7 @@
 #include <cerrno>
 #include <climits>
 #include <random>
+#include <ranges>
 
 #include "base/error.h"
 
@@ -318,28 +319,34 @@ int InodeProbe::revalidate_removed_entry(const EntryName& entry) {
   return error != 0 ? error : revalidate_entry(root_, make_private_name(entry.parent_id));
 }
 
-// The lookup of a directory moves it to that name. Its descriptor is closed after its last child.
+// The lookup of a directory moves it to that name. A bounded number of descriptors is cached, and a
+// parent that has none is looked up again from its nearest ancestor that has one.
 int InodeProbe::visit_directories(const DirectoryPlan& plan, const DirectoryAction& action) {
-  absl::flat_hash_map<InodeId, std::size_t> child_counts;
-  for (const DirectoryPlan::Directory& directory : plan.directories) {
-    ++child_counts[directory.entry.parent_id];
-  }
-  absl::flat_hash_map<InodeId, ThreadDescriptor> parents;
-  for (const DirectoryPlan::Directory& directory : plan.directories) {
-    const auto& [parent_id, name] = directory.entry;
-    FileResult<ThreadDescriptor> descriptor =
-        directory.inode_id == kRootInodeId
-            ? ThreadDescriptor::adopt(syscall(SYS_dup, root_))
-            : open_entry(parents.at(parent_id).get(), name, directory.inode_id);
-    if (const int error = descriptor ? action(descriptor->get(), directory) : descriptor.error();
-        error != 0) {
+  constexpr std::size_t kMaxDescriptorCount = 64;
+  using Directory = DirectoryPlan::Directory;
+  absl::flat_hash_map<InodeId, const Directory*> visited;
+  absl::flat_hash_map<InodeId, ThreadDescriptor> descriptors;
+  for (const Directory& directory : plan.directories) {
+    visited.emplace(directory.inode_id, &directory);
+    std::vector<const Directory*> path;
+    InodeId ancestor_id = directory.inode_id;
+    for (; ancestor_id != kRootInodeId && !descriptors.contains(ancestor_id);
+         ancestor_id = path.back()->entry.parent_id) {
+      path.push_back(visited.at(ancestor_id));
+    }
+    int descriptor = ancestor_id == kRootInodeId ? root_ : descriptors.at(ancestor_id).get();
+    for (const Directory* step : path | std::views::reverse) {
+      FileResult<ThreadDescriptor> child = open_entry(descriptor, step->entry.name, step->inode_id);
+      if (!child) {
+        return child.error();
+      }
+      if (descriptors.size() == kMaxDescriptorCount) {
+        descriptors.clear();
+      }
+      descriptor = descriptors.emplace(step->inode_id, std::move(*child)).first->second.get();
+    }
+    if (const int error = action(descriptor, directory); error != 0) {
       return error;
-    }
-    if (--child_counts[parent_id] == 0) {
-      parents.erase(parent_id);
-    }
-    if (child_counts.contains(directory.inode_id)) {
-      parents.emplace(directory.inode_id, std::move(*descriptor));
     }
   }
   return 0;

@@ -35,15 +35,14 @@ InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, Prefetcher&
                         queue_request(inode_id);
                       }
                     },
-                .handle_timeout =
-                    [this] { page_reader_.expire_files(view_.list_open_files(), [] {}); }}),
+                .handle_timeout = [this] { page_reader_.expire_files(view_.list_open_files()); }}),
       interceptor_(ReadInterceptor::start(
           loop, probes.get_access(), std::bind_front(&InodeUpdater::synchronize_pages, this))) {}
 
 bool InodeUpdater::stop() {
   if (!std::exchange(is_stopping_, true)) {
     if (!file_system_.is_sealed()) {
-      page_reader_.expire_files(view_.list_open_files(), [] {});
+      page_reader_.expire_files(view_.list_open_files());
     }
     page_reader_.stop();
   }
@@ -83,10 +82,13 @@ void InodeUpdater::synchronize_inode(InodeId inode_id, bool has_confirmed,
       });
 }
 
-// The call cannot be failed with a useful errno, so after an error it is left to fail in its read.
-void InodeUpdater::synchronize_pages(InodeId inode_id, const std::function<void()>& callback) {
+// After an error the call is denied, because the kernel could answer it without a request.
+void InodeUpdater::synchronize_pages(InodeId inode_id, const std::function<void(bool)>& respond) {
   const auto complete = [=, this](const FileResult<FileStatus>& status) {
-    status ? callback() : page_reader_.expire_files({inode_id}, callback);
+    if (!status) {
+      file_system_.record_failed_call(status.error());
+    }
+    respond(status.has_value());
   };
   file_system_.confirm_tree([=, this](const FileResult<const FileTree*>& tree) {
     const FileResult<const Inode*> inode = find_inode(tree, inode_id);

@@ -10,6 +10,7 @@
 #include "fs/file_system.h"
 #include "fs/speculative_reader.h"
 #include "mount/change_watcher.h"
+#include "mount/direct_reader.h"
 #include "mount/fuse_session.h"
 #include "mount/kernel_view.h"
 #include "mount/page_reader.h"
@@ -45,6 +46,7 @@ class InodeUpdater {
   // Returns null if the kernel has refused one.
   [[nodiscard]] ReadInterceptor* get_interceptor() { return interceptor_.get(); }
   [[nodiscard]] SpeculativeReader& get_speculative_reader() { return speculative_reader_; }
+  [[nodiscard]] DirectReader& get_direct_reader() { return direct_reader_; }
   [[nodiscard]] KernelView& get_view() { return view_; }
   [[nodiscard]] PageReader& get_page_reader() { return page_reader_; }
 
@@ -56,7 +58,7 @@ class InodeUpdater {
 
   [[nodiscard]] FileResult<const Inode*> find_inode(const FileResult<const FileTree*>& tree,
                                                     InodeId inode_id) const;
-  void synchronize_pages(InodeId inode_id, const std::function<void()>& callback);
+  void synchronize_pages(InodeId inode_id, const std::function<void(bool)>& respond);
   Request& queue_request(InodeId inode_id);
   void requeue_request(InodeId inode_id);
   void start_next_update();
@@ -73,6 +75,7 @@ class InodeUpdater {
   KernelView view_;
   PageReader page_reader_;
   SpeculativeReader speculative_reader_;
+  DirectReader direct_reader_{speculative_reader_};
   ChangeWatcher watcher_;
   std::unique_ptr<ReadInterceptor> interceptor_;
   std::deque<InodeId> queued_ids_;  // The keys of queued_requests_, oldest first.

@@ -174,6 +174,7 @@ Time Mount::poll() {
 void Mount::report_errors() {
   const Result<void> failure = state_.file_system->check_failure();
   const std::optional<Error>& read_error = state_.file_system->get_last_error();
+  last_error_ = failure ? state_.file_system->get_call_error() : failure.error();
   if (failure && !read_error) {
     return;
   }
@@ -181,8 +182,7 @@ void Mount::report_errors() {
     evict_open_files(state_);
   }
   const Error& error = failure ? *read_error : failure.error();
-  if (!last_error_ || last_error_->code != error.code) {
-    last_error_ = error;
+  if (std::exchange(reported_code_, error.code) != error.code) {
     // The attachment may have ended before its deadline, or a pause may have extended a timeout.
     expire_attributes();
     error_handler_(error);

@@ -41,7 +41,8 @@ class Mount : private Poller {
   [[nodiscard]] bool is_connected() const;
   // Also true after `umount -l` while the mount is still in use. Reads the mount table.
   [[nodiscard]] bool is_detached() const { return state_.session->get_mount_point().is_detached(); }
-  // Returns the cause of the latest operation that failed because of the volume.
+  // Returns the error that has ended a writer, or else the cause of the latest call that failed
+  // because of the volume. Also valid after stop().
   [[nodiscard]] const std::optional<Error>& get_last_error() const { return last_error_; }
 
  private:
@@ -64,6 +65,7 @@ class Mount : private Poller {
   ErrorHandler error_handler_;
   MountState state_;
   std::optional<Error> last_error_;
+  std::optional<ErrorCode> reported_code_;  // Of the last call of error_handler_.
   std::size_t prefetch_bytes_ = 0;
   bool is_serving_ = false;
   bool has_evicted_pages_ = false;

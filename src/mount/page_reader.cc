@@ -6,7 +6,7 @@ namespace ramvol {
 
 void PageReader::read_pages(InodeId inode_id, std::uint64_t offset, std::size_t length,
                             FileCallback<Bytes> callback) {
-  if (expiry_count_ > 0 || is_stopping_) {
+  if (must_fail_reads(inode_id)) {
     callback(tl::unexpected(EIO));
     return;
   }
@@ -78,21 +78,27 @@ void PageReader::complete_read(std::uint64_t read_id, const FileResult<Bytes>& d
   }
 }
 
-void PageReader::fail_reads() {
-  for (const auto& [read_id, read] : std::exchange(reads_, {})) {
-    read.callback(tl::unexpected(EIO));
-  }
+bool PageReader::must_fail_reads(InodeId inode_id) const {
+  return is_stopping_ || expiring_ids_.contains(inode_id);
 }
 
-void PageReader::expire_files(std::vector<InodeId> inode_ids,
-                              const std::function<void()>& callback) {
+void PageReader::fail_reads() {
+  absl::erase_if(reads_, [this](const auto& pair) {
+    const bool must_fail = must_fail_reads(pair.second.inode_id);
+    if (must_fail) {
+      pair.second.callback(tl::unexpected(EIO));
+    }
+    return must_fail;
+  });
+}
+
+void PageReader::expire_files(std::vector<InodeId> inode_ids) {
   std::erase_if(inode_ids,
                 [this](InodeId inode_id) { return is_stopping_ || !view_.begin_expiry(inode_id); });
   if (inode_ids.empty()) {
-    callback();
     return;
   }
-  ++expiry_count_;
+  expiring_ids_.insert(inode_ids.begin(), inode_ids.end());
   fail_reads();
   probes_.submit_task(
       [inode_ids](InodeProbe& probe) {
@@ -102,11 +108,10 @@ void PageReader::expire_files(std::vector<InodeId> inode_ids,
         return 0;
       },
       [=, this](int /*error*/) {
-        --expiry_count_;
         for (const InodeId inode_id : inode_ids) {
+          expiring_ids_.erase(expiring_ids_.find(inode_id));
           view_.end_override(inode_id);
         }
-        callback();
       });
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <vector>
 
@@ -32,9 +33,9 @@ class PageReader {
   void read_pages(InodeId inode_id, std::uint64_t offset, std::size_t length,
                   FileCallback<Bytes> callback);
 
-  // Drops the pages of these files, so that each access needs a read. Until then the reads of all
+  // Drops the pages of these files, so that each access needs a read. Until then the reads of their
   // pages fail with EIO, because a drop waits for them.
-  void expire_files(std::vector<InodeId> inode_ids, const std::function<void()>& callback);
+  void expire_files(std::vector<InodeId> inode_ids);
 
   // Fails the reads that wait, and starts no further probe.
   void stop();
@@ -52,6 +53,7 @@ class PageReader {
   void truncate_file(std::uint64_t read_id, InodeId inode_id, std::uint64_t size);
   void complete_truncated_reads(InodeId inode_id, std::uint64_t kernel_size);
   void complete_read(std::uint64_t read_id, const FileResult<Bytes>& data);
+  [[nodiscard]] bool must_fail_reads(InodeId inode_id) const;
   void fail_reads();
 
   FileSystem& file_system_;
@@ -62,7 +64,7 @@ class PageReader {
   std::function<void(InodeId)> request_update_;
   absl::btree_map<std::uint64_t, Read> reads_;
   std::uint64_t next_read_id_ = 0;
-  std::size_t expiry_count_ = 0;
+  absl::btree_multiset<InodeId> expiring_ids_;
   bool is_stopping_ = false;
 };
 

@@ -5,49 +5,47 @@
 #include <sys/eventfd.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
-#include <charconv>
 
 #include "base/error.h"
 #include "base/thread_priority.h"
+#include "mount/thread_state.h"
 
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kMaxValueCount = 1024;  // A read of 0 bytes leaves its value behind.
-constexpr int kMaxStateReadCount = 100;
+// Bounds the records of ended threads. The calls of the last half as many events always keep
+// theirs.
+constexpr std::size_t kMaxCallCount = 16384;
 // Each event holds a descriptor, and the kernel denies the read if it cannot open one. The default
 // RLIMIT_NOFILE is 1,024. Further events wait in the kernel's queue.
 constexpr std::size_t kMaxHeldEventCount = 256;
 
-// Returns whether the thread waits in a call that goes on to send FUSE_READ. /proc says "running"
-// until the thread has begun to wait.
-bool is_in_direct_read(pid_t thread_id) {
-  const std::string path = fmt::format("/proc/{}/syscall", thread_id);
-  const FileResult<ThreadDescriptor> file =
-      ThreadDescriptor::adopt(syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY));
-  for (int count = 0; file && count < kMaxStateReadCount; ++count) {
-    std::array<char, 16> text{};
-    long number = -1;
-    if (syscall(SYS_pread64, file->get(), text.data(), text.size(), 0) <= 0 ||
-        std::from_chars(text.begin(), text.end(), number).ec == std::errc()) {
-      return number == SYS_read || number == SYS_pread64 || number == SYS_readv ||
-             number == SYS_preadv || number == SYS_preadv2;
-    }
-    std::this_thread::yield();
+// The request of an asynchronous read does not show its number of buffers.
+constexpr std::size_t kAssumedBufferCount = 16;
+constexpr int kDenialErrnoShift = 24;  // As in FAN_DENY_ERRNO.
+
+std::size_t count_buffers(pid_t thread_id, ReadKind kind) {
+  if (kind != ReadKind::kVectored) {
+    return kind == ReadKind::kScalar ? 1 : kAssumedBufferCount;
   }
-  return false;
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  return call ? std::clamp<std::uint64_t>(call->arguments[2], 1, UIO_MAXIOV) : UIO_MAXIOV;
 }
 
 }  // namespace
 
 std::unique_ptr<ReadInterceptor> ReadInterceptor::start(EventLoop& loop, const MountAccess& access,
                                                         Handler handler) {
+  // Only this class may choose the errno of a denial. Without O_NONBLOCK, opening the file of an
+  // event would wait for a lease whose holder waits for that event.
   const FileDescriptor group(fanotify_init(
-      FAN_CLASS_CONTENT | FAN_REPORT_TID | FAN_UNLIMITED_QUEUE | FAN_NONBLOCK | FAN_CLOEXEC,
-      O_RDONLY | O_LARGEFILE));
+      FAN_CLASS_PRE_CONTENT | FAN_REPORT_TID | FAN_UNLIMITED_QUEUE | FAN_NONBLOCK | FAN_CLOEXEC,
+      O_RDONLY | O_LARGEFILE | O_NONBLOCK));
   if (!group.is_valid()) {
     return nullptr;
   }
@@ -80,18 +78,23 @@ void ReadInterceptor::poll() {
   const std::vector<Event> events = std::exchange(new_events_, {});
   lock.unlock();
   for (const Event& event : events) {
-    handler_(event.inode_id, [this, descriptor = event.descriptor] {
+    handler_(event.inode_id, [this, descriptor = event.descriptor](bool is_allowed) {
       const std::scoped_lock resume_lock(mutex_);
-      resumed_descriptors_.push_back(descriptor);
+      responses_.emplace_back(descriptor, is_allowed);
       eventfd_write(wake_event_.get(), 1);
     });
   }
 }
 
-std::uint64_t ReadInterceptor::take_event_value(pid_t thread_id) {
+std::optional<InterceptedCall> ReadInterceptor::record_request(pid_t thread_id) {
   const std::scoped_lock lock(mutex_);
-  const auto node = values_by_thread_.extract(thread_id);
-  return node && !is_stopping_ ? node.mapped() : 0;
+  const auto entry = calls_by_thread_.find(thread_id);
+  if (entry == calls_by_thread_.end() || thread_id == 0 || is_stopping_) {
+    return std::nullopt;
+  }
+  const InterceptedCall call = entry->second;
+  entry->second.is_first_request = false;
+  return call;
 }
 
 bool ReadInterceptor::stop() {
@@ -127,8 +130,8 @@ int ReadInterceptor::serve_events() {
       eventfd_t count = 0;
       eventfd_read(wake_event_.get(), &count);
       const std::scoped_lock lock(mutex_);
-      for (const int descriptor : std::exchange(resumed_descriptors_, {})) {
-        allow_read(descriptor);
+      for (const auto& [descriptor, is_allowed] : std::exchange(responses_, {})) {
+        send_response(descriptor, is_allowed);
         --held_event_count_;
       }
     }
@@ -142,15 +145,20 @@ int ReadInterceptor::serve_events() {
 }
 
 void ReadInterceptor::handle_event(const fanotify_event_metadata& event) {
-  const bool is_direct_read = is_in_direct_read(event.pid);
+  const ReadKind kind = find_read_kind(event.pid);
+  const InterceptedCall call{.id = ++last_call_id_,
+                             .open_value = kind == ReadKind::kOther ? 0 : event_value_.load(),
+                             .max_buffer_count = count_buffers(event.pid, kind)};
   std::unique_lock lock(mutex_);
-  if (values_by_thread_.size() >= kMaxValueCount) {
-    values_by_thread_.clear();
+  if (calls_by_thread_.size() >= kMaxCallCount) {
+    absl::erase_if(calls_by_thread_, [&](const auto& entry) {
+      return entry.second.id + kMaxCallCount / 2 < call.id;
+    });
   }
-  values_by_thread_[event.pid] = is_direct_read ? event_value_.load() : 0;
+  calls_by_thread_[event.pid] = call;
   lock.unlock();
-  if (is_direct_read) {
-    allow_read(event.fd);
+  if (kind != ReadKind::kOther) {
+    send_response(event.fd, /*is_allowed=*/true);
     return;
   }
   struct statx status{};
@@ -161,11 +169,17 @@ void ReadInterceptor::handle_event(const fanotify_event_metadata& event) {
   loop_.wake();
 }
 
-// The descriptor is closed first, so that the caller can unmount right after its read.
-void ReadInterceptor::allow_read(int descriptor) const {
+// The descriptor is closed first, so that the caller can unmount right after its read. Before Linux
+// 6.14 a denial has no errno of its own, and gives EPERM.
+void ReadInterceptor::send_response(int descriptor, bool is_allowed) const {
   close_range(descriptor, descriptor, 0);
-  const fanotify_response response{.fd = descriptor, .response = FAN_ALLOW};
-  syscall(SYS_write, group_descriptor_, &response, sizeof(response));
+  const auto write_response = [&](std::uint32_t value) {
+    const fanotify_response response{.fd = descriptor, .response = value};
+    return syscall(SYS_write, group_descriptor_, &response, sizeof(response)) > 0;
+  };
+  if (is_allowed || !write_response(FAN_DENY | (EIO << kDenialErrnoShift))) {
+    write_response(is_allowed ? FAN_ALLOW : FAN_DENY);
+  }
 }
 
 }  // namespace ramvol

@@ -10,6 +10,7 @@
 #include <sys/fanotify.h>
 
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -17,10 +18,19 @@
 
 namespace ramvol {
 
+// The latest read of one thread, through any interface.
+struct InterceptedCall {
+  std::uint64_t id = 0;          // Unique, and not 0.
+  std::uint64_t open_value = 0;  // From set_event_value() for read(2) and its relatives, or else 0.
+  std::size_t max_buffer_count = 1;
+  bool is_first_request = true;
+};
+
 class ReadInterceptor {
  public:
-  // The read of `inode_id` continues after a call of `resume`.
-  using Handler = std::function<void(InodeId inode_id, std::function<void()> resume)>;
+  // The read of `inode_id` continues, or fails, after a call of `respond`.
+  using Handler =
+      std::function<void(InodeId inode_id, std::function<void(bool is_allowed)> respond)>;
 
   // Returns null if the kernel refuses, as it does without CAP_SYS_ADMIN in the initial user
   // namespace. `access` must outlive the result.
@@ -35,10 +45,10 @@ class ReadInterceptor {
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // This thread opens the file of each event. That must not drop its pages.
   [[nodiscard]] pid_t get_thread_id() const { return thread_->get_thread_id(); }
-  // The first must be called before the reply to each such open. The second returns the value from
-  // the open for the read(2) in which `thread_id` is, once, or else 0.
+  // Must be called before the reply to each such open.
   void set_event_value(std::uint64_t value) { event_value_ = value; }
-  std::uint64_t take_event_value(pid_t thread_id);
+  // Returns the call to which a direct FUSE_READ of the thread belongs.
+  std::optional<InterceptedCall> record_request(pid_t thread_id);
 
  private:
   struct Event {
@@ -52,20 +62,21 @@ class ReadInterceptor {
   [[nodiscard]] int mark_file_system(const MountAccess& access, int access_descriptor) const;
   int serve_events();
   void handle_event(const fanotify_event_metadata& event);
-  void allow_read(int descriptor) const;
+  void send_response(int descriptor, bool is_allowed) const;
 
   EventLoop& loop_;
   Handler handler_;
   int group_descriptor_ = -1;         // In the table of the helper thread.
   FileDescriptor wake_event_;         // Of the helper thread.
   std::size_t held_event_count_ = 0;  // Of the helper thread.
+  std::uint64_t last_call_id_ = 0;    // Of the helper thread.
   std::atomic<bool> is_ready_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<std::uint64_t> event_value_ = 0;
   std::mutex mutex_;  // For the next three members.
-  absl::flat_hash_map<pid_t, std::uint64_t> values_by_thread_;
+  absl::flat_hash_map<pid_t, InterceptedCall> calls_by_thread_;
   std::vector<Event> new_events_;
-  std::vector<int> resumed_descriptors_;
+  std::vector<std::pair<int, bool>> responses_;  // The arguments of send_response().
   std::unique_ptr<HelperThread> thread_;
 };
 

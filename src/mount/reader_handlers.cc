@@ -78,7 +78,7 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
     request.reply_error(EROFS);
     return;
   }
-  // With direct_io each read is exactly one request.
+  // With direct_io each read sends a request.
   fuse_file_info reply{};
   reply.direct_io = reply.noflush = 1;
   SpeculativeReader& reader = get_updater(request).get_speculative_reader();
@@ -106,8 +106,9 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
     get_updater(request).get_page_reader().read_pages(inode_id, offset, length, reply);
   } else {
     ReadInterceptor* interceptor = get_updater(request).get_interceptor();
-    get_updater(request).get_speculative_reader().read_file(
-        interceptor == nullptr ? 0 : interceptor->take_event_value(request.get_thread_id()),
+    const pid_t thread_id = request.get_thread_id();
+    get_updater(request).get_direct_reader().read_file(
+        thread_id, interceptor == nullptr ? std::nullopt : interceptor->record_request(thread_id),
         {inode_id, static_cast<std::uint64_t>(offset), length}, reply);
   }
 }

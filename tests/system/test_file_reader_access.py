@@ -7,7 +7,6 @@ import itertools
 import mmap
 import os
 import random
-import shutil
 import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -15,16 +14,16 @@ from pathlib import Path
 
 import pytest
 
-from harness.files import PROVIDE_FUSE, read_mapping, requires_root, switch_user
-from harness.front_ends import FrontEnd, mount_volume, run_front_end
-from harness.programs import RAMVOL, run_command
+from harness.files import read_mapping, requires_root, switch_user
+from harness.front_ends import mount_volume
+from harness.private_mounts import NOBODY, mount_privately
+from harness.programs import run_command
 from harness.waiting import wait_until
 
 pytestmark = requires_root
 
 PATHS = ["outer", "outer/file", "outer/inner", "outer/inner/file"]
 CLONE_NEWNS = 0x20000
-NOBODY = 65534
 container_state = {}  # Of the process that start_container() returns.
 
 
@@ -59,27 +58,6 @@ def test_permissions_follow_the_writer(cluster, writer, reader):
             assert results == get_access_results(writer.path)
         seen_results.update(results)
     assert seen_results == {True, False, "opened", "EACCES"}
-
-
-@contextlib.contextmanager
-def mount_privately(cluster, uid, *options):
-    """Mount the volume "files" as `uid`, in a mount namespace of its own."""
-    cluster.directory.chmod(0o755)
-    home = cluster.make_path("home")
-    for name in ("mount", "moved", "container"):
-        (home / name).mkdir(parents=True)
-    shutil.copy(RAMVOL, home)
-    shutil.copy(cluster.use_token("files", *options).config_path, home / "job.toml")
-    run_command("chown", "-R", uid, home)
-    process, log_path = cluster.spawn(
-        *PROVIDE_FUSE, "setpriv", f"--reuid={uid}", f"--regid={uid}", "--clear-groups",
-        "./ramvol", "--config", "job.toml", "mount", "files", "mount", *options,
-        program=Path("/usr/bin/env"), cwd=home,
-    )
-    mount_table = Path(f"/proc/{process.pid}/mountinfo")
-    front_end = FrontEnd(home / "mount", process, log_path)
-    with run_front_end(front_end, lambda path: f" {path} " in mount_table.read_text()):
-        yield front_end
 
 
 def enter_container(reader_pid, original, uid):

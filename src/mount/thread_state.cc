@@ -1,0 +1,66 @@
+#include "mount/thread_state.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <sstream>
+#include <string>
+#include <thread>
+
+#include "base/error.h"
+#include "mount/helper_thread.h"
+#include "mount/mount_users.h"
+
+namespace ramvol {
+namespace {
+
+constexpr int kMaxStateReadCount = 100;
+
+// Returns the text of /proc/TID/NAME once it contains `marker`, which it does not while the thread
+// is still running. Returns an empty string after a failure.
+std::string read_thread_file(pid_t thread_id, std::string_view name, std::string_view marker) {
+  static const bool is_usable = is_proc_of_own_namespace();
+  if (!is_usable) {
+    return {};
+  }
+  const std::string path = fmt::format("/proc/{}/{}", thread_id, name);
+  const FileResult<ThreadDescriptor> file =
+      ThreadDescriptor::adopt(syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 2048> buffer{};
+  for (int count = 0; file && count < kMaxStateReadCount; ++count) {
+    const long length = syscall(SYS_pread64, file->get(), buffer.data(), buffer.size(), 0);
+    if (length < 0) {
+      break;
+    }
+    if (const std::string_view text(buffer.data(), length); text.find(marker) != text.npos) {
+      return std::string(text);
+    }
+    std::this_thread::yield();
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<SystemCall> read_system_call(pid_t thread_id) {
+  std::istringstream text(read_thread_file(thread_id, "syscall", " 0x"));
+  SystemCall call;
+  text >> call.number >> std::hex;
+  for (std::uint64_t& argument : call.arguments) {
+    text >> argument;
+  }
+  return text ? std::optional(call) : std::nullopt;
+}
+
+// The compiler can inline vfs_readv into its two callers.
+ReadKind find_read_kind(pid_t thread_id) {
+  const std::string stack = read_thread_file(thread_id, "stack", "notify");
+  const auto has_frame = [&](std::string_view prefix) { return stack.find(prefix) != stack.npos; };
+  if (has_frame("] vfs_readv") || has_frame("] do_readv") || has_frame("] do_preadv")) {
+    return ReadKind::kVectored;
+  }
+  return has_frame("] vfs_read") ? ReadKind::kScalar : ReadKind::kOther;
+}
+
+}  // namespace ramvol

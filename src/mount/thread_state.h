@@ -1,0 +1,32 @@
+// What /proc shows of a caller's thread while it waits for the mount. Neither a FUSE request nor an
+// event of fanotify names its system call. These functions may run on a HelperThread.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+namespace ramvol {
+
+struct SystemCall {
+  long number = -1;
+  std::array<std::uint64_t, 3> arguments{};
+};
+
+// Returns nothing without the permission to trace the thread. The registers do not prove what the
+// thread waits for: a worker of io_uring has those of its creator, and io_uring also runs requests
+// while a thread returns from another call.
+std::optional<SystemCall> read_system_call(pid_t thread_id);
+
+enum class ReadKind : std::uint8_t {
+  kOther,     // Or unknown.
+  kScalar,    // read or pread.
+  kVectored,  // readv, preadv or preadv2.
+};
+
+// Returns the call on the kernel stack of a thread that waits for fanotify. Needs CAP_SYS_ADMIN.
+ReadKind find_read_kind(pid_t thread_id);
+
+}  // namespace ramvol

@@ -1,0 +1,49 @@
+"""A reader follows a writer that moves many directories which the reader has visited."""
+
+import contextlib
+import os
+import resource
+
+import pytest
+
+from harness.guest import scale_count
+from harness.system_calls import close_on_exit
+
+
+@pytest.fixture
+def mount_options():
+    return ("--async",)
+
+
+def move_directories(writer, reader, directory_count, target_count):
+    """Return the reader's path of the last directory."""
+    names = [str(index) for index in range(directory_count)]
+    targets = [f"target-{index % target_count}" for index in range(directory_count)]
+    with contextlib.ExitStack() as exit_stack:
+        root, reader_root = (
+            exit_stack.enter_context(close_on_exit(os.open(mount.path, os.O_RDONLY)))
+            for mount in (writer, reader)
+        )
+        for name in [*names, *targets[:target_count]]:
+            os.mkdir(name, dir_fd=root)
+        os.fsync(root)
+        for name in names:
+            os.stat(name, dir_fd=reader_root)
+        for name, target in zip(names, targets):
+            os.rename(name, f"{target}/{name}", src_dir_fd=root, dst_dir_fd=root)
+        os.fsync(root)
+    return reader.path / targets[-1] / names[-1]
+
+
+def test_update_needs_few_descriptors(writer, reader):
+    reader.process.rlimit(resource.RLIMIT_NOFILE, (128, 128))
+    assert move_directories(writer, reader, directory_count=2000, target_count=500).is_dir()
+
+
+@pytest.mark.long_fault
+def test_planning_an_update_takes_linear_time(writer, reader):
+    """The kernel's share of the update is system time. A scan for each name takes 8 s."""
+    path = move_directories(writer, reader, scale_count(40_000), target_count=1)
+    start_seconds = reader.process.cpu_times().user
+    assert path.is_dir()
+    assert reader.process.cpu_times().user - start_seconds < 2.5

@@ -1,0 +1,265 @@
+"""A read on a reader returns one current version of its file, or an error of that file."""
+
+import contextlib
+import errno
+import fcntl
+import itertools
+import mmap
+import os
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.async_reads import IOSQE_ASYNC, AioContext, LinkedRing
+from harness.files import MIB, assert_errno, read_mapping, requires_root
+from harness.front_ends import mount_volume
+from harness.guest import scale_count
+from harness.known_issues import mark_known_issue
+from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
+from harness.processes import pause_processes
+from harness.programs import run_command
+from harness.system_calls import close_on_exit
+from harness.waiting import FAILOVER_SECONDS, repeat_in_background, wait_until
+
+# Prints how many reads of 1 MiB, into buffers of the given sizes, mixed two writes.
+TORN_READ_SOURCE = """
+import itertools, mmap, os, sys
+memory, descriptor = memoryview(mmap.mmap(-1, 4 << 20)), os.open(sys.argv[1] + "/file", os.O_RDONLY)
+sizes = {sizes}
+offsets = itertools.accumulate([16] + [size + 16 for size in sizes])
+buffers = [memory[offset:offset + size] for offset, size in zip(offsets, sizes)]
+file, torn_count = open(descriptor, "rb", buffering=0), 0
+for _ in range({read_count}):
+    file.seek(0)
+    length = file.readinto(buffers[0]) if len(sizes) == 1 else os.readv(descriptor, buffers)
+    assert length == sum(sizes)
+    torn_count += buffers[0][0] != buffers[-1][-1]
+print(torn_count)
+"""
+
+
+def send_byte(descriptor, offset):
+    with open(os.devnull, "wb") as sink:
+        return os.sendfile(sink.fileno(), descriptor, offset, 1)
+
+
+@contextlib.contextmanager
+def overwrite_repeatedly(path):
+    """Each write replaces the whole file of 1 MiB, from a resident buffer."""
+    versions = itertools.cycle([bytes([value]) * MIB for value in range(16)])
+    with open(path, "wb", buffering=0) as file:
+        file.write(next(versions))
+        with repeat_in_background(lambda: os.pwrite(file.fileno(), next(versions), 0), interval=0):
+            yield
+
+
+@requires_root
+@pytest.mark.parametrize("uid, sizes", [
+    (0, "[1 << 20]"),
+    (0, "[1 << 19] * 2"),
+    (0, "[100] * 1024"),
+    (NOBODY, "[1 << 20]"),
+    pytest.param(NOBODY, "[100] * 1024", marks=mark_known_issue(
+        "without root, a readv that the kernel splits can mix two writes"
+    )),
+])
+def test_read_into_unaligned_buffers_sees_one_write(cluster, writer, uid, sizes):
+    source = TORN_READ_SOURCE.format(sizes=sizes, read_count=scale_count(300))
+    with (
+        overwrite_repeatedly(writer.path / "file"),
+        mount_privately(cluster, uid, "--read-only") as reader,
+    ):
+        assert int(run_python_as_owner(reader, source)) == 0
+
+
+@requires_root
+def test_asynchronous_read_into_an_unaligned_buffer_sees_one_write(writer, reader):
+    with (
+        overwrite_repeatedly(writer.path / "file"),
+        open(reader.path / "file", "rb") as file,
+        contextlib.closing(AioContext()) as context,
+    ):
+        for _ in range(scale_count(300)):
+            data = context.read_range(file.fileno(), MIB, 0)
+            assert (len(data), data[0]) == (MIB, data[-1])
+
+
+@requires_root
+@pytest.mark.parametrize("uid", [0, NOBODY])
+def test_next_call_is_not_taken_for_the_rest_of_a_split_read(cluster, writer, uid):
+    """The two calls send the requests of one read of 1 MiB. A FIFO orders the write."""
+    (writer.path / "file").write_bytes(bytes(MIB))
+    fifo_path = cluster.make_path("fifo")
+    os.mkfifo(fifo_path)
+    fifo_path.chmod(0o644)
+    source = f"""
+import mmap, os, sys
+file = open(sys.argv[1] + "/file", "rb", buffering=0)
+buffer = memoryview(mmap.mmap(-1, 1 << 20))[16:]
+assert file.readinto(buffer) == len(buffer)
+open("{fifo_path}").read()
+sys.stdout.buffer.write(file.read(16))
+"""
+    with mount_privately(cluster, uid, "--read-only") as reader, ThreadPoolExecutor(1) as executor:
+        future = executor.submit(run_python_as_owner, reader, source)
+        with open(fifo_path, "w"), open(writer.path / "file", "r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), b"n" * 16, MIB - 16)
+        assert future.result() == b"n" * 16
+
+
+@requires_root
+@pytest.mark.parametrize("read_flags", [0, IOSQE_ASYNC])
+def test_io_uring_read_is_current_while_its_thread_is_in_read(writer, reader, read_flags):
+    """The reader is paused, so the read reaches it before any notice of the append."""
+    with (
+        open(writer.path / "file", "wb", buffering=0) as output,
+        close_on_exit(os.open(reader.path / "file", os.O_RDONLY | os.O_NONBLOCK)) as descriptor,
+        contextlib.closing(LinkedRing(read_flags)) as ring,
+        ThreadPoolExecutor(1) as executor,
+    ):
+
+        def read_byte(offset):
+            ring.submit_read(descriptor, 1, offset, delay_ns=5_000_000)
+            return ring.wait_for_data()
+
+        for offset in range(10):
+            with pause_processes(reader.get_processes()):
+                output.write(b"x")
+                future = executor.submit(read_byte, offset)
+                time.sleep(0.02)
+            assert future.result() == b"x"
+
+
+@requires_root
+def test_sendfile_is_current_if_proc_belongs_to_another_pid_namespace(cluster, writer):
+    """The caller has the id of an outer process that waits in read."""
+    (writer.path / "file").write_bytes(bytes(1))
+    directory = cluster.make_path("input")
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as outer_process:
+        source = f"""
+import os
+with open("/proc/sys/kernel/ns_last_pid", "w") as last_pid:
+    last_pid.write("{outer_process.pid - 1}")
+if os.fork():
+    os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+output, file = os.open("{writer.path}/file", os.O_WRONLY), os.open("{directory}/file", os.O_RDONLY)
+pipe_output, pipe_input = os.pipe()
+for value in range(100):
+    os.pwrite(output, bytes([value]), 0)
+    os.sendfile(pipe_input, file, 0, 1)
+    assert os.read(pipe_output, 1) == bytes([value])
+"""
+        run_command(
+            "unshare", "--pid", "--fork", cluster.program, "run", "--volume",
+            f"files:{directory}:ro", "--", sys.executable, "-c", source, env=cluster.environment,
+        )
+
+
+@requires_root
+def test_end_of_file_is_not_reported_without_a_majority(cluster, writer, reader):
+    (writer.path / "file").write_bytes(b"data")
+    with (
+        open(reader.path / "file", "rb") as file,
+        contextlib.closing(AioContext()) as context,
+        ThreadPoolExecutor(2) as executor,
+        cluster.pause_daemons(*cluster.get_replica_nodes("files")[:2]),
+    ):
+        for future in [
+            executor.submit(send_byte, file.fileno(), MIB),
+            executor.submit(context.read_range, file.fileno(), 1, MIB),
+        ]:
+            with assert_errno(errno.EIO, errno.EPERM):
+                future.result()
+
+
+@requires_root
+def test_sendfile_of_a_deleted_file_fails_no_other_file(cluster):
+    cluster.create_volume("files", size=16 * MIB)
+    with (
+        mount_volume(cluster, "files") as writer,
+        mount_volume(cluster, "files", "--read-only") as reader,
+        contextlib.ExitStack() as exit_stack,
+    ):
+        contents = os.urandom(4 * MIB)
+        (writer.path / "fixture").write_bytes(contents)
+        stale_files = []
+        for index in range(10):
+            (writer.path / str(index)).write_bytes(bytes(MIB))
+            stale_files.append(exit_stack.enter_context(open(reader.path / str(index), "rb")))
+        for index in range(10):
+            (writer.path / str(index)).unlink()
+        with open(writer.path / "filler", "wb", buffering=0) as filler, assert_errno(errno.ENOSPC):
+            while True:
+                filler.write(bytes(MIB // 4))
+        executor = exit_stack.enter_context(ThreadPoolExecutor(2))
+        daemons = [cluster.get_daemon(name) for name in cluster.get_replica_nodes("files")]
+        for stale_file in stale_files:
+            with (
+                open(reader.path / "fixture", "rb") as file,
+                mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping,
+            ):
+                with pause_processes(daemons):  # The page read is sent just after the sendfile.
+                    sent = executor.submit(send_byte, stale_file.fileno(), 0)
+                    time.sleep(0.02)
+                    mapped = executor.submit(read_mapping, mapping)
+                    time.sleep(0.02)
+                assert mapped.result() == contents
+                with assert_errno(errno.EIO, errno.EPERM, errno.ESTALE):
+                    sent.result()
+
+
+@contextlib.contextmanager
+def hold_write_lease(path):
+    previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
+    try:
+        with close_on_exit(os.open(path, os.O_RDONLY)) as descriptor, ThreadPoolExecutor() as pool:
+            fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            try:
+                yield descriptor, pool
+            finally:
+                with contextlib.suppress(OSError):
+                    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+    finally:
+        signal.signal(signal.SIGIO, previous_handler)
+
+
+def test_read_under_a_write_lease_blocks_no_other_file(writer, reader):
+    for name in ("leased", "unrelated"):
+        (writer.path / name).write_bytes(b"data")
+    with hold_write_lease(reader.path / "leased") as (descriptor, executor):
+        executor.submit(os.read, descriptor, 4)
+        time.sleep(0.2)
+        assert executor.submit((reader.path / "unrelated").read_bytes).result(20) == b"data"
+
+
+@requires_root
+@mark_known_issue("on a reader that root has mounted, the holder of a write lease cannot read")
+def test_holder_of_a_write_lease_reads_its_file(writer, reader):
+    (writer.path / "file").write_bytes(b"data")
+    with hold_write_lease(reader.path / "file") as (descriptor, executor):
+        assert executor.submit(os.read, descriptor, 4).result(20) == b"data"
+
+
+@pytest.mark.parametrize("makes_call", [False, True])
+def test_run_reports_an_outage_only_if_it_failed_a_call(cluster, writer, makes_call):
+    (writer.path / "file").write_bytes(b"data")
+    assert writer.stop() == 0
+    directory = cluster.make_path("input")
+    source = (
+        "import os, sys; file = open(sys.argv[1]); print('ready', flush=True)\n"
+        "for line in sys.stdin: os.access(sys.argv[1], os.R_OK)"
+    )
+    process, log_path = cluster.spawn(
+        "run", "--volume", f"files:{directory}:ro", "--", sys.executable, "-c", source,
+        directory / "file", stdin=subprocess.PIPE, bufsize=0,
+    )
+    wait_until(lambda: "ready" in log_path.read_text(), "the command had opened the file")
+    with cluster.pause_daemons(*cluster.get_replica_nodes("files")[:2]):
+        process.stdin.write(b"\n" if makes_call else b"")
+        wait_until(lambda: "no_quorum" in log_path.read_text(), "the mount reported the outage")
+        process.stdin.close()
+        assert process.wait(3 * FAILOVER_SECONDS) == (6 if makes_call else 0)
