@@ -8,3 +8,8 @@ creation, `write`, `ftruncate` and `fallocate`. So `fchmod`, `fchown`, `futimens
 `test_only_changes_through_descriptor_are_deferred` no longer expects `fchmod` to return.
 
 Test: `test_change_by_path_waits_although_its_thread_has_the_file_open`.
+
+## Still open: `syncfs` and `umount`
+
+Both succeed without saving deferred changes. In Linux 7.3.11, `fuse_sync_fs` and `FUSE_DESTROY` reach a server only for `fuseblk` and virtiofs. `fuseblk` needs root and a block
+device for each mount, and was not tried. `ramvol unmount` and `fsync` do save. Test: `test_call_waits_for_deferred_changes`, which is expected to fail.

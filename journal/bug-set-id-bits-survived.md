@@ -12,3 +12,8 @@ In the default mode that answer came from memory, also for a user's `getxattr`. 
 The comparison with tmpfs has its caller with `CAP_DAC_OVERRIDE` and `CAP_FSETID` again, and an unchanged `chown` as its reference.
 
 Tests: `test_truncation_through_overlayfs_clears_the_set_id_bits`, `test_capability_query_of_a_user_is_confirmed` and `test_file_random.py`.
+
+## Still open
+
+`fuse_setattr` clears setgid only with group execute permission, and a request does not carry the caller's groups or capabilities. So setgid without it survives a write, and uid 0 lists
+`trusted.*`. Tests: `test_write_of_another_group_clears_setgid` and `test_trusted_attributes_are_listed_only_with_the_capability`, which are expected to fail.

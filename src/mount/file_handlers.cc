@@ -26,7 +26,7 @@ void handle_init(void* user_data, fuse_conn_info* connection) {
   connection->want = connection->capable & capabilities;
   connection->max_write = kMaxTransferBytes;
   // FUSE_RELEASE and the write-back of a page are background requests. Below this limit they stay
-  // in order with later requests, such as the rename of a file that was just unmapped.
+  // in order with later requests. The kernel may lower it: see WriteBackBarrier.
   connection->max_background = UINT16_MAX;
 }
 

@@ -20,6 +20,7 @@
 #include "mount/refused_writes.h"
 #include "mount/size_limiter.h"
 #include "mount/time_pusher.h"
+#include "mount/write_back_barrier.h"
 
 namespace ramvol {
 
@@ -73,6 +74,7 @@ struct MountState {
   std::unique_ptr<HolePuncher> hole_puncher;
   std::unique_ptr<SizeLimiter> size_limiter;
   std::unique_ptr<RefusedWrites> refused_writes;
+  std::unique_ptr<WriteBackBarrier> write_back_barrier;
 
   std::unique_ptr<FileSystem> file_system;  // Destroyed first: its callbacks reply to the session.
 };

@@ -94,9 +94,17 @@ bool FuseSession::handle_request() {
   if (header.opcode != FUSE_NOTIFY_REPLY) {
     affinity_.record_request(header);
   }
-  fuse_session_process_buf(session_, &buffer_);
+  if (filter_ == nullptr ||
+      !filter_->hold_request({static_cast<const std::byte*>(buffer_.mem), header.len})) {
+    fuse_session_process_buf(session_, &buffer_);
+  }
   affinity_.update_affinity();
   return true;
+}
+
+void FuseSession::handle_held_request(MutableBytes request) {
+  const fuse_buf buffer{.size = request.size(), .mem = request.data()};
+  fuse_session_process_buf(session_, &buffer);
 }
 
 // Fails only if the kernel has already dropped the inode or the mount.
@@ -158,7 +166,11 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
     std::memcpy(static_cast<char*>(parts[1].iov_base) + kRequestTimeoutOffset, &seconds,
                 sizeof(seconds));
   }
-  self.affinity_.record_reply(static_cast<const fuse_out_header*>(parts[0].iov_base)->unique);
+  const std::uint64_t request_id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
+  self.affinity_.record_reply(request_id);
+  if (self.filter_ != nullptr) {
+    self.filter_->record_reply(request_id);
+  }
   return writev(descriptor, parts, part_count);
 }
 

@@ -31,6 +31,15 @@ class FuseSession {
     std::chrono::seconds request_timeout{};
   };
 
+  class RequestFilter {
+   public:
+    virtual ~RequestFilter() = default;
+
+    // Returns true if it has copied `request`, and will pass it to handle_held_request().
+    virtual bool hold_request(Bytes request) = 0;
+    virtual void record_reply(std::uint64_t request_id) = 0;
+  };
+
   // `operations` receive `context` from get_context().
   static Result<std::unique_ptr<FuseSession>> mount(const Options& options,
                                                     const fuse_lowlevel_ops& operations,
@@ -46,6 +55,8 @@ class FuseSession {
 
   // Passes one request to the operations. Returns false if none is queued.
   bool handle_request();
+  void set_request_filter(RequestFilter& filter) { filter_ = &filter; }
+  void handle_held_request(MutableBytes request);
 
   // Makes the kernel ask for the attributes of `inode_id` again, and discard those in the
   // replies to its earlier requests. Does not wait.
@@ -82,6 +93,7 @@ class FuseSession {
   fuse_session* session_ = nullptr;
   fuse_buf buffer_{};
   WithdrawalCounter withdrawals_;
+  RequestFilter* filter_ = nullptr;
   std::optional<MountPoint> mount_point_;
   std::chrono::seconds request_timeout_{};
   bool is_init_pending_ = false;

@@ -187,6 +187,12 @@ FileResult<ThreadDescriptor> InodeProbe::open_writer_inode(InodeId inode_id, int
   return open_in_private_directory(inode_id, flags);
 }
 
+int InodeProbe::send_background_request() {
+  const FileResult<ThreadDescriptor> directory =
+      open_writer_inode(kPrivateSubdirectoryId, O_RDONLY | O_DIRECTORY);
+  return directory ? 0 : directory.error();
+}
+
 // syncfs only queues the write-backs, and the last request is queued behind them.
 int InodeProbe::write_back_pages() {
   const FileResult<ThreadDescriptor> directory =

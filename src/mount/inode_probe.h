@@ -52,6 +52,8 @@ class InodeProbe {
   // the end of the thread. The others call the first.
   int open_private_directory();
   int keep_private_directory();
+  // Queues a FUSE_RELEASEDIR of the private subdirectory behind all background requests.
+  int send_background_request();
   // Returns once the mount has received a FUSE_WRITE for each page that was dirty.
   int write_back_pages();
   // Like drop_pages(), with as many attempts as it takes. The mount has then received every

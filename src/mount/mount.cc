@@ -127,6 +127,9 @@ Result<void> Mount::start() {
     state_.hole_puncher = std::make_unique<HolePuncher>(*state_.file_system, *state_.file_probes);
     state_.size_limiter = std::make_unique<SizeLimiter>(state_.kernel_inodes, *state_.file_probes);
     state_.refused_writes = std::make_unique<RefusedWrites>(loop_, *state_.session);
+    state_.write_back_barrier = std::make_unique<WriteBackBarrier>(
+        *state_.session, state_.kernel_inodes, *state_.file_probes);
+    state_.session->set_request_filter(*state_.write_back_barrier);
   }
   if (state_.cache == KernelCache::kAllUntilDeadline) {
     state_.time_pusher.emplace(loop_, state_);
@@ -165,6 +168,7 @@ Time Mount::poll() {
   // The probes' completions and the handlers that they release start changes, so they come first.
   return std::min({state_.probes ? state_.probes->poll() : kNever,
                    state_.file_probes ? state_.file_probes->poll() : kNever,
+                   state_.write_back_barrier ? state_.write_back_barrier->poll() : kNever,
                    state_.time_pusher ? state_.time_pusher->poll() : kNever,
                    state_.file_system->poll(),
                    state_.inode_updater ? state_.inode_updater->poll() : kNever,
@@ -238,6 +242,7 @@ Result<void> Mount::unmount_directory() {
   state_.refuses_reads = true;
   if (state_.file_probes) {
     state_.file_probes->stop();
+    state_.write_back_barrier->stop();
   }
   if (state_.file_system->is_writer() && !is_unmounted() &&
       !std::exchange(has_evicted_pages_, true)) {

@@ -15,7 +15,7 @@ from harness.files import MIB, WRITER_MODES, assert_errno, punch_hole, read_mapp
 from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
 from harness.front_ends import mount_volume
 from harness.guest import requires_native_speed, scale_count
-from harness.processes import pause_processes
+from harness.mappings import pause_writer_after_copy
 from harness.waiting import wait_until
 
 PAGE_SIZE = 4096
@@ -114,43 +114,21 @@ def test_refused_write_into_a_hole_fails_only_that_call(cluster, small_writer):
 
 @pytest.mark.parametrize("is_mapped", [False, True])
 def test_write_that_is_killed_in_the_queue_leaves_no_bytes(cluster, writer, is_mapped):
-    """The source is a mapping of a paused mount, so the writer can be paused during the copy."""
-
-    def overwrite_file():
+    def overwrite_file(source):
         descriptor = os.open(path, os.O_RDWR if is_mapped else os.O_WRONLY)
         with mmap.mmap(descriptor, 0) if is_mapped else contextlib.nullcontext():
             os.pwrite(descriptor, source, 0)
 
-    with mount_volume(cluster, cluster.create_volume("other")) as other:
-        (other.path / "source").write_bytes(b"K" * MIB)
-    path, old_data = writer.path / "file", b"A" * MIB
-    path.write_bytes(old_data)
-    with mount_volume(cluster, "other", "--read-only") as other:
-        with open(other.path / "source", "rb") as file:
-            source = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
-        with source, open(path, "rb", buffering=0) as file:
-            with pause_processes(other.get_processes()):
-                pid = fork_call(overwrite_file)
-                wait_for_blocked_write(pid)
-                writer.process.suspend()
-            try:
-                wait_until(lambda: read_with_sendfile(file.fileno(), 1) == b"K", "it had copied")
-                os.kill(pid, signal.SIGKILL)
-                time.sleep(0.2)
-            finally:
-                writer.process.resume()
-            assert wait_for_exit_code(pid) == -signal.SIGKILL
-            os.fsync(file.fileno())
-            data = file.read()
+    path = writer.path / "file"
+    path.write_bytes(b"A" * MIB)
+    with open(path, "rb", buffering=0) as file:
+        with pause_writer_after_copy(cluster, writer, b"K" * MIB, overwrite_file) as pid:
+            os.kill(pid, signal.SIGKILL)
+            time.sleep(0.2)
+        assert wait_for_exit_code(pid) == -signal.SIGKILL
+        os.fsync(file.fileno())
+        data = file.read()
     assert set(data) == set(read_saved_file(cluster, writer, "file")) == set(b"A")
-
-
-def wait_for_blocked_write(pid):
-    def is_blocked():
-        with open(f"/proc/{pid}/wchan") as file:
-            return "folio_wait" in file.read()
-
-    wait_until(is_blocked, "the write waited for its source", interval=0.01)
 
 
 def test_every_byte_below_the_size_is_readable_beside_an_append(writer):

@@ -1,5 +1,6 @@
 """Calls on the writer that must behave as on a local disk, although FUSE hides their details."""
 
+import contextlib
 import ctypes
 import errno
 import os
@@ -12,6 +13,8 @@ import pytest
 
 from harness.files import WRITER_MODES, assert_errno, requires_root
 from harness.forked_calls import fork_call, wait_for_exit_code
+from harness.mappings import map_without_descriptor
+from harness.processes import pause_processes
 from harness.programs import run_command
 
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -91,3 +94,14 @@ def test_inotify_reports_no_call_of_the_mount_itself(writer):
         os.mknod(writer.path / "marker")
         event = watch.read(INOTIFY_EVENT.size + NAME_MAX + 1)
     assert event[INOTIFY_EVENT.size:].rstrip(b"\0") == b"marker"
+
+
+@requires_root
+def test_exit_code_is_0_after_umount_with_a_queued_release(writer):
+    (writer.path / "file").write_bytes(b"data")
+    with contextlib.ExitStack() as pause_stack:
+        with map_without_descriptor(writer.path / "file", 4):
+            time.sleep(0.3)
+            pause_stack.enter_context(pause_processes([writer.process]))
+        assert LIBC.umount(bytes(writer.path)) == 0
+    assert writer.process.wait(20) == 0

@@ -1,0 +1,20 @@
+# A marker overtook stores that were unmapped before it
+
+Found by an independent, model-run test of mounts without root on Linux 6.1 and 6.12. After a crash of the mount, the volume had an acknowledged marker, and lacked 8 to 17%
+of the stores that were unmapped before it.
+
+On those kernels `munmap` copies the dirty pages and only queues their write-backs, as background requests. The mount relied on its `max_background` of 65,535 to keep them ahead of later
+requests. But `process_init_limits` lowers that to about 300 for each GiB of RAM without root, and the rest wait in another queue.
+
+That queue keeps its order, and closing a directory is a background request. So once 128 background requests may have been unanswered while a file is mapped, changes wait until
+a probe has closed the private directory (`mount/write_back_barrier.cc`). That is at most one probe for each 128 reads, releases and write-backs, unless as many stay unanswered.
+
+Test: `test_marker_follows_more_unmapped_pages_than_the_kernel_sends_at_once`, which can fail only in `make test-kernels`.
+
+## Still open: a file that is being resized
+
+During a truncation, and briefly during another process's `fsync` or `close`, those kernels keep a file's write-backs in the inode (`fuse_set_nowrite`), where no barrier sees them.
+`fsync`, `close` and exit code 0 still wait for them. The mount could hold all changes from a truncation of a mapped file until the caller has released the inode's lock. That would leave the
+time before the request is read, and is not built.
+
+Test: `test_marker_follows_the_stores_to_a_file_that_another_process_extends`, which is expected to fail.

@@ -1,0 +1,52 @@
+"""Mappings with which a test forces the order of the kernel's requests."""
+
+import contextlib
+import ctypes
+import mmap
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from harness.cluster import Cluster
+from harness.forked_calls import fork_call
+from harness.front_ends import FrontEnd, mount_volume
+from harness.processes import pause_processes
+from harness.system_calls import LIBC
+from harness.waiting import wait_until
+
+
+@contextlib.contextmanager
+def map_without_descriptor(path: Path, size: int) -> Iterator[memoryview]:
+    """Python's mmap keeps a descriptor, whose close would wait for the write-backs."""
+    with open(path, "r+b") as file:
+        protection = mmap.PROT_READ | mmap.PROT_WRITE
+        address = LIBC.mmap(
+            None, ctypes.c_size_t(size), protection, mmap.MAP_SHARED, file.fileno(), ctypes.c_long()
+        )
+    yield memoryview((ctypes.c_char * size).from_address(address)).cast("B")
+    assert LIBC.munmap(ctypes.c_void_p(address), ctypes.c_size_t(size)) == 0
+
+
+def wait_until_blocked_in(pid: int, function_name: str) -> None:
+    path = Path(f"/proc/{pid}/wchan")
+    wait_until(lambda: function_name in path.read_text(), f"it was in {function_name}", 30, 0.01)
+
+
+@contextlib.contextmanager
+def pause_writer_after_copy(
+    cluster: Cluster, writer: FrontEnd, data: bytes, write: Callable[[mmap.mmap], object]
+) -> Iterator[int]:
+    """Yield the pid of a process in `write(data)`, whose request the paused `writer` has not read.
+
+    The source is a mapping of another mount, so pausing that mount stops the call at its copy."""
+    name = cluster.create_volume("source")
+    with mount_volume(cluster, name) as mount:
+        (mount.path / "file").write_bytes(data)
+    with mount_volume(cluster, name, "--read-only") as mount, contextlib.ExitStack() as exit_stack:
+        with open(mount.path / "file", "rb") as file:
+            source = exit_stack.enter_context(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY))
+        with pause_processes(mount.get_processes()):
+            pid = fork_call(lambda: write(source))
+            wait_until_blocked_in(pid, "folio_wait")
+            exit_stack.enter_context(pause_processes([writer.process]))
+        wait_until_blocked_in(pid, "request_wait_answer")
+        yield pid

@@ -1,0 +1,152 @@
+"""Mapped stores beside other calls, where kernels differ. `make test-kernels` shows the faults."""
+
+import contextlib
+import mmap
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.files import requires_root
+from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
+from harness.front_ends import mount_volume
+from harness.guest import scale_count
+from harness.known_issues import mark_known_issue
+from harness.mappings import map_without_descriptor, pause_writer_after_copy
+from harness.processes import kill_processes, pause_processes
+from harness.programs import run_command
+
+PAGE_SIZE = 4096
+
+
+def limit_background_requests(cluster, mount, limit):
+    directory = cluster.make_path("fusectl")
+    directory.mkdir()
+    run_command("mount", "-t", "fusectl", "none", directory)
+    try:
+        connection = directory / str(os.minor(mount.path.stat().st_dev))
+        (connection / "max_background").write_text(str(limit))
+    finally:
+        run_command("umount", directory)
+
+
+def read_saved_files(cluster, *names):
+    with mount_volume(cluster, "files", "--read-only") as reader:
+        return [(reader.path / name).read_bytes() for name in names]
+
+
+@requires_root
+def test_marker_follows_more_unmapped_pages_than_the_kernel_sends_at_once(cluster, writer):
+    """The kernel sets such a limit for a mount without root. Each change sets a time, in order."""
+
+    def unmap_and_write_marker():
+        mapping_stack.close()
+        marker.write(b"done")
+
+    page_count, stride = 1000, 2 * PAGE_SIZE
+    limit_background_requests(cluster, writer, 128)
+    for name in "01234":  # The first files raise the mount's share of the limit on dirty pages.
+        with open(writer.path / name, "wb") as file:
+            file.truncate(page_count * stride)
+        with open(writer.path / "marker", "wb", 0) as marker, ThreadPoolExecutor(1) as executor:
+            mapping_stack = contextlib.ExitStack()
+            memory = mapping_stack.enter_context(
+                map_without_descriptor(writer.path / name, page_count * stride)
+            )
+            assert not any(memory[::stride])
+            memory[::stride] = b"x" * page_count
+            with pause_processes([writer.process]):
+                future = executor.submit(unmap_and_write_marker)
+                time.sleep(1)
+            future.result()
+        with open(writer.path / name, "rb") as file:
+            os.fsync(file.fileno())
+            assert os.fstat(file.fileno()).st_mtime_ns <= os.stat(marker.name).st_mtime_ns
+
+
+@mark_known_issue("before Linux 6.16, a marker can overtake the stores to a file that is resized")
+def test_marker_follows_the_stores_to_a_file_that_another_process_extends(cluster, writer):
+    def store_and_write_marker():
+        with contextlib.suppress(OSError):
+            with map_without_descriptor(writer.path / "data", PAGE_SIZE) as memory:
+                assert memory[0]
+                time.sleep(2.7)
+                memory[:3] = b"new"
+            os.pwrite(marker.fileno(), b"new", 0)
+
+    def extend_file():
+        time.sleep(2)
+        with contextlib.suppress(OSError):
+            os.ftruncate(data.fileno(), 2 * PAGE_SIZE)
+
+    for name in ("data", "marker"):
+        (writer.path / name).write_bytes(b"old".ljust(PAGE_SIZE))
+    with contextlib.suppress(OSError), contextlib.ExitStack() as exit_stack:
+        data = exit_stack.enter_context(open(writer.path / "data", "r+b"))
+        marker = exit_stack.enter_context(open(writer.path / "marker", "r+b"))
+        pids = [fork_call(store_and_write_marker), fork_call(extend_file)]
+        time.sleep(1)
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            time.sleep(3)
+            kill_processes([writer.process])
+        assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
+    time.sleep(2)
+
+    saved_marker, saved_data = read_saved_files(cluster, "marker", "data")
+    assert (saved_marker[:3], saved_data[:3]) != (b"new", b"old")
+
+
+@mark_known_issue("on Linux 6.1 and 6.12, a killed write can erase unsaved stores in its page")
+@pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
+def test_killed_write_keeps_the_stores_in_its_page(cluster, writer):
+    def overwrite_repeatedly():
+        while True:
+            os.pwrite(file.fileno(), b"other bytes", 2000)
+
+    names = [str(index) for index in range(30)]
+    os.setpriority(os.PRIO_PROCESS, writer.process.pid, 19)  # So that requests wait in the queue.
+    for name in names:
+        with open(writer.path / name, "w+b", buffering=0) as file:
+            file.write(bytes(PAGE_SIZE))
+            pid = fork_call(overwrite_repeatedly)
+            with mmap.mmap(file.fileno(), 0) as mapping:
+                time.sleep(0.1)
+                mapping[0] = 1
+                os.kill(pid, signal.SIGKILL)
+                for index in range(1, 100):
+                    mapping[index] = 1
+                    os.pread(file.fileno(), 1, 0)
+                wait_for_exit_code(pid)
+            os.fsync(file.fileno())
+    assert {data[:100] for data in read_saved_files(cluster, *names)} == {b"\1" * 100}
+
+
+@mark_known_issue("on Linux 7.3.11, a write-back of its first page turns an append into zeros")
+def test_append_survives_a_write_back_before_the_mount_reads_it(cluster, writer):
+    with open(writer.path / "log", "a+b", buffering=0) as log:
+        log.write(b"head")
+        with mmap.mmap(log.fileno(), 0) as mapping:
+            assert mapping[:] == b"head"
+            with pause_writer_after_copy(cluster, writer, b"tail", log.write) as pid:
+                mapping[:1] = b"H"
+                unmap_pid = fork_call(mapping.close)
+                time.sleep(1)
+            assert [wait_for_exit_code(pid), wait_for_exit_code(unmap_pid)] == [0, 0]
+        os.fsync(log.fileno())
+    assert read_saved_files(cluster, "log") == [b"Headtail"]
+
+
+@mark_known_issue("on Linux 7.3.11, a write-back of its first page turns an append into zeros")
+def test_appends_survive_stores_to_earlier_records(cluster, writer):
+    def mark_last_record():
+        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[-1] = ord("C")
+
+    path, record = writer.path / "log", b"x" * 37
+    path.write_bytes(record)
+    with open(path, "ab", buffering=0) as log, repeat_in_processes(mark_last_record, 1):
+        for _ in range(scale_count(4000)):
+            log.write(record)
+    assert read_saved_files(cluster, "log")[0].count(0) == 0

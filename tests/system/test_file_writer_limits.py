@@ -1,0 +1,154 @@
+"""Promises of the writer's mount that the kernel's FUSE interface does not let it keep yet."""
+
+import contextlib
+import ctypes
+import itertools
+import os
+import signal
+import stat
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
+import pytest
+
+from harness.files import MIB, requires_root, switch_user
+from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
+from harness.front_ends import mount_volume
+from harness.guest import scale_count
+from harness.known_issues import mark_known_issue
+from harness.processes import kill_processes
+from harness.programs import run_command
+from harness.system_calls import LIBC, check_result
+
+PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
+WRITEV_NUMBER = {"x86_64": "20", "aarch64": "66"}.get(os.uname().machine)
+
+asynchronous = pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
+
+
+@mark_known_issue("syncfs and umount succeed without saving deferred changes")
+@requires_root
+@asynchronous
+@pytest.mark.parametrize("call_name", ["syncfs", "umount"])
+def test_call_waits_for_deferred_changes(cluster, writer, call_name):
+    def save_changes():
+        if call_name == "umount":
+            check_result(LIBC.umount(bytes(writer.path)))
+        else:
+            with open(writer.path / "file") as file:
+                check_result(LIBC.syncfs(file.fileno()))
+
+    with ThreadPoolExecutor(1) as executor:
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            (writer.path / "file").write_bytes(bytes(MIB))
+            time.sleep(0.2)
+            future = executor.submit(save_changes)
+            assert not wait([future], timeout=1).done or future.exception()
+
+
+@mark_known_issue("the kernel splits an unaligned write, so a reader can see a part of it")
+def test_reader_sees_all_or_nothing_of_an_unaligned_write(writer, reader):
+    offset, length, values = 100, 8192, itertools.cycle(range(1, 256))
+
+    def overwrite_range():
+        os.pwrite(output.fileno(), bytes([next(values)]) * length, offset)
+
+    with open(writer.path / "file", "wb") as output:
+        output.truncate(2 * length)
+        with open(reader.path / "file", "rb") as file, repeat_in_processes(overwrite_range, 1):
+            for _ in range(scale_count(2000)):
+                assert len(set(os.pread(file.fileno(), length, offset))) == 1
+
+
+@mark_known_issue("a read on the writer can see a part of a concurrent write")
+@asynchronous
+def test_writer_sees_all_or_nothing_of_a_write(writer):
+    versions = itertools.cycle([b"a" * MIB, b"b" * MIB])
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.write(next(versions))
+        with repeat_in_processes(lambda: os.pwrite(file.fileno(), next(versions), 0), 1):
+            for _ in range(scale_count(3000)):
+                data = os.pread(file.fileno(), MIB, 0)
+                assert data[0] == data[-1]
+
+
+@mark_known_issue("stat can return a file's previous times while the kernel refreshes them")
+@asynchronous
+def test_stat_never_returns_the_time_before_a_write(writer):
+    path = writer.path / "file"
+    path.touch()
+    with repeat_in_processes(path.stat, 2):
+        for _ in range(scale_count(3000)):
+            os.utime(path, (1, 1))
+            path.write_bytes(b"data")
+            assert path.stat().st_mtime > 1
+
+
+@mark_known_issue("a write keeps the setgid bit of a file that its group may not execute")
+@requires_root
+def test_write_of_another_group_clears_setgid(writer):
+    with open(writer.path / "file", "wb", buffering=0) as file:
+        os.fchmod(file.fileno(), 0o2666)
+        with switch_user(1001, 1001):
+            file.write(b"data")
+    assert stat.S_IMODE((writer.path / "file").stat().st_mode) == 0o666
+
+
+@mark_known_issue("uid 0 lists the names of trusted attributes without CAP_SYS_ADMIN")
+@requires_root
+def test_trusted_attributes_are_listed_only_with_the_capability(writer):
+    os.setxattr(writer.path, "trusted.name", b"value")
+    source = "import os, sys; print(os.listxattr(sys.argv[1]))"
+    command = ("setpriv", "--bounding-set=-sys_admin", "/usr/bin/python3", "-c", source)
+    assert run_command(*command, writer.path).stdout == b"[]\n"
+
+
+def call_ptrace(request, pid):
+    check_result(LIBC.ptrace(request, pid, None, ctypes.c_void_p()))
+
+
+def run_until_fuse_reply(pid):
+    """Leave the traced thread at the entry of its next write to /dev/fuse."""
+    while True:
+        call_ptrace(PTRACE_SYSCALL, pid)
+        os.waitpid(pid, 0)
+        number, descriptor, *_ = Path(f"/proc/{pid}/syscall").read_text().split()
+        if number == WRITEV_NUMBER:
+            if os.readlink(f"/proc/{pid}/fd/{int(descriptor, 16)}") == "/dev/fuse":
+                return
+
+
+@mark_known_issue("an answer that a pause has delayed stays cached on a lapsed writer")
+@pytest.mark.long_fault
+@requires_root
+@asynchronous
+def test_lapsed_writer_caches_no_reply_that_a_pause_has_delayed(cluster, writer):
+    def find_marker():
+        with contextlib.suppress(OSError):
+            os.fstat(directory)  # The request whose reply is delayed.
+        try:
+            os.stat("marker", dir_fd=directory)
+        except OSError as error:
+            assert not isinstance(error, FileNotFoundError)
+
+    (writer.path / "build").mkdir()
+    directory, pid = os.open(writer.path / "build", os.O_PATH), writer.process.pid
+    try:
+        assert not (writer.path / "build/marker").exists()
+        os.mknod(writer.path / "build/other")  # Invalidates the attributes of the directory.
+        time.sleep(0.5)
+        call_ptrace(PTRACE_SEIZE, pid)
+        call_ptrace(PTRACE_INTERRUPT, pid)
+        os.waitpid(pid, 0)
+        query_pid = fork_call(find_marker)
+        run_until_fuse_reply(pid)
+        os.kill(pid, signal.SIGSTOP)
+        with mount_volume(cluster, "files", "--wait", "30s") as successor:
+            (successor.path / "build/marker").touch()
+        call_ptrace(PTRACE_DETACH, pid)  # It completes the reply, and then SIGSTOP stops it.
+        time.sleep(1)
+    finally:
+        kill_processes([writer.process])
+        os.close(directory)
+    assert wait_for_exit_code(query_pid) == 0
