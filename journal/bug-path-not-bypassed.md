@@ -10,6 +10,6 @@ which refuse to forward. The links of copies knew no other node.
 
 **Fix.** A probe and its answer carry 9 KiB of padding, except on a saturated link, where that caused expiries in `CappedLink.*`.
 An older daemon does not pad its answer. Every other round of probes prefers suggested proxies: the volume's members on a client,
-and for a copy the proxy through which the leader reaches its target.
+and for a copy the proxy of the link between its target and the leader.
 
 **Test.** `PartialFault.APath*` and `ProxySelection.*`.

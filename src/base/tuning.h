@@ -91,6 +91,7 @@ struct Tuning {
   // Log limits of one replica, in pages of payload (an entry counts as at least one).
   std::uint64_t max_uncommitted_pages = 4096;
   std::uint64_t max_follower_lag_pages = 8192;  // Beyond it, a responsive voter throttles writes.
+  std::uint64_t max_link_lag_pages = 8192;      // The same, for its node over all groups.
   std::uint64_t max_retained_pages = 65536;     // Beyond it, a silent member needs copy passes.
   std::uint64_t min_retained_pages = 32;        // What each log may hold when the pool is full.
   // How long a write waits for followers that its quorum does not need. Then it is appended anyway.

@@ -210,10 +210,12 @@ TreeSize JournalWriter::get_used_size() {
 // Only beside a transaction: a batch of its own could fail a mount that has nothing to save.
 void JournalWriter::update_usage_record() {
   const std::uint64_t used_bytes = get_used_size().page_count * kPageSize;
-  const UsageRecord record{
-      .inherited_bytes = get_tree().get_inherited_page_count() * kPageSize,
-      .reclaimable_bytes = get_tree().get_page_count() * kPageSize - used_bytes,
-      .min_used_bytes = used_bytes / kMiB * kMiB};
+  const std::uint64_t reclaimable_bytes = get_tree().get_page_count() * kPageSize - used_bytes;
+  const UsageRecord record{.inherited_bytes = get_tree().get_inherited_page_count() * kPageSize,
+                           .reclaimable_bytes = reclaimable_bytes,
+                           .min_used_bytes = used_bytes / kMiB * kMiB,
+                           .writer_term = WriterTerm{channel_.get_info().writer_term},
+                           .reclaimable_bytes_copy = reclaimable_bytes};
   if (std::exchange(usage_record_, record) != record) {
     pipeline_.add_change(
         {{make_stream_write(kSuperblockStreamId, kUsageRecordOffset, get_record_bytes(record))}});

@@ -29,9 +29,21 @@ bool Leader::can_append(std::size_t piece_count) const {
 
 bool Leader::can_commit() const {
   return replicators_.has_quorum([&](const Replicator& replicator) {
-    const Progress& progress = replicator.get_progress();
-    return progress.mode == Progress::Mode::kStream && progress.is_responsive(state_.context);
+    return replicator.get_progress().takes_entries(state_.context);
   });
+}
+
+Incarnation Leader::find_only_follower() const {
+  Incarnation node;
+  int count = 0;
+  for (const Replicator& replicator : replicators_) {
+    if (replicator.get_member().is_voter() &&
+        replicator.get_progress().takes_entries(state_.context)) {
+      node = replicator.get_member().incarnation;
+      ++count;
+    }
+  }
+  return count == 1 ? node : Incarnation{};
 }
 
 bool Leader::is_quorum_waiting() const {

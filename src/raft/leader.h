@@ -41,6 +41,8 @@ class Leader {
   // Returns whether a quorum takes entries.
   [[nodiscard]] bool can_commit() const;
 
+  // Returns the node of the only other voter that takes entries, or none.
+  [[nodiscard]] Incarnation find_only_follower() const;
   // Returns whether uncommitted entries wait for their turn on every link that a quorum could use.
   [[nodiscard]] bool is_quorum_waiting() const;
 

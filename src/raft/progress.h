@@ -33,6 +33,10 @@ struct Progress {
            context.get_running_time() - response_time < context.tuning.election_timeout;
   }
 
+  [[nodiscard]] bool takes_entries(const RaftContext& context) const {
+    return mode == Mode::kStream && is_responsive(context);
+  }
+
   // On a saturated link, streamed entries wait for seconds behind those of other groups, and only
   // heartbeats show that the member runs. One that rejects entries or copies has no such queue.
   [[nodiscard]] bool is_advancing(const RaftContext& context) const {

@@ -24,6 +24,7 @@ struct RaftContext {
   HedgeDelay hedge_delay{tuning};
   // The lowest node whose periodic heartbeat has arrived since the last poll.
   std::optional<Member> heartbeat_sender;
+  absl::flat_hash_map<Incarnation, std::shared_ptr<std::uint64_t>> link_lag_pages;  // See LinkLag.
   std::vector<Bytes> payload_parts;  // Scratch space for one send.
 
   // Failure detection uses this time, which leaves out the daemon's own stalls.
@@ -37,6 +38,15 @@ struct RaftContext {
   // Returns the start of a counter whose values exceed those of every earlier daemon.
   static constexpr int kGenerationShift = 40;
   [[nodiscard]] std::uint64_t get_generation_base() const { return generation << kGenerationShift; }
+
+  std::shared_ptr<std::uint64_t> acquire_link_lag_pages(Incarnation node) {
+    if (!link_lag_pages.contains(node)) {
+      absl::erase_if(link_lag_pages,
+                     [](const auto& entry) { return entry.second.use_count() == 1; });
+      link_lag_pages[node] = std::make_shared<std::uint64_t>(0);
+    }
+    return link_lag_pages[node];
+  }
 
   Duration generate_duration(Duration minimum, Duration maximum) {
     return minimum + Duration(runtime.generate_random() % ((maximum - minimum).count() + 1));

@@ -20,7 +20,24 @@ constexpr int kMaxRejectedStreamsPerTick = 3;
 Replicator::Replicator(const RaftState& state, const Member& member)
     : state_(&state),
       progress_{.member = member, .response_time = state.context.get_running_time()},
-      next_index_(state.store.log.get_last_index() + 1) {}
+      next_index_(state.store.log.get_last_index() + 1),
+      link_lag_(state.context.acquire_link_lag_pages(member.incarnation)) {}
+
+bool Replicator::is_throttling() const {
+  const Tuning& tuning = state_->context.tuning;
+  return throttle_.is_active(progress_, *state_) ||
+         (link_lag_.get_total_pages() > tuning.max_link_lag_pages &&
+          link_lag_.get_pages() > tuning.max_standby_lag_pages &&
+          progress_.is_advancing(state_->context));
+}
+
+void Replicator::update_link_lag() {
+  const LogIndex match_index = progress_.match_index;
+  link_lag_.set_pages(progress_.mode == Mode::kStream
+                          ? state_->store.log.count_pages(
+                                match_index, std::max(match_index, state_->get_commit_index()))
+                          : 0);
+}
 
 bool Replicator::is_steady() const {
   return progress_.member.is_voter() && progress_.mode == Mode::kStream && !is_paused_ &&
@@ -49,6 +66,7 @@ void Replicator::record_append() {
   if (progress_.match_index + 1 == index) {  // Until now it had nothing to store.
     progress_.advance_time = state_->context.get_running_time();
   }
+  update_link_lag();
   throttle_.record_append(log.count_pages(index - 1, index), is_throttling());
 }
 
@@ -69,6 +87,7 @@ std::optional<LogIndex> Replicator::handle_response(const RaftMessage& message) 
   } else {
     handle_match(message.get_body<AppendMatch>().match_index);
   }
+  update_link_lag();
   return std::nullopt;
 }
 

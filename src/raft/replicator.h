@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "raft/lag_throttle.h"
+#include "raft/link_lag.h"
 #include "raft/progress.h"
 #include "raft/relay_route.h"
 
@@ -33,7 +34,7 @@ class Replicator {
                ? next_index_ - 1
                : 0;
   }
-  [[nodiscard]] bool is_throttling() const { return throttle_.is_active(progress_, *state_); }
+  [[nodiscard]] bool is_throttling() const;
   [[nodiscard]] bool is_throttle_exhausted() const {
     return throttle_.is_exhausted() && is_throttling();
   }
@@ -64,6 +65,7 @@ class Replicator {
   void handle_copy_report(const CopyReport& report, std::uint32_t copied_page_count);
   std::optional<LogIndex> handle_rejection(const AppendRejection& rejection, bool cannot_store);
   void handle_match(LogIndex match_index);
+  void update_link_lag();
   void record_advance(std::uint64_t stored_pages);
 
   [[nodiscard]] RaftMessage create_append(const Append& append) const;
@@ -85,6 +87,7 @@ class Replicator {
       false;  // Until the next tick: it could not store an entry, or rejects too many.
   int rejected_stream_count_ = 0;  // Since the last tick.
   LagThrottle throttle_;
+  LinkLag link_lag_;
   RelayRoute relay_;
 };
 

@@ -95,8 +95,14 @@ std::optional<std::uint64_t> CopyTarget::send_request() {
       .floor_index = store_.copy_state->floor_index,
       .first_key = get_first_key()};
   const ConnectionId connection_id = context_.copy_links.acquire_connection(get_source());
-  if (const auto& proxy_address = raft_.get_follower()->get_proxy_address()) {
-    context_.copy_links.suggest_proxy(source_node_, *proxy_address);
+  // Either side may have opened the link to the leader.
+  const Follower& follower = *raft_.get_follower();
+  for (const auto& proxy_address :
+       {follower.get_proxy_address(),
+        raft_context.peers.find_proxy_address(follower.get_leader().incarnation)}) {
+    if (proxy_address) {
+      context_.copy_links.suggest_proxy(source_node_, *proxy_address);
+    }
   }
   raft_context.runtime.send(connection_id, FrameType::kCopyRequest, {get_record_bytes(request)},
                             {});

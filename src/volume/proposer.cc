@@ -163,10 +163,17 @@ void Proposer::set_waiting_write_bytes(ConnectionId connection_id, std::size_t s
 }
 
 void Proposer::return_stalled_tickets() {
-  if (const Leader* leader = raft_.get_leader();
-      !appended_requests_.empty() && leader != nullptr && !leader->can_commit()) {
-    for (AppendedRequest& request : appended_requests_) {
+  const Leader* leader = raft_.get_leader();
+  if (appended_requests_.empty() || leader == nullptr) {
+    return;
+  }
+  const bool can_commit = leader->can_commit();
+  const Incarnation follower = leader->find_only_follower();
+  for (AppendedRequest& request : appended_requests_) {
+    if (!can_commit) {
       context_.write_admission.return_ticket(request.ticket, std::nullopt);
+    } else if (follower != Incarnation{}) {
+      context_.write_admission.move_ticket(request.ticket, follower);
     }
   }
 }
@@ -260,7 +267,8 @@ bool Proposer::append_proposal(Proposal proposal) {
     if (!leader.can_commit()) {
       return false;
     }
-    ticket = context_.write_admission.admit_write(flow_, proposal.payload.size(),
+    ticket = context_.write_admission.admit_write(flow_, leader.find_only_follower(),
+                                                  proposal.payload.size(),
                                                   context_.get_spare_log_bytes());
   }
   if (!ticket) {

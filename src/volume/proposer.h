@@ -46,7 +46,8 @@ class Proposer {
 
   [[nodiscard]] bool is_waiting_for_admission() const { return is_waiting_for_admission_; }
 
-  // Keeps a group that cannot commit from holding up the writes of others.
+  // Keeps a group that cannot commit, or only through one follower, from holding up the writes of
+  // others.
   void return_stalled_tickets();
 
   // Sends back every request of a leadership that has ended. Call it before applying any entry.

@@ -342,6 +342,14 @@ void Replica::load_usage_record() {
                         ? UsageRecord{}
                         : load_record<UsageRecord>(
                               store_.pages.get_page(entry->page_id).subspan(kUsageRecordOffset));
+    const VolumeState& state = store_.get_volume_state();
+    const WriterRecord& writer =
+        state.writer.last_sequence > 0 ? state.writer : state.previous_writer;
+    if (usage_record_.writer_term != WriterTerm{} && writer.last_sequence > 0 &&
+        usage_record_.writer_term < writer.term &&
+        usage_record_.reclaimable_bytes == usage_record_.reclaimable_bytes_copy) {
+      usage_record_.reclaimable_bytes = 0;
+    }
   }
 }
 

@@ -35,7 +35,7 @@ struct VolumeContext {
   std::uint64_t log_pages = 0;
   std::size_t waiting_bytes = 0;  // Of the requests that wait on the heap.
   absl::flat_hash_map<ConnectionId, std::size_t> waiting_write_bytes;  // Has no zero values.
-  WriteAdmission write_admission{raft.runtime, raft.flow, raft.tuning.flow.admission_window};
+  WriteAdmissionSet write_admission{raft.runtime, raft.flow, raft.tuning.flow.admission_window};
   std::uint64_t copy_request_count = 0;
   std::deque<VolumeId> waiting_copy_targets;  // Each waits for its turn to request a chunk.
   std::uint64_t applied_write_count = 0;

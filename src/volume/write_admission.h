@@ -2,6 +2,8 @@
 // entries before it, so load that the links cannot carry must wait before the log.
 #pragma once
 
+#include <map>
+
 #include "link/delay_window.h"
 #include "link/flow_controller.h"
 
@@ -11,7 +13,8 @@ class WriteAdmission {
  public:
   struct Ticket {
     std::uint64_t payload_bytes = 0;
-    std::uint64_t admitted_bytes = 0;  // Of the node, up to this write.
+    std::uint64_t admitted_bytes = 0;  // Of the window, up to this write.
+    Incarnation follower;              // Of the window. See WriteAdmissionSet.
   };
 
   WriteAdmission(Runtime& runtime, const FlowController& flow, const WindowTuning& tuning)
@@ -25,7 +28,17 @@ class WriteAdmission {
     if (!flows_.acquire_turn(flow, payload_bytes, has_space())) {
       return std::nullopt;
     }
-    return Ticket{payload_bytes, admitted_bytes_ += payload_bytes};
+    return issue_ticket(payload_bytes);
+  }
+
+  [[nodiscard]] WriteAdmission create_empty_copy() const {
+    WriteAdmission copy(runtime_, flow_, tuning_);
+    copy.limit_bytes_ = limit_bytes_;
+    return copy;
+  }
+
+  Ticket issue_ticket(std::uint64_t payload_bytes) {
+    return {payload_bytes, admitted_bytes_ += payload_bytes};
   }
 
   // `commit_time` is the time from the append until the commit, if there was one.
@@ -36,10 +49,13 @@ class WriteAdmission {
     admitted_bytes_ -= std::exchange(ticket.payload_bytes, 0);
   }
 
-  void finish_poll() {
-    if (flows_.finish_poll() != TrafficClass::kNone && has_space()) {
+  // Returns whether any write is admitted or waits.
+  bool finish_poll() {
+    const bool is_waiting = flows_.finish_poll() != TrafficClass::kNone;
+    if (is_waiting && has_space()) {
       runtime_.request_poll();
     }
+    return is_waiting || admitted_bytes_ > 0;
   }
 
  private:
@@ -57,6 +73,65 @@ class WriteAdmission {
   std::uint64_t admitted_bytes_ = 0;
   std::uint64_t spare_bytes_ = 0;
   FairQueue flows_{FlowTuning::kTurnSlackBytes};
+};
+
+// The groups that can commit only through one follower share a window of that follower, so that its
+// slow link does not hold up the other groups. Those share the node's window.
+class WriteAdmissionSet {
+ public:
+  using Ticket = WriteAdmission::Ticket;
+
+  WriteAdmissionSet(Runtime& runtime, const FlowController& flow, const WindowTuning& tuning)
+      : flow_(flow), node_window_(runtime, flow, tuning) {}
+
+  // `follower` is none for the node's window, which alone applies while the node's own link is
+  // full.
+  std::optional<Ticket> admit_write(Flow& flow, Incarnation follower, std::uint64_t payload_bytes,
+                                    std::uint64_t spare_bytes) {
+    if (flow_.is_congested()) {
+      follower = {};
+    }
+    auto ticket = get_window(follower).admit_write(flow, payload_bytes, spare_bytes);
+    if (ticket) {
+      ticket->follower = follower;
+    }
+    return ticket;
+  }
+
+  void return_ticket(Ticket& ticket, std::optional<Duration> commit_time) {
+    if (ticket.payload_bytes > 0) {
+      get_window(ticket.follower).return_ticket(ticket, commit_time);
+    }
+  }
+
+  // For a write whose group has lost a follower since its admission.
+  void move_ticket(Ticket& ticket, Incarnation follower) {
+    if (const std::uint64_t payload_bytes = ticket.payload_bytes;
+        payload_bytes > 0 && ticket.follower != follower && !flow_.is_congested()) {
+      return_ticket(ticket, std::nullopt);
+      ticket = get_window(follower).issue_ticket(payload_bytes);
+      ticket.follower = follower;
+    }
+  }
+
+  void finish_poll() {
+    node_window_.finish_poll();
+    for (auto window = follower_windows_.begin(); window != follower_windows_.end();) {
+      window = window->second.finish_poll() ? std::next(window) : follower_windows_.erase(window);
+    }
+  }
+
+ private:
+  WriteAdmission& get_window(Incarnation follower) {
+    return follower == Incarnation{}
+               ? node_window_
+               : follower_windows_.try_emplace(follower, node_window_.create_empty_copy())
+                     .first->second;
+  }
+
+  const FlowController& flow_;
+  WriteAdmission node_window_;
+  std::map<Incarnation, WriteAdmission> follower_windows_;  // Only while they are in use.
 };
 
 }  // namespace ramvol

@@ -31,6 +31,10 @@ struct UsageRecord {
   // The files' pages, of which those of fallocate are not stored. It is rounded down to whole MiB,
   // so that few changes rewrite the record.
   std::uint64_t min_used_bytes = 0;
+  // Release 0.1.0 keeps no record, so that of an earlier writer is stale. Release 0.2.0 rewrites
+  // only the fields above, after which the copy differs.
+  WriterTerm writer_term{};
+  std::uint64_t reclaimable_bytes_copy = 0;
 
   bool operator==(const UsageRecord&) const = default;
 };

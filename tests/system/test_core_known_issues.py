@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.known_issues import mark_known_issue
+from harness.known_issues import mark_known_issue, run_disabled_test
 from harness.programs import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_command
 
 
@@ -11,3 +11,30 @@ from harness.programs import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_command
 def test_seeds_with_late_operations():
     seed_path = REPOSITORY_DIRECTORY / "tests" / "sim" / "late_seeds.txt"
     run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed-file", seed_path)
+
+
+@mark_known_issue("a failover waits until the other follower has finished its copy")
+def test_failover_while_a_follower_copies():
+    run_disabled_test("sim_test", "SlowCopy.DISABLED_DoesNotDelayAFailover")
+
+
+@mark_known_issue("an outage of 7 to 10 s can end an attachment")
+def test_outage_within_the_failover_bound():
+    run_disabled_test("sim_test", "LongOutage.DISABLED_WithinTheFailoverBoundKeepsAnAttachment")
+
+
+@pytest.mark.long_fault
+@mark_known_issue("a call to a root leader on a saturated link can time out")
+def test_burst_of_jobs_on_a_capped_root_leader():
+    run_disabled_test("sim_test", "DISABLED_Filled/RootCappedLink.*")
+
+
+@pytest.mark.long_fault
+@mark_known_issue("a sudden cap of a link can cause an election")
+def test_sudden_cap_on_further_seeds():
+    for seed in range(1, 9):
+        run_command(
+            BUILD_DIRECTORY / "tests" / "sim_test",
+            "--gtest_filter=Roles/CappedLink.*/5",
+            f"--gtest_random_seed={seed}",
+        )

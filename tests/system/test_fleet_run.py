@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.known_issues import mark_known_issue
 from harness.namespace_cluster import NamespaceCluster, get_ip_address
 from harness.programs import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_command
 from harness.waiting import wait_until
@@ -21,6 +22,9 @@ HOST_NAMES = [f"node-{index}" for index in range(5)]
 RUN_OPTIONS = ("--plan", "start:10,fill:15,attach:15,steady:10,upgrade:20,pause:20,cut:15,"
                "starts+kill-root:30", "--jobs", "python", "--fill-percent", 10, "--nodes", 2,
                "--volumes", 10, "--write-rate", 200)
+CAPPED_RUN_OPTIONS = ("--plan", "start:5,fill:10,attach:10,steady:10,upgrade+cap:20,steady:20,"
+                      "pause:20,cut:15,kill-root:30", "--jobs", "python", "--fill-percent", 10,
+                      "--nodes", 2, "--volumes", 10)
 PHASE_NAMES = ["start", "fill", "attach", "steady", "pause"]  # Of 10 s each.
 VOLUME_NODES = ["node-0-0", "node-1-0", "node-4-0"]
 
@@ -71,7 +75,14 @@ def test_report_permits_only_the_events_that_a_fault_or_a_new_writer_explains(
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
-def test_run_on_five_namespaces_has_no_failure(cluster_directory_factory, is_full_size):
+@pytest.mark.parametrize("run_options", [
+    pytest.param(RUN_OPTIONS, id="uncapped"),
+    pytest.param(CAPPED_RUN_OPTIONS, id="capped",
+                 marks=mark_known_issue("an upgrade beside a capped link can cause elections")),
+])
+def test_run_on_five_namespaces_has_no_failure(
+    cluster_directory_factory, is_full_size, run_options
+):
     if not is_full_size:
         pytest.skip("needs --full-size")
     network = NamespaceCluster(cluster_directory_factory())
@@ -81,7 +92,7 @@ def test_run_on_five_namespaces_has_no_failure(cluster_directory_factory, is_ful
     directories = [network.make_path(name) for name in HOST_NAMES]
     result_paths = [directory / "result.json.gz" for directory in directories]
     options = ("--hosts", ",".join(map(get_ip_address, HOST_NAMES)), "--secret-file", secret_path,
-               "--start-at", time.time() + 1, "--build", BUILD_DIRECTORY, *RUN_OPTIONS)
+               "--start-at", time.time() + 1, "--build", BUILD_DIRECTORY, *run_options)
     with contextlib.ExitStack() as stack:
         stack.callback(network.stop)
         network.create_network(HOST_NAMES)

@@ -67,12 +67,9 @@ def repeat_until_error(operation, *arguments):
     return time.monotonic()
 
 
+@pytest.mark.long_fault
 @pytest.mark.parametrize("is_client_local", [False, True])
-def test_loss_of_majority_on_saturated_link_is_reported_within_10_s(
-    start_cluster, is_full_size, is_client_local
-):
-    if not is_full_size:
-        pytest.skip("needs --full-size")
+def test_loss_of_majority_on_saturated_link_is_reported_within_10_s(start_cluster, is_client_local):
     cluster = start_cluster(5, "1GiB", uses_namespaces=True)
     client_host = cluster.hosts["node-0"] if is_client_local else cluster
     cluster.create_volume("v", "--near", "node-0", kind="block", size="8MiB")

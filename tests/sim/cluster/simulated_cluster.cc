@@ -36,7 +36,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
 }
 
 SimulatedCluster::~SimulatedCluster() {
-  // Closing a connection uses the host at its other end, so the daemons stop while all hosts exist.
+  network_.shut_down();
   std::ranges::for_each(nodes_, &SimulatedNode::stop_daemon);
   scheduler_.clear_events();
 }

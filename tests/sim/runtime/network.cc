@@ -196,7 +196,8 @@ void Network::close_socket(const std::shared_ptr<Socket>& socket) {
   socket->is_closed = true;
   socket->queued_packets.clear();
   socket->received_packets.clear();
-  if (socket->peer->boot_count != 0) {  // Otherwise the peer has not seen the connection.
+  if (socket->peer->boot_count != 0 &&
+      !is_shut_down_) {  // Otherwise the peer has not seen the connection.
     send_close(socket, CloseReason::kBroken);
   }
 }

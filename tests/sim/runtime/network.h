@@ -161,6 +161,8 @@ class Network {
   // Removes the first received packet.
   Packet read_packet(Socket& socket);
   void close_socket(const std::shared_ptr<Socket>& socket);
+  // Call it before any host is destroyed. From then on a close does not use the other end's host.
+  void shut_down() { is_shut_down_ = true; }
 
  private:
   [[nodiscard]] bool is_reachable(const Host& source, const Host& destination) const;
@@ -196,6 +198,7 @@ class Network {
   std::vector<std::pair<std::shared_ptr<Socket>, Packet>> held_frames_;
   std::map<std::uint64_t, std::pair<std::shared_ptr<Socket>, Packet>> delayed_frames_;
   std::uint64_t frame_count_ = 0;
+  bool is_shut_down_ = false;
 };
 
 }  // namespace ramvol::sim

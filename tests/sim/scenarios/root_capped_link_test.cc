@@ -12,18 +12,23 @@
 namespace ramvol::sim {
 namespace {
 
-constexpr std::size_t kBurstMachineCount = 6;
-constexpr std::size_t kBurstNodesPerMachine = 5;
-constexpr std::size_t kBurstClientCount = 24;
-constexpr std::size_t kVolumesPerClient = 50;
-constexpr double kCapBytesPerSecond = 2.5e6;
+struct BurstSize {
+  std::size_t machine_count;
+  std::size_t nodes_per_machine;
+  std::size_t clients_per_machine;
+  std::size_t volumes_per_client;
+  double cap_bytes_per_second;
+  bool fills_volumes;
+};
+
+constexpr std::size_t kFillBytes = 64 * kKiB;
 constexpr std::size_t kWriteBytes = 128 * kKiB;
 
-class RootCappedLink : public testing::Test {
+class RootCappedLink : public testing::TestWithParam<BurstSize> {
  protected:
   RootCappedLink() {
     for (std::size_t index = 0; index < fleet.nodes.size(); ++index) {
-      fleet.nodes[index].machine_link = &links[index / kBurstNodesPerMachine];
+      fleet.nodes[index].machine_link = &links[index / size.nodes_per_machine];
     }
   }
 
@@ -47,12 +52,32 @@ class RootCappedLink : public testing::Test {
     };
   }
 
-  void create_and_delete_volume(RootClient& client, const std::string& name) {
-    client.create_volume({name, {1 * kMiB}},
-                         continue_with<VolumeRoute>("create", [this, &client](const auto& route) {
-                           client.delete_volume_by_id(
-                               route->volume_id, continue_with<void>("delete", [](const auto&) {}));
-                         }));
+  void create_and_delete_volume(SimulatedClient& client, const std::string& name) {
+    client.get_root_client().create_volume(
+        {name, {1 * kMiB}},
+        continue_with<VolumeRoute>("create", [this, &client](const auto& route) {
+          size.fills_volumes ? fill_and_delete_volume(client, *route)
+                             : delete_volume(client, route->volume_id);
+        }));
+  }
+
+  void fill_and_delete_volume(SimulatedClient& client, const VolumeRoute& route) {
+    const auto fill_volume = [this, &client, volume_id = route.volume_id](const auto& writer) {
+      WriteBatch batch;
+      batch.add_borrowed_write(0, 0, draw_payload(random, kFillBytes));
+      (*writer)->write_async(std::move(batch), continue_with<WriteResult>(
+                                                   "fill", [this, &client, volume_id](const auto&) {
+                                                     delete_volume(client, volume_id);
+                                                   }));
+    };
+    client.get_data_client().attach(
+        {route, /*is_writer=*/true},
+        continue_with<std::shared_ptr<VolumeIo>>("attach", fill_volume));
+  }
+
+  void delete_volume(SimulatedClient& client, VolumeId volume_id) {
+    client.get_root_client().delete_volume_by_id(volume_id,
+                                                 continue_with<void>("delete", [](const auto&) {}));
   }
 
   // Writes to a volume that `node` leads, for as long as the burst lasts.
@@ -83,8 +108,9 @@ class RootCappedLink : public testing::Test {
   }
 
   const std::uint64_t seed = 1 + GTEST_FLAG_GET(random_seed);  // --gtest_random_seed=N varies it.
-  std::vector<MachineLink> links{kBurstMachineCount};
-  NewNodes fleet{kBurstMachineCount * kBurstNodesPerMachine, seed, kBurstMachineCount, 4 * kGiB};
+  const BurstSize size = GetParam();
+  std::vector<MachineLink> links{size.machine_count};
+  NewNodes fleet{size.machine_count * size.nodes_per_machine, seed, size.machine_count, 4 * kGiB};
   SimulatedCluster& cluster = fleet.cluster;
   Random random{seed};
   std::vector<std::shared_ptr<VolumeIo>> writers;
@@ -92,26 +118,25 @@ class RootCappedLink : public testing::Test {
   std::map<std::string, int> error_counts;
 };
 
-TEST_F(RootCappedLink, FailsNoCreationAndKillsNoNode) {
+TEST_P(RootCappedLink, FailsNoCreationAndKillsNoNode) {
   ASSERT_OK(fleet.init_cluster());
   SimulatedClient& observer = add_client(1);
   const auto get_status = [&] {
     return observer.call_root(&RootClient::get_status).wait_for_result(60s).value();
   };
   ASSERT_EQ(get_status().root().leader(), "node-0");
-  for (std::size_t index = 0; index < kBurstNodesPerMachine; ++index) {
-    start_writer(fleet.nodes[index], 1 + index % (kBurstMachineCount - 1));
+  for (std::size_t index = 0; index < size.nodes_per_machine; ++index) {
+    start_writer(fleet.nodes[index], 1 + index % (size.machine_count - 1));
   }
-  links[0].set_rate(kCapBytesPerSecond);
+  links[0].set_rate(size.cap_bytes_per_second);
   cluster.advance_time(2s);
 
   const SimulatedTime start_time = cluster.get_time();
-  for (std::size_t index = 0; index < kBurstClientCount; ++index) {
-    SimulatedClient& client = add_client(index % kBurstMachineCount);
+  for (std::size_t index = 0; index < size.machine_count * size.clients_per_machine; ++index) {
+    SimulatedClient& client = add_client(index % size.machine_count);
     client.post_task([this, &client, index] {
-      for (std::size_t count = 0; count < kVolumesPerClient; ++count) {
-        create_and_delete_volume(client.get_root_client(),
-                                 fmt::format("burst-{}-{}", index, count));
+      for (std::size_t count = 0; count < size.volumes_per_client; ++count) {
+        create_and_delete_volume(client, fmt::format("burst-{}-{}", index, count));
       }
     });
   }
@@ -134,6 +159,15 @@ TEST_F(RootCappedLink, FailsNoCreationAndKillsNoNode) {
   EXPECT_EQ(dead_node_count, 0);
   EXPECT_EQ(get_status().root().raft_term(), 1);
 }
+
+INSTANTIATE_TEST_SUITE_P(Small, RootCappedLink,
+                         testing::Values(BurstSize{6, 5, 4, 50, 2.5e6, false}));
+// An open bug: a call to the root can time out.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Filled, RootCappedLink,
+                         testing::Values(BurstSize{6, 5, 4, 50, 2.5e6, true}));
+// 300 nodes and 30,000 volumes take too long for every run.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Large, RootCappedLink,
+                         testing::Values(BurstSize{10, 30, 10, 300, 12.5e6, false}));
 
 }  // namespace
 }  // namespace ramvol::sim

@@ -20,6 +20,8 @@ struct NewNodes {
     }
   }
 
+  ~NewNodes() { cluster.get_network().shut_down(); }
+
   SimulatedNode& add_node(const std::string& name, const std::string& failure_domain,
                           const std::vector<Address>& seeds = {}) {
     return nodes.emplace_back(cluster.get_network(), name,
