@@ -116,6 +116,10 @@ struct ControlTuning {
   static constexpr Duration kNoticeInterval = 400ms;
   // A leader that has answered nothing for this long sends none, so that its clients time out.
   static constexpr Duration kMaxAnswerInterval = 4s;
+  // A client that has no connection for those notices hears of the overload from other nodes. That
+  // extends its calls by at most the first time, and keeps a silent connection for the second.
+  static constexpr Duration kMaxOverloadWait = 60s;
+  static constexpr Duration kMaxOverloadSilence = 15s;
   // Of each kind of work in one poll. Then the other kinds and the event loop get their turn.
   static constexpr Duration kTimeSlice = 2ms;
   // A new leader's load of the records gets more, because every job waits for it.

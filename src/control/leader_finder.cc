@@ -164,7 +164,15 @@ void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& 
     if (accept_leader({address}, *result)) {
       return;
     }
-    probe_through_node(address, probe);
+    // Another connection would cost an overloaded leader another handshake, and wait behind this.
+    const Path leader_path{decode_record<Address>(view_.leader_address())};
+    if (probe.is_leader_overloaded()) {
+      overload_time_ = runtime_.get_time();
+      channel_.extend_timeouts(leader_path);
+    }
+    if (!probe.is_leader_overloaded() || channel_.is_connecting(leader_path)) {
+      probe_through_node(address, probe);
+    }
     enqueue_root_members();
   }
   if (is_searching_ && !is_backing_off_) {

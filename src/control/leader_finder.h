@@ -41,6 +41,8 @@ class LeaderFinder {
   [[nodiscard]] Duration get_search_duration() const { return runtime_.get_time() - start_time_; }
   [[nodiscard]] const std::vector<Address>& get_addresses() const { return addresses_; }
   [[nodiscard]] const control::ClusterView& get_view() const { return view_; }
+  // Returns when a node last said that the leader is overloaded.
+  [[nodiscard]] Time get_overload_time() const { return overload_time_; }
 
   // Returns whether the current search has found that waiting for a leader is pointless: the
   // credential is rejected, nothing listens at any known address, or the root group is lost.
@@ -96,6 +98,7 @@ class LeaderFinder {
   std::uint64_t round_ = 0;
   std::uint64_t first_round_ = 0;  // Of the current search.
   Time start_time_{};
+  Time overload_time_{};
   Time other_node_time_{};  // When a round next probes nodes outside the root group.
   bool is_searching_ = false;
   bool is_backing_off_ = false;

@@ -56,6 +56,17 @@ bool RpcChannel::is_awaiting_handshake(const Path& path) const {
          runtime_.get_time() < connections_.at(connection_ids_.at(path)).handshake_deadline;
 }
 
+void RpcChannel::extend_timeouts(const Path& path) {
+  if (!is_established(path)) {
+    return;
+  }
+  Connection& connection = connections_.at(connection_ids_.at(path));
+  if (const Time now = runtime_.get_time();
+      now - connection.silence_start_time < ControlTuning::kMaxOverloadSilence) {
+    connection.queue_notice_time = now;
+  }
+}
+
 void RpcChannel::handle_frame(ConnectionId connection_id, const Frame& frame) {
   std::optional<control::Envelope> envelope = parse_envelope(frame);
   Connection& connection = connections_.at(connection_id);

@@ -36,10 +36,18 @@ class RpcChannel final : private ConnectionHandler {
 
   // Returns whether the node's machine has accepted the connection on `path`.
   [[nodiscard]] bool is_established(const Path& path) const;
+  // Returns whether it has yet to.
+  [[nodiscard]] bool is_connecting(const Path& path) const {
+    return connection_ids_.contains(path) && !is_established(path);
+  }
   // Returns whether a new connection on `path` has reached the node's machine, less than
   // ControlTuning::kMaxHandshakeWait ago, and waits for its daemon. Another would only queue behind
   // it.
   [[nodiscard]] bool is_awaiting_handshake(const Path& path) const;
+
+  // Restarts the timeouts on `path`, unless its machine has not accepted the connection, or that
+  // has been silent for ControlTuning::kMaxOverloadSilence.
+  void extend_timeouts(const Path& path);
 
   // Returns when a root leader last said that requests of this channel are waiting for their turn.
   [[nodiscard]] Time get_queue_notice_time() const { return queue_notice_time_; }

@@ -88,6 +88,10 @@ Time Controller::poll() {
   }
   parts_->membership.advance_clock();
   state_.advance_ttl_clock(context_.runtime.get_time());
+  const bool has_handshakes = context_.runtime.get_backlog_deadline() != Time{};
+  context_.overload.record_backlog(
+      has_handshakes || context_.open_requests.size() >= ControlTuning::kMinVolumeRequestWindow,
+      context_.runtime.get_time());
   delete_expired_caches(state_);
   pending_answers_.answer_ready_requests();
   for (const WorkClass work_class : {WorkClass::kForeground, WorkClass::kBulk}) {

@@ -59,6 +59,7 @@ void ControllerContext::send_creation(const Volume& volume, const PlacedReplica&
 void ControllerContext::respond(const RequestOrigin& origin, control::Response response) {
   store.run_after_confirmation([this, origin, response = std::move(response)]() mutable {
     answer_time = runtime.get_time();
+    overload.record_answer();
     open_requests.erase(origin);
     unplaced_requests.erase(origin);
     *response.mutable_leader_clock() = fence.read_clock();

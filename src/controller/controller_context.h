@@ -8,6 +8,7 @@
 #include "control/encoding.h"
 #include "controller/attempt_fence.h"
 #include "controller/cluster_state.h"
+#include "controller/overload_detector.h"
 
 namespace ramvol {
 
@@ -37,6 +38,7 @@ struct ControllerContext {
   RecordStore& store;
   ClusterState& state;
   AttemptFence fence{runtime};
+  OverloadDetector overload;
   std::function<void(Node&)> expedite_session;  // Set by Membership.
   Time answer_time = Time::min();               // Of the latest response.
   std::set<RequestOrigin> open_requests;        // Received and not yet answered.

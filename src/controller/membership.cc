@@ -109,7 +109,11 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   if (node->view_version != state_.get_view_version()) {
     send_view(*node);
   } else if (report.is_heartbeat()) {
-    send_node_command(context_.runtime, connection_id, {});
+    const Time now = context_.runtime.get_time();
+    control::NodeCommand answer;
+    answer.set_is_leader_overloaded(context_.overload.is_overloaded(now) &&
+                                    now - ControlTuning::kMaxAnswerInterval < context_.answer_time);
+    send_node_command(context_.runtime, connection_id, std::move(answer));
   }
 }
 

@@ -166,6 +166,7 @@ void NodeAgent::answer_probe(const RequestOrigin& origin, const Principal& princ
   control::Response response;
   control::ProbeResponse& probe = *response.mutable_probe();
   probe.set_incarnation(encode_record(options_.node.incarnation));
+  probe.set_is_leader_overloaded(session_.is_leader_overloaded());
   if (principal.has_cluster_secret()) {
     probe.set_address(encode_record(options_.node.address));
     probe.set_failure_domain(options_.node.failure_domain);

@@ -283,6 +283,9 @@ void RootSession::execute_command(const control::NodeCommand& command) {
     case control::NodeCommand::kProbePeer:
       return probe_peer(command.probe_peer());
     case control::NodeCommand::BODY_NOT_SET:
+      if (command.is_leader_overloaded()) {
+        overload_end_time_ = runtime_.get_time() + options_.tuning.suspect_timeout;
+      }
       return;
   }
   is_report_due_ = true;

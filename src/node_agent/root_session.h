@@ -35,6 +35,9 @@ class RootSession final : private ConnectionHandler {
   // must then pass that connection's events here, and forget it: this class closes it.
   void accept_invitation(const control::ClusterView& view, ConnectionId offered_id);
   [[nodiscard]] ConnectionId get_connection_id() const { return connection_id_; }
+  [[nodiscard]] bool is_leader_overloaded() const {
+    return runtime_.get_time() < overload_end_time_;
+  }
 
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
@@ -81,6 +84,7 @@ class RootSession final : private ConnectionHandler {
   TimerId scan_timer_;
   TimerId prompt_timer_;
   Time heartbeat_time_{};
+  Time overload_end_time_{};
   std::uint32_t unanswered_scan_count_ = 0;  // Scans since the first unanswered heartbeat.
   std::uint64_t refresh_id_ = 0;
   bool is_report_due_ = false;

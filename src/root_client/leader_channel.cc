@@ -51,8 +51,10 @@ void LeaderChannel::send_request(control::Request request, Time start_time,
 }
 
 Duration LeaderChannel::get_time_left(const Operation& operation) const {
-  return std::max(operation.start_time, channel_.get_queue_notice_time()) + timeout_ -
-         runtime_.get_time();
+  const Time overload_time =
+      std::min(finder_.get_overload_time(), operation.start_time + ControlTuning::kMaxOverloadWait);
+  return std::max({operation.start_time, channel_.get_queue_notice_time(), overload_time}) +
+         timeout_ - runtime_.get_time();
 }
 
 Time LeaderChannel::get_leader_contact_time() const {

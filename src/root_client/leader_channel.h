@@ -17,7 +17,7 @@ class LeaderChannel {
   // `request` may be executed more than once, so it must be idempotent, but no execution starts
   // after the call has completed (controller/attempt_fence.h). An error response becomes
   // an Error. The call fails with the errors that root_client.h lists at `timeout` after
-  // `start_time`, or after the leader's latest queue notice.
+  // `start_time`, or after the latest notice of the leader's overload.
   void send_request(control::Request request, Time start_time,
                     Callback<control::Response> callback);
 

@@ -1,0 +1,19 @@
+# A burst of job starts made a busy root leader fail jobs
+
+**Found by** the project's own run on 100 machines, and an independent, model-run test of availability.
+
+**Symptom.** With too little CPU for the rate of new jobs, 46% of them failed with `no_quorum`, although the leader answered throughout.
+
+**Cause.** The leader's queue notices extend only the calls of clients that have a connection. A client in the backlog of handshakes heard nothing. It
+gave up its connection after 5 s, added others through proxies, and failed after 8.5 s.
+
+**Fix.** A leader that has had a backlog of handshakes or requests for 1 s, and still answers, says so in its answers to heartbeats
+(`controller/overload_detector.h`). The nodes pass that on in their answers to probes. A client then keeps its connection for up to 15 s of silence,
+uses no proxy unless the leader's machine does not accept it, and extends its call by up to 60 s.
+
+**Result.** 1,200 jobs against a leader that shares one CPU with 19 spinning processes, on a busy machine: 554 failed before, and none after.
+With 40 such processes the run did not end within 120 s. It was not repeated on 100 machines.
+
+**What remains.** The leader admits no more jobs per second than before. A job that waits for 60 s still fails, and so does one of release 0.2.0 or earlier.
+
+**Tests.** `RootBacklog.*`.

@@ -1,0 +1,59 @@
+// A new client of a root leader that has a backlog, and so is late with its handshake.
+#include "sim/scenarios/root_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+class RootBacklog : public testing::Test, protected RootScenario {
+ protected:
+  // Keeps more requests open than the leader works on, until the test ends.
+  void start_burst() {
+    ASSERT_OK(create_volume("volume"));
+    network.set_latency(40ms);
+    SimulatedClient& client = cluster.add_client();
+    client.post_task([this, &client] {
+      for (std::size_t count = 0; count < 2 * ControlTuning::kMaxActiveVolumeRequests; ++count) {
+        inspect_repeatedly(client);
+      }
+    });
+    cluster.advance_time(3s);
+  }
+
+  void inspect_repeatedly(SimulatedClient& client) {
+    client.get_root_client().get_volume_info(
+        "volume", [this, &client](const auto& /*result*/) { inspect_repeatedly(client); });
+  }
+
+  // Starts a creation of which the leader reads nothing for 12 s.
+  PendingResult<VolumeRoute> create_behind_backlog() {
+    SimulatedClient& job = cluster.add_client();
+    const Host& leader = cluster.get_leader(get_root_id());
+    network.set_frame_filter([&](const Host& source, const Host& destination, const Frame&) {
+      const bool is_held = &source == &job && &destination == &leader;
+      held_frame_count += is_held ? 1 : 0;
+      return is_held ? FrameAction::kHold : FrameAction::kDeliver;
+    });
+    const auto result =
+        job.call_root(&RootClient::create_volume, CreateVolumeOptions{"job", {kMiB}});
+    cluster.advance_time(12s);
+    network.set_frame_filter({});
+    network.release_held_frames();
+    return result;
+  }
+
+  int held_frame_count = 0;
+};
+
+TEST_F(RootBacklog, MakesAJobWaitOnItsFirstConnection) {
+  start_burst();
+
+  EXPECT_OK(create_behind_backlog().wait_for_result());
+  EXPECT_EQ(held_frame_count, 1);
+}
+
+TEST_F(RootBacklog, IsNotAssumedOfAnIdleLeader) {
+  EXPECT_ERROR(create_behind_backlog().wait_for_result(), ErrorCode::kNoQuorum);
+}
+
+}  // namespace
+}  // namespace ramvol::sim
