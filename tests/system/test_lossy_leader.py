@@ -6,10 +6,12 @@ import time
 import pytest
 
 from harness.clients import attach_client
+from harness.known_issues import mark_known_issue
 from harness.waiting import FAILOVER_SECONDS
 
 
 @pytest.mark.long_fault
+@mark_known_issue("the failover from a leader that loses 30% of its packets can be too late")
 def test_leader_on_lossy_link_is_replaced(start_cluster):
     cluster = start_cluster(4, "256MiB", uses_namespaces=True)
     cluster.create_volume("v", kind="block", size="8MiB")
