@@ -174,5 +174,22 @@ TEST_F(PrefixRuleTest, PermitsNoSpaceOnlyOnVolumeThatIsFilled) {
   EXPECT_THAT(get_violated_rules(), IsEmpty());
 }
 
+TEST_F(PrefixRuleTest, PermitsOnlySpaceErrorsOnFullVolumeIfMappedStoresAreReserved) {
+  const std::string writer = "mount.full.reserved";
+  add_attach(writer, 7, 8);
+  add_write(writer, 10, 11, {{0, 10}}, ErrorCode::kNoSpace);
+  clients_[writer].back().is_space_error = true;
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+  add_record(writer, OperationKind::kRead, 12, 13, {{0, 0}}, ErrorCode::kNoSpace);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("unexplained_error"));
+}
+
+TEST_F(PrefixRuleTest, PermitsOnlySpaceErrorsOnReaderOfFullVolume) {
+  add_record("mount.full", OperationKind::kRead, 12, 13, {{0, 0}}, kIoError);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("unexplained_error"));
+  clients_["mount.full"].back().is_space_error = true;
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace ramvol::history

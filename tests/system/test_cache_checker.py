@@ -1,11 +1,15 @@
 """The checks of cache histories accept a correct history, and catch each kind of violation."""
 
 import itertools
+import mmap
 import random
 
 import pytest
 
-from harness.cache_checker import CacheChecker, Event, KeyOperation, find_unlinearizable_operation
+from harness.cache_checker import (
+    CacheChecker, Event, KeyOperation, find_unlinearizable_operation, load_cache_records
+)
+from harness.cache_job import append_fields
 from harness.leftovers import list_accounting_errors, list_unreferenced_names
 
 SECOND = 1_000_000_000
@@ -127,3 +131,15 @@ def test_leftover_clones_layers_and_bytes_are_found():
     for reserved_mib, used_mib, error_count in [(14, 8, 0), (20, 8, 1), (12, 10, 2), (14, 6, 1)]:
         node = dict(name="node-0", reserved_bytes=reserved_mib * MIB, used_bytes=used_mib * MIB)
         assert len(list_accounting_errors(volumes, node)) == error_count
+
+
+def test_only_a_record_that_ends_at_a_page_boundary_may_be_incomplete(tmp_path):
+    path = tmp_path / "caches.jsonl"
+    for length in (mmap.PAGESIZE, mmap.PAGESIZE - 1):
+        path.write_bytes(b'\n{"name": "killed", "text": "'.ljust(length, b"x"))
+        append_fields(path, "job", exit_code=0)
+        if length == mmap.PAGESIZE:
+            assert load_cache_records(path) == {"job": {"name": "job", "exit_code": 0}}
+        else:
+            with pytest.raises(AssertionError, match="end_offset"):
+                load_cache_records(path)

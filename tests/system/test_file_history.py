@@ -8,19 +8,23 @@ import pytest
 from harness.files import WRITER_MODES
 from harness.guest import EMULATION_FACTOR
 from harness.history import MOUNT_ENDINGS, ClientSpecification, History
+from harness.known_issues import mark_known_issue
 from harness.waiting import wait_until
 
 RECORDER_OPTIONS = ("--processes", 3, "--rate", 2000)
 
 
-@pytest.mark.parametrize("has_full_volume", [False, True], ids=["free", "full"])
+@pytest.mark.parametrize("space", ["free", "full", "reserved"])
 @pytest.mark.parametrize("mode", WRITER_MODES, ids=lambda mode: "".join(mode)[2:] or "default")
-def test_no_write_is_lost_beside_mappings(cluster, is_full_size, mode, has_full_volume):
+def test_no_write_is_lost_beside_mappings(cluster, is_full_size, mode, space):
+    """With "reserved" the volume is full too, but nothing may fail the mount."""
+    has_full_volume = space != "free"
     cluster.create_volume("files", size="2MiB" if has_full_volume else "64MiB")
     history = History(cluster.make_path("history"))
 
     def record_client(is_writer, **options):
         options["has_full_volume"] = has_full_volume
+        options["reserves_space"] = is_writer and space == "reserved"
         client = ClientSpecification("files", "mount", is_writer, RECORDER_OPTIONS, **options)
         return history.record_client(cluster, client)
 
@@ -32,7 +36,19 @@ def test_no_write_is_lost_beside_mappings(cluster, is_full_size, mode, has_full_
                 if has_full_volume:
                     log_path = writer.recorder.log_path
                     wait_until(lambda: "No space" in log_path.read_text(), "the volume was full")
-            assert writer.holder.process.wait() == 0 or has_full_volume
+            assert writer.holder.process.wait() == 0 or space == "full"
     counts = history.check_promises()["counts"]
     print(json.dumps(counts, indent=2))
     assert counts["deferred_writes.acknowledged_by_call"] > 0
+
+
+@mark_known_issue("a reader's mapping lags behind an acknowledged write")
+def test_earlier_mapping_of_a_reader_sees_every_acknowledged_write(cluster):
+    cluster.create_volume("files", size="64MiB")
+    history = History(cluster.make_path("history"))
+    options = ("--processes", 3, "--rate", 20_000, "--slot-decay", 0.5)
+    reader = ClientSpecification("files", "mount", False, (*options, "--keep-mapping"))
+    writer = ClientSpecification("files", "mount", True, options)
+    with history.record_client(cluster, reader), history.record_client(cluster, writer):
+        time.sleep(2 * EMULATION_FACTOR)
+    history.check_promises()

@@ -124,6 +124,10 @@ bool is_error_explained(const ClientHistory& client, const Record& record,
 void check_errors(const ClientHistory& client, std::span<const Event> events, Report& report) {
   bool may_have_lapsed = false;  // A lapsed attachment keeps failing after the outage.
   for (const Record& record : client.records) {
+    if (record.has_failed() && record.is_space_error && client.may_have_full_volume()) {
+      ++report.counts["space_errors"];
+      continue;
+    }
     if (record.has_failed() && !may_have_lapsed && !is_error_explained(client, record, events)) {
       report.add_violation("unexplained_error", format_record(client, record));
     }
@@ -220,8 +224,7 @@ void check_outcomes(const ClientHistory& client, std::span<const Event> events,
   if (client.name.starts_with("api.")) {
     check_completion_order(client, report);
   }
-  // A full volume can refuse any change, fail a mount, and delete a replaced file under a reader.
-  if (!options.has_unlisted_faults && !client.may_have_full_volume()) {
+  if (!options.has_unlisted_faults && !client.may_fail_for_space()) {
     check_errors(client, client_events, report);
   }
   for (const Event& event : client_events) {
@@ -232,8 +235,7 @@ void check_outcomes(const ClientHistory& client, std::span<const Event> events,
 }
 
 void check_takeovers(const VolumeHistory& history, std::span<const Event> events, Report& report) {
-  if (history.empty() || history[0].may_have_full_volume() ||
-      std::ranges::any_of(events, [&](const Event& event) {
+  if (history.empty() || std::ranges::any_of(events, [&](const Event& event) {
         return event.kind == EventKind::kNoSuccessor && event.affects_client(history[0]);
       })) {
     return;

@@ -17,13 +17,18 @@ struct ClientHistory {
 
   [[nodiscard]] bool is_writer() const { return records[0].kind == OperationKind::kAttach; }
 
-  // The name has the form INTERFACE.HOST.VOLUME.NUMBER[.full][.MODE].
+  // The name has the form INTERFACE.HOST.VOLUME.NUMBER[.full[.reserved]][.MODE].
   [[nodiscard]] bool has_read_lease() const {
     return name.ends_with(".lease-reads") || name.ends_with(".write-back") ||
            name.ends_with(".async");
   }
   [[nodiscard]] bool may_have_full_volume() const {
     return (name + ".").find(".full.") != std::string::npos;
+  }
+  // A mapped store that does not fit fails its mount, unless fallocate has reserved the space.
+  [[nodiscard]] bool may_fail_for_space() const {
+    return is_writer() && may_have_full_volume() &&
+           name.find(".full.reserved") == std::string::npos;
   }
 };
 

@@ -51,6 +51,8 @@ struct Record {
   bool may_be_torn : 1 = false;
   // The AccessMethod, for the shared pages of a mount. No rule depends on it.
   std::uint8_t method : 2 = 0;
+  // A failure that a full volume permits: a write met ENOSPC, or a reader used a replaced inode.
+  bool is_space_error : 1 = false;
 
   [[nodiscard]] bool has_succeeded() const { return completion_time != 0 && error == kNoError; }
   [[nodiscard]] bool has_failed() const { return completion_time != 0 && error != kNoError; }

@@ -64,7 +64,7 @@ void write_words(int descriptor, off_t offset, std::span<const std::uint64_t> wo
     length = check_call(pwrite(descriptor, words.data(), words.size_bytes(), offset));
   }
   if (length != words.size_bytes()) {
-    throw std::system_error(EIO, std::generic_category(), "short write");
+    throw UnknownOutcome(ENOSPC, "short write");
   }
 }
 

@@ -20,6 +20,10 @@ std::vector<const Record*> LoadGenerator::run_burst(bool is_writer) {
   for (const Record*& record : records) {
     if (is_writer && draw_boolean(options_.write_share)) {
       record = &submit_write();
+      // A mount's kernel copies a write before the mount refuses it.
+      if (limits_.completes_writes_at_once && record->has_failed()) {
+        submit_read({.slots = record->slots, .slot_count = record->slot_count});
+      }
       continue;
     }
     if (!draw_boolean(0.25)) {  // A repeated read exercises the caches.

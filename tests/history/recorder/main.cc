@@ -160,6 +160,8 @@ int main(int argc, char** argv) {
   app.add_option("--processes", options.process_count, "Processes that share pages of the mount")
       ->check(CLI::Range(std::size_t{1}, kMaxProcessCount));
   app.add_flag("--fill", options.fills_volume, "Fill and empty the mount's volume repeatedly");
+  app.add_flag("--reserve", options.target.reserves_space, "Call fallocate before mapped stores");
+  app.add_flag("--keep-mapping", options.target.keeps_mapping, "Load from an earlier mapping too");
   app.add_option("--slot-size", options.target.slot_size, "Bytes; a multiple of 512")
       ->check(CLI::Range(512, 512 * 1024));
   app.add_option("--slot-decay", options.load.slot_decay, "1 writes all slots equally often")

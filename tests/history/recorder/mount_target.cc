@@ -53,7 +53,9 @@ class MountTarget : public Target {
  public:
   explicit MountTarget(const TargetOptions& options) : options_(options) {}
 
-  [[nodiscard]] TargetLimits get_limits() const override { return {.max_depth = 8}; }
+  [[nodiscard]] TargetLimits get_limits() const override {
+    return {.max_depth = 8, .completes_writes_at_once = true};
+  }
 
   // Writes run on the calling thread, so their order is known.
   void submit_write(Record& record) override {
@@ -89,14 +91,27 @@ class MountTarget : public Target {
 
  private:
   template <typename Function>
-  static void run_operation(Record& record, Function execute_calls) {
+  void run_operation(Record& record, Function execute_calls) const {
     try {
       execute_calls();
       complete_record(record, kNoError);
     } catch (const std::system_error& error) {
+      record.is_space_error = is_space_error(record, get_cause(error));
       complete_record(record, to_error_code(error.code().value()));
       fmt::print(stderr, "invoke_time={} {}\n", record.invoke_time, error.what());
     }
+  }
+
+  // A denied sendfile gives EIO or EPERM, and SIGBUS counts as EIO.
+  [[nodiscard]] bool is_space_error(const Record& record, int cause) const {
+    if (record.kind == OperationKind::kWrite) {
+      return cause == ENOSPC;
+    }
+    const SlotKind kind = get_slot_kind(record.slots[0]);
+    return !options_.is_writer && (kind == SlotKind::kReplacedFile
+                                       ? cause == ESTALE || cause == EIO || cause == EPERM
+                                       : cause == ESTALE && (kind == SlotKind::kSymbolicLink ||
+                                                             kind == SlotKind::kMovedDirectory));
   }
 
   [[nodiscard]] std::string get_path(std::size_t slot) const {
@@ -185,7 +200,8 @@ class MountTarget : public Target {
       case SlotKind::kMovedDirectory:
         return read_parent_time(slot);
       case SlotKind::kDirectoryEntry:
-        return read_entry_name(path).value_or(kZeroTag);
+        return read_entry_name(path, /*overlaps_listing=*/method == AccessMethod::kMapping)
+            .value_or(kZeroTag);
       case SlotKind::kSymbolicLink: {
         std::array<char, 32> target{};
         return check_existence(readlink(path.c_str(), target.data(), target.size() - 1))
@@ -357,7 +373,8 @@ class MountTarget : public Target {
     const int flags = (uses_mapping ? O_RDWR : O_WRONLY) | O_CREAT | O_TRUNC;
     FileDescriptor file(check_call(open(path.c_str(), flags, 0644)));
     if (uses_mapping) {
-      check_call(ftruncate(file.get(), get_slot_size()));
+      check_call(options_.reserves_space ? fallocate(file.get(), 0, 0, get_slot_size())
+                                         : ftruncate(file.get(), get_slot_size()));
       FileMapping mapping(file.get(), options_.slot_size, /*is_writable=*/true);
       file = FileDescriptor();
       mapping.store_words(0, content);
@@ -396,13 +413,20 @@ class MountTarget : public Target {
     return true;
   }
 
-  // POSIX lets separate getdents calls miss or repeat a renamed entry, so this makes only one.
-  static std::optional<Timestamp> read_entry_name(const std::string& path) {
+  // POSIX lets separate getdents calls miss or repeat a renamed entry, so only one gets any.
+  // With `overlaps_listing`, a whole other listing runs between "." and that call.
+  static std::optional<Timestamp> read_entry_name(const std::string& path,
+                                                  bool overlaps_listing = false) {
     const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY));
     if (!check_existence(directory.get())) {
       return std::nullopt;
     }
     alignas(dirent64) std::array<char, 4096> buffer{};
+    if (overlaps_listing) {
+      constexpr std::size_t kDotEntryBytes = 24;
+      check_call(getdents64(directory.get(), buffer.data(), kDotEntryBytes));
+      std::ignore = std::ranges::distance(std::filesystem::directory_iterator(path));
+    }
     const ssize_t length = check_call(getdents64(directory.get(), buffer.data(), buffer.size()));
     std::optional<Timestamp> name;
     for (ssize_t offset = 0; offset < length;) {

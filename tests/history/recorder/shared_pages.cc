@@ -24,25 +24,48 @@ Change SharedPages::write_slot(std::size_t slot, Timestamp tag) {
   });
 }
 
-Timestamp SharedPages::read_slot(std::size_t slot, AccessMethod method) const {
-  const FileDescriptor file(open(path_.c_str(), O_RDONLY));
+// Only a reader that root has mounted confirms a sendfile from cached pages.
+Timestamp SharedPages::read_slot(std::size_t slot, AccessMethod method) {
+  const bool may_use_kept_file = method == AccessMethod::kMapping
+                                     ? options_.keeps_mapping
+                                     : method != AccessMethod::kSendfile || geteuid() == 0;
   std::uint64_t word = kZeroTag;
-  if (check_existence(file.get())) {
-    read_words(file.get(), get_offset(slot), {&word, 1}, method);
+  if (is_file_kept_ && may_use_kept_file && ++read_count_ % 2 == 0) {
+    if (method == AccessMethod::kMapping) {
+      mapping_.value().load_words(get_offset(slot), {&word, 1});
+    } else {
+      read_words(file_.get(), get_offset(slot), {&word, 1}, method);
+    }
+  } else if (FileDescriptor file(open(path_.c_str(), O_RDONLY)); check_existence(file.get())) {
+    const std::size_t length = read_words(file.get(), get_offset(slot), {&word, 1}, method);
+    if (length > 0 && !options_.is_writer) {
+      keep_file(std::move(file));
+    }
   }
   return static_cast<Timestamp>(word);
+}
+
+void SharedPages::keep_file(FileDescriptor file) {
+  if (const std::lock_guard lock(mutex_); !is_file_kept_) {
+    file_ = std::move(file);
+    mapping_.emplace(file_.get(), kMinFileBytes, /*is_writable=*/false);
+    is_file_kept_ = true;
+  }
 }
 
 off_t SharedPages::get_offset(std::size_t slot) const {
   const std::size_t page_index = slot % 2;
   return static_cast<off_t>(page_index * kPageBytes +
-                            (slot * kMaxProcessCount + process_index_) * kWordBytes);
+                            (slot * kMaxProcessCount + options_.process_index) * kWordBytes);
 }
 
 void SharedPages::open_and_truncate() {
   mapping_.reset();
   file_ = FileDescriptor(check_call(open(path_.c_str(), O_RDWR | O_CREAT, 0644)));
   check_call(ftruncate(file_.get(), static_cast<off_t>(kMinFileBytes + random_() % kPageBytes)));
+  if (options_.reserves_space) {
+    check_call(fallocate(file_.get(), 0, 0, kMinFileBytes));
+  }
   mapping_.emplace(file_.get(), kMinFileBytes, /*is_writable=*/true);
 }
 

@@ -22,13 +22,26 @@ inline bool check_existence(ssize_t result) {
   return (result >= 0 || errno != ENOENT) && check_call(result) >= 0;
 }
 
+// EIO from a write that may be applied in part.
+struct UnknownOutcome : std::system_error {
+  UnknownOutcome(int cause_errno, const char* description)
+      : std::system_error(EIO, std::generic_category(), description), cause(cause_errno) {}
+
+  int cause;
+};
+
+inline int get_cause(const std::system_error& error) {
+  const auto* outcome = dynamic_cast<const UnknownOutcome*>(&error);
+  return outcome != nullptr ? outcome->cause : error.code().value();
+}
+
 // For calls whose failure does not refuse the recorded write. Throws EIO in place of any errno.
 template <typename Function>
 auto run_with_unknown_outcome(Function execute_calls) {
   try {
     return execute_calls();
   } catch (const std::system_error& error) {
-    throw std::system_error(EIO, std::generic_category(), error.what());
+    throw UnknownOutcome(get_cause(error), error.what());
   }
 }
 

@@ -20,13 +20,16 @@ struct TargetOptions {
   bool skips_deadline_check = false;       // API only.
   WriterMode mode = WriterMode::kDefault;  // Mount only.
   std::size_t process_index = 0;           // Mount only.
+  bool reserves_space = false;  // For a mount's mapped stores, so that none can fail the mount.
+  bool keeps_mapping = false;   // A mount's reader also loads from a mapping that it made earlier.
 };
 
 // The operations that an interface executes atomically. It applies concurrent writes in order.
 struct TargetLimits {
   std::size_t max_slot_count = 1;
   std::size_t max_depth = 1;
-  bool needs_uniform_range = false;  // Adjacent slots that are all written or all discarded.
+  bool needs_uniform_range = false;       // Adjacent slots that are all written or all discarded.
+  bool completes_writes_at_once = false;  // Inside submit_write().
 };
 
 class Target {

@@ -1,10 +1,10 @@
 """Checks the records of a CacheWorkload against the promises of docs/caches.md."""
 
 import collections
-import contextlib
 import dataclasses
 import fnmatch
 import json
+import mmap
 import math
 import signal
 from collections.abc import Iterable, Sequence
@@ -45,9 +45,15 @@ class KeyOperation:
 
 def load_cache_records(path: Path) -> dict[str, CacheRecord]:
     records: dict[str, CacheRecord] = collections.defaultdict(dict)
-    for line in path.read_text().splitlines():
-        with contextlib.suppress(json.JSONDecodeError):  # Its writer was killed.
+    end_offset = -1
+    for line in path.read_bytes().split(b"\n"):
+        end_offset += 1 + len(line)
+        try:
             fields = json.loads(line)
+        except json.JSONDecodeError:
+            # The kernel checks for SIGKILL only between two pages of a write.
+            assert end_offset % mmap.PAGESIZE == 0, f"{path} has {line=} at {end_offset=}"
+        else:
             records[fields["name"]].update(fields)
     return dict(records)
 

@@ -33,7 +33,7 @@ PAUSE_SECONDS = [0.3, 3, 12, 30]
 @dataclasses.dataclass(frozen=True)
 class CacheLoad:
     runner_count: int = 3
-    mean_gap_seconds: float = 4  # Between two jobs of a runner.
+    mean_gap_seconds: float = 3  # Between two jobs of a runner.
     max_file_size: int = 256 << 10
     fault_probability: float = 0.15
 

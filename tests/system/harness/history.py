@@ -33,6 +33,7 @@ class ClientSpecification:
     mode: Sequence[str] = ()  # One of WRITER_MODES.
     ending: str = "sigterm"  # One of MOUNT_ENDINGS.
     has_full_volume: bool = False  # The writers fill the volume repeatedly.
+    reserves_space: bool = False  # For mapped stores, so that a full volume fails no mount.
     history_name: str = ""  # The volume's name by default. A clone continues its parent's history.
 
     def get_front_end_options(self) -> list[str]:
@@ -41,7 +42,7 @@ class ClientSpecification:
 
 @dataclasses.dataclass
 class RecordedClient:
-    name: str  # INTERFACE.HOST.VOLUME.NUMBER[.full][.MODE]
+    name: str  # INTERFACE.HOST.VOLUME.NUMBER[.full[.reserved]][.MODE]
     recorder: FrontEnd
     holder: FrontEnd  # It holds the attachment, and may be the recorder.
     holder_processes: list[psutil.Process]
@@ -118,6 +119,7 @@ class History:
         number = next(self._client_numbers)
         name = f"{client.interface}.{client.host_name}.{client.volume_name}.{number}"
         name += ".full" if client.has_full_volume else ""
+        name += ".reserved" if client.reserves_space else ""
         name += "".join(client.mode).replace("--", ".")
         path = self.directory / (client.history_name or client.volume_name) / f"{name}.history"
         path.parent.mkdir(exist_ok=True)
@@ -125,6 +127,7 @@ class History:
         options += ["--writer"] if client.is_writer else []
         options += [option.replace("--", "--mode=") for option in client.mode]
         options += ["--fill"] if client.is_writer and client.has_full_volume else []
+        options += ["--reserve"] if client.reserves_space else []
         start = start_under_run if client.ending == "run" else start_beside_front_end
         with start(cluster, client, options) as (recorder, holder):
             with run_front_end(recorder, lambda _: "ready\n" in recorder.log_path.read_text()):

@@ -134,6 +134,7 @@ class Workload:
             mode=next(self._modes) if is_writable_mount else (),
             ending=random.choice(MOUNT_ENDINGS) if is_writable_mount else "sigterm",
             has_full_volume=volume.is_filled,
+            reserves_space=volume.is_filled and is_writer and random.random() < 0.5,
             history_name=volume.history_name,
         )
 

@@ -1,0 +1,85 @@
+"""What a reader still answers wrongly. Each test is expected to fail."""
+
+import contextlib
+import fcntl
+import mmap
+import os
+import struct
+import termios
+import time
+
+import pytest
+
+from harness.files import read_mapping
+from harness.front_ends import mount_volume
+from harness.known_issues import mark_known_issue
+from harness.processes import kill_processes
+from harness.system_calls import close_on_exit
+from harness.waiting import FAILOVER_SECONDS
+
+
+@mark_known_issue("FIONREAD on a reader lags behind an acknowledged append")
+def test_fionread_counts_every_acknowledged_append(writer, reader):
+    with (
+        open(writer.path / "file", "wb", buffering=0) as output,
+        open(reader.path / "file", "rb") as file,
+    ):
+        for size in range(1, 200):
+            output.write(b"x")
+            assert struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4))) == (size,)
+
+
+@pytest.mark.long_fault
+@mark_known_issue("a mapping keeps its old data after the reader's mount was killed")
+def test_mapping_of_a_killed_reader_has_no_old_data(writer, reader):
+    (writer.path / "file").write_bytes(b"old")
+    with (
+        open(reader.path / "file", "rb") as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping,
+    ):
+        assert read_mapping(mapping) == b"old"
+        kill_processes([reader.process])
+        with open(writer.path / "file", "r+b") as output:
+            output.write(b"new")
+        time.sleep(FAILOVER_SECONDS)
+        with contextlib.suppress(OSError):
+            assert read_mapping(mapping) == b"new"
+
+
+@mark_known_issue("getcwd on a reader gives the path as of the last call in that directory")
+def test_path_of_a_directory_follows_a_rename(writer, reader):
+    """The link in /proc comes from the same names as getcwd."""
+    (writer.path / "old").mkdir()
+    with close_on_exit(os.open(reader.path / "old", os.O_RDONLY)) as directory:
+        (writer.path / "old").rename(writer.path / "new")
+        assert os.readlink(f"/proc/self/fd/{directory}") == str(reader.path / "new")
+
+
+@mark_known_issue("on a reader, fstat of a removed directory gives ENOENT")
+def test_removed_directory_has_a_status(writer, reader):
+    (writer.path / "parent/child").mkdir(parents=True)
+    (reader.path / "parent/child").stat()
+    with close_on_exit(os.open(reader.path / "parent", os.O_RDONLY)) as directory:
+        (writer.path / "parent/child").rmdir()
+        (writer.path / "parent").rmdir()
+        assert os.fstat(directory).st_nlink == 0
+
+
+@pytest.mark.parametrize("mount_options", [("--async",)])
+@mark_known_issue("a reader's listing can return a name that the next writer has added")
+def test_listing_omits_a_name_that_a_successor_adds(cluster, writer, reader):
+    names = [f"{index:0200}" for index in range(1000)]
+    with close_on_exit(os.open(writer.path, os.O_RDONLY)) as root:
+        for name in names:
+            os.mknod(name, dir_fd=root)
+        os.fsync(root)
+        listing = os.scandir(reader.path)
+        next(listing)
+        for name in names[1:]:
+            os.unlink(name, dir_fd=root)
+        for _ in range(2500):  # Causes a checkpoint, which omits the directory's next cookie.
+            os.setxattr(root, "user.filler", bytes(1024))
+    assert writer.stop() == 0
+    with listing, mount_volume(cluster, "files") as successor:
+        (successor.path / "added").touch()
+        assert "added" not in [entry.name for entry in listing]
