@@ -14,6 +14,7 @@ was reachable. With no fault, so did an io_uring read on an `O_NONBLOCK` descrip
 
 **Fix.** The call is denied. The errno is `EIO` from Linux 6.14 on; older kernels offer only `EPERM`. A call passes unconfirmed only if
 `/proc/TID/stack` has `vfs_read` or `vfs_readv`, which always go on to a request. Where that file cannot be read, every call is confirmed.
-Reading it took 14 µs instead of 10 µs.
+When a reader drops its pages, after an outage or at its end, it now adds 8 TiB to the kernel's size instead of a byte.
+Reading the stack took 14 µs instead of 10 µs.
 
-**Tests.** `test_end_of_file_is_not_reported_without_a_majority`, `test_sendfile_is_current_if_proc_belongs_to_another_pid_namespace` and `test_io_uring_read_is_current_while_its_thread_is_in_read` in `tests/system/test_file_reader_reads.py`.
+**Tests.** `test_end_of_file_is_not_reported_after_the_mount_has_ended`, `test_end_of_file_is_not_reported_without_a_majority`, `test_sendfile_is_current_if_proc_belongs_to_another_pid_namespace` and `test_io_uring_read_is_current_while_its_thread_is_in_read` in `tests/system/test_file_reader_reads.py`.

@@ -248,10 +248,20 @@ bool FileTree::delete_inode(InodeId inode_id) {
       (inode->directory && !inode->directory->entries.empty())) {
     return false;
   }
+  constexpr std::size_t kMaxDeletedStatusCount = 1024;
+  if (deleted_statuses_.size() == kMaxDeletedStatusCount) {
+    deleted_statuses_.pop_front();
+  }
+  deleted_statuses_.push_back(inode->get_status());
   orphan_size_.subtract_inode(*inode);
   orphan_ids_.erase(inode_id);
   inodes_.erase(inode_id);
   return true;
+}
+
+const FileStatus* FileTree::find_deleted_status(InodeId inode_id) const {
+  const auto status = std::ranges::find(deleted_statuses_, inode_id, &FileStatus::inode_id);
+  return status == deleted_statuses_.end() ? nullptr : &*status;
 }
 
 bool FileTree::add_entry(const EntryRecord& record, std::string_view name, std::uint64_t version) {

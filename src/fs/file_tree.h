@@ -10,6 +10,7 @@
 #include <absl/container/inlined_vector.h>
 #include <sys/stat.h>
 
+#include <deque>
 #include <memory>
 #include <string>
 
@@ -99,6 +100,8 @@ class FileTree {
   // The result stays valid until that inode is deleted.
   [[nodiscard]] const Inode* find_inode(InodeId inode_id) const;
   [[nodiscard]] const Inode& get_inode(InodeId inode_id) const;
+  // Returns the last status of one of the inodes that the latest records have deleted, or null.
+  [[nodiscard]] const FileStatus* find_deleted_status(InodeId inode_id) const;
   // Returns whether `directory` is the directory `ancestor_id` or is below it.
   [[nodiscard]] bool is_within(const Inode& directory, InodeId ancestor_id) const;
 
@@ -147,6 +150,7 @@ class FileTree {
   std::uint64_t subdirectory_version_ = 0;
   TreeSize named_size_;
   TreeSize orphan_size_;
+  std::deque<FileStatus> deleted_statuses_;  // Oldest first.
 };
 
 // Returns whether `name` can be the name of a directory entry.

@@ -127,7 +127,7 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
   // The journal needs space too, or a volume full of orphans would write checkpoints continually.
   for (std::size_t count = 0; count < kMaxOrphansPerCall &&
                               checkpointer_.is_low_on_space(get_stored_budget_after(transaction)) &&
-                              delete_oldest_orphan(transaction.inode_id);) {
+                              delete_oldest_orphan(transaction.inode_id, InodeUse::kUnused);) {
     ++count;
   }
   if (transaction.names_inode) {
@@ -147,18 +147,31 @@ void JournalWriter::copy_inherited_pages(const Extent& range, Bytes data) {
   }
 }
 
-// Deletes the oldest orphans that are not open, until `transaction` fits.
+// Deletes the oldest orphans that are not open, until `transaction` fits, and none if it cannot
+// fit. The referenced ones go last: their FUSE_FORGET may be on its way, but O_PATH holds one too.
 bool JournalWriter::reclaim_space(const Transaction& transaction) {
-  while (!get_budget_after(transaction).is_within_quota(transaction.added_page_count > 0)) {
-    if (!delete_oldest_orphan(transaction.inode_id)) {
+  const bool adds_data = transaction.added_page_count > 0;
+  SpaceBudget budget = get_budget_after(transaction);
+  if (budget.is_within_quota(adds_data)) {
+    return true;
+  }
+  const TreeSize used_size = get_used_size();
+  budget.data_pages = used_size.page_count + transaction.added_page_count;
+  budget.metadata_bytes = used_size.metadata_bytes + transaction.added_metadata_bytes;
+  if (!budget.is_within_quota(adds_data)) {
+    return false;
+  }
+  while (!get_budget_after(transaction).is_within_quota(adds_data)) {
+    if (!delete_oldest_orphan(transaction.inode_id, InodeUse::kUnused) &&
+        !delete_oldest_orphan(transaction.inode_id, InodeUse::kReferenced)) {
       return false;
     }
   }
   return true;
 }
 
-bool JournalWriter::delete_oldest_orphan(InodeId excluded_id) {
-  const std::optional<InodeId> inode_id = orphans_.take_oldest_orphan(excluded_id);
+bool JournalWriter::delete_oldest_orphan(InodeId excluded_id, InodeUse max_use) {
+  const std::optional<InodeId> inode_id = orphans_.take_oldest_orphan(excluded_id, max_use);
   if (inode_id) {
     mark_rare_branch("fs.orphan_deleted_for_space");
     delete_orphan(*inode_id);

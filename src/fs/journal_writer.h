@@ -82,7 +82,7 @@ class JournalWriter {
   [[nodiscard]] SpaceBudget get_stored_budget_after(const Transaction& transaction) const;
   bool reclaim_space(const Transaction& transaction);
   void apply_transaction(Transaction& transaction);
-  bool delete_oldest_orphan(InodeId excluded_id);
+  bool delete_oldest_orphan(InodeId excluded_id, InodeUse max_use);
   void delete_orphan(InodeId inode_id);
   void add_to_pipeline(Transaction& transaction, Bytes frames);
   void cache_hole(const Transaction& transaction, std::uint64_t old_size);

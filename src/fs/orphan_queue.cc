@@ -66,8 +66,13 @@ std::optional<InodeId> OrphanQueue::take_private_orphan() {
   return take_unnamed_file(InodeUse::kUnused);
 }
 
-std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id) {
-  std::optional<InodeId> inode_id = take_unnamed_file(InodeUse::kReferenced, excluded_id);
+bool OrphanQueue::is_in_use(InodeId inode_id, InodeUse max_use) const {
+  return options_.get_inode_use(inode_id) >
+         (tree_.get_inode(inode_id).is_regular_file() ? max_use : InodeUse::kUnused);
+}
+
+std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id, InodeUse max_use) {
+  std::optional<InodeId> inode_id = take_unnamed_file(max_use, excluded_id);
   if (inode_id) {
     return inode_id;
   }
@@ -80,7 +85,7 @@ std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id) {
     return inode_id;
   }
   const auto recent = std::ranges::find_if(recent_orphans_, [&](const AgeKey& key) {
-    return key.second != excluded_id && options_.get_inode_use(key.second) != InodeUse::kOpen;
+    return key.second != excluded_id && !is_in_use(key.second, max_use);
   });
   if (recent != recent_orphans_.end()) {
     inode_id = recent->second;

@@ -33,8 +33,9 @@ class OrphanQueue {
 
   // Returns an unused private orphan. Those that it finds in use count as public from then on.
   std::optional<InodeId> take_private_orphan();
-  // Returns the oldest orphan that is neither open nor `excluded_id`.
-  std::optional<InodeId> take_oldest_orphan(InodeId excluded_id);
+  // Returns the oldest orphan that is neither `excluded_id` nor used beyond `max_use`. A referenced
+  // one must be a regular file: the kernel sends no request when it opens a FIFO or a device.
+  std::optional<InodeId> take_oldest_orphan(InodeId excluded_id, InodeUse max_use);
   // Returns an orphan beyond max_old_orphan_count. Call it only once get_excess_time() has passed.
   // It examines one orphan, which may leave none to delete.
   std::optional<InodeId> take_excess_orphan();
@@ -52,6 +53,7 @@ class OrphanQueue {
   using AgeKey = std::pair<Time, InodeId>;           // The time is the end of the grace period.
   using SizeKey = std::pair<std::uint64_t, AgeKey>;  // Starts with the page count.
 
+  [[nodiscard]] bool is_in_use(InodeId inode_id, InodeUse max_use) const;
   std::optional<InodeId> take_unnamed_file(InodeUse max_use, InodeId excluded_id = 0);
 
   const FileTree& tree_;

@@ -74,7 +74,8 @@ void DirectoryPlanner::add_directory(const Inode& directory) {
   if (inode_id != kRootInodeId) {
     view_.record_entry(step.entry, inode_id);
   }
-  if (has_moved || !view_.has_attributes(directory) || view_.has_stale_subdirectories(directory)) {
+  if (has_moved || !view_.has_attributes(directory.attributes) ||
+      view_.has_stale_subdirectories(directory)) {
     step.status = directory.get_status();
     step.stale_names = take_stale_names(directory);
     view_.add_update_status(*step.status, update_);

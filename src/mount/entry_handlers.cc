@@ -80,12 +80,17 @@ void protect_link_count(const FuseRequest& request, const EntryName& entry) {
   }
 }
 
+void reply_to_removal(FuseRequest request, const FileStatus& /*status*/) {
+  request.get_mount().active_reads.await_orphan_reads(request.get_file_system().get_tree(),
+                                                      [request] { request.reply_error(0); });
+}
+
 template <bool kIsDirectory>
 void handle_remove(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
   protect_link_count(request, {parent_id, name});
   request.get_file_system().remove_entry(request.get_caller(), {parent_id, name}, kIsDirectory,
-                                         request.make_callback(&FuseRequest::reply_success));
+                                         request.make_callback(reply_to_removal));
 }
 
 void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* source_name,
@@ -103,7 +108,7 @@ void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* s
   std::invoke(flags == mode_flags ? &FileSystem::rename_entry : &FileSystem::rename_with_whiteout,
               request.get_file_system(), request.get_caller(),
               EntryName{source_parent_id, source_name}, EntryName{target_parent_id, target_name},
-              mode, request.make_callback(&FuseRequest::reply_success));
+              mode, request.make_callback(reply_to_removal));
 }
 
 void handle_readlink(fuse_req_t handle, fuse_ino_t inode_id) {

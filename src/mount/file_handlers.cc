@@ -126,9 +126,13 @@ void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off_t offset,
                  fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
-  request.get_mount().kernel_inodes.get_inode(inode_id).has_pages = true;
-  request.get_mount().prefetcher->read_file(inode_id, offset, length,
-                                            request.make_callback(&FuseRequest::reply_data));
+  MountState& mount = request.get_mount();
+  mount.kernel_inodes.get_inode(inode_id).has_pages = true;
+  const std::uint64_t read_id = mount.active_reads.begin_read(inode_id);
+  mount.prefetcher->read_file(inode_id, offset, length, [=, &mount](const FileResult<Bytes>& data) {
+    request.make_callback (&FuseRequest::reply_data)(data);
+    mount.active_reads.end_read(read_id);
+  });
 }
 
 // After ENOSYS the kernel opens without a request, and caches the contents. All listings of a

@@ -10,6 +10,7 @@
 
 #include "fs/file_system.h"
 #include "fs/prefetcher.h"
+#include "mount/active_reads.h"
 #include "mount/confirmation_tracker.h"
 #include "mount/file_clock.h"
 #include "mount/fuse_session.h"
@@ -56,6 +57,7 @@ struct MountState {
   std::optional<FileClock> clock;
   KernelInodes kernel_inodes;
   AppliedStatuses applied_statuses;
+  ActiveReads active_reads;
   // Their write under O_SYNC or O_DSYNC is acknowledged, and its FUSE_FSYNC has not arrived yet.
   absl::flat_hash_set<pid_t> synchronous_writer_ids;
   // They got an unconfirmed answer about a file's capabilities, and have changed nothing since.

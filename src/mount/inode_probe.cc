@@ -233,7 +233,7 @@ int InodeProbe::drop_pages(InodeId inode_id) {
 
 int InodeProbe::expire_file(InodeId inode_id) {
   const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
-  return file ? expire_open_file(file->get(), /*extra_bytes=*/1) : file.error();
+  return file ? expire_open_file(file->get(), /*extra_bytes=*/kMaxFileBytes) : file.error();
 }
 
 int InodeProbe::drop_writer_pages(InodeId inode_id) {

@@ -71,15 +71,19 @@ Time InodeUpdater::poll() {
 void InodeUpdater::synchronize_inode(InodeId inode_id, bool has_confirmed,
                                      FileCallback<FileStatus> callback) {
   const auto get_tree = has_confirmed ? &FileSystem::get_known_tree : &FileSystem::confirm_tree;
-  (file_system_.*get_tree)(
-      [this, inode_id, callback = std::move(callback)](const FileResult<const FileTree*>& tree) {
-        const FileResult<const Inode*> inode = find_inode(tree, inode_id);
-        if (!inode || (view_.accept_status(**tree, **inode) && !probes_.is_granting_search())) {
-          callback(inode.map(&Inode::get_status));
-        } else {
-          queue_request(inode_id).callbacks.push_back(callback);
-        }
-      });
+  (file_system_.*get_tree)([this, inode_id, callback = std::move(callback)](
+                               const FileResult<const FileTree*>& tree) {
+    const FileResult<const Inode*> inode = find_inode(tree, inode_id);
+    // The file may have been replaced and deleted since the lookup of the same stat().
+    if (const FileStatus* status =
+            tree && !inode ? view_.find_deleted_status(**tree, inode_id) : nullptr) {
+      callback(*status);
+    } else if (!inode || (view_.accept_status(**tree, **inode) && !probes_.is_granting_search())) {
+      callback(inode.map(&Inode::get_status));
+    } else {
+      queue_request(inode_id).callbacks.push_back(callback);
+    }
+  });
 }
 
 // After an error the call is denied, because the kernel could answer it without a request.

@@ -115,15 +115,19 @@ std::uint64_t KernelView::get_max_size(InodeId inode_id) const {
   return std::max(record.status.size, record.max_size);
 }
 
-bool KernelView::has_attributes(const Inode& inode) const {
-  const auto iterator = records_.find(inode.get_id());
+bool KernelView::has_attributes(const InodeAttributes& actual) const {
+  const auto iterator = records_.find(actual.inode_id);
   if (iterator == records_.end() || iterator->second.certainty != Certainty::kKnown) {
     return false;
   }
   const InodeAttributes& recorded = iterator->second.status;
-  const InodeAttributes& actual = inode.attributes;
   return recorded.mode == actual.mode && recorded.uid == actual.uid && recorded.gid == actual.gid &&
-         (recorded.size == actual.size || !inode.is_regular_file());
+         (recorded.size == actual.size || !S_ISREG(actual.mode));
+}
+
+const FileStatus* KernelView::find_deleted_status(const FileTree& tree, InodeId inode_id) const {
+  const FileStatus* status = tree.find_deleted_status(inode_id);
+  return status != nullptr && !S_ISDIR(status->mode) && has_attributes(*status) ? status : nullptr;
 }
 
 bool KernelView::has_location(const FileTree& tree, const Inode& directory) const {
@@ -188,10 +192,10 @@ bool KernelView::has_stale_pages(const Inode& inode) const {
 
 bool KernelView::is_current(const FileTree& tree, const Inode& inode) {
   if (!inode.directory) {
-    return has_attributes(inode);
+    return has_attributes(inode.attributes);
   }
-  return inode.is_orphan() ||
-         (has_attributes(inode) && has_path(tree, inode) && !has_stale_subdirectories(inode));
+  return inode.is_orphan() || (has_attributes(inode.attributes) && has_path(tree, inode) &&
+                               !has_stale_subdirectories(inode));
 }
 
 bool KernelView::accept_status(const FileTree& tree, const Inode& inode) {
@@ -314,7 +318,8 @@ bool KernelView::begin_expiry(InodeId inode_id) {
     return false;
   }
   begin_override(inode_id);
-  record->second.max_size = std::max(record->second.max_size, record->second.status.size + 1);
+  record->second.max_size =
+      std::max(record->second.max_size, record->second.status.size + kMaxFileBytes);
   record->second.is_expired = true;
   return true;
 }

@@ -58,6 +58,8 @@ class KernelView {
 
   // Returns whether a reply may carry the status of `inode`, which is then recorded.
   bool accept_status(const FileTree& tree, const Inode& inode);
+  // Returns the last status of a deleted inode if a reply may carry it, or else null.
+  [[nodiscard]] const FileStatus* find_deleted_status(const FileTree& tree, InodeId inode_id) const;
   // Returns the open files whose size or pages differ from `tree`.
   [[nodiscard]] std::vector<InodeId> list_changed_files(const FileTree& tree);
   [[nodiscard]] bool needs_update(const FileTree& tree, const Inode& inode);
@@ -105,7 +107,7 @@ class KernelView {
     std::optional<std::uint64_t> page_version;  // Of the oldest cached page.
   };
 
-  [[nodiscard]] bool has_attributes(const Inode& inode) const;
+  [[nodiscard]] bool has_attributes(const InodeAttributes& actual) const;
   [[nodiscard]] bool has_location(const FileTree& tree, const Inode& directory) const;
   [[nodiscard]] bool has_path(const FileTree& tree, const Inode& directory);
   [[nodiscard]] bool has_stale_subdirectories(const Inode& directory);

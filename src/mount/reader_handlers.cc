@@ -78,6 +78,12 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
     request.reply_error(EROFS);
     return;
   }
+  // After ESTALE the kernel looks the path up again.
+  if (!is_from_interceptor(request) &&
+      request.get_file_system().get_tree().find_deleted_status(inode_id) != nullptr) {
+    request.reply_error(ESTALE);
+    return;
+  }
   // With direct_io each read sends a request.
   fuse_file_info reply{};
   reply.direct_io = reply.noflush = 1;

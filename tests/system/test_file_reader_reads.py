@@ -176,6 +176,14 @@ def test_end_of_file_is_not_reported_without_a_majority(cluster, writer, reader)
                 future.result()
 
 
+def test_end_of_file_is_not_reported_after_the_mount_has_ended(writer, reader):
+    (writer.path / "file").write_bytes(b"data")
+    with open(reader.path / "file", "rb") as file:
+        assert reader.stop() == 0
+        with assert_errno(errno.ENOTCONN, errno.EIO):
+            send_byte(file.fileno(), MIB)
+
+
 @requires_root
 def test_sendfile_of_a_deleted_file_fails_no_other_file(cluster):
     cluster.create_volume("files", size=16 * MIB)

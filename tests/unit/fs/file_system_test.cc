@@ -155,6 +155,17 @@ TEST_F(FileSystemTest, KeepsOpenOrphanEvenIfVolumeIsFull) {
   EXPECT_EQ(writer.get_free_pages(), kMiB / kPageSize);
 }
 
+TEST_F(FileSystemTest, DeletesNoOrphanForAChangeThatCannotFit) {
+  const InodeId orphan_id = create_file("orphan", "data");
+  const InodeId image_id = create_file("image", "");
+  ASSERT_TRUE(writer.unlink("orphan"));
+  EXPECT_EQ(get_error(writer.call(&FileSystem::allocate_range, image_id, 0, 8 * kMiB,
+                                  AllocateMode::kExtendSize)),
+            ENOSPC);
+  ASSERT_TRUE(writer.create("marker"));
+  EXPECT_EQ(reader.read(orphan_id), "data");
+}
+
 TEST_F(FileSystemTest, DeletesOldOrphansBeforeSealUnlessAReaderIsAttached) {
   const InodeId old_id = create_file("old", "old");
   const InodeId open_id = create_file("open", "open");

@@ -1,0 +1,109 @@
+"""Unlinked inodes on a volume whose space is reused."""
+
+import os
+import stat
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.files import MIB
+from harness.front_ends import mount_volume
+from harness.guest import scale_count
+from harness.known_issues import mark_known_issue
+from harness.system_calls import close_on_exit
+from harness.waiting import repeat_in_background
+
+VOLUME_BYTES = 16 * MIB
+
+
+@pytest.fixture
+def writer(cluster, mount_options):
+    cluster.create_volume("files", size=VOLUME_BYTES)
+    with mount_volume(cluster, "files", *mount_options) as mount:
+        yield mount
+
+
+def reuse_space(directory):
+    for _ in range(6):
+        (directory / "temporary").write_bytes(bytes(VOLUME_BYTES // 4))
+        (directory / "temporary").unlink()
+
+
+def fill_volume(path):
+    with open(path, "wb", buffering=0) as file, pytest.raises(OSError, match="No space"):
+        while True:
+            file.write(bytes(MIB // 4))
+
+
+def test_writer_keeps_the_inodes_that_its_kernel_holds_without_open(writer):
+    os.mkfifo(writer.path / "fifo")
+    (writer.path / "file").write_bytes(b"data")
+    with (
+        close_on_exit(os.open(writer.path / "fifo", os.O_RDWR)) as fifo,
+        close_on_exit(os.open(writer.path / "file", os.O_PATH)) as file,
+    ):
+        for name in ("fifo", "file"):
+            (writer.path / name).unlink()
+        reuse_space(writer.path)
+        with open(f"/proc/self/fd/{file}", "rb") as reopened:
+            assert reopened.read() == b"data"
+        fill_volume(writer.path / "filler")
+        assert stat.S_ISFIFO(os.fstat(fifo).st_mode)
+
+
+@mark_known_issue("an unlinked file that only O_PATH holds is deleted to avoid ENOSPC")
+def test_full_writer_keeps_a_file_that_only_o_path_holds(writer):
+    (writer.path / "file").write_bytes(bytes(MIB))
+    with close_on_exit(os.open(writer.path / "file", os.O_PATH)) as file:
+        (writer.path / "file").unlink()
+        fill_volume(writer.path / "filler")
+        assert os.fstat(file).st_size == MIB
+
+
+@pytest.mark.parametrize("mount_options", [("--async",)])
+def test_readahead_does_not_keep_the_space_of_a_closed_file(cluster, writer):
+    file_bytes = VOLUME_BYTES * 5 // 8
+    (writer.path / "image").write_bytes(bytes(file_bytes))
+    assert writer.stop() == 0
+    with mount_volume(cluster, "files", "--async") as successor, ThreadPoolExecutor(1) as executor:
+        path = successor.path / "image"
+
+        def replace_file():
+            with open(path, "rb") as file:
+                os.posix_fadvise(file.fileno(), file_bytes // 2, 4096, os.POSIX_FADV_WILLNEED)
+            path.unlink()
+            path.write_bytes(bytes(file_bytes))
+
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            future = executor.submit(replace_file)
+            time.sleep(0.5)
+        future.result()
+
+
+def test_reader_finds_a_path_whose_replaced_files_are_deleted_at_once(writer, reader):
+    def replace_file():
+        (writer.path / "temporary").write_bytes(bytes(16384))
+        (writer.path / "temporary").rename(writer.path / "file")
+
+    with open(writer.path / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, (os.statvfs(writer.path).f_bavail - 10) * 4096)
+    replace_file()
+    with close_on_exit(os.open(reader.path / "file", os.O_PATH)) as looked_up_file:
+        with repeat_in_background(replace_file, interval=0):
+            for _ in range(scale_count(200)):
+                assert (reader.path / "file").stat().st_size == 16384
+        for _ in range(3):
+            replace_file()
+        # The second request of a stat(), after the deletion of the file that its lookup found.
+        status = os.fstat(looked_up_file)
+        assert (status.st_size, status.st_nlink) == (16384, 0)
+
+
+@mark_known_issue("a replaced file that a reader has open gives ESTALE once its space is reused")
+def test_replaced_file_stays_readable_while_a_reader_has_it_open(writer, reader):
+    (writer.path / "file").write_bytes(b"data")
+    with open(reader.path / "file", "rb") as file:
+        (writer.path / "file").unlink()
+        reuse_space(writer.path)
+        assert file.read() == b"data"
