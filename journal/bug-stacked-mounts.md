@@ -13,12 +13,14 @@ when the command exits.
 
 A run locks all its directories at once before it attaches a volume, so jobs that wait cannot deadlock. The locks are byte ranges in a file of the user.
 `flock` on the directory was rejected: an untrusted job can hold it, and `flock DIR ramvol run` would wait for itself. Processes of different users or
-mount namespaces share no lock. If they race, the check after the mount fails one or both.
+mount namespaces share no lock on paths. If they race, the check after the mount fails one or both.
 
-A mount's owner holds a lock too, so a paused job cannot block the check. Any other mount is probed from a thread, and counts as live after 2 s.
+A mount's owner holds a lock too, so a paused job cannot block the check. That lock first had the path and the namespace in its key, and a model-run attack on the fix got past it
+by a rename and from other namespaces; it now names the file system. The same attack found that a bind mount of a directory onto itself counted as a cover.
+Any other mount is probed from a thread, and counts as live after 2 s.
 
 **Cost.** Four reads of the mount table for each mount. A refusal takes 1 s, in which a killed predecessor can exit. A mount of release 0.2.0, or of another
-file system, that covers a job and leaves again before the job ends is not noticed.
+file system, that covers a job and leaves again before the job ends is not noticed. Nor is a mount inside a job's directory by another user, or from a container with a `/run` of its own.
 
 **Tests.** In `tests/system/test_run_isolation.py`: `test_job_cannot_cover_the_directory_of_another`, `test_jobs_that_start_together_take_turns_in_a_directory`,
 `test_covered_job_fails_and_publishes_nothing` and three more.

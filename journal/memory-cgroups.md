@@ -39,7 +39,7 @@ Only the chosen ones were built. The other verdicts come from the kernel's sourc
 |---|---|
 | `writeback_cache`, for its flag | Breaks the order of changes. |
 | `PR_SET_IO_FLUSHER` alone | The reclaim no longer waits, so v1 behaves like v2: an OOM kill. It needs `CAP_SYS_RESOURCE`, which root in a container lacks. |
-| The bdi's `max_bytes` | Needs root and a writable sysfs. Pages under write-back count towards it, so it would work there. |
+| The bdi's `max_bytes` | Needs root and a writable sysfs. Pages under write-back count towards it, so it [is used there](bug-mount-outgrows-reserve.md). |
 | Move the mount to another cgroup | Needs a writable hierarchy, and evades the operator's limit. |
 | `syncfs` after every few MiB of page faults | Misses pages that are cached already, which become dirty without a request. |
 | `mlockall` | Needs `CAP_IPC_LOCK`, and does not stop the heap from growing. |

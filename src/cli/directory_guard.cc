@@ -62,16 +62,19 @@ Result<void> DirectoryGuard::reserve_directories(const std::vector<fs::path>& di
   return result;
 }
 
+// A mount in another namespace reaches the job only by propagation. An owner outside this PID
+// namespace cannot be shown to be an ancestor.
 Result<void> DirectoryGuard::check_enclosing_mount(const MountEntry& mount,
                                                    const fs::path& directory) const {
-  const pid_t pid = locks_.find_owner(mount, Ownership::kJob).value_or(0);
-  if (pid == 0 || is_ancestor_process(pid)) {
+  const std::optional<pid_t> pid =
+      locks_.find_owner(mount, mount.is_shared ? Ownership::kJob : Ownership::kJobInNamespace);
+  if (!pid || is_ancestor_process(*pid)) {
     return {};
   }
   return make_error(ErrorCode::kBusy,
                     "directory={} is inside {}, where the `ramvol run` with pid={} has mounted a "
                     "volume; only its command may mount there",
-                    directory.string(), mount.directory.string(), pid);
+                    directory.string(), mount.directory.string(), *pid);
 }
 
 // A process that is ending closes its connection before it unmounts its path. Its lock keeps that
@@ -131,6 +134,7 @@ Result<MountEntry> DirectoryGuard::confirm_mount(const fs::path& directory, bool
   locks_.declare_ownership(*mount, Ownership::kServer);
   if (is_job) {
     locks_.declare_ownership(*mount, Ownership::kJob);
+    locks_.declare_ownership(*mount, Ownership::kJobInNamespace);
   }
   return *mount;
 }

@@ -10,6 +10,10 @@ namespace {
 // The locks of directories have the first range of this length, and those of owners the second.
 constexpr off_t kLockRangeLength = off_t{1} << 61;
 
+off_t hash_lock_key(const std::string& key) {
+  return static_cast<off_t>(std::hash<std::string>()(key) % kLockRangeLength);
+}
+
 FileDescriptor open_lock_file() {
   const uid_t uid = geteuid();
   const std::string path = fmt::format("{}/ramvol-mounts-{}.lock", uid == 0 ? "/run" : "/tmp", uid);
@@ -26,13 +30,17 @@ DirectoryLocks::DirectoryLocks() : file_(open_lock_file()) {
   namespace_name_ = std::filesystem::read_symlink("/proc/self/ns/mnt", error);
 }
 
-off_t DirectoryLocks::get_offset(const std::string& key) const {
-  return static_cast<off_t>(std::hash<std::string>()(namespace_name_ + key) % kLockRangeLength);
+off_t DirectoryLocks::get_offset(const std::filesystem::path& directory) const {
+  return hash_lock_key(namespace_name_ + directory.string());
 }
 
+// The key holds wherever the mount is moved or bound. The kernel reuses a device number while an
+// earlier owner is still ending, so it also has the name.
 off_t DirectoryLocks::get_offset(const MountEntry& mount, Ownership ownership) const {
-  return kLockRangeLength + get_offset(fmt::format("{} {} {}", static_cast<int>(ownership),
-                                                   mount.device, mount.directory.string()));
+  return kLockRangeLength +
+         hash_lock_key(fmt::format("{} {} {} {}", static_cast<int>(ownership), mount.device,
+                                   mount.volume_name.value_or(""),
+                                   ownership == Ownership::kJobInNamespace ? namespace_name_ : ""));
 }
 
 bool DirectoryLocks::set_lock(int type, off_t offset, off_t length) const {

@@ -1,6 +1,6 @@
-// Locks on paths, shared by the mounting processes of one user in one mount namespace.
+// Locks on the paths of one mount namespace and on mounts, shared by the processes of one user.
 //
-// They are POSIX record locks in a file that only that user can open, at the hash of the path. So
+// They are POSIX record locks in a file that only that user can open, at the hash of a key. So
 // they end with their process, no child inherits them, and no other user can hold them. A process
 // has at most one object. If the file cannot be used, every lock is granted and has no holder.
 #pragma once
@@ -19,7 +19,11 @@ namespace ramvol {
 class DirectoryLocks {
  public:
   // What a process states about a mount of its own, until it exits.
-  enum class Ownership : std::uint8_t { kServer, kJob };
+  enum class Ownership : std::uint8_t {
+    kServer,
+    kJob,
+    kJobInNamespace,  // Is found only from the owner's mount namespace.
+  };
 
   DirectoryLocks();
 
@@ -32,7 +36,7 @@ class DirectoryLocks {
   [[nodiscard]] std::optional<pid_t> find_owner(const MountEntry& mount, Ownership ownership) const;
 
  private:
-  [[nodiscard]] off_t get_offset(const std::string& key) const;
+  [[nodiscard]] off_t get_offset(const std::filesystem::path& directory) const;
   [[nodiscard]] off_t get_offset(const MountEntry& mount, Ownership ownership) const;
   [[nodiscard]] bool set_lock(int type, off_t offset, off_t length = 1) const;
 

@@ -17,13 +17,18 @@ bool is_within_directory(const std::filesystem::path& path,
 
 // The kernel writes a space, tab, newline or backslash in a path as an octal escape.
 MountTable::MountTable() {
+  constexpr std::string_view kVolumeType = " - fuse.ramvol ";
   std::ifstream file("/proc/self/mountinfo");
   for (std::string line; std::getline(file, line);) {
-    MountEntry entry{.is_volume = absl::StrContains(line, " - fuse.ramvol ")};
+    MountEntry entry{.is_shared = absl::StrContains(line, " shared:")};
+    if (const std::size_t position = line.find(kVolumeType); position != std::string::npos) {
+      const std::size_t start = position + kVolumeType.size();
+      entry.volume_name = line.substr(start, line.find(' ', start) - start);
+    }
     std::istringstream fields(line);
     std::string directory;
     fields >> entry.mount_id >> entry.parent_id >> entry.device >> std::ws;
-    std::getline(fields, directory, ' ');  // The root within the file system.
+    std::getline(fields, entry.root, ' ');
     std::getline(fields, directory, ' ');
     if (std::string unescaped; absl::CUnescape(directory, &unescaped)) {
       entry.directory = unescaped;
@@ -34,7 +39,8 @@ MountTable::MountTable() {
 
 std::vector<MountEntry> MountTable::list_volumes() const {
   std::vector<MountEntry> volumes;
-  std::ranges::copy_if(entries_, std::back_inserter(volumes), &MountEntry::is_volume);
+  std::ranges::copy_if(entries_, std::back_inserter(volumes),
+                       [](const MountEntry& entry) { return entry.volume_name.has_value(); });
   return volumes;
 }
 
@@ -61,6 +67,14 @@ bool MountTable::is_covered(std::uint64_t mount_id) const {
     child = std::exchange(parent, find_entry(parent->parent_id));
   }
   return false;
+}
+
+bool MountTable::is_hidden(std::uint64_t mount_id) const {
+  const MountEntry* mount = find_entry(mount_id);
+  return mount != nullptr && std::ranges::none_of(entries_, [&](const MountEntry& entry) {
+           return entry.device == mount->device && entry.root == mount->root &&
+                  entry.directory == mount->directory && !is_covered(entry.mount_id);
+         });
 }
 
 }  // namespace ramvol

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,8 +15,10 @@ struct MountEntry {
   std::uint64_t mount_id = 0;
   std::uint64_t parent_id = 0;
   std::string device;  // "MAJOR:MINOR".
+  std::string root;    // Within the file system.
   std::filesystem::path directory;
-  bool is_volume = false;
+  std::optional<std::string> volume_name;  // Only of a volume.
+  bool is_shared = false;                  // A mount inside it propagates to its peers.
 
   bool operator==(const MountEntry&) const = default;
 };
@@ -28,6 +31,8 @@ class MountTable {
   [[nodiscard]] std::vector<MountEntry> list_volumes() const;
   // Returns whether another mount is on top of that one, or on a directory of its path.
   [[nodiscard]] bool is_covered(std::uint64_t mount_id) const;
+  // Like is_covered(), but a bind mount of the same files on the same path takes its place.
+  [[nodiscard]] bool is_hidden(std::uint64_t mount_id) const;
 
  private:
   [[nodiscard]] const MountEntry* find_entry(std::uint64_t mount_id) const;

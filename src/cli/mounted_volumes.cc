@@ -5,6 +5,7 @@
 #include "base/feature_level.h"
 #include "base/thread_priority.h"
 #include "cli/crash_handler.h"
+#include "cli/dirty_page_limit.h"
 #include "cli/output.h"
 #include "net/socket.h"
 #include "root_client/root_client.h"
@@ -176,7 +177,12 @@ Result<void> MountedVolumes::attach_and_mount(Volume volume,
   is_volume_at_fault = !result && result.error().code != ErrorCode::kSystem;
   RAMVOL_RETURN_IF_ERROR(result);
   return directory_guard_.confirm_mount(request.options.directory, request.is_job)
-      .map([&](const MountEntry& entry) { added.mount_id = entry.mount_id; });
+      .map([&](const MountEntry& entry) {
+        added.mount_id = entry.mount_id;
+        if (!request.is_read_only) {
+          limit_dirty_pages(entry.device);
+        }
+      });
 }
 
 Result<void> MountedVolumes::mount_cache(const MountRequest& request,
@@ -296,7 +302,7 @@ Result<void> MountedVolumes::check_operations() const {
 Result<void> MountedVolumes::check_visibility() const {
   const MountTable table;
   for (const Volume& volume : volumes_) {
-    if (table.is_covered(volume.mount_id)) {
+    if (table.is_hidden(volume.mount_id)) {
       return make_error(ErrorCode::kSystem,
                         "directory={} was covered by another mount while the command ran, so later "
                         "writes did not reach the volume",

@@ -161,6 +161,35 @@ def test_job_cannot_cover_a_mount_of_another_namespace(cluster, tmp_path):
 
 
 @requires_root
+@pytest.mark.parametrize("prefix, parent_name, expected_code", [
+    ("unshare --mount --propagation unchanged", "old", EXIT_CODES["busy"]),
+    ("unshare --pid --fork", "old", EXIT_CODES["busy"]),
+    ("mv old new;", "new", EXIT_CODES["busy"]),
+    ("unshare --mount", "old", 0),  # Nothing propagates to the first job.
+], ids=["shared-namespace", "pid-namespace", "renamed", "private-namespace"])
+def test_job_cannot_mount_inside_another_from_elsewhere(
+    cluster, tmp_path, prefix, parent_name, expected_code
+):
+    script = f"""
+    mount -t tmpfs none {tmp_path}; mount --make-shared {tmp_path}; cd {tmp_path}; mkfifo ready end
+    run="{RAMVOL} run --size 1MiB --volume"
+    $run first:old/job -- sh -c 'echo > ready; cat end' & read line < ready
+    code=0; {prefix} $run second:{parent_name}/job/inner -- true || code=$?
+    : > end; wait $!; echo $code
+    """
+    result = run_command("unshare", "--mount", "sh", "-ec", script, env=cluster.environment)
+    assert int(result.stdout) == expected_code
+
+
+@requires_root
+def test_job_may_bind_its_directory_onto_itself(cluster, tmp_path):
+    script = "mount --bind $0 $0; touch $0/file"
+    arguments = make_arguments("key", tmp_path, script, source_option="--cache")
+    run_command("unshare", "--mount", RAMVOL, *arguments, env=cluster.environment)
+    assert run_job(cluster, "key", tmp_path, "ls $0", source_option="--cache").stdout == b"file\n"
+
+
+@requires_root
 @pytest.mark.parametrize("covered_name", ["outer", "outer/job"])
 def test_covered_job_fails_and_publishes_nothing(cluster, tmp_path, covered_name):
     directory, covered_path = tmp_path / "outer/job", tmp_path / covered_name

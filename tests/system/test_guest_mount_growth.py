@@ -1,0 +1,54 @@
+"""A mount that outgrows its memory reserve while its job fills their cgroup with dirty pages.
+
+The fault needs `--kernel latest`.
+"""
+
+import sys
+
+import pytest
+
+from harness.guest import requires_guest
+from harness.known_issues import mark_known_issue
+from test_guest_memory_cgroup import (  # noqa: F401
+    FILE_BYTES, abort_mounts, cluster, limited_cluster
+)
+
+pytestmark = requires_guest
+
+# The links take 36 MiB of the mount's heap. It refills no reserve while the file is open.
+JOB = f"""
+import mmap, os, sys
+os.chdir(sys.argv[1])
+descriptor = os.open("file", os.O_RDWR | os.O_CREAT)
+os.ftruncate(descriptor, {FILE_BYTES})
+for index in range(6500):
+    os.symlink("x" * 4000, f"early-{{index}}")
+with mmap.mmap(descriptor, 0) as mapping:
+    for offset in range(0, {FILE_BYTES}, 4096):
+        mapping[offset] = 1
+        if offset % 49152 == 0:
+            os.symlink("x" * 4000, f"late-{{offset}}")
+os.close(descriptor)
+"""
+READ_ONLY_SYSFS = [
+    "unshare", "--mount", "sh", "-c", 'mount -o remount,bind,ro /sys && exec "$@"', "sh"
+]
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize("prefix", [
+    pytest.param([], id="root"),
+    pytest.param(READ_ONLY_SYSFS, id="read-only-sysfs", marks=mark_known_issue(
+        "without root and a writable /sys, a mount in a full memory cgroup can block or be killed"
+    )),
+])
+def test_job_survives_the_growth_of_its_mount(limited_cluster, prefix):  # noqa: F811
+    directory = limited_cluster.make_path("job")
+    limited_cluster.command_prefix += prefix
+    process, log_path = limited_cluster.spawn(
+        "run", "--async", "--volume", f"v:{directory}", "--", sys.executable, "-c", JOB, directory
+    )
+    try:
+        assert process.wait(timeout=400) == 0, log_path.read_text()
+    finally:
+        abort_mounts(directory)
