@@ -150,7 +150,11 @@ void Checkpointer::write_slice(std::uint64_t byte_count) {
   buffer_ = {};
   if (is_complete) {
     encoder_.reset();
+    const bool is_first = state_.superblock.inherits_checkpoint();
     switch_epoch();
+    if (is_first) {
+      handle_first_checkpoint_();
+    }
   }
 }
 

@@ -18,8 +18,13 @@ namespace ramvol {
 
 class Checkpointer {
  public:
-  Checkpointer(JournalState& state, BatchPipeline& pipeline, const FileSystemOptions& options)
-      : state_(state), pipeline_(pipeline), options_(options) {}
+  // Calls `handle_first_checkpoint` once a clone no longer continues the journal of its parent.
+  Checkpointer(JournalState& state, BatchPipeline& pipeline, const FileSystemOptions& options,
+               std::function<void()> handle_first_checkpoint)
+      : state_(state),
+        pipeline_(pipeline),
+        options_(options),
+        handle_first_checkpoint_(std::move(handle_first_checkpoint)) {}
 
   // Call it before a change after which the tree has at most `budget`. `frame_bytes` bounds the
   // growth of the journal and of the tree.
@@ -52,6 +57,7 @@ class Checkpointer {
   JournalState& state_;
   BatchPipeline& pipeline_;
   const FileSystemOptions& options_;
+  std::function<void()> handle_first_checkpoint_;
   FrameEncoder buffer_;                       // The part of the checkpoint after written_bytes_.
   std::optional<CheckpointEncoder> encoder_;  // Set during a checkpoint.
   std::uint64_t written_bytes_ = 0;

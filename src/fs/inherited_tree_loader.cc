@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -82,6 +83,9 @@ class TreeLoader : public std::enable_shared_from_this<TreeLoader> {
 
   void handle_superblock(LayerDepth depth, const Result<Bytes>& data) {
     LayerJournal& journal = get_journal(depth);
+    if (!data) {
+      fail_loading(data.error());
+    }
     journal.superblock = data.and_then(
         [](Bytes bytes) { return decode_superblock(bytes.first(sizeof(Superblock))); });
     if (*journal.superblock && (*journal.superblock)->epoch == 0) {
@@ -100,7 +104,9 @@ class TreeLoader : public std::enable_shared_from_this<TreeLoader> {
     });
     if (!is_complete) {
       fail_loading(is_complete.error());
-    } else if (*is_complete) {
+    } else if (*is_complete && std::ranges::all_of(journals_, [](const LayerJournal& journal) {
+                 return journal.superblock.has_value();
+               })) {
       std::exchange(callback_, nullptr)(std::move(result_));
     }
   }

@@ -15,6 +15,7 @@ struct InheritedTree {
   std::uint64_t change_bytes = 0;  // Of the frames after the checkpoint, in all layers.
 };
 
+// Also fails if a layer before that checkpoint does not answer, since it may hold the files' data.
 // Gives `version` to all inodes. `callback` can run inside this call.
 void load_inherited_tree(VolumeChannel& channel, std::uint64_t version,
                          Callback<InheritedTree> callback);

@@ -52,7 +52,7 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
       contents_cache_(options.cache_bytes),
       pipeline_(channel, contents_cache_, state_.log_index),
       data_reader_(channel, pipeline_, contents_cache_),
-      checkpointer_(state_, pipeline_, options),
+      checkpointer_(state_, pipeline_, options, [this] { update_usage_record(); }),
       orphans_(state_.tree, options, channel.get_volume().estimate_volume_time()) {
   // A clone's parent may never have been written either.
   InodeAttributes root = get_tree().get_inode(kRootInodeId).attributes;
@@ -220,11 +220,26 @@ TreeSize JournalWriter::get_used_size() {
   return size;
 }
 
+namespace {
+
+// Until its first checkpoint, a clone stores only its own changes of the metadata. The result is
+// rounded down, so that few changes rewrite the usage record.
+std::uint64_t estimate_inherited_metadata_bytes(const JournalState& state) {
+  constexpr std::uint64_t kGranularityBytes = 64 * kKiB;
+  const std::uint64_t total_bytes =
+      state.superblock.inherits_checkpoint() ? state.tree.get_metadata_bytes() : 0;
+  return (total_bytes - std::min(total_bytes, state.journal_bytes)) / kGranularityBytes *
+         kGranularityBytes;
+}
+
+}  // namespace
+
 // Only beside a transaction: a batch of its own could fail a mount that has nothing to save.
 void JournalWriter::update_usage_record() {
   const std::uint64_t used_bytes = get_used_size().page_count * kPageSize;
   const std::uint64_t reclaimable_bytes = get_tree().get_page_count() * kPageSize - used_bytes;
-  const UsageRecord record{.inherited_bytes = get_tree().get_inherited_page_count() * kPageSize,
+  const UsageRecord record{.inherited_bytes = get_tree().get_inherited_page_count() * kPageSize +
+                                              estimate_inherited_metadata_bytes(state_),
                            .reclaimable_bytes = reclaimable_bytes,
                            .min_used_bytes = used_bytes / kMiB * kMiB,
                            .writer_term = WriterTerm{channel_.get_info().writer_term},

@@ -26,7 +26,7 @@ struct LayerInfo {
 // What a files volume's pages do not show of its usage. Its writer keeps this at kUsageRecordOffset
 // of stream 0. It is only displayed, so it may be approximate.
 struct UsageRecord {
-  std::uint64_t inherited_bytes = 0;    // Of the files' pages that are in layers.
+  std::uint64_t inherited_bytes = 0;    // Of the files' pages and metadata that are in layers.
   std::uint64_t reclaimable_bytes = 0;  // Stored for unlinked files, until the space is needed.
   // The files' pages, of which those of fallocate are not stored. It is rounded down to whole MiB,
   // so that few changes rewrite the record.

@@ -11,6 +11,9 @@ constexpr std::size_t kVolumeCount = 24;
 constexpr std::size_t kOperationsPerVolume = 2;
 constexpr std::size_t kOperationBytes = 1 * kMiB;
 constexpr double kLinkBytesPerSecond = 4 * kMiB;
+// What the link's rate forces, and a margin for what the daemon's restart makes it send again.
+constexpr Duration kMaxReadDuration = 12s + 2s;
+constexpr Duration kMaxWriteDuration = 24s + 8s;
 
 // The parameter is the number of clients.
 class SaturatedLink : public testing::TestWithParam<std::size_t> {
@@ -18,14 +21,17 @@ class SaturatedLink : public testing::TestWithParam<std::size_t> {
   SaturatedLink() {
     SimulatedClient* client = nullptr;
     for (std::size_t index = 0; index < kVolumeCount; ++index) {
-      client = index < GetParam() ? &cluster.add_client({.max_operation_duration = 40s}) : client;
+      client = index < GetParam()
+                   ? &cluster.add_client({.max_operation_duration = kMaxWriteDuration})
+                   : client;
       volume_ids.push_back(cluster.create_volume({.size_bytes = 2 * kOperationBytes}).value());
       writers.push_back(client->start_attach(volume_ids.back(), true).wait_for_result().value());
     }
   }
 
   template <typename Function>
-  void run_load(Function start_operation) {
+  void run_load(Duration max_duration, Function start_operation) {
+    const auto start_time = cluster.get_time();
     std::vector<decltype(start_operation(writers[0]))> operations;
     operations.reserve(kVolumeCount * kOperationsPerVolume);
     for (std::size_t index = 0; index < kVolumeCount * kOperationsPerVolume; ++index) {
@@ -36,6 +42,7 @@ class SaturatedLink : public testing::TestWithParam<std::size_t> {
     for (const auto& operation : operations) {
       ASSERT_OK(operation.wait_for_result());
     }
+    EXPECT_LE(cluster.get_time() - start_time, max_duration);
     for (std::size_t index = 0; index < kVolumeCount; ++index) {
       EXPECT_OK(writers[index].release_attachment());
       EXPECT_EQ(cluster.get_raft_term(volume_ids[index]), RaftTerm{1});
@@ -52,7 +59,7 @@ class SaturatedLink : public testing::TestWithParam<std::size_t> {
 
 TEST_P(SaturatedLink, SlowsDownWrites) {
   Random random(1);
-  run_load([&](const Attachment& writer) {
+  run_load(kMaxWriteDuration, [&](const Attachment& writer) {
     WriteBatch batch;
     batch.add_borrowed_write(0, 0, draw_payload(random, kOperationBytes));
     return writer.start_write(std::move(batch));
@@ -60,7 +67,8 @@ TEST_P(SaturatedLink, SlowsDownWrites) {
 }
 
 TEST_P(SaturatedLink, SlowsDownReads) {
-  run_load([](const Attachment& writer) { return writer.start_read(0, kOperationBytes); });
+  run_load(kMaxReadDuration,
+           [](const Attachment& writer) { return writer.start_read(0, kOperationBytes); });
 }
 
 INSTANTIATE_TEST_SUITE_P(ClientCounts, SaturatedLink, testing::Values(1, kVolumeCount));
