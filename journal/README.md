@@ -97,3 +97,94 @@ the code of its time; [docs](../docs) describe the current product.
 - [The CPU time of 800 nodes on one machine](fleet-cpu.md)
 - [Separate machines](separate-machines.md)
 - [The fleet's figures before flow control by credits](first-fleet-figures.md)
+
+## Bugs
+
+One entry for each: how it was found, its cause, its fix and its test.
+
+- [An anchor could be left without a working daemon](bug-anchor-loses-daemon.md)
+- [An anchor that could not join raised no alert](bug-anchor-that-cannot-join-vanishes.md)
+- [Several anchors could exceed one memory limit together](bug-anchors-share-memory-limit.md)
+- [Open: on Linux 7.3.11 an append can become zeros](bug-append-becomes-zeros.md)
+- [A call failed with `ESTALE` although its change was applied](bug-applied-call-gave-estale.md)
+- [A corrupt page was never repaired under partial writes](bug-busy-page-repair.md)
+- [A job started with an empty cache although a fallback key had a version](bug-cache-fallback-skipped.md)
+- [A client could not reach a healthy cluster](bug-client-cannot-reach-cluster.md)
+- [A local client could prevent the restart of a killed daemon](bug-client-delays-daemon-exit.md)
+- [A jump of one root voter's clock ended cache keys and lost volumes](bug-clock-jump-ends-cache-keys.md)
+- [One node's fast clock deleted volumes before their ttl](bug-clock-jump-ends-ttl.md)
+- [A step back of the leader's clock crashed all three daemons](bug-clock-step-back.md)
+- [The command of `run --cache` can read the cluster secret (open)](bug-command-reads-secret.md)
+- [Concurrent verifications reported silent voters](bug-concurrent-verify.md)
+- [The connectors hid, delayed or invented errors](bug-connector-errors.md)
+- [`ramvol_node_daemon_starts_total` fell to 0 after a root failover](bug-daemon-start-counter-falls.md)
+- [A root request took effect after its command had ended](bug-delayed-root-request.md)
+- [A seal or a grant was applied after its call had returned](bug-delayed-seal-and-grant.md)
+- [`sendfile` of a deleted file gave `SIGBUS` in other files](bug-deleted-file-failed-other-reads.md)
+- [A dependent batch was applied after the refusal of its predecessor](bug-dependent-batch.md)
+- [A job's descendants outlived a killed supervisor](bug-descendants-outlive-supervisor.md)
+- [A lapsed or ended writer served old pages](bug-ended-writer-kept-pages.md)
+- [A reader reported a false end of file](bug-false-end-of-file-on-reader.md)
+- [`lost` can be false after the root and a volume have left the same three nodes (open)](bug-false-lost.md)
+- [`umount` right after `close` ended the mount with `unknown_outcome`](bug-false-unknown-outcome-after-umount.md)
+- [The history checker excused more than is promised](bug-history-checker-exemptions.md)
+- [Punching a hole failed with `EINTR`, or never returned](bug-hole-punch-failed-or-hung.md)
+- [`ramvol run` exited with `no_quorum` although no call had failed](bug-idle-reader-failed-job.md)
+- [inotify reported a name of 256 bytes](bug-inotify-reported-private-name.md)
+- [Signals missed a job's processes, and dead mounts stayed](bug-job-signals.md)
+- [A burst of job starts made a busy root leader fail jobs](bug-job-starts-overload-the-root.md)
+- [Open: a killed write can erase the stores in its page](bug-killed-write-erases-stores.md)
+- [The write of a killed process stayed readable, and was never saved](bug-killed-write-stayed-cached.md)
+- [An attach failed after 14 to 16 s](bug-late-attach-error.md)
+- [Timeouts came late after faults](bug-late-timeouts.md)
+- [A layer above a lost layer was never rebuilt](bug-layer-above-lost-layer-not-rebuilt.md)
+- [The library crashed at exit and after `fork`](bug-library-at-exit.md)
+- [`link` of an existing file failed with `ENOENT` beside `stat`](bug-link-failed-beside-stat.md)
+- [Logs took the pages that writes need](bug-logs-fill-segment.md)
+- [A marker overtook stores that were unmapped before it](bug-marker-overtook-stores.md)
+- [An outage deleted a volume under its reader](bug-outage-ends-ttl.md)
+- [With `--write-back`, a change by path returned unsaved](bug-path-change-was-deferred.md)
+- [Three kinds of broken path were not bypassed](bug-path-not-bypassed.md)
+- [A file lease, or many directory moves, stopped a reader](bug-reader-blocked-by-lease-or-moves.md)
+- [Read-only tokens locked out the writer](bug-readers-exhaust-connections.md)
+- [A recovered root forgot cache keys, deletions and removals](bug-recovered-root-forgets.md)
+- [A recovered root freed a live layer, and two recoveries made two roots](bug-recovered-root-frees-a-live-layer.md)
+- [A recovered root gave a healthy volume's name to an empty one](bug-recovered-root-reuses-a-name.md)
+- [A replaced replica made a recovered root delete a live volume](bug-recovered-root-trusts-replaced-replica.md)
+- [One refused write failed the whole mount](bug-refused-write-failed-mount.md)
+- [A refused write stayed in the writer's page cache](bug-refused-write-stayed-cached.md)
+- [`cluster recover-root` of 0.1.0 deleted a live layer in a finalized cluster](bug-released-recover-root-lowers-the-level.md)
+- [`get_remaining_time()` was always 0](bug-remaining-time-is-zero.md)
+- [Removed nodes blocked rebuilds and joins, and a drain hung](bug-removed-nodes-block-operations.md)
+- [One refusal made a client repeat every open call](bug-retry-storm.md)
+- [A job inherited the TTL of another job's `--rm`](bug-rm-ttl-deletes-successor-data.md)
+- [A majority of the root voters stayed in one failure domain](bug-root-voters-in-one-domain.md)
+- [A salvage deleted another volume, left a partial copy, or dropped a clone's layers](bug-salvage.md)
+- [A volume that was sealed after the loss of a node kept its full reservation](bug-sealed-volume-keeps-reservation.md)
+- [`volume clone` said "is not sealed" after the seal had returned](bug-sealed-volume-reported-unsealed.md)
+- [The root started a second upgrade before the first could be rolled back](bug-second-upgrade-within-probation.md)
+- [A changed byte in the undo log or a shared table could give a wrong page](bug-segment-checksums.md)
+- [Set-id bits survived a truncation through overlayfs](bug-set-id-bits-survived.md)
+- [A writer's listing omitted names, or returned removed ones](bug-shared-listing-cache.md)
+- [`fstat` returned a size that the writer's kernel lacked](bug-size-ahead-of-kernel.md)
+- [A slow follower lapsed attachments and stalled healthy volumes](bug-slow-follower.md)
+- [Two jobs in one directory received each other's files](bug-stacked-mounts.md)
+- [A reader's mapping lags behind an acknowledged write (open)](bug-stale-mapping-on-reader.md)
+- [A replica with an old size refused valid requests](bug-stale-size.md)
+- [`used_bytes` omitted the files of a writer of 0.1.0](bug-stale-usage-record.md)
+- [No failover from a leader that could not commit](bug-stalled-leader.md)
+- [Mapped stores kept an old modification time](bug-store-kept-old-mtime.md)
+- [A stuck mount or job never ended](bug-stuck-mount.md)
+- [A sudden cap of a link let attachments lapse](bug-sudden-cap.md)
+- [A token holder could give another holder forged data](bug-token-holder-poses-as-node.md)
+- [One token pinned gigabytes of a daemon's memory](bug-token-pins-memory.md)
+- [A reader's read of 1 MiB mixed two writes](bug-torn-read-on-reader.md)
+- [Open: an unaligned write, and a read on the writer, are not atomic](bug-torn-write-on-writer.md)
+- [A new ttl deleted a volume under a reader](bug-ttl-under-reader.md)
+- [`volume update` succeeded while a possible leader had the old values](bug-ttl-update-confirmed-too-early.md)
+- [overlayfs with `index=on` lost a change to a hard-linked file](bug-undecodable-file-handles.md)
+- [Unlinked inodes were deleted too early, or kept their space](bug-unlinked-inodes-deleted-early.md)
+- [An upgrade lost its rate and its missing nodes with the root leader](bug-upgrade-forgets-its-progress.md)
+- [A second cluster issued the volume ids of the first](bug-volume-ids-repeat-in-a-new-cluster.md)
+- [A swap of voters lost a volume with two live voters](bug-voter-swap.md)
+- [`--wait` failed without a fault](bug-wait-fails-without-fault.md)
