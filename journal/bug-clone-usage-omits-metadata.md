@@ -6,6 +6,6 @@
 
 **Cause.** The writer's usage record counted inherited data pages only. Until its first checkpoint, a clone stores none of the inherited names and inodes.
 
-**Fix.** Until then the record also counts the metadata beyond the clone's own journal, rounded down to 64 KiB. The first checkpoint rewrites the record.
+**Fix.** Until then the record also counts the metadata beyond the clone's own journal, rounded down to 64 KiB and capped by what the layers store. The first checkpoint rewrites the record.
 
 **Tests.** `tests/system/test_clone_usage.py`.

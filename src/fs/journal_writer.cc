@@ -222,14 +222,22 @@ TreeSize JournalWriter::get_used_size() {
 
 namespace {
 
-// Until its first checkpoint, a clone stores only its own changes of the metadata. The result is
-// rounded down, so that few changes rewrite the usage record.
-std::uint64_t estimate_inherited_metadata_bytes(const JournalState& state) {
+// Until its first checkpoint, a clone stores only its own changes of the metadata. The rest is
+// rounded down, so that few changes rewrite the usage record. A layer may have compressed it.
+std::uint64_t estimate_inherited_bytes(const JournalState& state,
+                                       std::span<const LayerInfo> layers) {
   constexpr std::uint64_t kGranularityBytes = 64 * kKiB;
-  const std::uint64_t total_bytes =
+  const std::uint64_t data_bytes = state.tree.get_inherited_page_count() * kPageSize;
+  const std::uint64_t metadata_bytes =
       state.superblock.inherits_checkpoint() ? state.tree.get_metadata_bytes() : 0;
-  return (total_bytes - std::min(total_bytes, state.journal_bytes)) / kGranularityBytes *
-         kGranularityBytes;
+  const std::uint64_t missing_bytes =
+      metadata_bytes - std::min(metadata_bytes, state.journal_bytes);
+  std::uint64_t stored_bytes = 0;
+  for (const LayerInfo& layer : layers) {
+    stored_bytes += layer.stored_bytes;
+  }
+  return std::clamp(stored_bytes, data_bytes,
+                    data_bytes + missing_bytes / kGranularityBytes * kGranularityBytes);
 }
 
 }  // namespace
@@ -238,12 +246,12 @@ std::uint64_t estimate_inherited_metadata_bytes(const JournalState& state) {
 void JournalWriter::update_usage_record() {
   const std::uint64_t used_bytes = get_used_size().page_count * kPageSize;
   const std::uint64_t reclaimable_bytes = get_tree().get_page_count() * kPageSize - used_bytes;
-  const UsageRecord record{.inherited_bytes = get_tree().get_inherited_page_count() * kPageSize +
-                                              estimate_inherited_metadata_bytes(state_),
-                           .reclaimable_bytes = reclaimable_bytes,
-                           .min_used_bytes = used_bytes / kMiB * kMiB,
-                           .writer_term = WriterTerm{channel_.get_info().writer_term},
-                           .reclaimable_bytes_copy = reclaimable_bytes};
+  const UsageRecord record{
+      .inherited_bytes = estimate_inherited_bytes(state_, channel_.get_layers()),
+      .reclaimable_bytes = reclaimable_bytes,
+      .min_used_bytes = used_bytes / kMiB * kMiB,
+      .writer_term = WriterTerm{channel_.get_info().writer_term},
+      .reclaimable_bytes_copy = reclaimable_bytes};
   if (std::exchange(usage_record_, record) != record) {
     pipeline_.add_change(
         {{make_stream_write(kSuperblockStreamId, kUsageRecordOffset, get_record_bytes(record))}});
