@@ -203,6 +203,7 @@ Result<void> update_client_seeds(const LocalClusterDirectory& directory,
                                  const LocalClusterState& state) {
   return load_client_config(directory.get_config_path()).and_then([&](ClientConfig config) {
     config.seeds = select_seeds(state);
+    config.named_seeds.clear();
     return write_client_config(directory.get_config_path(), config);
   });
 }
