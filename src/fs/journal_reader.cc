@@ -16,6 +16,10 @@ constexpr std::size_t kMaxWindowBytes =
     kMaxBatchBytes - kMaxTransferBytes - sizeof(Superblock) - sizeof(RetiredJournalHeader);
 constexpr std::size_t kWindowGrowthFactor = 16;
 constexpr std::size_t kMaxActiveReads = 8;
+// A load starts again whenever the writer completes a checkpoint. The waiting requests fail after
+// this many starts that also span this time, so one slow load or a pause fails none.
+constexpr std::size_t kMaxLoadCount = 3;
+constexpr Duration kReloadTimeout = 6s;
 
 }  // namespace
 
@@ -120,6 +124,7 @@ void JournalReader::handle_read(ActiveRead& read, const Result<ReadResult>& resu
     }
   }
   if (result && is_current_) {
+    load_count_ = 0;
     is_sealed_ |= result->is_sealed;
     complete_requests(read, *result);
   }
@@ -139,8 +144,7 @@ Result<bool> JournalReader::apply_metadata(const ActiveRead& read, const ReadRes
   if (superblock->epoch != state_.superblock.epoch ||
       superblock->inherits_checkpoint() != state_.superblock.inherits_checkpoint() ||
       needs_layers_) {
-    start_load(*superblock);
-    return false;
+    return restart_load(*superblock);
   }
   state_.superblock = *superblock;
   Result<bool> has_ended = apply_window(read, result);
@@ -148,6 +152,21 @@ Result<bool> JournalReader::apply_metadata(const ActiveRead& read, const ReadRes
     return make_corruption_error();
   }
   return has_ended;
+}
+
+Result<bool> JournalReader::restart_load(const Superblock& superblock) {
+  const Time now = channel_.get_time();
+  if (load_count_++ == 0) {
+    first_load_time_ = now;
+  }
+  if (load_count_ > kMaxLoadCount && now - first_load_time_ >= kReloadTimeout) {
+    return make_error(ErrorCode::kSystem,
+                      "its writer changes the metadata faster than this mount can read it: "
+                      "load_count={} loads of a checkpoint did not reach the journal's end",
+                      load_count_ - 1);
+  }
+  start_load(superblock);
+  return false;
 }
 
 void JournalReader::start_load(const Superblock& superblock) {
@@ -196,8 +215,7 @@ Result<bool> JournalReader::follow_retired_journal(const ActiveRead& read, const
   }
   if (header->zero_header.length != 0 || header->next_epoch != superblock.epoch ||
       state_.journal_bytes < header->first_offset) {
-    start_load(superblock);
-    return false;
+    return restart_load(superblock);
   }
   Result<bool> has_ended = apply_window(read, result);
   if (!has_ended.value_or(false)) {
@@ -267,6 +285,7 @@ void JournalReader::complete_requests(ActiveRead& read, const ReadResult& result
 void JournalReader::fail_requests(ActiveRead& read, const Error& error) {
   std::ranges::move(waiting_requests_, std::back_inserter(read.requests));
   waiting_requests_.clear();
+  load_count_ = 0;
   for (const Request& request : std::exchange(read.requests, {})) {
     request.callback(tl::unexpected(error));
   }

@@ -69,6 +69,8 @@ class JournalReader {
                                       const Superblock& superblock);
   // Returns whether the window reaches the end of its journal.
   Result<bool> apply_window(const ActiveRead& read, const ReadResult& result);
+  // Returns false, or an error if the loads keep being overtaken by checkpoints.
+  Result<bool> restart_load(const Superblock& superblock);
   void start_load(const Superblock& superblock);
   void load_layers();
   [[nodiscard]] tl::unexpected<Error> make_corruption_error() const;
@@ -82,8 +84,10 @@ class JournalReader {
   std::deque<Request> waiting_requests_;
   std::size_t window_bytes_ = 0;  // Of the journal tail in the next read.
   std::size_t active_read_count_ = 0;
-  bool is_current_ = false;  // The tree reflects the whole journal at state_.log_index.
-  bool is_loading_ = true;   // The size of the last window says nothing about the next change.
+  std::size_t load_count_ = 0;  // Since requests last completed or failed.
+  Time first_load_time_{};      // Of those loads.
+  bool is_current_ = false;     // The tree reflects the whole journal at state_.log_index.
+  bool is_loading_ = true;      // The size of the last window says nothing about the next change.
   bool is_journal_retired_ = false;  // The volume is one epoch ahead of state_.
   bool is_sealed_ = false;
   bool needs_layers_ = false;  // The tree that the journal continues is not loaded yet.

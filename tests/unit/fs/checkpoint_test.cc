@@ -60,6 +60,28 @@ TEST_F(CheckpointTest, DelaysNoCallAndIsSkippedByCurrentReader) {
   expect_same_listing(idle_reader);
 }
 
+TEST_F(CheckpointTest, FailsTheCallOfAReaderThatNeverCatchesUp) {
+  TestMount reader(volume, false);
+  const auto store_epoch = [&](std::uint64_t epoch) {
+    const Superblock superblock =
+        make_superblock(kBaseFormatVersion, epoch, /*checkpoint_bytes=*/0);
+    volume.overwrite_bytes(kSuperblockStreamId, 0, get_record_bytes(superblock));
+  };
+  ASSERT_TRUE(writer.create("new"));
+  std::optional<int> error;
+  reader.file_system.get_status({}, kRootInodeId,
+                                [&](const auto& status) { error = get_error(status); });
+  const Time deadline = reader.now + 10s;
+  for (std::uint64_t epoch = 2; !error && reader.now < deadline; epoch += 2) {
+    store_epoch(epoch);
+    reader.advance_time(100ms);
+    volume.run_step();
+  }
+  EXPECT_EQ(error, EIO);
+  store_epoch(0);
+  EXPECT_TRUE(reader.look_up("new"));
+}
+
 TEST_F(CheckpointTest, IsSpreadOverTheWritesThatFillTheVolume) {
   TestMount reader(volume, false);
   for (int count = 0; count < 4000; ++count) {

@@ -1,0 +1,12 @@
+# A reader on a slow link never answered
+
+**Found by** an independent, model-run test of the mount.
+
+**Symptom.** Behind a link of 20 or 50 Mbit/s, one `stat` had no result after 30 s while an `--async` writer renamed 20,000 files a second.
+
+**Cause.** A call needs the journal up to its end. A reader that is two checkpoints behind starts its load again, and every read succeeds, so no timeout applied.
+
+**Fix.** The waiting calls fail with `EIO` when a load starts for at least the fourth time and the first began 6 s ago. The mount prints the cause, and the next call tries
+again. No right answer is possible while the metadata changes faster than the link carries it, since every mount holds the whole tree.
+
+**Test.** `CheckpointTest.FailsTheCallOfAReaderThatNeverCatchesUp`.
