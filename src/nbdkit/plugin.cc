@@ -163,30 +163,39 @@ int get_block_sizes(void*, std::uint32_t* minimum, std::uint32_t* preferred,
 
 int can_write(void*) { return nbd_export.attach_options.mode == AttachMode::kWrite ? 1 : 0; }
 
+// nbdkit's parallel threads lose the order in which a connection's writes have arrived.
+int select_thread_model() {
+  return can_write(nullptr) != 0 ? NBDKIT_THREAD_MODEL_SERIALIZE_REQUESTS : THREAD_MODEL;
+}
+
 // A connection has a fixed number of threads, and its other requests wait in the socket. An idle
-// thread takes the next one. So a read that reaches a thread just after its timeout has waited
-// through the same outage, and does not get another timeout.
+// thread takes the next one. So a request that reaches a thread just after a read's timeout has
+// waited through the same outage, and does not get another timeout.
+thread_local ReadBackoff read_backoff;
+
+Result<void> check_read_backoff() {
+  const std::optional<Error>& error = read_backoff.find_error(read_boot_clock);
+  return error ? Result<void>(tl::unexpected(*error)) : Result<void>();
+}
+
 int read_range(void*, void* buffer, std::uint32_t length, std::uint64_t offset, std::uint32_t) {
-  thread_local ReadBackoff backoff;
-  if (const std::optional<Error>& error = backoff.find_error(read_boot_clock)) {
-    return complete_request<void>(tl::unexpected(*error));
-  }
-  const Result<void> result = get_device().read(offset, {static_cast<std::byte*>(buffer), length});
-  if (!result) {
-    backoff.record_failure(result.error(), read_boot_clock());
-  }
-  return complete_request(result);
+  return complete_request(check_read_backoff().and_then([&] {
+    return get_device()
+        .read(offset, {static_cast<std::byte*>(buffer), length})
+        .or_else([](const Error& error) { read_backoff.record_failure(error, read_boot_clock()); });
+  }));
 }
 
 int write_range(void*, const void* buffer, std::uint32_t length, std::uint64_t offset,
                 std::uint32_t) {
-  return complete_request(
-      get_device().write(offset, {static_cast<const std::byte*>(buffer), length}));
+  return complete_request(check_read_backoff().and_then(
+      [&] { return get_device().write(offset, {static_cast<const std::byte*>(buffer), length}); }));
 }
 
 // Serves trim and zero. The volume's full size is reserved, so a hole is as good as stored zeros.
 int discard_range(void*, std::uint32_t length, std::uint64_t offset, std::uint32_t) {
-  return complete_request(get_device().get_attachment().discard(offset, length));
+  return complete_request(check_read_backoff().and_then(
+      [&] { return get_device().get_attachment().discard(offset, length); }));
 }
 
 // Every completed write is already on a majority, so only a failed export fails a flush.
@@ -215,6 +224,7 @@ nbdkit_plugin plugin{
     .trim = discard_range,
     .zero = discard_range,
     .can_multi_conn = [](void*) { return 1; },
+    .thread_model = select_thread_model,
     .can_fast_zero = [](void*) { return 1; },
     .get_ready = check_attach,
     .after_fork = start_export,

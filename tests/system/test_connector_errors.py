@@ -44,9 +44,22 @@ def test_read_only_nbdkit_attaches_as_a_reader(cluster, option):
             assert reader.connect_nbd().pread(4, 0) == b"data"
 
 
+def test_nbdkit_applies_the_writes_of_a_connection_in_order(cluster):
+    pages = [nbd.Buffer.from_bytearray(bytearray([index]) * 4096) for index in range(32)]
+    with export_with_nbdkit(cluster, PLUGIN_PATH, "volume=disk") as export:
+        connection = export.connect_nbd()
+        for _ in range(200):
+            for cookie in [connection.aio_pwrite(page, 0) for page in pages]:
+                while not connection.aio_command_completed(cookie):
+                    connection.poll(-1)
+            assert connection.pread(1, 0)[0] == len(pages) - 1
+
+
 @pytest.mark.long_fault
-def test_queued_reads_through_nbdkit_fail_within_the_bound(cluster):
-    with export_with_nbdkit(cluster, PLUGIN_PATH, "volume=disk", "read-only=true") as export:
+@pytest.mark.parametrize("is_read_only", [True, False])
+def test_queued_reads_through_nbdkit_fail_within_the_bound(cluster, is_read_only):
+    parameters = ("volume=disk", f"read-only={is_read_only}")
+    with export_with_nbdkit(cluster, PLUGIN_PATH, *parameters) as export:
         connection = export.connect_nbd()
         with cluster.pause_daemons(*cluster.get_replica_nodes("disk")[:2]):
             with assert_duration_below(FAILOVER_SECONDS, "the reads"):
@@ -61,7 +74,8 @@ def test_queued_reads_through_nbdkit_fail_within_the_bound(cluster):
             with contextlib.suppress(nbd.Error):
                 return connection.pread(4096, 0)
 
-        wait_until(read_page, "the export read again", FAILOVER_SECONDS)
+        if is_read_only:  # The outage may have ended a write attachment.
+            wait_until(read_page, "the export read again", FAILOVER_SECONDS)
 
 
 def test_read_and_write_wait_for_a_non_blocking_pipe(cluster):
