@@ -10,8 +10,9 @@ black hole, and with a daemon that restarted every 0.2 s. Two restarting followe
 **Fix.** A leader asks its best follower to campaign once a write has waited 2.5 s, in the log or by a client's probe, if its own
 node shows a cause: a crash loop that followers report, or retransmissions to every voter on a link that carries under 128 KiB/s
 and has no queue. Without the last condition `CappedLink.*` had up to 14 elections in a run, since a node with little load can
-share a full link. A follower that starts after 3 s of silence campaigns at once. Not fixed: at 30% loss the failover
-can still come after the write's timeout, so that test is expected to fail. Also, with losses on all links no successor
+share a full link. A follower that starts after 3 s of silence campaigns at once. A queue is a round trip
+3 ms above the shortest. With 25 ms, either the failover at 30% loss came too late, or `CappedLink.*` had elections. Eight of eight
+runs at that loss then failed over in time, but the loss is random, so that test is still allowed to fail. Not fixed: with losses on all links no successor
 does better, and a trickle still defers a write's timeout.
 
 **Test.** `PartialFault.*Leader*`, and `test_leader_on_lossy_link_is_replaced`.

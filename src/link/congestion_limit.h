@@ -21,6 +21,9 @@ class CongestionLimit {
   [[nodiscard]] Duration get_target() const {
     return std::max(tuning_.target_delay, base_delay_ * 5 / 4);
   }
+  [[nodiscard]] bool shows_no_queue(Duration round_trip_time) const {
+    return round_trip_time - base_delay_ < tuning_.target_delay * tuning_.free_link_load / 2;
+  }
   // Returns whether the link has recently delayed all peers, and the floor is not at its maximum.
   [[nodiscard]] bool is_congested(Time now) const {
     return is_delayed(now) && floor_bytes_ < tuning_.max_floor_bytes;

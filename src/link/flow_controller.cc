@@ -219,10 +219,10 @@ void FlowController::handle_pong(Peer& peer) {
   peer.pong_time = now;
   peer.min_round_trip_time = std::min(peer.min_round_trip_time, peer.round_trip_time);
   if (!peer.is_local || peer.is_remote_control) {
-    const Duration delay = peer.round_trip_time - limit_.get_target();
-    totals_.prompt_pong_count += delay <= Duration::zero() ? 1 : 0;
+    const bool is_prompt = limit_.shows_no_queue(peer.round_trip_time);
+    totals_.prompt_pong_count += is_prompt ? 1 : 0;
     totals_.queued_pong_count +=
-        delay > Duration::zero() && peer.round_trip_time < tuning_.silence_timeout ? 1 : 0;
+        !is_prompt && peer.round_trip_time < tuning_.silence_timeout ? 1 : 0;
   }
   if (peer.is_local) {
     return;

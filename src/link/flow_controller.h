@@ -58,7 +58,7 @@ class FlowController {
   struct Totals {
     std::uint64_t output_bytes = 0;
     std::uint64_t input_bytes = 0;
-    // The round trips that were in time, and those that show a queue but no retransmission.
+    // The round trips that show no queue, and those that show one but no retransmission timeout.
     std::uint64_t prompt_pong_count = 0;
     std::uint64_t queued_pong_count = 0;
   };

@@ -14,10 +14,13 @@ class LinkLag {
  public:
   explicit LinkLag(std::shared_ptr<std::uint64_t> total_pages)
       : total_pages_(std::move(total_pages)) {}
-  ~LinkLag() { set_pages(0); }
+  ~LinkLag() {
+    if (total_pages_) {
+      set_pages(0);
+    }
+  }
   LinkLag(LinkLag&& other) noexcept
-      : total_pages_(other.total_pages_),
-        pages_(std::exchange(other.pages_, 0)) {}  // NOLINT(*-move-constructor-init)
+      : total_pages_(std::move(other.total_pages_)), pages_(std::exchange(other.pages_, 0)) {}
   LinkLag& operator=(LinkLag&& other) noexcept {
     std::swap(total_pages_, other.total_pages_);
     std::swap(pages_, other.pages_);

@@ -12,8 +12,9 @@ constexpr Duration kMinMeasurementTime = 1500ms;
 constexpr Duration kClientWaitLifetime = 2 * client_tuning::kMaxProbeInterval;
 // At this rate, a write of 1 MiB outlasts an attachment.
 constexpr double kMinBytesPerSecond = 128 * kKiB;
-// A link has no queue if this many round trips are in time, and twice as many for each late one.
-constexpr std::uint64_t kMinPromptPongCount = 4;
+// A link has no queue if this many more round trips are prompt than late. On a lossy link, fast
+// retransmissions make a third of them late.
+constexpr std::uint64_t kMinPromptPongCount = 3;
 
 }  // namespace
 
@@ -56,8 +57,11 @@ bool StallDetector::check_stall() {
 bool StallDetector::check_link(Duration now) {
   RaftContext& context = state_.context;
   const FlowController::Totals& totals = context.flow.get_totals();
-  if (!measurement_ || now - measurement_->start_time > 2 * kMinMeasurementTime) {
+  if (!measurement_) {
     measurement_ = Measurement{now, totals};
+  } else if (now - measurement_->start_time > 2 * kMinMeasurementTime) {
+    measurement_->start_time = now;
+    measurement_->start_totals = totals;
   }
   bool are_all_lossy = true;
   for (const Replicator& replicator : replicators_) {
@@ -76,9 +80,8 @@ bool StallDetector::check_link(Duration now) {
       totals.output_bytes - start.output_bytes +
       (context.flow.is_congested() ? totals.input_bytes - start.input_bytes : 0);
   const Duration duration = now - measurement_->start_time;
-  const bool has_queue =
-      totals.prompt_pong_count - start.prompt_pong_count <
-      kMinPromptPongCount * (1 + 2 * (totals.queued_pong_count - start.queued_pong_count));
+  const bool has_queue = totals.prompt_pong_count - start.prompt_pong_count <
+                         kMinPromptPongCount + totals.queued_pong_count - start.queued_pong_count;
   return are_all_lossy && !has_queue && duration >= kMinMeasurementTime &&
          static_cast<double>(byte_count) < kMinBytesPerSecond * to_seconds(duration);
 }
