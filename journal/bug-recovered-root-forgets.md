@@ -10,10 +10,11 @@ joined again. The new root also refused a node whose name its superseded predece
 **Fix.** Such a voter sends those records before its inventory (`controller/previous_records.cc`). They may be outdated. So deletions and removals
 count as facts, a volume counts like one more replica's report, and a key is dropped if its version turns out to be deleted. A volume that
 only such a record has is erased again, without a deletion. Replicas also store their creation's request key, so a retry across a recovery gets
-its first answer.
+its first answer. The replicas of a cache's version also store its key, so keys survive the loss of every voter.
 
-**What remains.** A change that reached only the lost voters is in no surviving memory, and with all five voters the keys, and the deletions
-and removals that their nodes have missed, are gone. Storing keys with the replicas of their versions would keep those too; it was not built.
+**What remains.** A change that reached only the lost voters is in no surviving memory. So if all five are lost, so are the deletions and removals
+that their nodes have missed. The returning replica of a deleted volume then looks exactly like the replaced replica of a volume whose later
+replicas are all gone, and the root keeps the data. Copying those records to further nodes would only raise the number of losses that it takes.
 A root leader of 0.1.0 keeps no record of a deleted volume, and so repeats its creation; that ends with its upgrade.
 
-**Tests.** `InheritedRecords.*`.
+**Tests.** `InheritedRecords.*`, `RecoveredRoot.KeepsTheLatestVersionOfEachKey`, `RecoveredRoot.RestoresNoDeletedKey`. Without a surviving voter, the former are expected to fail.

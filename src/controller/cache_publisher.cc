@@ -74,6 +74,38 @@ void delete_cache(ClusterState& state, const control::DeleteCacheRequest& reques
   }
 }
 
+std::string encode_version_label(const Volume& version, const control::CacheRecord& record) {
+  control::VolumeLabel label = version.label;
+  label.set_cache_key(record.key());
+  label.set_publication_id(record.publication_id());
+  label.set_cache_ttl_ns(record.ttl_ns());
+  return encode_replica_label(std::move(label), version.request_key, version.lineage);
+}
+
+// A key may have moved or ended in this epoch once names are served.
+void restore_key(ClusterState& state, const control::CacheRecord& record) {
+  CacheTable& caches = state.get_caches();
+  const Volume* version = state.find_volume(VolumeId{record.volume_id()});
+  const control::CacheRecord* known_record = caches.find_record(record.key());
+  if (state.serves_names() || version == nullptr || version->phase != control::PHASE_ACTIVE ||
+      version->parameters.is_deleted != 0 || caches.find_key(version->volume_id) != nullptr ||
+      (known_record != nullptr && known_record->publication_id() > record.publication_id())) {
+    return;
+  }
+  caches.put_record(record);
+}
+
+void restore_key_from_label(ClusterState& state, VolumeId volume_id, const std::string& label) {
+  if (control::VolumeLabel fields; fields.ParseFromString(label) && !fields.cache_key().empty()) {
+    control::CacheRecord record;
+    record.set_key(fields.cache_key());
+    record.set_volume_id(get_value(volume_id));
+    record.set_publication_id(fields.publication_id());
+    record.set_ttl_ns(fields.cache_ttl_ns());
+    restore_key(state, record);
+  }
+}
+
 void delete_expired_caches(ClusterState& state) {
   for (int count = 0; count < ControlTuning::kMaxExpiriesPerStep; ++count) {
     const std::string* key = state.get_caches().find_expired_key();

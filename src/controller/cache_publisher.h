@@ -16,6 +16,14 @@ Result<const control::CacheRecord*> find_cache(ClusterState& state, const std::s
 // Does nothing if the key is absent, or was published after request.max_publication_id.
 void delete_cache(ClusterState& state, const control::DeleteCacheRequest& request);
 
+// Returns the label by which the replicas of `version` keep its key for a recovered root.
+std::string encode_version_label(const Volume& version, const control::CacheRecord& record);
+
+// Both add a key of an earlier epoch, unless a later publication or its version's deletion is
+// known.
+void restore_key(ClusterState& state, const control::CacheRecord& record);
+void restore_key_from_label(ClusterState& state, VolumeId volume_id, const std::string& label);
+
 // Deletes a bounded number of keys.
 void delete_expired_caches(ClusterState& state);
 

@@ -42,7 +42,8 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
 
 // The report of a seal can be later than the answer to the client that made it.
 void Controller::run_with_known_seals(const RequestOrigin& origin, std::vector<VolumeId> volume_ids,
-                                      Duration timeout, std::function<void(Duration)> function) {
+                                      Duration timeout,
+                                      const std::function<void(Duration)>& function) {
   const Time deadline = context_.runtime.get_time() + timeout;
   std::vector<VolumeRefresh> refreshes(volume_ids.size(), VolumeRefresh(parts_->membership));
   pending_answers_.add_step(timeout, [=, this](bool is_overdue) mutable {

@@ -84,7 +84,7 @@ class Controller {
                            Duration timeout);
   // Runs `function` with the remaining time once it is known whether each volume is sealed.
   void run_with_known_seals(const RequestOrigin& origin, std::vector<VolumeId> volume_ids,
-                            Duration timeout, std::function<void(Duration)> function);
+                            Duration timeout, const std::function<void(Duration)>& function);
   void store_update(const RequestOrigin& origin, const control::UpdateVolumeRequest& request,
                     Duration timeout);
   void clone_volume(const RequestOrigin& origin, const control::CreateVolumeRequest& request,

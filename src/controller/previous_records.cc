@@ -1,26 +1,11 @@
 // The part of Membership that takes over the records of a superseded root group, from the nodes
 // that had its replicas. Such a replica may lack the latest changes. So only deletions and
 // removals, which are final, count as facts.
+#include "controller/cache_publisher.h"
 #include "controller/membership.h"
 #include "controller/replica_reports.h"
 
 namespace ramvol {
-namespace {
-
-// A key may have moved or ended in this epoch once names are served.
-void apply_previous_key(ClusterState& state, const control::CacheRecord& record) {
-  CacheTable& caches = state.get_caches();
-  const Volume* version = state.find_volume(VolumeId{record.volume_id()});
-  const control::CacheRecord* known_record = caches.find_record(record.key());
-  if (state.serves_names() || version == nullptr || version->phase != control::PHASE_ACTIVE ||
-      version->parameters.is_deleted != 0 || caches.find_key(version->volume_id) != nullptr ||
-      (known_record != nullptr && known_record->publication_id() > record.publication_id())) {
-    return;
-  }
-  caches.put_record(record);
-}
-
-}  // namespace
 
 void Membership::apply_previous_records(const control::NodeReport& report) {
   for (const std::string& bytes : report.previous_records()) {
@@ -33,7 +18,7 @@ void Membership::apply_previous_records(const control::NodeReport& report) {
     } else if (record.has_volume()) {
       apply_previous_record(state_, record.volume());
     } else if (record.has_cache()) {
-      apply_previous_key(state_, record.cache());
+      restore_key(state_, record.cache());
     }
   }
 }

@@ -7,6 +7,7 @@
 #include "base/coverage.h"
 #include "control/encoding.h"
 #include "control/limits.h"
+#include "controller/cache_publisher.h"
 
 namespace ramvol {
 namespace {
@@ -270,6 +271,9 @@ void apply_replica_report(ClusterState& state, Node& node, const control::Replic
     apply_observation(state, *volume, replica, report);
     apply_lineage(state, *volume, *replica.observation, report);
     apply_usage(*volume, report, now);
+    if (!state.serves_names()) {
+      restore_key_from_label(state, volume_id, report.label());
+    }
   }
 }
 

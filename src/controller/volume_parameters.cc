@@ -7,6 +7,7 @@
 #include "base/feature_level.h"
 #include "base/units.h"
 #include "control/limits.h"
+#include "controller/cache_publisher.h"
 #include "controller/volume_health.h"
 
 namespace ramvol {
@@ -149,11 +150,19 @@ void reconcile_parameters(ControllerContext& context, Volume& volume) {
   if (volume.is_shrinking || (volume.is_sealed && volume.parameters.sealed_page_count == 0)) {
     shrink_reservation(context.state, volume);
   }
+  const std::string* key = context.state.get_caches().find_key(volume.volume_id);
   for (PlacedReplica& replica : volume.replicas) {
     const Node& node = *replica.node;
     if (!replica.is_reachable() || !replica.observation->parameters || volume.is_removed(replica) ||
-        has_current_parameters(volume, replica) || !node.accepts_commands() ||
-        std::exchange(replica.update_session_id, node.session_id) == node.session_id) {
+        !node.accepts_commands()) {
+      continue;
+    }
+    const bool needs_parameters =
+        !has_current_parameters(volume, replica) &&
+        std::exchange(replica.update_session_id, node.session_id) != node.session_id;
+    const bool needs_key =
+        key != nullptr && std::exchange(replica.key_session_id, node.session_id) != node.session_id;
+    if (!needs_parameters && !needs_key) {
       continue;
     }
     mark_rare_branch("root.update_replica");
@@ -162,6 +171,10 @@ void reconcile_parameters(ControllerContext& context, Volume& volume) {
     control::NodeCommand command;
     command.mutable_update_replica()->set_volume_id(get_value(volume.volume_id));
     command.mutable_update_replica()->set_parameters(encode_record(volume.parameters));
+    if (needs_key) {
+      command.mutable_update_replica()->set_label(
+          encode_version_label(volume, *context.state.get_caches().find_record(*key)));
+    }
     context.send_command(*replica.node, std::move(command));
   }
 }

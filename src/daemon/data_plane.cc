@@ -128,6 +128,10 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     replicas_.update_replica(volume_id, parameters);
   }
 
+  void update_label(VolumeId volume_id, std::string_view label) override {
+    replicas_.update_label(volume_id, label);
+  }
+
   [[nodiscard]] std::vector<VolumeId> list_volumes() const override {
     return replicas_.list_volumes();
   }

@@ -183,6 +183,21 @@ void ReplicaSet::update_replica(VolumeId volume_id, const VolumeParameters& para
   store.commit();
 }
 
+void ReplicaSet::update_label(VolumeId volume_id, std::string_view label) {
+  RAMVOL_CHECK(label.size() <= kMaxReplicaLabelBytes, "label_bytes={}", label.size());
+  Replica* replica = find_replica(volume_id);
+  if (replica == nullptr) {
+    return;
+  }
+  const auto set_label = [&](ReplicaIdentity& identity) {
+    identity.label_bytes = static_cast<std::uint32_t>(label.size());
+    std::ranges::copy(label, identity.label.begin());
+  };
+  set_label(*slots_[slot_indexes_.at(volume_id)].identity);
+  replica->get_store().identity.update(set_label);
+  replica->get_store().commit();
+}
+
 void ReplicaSet::delete_replica(VolumeId volume_id) {
   const SlotIndex slot_index = slot_indexes_.extract(volume_id).mapped();
   Slot& slot = slots_[slot_index];

@@ -31,6 +31,7 @@ class ReplicaSet {
   // Commits the segment's open transaction with the new replica. Changes nothing on failure.
   Result<void> create_replica(const ReplicaSpec& spec, std::uint64_t command_sequence);
   void update_replica(VolumeId volume_id, const VolumeParameters& parameters);
+  void update_label(VolumeId volume_id, std::string_view label);
   void delete_replica(VolumeId volume_id);
 
   void handle_peer_event(Incarnation node, LinkEvent event);

@@ -249,6 +249,10 @@ void RootSession::execute_command(const control::NodeCommand& command) {
     case control::NodeCommand::kUpdateReplica:
       host_.update_replica(VolumeId{command.update_replica().volume_id()},
                            decode_record<VolumeParameters>(command.update_replica().parameters()));
+      if (const std::string& label = command.update_replica().label();
+          !label.empty() && label.size() <= kMaxReplicaLabelBytes) {
+        host_.update_label(VolumeId{command.update_replica().volume_id()}, label);
+      }
       reporter_.force_report(VolumeId{command.update_replica().volume_id()});
       break;
     case control::NodeCommand::kReconfigure: {

@@ -122,6 +122,8 @@ class ReplicaHost {
   // Stores merge_parameters(), and changes the reservation, which the caller has checked. Does
   // nothing if the node has no intact replica of the volume.
   virtual void update_replica(VolumeId volume_id, const VolumeParameters& parameters) = 0;
+  // The same for the label, of at most kMaxReplicaLabelBytes.
+  virtual void update_label(VolumeId volume_id, std::string_view label) = 0;
 
   [[nodiscard]] virtual std::vector<VolumeId> list_volumes() const = 0;
   [[nodiscard]] virtual std::optional<ReplicaStatus> get_status(VolumeId volume_id) const = 0;

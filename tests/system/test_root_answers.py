@@ -59,3 +59,8 @@ def test_recovery_by_a_minority_needs_force(start_cluster):
 @mark_known_issue("`lost` is false if the root and the volume have left an isolated set of nodes")
 def test_loss_is_not_reported_after_both_groups_have_left_the_first_nodes():
     run_disabled_test("sim_test", "FalseLoss.*")
+
+
+@mark_known_issue("with all root voters, what the root knew about silent nodes is lost")
+def test_records_of_silent_nodes_survive_the_loss_of_every_root_voter():
+    run_disabled_test("sim_test", "DISABLED_OfNoVoter/InheritedRecords.Keep*")

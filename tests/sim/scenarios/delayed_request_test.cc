@@ -18,7 +18,7 @@ class DelayedRequest : public testing::Test, protected CloneScenario {
       }
       return FrameAction::kDeliver;
     });
-    const auto result = client.call_root(method, arguments...).wait_for_result();
+    auto result = client.call_root(method, arguments...).wait_for_result();
     network.set_frame_filter({});
     return result;
   }

@@ -42,6 +42,13 @@ class RecoveredRoot : public testing::TestWithParam<bool>, protected CloneScenar
     return node;
   }
 
+  VolumeId publish_placed_version() {
+    const VolumeId version_id = place_volume([&] { return clone_cache({"key"}).route.volume_id; });
+    EXPECT_OK(write_and_release(version_id, "version1"));
+    EXPECT_OK(call_root(&RootClient::publish_cache, "key", version_id, Duration(1h)));
+    return version_id;
+  }
+
   void lose_root() {
     cluster.advance_time(2s);
     const Nodes voters = get_voters(get_root_id());
@@ -195,17 +202,31 @@ TEST_P(RecoveredRoot, TakesTheOperatorsWordForNodesThatAreGone) {
   EXPECT_TRUE(wait_for_volumes({}));
 }
 
+TEST_P(RecoveredRoot, RestoresNoDeletedKey) {
+  publish_placed_version();
+  place_volume([&] { return clone_cache({"key"}).route.volume_id; });  // Keeps the version.
+  ASSERT_OK(call_root(&RootClient::delete_cache, "key"));
+  lose_root();
+  recover_root();
+
+  EXPECT_EQ(call_root(&RootClient::list_caches).value().size(), 0);
+}
+
+TEST_P(RecoveredRoot, KeepsTheLatestVersionOfEachKey) {
+  publish_placed_version();
+  const VolumeId version_id = publish_placed_version();
+  lose_root();
+  recover_root();
+
+  const CacheClone clone = clone_cache({"key"});
+
+  ASSERT_EQ(clone.restored_key, "key");
+  EXPECT_EQ(clone.route.layers.back().volume_id, version_id);
+}
+
 INSTANTIATE_TEST_SUITE_P(WithOrWithoutItsPreviousReplicas, RecoveredRoot, testing::Bool());
 
-class InheritedRecords : public RecoveredRoot {
- protected:
-  VolumeId publish_placed_version() {
-    const VolumeId version_id = place_volume([&] { return clone_cache({}).route.volume_id; });
-    EXPECT_OK(write_and_release(version_id, "version1"));
-    EXPECT_OK(call_root(&RootClient::publish_cache, "key", version_id, Duration(1h)));
-    return version_id;
-  }
-};
+class InheritedRecords : public RecoveredRoot {};
 
 TEST_P(InheritedRecords, KeepTheNameOfAVolumeWhoseNodesStaySilent) {
   const VolumeId volume_id = create_kept_volume();
@@ -217,17 +238,6 @@ TEST_P(InheritedRecords, KeepTheNameOfAVolumeWhoseNodesStaySilent) {
   EXPECT_ERROR(create_files_volume({"kept", {kMiB}}), ErrorCode::kAlreadyExists);
   start_daemons(nodes);
   EXPECT_TRUE(wait_for_volumes({volume_id}));
-}
-
-TEST_P(InheritedRecords, KeepTheKeysOfCaches) {
-  const VolumeId version_id = publish_placed_version();
-  lose_root();
-  recover_root();
-
-  const CacheClone clone = clone_cache({"key"});
-
-  ASSERT_EQ(clone.restored_key, "key");
-  EXPECT_EQ(clone.route.layers.back().volume_id, version_id);
 }
 
 TEST_P(InheritedRecords, KeepADeletionThatANodeHasMissed) {
@@ -299,6 +309,8 @@ TEST_P(InheritedRecords, RestoreNothingThatWasDeletedAfterTheirLastChange) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OfTwoVoters, InheritedRecords, testing::Values(true));
+// No surviving process has these facts (journal/bug-recovered-root-forgets.md).
+INSTANTIATE_TEST_SUITE_P(DISABLED_OfNoVoter, InheritedRecords, testing::Values(false));
 
 }  // namespace
 }  // namespace ramvol::sim

@@ -33,8 +33,7 @@ class RootBacklog : public testing::Test, protected RootScenario {
       held_frame_count += is_held ? 1 : 0;
       return is_held ? FrameAction::kHold : FrameAction::kDeliver;
     });
-    const auto result =
-        job.call_root(&RootClient::create_volume, CreateVolumeOptions{"job", {kMiB}});
+    auto result = job.call_root(&RootClient::create_volume, CreateVolumeOptions{"job", {kMiB}});
     cluster.advance_time(12s);
     network.set_frame_filter({});
     network.release_held_frames();

@@ -56,6 +56,7 @@ class FakeReplicaHost : public ReplicaHost {
   Result<void> create_replica(const ReplicaSpec&, std::uint64_t) override { return {}; }
   void delete_replica(VolumeId, ReplicaId) override {}
   void update_replica(VolumeId, const VolumeParameters&) override {}
+  void update_label(VolumeId, std::string_view) override {}
   GroupTime get_group_time(VolumeId) const override { return {}; }
   std::vector<VolumeId> list_volumes() const override { return {}; }
   std::optional<ReplicaStatus> get_status(VolumeId) const override { return {}; }
