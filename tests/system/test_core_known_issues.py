@@ -38,3 +38,9 @@ def test_sudden_cap_on_further_seeds():
             "--gtest_filter=Roles/CappedLink.*/5",
             f"--gtest_random_seed={seed}",
         )
+
+
+@pytest.mark.long_fault
+@mark_known_issue("a rebuild that needs every free replica slot can stay blocked")
+def test_rebuild_into_the_last_replica_slots():
+    run_disabled_test("sim_test", "Fleet.DISABLED_RebuildsARackIntoTheLastReplicaSlots")

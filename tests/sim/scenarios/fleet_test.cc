@@ -49,11 +49,11 @@ TEST(Fleet, RefusesTheStaleWritesOfAWriterThatPausedWithItsDaemon) {
   EXPECT_EQ(figures.at("stale_write_refused_count"), figures.at("takeover_count"));
 }
 
-TEST(Fleet, RebuildsARackAtEightyFivePercentAndSendsEachByteOnce) {
+void check_rebuild_of_rack(std::size_t volume_count) {
   FleetOptions options = kSmallFleet;
   options.rack_count = 20;
   options.node_count = 40;
-  options.volume_count = 440;  // A node then has one replica slot left below 90%.
+  options.volume_count = volume_count;
   options.fill_share = 0.85;
   const Figures figures = run_scenario("lose-rack", options);
   EXPECT_EQ(figures.at("affected_rebuild_count"), figures.at("affected_volume_count"));
@@ -61,6 +61,12 @@ TEST(Fleet, RebuildsARackAtEightyFivePercentAndSendsEachByteOnce) {
   EXPECT_NEAR(figures.at("rebuild_gb") / figures.at("affected_rebuild_count"), volume_gb,
               volume_gb / 50);
 }
+
+// A node then has one replica slot left below 90%.
+TEST(Fleet, RebuildsARackAtEightyFivePercentAndSendsEachByteOnce) { check_rebuild_of_rack(440); }
+
+// An open bug: it passes only for some orders of the creations.
+TEST(Fleet, DISABLED_RebuildsARackIntoTheLastReplicaSlots) { check_rebuild_of_rack(400); }
 
 TEST(Fleet, SpreadsTheRebuildOfANodeOverTheSurvivors) {
   const Figures figures = run_scenario(

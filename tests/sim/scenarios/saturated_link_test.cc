@@ -105,5 +105,23 @@ TEST(QueuedResponses, CauseNoElectionOrExpiry) {
   EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1});
 }
 
+// The same, but those entries never arrive, and so neither do the responses behind them.
+TEST(QueuedResponses, ThatNeverArriveCauseNoElectionOrExpiry) {
+  GroupScenario scenario;
+  scenario.cluster.advance_time(2s);
+  for (const std::size_t leader_index : {1, 2}) {
+    const auto volume_id =
+        scenario.cluster.create_volume({.node_indexes = {leader_index, 3 - leader_index, 0}});
+    const Attachment other_writer = scenario.cluster.attach_writer(*volume_id).value();
+    scenario.network.block_large_packets(scenario.cluster.get_node(leader_index), scenario.node_a);
+    ASSERT_OK(other_writer.write_bytes(0, std::string(256 * kKiB, 'x')));
+  }
+
+  scenario.cluster.advance_time(12s);
+  EXPECT_OK(scenario.writer.write_bytes(0, "later"));
+  EXPECT_EQ(scenario.read_text(5), "later");
+  EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1});
+}
+
 }  // namespace
 }  // namespace ramvol::sim
