@@ -11,5 +11,6 @@ listing that has reached its end after another one has rebuilt it takes that for
 
 **Fix.** Every writer answers `OPENDIR`, without that flag. Only a sealed volume keeps the cache. A listing of a small
 directory now costs four requests, where a repeated one cost none. None of them needs the network in these modes, unless `--lease-reads` has a change in flight.
+With `--async`, repeating a listing of 10 names takes 89 µs instead of 8 µs (medians of three alternating runs against 0.2.0, on a busy machine).
 
 **Test.** `tests/system/test_file_listings.py`; each of its three cases failed in each of the three modes.
