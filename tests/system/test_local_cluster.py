@@ -155,6 +155,7 @@ def test_daemon_runs_only_as_the_child_of_an_anchor(tmp_path):
     (tmp_path / "secret").touch(mode=0o600)
     (tmp_path / "secret").write_text("1" * 64)
     options = ("--secret-file", tmp_path / "secret", "--listen", "127.0.0.1:0", "--name", "a")
+    options += ("--segment-size", "64MiB")  # The default would not fit beside large anchors.
     anchor_path = RAMVOLD.with_name("ramvol-anchor")
     result = run_command(anchor_path, *options, "--daemon", wrapper_path, check=False)
     assert result.returncode != 0 and b"a wrapper must exec ramvold" in result.stderr
