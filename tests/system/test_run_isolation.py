@@ -8,6 +8,7 @@ import pytest
 
 from harness.files import requires_root
 from harness.front_ends import is_mounted, mount_volume
+from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
 from harness.waiting import assert_duration_below, wait_until
@@ -166,7 +167,12 @@ def test_job_cannot_cover_a_mount_of_another_namespace(cluster, tmp_path):
     ("unshare --pid --fork", "old", EXIT_CODES["busy"]),
     ("mv old new;", "new", EXIT_CODES["busy"]),
     ("unshare --mount", "old", 0),  # Nothing propagates to the first job.
-], ids=["shared-namespace", "pid-namespace", "renamed", "private-namespace"])
+    pytest.param(
+        "unshare --mount --propagation unchanged sh -c 'mount -t tmpfs none /run; exec \"$@\"' sh",
+        "old", EXIT_CODES["busy"],
+        marks=mark_known_issue("a process without the job's lock file can mount inside its volume"),
+    ),
+], ids=["shared-namespace", "pid-namespace", "renamed", "private-namespace", "other-lock-file"])
 def test_job_cannot_mount_inside_another_from_elsewhere(
     cluster, tmp_path, prefix, parent_name, expected_code
 ):
