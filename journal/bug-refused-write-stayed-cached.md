@@ -9,8 +9,8 @@ The kernel copies a write into its pages before it sends `FUSE_WRITE`. [The desi
 Before an error or a short reply, a thread now sends `FUSE_NOTIFY_INVAL_INODE` for the refused pages (`mount/refused_writes.cc`).
 
 - A probe cannot drop them, because the kernel discards all attributes during an extending write.
-- The write keeps a partly filled last page locked until its reply, unless that page is up to date, and invalidating it deadlocks. `FUSE_NOTIFY_RETRIEVE`
-  of one byte tells which case it is.
+- The write keeps a partly filled last page locked until its reply, unless that page is up to date, and invalidating it deadlocks. `mincore`, in a child process, tells which case it is. The first
+  version asked with `FUSE_NOTIFY_RETRIEVE`, and an independent, model-run test deadlocked it on Debian's 6.1.170, which also returns pages that are not up to date.
 - If a write-back of one of those pages arrives meanwhile, it mixes refused bytes with stores, and fails the mount.
 - `direct_io` was rejected: it loses direct reads into a mapping, and shows zeros beside an append.
 

@@ -14,6 +14,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "mount/page_residency.h"
 
 namespace ramvol {
 namespace {
@@ -272,6 +273,11 @@ int InodeProbe::request_locked_drop(InodeId inode_id) {
   const int error = request_attribute_change(inode_id);
   needs_locked_drop_ = false;
   return error == ECANCELED ? 0 : error;
+}
+
+int InodeProbe::check_cached_page(InodeId inode_id, std::uint64_t offset) {
+  const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_RDONLY | O_NONBLOCK);
+  return file ? check_page_residency(file->get(), offset) : file.error();
 }
 
 std::optional<std::uint64_t> InodeProbe::read_kernel_size(InodeId inode_id) {

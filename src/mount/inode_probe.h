@@ -66,6 +66,8 @@ class InodeProbe {
   int request_attribute_change(InodeId inode_id);
   // The same. The mount must drop the pages, and then fail with ECANCELED.
   int request_locked_drop(InodeId inode_id);
+  // See check_page_residency().
+  int check_cached_page(InodeId inode_id, std::uint64_t offset);
   // Also makes the kernel discard the replies to earlier requests for the file's attributes.
   std::optional<std::uint64_t> read_kernel_size(InodeId inode_id);
 

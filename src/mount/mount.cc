@@ -126,7 +126,8 @@ Result<void> Mount::start() {
     state_.file_probes = std::make_unique<FileProbes>(loop_, *state_.probes);
     state_.hole_puncher = std::make_unique<HolePuncher>(*state_.file_system, *state_.file_probes);
     state_.size_limiter = std::make_unique<SizeLimiter>(state_.kernel_inodes, *state_.file_probes);
-    state_.refused_writes = std::make_unique<RefusedWrites>(loop_, *state_.session);
+    state_.refused_writes =
+        std::make_unique<RefusedWrites>(loop_, *state_.session, *state_.file_probes);
     state_.write_back_barrier = std::make_unique<WriteBackBarrier>(
         *state_.session, state_.kernel_inodes, *state_.file_probes);
     state_.session->set_request_filter(*state_.write_back_barrier);

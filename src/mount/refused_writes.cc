@@ -9,32 +9,34 @@
 namespace ramvol {
 
 // The write keeps a partly filled last page locked until its reply, unless that page is up to date.
-// Then nothing reads the page, and dropping it would deadlock.
+// Then nothing reads the page, and dropping it would deadlock. FUSE_NOTIFY_RETRIEVE cannot tell:
+// Linux 6.1.170 also returns a page that is not up to date.
 void RefusedWrites::drop_pages(const Extent& range, std::uint64_t refused_offset,
-                               HelperThread::Completion completion) {
-  if (is_stopped_) {
-    completion(ENOTCONN);
-    return;
-  }
+                               std::uint64_t file_size, HelperThread::Completion completion) {
   const std::uint64_t page_bytes = getpagesize();
   const std::uint64_t end = range.offset + range.length;
-  Drop& drop = drops_.emplace_back(Drop{{range.stream_id, refused_offset, end - refused_offset},
-                                        std::move(completion),
-                                        (end - 1) / page_bytes * page_bytes});
-  drop.awaits_last_page =
-      (drop.last_page_offset < range.offset || end % page_bytes != 0) &&
-      session_.retrieve_byte(range.stream_id, drop.last_page_offset, /*cookie=*/&drop);
-  loop_.request_poll();
-}
-
-void RefusedWrites::handle_retrieved_page(fuse_req_t handle, void* cookie, fuse_ino_t /*inode_id*/,
-                                          off_t /*offset*/, fuse_bufvec* data) {
-  Drop& drop = *static_cast<Drop*>(cookie);
-  drop.awaits_last_page = false;
-  if (fuse_buf_size(data) == 0) {
-    drop.range.length = drop.last_page_offset - std::min(drop.last_page_offset, drop.range.offset);
+  const std::uint64_t last_page_offset = (end - 1) / page_bytes * page_bytes;
+  const auto queue_drop = [=, this, completion = std::move(completion)](int residency_error) {
+    if (is_stopped_ || (residency_error != 0 && residency_error != ENODATA)) {
+      completion(is_stopped_ ? ENOTCONN : residency_error);
+      return;
+    }
+    const std::uint64_t drop_end =
+        residency_error == 0 ? end : std::max(last_page_offset, refused_offset);
+    drops_.push_back({{range.stream_id, refused_offset, drop_end - refused_offset}, completion});
+    loop_.request_poll();
+  };
+  if (last_page_offset >= range.offset && end % page_bytes == 0) {
+    queue_drop(0);
+  } else if (last_page_offset >= file_size) {
+    queue_drop(ENODATA);
+  } else {
+    probes_.submit_task(
+        [=](InodeProbe& probe) {
+          return probe.check_cached_page(range.stream_id, last_page_offset);
+        },
+        queue_drop);
   }
-  fuse_reply_none(handle);
 }
 
 void RefusedWrites::complete_first_drop(int error) {
@@ -51,8 +53,6 @@ void RefusedWrites::poll() {
     const Drop& drop = drops_.front();
     if (session_.is_unmounted() || drop.range.length == 0) {
       complete_first_drop(0);
-    } else if (drop.awaits_last_page) {
-      return;
     } else if (thread_) {
       thread_->submit_task([this, range = drop.range] { return session_.invalidate_pages(range); },
                            [this](int error) { complete_first_drop(error); });

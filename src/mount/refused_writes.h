@@ -10,6 +10,7 @@
 #include <functional>
 #include <memory>
 
+#include "mount/file_probes.h"
 #include "mount/fuse_session.h"
 #include "mount/helper_thread.h"
 
@@ -17,15 +18,13 @@ namespace ramvol {
 
 class RefusedWrites {
  public:
-  RefusedWrites(EventLoop& loop, FuseSession& session) : loop_(loop), session_(session) {}
+  RefusedWrites(EventLoop& loop, FuseSession& session, FileProbes& probes)
+      : loop_(loop), session_(session), probes_(probes) {}
 
   // Drops the pages of the FUSE_WRITE of `range` from `refused_offset` on. Its reply must wait for
   // `completion`, which gets 0 or an errno value.
-  void drop_pages(const Extent& range, std::uint64_t refused_offset,
+  void drop_pages(const Extent& range, std::uint64_t refused_offset, std::uint64_t file_size,
                   HelperThread::Completion completion);
-  // The handler of FUSE_NOTIFY_REPLY.
-  static void handle_retrieved_page(fuse_req_t handle, void* cookie, fuse_ino_t inode_id,
-                                    off_t offset, fuse_bufvec* data);
 
   void poll();
   // Later calls complete with ENOTCONN.
@@ -37,14 +36,13 @@ class RefusedWrites {
   struct Drop {
     Extent range;
     HelperThread::Completion completion;
-    std::uint64_t last_page_offset = 0;
-    bool awaits_last_page = false;
   };
 
   void complete_first_drop(int error);
 
   EventLoop& loop_;
   FuseSession& session_;
+  FileProbes& probes_;
   std::deque<Drop> drops_;  // The thread works on the first.
   // Unlike a probe it holds /dev/fuse, so after SIGKILL nothing ends its wait for a page. That
   // needs a page with stores, which only a failing mount drops.

@@ -98,7 +98,9 @@ void complete_write(const FuseRequest& request, const Caller& caller, const Exte
     reply();
     return;
   }
-  mount.refused_writes->drop_pages(range, accepted_end, [=, &mount](int error) {
+  const std::uint64_t size =
+      mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
+  mount.refused_writes->drop_pages(range, accepted_end, size, [=, &mount](int error) {
     mount.file_system->end_refusal(inode_id, mount.refuses_reads ? 0 : error);
     reply();
   });
@@ -204,7 +206,6 @@ void add_write_handlers(fuse_lowlevel_ops& operations, const MountState& mount) 
     operations.write = handle_write;
     operations.fallocate = handle_fallocate;
     operations.flush = handle_flush;
-    operations.retrieve_reply = RefusedWrites::handle_retrieved_page;
   }
 }
 
