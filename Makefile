@@ -56,7 +56,7 @@ test-faults: all
 
 # Under emulation a test takes up to 30 times as long.
 guest_pytest := $(PYTHON) -m pytest -q --timeout 3000
-cgroup_tests := tests/system/test_guest_memory_cgroup.py
+cgroup_tests := $(addprefix tests/system/test_guest_,memory_cgroup.py mount_growth.py)
 mount_tests := $(wildcard $(addprefix tests/system/test_,file_*.py guest_*.py mount*.py run*.py))
 GUEST_COUNT ?= $(call get_minimum,$(core_count),$(memory_gib) / 3 + 1)
 run_in_guests = $(PYTHON) tests/kernels/run_in_guests.py --build $(BUILD) --guests $(GUEST_COUNT) \

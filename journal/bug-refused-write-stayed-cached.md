@@ -16,4 +16,4 @@ Before an error or a short reply, a thread now sends `FUSE_NOTIFY_INVAL_INODE` f
 
 A successful write gains no request.
 
-Tests: `test_refused_overwrite_...` and `test_every_view_has_only_the_accepted_part_of_each_write` in `test_file_writer_cache.py`.
+Tests: `test_refused_overwrite_...` and `test_every_view_has_only_the_accepted_part_of_each_write` in `test_file_writer_cache.py`. They also pass on 6.1.170.
