@@ -3,7 +3,10 @@ groups:
   - name: ramvol
     rules:
       - alert: RamvolVolumeLost
-        expr: ramvol_volumes{state="lost"} > 0
+        # A lost volume with a short ttl can be deleted between two scrapes or evaluations.
+        expr: >-
+          ramvol_volumes{state="lost"} > 0
+          or ignoring (state) round(increase(ramvol_volume_losses_total[10m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} volumes have lost a majority of their replicas"

@@ -95,13 +95,14 @@ void restore_key(ClusterState& state, const control::CacheRecord& record) {
   caches.put_record(record);
 }
 
-void restore_key_from_label(ClusterState& state, VolumeId volume_id, const std::string& label) {
-  if (control::VolumeLabel fields; fields.ParseFromString(label) && !fields.cache_key().empty()) {
+void restore_key_from_label(ClusterState& state, VolumeId volume_id,
+                            const control::VolumeLabel& label) {
+  if (!label.cache_key().empty()) {
     control::CacheRecord record;
-    record.set_key(fields.cache_key());
+    record.set_key(label.cache_key());
     record.set_volume_id(get_value(volume_id));
-    record.set_publication_id(fields.publication_id());
-    record.set_ttl_ns(fields.cache_ttl_ns());
+    record.set_publication_id(label.publication_id());
+    record.set_ttl_ns(label.cache_ttl_ns());
     restore_key(state, record);
   }
 }

@@ -22,7 +22,8 @@ std::string encode_version_label(const Volume& version, const control::CacheReco
 // Both add a key of an earlier epoch, unless a later publication or its version's deletion is
 // known.
 void restore_key(ClusterState& state, const control::CacheRecord& record);
-void restore_key_from_label(ClusterState& state, VolumeId volume_id, const std::string& label);
+void restore_key_from_label(ClusterState& state, VolumeId volume_id,
+                            const control::VolumeLabel& label);
 
 // Deletes a bounded number of keys.
 void delete_expired_caches(ClusterState& state);

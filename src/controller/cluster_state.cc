@@ -440,6 +440,14 @@ const std::set<VolumeId>& ClusterState::get_clone_ids(VolumeId layer_id) const {
   return entry == clone_ids_by_layer_.end() ? kNone : entry->second;
 }
 
+void ClusterState::record_loss(Volume& volume) {
+  if (!volume.lineage.was_lost()) {
+    record_.set_loss_count(record_.loss_count() + 1);
+    store_cluster_record();
+    update_volume(volume, [&] { volume.lineage.set_was_lost(true); });
+  }
+}
+
 void ClusterState::set_leader_hint(Volume& volume, ReplicaId leader_hint) {
   account_leader(volume, -1);
   volume.leader_hint = leader_hint;

@@ -123,6 +123,10 @@ class ClusterState {
 
   CacheTable& get_caches() { return caches_; }
 
+  // Counts each volume once.
+  void record_loss(Volume& volume);
+  [[nodiscard]] std::uint64_t get_loss_count() const { return record_.loss_count(); }
+
   void set_leader_hint(Volume& volume, ReplicaId leader_hint);
 
   // The volume must have no replicas.

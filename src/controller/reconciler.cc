@@ -164,6 +164,9 @@ void Reconciler::update_state(Volume& volume) {
       mark_dirty(clone_id);
     }
   }
+  if (state == control::VOLUME_LOST) {
+    state_.record_loss(volume);
+  }
   if (state != control::VOLUME_LOST) {
     volume.lost_time.reset();
   } else if (volume.parameters.ttl > Duration::zero()) {

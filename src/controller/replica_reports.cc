@@ -60,6 +60,19 @@ Volume& add_inherited_volume(ClusterState& state, Volume volume) {
   return state.add_volume(std::move(volume));
 }
 
+void set_unique_name(Volume& volume, const std::string& name) {
+  volume.label.set_name(name);
+  volume.lineage.set_is_renamed(true);
+}
+
+// A replica that has missed a rename by an earlier root may have reported first.
+void apply_earlier_rename(ClusterState& state, Volume& volume, const std::string& name) {
+  if (name.ends_with(fmt::format(".{:x}", get_value(volume.volume_id))) &&
+      volume.parameters.is_deleted == 0 && state.find_volume_by_name(name) == nullptr) {
+    state.update_volume(volume, [&] { set_unique_name(volume, name); });
+  }
+}
+
 // Of two volumes with one name, the later one keeps it.
 void rename_superseded_volume(ClusterState& state, Volume& volume) {
   const std::string name = volume.get_name();
@@ -71,9 +84,9 @@ void rename_superseded_volume(ClusterState& state, Volume& volume) {
   spdlog::warn("volume={} volume_id={} is renamed to {}, because a later volume has its name", name,
                volume.volume_id, new_name);
   if (state.find_volume(volume.volume_id) == nullptr) {
-    volume.label.set_name(new_name);
+    set_unique_name(volume, new_name);
   } else {
-    state.update_volume(volume, [&] { volume.label.set_name(new_name); });
+    state.update_volume(volume, [&] { set_unique_name(volume, new_name); });
   }
 }
 
@@ -224,15 +237,12 @@ void apply_previous_record(ClusterState& state, const control::VolumeRecord& rec
   if (record.phase() != control::PHASE_ACTIVE || state.has_complete_inventory()) {
     return;
   }
-  const std::string& name = record.label().name();
   if (volume == nullptr) {
     volume =
         &adopt_volume(state, volume_id, record.parameters(),
                       encode_replica_label(record.label(), record.request_key(), record.lineage()));
-  } else if (name.ends_with(fmt::format(".{:x}", record.volume_id())) &&
-             state.find_volume_by_name(name) == nullptr) {
-    state.update_volume(*volume, [&] { volume->label.set_name(name); });  // No replica has it.
   }
+  apply_earlier_rename(state, *volume, record.label().name());
   apply_configuration(state, *volume, decode_recorded_configuration(state, record));
   store_lineage(
       state, *volume,
@@ -271,8 +281,11 @@ void apply_replica_report(ClusterState& state, Node& node, const control::Replic
     apply_observation(state, *volume, replica, report);
     apply_lineage(state, *volume, *replica.observation, report);
     apply_usage(*volume, report, now);
-    if (!state.serves_names()) {
-      restore_key_from_label(state, volume_id, report.label());
+    if (control::VolumeLabel label; state.is_from_earlier_epoch(volume_id) &&
+                                    !report.label().empty() &&
+                                    label.ParseFromString(report.label())) {
+      apply_earlier_rename(state, *volume, label.name());
+      restore_key_from_label(state, volume_id, label);
     }
   }
 }

@@ -202,6 +202,7 @@ control::ClusterStatus Summarizer::summarize_cluster(const control::ClusterView&
       *status.add_unhealthy_volumes() = summarize_volume(*state_.find_volume(volume_id));
     }
   }
+  status.set_loss_count(state_.get_loss_count());
   status.set_nearly_full_volume_count(reconciler_.get_nearly_full_ids().size());
   for (const VolumeId volume_id :
        reconciler_.get_nearly_full_ids() | std::views::take(kMaxUnhealthyVolumeCount)) {

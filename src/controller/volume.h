@@ -42,7 +42,7 @@ struct PlacedReplica {
   std::optional<Observation> observation;
   ConnectionId deletion_session_id{};  // The session on which its deletion was last sent.
   ConnectionId update_session_id{};    // The same for the current parameters.
-  ConnectionId key_session_id{};       // The same for the key of a cache's version.
+  ConnectionId label_session_id{};     // The same for a label with a key or a new name.
 
   [[nodiscard]] bool is_target() const { return dropped_intent_id == 0; }
   [[nodiscard]] bool is_voter() const {

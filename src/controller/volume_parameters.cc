@@ -160,9 +160,10 @@ void reconcile_parameters(ControllerContext& context, Volume& volume) {
     const bool needs_parameters =
         !has_current_parameters(volume, replica) &&
         std::exchange(replica.update_session_id, node.session_id) != node.session_id;
-    const bool needs_key =
-        key != nullptr && std::exchange(replica.key_session_id, node.session_id) != node.session_id;
-    if (!needs_parameters && !needs_key) {
+    const bool needs_label =
+        (key != nullptr || volume.lineage.is_renamed()) &&
+        std::exchange(replica.label_session_id, node.session_id) != node.session_id;
+    if (!needs_parameters && !needs_label) {
       continue;
     }
     mark_rare_branch("root.update_replica");
@@ -171,9 +172,11 @@ void reconcile_parameters(ControllerContext& context, Volume& volume) {
     control::NodeCommand command;
     command.mutable_update_replica()->set_volume_id(get_value(volume.volume_id));
     command.mutable_update_replica()->set_parameters(encode_record(volume.parameters));
-    if (needs_key) {
+    if (needs_label) {
       command.mutable_update_replica()->set_label(
-          encode_version_label(volume, *context.state.get_caches().find_record(*key)));
+          key != nullptr
+              ? encode_version_label(volume, *context.state.get_caches().find_record(*key))
+              : encode_replica_label(volume.label, volume.request_key, volume.lineage));
     }
     context.send_command(*replica.node, std::move(command));
   }

@@ -98,6 +98,8 @@ void add_cluster_gauges(MetricWriter& writer, const control::ClusterStatus& stat
                    status.reserved_bytes());
   writer.add_gauge("used_bytes", "Stored pages on the nodes that are not dead.",
                    status.used_bytes());
+  writer.add_gauge("volume_losses_total", "Volumes that were lost, also if they are deleted.",
+                   status.loss_count());
   writer.add_gauge("nearly_full_volumes", "Writable files volumes that use 90% of their size.",
                    status.nearly_full_volume_count());
   writer.add_gauge("rebuild_copied_bytes", "Progress of the current rebuild.",

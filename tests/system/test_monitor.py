@@ -52,6 +52,7 @@ def test_metrics_follow_the_cluster_and_name_no_volume(cluster):
     for name in failed_nodes:
         cluster.start_node(name)
     monitor.wait_for_metric('ramvol_volumes{state="lost"}', 1)
+    monitor.wait_for_metric("ramvol_volume_losses_total", 1)
 
     text = monitor.send_request("/metrics")[1]
     run_command(PROMTOOL, "check", "metrics", input=text.encode())
@@ -106,6 +107,7 @@ def test_each_alert_fires_alone_and_has_a_runbook(tmp_path):
     faults = [
         (None, {}),
         ("RamvolVolumeLost", {'ramvol_volumes{state="lost"}': "1x20"}),
+        ("RamvolVolumeLost", {"ramvol_volume_losses_total": "0x15 1x4"}),
         ("RamvolVolumeUnavailable", {'ramvol_volumes{state="unavailable"}': "1x20"}),
         ("RamvolVolumeDegraded", {'ramvol_volumes{state="degraded"}': "1x20"}),
         ("RamvolVolumeDegraded", {"ramvol_root_healthy": "0x20"}),

@@ -226,6 +226,29 @@ TEST_P(RecoveredRoot, KeepsTheLatestVersionOfEachKey) {
 
 INSTANTIATE_TEST_SUITE_P(WithOrWithoutItsPreviousReplicas, RecoveredRoot, testing::Bool());
 
+class SecondRecovery : public RecoveredRoot {};
+
+TEST_P(SecondRecovery, KeepsARename) {
+  const VolumeId volume_id = create_kept_volume();
+  const Nodes nodes = get_voters(volume_id);
+  lose_root();
+  stop_daemons(nodes);
+  recover_root();
+  ASSERT_OK(create_files_volume({"kept", {kMiB}}));
+  start_daemons(nodes);
+  cluster.advance_time(5s);
+  const std::string new_name = call_root(&RootClient::locate_volume, volume_id).value().name;
+  ASSERT_OK(call_root(&RootClient::delete_volume, "kept"));
+
+  lose_root();
+  recover_root();
+
+  EXPECT_EQ(call_root(&RootClient::locate_volume, volume_id).value().name, new_name);
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "kept"), ErrorCode::kNotFound);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithoutPreviousReplicas, SecondRecovery, testing::Values(false));
+
 class InheritedRecords : public RecoveredRoot {};
 
 TEST_P(InheritedRecords, KeepTheNameOfAVolumeWhoseNodesStaySilent) {

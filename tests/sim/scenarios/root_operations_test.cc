@@ -99,6 +99,17 @@ TEST_F(RootOperations, AJumpOfTheLeadersClockDeletesNoLostVolume) {
   EXPECT_OK(call_root(&RootClient::find_volume, "volume"));
 }
 
+TEST_F(RootOperations, ALossIsCountedOnceAndOutlastsItsVolume) {
+  lose_volume(create_files_volume({"volume", {kMiB, 15s}}).value().volume_id);
+  ASSERT_TRUE(wait_for_state("volume", control::VOLUME_LOST));
+  cluster.advance_time(2s);
+  cluster.get_leader(get_root_id()).crash_daemon();
+
+  ASSERT_TRUE(wait_for_volumes({}));
+
+  EXPECT_EQ(get_status().loss_count(), 1);
+}
+
 TEST_F(RootOperations, AnAnchorThatCannotRegisterStaysListed) {
   SimulatedNode& node = cluster.get_node(6);
   filter_control_messages([&](const Host& source, const Host&, const auto& envelope) {
