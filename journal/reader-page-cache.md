@@ -29,7 +29,7 @@ Where user namespaces are forbidden, the mount point remains, since failing the 
 
 Capabilities in a user namespace do not cover files of unmapped owners, so without root the helper can lack search permission.
 The mount then answers the helper's `GETATTR` of that directory with mode `| 0111`, and restores the mode right after the lookup.
-Callers' replies wait meanwhile. From the source, not observed: a caller that was answered before, and is preempted before its
+Callers' replies wait meanwhile. [A known issue](bug-closed-directory-searched-on-reader.md): a caller that was answered before, and is preempted before its
 `generic_permission`, can search that directory. Only the user who holds the token can use such a mount.
 
 ## Dropping pages without a notification

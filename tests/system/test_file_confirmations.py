@@ -10,8 +10,10 @@ import pytest
 
 from harness.files import assert_errno, requires_root
 from harness.guest import requires_native_speed
+from harness.known_issues import mark_known_issue
 from harness.monitor import Monitor
 from harness.programs import run_command
+from harness.trace_filter import hide_system_call_exits
 from harness.waiting import wait_until
 
 pytestmark = [
@@ -60,10 +62,8 @@ def test_path_takes_one_confirmation(cluster, writer, reader, mount_name):
     assert count_reads() < CALL_COUNT * DEPTH / 4
 
 
-def test_next_call_of_a_thread_is_confirmed_again(cluster, writer, reader):
+def check_consecutive_lookups(writer, reader):
     """The two calls send the same requests as one walk of parent/child would."""
-    (writer.path / "parent/child").mkdir(parents=True)
-    start_tracing(cluster, reader, writer)
     for _ in range(100):
         parent = os.open(reader.path / "parent", os.O_PATH)
         (writer.path / "parent/child").rmdir()
@@ -72,6 +72,20 @@ def test_next_call_of_a_thread_is_confirmed_again(cluster, writer, reader):
         (writer.path / "parent/child").mkdir()
         os.close(os.open("child", os.O_PATH, dir_fd=parent))
         os.close(parent)
+
+
+@mark_known_issue("a thread whose system calls a BPF program hides gets answers up to 100 ms old")
+def test_next_call_is_confirmed_again_under_a_bpf_filter(cluster, writer, reader):
+    (writer.path / "parent/child").mkdir(parents=True)
+    start_tracing(cluster, reader)
+    with hide_system_call_exits():
+        check_consecutive_lookups(writer, reader)
+
+
+def test_next_call_of_a_thread_is_confirmed_again(cluster, writer, reader):
+    (writer.path / "parent/child").mkdir(parents=True)
+    start_tracing(cluster, reader, writer)
+    check_consecutive_lookups(writer, reader)
 
     daemons = cluster.pause_daemons(*cluster.get_replica_nodes("files")[:2])
     with ThreadPoolExecutor(1) as executor:

@@ -1,0 +1,94 @@
+"""What a reader answers wrongly if it lacks a kernel facility. Each test is expected to fail."""
+
+import contextlib
+import ctypes
+import errno
+import os
+import platform
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.files import requires_root
+from harness.front_ends import mount_volume
+from harness.known_issues import mark_known_issue
+from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
+from harness.waiting import repeat_in_background
+
+pytestmark = requires_root
+
+FANOTIFY_INIT_NUMBERS = {"x86_64": 300, "aarch64": 262}
+PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 22, 2
+SECCOMP_RET_ERRNO, SECCOMP_RET_ALLOW = 0x50000, 0x7FFF0000
+
+# Prints how many lookups passed "closed". The fstat makes the mount look up the moved directory.
+# The callers have the lowest priority on their CPU, so they resume late after a reply.
+SEARCH_SOURCE = """
+import contextlib, os, sys, time
+os.chdir(sys.argv[1])
+os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
+moved = None
+while moved is None:
+    with contextlib.suppress(OSError):
+        moved = os.open("moved", os.O_PATH)
+deadline = time.monotonic() + 5
+for _ in range(8):
+    if os.fork() == 0:
+        os.nice(19)
+        while time.monotonic() < deadline:
+            if os.access("closed/file", os.F_OK):
+                os.write(1, b"x")
+        os._exit(0)
+while time.monotonic() < deadline:
+    with contextlib.suppress(OSError):
+        os.fstat(moved)
+for _ in range(8):
+    os.wait()
+"""
+
+
+@mark_known_issue("without root, a reader's user can briefly search a directory that forbids it")
+def test_directory_without_search_permission_is_never_searched(cluster, writer):
+    def move_directory():
+        os.rename(writer.path / "moved", writer.path / "closed/moved")
+        os.rename(writer.path / "closed/moved", writer.path / "moved")
+
+    (writer.path / "closed").mkdir(mode=0o700)
+    (writer.path / "closed/file").touch()
+    (writer.path / "moved").mkdir()
+    with (
+        mount_privately(cluster, NOBODY, "--read-only") as reader,
+        repeat_in_background(move_directory, interval=0),
+    ):
+        assert len(run_python_as_owner(reader, SEARCH_SOURCE)) == 0
+
+
+def refuse_fanotify_groups():
+    """Give this thread and its children the error of a user at fs.fanotify.max_user_groups."""
+    instructions = [
+        (0x20, 0, 0, 0),  # Loads the number of the call.
+        (0x15, 0, 1, FANOTIFY_INIT_NUMBERS[platform.machine()]),  # Skips one unless it is equal.
+        (0x06, 0, 0, SECCOMP_RET_ERRNO | errno.EMFILE),
+        (0x06, 0, 0, SECCOMP_RET_ALLOW),
+    ]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *row) for row in instructions))
+    program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+    assert ctypes.CDLL(None).prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, program, 0, 0) == 0
+
+
+@pytest.mark.skipif(platform.machine() not in FANOTIFY_INIT_NUMBERS, reason="unknown call number")
+@mark_known_issue("sendfile lags behind an acknowledged write on the 129th reader of root")
+def test_sendfile_is_current_without_a_free_fanotify_group(cluster, writer):
+    with (
+        ThreadPoolExecutor(1, initializer=refuse_fanotify_groups) as executor,
+        contextlib.ExitStack() as exit_stack,
+        open(writer.path / "file", "wb", buffering=0) as output,
+        open(os.devnull, "wb") as sink,
+    ):
+        mount = mount_volume(cluster, "files", "--read-only")
+        reader = executor.submit(exit_stack.enter_context, mount).result()
+        with open(reader.path / "file", "rb") as file:
+            for offset in range(200):
+                output.write(b"x")
+                assert os.sendfile(sink.fileno(), file.fileno(), offset, 1) == 1
