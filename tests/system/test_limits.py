@@ -42,7 +42,9 @@ class Leader:
 
 
 @pytest.fixture
-def leader(start_cluster):
+def leader(start_cluster, monkeypatch):
+    # AddressSanitizer keeps 256 MiB of freed memory by default, which would count as the daemon's.
+    monkeypatch.setenv("ASAN_OPTIONS", "quarantine_size_mb=16", prepend=":")
     leader = Leader(start_cluster(3, "256MiB"))
     with repeat_in_background(leader.check_write_and_read, 0.05):
         yield leader

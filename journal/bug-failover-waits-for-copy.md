@@ -1,0 +1,13 @@
+# Open: a failover waits for a copy
+
+**Found by.** An independent, model-run test of the core.
+
+**Symptom.** The leader was lost while a returned follower still copied. Reads gave `no_quorum` for the rest of the copy, 19 s,
+although two voters ran.
+
+**Cause.** A copying follower stores no entries, so the new leader cannot commit the no-op that reads and writes wait for.
+
+**Fix.** None was attempted. A voter would have to store and acknowledge entries during a copy pass, whose end now replaces its
+log.
+
+**Test.** `SlowCopy.DISABLED_DoesNotDelayAFailover`, which is expected to fail.
