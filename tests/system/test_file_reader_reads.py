@@ -17,7 +17,7 @@ import pytest
 from harness.async_reads import IOSQE_ASYNC, AioContext, LinkedRing
 from harness.files import MIB, assert_errno, read_mapping, requires_root
 from harness.front_ends import mount_volume
-from harness.guest import scale_count
+from harness.guest import IS_EMULATED, scale_count
 from harness.known_issues import mark_known_issue
 from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.processes import pause_processes
@@ -53,7 +53,8 @@ def overwrite_repeatedly(path):
     versions = itertools.cycle([bytes([value]) * MIB for value in range(16)])
     with open(path, "wb", buffering=0) as file:
         file.write(next(versions))
-        with repeat_in_background(lambda: os.pwrite(file.fileno(), next(versions), 0), interval=0):
+        interval = 0.2 if IS_EMULATED else 0  # On one slow CPU the writer would starve the reader.
+        with repeat_in_background(lambda: os.pwrite(file.fileno(), next(versions), 0), interval):
             yield
 
 
@@ -119,19 +120,15 @@ def test_io_uring_read_is_current_while_its_thread_is_in_read(writer, reader, re
         open(writer.path / "file", "wb", buffering=0) as output,
         close_on_exit(os.open(reader.path / "file", os.O_RDONLY | os.O_NONBLOCK)) as descriptor,
         contextlib.closing(LinkedRing(read_flags)) as ring,
-        ThreadPoolExecutor(1) as executor,
     ):
-
-        def read_byte(offset):
-            ring.submit_read(descriptor, 1, offset, delay_ns=5_000_000)
-            return ring.wait_for_data()
-
+        # Not a thread: the kernel can run the read while this one holds the interpreter's lock.
+        resume_command = ["sh", "-c", f"sleep 0.03; kill -CONT {reader.process.pid}"]
         for offset in range(10):
-            with pause_processes(reader.get_processes()):
+            with pause_processes([reader.process]):
                 output.write(b"x")
-                future = executor.submit(read_byte, offset)
-                time.sleep(0.02)
-            assert future.result() == b"x"
+                with subprocess.Popen(resume_command):
+                    ring.submit_read(descriptor, 1, offset, delay_ns=5_000_000)
+                    assert ring.wait_for_data() == b"x"
 
 
 @requires_root
