@@ -8,6 +8,7 @@ Found by an independent, model-run test of the operator's tools.
 | After SIGINT the partial copy was listed and read like a complete one | Nothing marked it, and no signal was handled | A signal deletes the copy. It is created with the ttl `kPartialCopyTtl`, which the salvage removes last. Clients refuse to attach or seal a volume with that ttl, so the copy of a killed salvage is never read, and then expires |
 | The ttl of a lost volume could delete the source during a salvage, or before its repetition | No attachment can hold that ttl | The salvage removes it first, and says so |
 | `ramvol` 0.1.0 copied a clone without its layers, and exited 0 | It does not know layers | A clone's replica sends pages only for the argument `kSalvageKeepsLayers` |
+| A salvage never ended if a layer's route had no member | No request was sent, so none completed | It reports `lost` (`Salvages.ReportALayerWithoutMembersAsLost`) |
 
 The replica still answers the request that chooses a source. Refusing that too makes an old client print "nothing can be
 salvaged", after which an operator would delete the volume.

@@ -19,6 +19,9 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   void select_source(const VolumeRoute& route) {
     volume_name_ = route.name;
     pending_count_ = route.configuration.member_count;
+    if (pending_count_ == 0) {
+      dispatcher_.post_task([self = shared_from_this()] { self->start_copy(); });
+    }
     for (const Member& member : route.configuration.get_members()) {
       const auto channel = std::make_shared<Channel>(dispatcher_, route, member.replica_id);
       request_chunk(channel, kEndPageKey, [this, channel](const auto& chunk, Bytes /*payload*/) {
