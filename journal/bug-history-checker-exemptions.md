@@ -11,6 +11,7 @@
 
 The load now also reads a slot right after a failed write, lists a directory during another listing, and on root's readers calls `sendfile` through a
 descriptor that was opened before the write. Loads from an earlier mapping are an option, because they find a [known issue](bug-stale-mapping-on-reader.md).
-It still kills no single process during a write.
+With `--kill-writes`, a child overwrites each file and is killed; what the writer reads after `fsync` must then be on the volume. That fails on 0.2.0 in all four modes,
+but only with the file mapped, and it found [a remaining case](bug-write-killed-without-close.md).
 
-**Tests.** `PrefixRuleTest.PermitsOnlySpaceErrors*`, the `reserved` cases of `test_file_history.py`, and `test_only_a_record_that_ends_at_a_page_boundary_may_be_incomplete`.
+**Tests.** `PrefixRuleTest.PermitsOnlySpaceErrors*`, the `reserved` cases of `test_file_history.py`, `test_writer_and_volume_agree_after_killed_overwrites`, and `test_only_a_record_that_ends_at_a_page_boundary_may_be_incomplete`.

@@ -9,6 +9,7 @@ from harness.files import WRITER_MODES
 from harness.guest import EMULATION_FACTOR
 from harness.history import MOUNT_ENDINGS, ClientSpecification, History
 from harness.known_issues import mark_known_issue
+from harness.processes import pause_processes
 from harness.waiting import wait_until
 
 RECORDER_OPTIONS = ("--processes", 3, "--rate", 2000)
@@ -40,6 +41,26 @@ def test_no_write_is_lost_beside_mappings(cluster, is_full_size, mode, space):
     counts = history.check_promises()["counts"]
     print(json.dumps(counts, indent=2))
     assert counts["deferred_writes.acknowledged_by_call"] > 0
+
+
+@pytest.mark.parametrize("mode", WRITER_MODES, ids=lambda mode: "".join(mode)[2:] or "default")
+def test_writer_and_volume_agree_after_killed_overwrites(cluster, mode):
+    """The kernel withdraws a request only if the mount has not read it at the time of the kill."""
+    cluster.create_volume("files", size="64MiB")
+    history = History(cluster.make_path("history"))
+    options = ("--rate", 20_000, "--slot-decay", 0.5)
+    reader = ClientSpecification("files", "mount", False, options)
+    writer = ClientSpecification("files", "mount", True, (*options, "--kill-writes"), mode=mode)
+    with history.record_client(cluster, reader), history.record_client(cluster, writer) as client:
+        deadline = time.monotonic() + 4 * EMULATION_FACTOR
+        while time.monotonic() < deadline:
+            with pause_processes([client.holder.process]):
+                time.sleep(0.001)
+            time.sleep(0.001)
+        log_path = client.recorder.log_path
+        wait_until(lambda: "killed the write" in log_path.read_text(), "a write was killed")
+    assert client.holder.process.wait() == 0
+    history.check_promises()
 
 
 @mark_known_issue("a reader's mapping lags behind an acknowledged write")

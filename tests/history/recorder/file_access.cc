@@ -1,11 +1,16 @@
 #include "recorder/file_access.h"
 
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csetjmp>
 #include <csignal>
+#include <thread>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "recorder/system_call.h"
@@ -66,6 +71,28 @@ void write_words(int descriptor, off_t offset, std::span<const std::uint64_t> wo
   if (length != words.size_bytes()) {
     throw UnknownOutcome(ENOSPC, "short write");
   }
+}
+
+// The child shares the memory, so its exit unmaps no file.
+bool kill_writing_process(int descriptor, std::span<const std::uint64_t> words,
+                          std::chrono::microseconds delay) {
+  struct Arguments {
+    int descriptor;
+    std::span<const std::uint64_t> words;
+  } arguments{descriptor, words};
+  const auto run_child = [](void* pointer) {
+    const auto* call = static_cast<const Arguments*>(pointer);
+    syscall(SYS_pwrite64, call->descriptor, call->words.data(), call->words.size_bytes(), off_t{0});
+    return 0;
+  };
+  std::vector<std::byte> stack(64 << 10);
+  const pid_t child_id =
+      check_call(clone(run_child, stack.data() + stack.size(), CLONE_VM | SIGCHLD, &arguments));
+  std::this_thread::sleep_for(delay);
+  kill(child_id, SIGKILL);
+  int status = 0;
+  check_call(TEMP_FAILURE_RETRY(waitpid(child_id, &status, 0)));
+  return WIFSIGNALED(status);
 }
 
 std::size_t read_words(int descriptor, off_t offset, std::span<std::uint64_t> words,

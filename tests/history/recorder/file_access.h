@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <cstdint>
 #include <span>
 
@@ -30,6 +31,11 @@ class FileMapping {
 // Writes by pwrite, or by sendfile, which moves the descriptor's offset. A short write is EIO.
 void write_words(int descriptor, off_t offset, std::span<const std::uint64_t> words,
                  bool uses_sendfile);
+
+// Calls pwrite at offset 0 in a child process, kills that after `delay`, and waits for its exit.
+// Returns whether the signal ended it. In both cases the write may or may not have been applied.
+bool kill_writing_process(int descriptor, std::span<const std::uint64_t> words,
+                          std::chrono::microseconds delay);
 
 // Returns the count of bytes that it has read. With kMapping, the file must not be truncated
 // to below the end of `words` meanwhile.

@@ -162,6 +162,7 @@ int main(int argc, char** argv) {
   app.add_flag("--fill", options.fills_volume, "Fill and empty the mount's volume repeatedly");
   app.add_flag("--reserve", options.target.reserves_space, "Call fallocate before mapped stores");
   app.add_flag("--keep-mapping", options.target.keeps_mapping, "Load from an earlier mapping too");
+  app.add_flag("--kill-writes", options.target.kills_writes, "Kill processes during overwrites");
   app.add_option("--slot-size", options.target.slot_size, "Bytes; a multiple of 512")
       ->check(CLI::Range(512, 512 * 1024));
   app.add_option("--slot-decay", options.load.slot_decay, "1 writes all slots equally often")

@@ -39,6 +39,7 @@ enum class SlotKind : std::uint8_t {
 constexpr std::size_t kSlotKindCount = 9;
 constexpr off_t kStreamReadBytes = 64 << 10;
 constexpr off_t kStreamTagOffset = 2 * kStreamReadBytes;
+constexpr unsigned kMaxKillDelayMicroseconds = 300;
 
 Timestamp to_tag(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec; }
 
@@ -317,6 +318,10 @@ class MountTarget : public Target {
   // Returns the descriptor. After a truncation, an extension must not bring the old content back.
   int overwrite_file(std::size_t slot, Timestamp tag) {
     const int descriptor = check_call(open_once(slot, O_CREAT));
+    if (tag != kZeroTag && options_.kills_writes) {
+      run_with_unknown_outcome([&] { overwrite_in_killed_process(descriptor, slot, tag); });
+      return descriptor;
+    }
     if (tag != kZeroTag) {
       write_words(descriptor, 0, encode_content(slot, tag), is_selected_(random_));
       return descriptor;
@@ -326,6 +331,24 @@ class MountTarget : public Target {
       run_with_unknown_outcome([&] { check_call(ftruncate(descriptor, get_slot_size())); });
     }
     return descriptor;
+  }
+
+  // What the writer reads after fsync must be on the volume. So the write is repeated only if `tag`
+  // is absent then, and in both cases the checker expects `tag` from all later reads.
+  void overwrite_in_killed_process(int descriptor, std::size_t slot, Timestamp tag) {
+    const std::vector<std::uint64_t> content = encode_content(slot, tag);
+    const std::chrono::microseconds delay(random_() % kMaxKillDelayMicroseconds);
+    std::optional<FileMapping> mapping;  // The mount drops a mapped file's pages in other ways.
+    if (is_selected_(random_)) {
+      mapping.emplace(descriptor, options_.slot_size, /*is_writable=*/true);
+    }
+    if (kill_writing_process(descriptor, content, delay)) {
+      fmt::print(stderr, "killed the write of tag={}\n", tag);
+    }
+    check_call(fsync(descriptor));
+    if (read_content(descriptor, slot, AccessMethod::kReadOrWrite) != tag) {
+      write_words(descriptor, 0, content, /*uses_sendfile=*/false);
+    }
   }
 
   // Returns the descriptor.

@@ -22,6 +22,7 @@ struct TargetOptions {
   std::size_t process_index = 0;           // Mount only.
   bool reserves_space = false;  // For a mount's mapped stores, so that none can fail the mount.
   bool keeps_mapping = false;   // A mount's reader also loads from a mapping that it made earlier.
+  bool kills_writes = false;    // A mount's writer overwrites files from processes that it kills.
 };
 
 // The operations that an interface executes atomically. It applies concurrent writes in order.
