@@ -11,8 +11,9 @@ gave up its connection after 5 s, added others through proxies, and failed after
 (`controller/overload_detector.h`). The nodes pass that on in their answers to probes. A client then keeps its connection for up to 15 s of silence,
 uses no proxy unless the leader's machine does not accept it, and extends its call by up to 60 s.
 
-**Result.** 1,200 jobs against a leader that shares one CPU with 19 spinning processes, on a busy machine: 554 failed before, and none after.
-With 40 such processes the run did not end within 120 s. It was not repeated on 100 machines.
+**Result.** 1,200 jobs against a leader that shares one CPU with 19 spinning processes, on four CPUs of a busy machine: 554 failed before. Afterwards none
+failed in three runs, and the slowest took 31 s. Two further runs, while other tests used those CPUs, and one with 40 such processes, did not end within
+120 s. It was not repeated on 100 machines.
 
 **What remains.** The leader admits no more jobs per second than before. A job that waits for 60 s still fails, and so does one of release 0.2.0 or earlier.
 

@@ -12,6 +12,10 @@ count as facts, a volume counts like one more replica's report, and a key is dro
 only such a record has is erased again, without a deletion. Replicas also store their creation's request key, so a retry across a recovery gets
 its first answer. The replicas of a cache's version also store its key, so keys survive the loss of every voter.
 
+**A regression.** An independent, model-run test of this fix found that it freed a live layer. The previous root had run on behind a partition, ended
+an unused key, and deleted its version. Once names are served, previous records are now ignored for any volume that has served in the new epoch, or
+that a clone or key refers to.
+
 **What remains.** A change that reached only the lost voters is in no surviving memory. So if all five are lost, so are the deletions and removals
 that their nodes have missed. The returning replica of a deleted volume then looks exactly like the replaced replica of a volume whose later
 replicas are all gone, and the root keeps the data. Copying those records to further nodes would only raise the number of losses that it takes.

@@ -224,6 +224,12 @@ void apply_previous_record(ClusterState& state, const control::VolumeRecord& rec
     return;
   }
   Volume* volume = state.find_volume(volume_id);
+  // The previous root may have run on behind a partition, unaware of the uses in this epoch.
+  if (volume != nullptr && state.serves_names() &&
+      (volume->lineage.has_served() || !state.get_clone_ids(volume_id).empty() ||
+       state.get_caches().find_key(volume_id) != nullptr)) {
+    return;
+  }
   if (record.phase() == control::PHASE_DELETED) {
     mark_rare_branch("root.inherit_deletion");
     if (volume == nullptr) {

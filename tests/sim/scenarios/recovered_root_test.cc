@@ -312,6 +312,33 @@ TEST_P(InheritedRecords, KeepTheNameOfAReplacementNode) {
   EXPECT_EQ(get_node_summary(superseded_node).state(), control::NODE_DRAINING);
 }
 
+TEST_P(InheritedRecords, FreeNoLayerThatThePreviousRootHasDeletedBehindAPartition) {
+  const VolumeId version_id = place_volume([&] { return clone_cache({}).route.volume_id; });
+  ASSERT_OK(write_and_release(version_id, "version1"));
+  ASSERT_OK(call_root(&RootClient::publish_cache, "key", version_id, Duration(60s)));
+  cluster.advance_time(2s);
+  const Nodes voters = get_voters(get_root_id());
+  const Nodes old_majority(voters.begin(), voters.begin() + 3);
+  for (const SimulatedNode* voter : old_majority) {
+    network.partition_hosts(*voter, cluster.get_operator_client());
+    for (const SimulatedNode& node : cluster.get_nodes()) {
+      if (std::ranges::count(old_majority, &node) == 0) {
+        network.partition_hosts(*voter, node);
+      }
+    }
+  }
+  cluster.advance_time(3s);
+  recover_root();
+  const std::string name = call_root(&RootClient::locate_volume, version_id).value().name;
+  ASSERT_OK(clone_volume(name, "clone"));
+  cluster.advance_time(60s);
+
+  network.heal_partitions();
+  cluster.advance_time(15s);
+
+  EXPECT_EQ(get_volume("clone").state(), control::VOLUME_HEALTHY);
+}
+
 TEST_P(InheritedRecords, RestoreNothingThatWasDeletedAfterTheirLastChange) {
   create_kept_volume();
   publish_placed_version();
