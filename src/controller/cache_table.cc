@@ -8,8 +8,12 @@
 namespace ramvol {
 namespace {
 
+Duration get_use_time(const control::CacheRecord& record) {
+  return Duration(record.last_use_time_ns() - record.ttl_clock_lag_ns());
+}
+
 Duration get_expiry_time(const control::CacheRecord& record) {
-  return Duration(record.last_use_time_ns() + record.ttl_ns());
+  return get_use_time(record) + Duration(record.ttl_ns());
 }
 
 }  // namespace
@@ -46,11 +50,13 @@ const std::string* CacheTable::find_expired_key() const {
 }
 
 Duration CacheTable::get_idle_time(const control::CacheRecord& record) const {
-  return std::max(clock_.get_time() - Duration(record.last_use_time_ns()), Duration::zero());
+  return std::max(clock_.get_time() - get_use_time(record), Duration::zero());
 }
 
 void CacheTable::put_record(control::CacheRecord record) {
-  record.set_last_use_time_ns(clock_.get_time().count());
+  const Duration group_time = store_.get_group_time().time_since_epoch();
+  record.set_last_use_time_ns(group_time.count());
+  record.set_ttl_clock_lag_ns((group_time - clock_.get_time()).count());
   Entry& entry = entries_[record.key()];
   remove_from_indexes(entry.record);
   entry.record = std::move(record);

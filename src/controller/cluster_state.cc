@@ -178,15 +178,10 @@ void ClusterState::start_ttl_clock(Time now) {
                          store_.get_group_time(), now);
 }
 
-// Only keys have stored times, so a cluster without them stays idle. The next leader then starts at
-// the group's time, by which a root of release 0.2.0 would end the keys.
+// Only keys have stored times, so a cluster without them stays idle.
 void ClusterState::advance_ttl_clock(Time now) {
   ttl_clock_.advance_clock(now);
   if (caches_.get_entries().empty()) {
-    if (record_.has_ttl_clock()) {
-      record_.clear_ttl_clock();
-      store_cluster_record();
-    }
     return;
   }
   if (auto record = ttl_clock_.take_record(store_.get_group_time())) {
