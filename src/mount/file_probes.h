@@ -29,6 +29,10 @@ class FileProbes {
   // and each write() would make that probe start again.
   void run_between_drops(InodeId inode_id, std::function<void()> handler);
 
+  [[nodiscard]] bool is_private_directory_pending() const {
+    return probes_.is_private_directory_pending();
+  }
+
   void stop() { is_stopped_ = true; }
   // Returns when to call again.
   Time poll();

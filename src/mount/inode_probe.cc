@@ -204,6 +204,15 @@ int InodeProbe::write_back_pages() {
   return syncfs(directory->get()) == 0 ? refresh_status(directory->get()) : errno;
 }
 
+int InodeProbe::write_back_file(InodeId inode_id) {
+  const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_RDONLY | O_NONBLOCK);
+  if (!file) {
+    return file.error();
+  }
+  constexpr unsigned int kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
+  return sync_file_range(file->get(), 0, 0, kFlags) == 0 ? refresh_status(file->get()) : errno;
+}
+
 // With FUSE_AUTO_INVAL_DATA, the thread that applies another modification time drops the pages. The
 // last request is queued behind the write-backs that had already left them.
 int InodeProbe::drop_open_file_pages(int descriptor, int max_refresh_count) {

@@ -56,6 +56,8 @@ class InodeProbe {
   int send_background_request();
   // Returns once the mount has received a FUSE_WRITE for each page that was dirty.
   int write_back_pages();
+  // The same for one file, without the lock of the superblock, which a new probe thread needs.
+  int write_back_file(InodeId inode_id);
   // Like drop_pages(), with as many attempts as it takes. The mount has then received every
   // write-back of the dropped pages.
   int drop_writer_pages(InodeId inode_id);

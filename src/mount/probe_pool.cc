@@ -34,11 +34,15 @@ void ProbePool::submit_task(Task task, HelperThread::Completion completion) {
 // A descriptor of the mount point's own mount would make an unmount fail.
 void ProbePool::keep_private_directory(bool is_needed) {
   if (!std::exchange(needs_private_directory_, is_needed) && is_needed &&
-      access_->has_detached_mount() && std::ranges::none_of(workers_, [](const Worker& worker) {
-        return worker.probe->keeps_private_directory();
-      })) {
+      is_private_directory_pending()) {
     submit_task(&InodeProbe::keep_private_directory, [](int /*error*/) {});
   }
+}
+
+bool ProbePool::is_private_directory_pending() const {
+  return access_->has_detached_mount() && std::ranges::none_of(workers_, [](const Worker& worker) {
+           return worker.probe->keeps_private_directory();
+         });
 }
 
 Time ProbePool::poll() {

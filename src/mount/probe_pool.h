@@ -24,6 +24,8 @@ class ProbePool {
   void submit_task(Task task, HelperThread::Completion completion);
   // While `is_needed`, one thread stays and keeps the private directory in the kernel's cache.
   void keep_private_directory(bool is_needed);
+  // Returns whether that thread has yet to look the directory up, which needs the root's lock.
+  [[nodiscard]] bool is_private_directory_pending() const;
   // Returns when to call again.
   Time poll();
 

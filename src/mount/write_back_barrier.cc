@@ -43,12 +43,17 @@ bool changes_or_acknowledges(std::uint32_t opcode) {
 
 }  // namespace
 
-// A file's FUSE_RELEASE follows its write-backs, so none is held back while no file is mapped.
+// A file's FUSE_RELEASE follows its write-backs, so none is held back while no file is mapped. The
+// sender of a change can hold the root's lock, so it must not wait for a probe that needs that
+// lock.
 bool WriteBackBarrier::hold_request(Bytes request) {
   const auto header = load_record<fuse_in_header>(request);
   if (header.nodeid == kPrivateSubdirectoryId) {
     open_count_ += header.opcode == FUSE_OPENDIR ? 1 : 0;
     release_count_ += header.opcode == FUSE_RELEASEDIR ? 1 : 0;
+  }
+  if (kernel_inodes_.get_mapped_inode_count() == 0 && held_requests_.empty()) {
+    background_count_ = unanswered_ids_.size();
   }
   if (is_background_request(header, request.subspan(sizeof(header)))) {
     unanswered_ids_.insert(header.unique);
@@ -57,7 +62,8 @@ bool WriteBackBarrier::hold_request(Bytes request) {
   }
   if (is_stopped_ || !changes_or_acknowledges(header.opcode) ||
       (held_requests_.empty() &&
-       (background_count_ < kMinBackgroundLimit || kernel_inodes_.get_mapped_inode_count() == 0))) {
+       (kernel_inodes_.get_mapped_inode_count() == 0 || background_count_ < kMinBackgroundLimit ||
+        probes_.is_private_directory_pending()))) {
     return false;
   }
   held_requests_.emplace_back(request.begin(), request.end());

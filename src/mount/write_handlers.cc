@@ -73,7 +73,8 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
   // Each write-back sets the time, so those of earlier stores must come first. The kernel sends
   // none during a truncation.
   if (sets_time && !change.size && mount.kernel_inodes.get_inode(inode_id).is_mapped()) {
-    mount.file_probes->submit_task(&InodeProbe::write_back_pages, apply_change);
+    mount.file_probes->submit_task(
+        [inode_id](InodeProbe& probe) { return probe.write_back_file(inode_id); }, apply_change);
   } else {
     apply_change(0);
   }

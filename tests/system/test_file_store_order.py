@@ -17,6 +17,7 @@ from harness.known_issues import mark_known_issue
 from harness.mappings import map_without_descriptor, pause_writer_after_copy
 from harness.processes import kill_processes, pause_processes
 from harness.programs import run_command
+from harness.waiting import assert_duration_below
 
 PAGE_SIZE = 4096
 
@@ -64,6 +65,33 @@ def test_marker_follows_more_unmapped_pages_than_the_kernel_sends_at_once(cluste
         with open(writer.path / name, "rb") as file:
             os.fsync(file.fileno())
             assert os.fstat(file.fileno()).st_mtime_ns <= os.stat(marker.name).st_mtime_ns
+
+
+@requires_root
+def test_write_does_not_wait_after_the_kernel_has_reclaimed_its_entries(writer):
+    def change_root_directory():
+        (writer.path / str(os.getpid())).mkdir()
+        (writer.path / str(os.getpid())).rmdir()
+
+    for _ in range(200):
+        os.listdir(writer.path)
+    time.sleep(0.5)
+    options = ("--options-mode=ignore", "-o", "remount,nosuid,nodev,noatime")
+    run_command("mount", "-i", "-n", *options, writer.path)
+    with repeat_in_processes(change_root_directory, 2):
+        time.sleep(0.05)
+        with assert_duration_below(10, "the write"), open(writer.path / "file", "w+b", 0) as file:
+            file.write(b"data")
+
+
+def test_touch_writes_back_no_other_file(writer, reader):
+    for name in ("touched", "other"):
+        (writer.path / name).write_bytes(b"old")
+    with open(writer.path / "touched", "r+b") as touched:
+        with map_without_descriptor(writer.path / "other", 3) as memory:
+            memory[:] = b"new"
+            os.utime(touched.fileno(), (1, 1))
+            assert (reader.path / "other").read_bytes() == b"old"
 
 
 @mark_known_issue("before Linux 6.16, a marker can overtake the stores to a file that is resized")
