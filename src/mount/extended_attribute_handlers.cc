@@ -60,6 +60,7 @@ void reply_capability_length(const FuseRequest& request, InodeId inode_id) {
   constexpr std::size_t kMaxThreadCount = 1 << 16;
   MountState& mount = request.get_mount();
   const Inode* inode = mount.file_system->get_tree().find_inode(inode_id);
+  mount.kernel_inodes.get_inode(inode_id).has_last_page_write_back = false;
   const bool is_repeated = mount.capability_query_thread_ids.erase(request.get_thread_id()) > 0;
   if (inode == nullptr || inode->extended_attributes.find_value(kCapabilityName) != nullptr ||
       !mount.file_system->check_failure() ||

@@ -11,6 +11,7 @@
 #include "fs/file_system.h"
 #include "fs/prefetcher.h"
 #include "mount/active_reads.h"
+#include "mount/append_guard.h"
 #include "mount/confirmation_tracker.h"
 #include "mount/file_clock.h"
 #include "mount/fuse_session.h"
@@ -62,6 +63,8 @@ struct MountState {
   absl::flat_hash_set<pid_t> synchronous_writer_ids;
   // They got an unconfirmed answer about a file's capabilities, and have changed nothing since.
   absl::flat_hash_set<pid_t> capability_query_thread_ids;
+  // By mapped inode, the threads that have sent a write() since they last closed it.
+  absl::flat_hash_map<InodeId, absl::flat_hash_set<pid_t>> writing_thread_ids;
   std::optional<TimePusher> time_pusher;  // Only with KernelCache::kAllUntilDeadline.
   std::optional<MemoryReserve> memory_reserve;
   std::unique_ptr<Prefetcher> prefetcher;
@@ -76,6 +79,7 @@ struct MountState {
   std::unique_ptr<HolePuncher> hole_puncher;
   std::unique_ptr<SizeLimiter> size_limiter;
   std::unique_ptr<RefusedWrites> refused_writes;
+  std::unique_ptr<AppendGuard> append_guard;  // Only if the kernel needs it.
   std::unique_ptr<WriteBackBarrier> write_back_barrier;
 
   std::unique_ptr<FileSystem> file_system;  // Destroyed first: its callbacks reply to the session.
@@ -114,7 +118,8 @@ class FuseRequest {
     };
   }
 
-  // For FUSE_GETATTR. The callback replies, and records the confirmation for the rest of the call.
+  // For FUSE_GETATTR. The callback replies, and records the confirmation for the rest of the
+  // call.
   [[nodiscard]] ConfirmationTracker::Request track_confirmation(
       const fuse_file_info* file_info) const;
   [[nodiscard]] FileCallback<FileStatus> make_status_callback(
@@ -127,8 +132,8 @@ class FuseRequest {
   void reply_changed_status(const FileStatus& status) const;  // For FUSE_SETATTR.
   void reply_entry(const FileStatus& status) const;
   void reply_linked_entry(const FileStatus& status) const;  // For FUSE_LINK.
-  // Like reply_entry(), for a caller that counts the reference itself. With `keeps_name` the kernel
-  // does not look up the name again.
+  // Like reply_entry(), for a caller that counts the reference itself. With `keeps_name` the
+  // kernel does not look up the name again.
   void send_entry(const FileStatus& status, bool keeps_name = false) const;
   void reply_data(Bytes data) const;
   void reply_missing_entry() const;

@@ -120,9 +120,30 @@ void FuseSession::store_pages(fuse_ino_t inode_id, Bytes contents) {
   fuse_lowlevel_notify_store(session_, inode_id, /*offset=*/0, &buffers, FUSE_BUF_NO_SPLICE);
 }
 
-bool FuseSession::retrieve_byte(fuse_ino_t inode_id, std::uint64_t offset, void* cookie) {
+bool FuseSession::retrieve_byte(fuse_ino_t inode_id, std::uint64_t offset,
+                                RetrievalCallback& callback) {
   return fuse_lowlevel_notify_retrieve(session_, inode_id, /*size=*/1, static_cast<off_t>(offset),
-                                       cookie) == 0;
+                                       &callback) == 0;
+}
+
+// The callback may destroy its original.
+void FuseSession::handle_retrieved_byte(fuse_req_t handle, void* cookie, fuse_ino_t /*inode_id*/,
+                                        off_t /*offset*/, fuse_bufvec* data) {
+  const RetrievalCallback callback = *static_cast<RetrievalCallback*>(cookie);
+  const bool has_byte = fuse_buf_size(data) > 0;
+  fuse_reply_none(handle);
+  callback(has_byte);
+}
+
+int FuseSession::store_bytes(fuse_ino_t inode_id, std::uint64_t offset, Bytes data) const {
+  fuse_notify_store_out body{
+      .nodeid = inode_id, .offset = offset, .size = static_cast<std::uint32_t>(data.size())};
+  fuse_out_header header{.error = FUSE_NOTIFY_STORE};
+  header.len = sizeof(header) + sizeof(body) + body.size;
+  const std::array<iovec, 3> parts = {{{&header, sizeof(header)},
+                                       {&body, sizeof(body)},
+                                       {const_cast<std::byte*>(data.data()), data.size()}}};
+  return writev(get_descriptor(), parts.data(), parts.size()) < 0 ? errno : 0;
 }
 
 // libfuse would call write_reply(), which is only for the serving thread.

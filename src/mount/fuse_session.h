@@ -3,6 +3,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -65,10 +66,18 @@ class FuseSession {
   // Copies the whole contents of a file into the kernel's page cache. Waits for the pages' locks.
   void store_pages(fuse_ino_t inode_id, Bytes contents);
 
-  // Asks for one byte of the page cache, which the operation `retrieve_reply` then gets with
-  // `cookie`. It gets none beyond the kernel's size, or of a page that is not up to date. Does not
-  // wait. Returns false if no reply will come.
-  bool retrieve_byte(fuse_ino_t inode_id, std::uint64_t offset, void* cookie);
+  // Asks for one byte of the page cache. There is none beyond the kernel's size, or in a page that
+  // is not up to date. Does not wait. Returns false if `callback` will not be called; otherwise it
+  // must exist until then.
+  using RetrievalCallback = std::function<void(bool has_byte)>;
+  bool retrieve_byte(fuse_ino_t inode_id, std::uint64_t offset, RetrievalCallback& callback);
+  // The operation `retrieve_reply`.
+  static void handle_retrieved_byte(fuse_req_t handle, void* cookie, fuse_ino_t inode_id,
+                                    off_t offset, fuse_bufvec* data);
+
+  // Raises the kernel's size to the end of `data`, copies that into the page cache, and returns 0
+  // or an errno value. Waits for the pages' locks, so it is for another thread.
+  [[nodiscard]] int store_bytes(fuse_ino_t inode_id, std::uint64_t offset, Bytes data) const;
 
   // Writes back and drops the pages that `range` touches, and returns 0 or an errno value. Waits
   // for their locks and write-backs, so it is for another thread.

@@ -47,6 +47,10 @@ struct KernelInode {
   std::uint32_t extension_count = 0;
   pid_t extending_thread_id = 0;
   bool is_extended_by_path = false;
+  // For an AppendGuard: the size that stat() may show while it restores an append, and whether a
+  // write-back has ended inside a page since the last write() began.
+  std::uint64_t size_limit = kMaxFileBytes;
+  bool has_last_page_write_back = false;
   // No write() among this many withdrawn requests has left bytes in its pages. Empty if no later
   // one can have either.
   std::optional<std::uint64_t> reverted_withdrawal_count;

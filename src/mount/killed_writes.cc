@@ -34,21 +34,38 @@ void revert_killed_writes(MountState& mount, InodeId inode_id, std::function<voi
       });
 }
 
+// A write is killed by a signal to its process, or by the exit of another thread of that process.
+bool may_close_after_killed_write(MountState& mount, InodeId inode_id, pid_t thread_id) {
+  const auto writers = mount.writing_thread_ids.find(inode_id);
+  const bool has_lost_writer = writers != mount.writing_thread_ids.end() &&
+                               may_be_exiting(thread_id) &&
+                               absl::erase_if(writers->second, may_be_exiting) > 0;
+  return has_lost_writer || is_exiting_by_signal(thread_id);
+}
+
 }  // namespace
 
-// A drop loses the bytes that a direct read is putting into a mapping of the file. So a mapped file
-// is spared unless a process ends.
+// A drop loses the bytes that a direct read is putting into a mapping of the file. So for a mapped
+// file, the withdrawn request must be attributable to a process that closes it.
 void revert_killed_writes_at_close(MountState& mount, InodeId inode_id, pid_t thread_id,
                                    std::function<void()> callback) {
   if (may_have_killed_write(mount, inode_id) &&
-      (!mount.kernel_inodes.get_inode(inode_id).is_mapped() || may_be_exiting(thread_id))) {
+      (!mount.kernel_inodes.get_inode(inode_id).is_mapped() ||
+       may_close_after_killed_write(mount, inode_id, thread_id))) {
     revert_killed_writes(mount, inode_id, std::move(callback));
-  } else {
-    callback();
+    return;
   }
+  if (const auto writers = mount.writing_thread_ids.find(inode_id);
+      writers != mount.writing_thread_ids.end()) {
+    writers->second.erase(thread_id);
+  }
+  callback();
 }
 
 void revert_killed_writes_at_release(MountState& mount, InodeId inode_id) {
+  if (!mount.kernel_inodes.get_inode(inode_id).is_mapped()) {
+    mount.writing_thread_ids.erase(inode_id);
+  }
   const auto end_tracking = [&mount, inode_id] {
     if (!may_have_killed_write(mount, inode_id) &&
         mount.kernel_inodes.get_inode(inode_id).writable_count == 0) {

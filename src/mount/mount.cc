@@ -128,6 +128,10 @@ Result<void> Mount::start() {
     state_.size_limiter = std::make_unique<SizeLimiter>(state_.kernel_inodes, *state_.file_probes);
     state_.refused_writes =
         std::make_unique<RefusedWrites>(loop_, *state_.session, *state_.file_probes);
+    if (AppendGuard::is_kernel_affected()) {
+      state_.append_guard = std::make_unique<AppendGuard>(
+          loop_, *state_.session, *state_.file_system, state_.kernel_inodes);
+    }
     state_.write_back_barrier = std::make_unique<WriteBackBarrier>(
         *state_.session, state_.kernel_inodes, *state_.file_probes);
     state_.session->set_request_filter(*state_.write_back_barrier);
@@ -160,6 +164,9 @@ Time Mount::poll() {
   report_errors();
   if (state_.memory_reserve) {
     poll_memory_reserve();
+  }
+  if (state_.append_guard) {
+    state_.append_guard->poll();
   }
   if (state_.refused_writes) {
     state_.refused_writes->poll();
@@ -245,6 +252,9 @@ Result<void> Mount::unmount_directory() {
     state_.file_probes->stop();
     state_.write_back_barrier->stop();
   }
+  while (state_.append_guard && !state_.append_guard->is_idle()) {
+    loop_.run_once();
+  }
   if (state_.file_system->is_writer() && !is_unmounted() &&
       !std::exchange(has_evicted_pages_, true)) {
     evict_open_files(state_);
@@ -296,6 +306,7 @@ void Mount::release_resources() {
     affinity_.remove_companion(state_.inode_updater->get_interceptor()->get_thread_id());
   }
   state_.inode_updater.reset();
+  state_.append_guard.reset();
   state_.refused_writes.reset();
   state_.probes.reset();
   state_.session.reset();

@@ -39,10 +39,12 @@ void SizeLimiter::submit_queries() {
       [this, queries](int /*error*/) {
         for (auto& [status, callback, extension_count, kernel_size] : *queries) {
           KernelInode& inode = kernel_inodes_.get_inode(status.inode_id);
-          if (kernel_size >= inode.extended_size && extension_count == inode.extension_count) {
+          if (kernel_size >= inode.extended_size && inode.size_limit == kMaxFileBytes &&
+              extension_count == inode.extension_count) {
             inode.extended_size = 0;
           }
-          status.size = std::min(status.size, kernel_size.value_or(status.size));
+          status.size =
+              std::min({status.size, kernel_size.value_or(status.size), inode.size_limit});
           callback(status);
         }
         is_probing_ = false;

@@ -113,6 +113,9 @@ void handle_write_back(const FuseRequest& request, const Extent& range, Bytes da
   const InodeId inode_id = range.stream_id;
   record_modification(request, inode_id);
   mount.session->invalidate_attributes(inode_id);
+  if (mount.append_guard) {
+    data = mount.append_guard->apply_append(inode_id, range.offset, data);
+  }
   mount.file_system->write_file({.is_page_write_back = true}, inode_id, range.offset,
                                 mount.hole_puncher->apply_hole(inode_id, range.offset, data),
                                 request.make_callback([range](FuseRequest request, const auto&) {
@@ -134,6 +137,9 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
   MountState& mount = request.get_mount();
   Caller caller = begin_change(request, /*defers_acknowledgement=*/true);
   caller.is_file_mapped = mount.kernel_inodes.get_inode(inode_id).is_mapped();
+  if (caller.is_file_mapped) {
+    mount.writing_thread_ids[inode_id].insert(request.get_thread_id());
+  }
   caller.has_cached_data = true;
   caller.is_synchronous = (file_info->flags & O_DSYNC) != 0;
   const auto complete = std::bind_front(complete_write, request, caller, range);
@@ -142,7 +148,9 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
     return;
   }
   record_modification(request, inode_id, range.offset + length);
-  mount.file_system->write_file(caller, inode_id, offset, to_bytes({data, length}), complete);
+  const Bytes bytes = to_bytes({data, length});
+  mount.append_guard ? mount.append_guard->write_file(caller, inode_id, offset, bytes, complete)
+                     : mount.file_system->write_file(caller, inode_id, offset, bytes, complete);
 }
 
 void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t offset, off_t length,
@@ -207,6 +215,7 @@ void add_write_handlers(fuse_lowlevel_ops& operations, const MountState& mount) 
     operations.write = handle_write;
     operations.fallocate = handle_fallocate;
     operations.flush = handle_flush;
+    operations.retrieve_reply = FuseSession::handle_retrieved_byte;
   }
 }
 

@@ -1,0 +1,124 @@
+#include "mount/append_guard.h"
+
+#include <sys/utsname.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <sstream>
+#include <utility>
+
+namespace ramvol {
+
+// The newest kernel on which the fault was measured to be absent is 7.3.0.
+bool AppendGuard::is_kernel_affected() {
+  utsname system{};
+  uname(&system);
+  std::array<int, 3> version{};
+  char separator = 0;
+  std::istringstream(system.release) >> version[0] >> separator >> version[1] >> separator >>
+      version[2];
+  return version > std::array{7, 3, 0};
+}
+
+// The retrieval tells whether the write keeps the page locked, and follows earlier write-backs.
+void AppendGuard::write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset,
+                             Bytes data, const FileSystem::ChangeCallback& callback) {
+  const std::uint64_t page_bytes = getpagesize();
+  const FileResult<FileStatus> status = file_system_.get_known_status(inode_id);
+  const std::uint64_t size = status ? status->size : 0;
+  const std::uint64_t tail_offset = std::max(offset, size);
+  const std::uint64_t tail_end =
+      std::min(offset + data.size(), divide_rounding_up(size, page_bytes) * page_bytes);
+  if (!caller.is_file_mapped || tail_offset >= tail_end) {
+    file_system_.write_file(caller, inode_id, offset, data, callback);
+    return;
+  }
+  if (!thread_) {
+    thread_ = HelperThread::start(loop_, {session_.get_descriptor()}).value_or(nullptr);
+  }
+  if (!thread_) {
+    callback(tl::unexpected(ENOMEM));
+    return;
+  }
+  Append& append = appends_[inode_id] = {
+      .caller = caller,
+      .offset = offset,
+      .data = {data.begin(), data.end()},
+      .callback = callback,
+      .tail_offset = tail_offset,
+      .commit = [this, inode_id](bool has_byte) { commit_append(inode_id, has_byte); }};
+  append.tail = Bytes(append.data).subspan(tail_offset - offset, tail_end - tail_offset);
+  if (!session_.retrieve_byte(inode_id, size - 1, append.commit)) {
+    commit_append(inode_id, /*is_page_current=*/false);
+  }
+}
+
+// The kernel zeroes up to the end of the page, so intact data that ends with a zero is refused too.
+void AppendGuard::commit_append(InodeId inode_id, bool is_page_current) {
+  Append& append = appends_.at(inode_id);
+  append.awaits_page = false;
+  if (is_page_current && append.tail.back() == std::byte{0} &&
+      kernel_inodes_.get_inode(inode_id).has_last_page_write_back) {
+    complete_append(inode_id, tl::unexpected(EINTR));
+    return;
+  }
+  file_system_.write_file(
+      append.caller, inode_id, append.offset, append.data,
+      [=, this, &append](const FileResult<FileStatus>& result) {
+        if (!result || !is_page_current || result->size < append.tail_offset + append.tail.size()) {
+          complete_append(inode_id, result);
+          return;
+        }
+        append.status = *result;
+        kernel_inodes_.get_inode(inode_id).size_limit = append.tail_offset;
+        accepted_ids_.push_back(inode_id);
+        loop_.request_poll();
+      });
+}
+
+void AppendGuard::complete_append(InodeId inode_id, const FileResult<FileStatus>& result) {
+  kernel_inodes_.get_inode(inode_id).size_limit = kMaxFileBytes;
+  const FileSystem::ChangeCallback callback = std::move(appends_.at(inode_id).callback);
+  appends_.erase(inode_id);
+  callback(result);
+}
+
+Bytes AppendGuard::apply_append(InodeId inode_id, std::uint64_t offset, Bytes data) {
+  const std::uint64_t end = offset + data.size();
+  kernel_inodes_.get_inode(inode_id).has_last_page_write_back |= end % getpagesize() != 0;
+  const auto entry = appends_.find(inode_id);
+  if (entry == appends_.end() || !entry->second.status || entry->second.tail_offset < offset ||
+      entry->second.tail_offset >= end) {
+    return data;
+  }
+  const Append& append = entry->second;
+  buffer_.assign(data.begin(), data.end());
+  copy_bytes(append.tail.first(std::min(append.tail.size(), end - append.tail_offset)),
+             buffer_.data() + (append.tail_offset - offset));
+  return buffer_;
+}
+
+void AppendGuard::poll() {
+  if (thread_) {
+    thread_->poll();
+  }
+  if (session_.is_unmounted()) {  // No retrieval is answered any more.
+    absl::erase_if(appends_, [](const auto& entry) { return entry.second.awaits_page; });
+  }
+  while (!accepted_ids_.empty() && thread_->is_idle()) {
+    const InodeId inode_id = accepted_ids_.front();
+    accepted_ids_.pop_front();
+    const Append& append = appends_.at(inode_id);
+    thread_->submit_task(
+        [this, inode_id, &append] {
+          return session_.store_bytes(inode_id, append.tail_offset, append.tail);
+        },
+        [this, inode_id, status = *append.status](int /*error*/) {
+          complete_append(inode_id, status);
+        });
+  }
+}
+
+}  // namespace ramvol
