@@ -11,3 +11,7 @@ reconnected.
 ttl with a reader's renewal. An unused volume thus lives up to one ttl and 9.5 s longer after an outage.
 
 **Test.** `TtlAfterOutage.WaitsForAReaderThatReconnectsLate`.
+
+An independent, model-run test of that fix still lost volumes when daemons restarted during the outage or just after it. A restarted leader's first appends do not count as
+contact, so its followers had recorded no gap yet; and a gap was only on the heap until the next heartbeat. A replica now also reports a gap while its contact is overdue, and assumes one
+if it recovers a volume whose ttl is already over (`TtlAfterOutage.StartsAgainAlthoughDaemonsRestart`).

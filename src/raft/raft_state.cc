@@ -3,10 +3,20 @@
 #include "base/coverage.h"
 
 namespace ramvol {
+namespace {
+
+// Longer than a failover, and shorter than what an attachment survives.
+constexpr Duration kMaxContactInterval = 4s;
+
+}  // namespace
 
 RaftState::RaftState(RaftContext& raft_context, ReplicaStore& replica_store)
     : context(raft_context), store(replica_store), read_rounds(context.get_generation_base()) {
   reload_position();
+  // Without a gap the volume would be retired by now. The previous daemon may have seen one.
+  if (store.identity->parameters.ttl > Duration::zero() && !has_ttl_left()) {
+    gap_time_ = get_group_time();
+  }
 }
 
 // An entry is applied only after it commits, so the apply state is also the stored commit index.
@@ -50,12 +60,13 @@ void RaftState::store_election_state(RaftTerm term, ReplicaId voted_for, Replica
   store.commit();
 }
 
+bool RaftState::is_contact_overdue() const {
+  return get_time_since_contact() > kMaxContactInterval && store.get_applied_index() > 0;
+}
+
 void RaftState::record_contact() {
   const Time now = context.runtime.get_time();
-  // Longer than a failover, and shorter than what an attachment survives.
-  constexpr Duration kMaxContactInterval = 4s;
-  if (now - store.hard_state->last_contact_time > kMaxContactInterval &&
-      store.get_applied_index() > 0) {
+  if (is_contact_overdue()) {
     gap_time_ = get_group_time();
   }
   if (now - store.hard_state->last_contact_time >= context.tuning.tick_interval) {
@@ -100,6 +111,12 @@ void RaftState::record_time_skip(Duration skipped_time) {
       skipped_time_ > store.identity->parameters.ttl + kAttachmentDuration) {
     gap_time_ = get_group_time();
   }
+}
+
+// Without a ttl, no retirement can overtake the record of the gap.
+bool RaftState::has_time_gap() const {
+  return is_after_renewals(gap_time_) ||
+         (store.identity->parameters.ttl > Duration::zero() && is_contact_overdue());
 }
 
 bool RaftState::has_ttl_left() const {

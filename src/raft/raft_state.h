@@ -49,7 +49,7 @@ class RaftState {
   // Returns whether group time has advanced while no client could renew, and the ttl has not been
   // restarted since. It has if this replica was long without a quorum, or if it has adopted a time
   // that ran ahead of its own clock: group time follows the fastest member, even a faulty one.
-  [[nodiscard]] bool has_time_gap() const { return is_after_renewals(gap_time_); }
+  [[nodiscard]] bool has_time_gap() const;
   // Returns whether the volume's ttl has yet to pass on this node's own clock.
   [[nodiscard]] bool has_ttl_left() const;
 
@@ -67,6 +67,7 @@ class RaftState {
 
  private:
   void reload_configuration();
+  [[nodiscard]] bool is_contact_overdue() const;
   [[nodiscard]] bool is_after_renewals(std::optional<GroupTime> time) const;
   [[nodiscard]] GroupTime get_ttl_start_time() const;
   [[nodiscard]] Duration get_skipped_time() const;

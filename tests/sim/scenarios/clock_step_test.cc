@@ -40,6 +40,31 @@ TEST(TtlAfterOutage, WaitsForAReaderThatReconnectsLate) {
   }
 }
 
+// A negative delay restarts the leader during the outage, and any other all daemons after it.
+TEST(TtlAfterOutage, StartsAgainAlthoughDaemonsRestart) {
+  for (const Duration delay : {-1ms, 20ms, 60ms, 100ms, 200ms}) {
+    GroupScenario scenario({}, {.ttl = 15s});
+    SimulatedCluster& cluster = scenario.cluster;
+    ASSERT_OK(scenario.writer.release_attachment());
+    cluster.advance_time(1s);
+    for (SimulatedNode& node : cluster.get_nodes()) {
+      node.pause_host();
+    }
+    cluster.advance_time(20s);
+    if (delay < 0s) {
+      scenario.node_a.crash_daemon();
+    }
+    std::ranges::for_each(cluster.get_nodes(), &SimulatedNode::resume_host);
+    if (delay > 0s) {
+      cluster.advance_time(delay);
+      std::ranges::for_each(cluster.get_nodes(), &SimulatedNode::crash_daemon);
+    }
+    cluster.advance_time(10s);
+
+    EXPECT_OK(cluster.attach_reader(scenario.volume_id)) << "delay=" << to_seconds(delay);
+  }
+}
+
 // The parameter is the index of the faulty node. Node 0 leads.
 class TtlUnderClockFault : public testing::TestWithParam<std::size_t>, protected GroupScenario {
  protected:
