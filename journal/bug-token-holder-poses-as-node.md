@@ -15,6 +15,7 @@ The digest is stored as a further member of the token's route, which earlier rel
 fallback would let an impostor claim to be one. So `token create` asks the root for the nodes' versions, and omits the digest while one is older or unknown.
 
 **Cost.** A signature and its check for each connection with a token, and a listing of the nodes for each `token create`. After a rollback below 0.3.0, new clients need new tokens.
-Earlier tokens and clients stay exposed, and so does a token that is created in the moment after a failover of the root, before every node has registered again.
+Earlier tokens and clients stay exposed. So did a token that was created after a restart of the root leader while a node was silent, as an independent, model-run test found;
+the root now stores each node's version (`test_root_restart.py`).
 
 **Tests.** `tests/system/test_node_impersonation.py`, `test_released_tokens.py`, and `tests/unit/net/node_proof_test.cc`.

@@ -17,7 +17,7 @@ namespace {
 // An operation fails within this time of the handshake that made it fail.
 constexpr Duration kWarningLifetime = 10s;
 
-// A root leader knows no version until the node has registered with it.
+// The version is empty until the node has registered with a root leader of 0.3.0 or later.
 bool may_lack_node_proof(const control::NodeSummary& node) {
   return node.state() != control::NODE_DEAD &&
          (node.version().empty() || node.version() == "0.1.0" || node.version() == "0.2.0");

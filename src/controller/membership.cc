@@ -213,7 +213,8 @@ std::optional<std::string> Membership::admit_node(const control::Registration& r
     close_session(*other);
     state_.update_node(*other, [&] {
       other->record.set_name(make_unique_node_name(other->get_name(), other->incarnation));
-      other->record.set_is_draining(true);
+      // The name of a node that has not registered was only a guess from its address.
+      other->record.set_is_draining(other->has_registered());
       other->liveness = Liveness::kDead;
     });
   }

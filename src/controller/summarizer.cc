@@ -47,7 +47,7 @@ control::NodeSummary summarize_node(const Node& node, const Volume& root, bool h
   summary.set_segment_bytes(node.record.segment_bytes());
   summary.set_replica_count(static_cast<std::uint32_t>(node.volume_ids.size()));
   summary.set_leader_count(node.leader_count);
-  summary.set_version(node.registration.version());
+  summary.set_version(node.record.version());
   if (!has_counters) {
     summary.set_daemon_path(node.registration.daemon_path().substr(0, kMaxListedPathLength));
   } else if (node.counters) {

@@ -133,6 +133,7 @@ void Upgrader::handle_registration(Node& node) {
       node.record.set_rollback_end_time_ns((get_time() + ControlTuning::kRollbackPeriod).count());
     }
     node.record.set_upgrade_id(registration.upgrade_id());
+    node.record.set_version(registration.version());
   });
   if (registration.upgrade_id() == get_upgrade_id() && !registration.upgrade_failure().empty() &&
       state_.get_upgrade().state() != control::UPGRADE_FAILED) {
