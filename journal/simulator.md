@@ -79,7 +79,7 @@ its reach. The checker tolerated that, and no longer does (`RootAndVolumeLoss.*`
 - The fix of 8 limits a leader's uncommitted log to an eighth of its own node's free pages. By our
   reading, a full follower can still fill with the partial logs of several groups, if their leaders are
   on emptier nodes, all have just been elected, and it is the only live follower of each. They resume
-  when another follower answers or memory is freed. No seed has shown this. A complete fix would reserve
+  when another follower answers or memory is freed. No seed has shown this, but the scenario `PartialLogs.*` does. A complete fix would reserve
   one whole log on each node, for one group at a time.
 - Once a move has appended its joint configuration, the learner counts as a voter. Losing it and one
   other target voter in that short time loses the volume, although two old voters may hold all its data

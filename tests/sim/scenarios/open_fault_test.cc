@@ -1,0 +1,100 @@
+// Combinations of faults that still stop a group or cause an election. These tests fail.
+#include "sim/scenarios/group_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+// Each group has its leader on an empty node, and shares both followers with the other groups.
+TEST(PartialLogs, DISABLED_OnAFullFollowerDoNotStopItsGroups) {
+  constexpr std::size_t kGroupCount = 12;
+  SimulatedCluster cluster(
+      {.node_count = kGroupCount + 3, .segment_bytes = 128 * kMiB, .checks_every_step = false});
+  const std::string data(1 * kMiB, 'x');
+  std::vector<VolumeId> volume_ids;
+  std::vector<Attachment> writers;
+  const auto create_on_node = [&](std::size_t leader_index) {
+    return cluster.create_volume(
+        {.kind = VolumeKind::kBlock, .node_indexes = {leader_index, kGroupCount, kGroupCount + 1}});
+  };
+  for (std::size_t index = 0; index < kGroupCount; ++index) {
+    volume_ids.push_back(create_on_node(index).value());
+    writers.push_back(cluster.attach_writer(volume_ids.back()).value());
+    for (int count = 0; count < 16; ++count) {  // Widens the window of admission.
+      writers.back().start_write(0, data);
+    }
+    cluster.advance_time(500ms);
+  }
+  while (const auto filler_id = create_on_node(kGroupCount + 2)) {
+    ASSERT_OK(cluster.attach_writer(*filler_id).value().write_bytes(0, data));
+  }
+  cluster.advance_time(1s);
+
+  Network& network = cluster.get_network();
+  network.set_frame_filter([](const Host&, const Host&, const Frame& frame) {
+    return parse_entry_header(frame) ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  for (const Attachment& writer : writers) {
+    for (int count = 0; count < 12; ++count) {
+      writer.start_write(0, data);
+    }
+  }
+  cluster.advance_time(500ms);
+  cluster.get_node(kGroupCount).stop_daemon();
+  cluster.get_node(kGroupCount + 1).stop_daemon();
+  network.set_frame_filter({});
+  cluster.advance_time(15s);  // The leaders step down with uncommitted entries.
+  // The rate limit makes the transfers of the logs overlap.
+  for (std::size_t index = 0; index < kGroupCount; ++index) {
+    network.set_link_rate(cluster.get_node(index), cluster.get_node(kGroupCount), 5e6);
+  }
+  cluster.get_node(kGroupCount).start_daemon();
+  cluster.advance_time(20s);
+
+  for (const VolumeId volume_id : volume_ids) {
+    ASSERT_OK(cluster.attach_writer(volume_id, 10s));
+  }
+}
+
+// A link that needs a proxy twice within 5 s keeps it, and the next cut is on the path to it.
+TEST(RepairedPath, DISABLED_ThatFailedTwiceCausesNoElectionAtTheNextCut) {
+  GroupScenario scenario;
+  scenario.cluster.advance_time(1s);
+  for (int count = 0; count < 2; ++count) {
+    scenario.network.partition_hosts(scenario.node_a, scenario.node_c);
+    scenario.cluster.advance_time(2500ms);
+    scenario.network.heal_partitions();
+    scenario.cluster.advance_time(1s);
+  }
+  ASSERT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1});
+
+  scenario.network.partition_hosts(scenario.node_a, scenario.node_b);
+  scenario.cluster.advance_time(5s);
+
+  EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1});
+}
+
+class CorruptLeader : public testing::Test, protected GroupScenario {
+ protected:
+  CorruptLeader() : GroupScenario({.tuning = {.max_retained_pages = 8}}) {}
+};
+
+TEST_F(CorruptLeader, DISABLED_CommitsWithAFollowerThatNeedsACopy) {
+  const std::string page(kPageSize, 'c');
+  node_c.stop_daemon();
+  ASSERT_OK(writer.write_bytes(0, std::string(1 * kMiB, 'x')));
+  ASSERT_OK(writer.write_bytes(kPageSize, page));
+  cluster.advance_time(20s);
+  node_b.stop_daemon();
+  const std::size_t offset = to_string_view(node_a.get_segment()).find(page);
+  ASSERT_NE(offset, std::string_view::npos);
+  node_a.get_segment()[offset + 1] ^= std::byte{1};
+
+  node_c.start_daemon();
+
+  EXPECT_TRUE(write_within_failover("another page"));
+  node_b.start_daemon();
+  cluster.advance_time(5s);
+}
+
+}  // namespace
+}  // namespace ramvol::sim
