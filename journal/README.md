@@ -105,7 +105,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An anchor could be left without a working daemon](bug-anchor-loses-daemon.md)
 - [An anchor that could not join raised no alert](bug-anchor-that-cannot-join-vanishes.md)
 - [Several anchors could exceed one memory limit together](bug-anchors-share-memory-limit.md)
-- [Open: on Linux 7.3.11 an append can become zeros](bug-append-becomes-zeros.md)
+- [Partly fixed: on Linux 7.3.11 an append can become zeros](bug-append-becomes-zeros.md)
 - [A call failed with `ESTALE` although its change was applied](bug-applied-call-gave-estale.md)
 - [A corrupt page was never repaired under partial writes](bug-busy-page-repair.md)
 - [A job started with an empty cache although a fallback key had a version](bug-cache-fallback-skipped.md)
@@ -114,8 +114,11 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A jump of one root voter's clock ended cache keys and lost volumes](bug-clock-jump-ends-cache-keys.md)
 - [One node's fast clock deleted volumes before their ttl](bug-clock-jump-ends-ttl.md)
 - [A step back of the leader's clock crashed all three daemons](bug-clock-step-back.md)
+- [`used_bytes` of a clone omitted its inherited metadata](bug-clone-usage-omits-metadata.md)
+- [A reader's user can search a directory that forbids it](bug-closed-directory-searched-on-reader.md)
 - [The command of `run --cache` can read the cluster secret (open)](bug-command-reads-secret.md)
 - [Concurrent verifications reported silent voters](bug-concurrent-verify.md)
+- [A BPF filter lets a later call reuse a confirmation](bug-confirmation-reused-under-bpf-filter.md)
 - [The connectors hid, delayed or invented errors](bug-connector-errors.md)
 - [`ramvol_node_daemon_starts_total` fell to 0 after a root failover](bug-daemon-start-counter-falls.md)
 - [A root request took effect after its command had ended](bug-delayed-root-request.md)
@@ -124,6 +127,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A dependent batch was applied after the refusal of its predecessor](bug-dependent-batch.md)
 - [A job's descendants outlived a killed supervisor](bug-descendants-outlive-supervisor.md)
 - [A lapsed or ended writer served old pages](bug-ended-writer-kept-pages.md)
+- [Open: a failover waits for a copy](bug-failover-waits-for-copy.md)
 - [A reader reported a false end of file](bug-false-end-of-file-on-reader.md)
 - [`lost` can be false after the root and a volume have left the same three nodes (open)](bug-false-lost.md)
 - [`umount` right after `close` ended the mount with `unknown_outcome`](bug-false-unknown-outcome-after-umount.md)
@@ -142,6 +146,8 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`link` of an existing file failed with `ENOENT` beside `stat`](bug-link-failed-beside-stat.md)
 - [Logs took the pages that writes need](bug-logs-fill-segment.md)
 - [A marker overtook stores that were unmapped before it](bug-marker-overtook-stores.md)
+- [A mount that outgrew its memory reserve was killed (open without root)](bug-mount-outgrows-reserve.md)
+- [Open: an outage of 7 to 10 s ends an attachment](bug-outage-ends-attachment.md)
 - [An outage deleted a volume under its reader](bug-outage-ends-ttl.md)
 - [With `--write-back`, a change by path returned unsaved](bug-path-change-was-deferred.md)
 - [Three kinds of broken path were not bypassed](bug-path-not-bypassed.md)
@@ -156,20 +162,25 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`cluster recover-root` of 0.1.0 deleted a live layer in a finalized cluster](bug-released-recover-root-lowers-the-level.md)
 - [`get_remaining_time()` was always 0](bug-remaining-time-is-zero.md)
 - [Removed nodes blocked rebuilds and joins, and a drain hung](bug-removed-nodes-block-operations.md)
+- [A replacement anchor joined as `draining`](bug-replacement-joined-as-draining.md)
 - [One refusal made a client repeat every open call](bug-retry-storm.md)
 - [A job inherited the TTL of another job's `--rm`](bug-rm-ttl-deletes-successor-data.md)
 - [A majority of the root voters stayed in one failure domain](bug-root-voters-in-one-domain.md)
 - [A salvage deleted another volume, left a partial copy, or dropped a clone's layers](bug-salvage.md)
 - [A volume that was sealed after the loss of a node kept its full reservation](bug-sealed-volume-keeps-reservation.md)
 - [`volume clone` said "is not sealed" after the seal had returned](bug-sealed-volume-reported-unsealed.md)
+- [A second recovery of the root undid a rename](bug-second-recovery-undoes-rename.md)
 - [The root started a second upgrade before the first could be rolled back](bug-second-upgrade-within-probation.md)
 - [A changed byte in the undo log or a shared table could give a wrong page](bug-segment-checksums.md)
 - [Set-id bits survived a truncation through overlayfs](bug-set-id-bits-survived.md)
 - [A writer's listing omitted names, or returned removed ones](bug-shared-listing-cache.md)
+- [The loss of a volume with a short ttl raised no alert](bug-short-loss-raises-no-alert.md)
 - [`fstat` returned a size that the writer's kernel lacked](bug-size-ahead-of-kernel.md)
 - [A slow follower lapsed attachments and stalled healthy volumes](bug-slow-follower.md)
+- [A reader on a slow link never answered](bug-slow-reader-never-answered.md)
 - [Two jobs in one directory received each other's files](bug-stacked-mounts.md)
 - [A reader's mapping lags behind an acknowledged write (open)](bug-stale-mapping-on-reader.md)
+- [`sendfile` is stale on a reader that gets no fanotify group](bug-stale-sendfile-without-fanotify-group.md)
 - [A replica with an old size refused valid requests](bug-stale-size.md)
 - [`used_bytes` omitted the files of a writer of 0.1.0](bug-stale-usage-record.md)
 - [No failover from a leader that could not commit](bug-stalled-leader.md)
@@ -184,7 +195,9 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`volume update` succeeded while a possible leader had the old values](bug-ttl-update-confirmed-too-early.md)
 - [overlayfs with `index=on` lost a change to a hard-linked file](bug-undecodable-file-handles.md)
 - [Unlinked inodes were deleted too early, or kept their space](bug-unlinked-inodes-deleted-early.md)
+- [A cache version with an unreadable older layer was not skipped](bug-unreadable-layer-not-skipped.md)
 - [An upgrade lost its rate and its missing nodes with the root leader](bug-upgrade-forgets-its-progress.md)
 - [A second cluster issued the volume ids of the first](bug-volume-ids-repeat-in-a-new-cluster.md)
 - [A swap of voters lost a volume with two live voters](bug-voter-swap.md)
 - [`--wait` failed without a fault](bug-wait-fails-without-fault.md)
+- [A killed write stays readable if no exiting process closes its file](bug-write-killed-without-close.md)
