@@ -21,3 +21,7 @@ creates a new volume. A token names one volume on purpose, so its holder may wri
 respects the mark.
 
 **Tests.** In `tests/system/test_run_isolation.py`: `test_successor_of_a_killed_rm_job_gets_a_new_volume` and `test_no_writer_attaches_the_volume_of_a_killed_rm_job`.
+
+**Later find.** An independent, model-run test of the fix found that SIGTERM during the creation left the volume, which then refused the next job until its TTL ended.
+The run dropped the root's answer. A cancelled `--rm` run now waits up to 2 s for the creation and the attach, and then deletes the volume as usual. With a slower root
+the volume still stays until its TTL ends. The test is `test_rm_job_that_is_cancelled_during_the_creation_leaves_no_volume` in `tests/system/test_run_nesting.py`.

@@ -20,7 +20,15 @@ by a rename and from other namespaces; it now names the file system. The same at
 Any other mount is probed from a thread, and counts as live after 2 s.
 
 **Cost.** Four reads of the mount table for each mount. A refusal takes 1 s, in which a killed predecessor can exit. A mount of release 0.2.0, or of another
-file system, that covers a job and leaves again before the job ends is not noticed. Nor is a mount inside a job's directory by another user, or from a container with a `/run` of its own.
+file system, that covers a job and leaves again before the job ends is not noticed. Nor is a mount inside a job's directory by a user other than the run's and the command's, or from a container with a `/run` of its own.
 
 **Tests.** In `tests/system/test_run_isolation.py`: `test_job_cannot_cover_the_directory_of_another`, `test_jobs_that_start_together_take_turns_in_a_directory`,
 `test_covered_job_fails_and_publishes_nothing` and three more.
+
+**Later finds.** An independent, model-run test of the fix found these. Their tests are in `tests/system/test_run_nesting.py`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After SIGKILL of a job with a nested mount, every retry exited 2 | The guard walked through the dead outer mount to remove the inner one | It removes the outermost, unless a mount inside it has an owner |
+| A job's command got `busy` inside its own directory from a new PID namespace | The owner's pid is 0 there | The command inherits the run's id in `RAMVOL_JOB_IDS`, and the run holds a lock with that id |
+| The user of a `run --user`, or root with a read-only `/run`, could mount inside a job and receive its files | They shared no lock file | The run also declares its mounts in that user's file, and root falls back to `/tmp` |

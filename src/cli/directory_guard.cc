@@ -1,5 +1,6 @@
 #include "cli/directory_guard.h"
 
+#include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -29,6 +30,19 @@ bool is_ancestor_process(pid_t ancestor_id) {
     id = parse_stat_field(text, StatField::kParentId).value_or(0);
   }
   return false;
+}
+
+// The ids of the runs that a process descends from, separated by spaces.
+constexpr const char* kJobIdsVariable = "RAMVOL_JOB_IDS";
+
+std::string read_job_ids() {
+  const char* ids = std::getenv(kJobIdsVariable);
+  return ids != nullptr ? ids : "";
+}
+
+std::string get_own_job_id() {
+  std::error_code error;
+  return fmt::format("{}{}", fs::read_symlink("/proc/self/ns/pid", error).string(), getpid());
 }
 
 // A mount whose process is paused never answers, and counts as live.
@@ -63,12 +77,16 @@ Result<void> DirectoryGuard::reserve_directories(const std::vector<fs::path>& di
 }
 
 // A mount in another namespace reaches the job only by propagation. An owner outside this PID
-// namespace cannot be shown to be an ancestor.
+// namespace cannot be shown to be an ancestor, so the environment also identifies its command.
 Result<void> DirectoryGuard::check_enclosing_mount(const MountEntry& mount,
                                                    const fs::path& directory) const {
   const std::optional<pid_t> pid =
       locks_.find_owner(mount, mount.is_shared ? Ownership::kJob : Ownership::kJobInNamespace);
-  if (!pid || is_ancestor_process(*pid)) {
+  const std::vector<std::string> job_ids = absl::StrSplit(read_job_ids(), ' ', absl::SkipEmpty());
+  const auto is_owner_id = [&](const std::string& job_id) {
+    return locks_.find_owner(mount, Ownership::kJob, job_id).has_value();
+  };
+  if (!pid || is_ancestor_process(*pid) || std::ranges::any_of(job_ids, is_owner_id)) {
     return {};
   }
   return make_error(ErrorCode::kBusy,
@@ -94,15 +112,22 @@ Result<void> DirectoryGuard::remove_unused_mount(const MountEntry& mount,
                     mount.directory.string());
 }
 
-// The removal of a mount can uncover another one.
+// The removal of a mount can uncover another one. No path leads through a dead mount, so the
+// outermost is removed first. That detaches those inside it, so none of them may have an owner.
 Result<void> DirectoryGuard::check_directory(const fs::path& directory) {
+  const auto get_rank = [this](const MountEntry& mount) {
+    return locks_.find_owner(mount, Ownership::kServer) ? 0 : mount.directory.native().size();
+  };
   while (true) {
     const MountTable table;
     checked_mounts_ = table.list_volumes();
     const MountEntry* obstacle = nullptr;
     for (const MountEntry& mount : checked_mounts_) {
       if (is_within_directory(mount.directory, directory)) {
-        obstacle = table.is_covered(mount.mount_id) ? obstacle : &mount;
+        if (!table.is_covered(mount.mount_id) &&
+            (obstacle == nullptr || get_rank(mount) < get_rank(*obstacle))) {
+          obstacle = &mount;
+        }
       } else if (is_within_directory(directory, mount.directory)) {
         RAMVOL_RETURN_IF_ERROR(check_enclosing_mount(mount, directory));
       }
@@ -114,8 +139,13 @@ Result<void> DirectoryGuard::check_directory(const fs::path& directory) {
   }
 }
 
+void DirectoryGuard::export_job_id() {
+  setenv(kJobIdsVariable, fmt::format("{} {}", get_own_job_id(), read_job_ids()).c_str(), 1);
+}
+
 // Propagation can give one file system several entries.
-Result<MountEntry> DirectoryGuard::confirm_mount(const fs::path& directory, bool is_job) const {
+Result<MountEntry> DirectoryGuard::confirm_mount(const fs::path& directory,
+                                                 std::optional<uid_t> job_uid) {
   const MountTable table;
   std::vector<MountEntry> mounts = table.list_volumes();
   std::erase_if(mounts, [&](const MountEntry& mount) {
@@ -132,7 +162,9 @@ Result<MountEntry> DirectoryGuard::confirm_mount(const fs::path& directory, bool
                       directory.string());
   }
   locks_.declare_ownership(*mount, Ownership::kServer);
-  if (is_job) {
+  if (job_uid) {
+    locks_.share_ownership_with_user(*job_uid);
+    locks_.declare_ownership(*mount, Ownership::kJob, get_own_job_id());
     locks_.declare_ownership(*mount, Ownership::kJob);
     locks_.declare_ownership(*mount, Ownership::kJobInNamespace);
   }

@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/file_descriptor.h"
 #include "cli/mount_table.h"
@@ -31,16 +32,22 @@ class DirectoryLocks {
   [[nodiscard]] bool try_lock_directory(const std::filesystem::path& directory) const;
   void unlock_directories() const;
 
-  void declare_ownership(const MountEntry& mount, Ownership ownership) const;
+  // A declaration is found only with the same `job_id`.
+  void declare_ownership(const MountEntry& mount, Ownership ownership,
+                         std::string_view job_id = {}) const;
+  // For root: the processes of `uid` also find the later declarations. Takes one user.
+  void share_ownership_with_user(uid_t uid);
   // The id is 0 if the process is outside this PID namespace.
-  [[nodiscard]] std::optional<pid_t> find_owner(const MountEntry& mount, Ownership ownership) const;
+  [[nodiscard]] std::optional<pid_t> find_owner(const MountEntry& mount, Ownership ownership,
+                                                std::string_view job_id = {}) const;
 
  private:
   [[nodiscard]] off_t get_offset(const std::filesystem::path& directory) const;
-  [[nodiscard]] off_t get_offset(const MountEntry& mount, Ownership ownership) const;
-  [[nodiscard]] bool set_lock(int type, off_t offset, off_t length = 1) const;
+  [[nodiscard]] off_t get_offset(const MountEntry& mount, Ownership ownership,
+                                 std::string_view job_id) const;
 
   FileDescriptor file_;
+  FileDescriptor job_user_file_;
   std::string namespace_name_;
 };
 

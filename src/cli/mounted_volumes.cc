@@ -122,11 +122,22 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
   const auto get_time_left = [&] {
     return std::max(request.busy_timeout - (get_loop().get_time() - start_time), Duration::zero());
   };
+  // Only its holder deletes a volume of --rm, so a cancellation lets its creation and attach end.
+  constexpr Duration kCancellationDelay = 2s;
+  const bool is_temporary =
+      request.creation && !volume.cache && request.release_action == ReleaseAction::kRetire;
+  std::optional<Time> cancellation_time;
+  const std::function<bool()> is_creation_cancelled = [&] {
+    if (!cancellation_time && is_cancelled()) {
+      cancellation_time = get_loop().get_time() + (is_temporary ? kCancellationDelay : 0s);
+    }
+    return cancellation_time && get_loop().get_time() >= *cancellation_time;
+  };
   for (int attempt_count = 1;; ++attempt_count) {
     const Time lookup_start_time = get_loop().get_time();
     const Duration busy_timeout = get_time_left();
     const auto route = wait_for_root<VolumeRoute>(
-        [&](const auto& callback) { find_route(volume, callback); }, is_cancelled);
+        [&](const auto& callback) { find_route(volume, callback); }, is_creation_cancelled);
     if (!route) {
       return {};
     }
@@ -134,7 +145,7 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
       return stack_->wait_for_attachment(
           make_attach_request(found_route, !request.is_read_only, busy_timeout,
                               get_loop().get_time() - lookup_start_time),
-          is_cancelled);
+          found_route.is_created ? is_creation_cancelled : is_cancelled);
     });
     if (attachment) {
       volume.route = **route;
@@ -176,7 +187,9 @@ Result<void> MountedVolumes::attach_and_mount(Volume volume,
   result = added.mount->start();
   is_volume_at_fault = !result && result.error().code != ErrorCode::kSystem;
   RAMVOL_RETURN_IF_ERROR(result);
-  return directory_guard_.confirm_mount(request.options.directory, request.is_job)
+  const auto job_uid =
+      request.is_job ? std::optional<uid_t>(request.options.root_uid) : std::nullopt;
+  return directory_guard_.confirm_mount(request.options.directory, job_uid)
       .map([&](const MountEntry& entry) {
         added.mount_id = entry.mount_id;
         if (!request.is_read_only) {

@@ -148,6 +148,7 @@ Result<void> execute_job(CommandContext& context, const RunOptions& options,
         "--result-file {:?} is in the directory of a volume, which is unmounted first",
         options.result_path);
   }
+  DirectoryGuard::export_job_id();
   Result<JobProcess> process = JobProcess::create(
       {context.trailing_arguments, find_covered_working_directory(*requests), options.user});
   RAMVOL_RETURN_IF_ERROR(process);

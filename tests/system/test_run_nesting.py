@@ -1,0 +1,112 @@
+"""Jobs of `ramvol run` whose directories are nested, and jobs that are cancelled as they start."""
+
+import os
+import shutil
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.files import requires_root
+from harness.front_ends import is_mounted
+from harness.known_issues import mark_known_issue
+from harness.processes import kill_processes, wait_for_exit
+from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
+from harness.waiting import wait_until
+from test_run_isolation import finish_job, make_arguments, run_job, start_job
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3)
+
+
+def format_inner_run(cluster):
+    return f"{RAMVOL} run --config {cluster.config_path} --size 1MiB --volume inner:$0/in --"
+
+
+def test_retry_removes_the_nested_mounts_of_a_killed_job(cluster, tmp_path):
+    script = f"exec {format_inner_run(cluster)} sh -c 'echo started; read line'"
+    job, log_path = cluster.spawn(*make_arguments("first", tmp_path, script), stdin=subprocess.PIPE)
+    try:
+        wait_until(lambda: "started" in log_path.read_text(), "the inner command started")
+        descendants = job.children(recursive=True)
+        kill_processes([job])
+        wait_for_exit(descendants)
+        result = run_job(cluster, "second", tmp_path, "true", "--wait=10s")
+        assert (result.returncode, result.stderr) == (0, b"") and not is_mounted(tmp_path)
+    finally:
+        run_command("fusermount3", "-u", "-z", tmp_path, check=False)
+
+
+@requires_root
+def test_command_may_mount_inside_its_job_from_a_pid_namespace(cluster, tmp_path):
+    script = f"unshare --pid --fork {format_inner_run(cluster)} true"
+    result = run_job(cluster, "outer", tmp_path, script)
+    assert (result.returncode, result.stderr) == (0, b"")
+
+
+@requires_root
+def test_user_of_a_job_cannot_mount_inside_it_from_outside(cluster):
+    user_id = 61234
+    directory = cluster.directory / "work"
+    cluster.directory.chmod(0o755)
+    for path in (cluster.config_path, cluster.directory / "secret"):
+        os.chown(path, user_id, user_id)
+    program = shutil.copy(RAMVOL, cluster.directory / "ramvol")
+    job = start_job(cluster, "first", directory, f"--user={user_id}:{user_id}")
+    try:
+        result = run_command(
+            program, *make_arguments("second", directory / "in", "true"), check=False,
+            env=cluster.environment, user=user_id, group=user_id, extra_groups=[],
+        )
+        assert "only its command may mount there" in assert_error(result, "busy")
+    finally:
+        assert finish_job(job) == 0
+    os.unlink(f"/tmp/ramvol-mounts-{user_id}.lock")
+
+
+@requires_root
+def test_job_cannot_mount_inside_another_with_a_read_only_run(cluster, tmp_path):
+    script = f"""
+    mount -n -t tmpfs -o ro none /run; cd {tmp_path}; mkfifo ready end
+    run="{RAMVOL} run --size 1MiB --volume"
+    $run first:job -- sh -c 'echo > ready; cat end' & read line < ready
+    code=0; $run second:job/inner -- true || code=$?
+    : > end; wait $!; echo $code
+    """
+    result = run_command("unshare", "--mount", "sh", "-ec", script, env=cluster.environment)
+    assert int(result.stdout) == EXIT_CODES["busy"]
+
+
+def test_rm_job_that_is_cancelled_during_the_creation_leaves_no_volume(cluster, tmp_path):
+    """The job creates its directory just before it sends its first request to the root."""
+    for index in range(40):
+        arguments = make_arguments(f"job-{index}", tmp_path / str(index), "sleep 60", "--rm")
+        job, _ = cluster.spawn(*arguments)
+        deadline = time.monotonic() + 30
+        while not (tmp_path / str(index)).exists() and time.monotonic() < deadline:
+            time.sleep(0.0001)
+        time.sleep(index * 0.0001)
+        job.terminate()
+        assert job.wait(30) == 128 + signal.SIGTERM
+    assert cluster.run_json("volume", "list") == []
+
+
+@mark_known_issue("`run --wait` inside the directory of a job that is ending can exit with 2")
+def test_job_waits_inside_the_directory_of_an_ending_job(cluster, tmp_path):
+    deadline = time.monotonic() + 10
+
+    def collect_errors(directory):
+        errors = []
+        while time.monotonic() < deadline and not errors:
+            result = run_job(cluster, directory.name, directory, "true", "--wait=30s")
+            errors += [result.stderr] if result.returncode else []
+            time.sleep(0.02)
+        return errors
+
+    with ThreadPoolExecutor() as executor:
+        directories = [tmp_path / "outer", tmp_path / "outer/inner"]
+        assert list(executor.map(collect_errors, directories)) == [[], []]
