@@ -9,3 +9,7 @@
 | The fourth queued `--rm` job got `not_found` | The creation was tried three times, and each predecessor used up one | It is repeated until the deadline | `test_each_queued_rm_job_gets_an_empty_volume` |
 
 **Cost.** A job that waits for a `--rm` volume asks the root four times a second. The wait for the directories counts against `--wait`.
+
+**Later find.** An independent, model-run test found that `run --wait` on a directory inside another job's exited 2 if that job ended during the lookup of the path.
+An entry of a disconnected mount now counts as missing, so the run goes on to wait. The test is `test_job_waits_inside_the_directory_of_an_ending_job`.
+The lookup still has no timeout while the other job is paused; `test_paused_job_does_not_block_a_job_inside_its_directory` is expected to fail.

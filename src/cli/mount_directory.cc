@@ -36,6 +36,10 @@ bool has_only_system_links(const FileDescriptor& directory) {
   return path == "/" || path == "/var";
 }
 
+bool is_disconnection(int errno_value) {
+  return errno_value == ENOTCONN || errno_value == ECONNABORTED;
+}
+
 Result<FileDescriptor> open_component(const FileDescriptor& parent, const fs::path& name,
                                       bool creates_missing) {
   const int link_flag = geteuid() != 0 || has_only_system_links(parent) ? 0 : O_NOFOLLOW;
@@ -48,7 +52,9 @@ Result<FileDescriptor> open_component(const FileDescriptor& parent, const fs::pa
   if (child.is_valid()) {
     return child;
   }
-  const ErrorCode code = errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kInvalidArgument;
+  // A mount that is ending takes its entries with it, so they count as missing.
+  const bool is_missing = errno == ENOENT || is_disconnection(errno);
+  const ErrorCode code = is_missing ? ErrorCode::kNotFound : ErrorCode::kInvalidArgument;
   const std::string cause = std::strerror(errno);
   std::error_code error;
   if (link_flag != 0 && fs::is_symlink(get_descriptor_path(parent) / name, error)) {
@@ -107,10 +113,6 @@ bool detach_mount(const FileDescriptor& directory) {
   return posix_spawnp(&pid, arguments[0], nullptr, nullptr,
                       const_cast<char* const*>(arguments.data()), environ) == 0 &&
          waitpid(pid, &status, 0) == pid && status == 0;
-}
-
-bool is_disconnection(int errno_value) {
-  return errno_value == ENOTCONN || errno_value == ECONNABORTED;
 }
 
 // Asks from a child with the ids of the mount's owner, who could otherwise signal this process. The

@@ -82,10 +82,13 @@ int set_parameter(const char* key, const char* value) {
 bool has_read_only_option() {
   std::ifstream file("/proc/self/cmdline");
   for (std::string argument; std::getline(file, argument, '\0') && argument != "--";) {
-    const bool has_only_flags =
-        argument.starts_with('-') && argument.find_first_not_of("46fnorsv", 1) == std::string::npos;
-    if ((has_only_flags && argument.find('r') != std::string::npos) || argument == "--readonly" ||
-        argument == "--read-only") {
+    // A bundle's flags end at the first option with a value. A long option may be abbreviated.
+    const bool has_short_option =
+        argument.starts_with('-') && argument.find('r') < argument.find_first_not_of("46fnorsv", 1);
+    const bool has_long_option =
+        argument.starts_with("--re") && (std::string_view("--readonly").starts_with(argument) ||
+                                         std::string_view("--read-only").starts_with(argument));
+    if (has_short_option || has_long_option) {
       return true;
     }
   }

@@ -36,7 +36,7 @@ def test_failed_attach_is_the_exit_code_of_nbdkit(cluster):
     assert (result.returncode, int(result.stdout)) == (0, 64 * MIB)
 
 
-@pytest.mark.parametrize("option", ["-r", "--readonly", "-fr"])
+@pytest.mark.parametrize("option", ["-r", "--readonly", "-fr", "-rt16", "--readon"])
 def test_read_only_nbdkit_attaches_as_a_reader(cluster, option):
     with export_volume(cluster, "disk") as writer:
         writer.connect_nbd().pwrite(b"data", 0)

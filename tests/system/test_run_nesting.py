@@ -12,7 +12,7 @@ import pytest
 from harness.files import requires_root
 from harness.front_ends import is_mounted
 from harness.known_issues import mark_known_issue
-from harness.processes import kill_processes, wait_for_exit
+from harness.processes import kill_processes, pause_processes, wait_for_exit
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
 from harness.waiting import wait_until
 from test_run_isolation import finish_job, make_arguments, run_job, start_job
@@ -95,7 +95,6 @@ def test_rm_job_that_is_cancelled_during_the_creation_leaves_no_volume(cluster, 
     assert cluster.run_json("volume", "list") == []
 
 
-@mark_known_issue("`run --wait` inside the directory of a job that is ending can exit with 2")
 def test_job_waits_inside_the_directory_of_an_ending_job(cluster, tmp_path):
     deadline = time.monotonic() + 10
 
@@ -110,3 +109,16 @@ def test_job_waits_inside_the_directory_of_an_ending_job(cluster, tmp_path):
     with ThreadPoolExecutor() as executor:
         directories = [tmp_path / "outer", tmp_path / "outer/inner"]
         assert list(executor.map(collect_errors, directories)) == [[], []]
+
+
+@mark_known_issue("a job whose directory is inside that of a paused job waits beyond --wait")
+def test_paused_job_does_not_block_a_job_inside_its_directory(cluster, tmp_path):
+    job = start_job(cluster, "first", tmp_path)
+    arguments = make_arguments("second", tmp_path / "inner", "true", "--wait=1s")
+    try:
+        with pause_processes([job]):
+            waiter, _ = cluster.spawn(*arguments)
+            assert waiter.wait(5) == EXIT_CODES["busy"]
+    finally:
+        finish_job(job)
+        waiter.wait(30)
