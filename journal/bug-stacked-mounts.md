@@ -32,3 +32,6 @@ file system, that covers a job and leaves again before the job ends is not notic
 | After SIGKILL of a job with a nested mount, every retry exited 2 | The guard walked through the dead outer mount to remove the inner one | It removes the outermost, unless a mount inside it has an owner |
 | A job's command got `busy` inside its own directory from a new PID namespace | The owner's pid is 0 there | The command inherits the run's id in `RAMVOL_JOB_IDS`, and the run holds a lock with that id |
 | The user of a `run --user`, or root with a read-only `/run`, could mount inside a job and receive its files | They shared no lock file | The run also declares its mounts in that user's file, and root falls back to `/tmp` |
+
+The check after mounting first took a plain mount that its user had covered at once for a conflict, and exited with `busy`: 12 of 60 starts in a tight loop, and one run of an existing test.
+Outside `run` it now looks only for another volume (`test_mount_that_is_covered_at_once_is_not_taken_for_a_conflict`).

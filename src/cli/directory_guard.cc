@@ -143,7 +143,8 @@ void DirectoryGuard::export_job_id() {
   setenv(kJobIdsVariable, fmt::format("{} {}", get_own_job_id(), read_job_ids()).c_str(), 1);
 }
 
-// Propagation can give one file system several entries.
+// Propagation can give one file system several entries. The user of a plain mount sees it in the
+// mount table, and may already have covered, moved or detached it.
 Result<MountEntry> DirectoryGuard::confirm_mount(const fs::path& directory,
                                                  std::optional<uid_t> job_uid) {
   const MountTable table;
@@ -152,8 +153,11 @@ Result<MountEntry> DirectoryGuard::confirm_mount(const fs::path& directory,
     return !is_within_directory(mount.directory, directory) ||
            std::ranges::find(checked_mounts_, mount) != checked_mounts_.end();
   });
+  if (mounts.empty() && !job_uid) {
+    return MountEntry();
+  }
   const auto mount = std::ranges::find_if(mounts, [&](const MountEntry& entry) {
-    return entry.directory == directory && !table.is_covered(entry.mount_id);
+    return entry.directory == directory && !(job_uid && table.is_covered(entry.mount_id));
   });
   if (mount == mounts.end() ||
       std::ranges::count(mounts, mount->device, &MountEntry::device) != std::ssize(mounts)) {

@@ -25,7 +25,7 @@ class DirectoryGuard {
   Result<void> check_directory(const std::filesystem::path& directory);
   // Call it once `directory` is mounted, after check_directory(). Returns kBusy if another mount
   // has come between. With `job_uid`, the user of a job, only this process's descendants may then
-  // mount inside it.
+  // mount inside it. Without, the entry is empty if the mount has already left `directory`.
   Result<MountEntry> confirm_mount(const std::filesystem::path& directory,
                                    std::optional<uid_t> job_uid);
   // Lets descendants show that this process started them. Call it before any fork or thread.

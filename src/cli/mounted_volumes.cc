@@ -192,7 +192,7 @@ Result<void> MountedVolumes::attach_and_mount(Volume volume,
   return directory_guard_.confirm_mount(request.options.directory, job_uid)
       .map([&](const MountEntry& entry) {
         added.mount_id = entry.mount_id;
-        if (!request.is_read_only) {
+        if (!request.is_read_only && !entry.device.empty()) {
           limit_dirty_pages(entry.device);
         }
       });
