@@ -146,6 +146,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`link` of an existing file failed with `ENOENT` beside `stat`](bug-link-failed-beside-stat.md)
 - [Logs took the pages that writes need](bug-logs-fill-segment.md)
 - [A marker overtook stores that were unmapped before it](bug-marker-overtook-stores.md)
+- [A mount of another user received a job's writes](bug-mount-inside-a-job.md)
 - [A mount that outgrew its memory reserve was killed (open without root)](bug-mount-outgrows-reserve.md)
 - [Open: an outage of 7 to 10 s ends an attachment](bug-outage-ends-attachment.md)
 - [An outage deleted a volume under its reader](bug-outage-ends-ttl.md)

@@ -19,8 +19,7 @@ A mount's owner holds a lock too, so a paused job cannot block the check. That l
 by a rename and from other namespaces; it now names the file system. The same attack found that a bind mount of a directory onto itself counted as a cover.
 Any other mount is probed from a thread, and counts as live after 2 s.
 
-**Cost.** Four reads of the mount table for each mount. A refusal takes 1 s, in which a killed predecessor can exit. A mount of release 0.2.0, or of another
-file system, that covers a job and leaves again before the job ends is not noticed. Nor is a mount inside a job's directory by a user other than the run's and the command's, or from a container with a `/run` of its own.
+**Cost.** Four reads of the mount table for each mount. A refusal takes 1 s, in which a killed predecessor can exit. [A later fix](bug-mount-inside-a-job.md) replaced the locks that identified a job.
 
 **Tests.** In `tests/system/test_run_isolation.py`: `test_job_cannot_cover_the_directory_of_another`, `test_jobs_that_start_together_take_turns_in_a_directory`,
 `test_covered_job_fails_and_publishes_nothing` and three more.

@@ -24,16 +24,12 @@ class DirectoryGuard {
   // a mount of a `ramvol run` that did not start this process. Removes the dead mounts there.
   Result<void> check_directory(const std::filesystem::path& directory);
   // Call it once `directory` is mounted, after check_directory(). Returns kBusy if another mount
-  // has come between. With `job_uid`, the user of a job, only this process's descendants may then
-  // mount inside it. Without, the entry is empty if the mount has already left `directory`.
-  Result<MountEntry> confirm_mount(const std::filesystem::path& directory,
-                                   std::optional<uid_t> job_uid);
-  // Lets descendants show that this process started them. Call it before any fork or thread.
-  static void export_job_id();
+  // has come between. Unless `is_job`, the entry is empty if the mount has left `directory`.
+  Result<MountEntry> confirm_mount(const std::filesystem::path& directory, bool is_job);
 
  private:
-  Result<void> check_enclosing_mount(const MountEntry& mount,
-                                     const std::filesystem::path& directory) const;
+  Result<void> check_enclosing_job(const MountTable& table,
+                                   const std::filesystem::path& directory) const;
   Result<void> remove_unused_mount(const MountEntry& mount,
                                    const std::filesystem::path& directory) const;
 

@@ -15,17 +15,11 @@ off_t hash_lock_key(const std::string& key) {
   return static_cast<off_t>(std::hash<std::string>()(key) % kLockRangeLength);
 }
 
-// Root may open the file of another user, who can have put anything there. With
-// fs.protected_regular, O_CREAT alone would fail on that user's file.
+// Another user can have put anything at the path.
 FileDescriptor open_lock_file(std::string_view directory, uid_t uid) {
-  constexpr int kFlags = O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
   const std::string path = fmt::format("{}/ramvol-mounts-{}.lock", directory, uid);
-  FileDescriptor file(open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0600));
-  if (file.is_valid()) {
-    std::ignore = fchown(file.get(), uid, static_cast<gid_t>(-1));
-  } else {
-    file.reset(open(path.c_str(), kFlags));
-  }
+  FileDescriptor file(
+      open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
   struct stat status{};
   return fstat(file.get(), &status) == 0 && status.st_uid == uid ? std::move(file)
                                                                  : FileDescriptor();
@@ -58,13 +52,8 @@ off_t DirectoryLocks::get_offset(const std::filesystem::path& directory) const {
 
 // The key holds wherever the mount is moved or bound. The kernel reuses a device number while an
 // earlier owner is still ending, so it also has the name.
-off_t DirectoryLocks::get_offset(const MountEntry& mount, Ownership ownership,
-                                 std::string_view job_id) const {
-  return kLockRangeLength +
-         hash_lock_key(fmt::format("{} {} {} {}{}", static_cast<int>(ownership), mount.device,
-                                   mount.volume_name.value_or(""),
-                                   ownership == Ownership::kJobInNamespace ? namespace_name_ : "",
-                                   job_id));
+off_t DirectoryLocks::get_offset(const MountEntry& mount) {
+  return kLockRangeLength + hash_lock_key(mount.device + " " + mount.volume_name.value_or(""));
 }
 
 bool DirectoryLocks::try_lock_directory(const std::filesystem::path& directory) const {
@@ -81,25 +70,13 @@ void DirectoryLocks::unlock_directories() const {
   std::ignore = set_lock(file_, F_UNLCK, 0, kLockRangeLength);
 }
 
-void DirectoryLocks::declare_ownership(const MountEntry& mount, Ownership ownership,
-                                       std::string_view job_id) const {
-  std::ignore = set_lock(file_, F_RDLCK, get_offset(mount, ownership, job_id));
-  std::ignore = set_lock(job_user_file_, F_RDLCK, get_offset(mount, ownership, job_id));
+void DirectoryLocks::declare_ownership(const MountEntry& mount) const {
+  std::ignore = set_lock(file_, F_RDLCK, get_offset(mount));
 }
 
-// Closing a second descriptor of a file would release this process's locks in it.
-void DirectoryLocks::share_ownership_with_user(uid_t uid) {
-  if (geteuid() == 0 && uid != 0 && !job_user_file_.is_valid()) {
-    job_user_file_ = open_lock_file(uid);
-  }
-}
-
-std::optional<pid_t> DirectoryLocks::find_owner(const MountEntry& mount, Ownership ownership,
-                                                std::string_view job_id) const {
-  struct flock lock{.l_type = F_WRLCK,
-                    .l_whence = SEEK_SET,
-                    .l_start = get_offset(mount, ownership, job_id),
-                    .l_len = 1};
+std::optional<pid_t> DirectoryLocks::find_owner(const MountEntry& mount) const {
+  struct flock lock{
+      .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = get_offset(mount), .l_len = 1};
   return fcntl(file_.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK
              ? std::optional(lock.l_pid)
              : std::nullopt;

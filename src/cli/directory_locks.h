@@ -10,7 +10,6 @@
 #include <filesystem>
 #include <optional>
 #include <string>
-#include <string_view>
 
 #include "base/file_descriptor.h"
 #include "cli/mount_table.h"
@@ -19,35 +18,22 @@ namespace ramvol {
 
 class DirectoryLocks {
  public:
-  // What a process states about a mount of its own, until it exits.
-  enum class Ownership : std::uint8_t {
-    kServer,
-    kJob,
-    kJobInNamespace,  // Is found only from the owner's mount namespace.
-  };
-
   DirectoryLocks();
 
   // Fails if another process has locked `directory`, an ancestor or a descendant.
   [[nodiscard]] bool try_lock_directory(const std::filesystem::path& directory) const;
   void unlock_directories() const;
 
-  // A declaration is found only with the same `job_id`.
-  void declare_ownership(const MountEntry& mount, Ownership ownership,
-                         std::string_view job_id = {}) const;
-  // For root: the processes of `uid` also find the later declarations. Takes one user.
-  void share_ownership_with_user(uid_t uid);
+  // States that this process serves `mount`, until it exits.
+  void declare_ownership(const MountEntry& mount) const;
   // The id is 0 if the process is outside this PID namespace.
-  [[nodiscard]] std::optional<pid_t> find_owner(const MountEntry& mount, Ownership ownership,
-                                                std::string_view job_id = {}) const;
+  [[nodiscard]] std::optional<pid_t> find_owner(const MountEntry& mount) const;
 
  private:
   [[nodiscard]] off_t get_offset(const std::filesystem::path& directory) const;
-  [[nodiscard]] off_t get_offset(const MountEntry& mount, Ownership ownership,
-                                 std::string_view job_id) const;
+  [[nodiscard]] static off_t get_offset(const MountEntry& mount);
 
   FileDescriptor file_;
-  FileDescriptor job_user_file_;
   std::string namespace_name_;
 };
 

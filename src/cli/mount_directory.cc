@@ -14,6 +14,7 @@
 
 #include "base/error.h"
 #include "base/socket_pair.h"
+#include "cli/job_identity.h"
 #include "mount/mount_users.h"
 
 namespace ramvol {
@@ -30,10 +31,9 @@ fs::path find_canonical_path(const FileDescriptor& descriptor) {
   return fs::read_symlink(get_descriptor_path(descriptor), error);
 }
 
-// Such as /home -> usr/home, and /var/run -> /run.
-bool has_only_system_links(const FileDescriptor& directory) {
-  const fs::path path = find_canonical_path(directory);
-  return path == "/" || path == "/var";
+// Root follows only the system's links, such as /home -> usr/home and /var/run -> /run.
+bool may_follow_links(const fs::path& directory) {
+  return geteuid() != 0 || directory == "/" || directory == "/var";
 }
 
 bool is_disconnection(int errno_value) {
@@ -42,7 +42,7 @@ bool is_disconnection(int errno_value) {
 
 Result<FileDescriptor> open_component(const FileDescriptor& parent, const fs::path& name,
                                       bool creates_missing) {
-  const int link_flag = geteuid() != 0 || has_only_system_links(parent) ? 0 : O_NOFOLLOW;
+  const int link_flag = may_follow_links(find_canonical_path(parent)) ? 0 : O_NOFOLLOW;
   const int flags = O_PATH | O_DIRECTORY | O_CLOEXEC | link_flag;
   FileDescriptor child(openat(parent.get(), name.c_str(), flags));
   if (!child.is_valid() && errno == ENOENT && creates_missing &&
@@ -95,6 +95,25 @@ Result<fs::path> resolve_components(const fs::path& path, bool creates_missing) 
         // The normal form of "a/b/.." is "a/".
         return (parent / absolute_path.filename() / "").lexically_normal().parent_path();
       });
+}
+
+// Resolves the links in `path`, except inside the mount of another job, which may be paused.
+fs::path resolve_links_outside_jobs(const MountTable& table, const fs::path& path,
+                                    int& link_count) {
+  constexpr int kMaxLinkCount = 40;
+  fs::path result = "/";
+  for (const fs::path& name : path.relative_path()) {
+    const fs::path parent = result;
+    result = (parent / name / "").lexically_normal().parent_path();
+    if (may_follow_links(parent) && !find_enclosing_job(table, result)) {
+      std::error_code error;
+      const fs::path target = fs::read_symlink(result, error);
+      if (!error && ++link_count <= kMaxLinkCount) {
+        result = resolve_links_outside_jobs(table, parent / target, link_count);
+      }
+    }
+  }
+  return result;
 }
 
 tl::unexpected<Error> make_directory_error(const fs::path& path, std::string_view cause) {
@@ -177,6 +196,13 @@ Result<void> remove_dead_mount(const fs::path& path) {
 }
 
 Result<fs::path> MountDirectory::resolve_path(const fs::path& path, bool creates_missing) {
+  const MountTable table;
+  std::error_code error;
+  int link_count = 0;
+  if (fs::path target = resolve_links_outside_jobs(table, fs::absolute(path, error), link_count);
+      find_enclosing_job(table, target)) {
+    return target;
+  }
   Result<fs::path> result = resolve_components(path, creates_missing);
   return result ? result : make_directory_error(path, result.error().message);
 }

@@ -18,7 +18,7 @@ Result<void> remove_dead_mount(const std::filesystem::path& path);
 class MountDirectory {
  public:
   // Returns the canonical path that open() would give, without a change or a request to a mount on
-  // `path` itself.
+  // `path` itself. Inside the mount of another job it takes every component for a directory.
   static Result<std::filesystem::path> resolve_path(const std::filesystem::path& path,
                                                     bool creates_missing);
 

@@ -1,5 +1,7 @@
 #include "cli/mount_request.h"
 
+#include "base/error.h"
+
 namespace ramvol {
 
 void add_mount_options(CLI::App& command, MountRequest& request) {
@@ -23,11 +25,18 @@ Result<void> MountRequest::resolve_directory(const std::filesystem::path& path) 
   });
 }
 
+// Only options.directory has been locked and checked.
 Result<void> MountRequest::open_directory() {
-  return MountDirectory::open(options.directory, is_job).map([this](auto opened_directory) {
-    options.mount_target = opened_directory.get_mount_target();
-    directory = std::make_shared<MountDirectory>(std::move(opened_directory));
-  });
+  Result<MountDirectory> opened_directory = MountDirectory::open(options.directory, is_job);
+  RAMVOL_RETURN_IF_ERROR(opened_directory);
+  if (opened_directory->get_canonical_path() != options.directory) {
+    return make_error(ErrorCode::kBusy,
+                      "directory={} changed before it was mounted, and now leads to {}",
+                      options.directory, opened_directory->get_canonical_path().string());
+  }
+  options.mount_target = opened_directory->get_mount_target();
+  directory = std::make_shared<MountDirectory>(std::move(*opened_directory));
+  return {};
 }
 
 }  // namespace ramvol

@@ -30,6 +30,9 @@ MountTable::MountTable() {
     fields >> entry.mount_id >> entry.parent_id >> entry.device >> std::ws;
     std::getline(fields, entry.root, ' ');
     std::getline(fields, directory, ' ');
+    std::string options;
+    fields >> options;
+    entry.is_writable = options.starts_with("rw");
     if (std::string unescaped; absl::CUnescape(directory, &unescaped)) {
       entry.directory = unescaped;
       entries_.push_back(std::move(entry));
@@ -75,6 +78,15 @@ bool MountTable::is_hidden(std::uint64_t mount_id) const {
            return entry.device == mount->device && entry.root == mount->root &&
                   entry.directory == mount->directory && !is_covered(entry.mount_id);
          });
+}
+
+const MountEntry* MountTable::find_inner_mount(std::uint64_t mount_id) const {
+  const MountEntry* mount = find_entry(mount_id);
+  const auto inner_mount = std::ranges::find_if(entries_, [&](const MountEntry& entry) {
+    return mount != nullptr && entry.is_writable && entry.device != mount->device &&
+           is_within_directory(entry.directory, mount->directory) && !is_covered(entry.mount_id);
+  });
+  return inner_mount == entries_.end() ? nullptr : &*inner_mount;
 }
 
 }  // namespace ramvol

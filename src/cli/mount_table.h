@@ -17,8 +17,9 @@ struct MountEntry {
   std::string device;  // "MAJOR:MINOR".
   std::string root;    // Within the file system.
   std::filesystem::path directory;
-  std::optional<std::string> volume_name;  // Only of a volume.
+  std::optional<std::string> volume_name;  // Only of a volume. Includes the id of a job.
   bool is_shared = false;                  // A mount inside it propagates to its peers.
+  bool is_writable = false;
 
   bool operator==(const MountEntry&) const = default;
 };
@@ -33,6 +34,8 @@ class MountTable {
   [[nodiscard]] bool is_covered(std::uint64_t mount_id) const;
   // Like is_covered(), but a bind mount of the same files on the same path takes its place.
   [[nodiscard]] bool is_hidden(std::uint64_t mount_id) const;
+  // Returns a writable mount of another file system inside the directory of that one, or null.
+  [[nodiscard]] const MountEntry* find_inner_mount(std::uint64_t mount_id) const;
 
  private:
   [[nodiscard]] const MountEntry* find_entry(std::uint64_t mount_id) const;

@@ -187,9 +187,7 @@ Result<void> MountedVolumes::attach_and_mount(Volume volume,
   result = added.mount->start();
   is_volume_at_fault = !result && result.error().code != ErrorCode::kSystem;
   RAMVOL_RETURN_IF_ERROR(result);
-  const auto job_uid =
-      request.is_job ? std::optional<uid_t>(request.options.root_uid) : std::nullopt;
-  return directory_guard_.confirm_mount(request.options.directory, job_uid)
+  return directory_guard_.confirm_mount(request.options.directory, request.is_job)
       .map([&](const MountEntry& entry) {
         added.mount_id = entry.mount_id;
         if (!request.is_read_only && !entry.device.empty()) {
@@ -312,10 +310,24 @@ Result<void> MountedVolumes::check_operations() const {
   return result;
 }
 
-Result<void> MountedVolumes::check_visibility() const {
+Result<std::unique_ptr<MountTableWatcher>> MountedVolumes::watch_mounts() const {
+  std::vector<std::uint64_t> mount_ids;
+  std::ranges::transform(volumes_, std::back_inserter(mount_ids), &Volume::mount_id);
+  return MountTableWatcher::start_watching(std::move(mount_ids));
+}
+
+Result<void> MountedVolumes::check_visibility(MountTableWatcher& watcher) const {
+  const std::optional<std::uint64_t> hidden_mount_id = watcher.stop_watching();
   const MountTable table;
   for (const Volume& volume : volumes_) {
-    if (table.is_hidden(volume.mount_id)) {
+    if (const MountEntry* inner_mount = table.find_inner_mount(volume.mount_id);
+        inner_mount != nullptr && volume.mount_id != hidden_mount_id) {
+      return make_error(ErrorCode::kSystem,
+                        "another file system was mounted on {} when the command exited, so writes "
+                        "there did not reach the volume of directory={}",
+                        inner_mount->directory.string(), volume.request.options.directory);
+    }
+    if (volume.mount_id == hidden_mount_id) {
       return make_error(ErrorCode::kSystem,
                         "directory={} was covered by another mount while the command ran, so later "
                         "writes did not reach the volume",

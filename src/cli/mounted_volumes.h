@@ -12,6 +12,7 @@
 #include "base/signals.h"
 #include "cli/directory_guard.h"
 #include "cli/mount_request.h"
+#include "cli/mount_table_watcher.h"
 #include "cli/result_file.h"
 
 namespace ramvol {
@@ -50,8 +51,11 @@ class MountedVolumes {
   [[nodiscard]] const MountRequest* find_detached_request() const;
   // Returns the combined causes of the operations that failed because of a volume.
   [[nodiscard]] Result<void> check_operations() const;
-  // Fails if another file system covers a mount, and so has received the writes to its paths.
-  [[nodiscard]] Result<void> check_visibility() const;
+  // Returns the argument of check_visibility().
+  [[nodiscard]] Result<std::unique_ptr<MountTableWatcher>> watch_mounts() const;
+  // Fails if another file system has covered a mount, or is mounted inside one, and so may have
+  // received the writes to its paths.
+  [[nodiscard]] Result<void> check_visibility(MountTableWatcher& watcher) const;
   EventLoop& get_loop() { return stack_->get_loop(); }
 
  private:

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/job_identity.h"
 #include "cli/mounted_volumes.h"
 #include "cli/output.h"
 #include "cli/run_options.h"
@@ -102,6 +103,8 @@ class JobRun {
   [[nodiscard]] bool has_ended() const { return exit_code_.has_value(); }
 
   Result<void> execute_command(MountedVolumes& volumes) {
+    const auto watcher = volumes.watch_mounts();
+    RAMVOL_RETURN_IF_ERROR(watcher);
     EventLoop& loop = volumes.get_loop();
     RAMVOL_RETURN_IF_ERROR(loop.watch_descriptor(process_.get_descriptor(), [this, &loop] {
       if (const std::optional<JobExit> exit = process_.receive_exit()) {
@@ -122,7 +125,7 @@ class JobRun {
                         "reach the volume",
                         request->options.directory);
     }
-    return combine_results(volumes.check_operations(), volumes.check_visibility());
+    return combine_results(volumes.check_operations(), volumes.check_visibility(**watcher));
   }
 
   JobProcess process_;
@@ -148,7 +151,7 @@ Result<void> execute_job(CommandContext& context, const RunOptions& options,
         "--result-file {:?} is in the directory of a volume, which is unmounted first",
         options.result_path);
   }
-  DirectoryGuard::export_job_id();
+  export_job_id();
   Result<JobProcess> process = JobProcess::create(
       {context.trailing_arguments, find_covered_working_directory(*requests), options.user});
   RAMVOL_RETURN_IF_ERROR(process);

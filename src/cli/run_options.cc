@@ -6,6 +6,7 @@
 
 #include "api/temporary_volume.h"
 #include "base/error.h"
+#include "cli/job_identity.h"
 #include "cli/mount_table.h"
 #include "control/limits.h"
 
@@ -39,6 +40,7 @@ Result<MountRequest> complete_request(MountRequest request, const std::string& d
     request.options.root_gid = options.user->gid;
   }
   request.is_job = true;
+  request.options.source_suffix = format_job_source_suffix();
   RAMVOL_RETURN_IF_ERROR(request.resolve_directory(directory));
   return request;
 }

@@ -28,7 +28,8 @@ namespace ramvol {
 
 struct MountOptions {
   std::string directory;
-  std::string mount_target;  // Names `directory` for the system calls that mount and unmount.
+  std::string mount_target;   // Names `directory` for the system calls that mount and unmount.
+  std::string source_suffix;  // Follows the volume's name in the mount table.
   uid_t root_uid =
       geteuid();  // The owner of the root directory of a volume that was never written.
   gid_t root_gid = getegid();

@@ -25,7 +25,8 @@ fuse_session* create_session(const FuseSession::Options& options,
                              const fuse_lowlevel_ops& operations, void* user_data) {
   char* mount_options = nullptr;
   fuse_opt_add_opt(&mount_options, "subtype=ramvol,noatime,default_permissions");
-  fuse_opt_add_opt_escaped(&mount_options, ("fsname=" + options.volume_name).c_str());
+  fuse_opt_add_opt_escaped(&mount_options,
+                           ("fsname=" + options.volume_name + options.source_suffix).c_str());
   fuse_opt_add_opt(&mount_options, options.is_read_only ? "ro" : "rw");
   if (geteuid() == 0) {
     fuse_opt_add_opt(&mount_options, "allow_other");

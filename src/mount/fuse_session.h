@@ -27,6 +27,7 @@ class FuseSession {
     std::string directory;
     std::string mount_target;
     std::string volume_name;
+    std::string source_suffix;
     bool is_read_only = false;
     // The kernel aborts the mount when a request is older (Linux 6.15). Zero is no limit.
     std::chrono::seconds request_timeout{};

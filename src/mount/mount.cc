@@ -102,6 +102,7 @@ Result<void> Mount::start() {
       {.directory = state_.options.directory,
        .mount_target = state_.options.mount_target,
        .volume_name = state_.volume->get_info().volume_name,
+       .source_suffix = state_.options.source_suffix,
        .is_read_only = !state_.file_system->is_writer(),
        .request_timeout = state_.memory_reserve ? MemoryReserve::kRequestTimeout : 0s},
       operations, &state_, affinity_);

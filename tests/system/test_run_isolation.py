@@ -8,7 +8,6 @@ import pytest
 
 from harness.files import requires_root
 from harness.front_ends import is_mounted, mount_volume
-from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
 from harness.waiting import assert_duration_below, wait_until
@@ -167,10 +166,9 @@ def test_job_cannot_cover_a_mount_of_another_namespace(cluster, tmp_path):
     ("unshare --pid --fork", "old", EXIT_CODES["busy"]),
     ("mv old new;", "new", EXIT_CODES["busy"]),
     ("unshare --mount", "old", 0),  # Nothing propagates to the first job.
-    pytest.param(
+    (
         "unshare --mount --propagation unchanged sh -c 'mount -t tmpfs none /run; exec \"$@\"' sh",
         "old", EXIT_CODES["busy"],
-        marks=mark_known_issue("a process without the job's lock file can mount inside its volume"),
     ),
 ], ids=["shared-namespace", "pid-namespace", "renamed", "private-namespace", "other-lock-file"])
 def test_job_cannot_mount_inside_another_from_elsewhere(
@@ -196,19 +194,37 @@ def test_job_may_bind_its_directory_onto_itself(cluster, tmp_path):
 
 
 @requires_root
-@pytest.mark.parametrize("covered_name", ["outer", "outer/job"])
+@pytest.mark.parametrize("covered_name", ["outer", "outer/job", "outer/job/inner"])
 def test_covered_job_fails_and_publishes_nothing(cluster, tmp_path, covered_name):
     directory, covered_path = tmp_path / "outer/job", tmp_path / covered_name
     script = "mkdir -p $0; touch $0/late"
     job = start_job(cluster, "key", directory, script=script, source_option="--cache")
     (directory / "early").touch()
+    (directory / "inner").mkdir()
     run_command("mount", "-t", "tmpfs", "tmpfs", covered_path)
     try:
         assert finish_job(job) == 1
     finally:
-        run_command("umount", covered_path)
+        run_command("umount", covered_path, check=covered_path.name != "inner")
         run_command("umount", "--lazy", directory, check=False)
     assert cluster.run_json("cache", "list") == []
+
+
+@requires_root
+def test_job_fails_after_a_covering_mount_has_left(cluster, tmp_path):
+    job = start_job(cluster, "key", tmp_path, script="touch $0/late", source_option="--cache")
+    run_command("mount", "-t", "tmpfs", "tmpfs", tmp_path)
+    time.sleep(5)
+    run_command("umount", tmp_path)
+    assert finish_job(job) == 1 and cluster.run_json("cache", "list") == []
+
+
+@requires_root
+def test_command_may_mount_a_file_system_inside_its_directory(cluster, tmp_path):
+    script = """cd $0; mkdir temporary constant
+    mount -t tmpfs none temporary; sleep 0.5; umount temporary; mount -t tmpfs -o ro none constant
+    """
+    assert run_job(cluster, "key", tmp_path, script, source_option="--cache").returncode == 0
 
 
 def test_retry_removes_the_dead_mount_on_the_working_directory(cluster, tmp_path):

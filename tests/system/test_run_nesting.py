@@ -11,7 +11,6 @@ import pytest
 
 from harness.files import requires_root
 from harness.front_ends import is_mounted
-from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes, wait_for_exit
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
 from harness.waiting import wait_until
@@ -49,14 +48,15 @@ def test_command_may_mount_inside_its_job_from_a_pid_namespace(cluster, tmp_path
 
 
 @requires_root
-def test_user_of_a_job_cannot_mount_inside_it_from_outside(cluster):
-    user_id = 61234
+@pytest.mark.parametrize("user_id", [61234, 61235], ids=["same-user", "other-user"])
+def test_user_of_a_job_cannot_mount_inside_it_from_outside(cluster, user_id):
     directory = cluster.directory / "work"
     cluster.directory.chmod(0o755)
     for path in (cluster.config_path, cluster.directory / "secret"):
         os.chown(path, user_id, user_id)
     program = shutil.copy(RAMVOL, cluster.directory / "ramvol")
-    job = start_job(cluster, "first", directory, f"--user={user_id}:{user_id}")
+    job = start_job(cluster, "first", directory, "--user=61234:61234")
+    directory.chmod(0o777)
     try:
         result = run_command(
             program, *make_arguments("second", directory / "in", "true"), check=False,
@@ -111,7 +111,6 @@ def test_job_waits_inside_the_directory_of_an_ending_job(cluster, tmp_path):
         assert list(executor.map(collect_errors, directories)) == [[], []]
 
 
-@mark_known_issue("a job whose directory is inside that of a paused job waits beyond --wait")
 def test_paused_job_does_not_block_a_job_inside_its_directory(cluster, tmp_path):
     job = start_job(cluster, "first", tmp_path)
     arguments = make_arguments("second", tmp_path / "inner", "true", "--wait=1s")
