@@ -92,6 +92,8 @@ the code of its time; [docs](../docs) describe the current product.
 - [Baseline](baseline.md)
 - [Past figures of blocks, faults and the peak load](past-figures.md)
 - [How ramvol is compared with its peers](benchmark-method.md)
+- [Leads about the connectors and `run`](leads-of-the-connectors.md)
+- [A second reader's verdicts on replaced tests](replaced-tests.md)
 - [Scenarios as commands](scenarios.md)
 - [Simulating 1,000 nodes with full-size volumes](fleet-simulation.md)
 - [The CPU time of 800 nodes on one machine](fleet-cpu.md)
@@ -126,6 +128,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`sendfile` of a deleted file gave `SIGBUS` in other files](bug-deleted-file-failed-other-reads.md)
 - [A dependent batch was applied after the refusal of its predecessor](bug-dependent-batch.md)
 - [A job's descendants outlived a killed supervisor](bug-descendants-outlive-supervisor.md)
+- [A temporary DNS failure left the service failed](bug-dns-failure-stops-service.md)
 - [A lapsed or ended writer served old pages](bug-ended-writer-kept-pages.md)
 - [Open: a failover waits for a copy](bug-failover-waits-for-copy.md)
 - [A reader reported a false end of file](bug-false-end-of-file-on-reader.md)

@@ -129,8 +129,7 @@ Result<void> apply_flags(const CLI::App& program, const std::vector<Setting>& se
   for (const Setting& setting : settings) {
     for (const std::string& text : program[setting.flag]->results()) {
       if (const Result<void> result = setting.key.set_value(text); !result) {
-        return make_error(ErrorCode::kInvalidArgument, "{}: {}", setting.flag,
-                          result.error().message);
+        return make_error(result.error().code, "{}: {}", setting.flag, result.error().message);
       }
     }
   }
@@ -179,7 +178,7 @@ Result<AnchorOptions> complete_options(AnchorOptions options) {
   }
   const Result<std::vector<Address>> addresses = list_seed_addresses(options.seeds);
   if (!addresses) {
-    return make_error(ErrorCode::kInvalidArgument, "--seed: {}", addresses.error().message);
+    return make_error(addresses.error().code, "--seed: {}", addresses.error().message);
   }
   options.seed_addresses = *addresses;
   options.seed_addresses.resize(std::min(addresses->size(), kMaxSeedCount));

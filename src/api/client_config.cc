@@ -77,7 +77,7 @@ Result<ClientConfig> parse_config_file(const std::filesystem::path& path) {
   if (const auto addresses = list_seed_addresses(config.named_seeds)) {
     config.seeds = *addresses;
   } else if (config.token.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "{}: key=seeds: {}", path.string(),
+    return make_error(addresses.error().code, "{}: key=seeds: {}", path.string(),
                       addresses.error().message);
   }
   RAMVOL_RETURN_IF_ERROR(validate_config(path, config));

@@ -33,8 +33,9 @@ Result<std::vector<Address>> resolve_addresses(std::string_view text) {
       .ai_flags = AI_V4MAPPED | AI_ALL, .ai_family = AF_INET6, .ai_socktype = SOCK_STREAM};
   addrinfo* results = nullptr;
   if (const int status = getaddrinfo(parts->host.c_str(), nullptr, &hints, &results); status != 0) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot resolve address=\"{}\": {}", text,
-                      gai_strerror(status));
+    const bool is_temporary = status == EAI_AGAIN || status == EAI_SYSTEM || status == EAI_MEMORY;
+    return make_error(is_temporary ? ErrorCode::kSystem : ErrorCode::kInvalidArgument,
+                      "cannot resolve address=\"{}\": {}", text, gai_strerror(status));
   }
   std::vector<Address> addresses;
   std::vector<Address> ipv4_addresses;

@@ -16,9 +16,9 @@ namespace ramvol {
 namespace {
 
 tl::unexpected<Error> make_line_error(const std::filesystem::path& path,
-                                      const toml::source_region& source, std::string_view message) {
-  return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(), source.begin.line,
-                    message);
+                                      const toml::source_region& source, std::string_view message,
+                                      ErrorCode code = ErrorCode::kInvalidArgument) {
+  return make_error(code, "{}:{}: {}", path.string(), source.begin.line, message);
 }
 
 std::string normalize_key_name(std::string_view text) {
@@ -58,7 +58,8 @@ Result<void> apply_scalar(const std::filesystem::path& path, const ConfigKey& ke
   }
   if (const Result<void> result = key.set_value(value); !result) {
     return make_line_error(path, node.source(),
-                           fmt::format("key={}: {}", key.name, result.error().message));
+                           fmt::format("key={}: {}", key.name, result.error().message),
+                           result.error().code);
   }
   return {};
 }

@@ -29,7 +29,10 @@ Result<std::vector<Address>> list_seed_addresses(const std::vector<Seed>& seeds)
     }
   }
   if (addresses.empty() && !seeds.empty()) {
-    return tl::unexpected(*seeds.front().error);
+    // A later attempt can succeed if any of the failures is temporary.
+    return tl::unexpected(*std::ranges::min(seeds, {}, [](const Seed& seed) {
+                             return seed.error->code != ErrorCode::kSystem;
+                           }).error);
   }
   return addresses;
 }

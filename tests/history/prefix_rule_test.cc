@@ -184,6 +184,15 @@ TEST_F(PrefixRuleTest, PermitsOnlySpaceErrorsOnFullVolumeIfMappedStoresAreReserv
   EXPECT_THAT(get_violated_rules(), ElementsAre("unexplained_error"));
 }
 
+TEST_F(PrefixRuleTest, PermitsOtherErrorsOnFullVolumeOnlyIfTheMountHasFailed) {
+  const std::string writer = "mount.full";
+  add_attach(writer, 7, 8);
+  add_record(writer, OperationKind::kRead, 10, 11, {{0, 0}}, kIoError);
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+  add_write(writer, 12, 13, {{0, 12}});
+  EXPECT_THAT(get_violated_rules(), ElementsAre("unexplained_error"));
+}
+
 TEST_F(PrefixRuleTest, PermitsOnlySpaceErrorsOnReaderOfFullVolume) {
   add_record("mount.full", OperationKind::kRead, 12, 13, {{0, 0}}, kIoError);
   EXPECT_THAT(get_violated_rules(), ElementsAre("unexplained_error"));

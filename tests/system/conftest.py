@@ -24,7 +24,9 @@ CLUSTER_DIRECTORIES = pytest.StashKey[list[Path]]()
 HAS_FAILED = pytest.StashKey[bool]()
 
 
-def pytest_configure() -> None:
+def pytest_configure(config: pytest.Config) -> None:
+    if hasattr(config, "workerinput"):  # It inherits them, and may not run on its main thread.
+        return
     # A background job ignores SIGINT, and nohup SIGHUP. The tested programs would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:

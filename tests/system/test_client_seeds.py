@@ -9,7 +9,7 @@ import pytest
 
 from harness.files import MIB, requires_root
 from harness.front_ends import export_volume, mount_volume
-from harness.programs import RAMVOL_ANCHOR, assert_error
+from harness.programs import RAMVOL, RAMVOL_ANCHOR, assert_error, run_command
 from harness.waiting import wait_until
 
 ABSENT_SEED = "removed-node.invalid:7400"
@@ -122,3 +122,22 @@ def test_idle_clients_outlive_the_replacement_of_every_node(cluster, tmp_path):
             time.sleep(6)
         assert (mount.path / "file").read_bytes() == data
         assert export.connect_nbd().pread(4, 0) == b"data"
+
+
+@requires_root
+@pytest.mark.parametrize("service, expected_code", [("dns", 1), ("files", 2)])
+def test_only_an_unknown_name_is_a_configuration_error(tmp_path, service, expected_code):
+    """systemd does not restart after exit code 2. Without a network, "dns" gives EAI_AGAIN."""
+    prefix = ["unshare", "--net", *make_resolver_prefix(tmp_path)]
+    (tmp_path / "nsswitch.conf").write_text(f"hosts: {service}\n")
+    (tmp_path / "listen.toml").write_text(f'listen = "{ABSENT_SEED}"\n')
+    (tmp_path / "seeds.toml").write_text(f'seeds = ["{ABSENT_SEED}"]\nsecret_file = "secret"\n')
+    anchor = (RAMVOL_ANCHOR, "--segment-size=64MiB", "--secret-file=secret")
+    for command in (
+        (*anchor, f"--listen={ABSENT_SEED}"),
+        (*anchor, "--config=listen.toml"),
+        (*anchor, "--config=seeds.toml"),
+        (RAMVOL, "monitor", "--config=seeds.toml"),
+    ):
+        result = run_command(*prefix, *command, check=False, cwd=tmp_path)
+        assert b"cannot resolve" in result.stderr and result.returncode == expected_code

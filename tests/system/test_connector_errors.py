@@ -28,7 +28,7 @@ def run_nbdkit(cluster, volume_name, *options):
 
 
 def test_failed_attach_is_the_exit_code_of_nbdkit(cluster):
-    client = f"{sys.executable} -m nbd -u $uri -c 'print(h.get_size())'"
+    client = f"LD_PRELOAD= {sys.executable} -m nbd -u $uri -c 'print(h.get_size())'"
     for options in (("--unix", "-", "--run", client), ("--unix", cluster.make_path("nbd.sock"))):
         result = run_nbdkit(cluster, "absent", *options)
         assert result.returncode != 0 and b"not_found" in result.stderr

@@ -121,6 +121,14 @@ bool is_error_explained(const ClientHistory& client, const Record& record,
          });
 }
 
+// A mount that has failed completes no later write.
+bool is_followed_by_successful_write(const ClientHistory& client, const Record& failure) {
+  return std::ranges::any_of(client.records, [&](const Record& record) {
+    return record.kind == OperationKind::kWrite && record.has_succeeded() &&
+           record.invoke_time > failure.completion_time;
+  });
+}
+
 void check_errors(const ClientHistory& client, std::span<const Event> events, Report& report) {
   bool may_have_lapsed = false;  // A lapsed attachment keeps failing after the outage.
   for (const Record& record : client.records) {
@@ -129,6 +137,9 @@ void check_errors(const ClientHistory& client, std::span<const Event> events, Re
       continue;
     }
     if (record.has_failed() && !may_have_lapsed && !is_error_explained(client, record, events)) {
+      if (client.may_fail_for_space() && !is_followed_by_successful_write(client, record)) {
+        return;
+      }
       report.add_violation("unexplained_error", format_record(client, record));
     }
     may_have_lapsed =
@@ -224,7 +235,7 @@ void check_outcomes(const ClientHistory& client, std::span<const Event> events,
   if (client.name.starts_with("api.")) {
     check_completion_order(client, report);
   }
-  if (!options.has_unlisted_faults && !client.may_fail_for_space()) {
+  if (!options.has_unlisted_faults) {
     check_errors(client, client_events, report);
   }
   for (const Event& event : client_events) {

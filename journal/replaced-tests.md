@@ -1,0 +1,37 @@
+# A second reader's verdicts on replaced tests
+
+A reader who wrote none of them read each change that removed or replaced lines of an existing test, from `0245c18` to `6bf13f4`. Of the planted bugs, only the one below was read.
+
+## Weaker than the promise
+
+| Test | Finding | Action |
+|---|---|---|
+| The history checker on a full volume | Takeovers, readers and writers with reserved space were checked again. But a writer without reserved space could still return any error at any time | Now such an error counts unless the mount has failed, which means that no later write succeeds. See `PermitsOtherErrorsOnFullVolumeOnlyIfTheMountHasFailed` |
+
+## Changed with the product
+
+| Test | Verdict |
+|---|---|
+| `reconfiguration_test.cc` | After the loss of a voter, a move needs a spare node, where it used to finish alone. That is the cost of [a fix for lost data](bug-voter-swap.md). The bound on writes and the other cases are unchanged |
+| `root_loss_test.cc` | The name can now be taken only if no old root voter survives, so the test removes them all. The 15 s are unchanged. `InheritedRecords.KeepTheNameOfAVolumeWhoseNodesStaySilent` covers a surviving voter |
+| `sim/scenarios/clone_test.cc` | A recovery by a minority needs force; `test_recovery_by_a_minority_needs_force` checks the refusal. A resize that a replica has missed must no longer succeed, which is stricter |
+| `test_file_write_back.py` | `fchmod` is no longer deferred, so it left the list of deferred calls |
+| `root_rebuild_test.cc`, `segment_test.cc`, `fs/clone_test.cc` | The same faults and assertions, adapted to checksums and a renamed field |
+
+## As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| The checker's rule for a second outage | Kept. P4 bounds one outage, and an operation on a mount is several requests, each of which can meet one. The rule restarts the 10 s once, only on a mount, and only if the majority returned in time. Other clients have no such allowance |
+| `cache_workload.py`, `cache_checker.py` | The mean gap between jobs is 3 s, not 4. Only a record that ends at a page boundary may be unreadable |
+| `test_file_random.py`, `system_calls.py` | Stricter: tmpfs no longer imitates the mount's `chown` |
+| `test_file_mappings.py` | Stricter: `EINTR` is neither retried nor expected |
+| `segment_fuzzer.cc` | Stricter: the undo log is no longer exempt |
+| `cache_test.cc` | The same assertion, for ten seeds, with waits for states in place of fixed delays |
+| `saturated_link_test.cc` | Stricter: 32 s for writes and 14 s for reads, in place of 40 s. The link's rate forces 24 s and 12 s |
+| `root_capped_link_test.cc`, `fleet_test.cc`, `test_fleet_run.py` | The old cases are unchanged. The restored ones were disabled or expected to fail, so they guard nothing until their bugs are fixed |
+| `test_overload.py` | Stricter: it runs without `--full-size` |
+| `mount_target.cc`, `shared_pages.cc` | They add kept descriptors, overlapping listings and a read after each refused write. Every second read still opens the file. A short write is still an unknown outcome |
+| `test_released_upgrade.py`, `test_file_reader_access.py`, `test_file_confirmations.py`, `front_ends.py` | Code moved into helpers, and no assertion changed |
+| `cache_negative_lookup_in_kernel.patch` | The same bug and check, in the function's new file |
+| `test_limits.py` | The bound is unchanged. Only AddressSanitizer's quarantine is smaller |
