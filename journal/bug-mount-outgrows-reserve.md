@@ -8,9 +8,12 @@
 
 **Fix.** A writable mount lowers the `max_bytes` of its backing device to an eighth of the memory limit, so the kernel throttles the job before its dirty pages fill the cgroup.
 
-**What remains.** That needs root and a writable `/sys`, which most containers lack. [The journal](memory-cgroups.md#options) rejects the unprivileged options. Metadata that by itself exceeds the limit
+That needs root and a writable `/sys`, which most containers lack. There the reserve was not refilled while any file was open for reading and writing, so a long job used it up before its first
+dirty page. Now it is refilled whenever the cgroup's `memory.stat` shows few dirty pages and room for the whole reserve. Without the second condition, the refill itself caused an OOM kill in 2 of 3 runs.
+
+**What remains.** Without that privilege, the mount can still outgrow its reserve while the cgroup stays full of dirty pages. [The journal](memory-cgroups.md#options) rejects the unprivileged options. Metadata that by itself exceeds the limit
 is still fatal.
 
 **Cost.** Under a memory limit, a job waits for the write-back of its mapped stores sooner. That was not timed.
 
-**Test.** `tests/system/test_guest_mount_growth.py`, in a guest. With a read-only `/sys` it failed in its one run with cgroup v1, and passed with v2. As root it passed with both.
+**Test.** `tests/system/test_guest_mount_growth.py`, in a guest. With a read-only `/sys` and cgroup v1 it failed in 2 of 2 runs without the refill, and passed in 5 of 5 with it. Its case `read-only-sysfs-burst` is expected to fail.

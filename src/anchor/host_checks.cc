@@ -79,7 +79,10 @@ void apply_cgroup_limits(const fs::path& root, HostSettings& settings) {
     }
   }
   limits.push_back({.limit_bytes = settings.memory_limit_bytes});
-  settings.memory_limit_bytes = std::ranges::min(limits, {}, &MemoryLimit::limit_bytes).limit_bytes;
+  const MemoryLimit lowest_limit = std::ranges::min(limits, {}, &MemoryLimit::limit_bytes);
+  settings.memory_limit_bytes = lowest_limit.limit_bytes;
+  settings.memory_statistics_path = hierarchy / (is_version_1 ? "memory" : "") /
+                                    lowest_limit.cgroup.relative_path() / "memory.stat";
 }
 
 }  // namespace

@@ -20,7 +20,8 @@ struct HostSettings {
   std::uint64_t swap_limit_bytes = 0;    // Likewise for the swap space.
   std::uint64_t lock_limit_bytes = 0;    // The hard RLIMIT_MEMLOCK.
   bool has_huge_pages = false;
-  std::vector<MemoryLimit> memory_limits;  // Each of those that give memory_limit_bytes.
+  std::vector<MemoryLimit> memory_limits;        // Each of those that give memory_limit_bytes.
+  std::filesystem::path memory_statistics_path;  // The memory.stat of the lowest limit's cgroup.
 };
 
 // `root` is the directory that contains proc and sys. A missing cgroup file is no limit.

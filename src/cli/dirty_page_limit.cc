@@ -3,13 +3,13 @@
 #include <fstream>
 
 #include "anchor/host_checks.h"
+#include "mount/cgroup_usage.h"
 
 namespace ramvol {
 
 void limit_dirty_pages(const std::string& device) {
-  constexpr std::uint64_t kLimitDivisor = 8;
   const std::string path = "/sys/class/bdi/" + device + "/max_bytes";
-  const std::uint64_t max_bytes = read_host_settings().memory_limit_bytes / kLimitDivisor;
+  const std::uint64_t max_bytes = read_host_settings().memory_limit_bytes / kDirtyPageLimitDivisor;
   if (std::uint64_t current_bytes = 0;
       std::ifstream(path) >> current_bytes && current_bytes > max_bytes) {
     std::ofstream(path) << max_bytes;

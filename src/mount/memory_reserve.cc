@@ -91,11 +91,14 @@ bool MemoryReserve::is_exhausted() const { return awaited_bytes_ >= kMaxAwaitedB
 void MemoryReserve::refill_reserve(EventLoop& loop) {
   const Time now = loop.get_time();
   const auto& mounts = get_reserving_mounts();
-  if (now < next_refill_time || !file_system_.check_failure() ||
-      std::ranges::any_of(mounts, &KernelInodes::get_mapped_inode_count)) {
+  if (now < next_refill_time || !file_system_.check_failure()) {
     return;
   }
   next_refill_time = now + kRefillInterval;
+  if (std::ranges::any_of(mounts, &KernelInodes::get_mapped_inode_count) &&
+      !cgroup_usage_.can_charge(heap_bytes_ * mounts.size())) {
+    return;
+  }
   // The volatile keeps the compiler from removing the pair.
   void* volatile free_space = std::malloc(heap_bytes_ * mounts.size());
   std::free(free_space);

@@ -11,6 +11,7 @@
 
 #include "base/time.h"
 #include "fs/file_system.h"
+#include "mount/cgroup_usage.h"
 #include "mount/kernel_inodes.h"
 #include "net/event_loop.h"
 
@@ -43,6 +44,7 @@ class MemoryReserve {
  private:
   FileSystem& file_system_;
   const KernelInodes& kernel_inodes_;
+  CgroupUsage cgroup_usage_;
   std::size_t heap_bytes_;
   std::size_t unawaited_bytes_ = 0;
   std::size_t awaited_bytes_ = 0;  // Not yet acknowledged.

@@ -15,19 +15,22 @@ from test_guest_memory_cgroup import (  # noqa: F401
 
 pytestmark = requires_guest
 
-# The links take 36 MiB of the mount's heap. It refills no reserve while the file is open.
+# The links take 36 MiB of the mount's heap. The early ones precede the dirty pages.
 JOB = f"""
 import mmap, os, sys
 os.chdir(sys.argv[1])
+early_link_count, burst_link_count = map(int, sys.argv[2:])
 descriptor = os.open("file", os.O_RDWR | os.O_CREAT)
 os.ftruncate(descriptor, {FILE_BYTES})
-for index in range(6500):
+for index in range(early_link_count):
     os.symlink("x" * 4000, f"early-{{index}}")
 with mmap.mmap(descriptor, 0) as mapping:
     for offset in range(0, {FILE_BYTES}, 4096):
         mapping[offset] = 1
         if offset % 49152 == 0:
             os.symlink("x" * 4000, f"late-{{offset}}")
+        for index in range(burst_link_count if offset == 44 << 20 else 0):
+            os.symlink("x" * 4000, f"burst-{{index}}")
 os.close(descriptor)
 """
 READ_ONLY_SYSFS = [
@@ -36,17 +39,20 @@ READ_ONLY_SYSFS = [
 
 
 @pytest.mark.timeout(600)
-@pytest.mark.parametrize("prefix", [
-    pytest.param([], id="root"),
-    pytest.param(READ_ONLY_SYSFS, id="read-only-sysfs", marks=mark_known_issue(
+@pytest.mark.parametrize("prefix, link_counts", [
+    pytest.param([], (6500, 0), id="root"),
+    pytest.param(READ_ONLY_SYSFS, (6500, 0), id="read-only-sysfs"),
+    pytest.param([], (0, 6500), id="root-burst"),
+    pytest.param(READ_ONLY_SYSFS, (0, 6500), id="read-only-sysfs-burst", marks=mark_known_issue(
         "without root and a writable /sys, a mount in a full memory cgroup can block or be killed"
     )),
 ])
-def test_job_survives_the_growth_of_its_mount(limited_cluster, prefix):  # noqa: F811
+def test_job_survives_the_growth_of_its_mount(limited_cluster, prefix, link_counts):  # noqa: F811
     directory = limited_cluster.make_path("job")
     limited_cluster.command_prefix += prefix
     process, log_path = limited_cluster.spawn(
-        "run", "--async", "--volume", f"v:{directory}", "--", sys.executable, "-c", JOB, directory
+        "run", "--async", "--volume", f"v:{directory}", "--", sys.executable, "-c", JOB, directory,
+        *link_counts,
     )
     try:
         assert process.wait(timeout=400) == 0, log_path.read_text()
