@@ -16,4 +16,4 @@ is still fatal.
 
 **Cost.** Under a memory limit, a job waits for the write-back of its mapped stores sooner. That was not timed.
 
-**Test.** `tests/system/test_guest_mount_growth.py`, in a guest. With a read-only `/sys` and cgroup v1 it failed in 2 of 2 runs without the refill, and passed in 5 of 5 with it. Its case `read-only-sysfs-burst` is expected to fail.
+**Test.** `tests/system/test_guest_mount_growth.py`, in a guest. With a read-only `/sys` and cgroup v1 it failed in 2 of 2 runs without the refill, and passed in 5 of 5 with it. Its case `read-only-sysfs-burst` is expected to fail: in one run each, it failed with v2 and passed with v1.

@@ -17,3 +17,9 @@ Independent, model-run tests suspected these, and had no time to show them. The 
 `run` can exit with 0 and publish no changed clone in two cases: the copy of its layers fails, or the root gives the publication an error or no answer. Both print a warning, and set `published`
 to false in the result file. [The manual](../docs/caches.md#what-is-published) lists both, because a cache that cannot be saved should not fail a build that succeeded. The README's example
 promised more, and was corrected.
+
+## A test that failed once on an overloaded machine
+
+That was `test_lapsed_or_killed_run_neither_seals_nor_deletes_under_a_successor`. It passed 48 of 48 runs on one CPU, eight at a time and most beside 24 busy loops.
+It fails if all daemons stall for 4 s while the ttl of a `--rm` volume runs (3 of 3), and not after 2 s. Such a stall is an outage, which [restarts the ttl](bug-outage-ends-ttl.md) on purpose, so the
+successor's `--wait 30s` ends first. This fits the failure, whose output was not available. The test is unchanged.

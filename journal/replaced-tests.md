@@ -7,6 +7,7 @@ A reader who wrote none of them read each change that removed or replaced lines 
 | Test | Finding | Action |
 |---|---|---|
 | The history checker on a full volume | Takeovers, readers and writers with reserved space were checked again. But a writer without reserved space could still return any error at any time | Now such an error counts unless the mount has failed, which means that no later write succeeds. See `PermitsOtherErrorsOnFullVolumeOnlyIfTheMountHasFailed` |
+| `test_lapsed_or_killed_run_neither_seals_nor_deletes_under_a_successor` | Its text is unchanged, but the successor of an `--rm` run now gets a new volume, which the lapsed run could not delete anyway | `test_lapsed_run_does_not_delete_its_volume_under_the_holder_of_a_token` restores the case |
 
 ## Changed with the product
 

@@ -76,6 +76,18 @@ def test_lapsed_or_killed_run_neither_seals_nor_deletes_under_a_successor(cluste
     assert not cluster.get_volume_info("sealed")["sealed"]
 
 
+def test_lapsed_run_does_not_delete_its_volume_under_the_holder_of_a_token(cluster, tmp_path):
+    job = start_job(cluster, tmp_path / "first", "job", "--rm")
+    volume_id = cluster.get_volume_info("job")["volume_id"]
+    with pause_processes([job]):
+        successor = start_job(cluster.use_token("job"), tmp_path / "second", "job", "--wait", "30s")
+    job.stdin.close()
+    assert job.wait(30) == EXIT_CODES["expired"]
+    assert cluster.get_volume_info("job")["volume_id"] == volume_id
+    successor.stdin.close()
+    assert successor.wait(30) == 0
+
+
 def test_seal_and_rm_refuse_bad_input_before_the_command(cluster, tmp_path):
     for options in (["--seal", "--rm"], ["--rm", "--ttl", "1h"]):
         result = run_script(cluster, tmp_path, "true", *options, check=False)
