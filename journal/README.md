@@ -136,6 +136,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`umount` right after `close` ended the mount with `unknown_outcome`](bug-false-unknown-outcome-after-umount.md)
 - [The history checker excused more than is promised](bug-history-checker-exemptions.md)
 - [Punching a hole failed with `EINTR`, or never returned](bug-hole-punch-failed-or-hung.md)
+- [A stalled handshake made an idle root leader report an overload](bug-idle-handshake-reports-overload.md)
 - [`ramvol run` exited with `no_quorum` although no call had failed](bug-idle-reader-failed-job.md)
 - [inotify reported a name of 256 bytes](bug-inotify-reported-private-name.md)
 - [Signals missed a job's processes, and dead mounts stayed](bug-job-signals.md)

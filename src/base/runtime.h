@@ -113,6 +113,10 @@ class Runtime {
   // in their handshakes, returns a fixed time shortly after that call, and otherwise Time{}.
   virtual Time get_backlog_deadline() = 0;
 
+  // Whether a handshake is pending, and this iteration had input from a listener, a handshake or
+  // the control plane. A handshake that waits for its peer is no backlog by itself.
+  virtual bool has_handshake_backlog() { return false; }
+
   // `observer` may be null.
   virtual void set_payload_observer(PayloadObserver* observer) = 0;
 

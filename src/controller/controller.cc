@@ -88,7 +88,7 @@ Time Controller::poll() {
   }
   parts_->membership.advance_clock();
   state_.advance_ttl_clock(context_.runtime.get_time());
-  const bool has_handshakes = context_.runtime.get_backlog_deadline() != Time{};
+  const bool has_handshakes = context_.runtime.has_handshake_backlog();
   context_.overload.record_backlog(
       has_handshakes || context_.open_requests.size() >= ControlTuning::kMinVolumeRequestWindow,
       context_.runtime.get_time());

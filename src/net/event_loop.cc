@@ -172,6 +172,8 @@ void EventLoop::set_accept_handler(ConnectionHandler& handler) {
 
 Time EventLoop::get_backlog_deadline() { return transport_->get_backlog_deadline(); }
 
+bool EventLoop::has_handshake_backlog() { return transport_->has_handshake_backlog(); }
+
 void EventLoop::set_payload_observer(PayloadObserver* observer) {
   transport_->set_payload_observer(observer);
 }

@@ -79,6 +79,7 @@ class EventLoop final : public Runtime {
   void request_poll() override;
   void set_accept_handler(ConnectionHandler& handler) override;
   Time get_backlog_deadline() override;
+  bool has_handshake_backlog() override;
   void set_payload_observer(PayloadObserver* observer) override;
   ConnectionId connect(const Address& address, ConnectionHandler& handler) override;
   void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,

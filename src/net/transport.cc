@@ -335,8 +335,10 @@ void Transport::admit_connection(Connection& connection) {
 
 void Transport::handle_event(EventKey key, std::uint32_t events) {
   if (key.source == EventSource::kListener) {
+    has_background_input_ = true;
     accept_connections(listeners_[key.id]);
   } else if (key.source == EventSource::kBackground) {
+    has_background_input_ = true;
     handle_background_events(*background_epolls_[key.id]);
   } else {
     handle_connection_event(key, events);
@@ -351,6 +353,8 @@ void Transport::handle_connection_event(EventKey key, std::uint32_t events) {
 }
 
 void Transport::finish_events() {
+  has_handshake_backlog_ =
+      std::exchange(has_background_input_, false) && admission_.has_pending_handshake();
   if (maintenance_time_ != kNever) {
     if (const Time now = read_boot_clock(); now >= maintenance_time_) {
       run_maintenance(now);

@@ -25,6 +25,7 @@ class Transport {
   [[nodiscard]] Time get_backlog_deadline() const {
     return admission_.has_pending_handshake() ? backlog_deadline_ : Time{};
   }
+  [[nodiscard]] bool has_handshake_backlog() const { return has_handshake_backlog_; }
   void set_payload_observer(PayloadObserver* observer) { context_.payload_observer = observer; }
 
   ConnectionId connect(const Address& address, ConnectionHandler& handler);
@@ -107,6 +108,8 @@ class Transport {
   std::array<std::optional<Epoll>, 2> background_epolls_;
   ConnectionHandler* accept_handler_ = nullptr;
   Time backlog_deadline_{};
+  bool has_background_input_ = false;  // Since finish_events().
+  bool has_handshake_backlog_ = false;
   bool is_accept_paused_ = false;
   Admission admission_;
   OutputBudget output_budget_;
