@@ -7,8 +7,3 @@ The kernel discards all attributes during an extending write, so the eviction ga
 further writes, and the kernel gets the largest size in place of one more byte.
 
 Test: `test_ended_writer_serves_no_page_although_an_append_was_waiting`.
-
-## Still open: a reply that a pause delays
-
-The kernel counts a timeout from the reply's arrival. A mount that is paused just before a reply therefore has that answer cached after its lapse, until it runs again or for 9 s. The
-default mode caches nothing. Test: `test_lapsed_writer_caches_no_reply_that_a_pause_has_delayed`, which is expected to fail.

@@ -68,7 +68,7 @@ void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mo
 void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
   request.get_file_system().link_inode(request.get_caller(), inode_id, {parent_id, name},
-                                       request.make_callback(&FuseRequest::reply_linked_entry));
+                                       request.make_callback(&FuseRequest::reply_entry));
 }
 
 // The kernel decrements its link count after the reply. If it had accepted the new count by then,

@@ -61,12 +61,13 @@ void reply_capability_length(const FuseRequest& request, InodeId inode_id) {
   MountState& mount = request.get_mount();
   const Inode* inode = mount.file_system->get_tree().find_inode(inode_id);
   mount.kernel_inodes.get_inode(inode_id).has_last_page_write_back = false;
+  const bool is_strict = mount.options.mode == WriterMode::kStrict;
   const bool is_repeated = mount.capability_query_thread_ids.erase(request.get_thread_id()) > 0;
   if (inode == nullptr || inode->extended_attributes.find_value(kCapabilityName) != nullptr ||
       !mount.file_system->check_failure() ||
-      (mount.cache == KernelCache::kEntries && (is_repeated || request.get_thread_id() == 0))) {
+      (is_strict && (is_repeated || request.get_thread_id() == 0))) {
     reply_attribute(request, inode_id, std::string(kCapabilityName), /*capacity=*/0);
-  } else if (mount.cache == KernelCache::kEntries) {
+  } else if (is_strict) {
     if (mount.capability_query_thread_ids.size() == kMaxThreadCount) {
       mount.capability_query_thread_ids.clear();  // Of calls that failed before their change.
     }

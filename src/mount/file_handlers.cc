@@ -20,7 +20,7 @@ void handle_init(void* user_data, fuse_conn_info* connection) {
   const MountState& mount = FuseSession::get_context<MountState>(user_data);
   unsigned int capabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA |
                               FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_EXPORT_SUPPORT;
-  capabilities |= mount.is_everything_cached() ? FUSE_CAP_READDIRPLUS : 0;
+  capabilities |= mount.cache == KernelCache::kAllForever ? FUSE_CAP_READDIRPLUS : 0;
   // The target of a symbolic link never changes.
   capabilities |= mount.cache != KernelCache::kNothing ? FUSE_CAP_CACHE_SYMLINKS : 0;
   connection->want = connection->capable & capabilities;
@@ -76,11 +76,7 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
     reply();
     return;
   }
-  mount.file_probes->run_between_drops(inode_id, [=, &mount] {
-    mount.time_pusher&& mount.time_pusher->is_push_due(inode_id)
-        ? mount.time_pusher->push_time(inode_id, reply)
-        : reply();
-  });
+  mount.file_probes->run_between_drops(inode_id, reply);
 }
 
 // Also opens directories. The kernel's permission check has just confirmed the attachment.
@@ -102,9 +98,6 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   }
   mount.kernel_inodes.add_open_file(inode_id, file_info->flags,
                                     mount.session->get_withdrawal_count());
-  if (request.count_reported_pages(*status) != status->page_count) {
-    mount.session->invalidate_attributes(inode_id);
-  }
   request.reply_open_file(inode_id, file_info->flags);
 }
 
@@ -114,9 +107,6 @@ void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
   mount.kernel_inodes.remove_open_file(inode_id, file_info->flags);
   if ((file_info->flags & O_ACCMODE) != O_RDONLY) {
     revert_killed_writes_at_release(mount, inode_id);
-    if (mount.time_pusher) {
-      mount.time_pusher->record_use(inode_id);
-    }
   }
   request.reply_error(0);
 }

@@ -10,8 +10,6 @@
 namespace ramvol {
 namespace {
 
-// Covers the rounding of kernel timeouts and the delay until the kernel receives the reply.
-constexpr Duration kDeadlineMargin = 500ms;
 // stdio and Python size their buffers by this.
 constexpr std::size_t kPreferredTransferBytes = 64 * kKiB;
 constexpr Duration kUnlimitedCacheTimeout = 24h * 365;
@@ -55,29 +53,8 @@ double FuseRequest::get_entry_timeout() const {
   return get_mount().cache == KernelCache::kNothing ? 0 : to_seconds(kUnlimitedCacheTimeout);
 }
 
-double FuseRequest::get_attribute_timeout(const FileStatus& status) const {
-  MountState& mount = get_mount();
-  if (mount.cache == KernelCache::kAllForever) {
-    return to_seconds(kUnlimitedCacheTimeout);
-  }
-  // The creator's next FUSE_GETATTR must be that of its open(), and of no later call.
-  if (mount.kernel_inodes.get_inode(status.inode_id).creating_thread_id != 0) {
-    return 0;
-  }
-  return mount.cache == KernelCache::kAllUntilDeadline && !mount.refuses_reads &&
-                 count_reported_pages(status) == status.page_count
-             ? std::max(0.0, to_seconds(mount.volume->get_remaining_time() - kDeadlineMargin))
-             : 0;
-}
-
-// A write-back takes no lock of the inode, so it can change the times before the kernel applies
-// this reply.
-double FuseRequest::get_changed_attribute_timeout(const FileStatus& status) const {
-  const FileResult<FileStatus> latest = get_file_system().get_known_status(status.inode_id);
-  return latest && static_cast<const InodeAttributes&>(*latest) == status &&
-                 !get_mount().kernel_inodes.get_inode(status.inode_id).is_mapped()
-             ? get_attribute_timeout(status)
-             : 0;
+double FuseRequest::get_attribute_timeout() const {
+  return get_mount().cache == KernelCache::kAllForever ? to_seconds(kUnlimitedCacheTimeout) : 0;
 }
 
 // A read or a write names its open file.
@@ -105,23 +82,23 @@ void FuseRequest::reply_error(int error) const {
 
 void FuseRequest::reply_status(const FileStatus& status) const {
   protect_pages(get_mount(), status);
-  send_status(status, get_attribute_timeout(status));
+  send_status(status);
 }
 
 void FuseRequest::reply_changed_status(const FileStatus& status) const {
   record_applied_status(get_mount(), status, get_thread_id());
-  send_status(status, get_changed_attribute_timeout(status));
+  send_status(status);
 }
 
-void FuseRequest::send_status(const FileStatus& status, double timeout) const {
+void FuseRequest::send_status(const FileStatus& status) const {
   const struct stat attributes = make_stat(status);
-  fuse_reply_attr(request_, &attributes, timeout);
+  fuse_reply_attr(request_, &attributes, get_attribute_timeout());
 }
 
 fuse_entry_param FuseRequest::make_entry(const FileStatus& status) const {
   return {.ino = status.inode_id,
           .attr = make_stat(status),
-          .attr_timeout = get_attribute_timeout(status),
+          .attr_timeout = get_attribute_timeout(),
           .entry_timeout = get_entry_timeout()};
 }
 
@@ -129,14 +106,6 @@ void FuseRequest::reply_entry(const FileStatus& status) const {
   get_mount().kernel_inodes.add_reference(status);
   protect_pages(get_mount(), status);
   send_entry(status);
-}
-
-void FuseRequest::reply_linked_entry(const FileStatus& status) const {
-  get_mount().kernel_inodes.add_reference(status);
-  protect_pages(get_mount(), status);
-  fuse_entry_param entry = make_entry(status);
-  entry.attr_timeout = get_changed_attribute_timeout(status);
-  fuse_reply_entry(request_, &entry);
 }
 
 void FuseRequest::send_entry(const FileStatus& status, bool keeps_name) const {

@@ -21,7 +21,6 @@
 #include "mount/memory_reserve.h"
 #include "mount/refused_writes.h"
 #include "mount/size_limiter.h"
-#include "mount/time_pusher.h"
 #include "mount/write_back_barrier.h"
 
 namespace ramvol {
@@ -42,17 +41,12 @@ enum class KernelCache : std::uint8_t {
   kNothing,
   // Names and pages, since every change passes through the writer's kernel. It never caches
   // attributes, and asks for them to check a permission, so before it uses any name or page. That
-  // request confirms the attachment.
+  // request checks the attachment. A timeout could not, because it starts when the reply arrives.
   kEntries,
-  kAllUntilDeadline,  // Every WriterMode but kStrict.
-  kAllForever,        // A sealed volume.
+  kAllForever,  // A sealed volume.
 };
 
 struct MountState {
-  [[nodiscard]] bool is_everything_cached() const {
-    return cache == KernelCache::kAllUntilDeadline || cache == KernelCache::kAllForever;
-  }
-
   MountOptions options;
   KernelCache cache = KernelCache::kNothing;
   std::shared_ptr<VolumeIo> volume;
@@ -66,7 +60,6 @@ struct MountState {
   absl::flat_hash_set<pid_t> capability_query_thread_ids;
   // By mapped inode, the threads that have sent a write() since they last closed it.
   absl::flat_hash_map<InodeId, absl::flat_hash_set<pid_t>> writing_thread_ids;
-  std::optional<TimePusher> time_pusher;  // Only with KernelCache::kAllUntilDeadline.
   std::optional<MemoryReserve> memory_reserve;
   std::unique_ptr<Prefetcher> prefetcher;
   std::optional<ConfirmationTracker> confirmations;  // If the queries of the mount need any.
@@ -132,7 +125,6 @@ class FuseRequest {
   void reply_status(const FileStatus& status) const;
   void reply_changed_status(const FileStatus& status) const;  // For FUSE_SETATTR.
   void reply_entry(const FileStatus& status) const;
-  void reply_linked_entry(const FileStatus& status) const;  // For FUSE_LINK.
   // Like reply_entry(), for a caller that counts the reference itself. With `keeps_name` the
   // kernel does not look up the name again.
   void send_entry(const FileStatus& status, bool keeps_name = false) const;
@@ -147,10 +139,8 @@ class FuseRequest {
  private:
   // These return seconds.
   [[nodiscard]] double get_entry_timeout() const;
-  [[nodiscard]] double get_attribute_timeout(const FileStatus& status) const;
-  // For the replies whose attributes the kernel never discards.
-  [[nodiscard]] double get_changed_attribute_timeout(const FileStatus& status) const;
-  void send_status(const FileStatus& status, double timeout) const;
+  [[nodiscard]] double get_attribute_timeout() const;
+  void send_status(const FileStatus& status) const;
   [[nodiscard]] fuse_entry_param make_entry(const FileStatus& status) const;
   [[nodiscard]] fuse_file_info open_file(int open_flags) const;
 

@@ -39,7 +39,6 @@ struct KernelInode {
   bool is_modified = false;
   // The receiver of the last reply to FUSE_SETATTR, unless the time has changed since.
   pid_t applying_thread_id = 0;
-  std::uint32_t discarded_reply_count = 0;  // Since the last change of the data, or push.
   // It has read the file since the last change of the data. Only an estimate.
   bool has_pages = false;
   // The size that the last extension asked for, or 0 once that call is known to have returned.

@@ -17,12 +17,11 @@ constexpr int kMaxRequestsPerDrain = 1 << 17;
 // A reply can release a later write-back of the same page, and that one the release of its file.
 constexpr int kDrainCount = 3;
 
-KernelCache select_kernel_cache(const MountOptions& options, const FileSystem& file_system) {
+KernelCache select_kernel_cache(const FileSystem& file_system) {
   if (!file_system.is_writer()) {
     return file_system.is_sealed() ? KernelCache::kAllForever : KernelCache::kNothing;
   }
-  return options.mode == WriterMode::kStrict ? KernelCache::kEntries
-                                             : KernelCache::kAllUntilDeadline;
+  return KernelCache::kEntries;
 }
 
 }  // namespace
@@ -80,13 +79,13 @@ Result<void> Mount::start() {
       [this](Callback<void> callback) { state_.file_system->load_metadata(std::move(callback)); }));
 
   state_.prefetcher = std::make_unique<Prefetcher>(*state_.file_system, prefetch_bytes_);
-  state_.cache = select_kernel_cache(state_.options, *state_.file_system);
+  state_.cache = select_kernel_cache(*state_.file_system);
   fuse_lowlevel_ops operations{};
   add_entry_handlers(operations);
   add_extended_attribute_handlers(operations);
   add_file_handlers(operations, state_);
   add_write_handlers(operations, state_);
-  const bool needs_updater = !state_.file_system->is_writer() && !state_.is_everything_cached();
+  const bool needs_updater = state_.cache == KernelCache::kNothing;
   if (needs_updater) {
     add_reader_handlers(operations);
   }
@@ -137,9 +136,6 @@ Result<void> Mount::start() {
         *state_.session, state_.kernel_inodes, *state_.file_probes);
     state_.session->set_request_filter(*state_.write_back_barrier);
   }
-  if (state_.cache == KernelCache::kAllUntilDeadline) {
-    state_.time_pusher.emplace(loop_, state_);
-  }
   loop_.add_poller(*this);
   is_serving_ = true;
   return {};
@@ -178,7 +174,6 @@ Time Mount::poll() {
   return std::min({state_.probes ? state_.probes->poll() : kNever,
                    state_.file_probes ? state_.file_probes->poll() : kNever,
                    state_.write_back_barrier ? state_.write_back_barrier->poll() : kNever,
-                   state_.time_pusher ? state_.time_pusher->poll() : kNever,
                    state_.file_system->poll(),
                    state_.inode_updater ? state_.inode_updater->poll() : kNever,
                    state_.confirmations ? state_.confirmations->poll() : kNever});
@@ -196,17 +191,7 @@ void Mount::report_errors() {
   }
   const Error& error = failure ? *read_error : failure.error();
   if (std::exchange(reported_code_, error.code) != error.code) {
-    // The attachment may have ended before its deadline, or a pause may have extended a timeout.
-    expire_attributes();
     error_handler_(error);
-  }
-}
-
-void Mount::expire_attributes() {
-  if (state_.cache == KernelCache::kAllUntilDeadline && !is_unmounted()) {
-    for (const InodeId inode_id : state_.kernel_inodes.list_inode_ids()) {
-      state_.session->invalidate_attributes(inode_id);
-    }
   }
 }
 
@@ -274,7 +259,6 @@ Result<void> Mount::unmount_directory() {
   }
   is_queue_paused_ = false;
   const Result<void> result = drain_requests();
-  expire_attributes();  // The release ends the attachment before its deadline.
   // A failed write-back has its own cause, and a released file has no dirty page.
   return !result || state_.kernel_inodes.get_mapped_inode_count() == 0 ? result : mapping_result;
 }

@@ -50,8 +50,6 @@ class Mount : private Poller {
   void handle_request();
   void poll_memory_reserve();
   void report_errors();
-  // Makes the kernel ask before it uses any of its caches.
-  void expire_attributes();
   Result<void> unmount_directory();
   void release_resources();
   // Makes the kernel queue its dirty pages.

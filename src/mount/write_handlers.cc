@@ -39,7 +39,6 @@ void record_modification(const FuseRequest& request, InodeId inode_id, std::uint
   MountState& mount = request.get_mount();
   KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
   inode.has_pages = false;
-  inode.discarded_reply_count = 0;
   if (const Inode* stored = mount.file_system->get_tree().find_inode(inode_id);
       stored != nullptr && end > stored->attributes.size) {
     inode.extended_size = end;
@@ -107,12 +106,10 @@ void complete_write(const FuseRequest& request, const Caller& caller, const Exte
   });
 }
 
-// The kernel may be about to apply a reply with the previous times.
 void handle_write_back(const FuseRequest& request, const Extent& range, Bytes data) {
   MountState& mount = request.get_mount();  // A reply frees the request.
   const InodeId inode_id = range.stream_id;
   record_modification(request, inode_id);
-  mount.session->invalidate_attributes(inode_id);
   if (mount.append_guard) {
     data = mount.append_guard->apply_append(inode_id, range.offset, data);
   }

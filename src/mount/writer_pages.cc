@@ -17,10 +17,6 @@ void protect_pages(MountState& mount, const FileStatus& status) {
   }
   if (inode.is_modified) {
     mount.session->invalidate_attributes(status.inode_id);
-    ++inode.discarded_reply_count;
-    if (mount.time_pusher) {
-      mount.time_pusher->record_use(status.inode_id);
-    }
   }
 }
 

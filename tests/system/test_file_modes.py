@@ -10,7 +10,6 @@ import pytest
 
 from harness.files import MIB, assert_errno, describe_tree
 from harness.processes import pause_processes
-from harness.waiting import wait_until
 
 
 def count_resident_pages(descriptor):
@@ -65,25 +64,23 @@ def test_async_waits_only_for_fsync(cluster, writer, reader):
 
 
 @pytest.mark.parametrize("mount_options", [("--async",)])
-def test_listing_and_open_fill_the_caches_of_the_kernel(writer):
-    path, contents = writer.path / "file", os.urandom(5000)
-    with open(writer.path / "temporary", "wb", buffering=0) as output:
-        output.write(contents)
-        # Gives the kernel the new modification time, which the mount would push at a later moment.
-        os.utime(output.fileno())
-        (writer.path / "temporary").rename(path)  # Invalidates the attributes again.
-    (writer.path / "link").symlink_to("file")
-    os.readlink(writer.path / "link")
-    os.listdir(writer.path)
-    descriptor = os.open(path, os.O_RDONLY)  # open() would ask for the attributes itself.
-    with ThreadPoolExecutor(1) as executor:
+def test_kernel_answers_no_query_without_the_mount(writer):
+    """An answer from the kernel's cache could outlive the attachment."""
+    path = writer.path / "file"
+    path.write_bytes(b"data")
+    os.utime(path)  # Gives the kernel the new modification time.
+    with open(path, "rb") as file, ThreadPoolExecutor(4) as executor:
+        calls = [
+            lambda: os.pread(file.fileno(), 4, 0),
+            lambda: os.fstat(file.fileno()),
+            path.stat,
+            (writer.path / "missing").exists,
+        ]
+        expected = [call() for call in calls]
         with pause_processes(writer.get_processes()):
-            future = executor.submit(
-                lambda: (os.read(descriptor, MIB), (writer.path / "link").stat().st_size)
-            )
-            assert wait([future], timeout=3).done
-        assert future.result() == (contents, 5000)
-    os.close(descriptor)
+            futures = [executor.submit(call) for call in calls]
+            assert not wait(futures, timeout=0.3).done
+        assert [future.result() for future in futures] == expected
 
 
 @pytest.mark.parametrize("mount_options", [("--lease-reads",)])
@@ -110,15 +107,6 @@ def test_kernel_answers_nothing_after_the_attachment_is_released(writer):
 def test_kernel_keeps_the_pages_of_a_written_file(writer, closes_file, size):
     """A thread that drops them could be preempted, and then drop the page of a later write."""
     path, contents = writer.path / "file", os.urandom(size)
-
-    def is_read_by_kernel():
-        os.fstat(descriptor)
-        with ThreadPoolExecutor(1) as executor, pause_processes(writer.get_processes()):
-            future = executor.submit(os.pread, descriptor, size, 0)
-            is_done = bool(wait([future], timeout=0.1).done)
-        assert future.result() == contents
-        return is_done
-
     descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
     os.utime(descriptor, (1, 1))
     os.write(descriptor, contents)
@@ -127,6 +115,6 @@ def test_kernel_keeps_the_pages_of_a_written_file(writer, closes_file, size):
         descriptor = os.open(path, os.O_RDONLY)
     statuses = {os.fstat(descriptor) for _ in range(20)}
     assert count_resident_pages(descriptor) == size // mmap.PAGESIZE
-    wait_until(is_read_by_kernel, "the kernel cached the attributes")
+    assert os.pread(descriptor, size, 0) == contents
     assert statuses == {os.fstat(descriptor)}
     os.close(descriptor)

@@ -73,7 +73,6 @@ def test_writer_sees_all_or_nothing_of_a_write(writer):
                 assert data[0] == data[-1]
 
 
-@mark_known_issue("stat can return a file's previous times while the kernel refreshes them")
 @asynchronous
 def test_stat_never_returns_the_time_before_a_write(writer):
     path = writer.path / "file"
@@ -119,7 +118,6 @@ def run_until_fuse_reply(pid):
                 return
 
 
-@mark_known_issue("an answer that a pause has delayed stays cached on a lapsed writer")
 @pytest.mark.long_fault
 @requires_root
 @asynchronous
