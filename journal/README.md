@@ -123,6 +123,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A BPF filter lets a later call reuse a confirmation](bug-confirmation-reused-under-bpf-filter.md)
 - [The connectors hid, delayed or invented errors](bug-connector-errors.md)
 - [`ramvol_node_daemon_starts_total` fell to 0 after a root failover](bug-daemon-start-counter-falls.md)
+- [Outside the default mode, the writer's kernel gave old answers from its cache](bug-delayed-reply-was-cached.md)
 - [A root request took effect after its command had ended](bug-delayed-root-request.md)
 - [A seal or a grant was applied after its call had returned](bug-delayed-seal-and-grant.md)
 - [`sendfile` of a deleted file gave `SIGBUS` in other files](bug-deleted-file-failed-other-reads.md)
@@ -141,7 +142,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [inotify reported a name of 256 bytes](bug-inotify-reported-private-name.md)
 - [Signals missed a job's processes, and dead mounts stayed](bug-job-signals.md)
 - [A burst of job starts made a busy root leader fail jobs](bug-job-starts-overload-the-root.md)
-- [Open: a killed write can erase the stores in its page](bug-killed-write-erases-stores.md)
+- [A killed write erased the stores in its page](bug-killed-write-erases-stores.md)
 - [The write of a killed process stayed readable, and was never saved](bug-killed-write-stayed-cached.md)
 - [An attach failed after 14 to 16 s](bug-late-attach-error.md)
 - [Timeouts came late after faults](bug-late-timeouts.md)
@@ -205,4 +206,4 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A second cluster issued the volume ids of the first](bug-volume-ids-repeat-in-a-new-cluster.md)
 - [A swap of voters lost a volume with two live voters](bug-voter-swap.md)
 - [`--wait` failed without a fault](bug-wait-fails-without-fault.md)
-- [A killed write stays readable if no exiting process closes its file](bug-write-killed-without-close.md)
+- [A killed write stayed readable if no exiting process closed its file](bug-write-killed-without-close.md)

@@ -5,17 +5,30 @@ and the volume lacked them after exit code 0.
 
 The kernel copies the bytes into its pages, and withdraws the request if a fatal signal arrives before the mount has read it.
 
-Requests are numbered as they are queued, so a missing number is a withdrawn request (`mount/withdrawal_counter.h`). After one, the next `FUSE_FLUSH` of each file
-that was writable waits until a probe has taken the inode's lock and another has dropped its pages (`mount/killed_writes.cc`). A dying process closes its files before it releases
+Requests are numbered as they are queued, so a missing number is a withdrawn request (`mount/withdrawal_counter.h`). Nothing says whose it was: the request that precedes a write can be withdrawn too.
+So each file that was writable is repaired under its inode's lock, and its next `read`, `fsync` or `close` waits for that (`mount/killed_writes.cc`). A dying process closes its files before it releases
 its locks, and before `wait` returns. `--async` therefore handles `FUSE_FLUSH` too, which costs one local request for each written file.
 
-A drop loses the bytes that a direct read is putting into a mapping of that file, so dropping at every exit would trade one loss for another. A mapped file is dropped only
-after a withdrawal, and only if the closing thread exits by a signal, or a thread that wrote to the file has exited too. The first version dropped it for any exiting thread, and
-an independent, model-run test then lost such reads beside an unrelated SIGTERM (`test_mapped_pages_survive_an_unrelated_kill`).
+## The first fix lost direct reads
 
-## Still open
+It dropped the pages of a mapped file if /proc suggested that the closing process had been killed. A direct read goes on to fill the pages that it has pinned, also after their drop, so
+an independent, model-run test lost such reads into a mapping.
 
-- Such a read is still lost if a process with that file open is killed, or one that wrote to it exits, after any withdrawal. The second case of that test is expected to fail.
-- If a thread's first write to a mapped file is killed by the exit of another thread, or /proc does not show the killed thread, the bytes stay cached until the last `O_RDWR` file is released.
+Only a file that is not mapped is dropped now. The cached pages of any other are compared with the volume (`mount/page_reconciler.cc`):
 
-Tests: `test_write_that_is_killed_in_the_queue_leaves_no_bytes`, whose unmapped case passes on 0.2.0 with Linux 7.3.0, and `test_read_into_a_mapping_is_saved` as a guard.
+| Pages that differ | Action | A killed write is then |
+|---|---|---|
+| None is mapped, dirty or pinned | `POSIX_FADV_DONTNEED` evicts them | Not applied |
+| Otherwise | The cached bytes are written to the volume, as one change | Applied |
+| That write does not fit, or they are beyond the end of the file | They are dropped, like those of a [refused write](bug-refused-write-stayed-cached.md) | Not applied |
+
+The first two are also harmless for a store or a direct read, so the mount need not know the cause of a difference. After each withdrawal, such a file's cached pages are read from the volume once.
+
+## Limits
+
+- A killed write can be saved in part if it overlaps a dirty page, or if it starts in mapped pages and ends beyond the cached ones. The rest of its bytes, or the old ones, no longer exist.
+- A direct read into the very page in which a killed append begins is lost with that page.
+- On Linux 6.1 and 6.12, a page that the killed write itself created, and that was mapped before the signal, shows its bytes in that mapping until it is read.
+- Without root, the probe cannot open a file that its owner may not read. That file is repaired once it is no longer mapped.
+
+Tests: `test_write_that_is_killed_in_the_queue_leaves_no_bytes` and `tests/system/test_file_killed_calls.py`.

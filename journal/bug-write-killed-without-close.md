@@ -1,12 +1,11 @@
-# A killed write stays readable if no exiting process closes its file
+# A killed write stayed readable if no exiting process closed its file
 
 **Found by** the history checker, when the recorder killed children that shared its descriptor table (`CLONE_FILES`).
 
-**Symptom.** A thread is killed in `pwrite` to a mapped file, by the `execve` of another thread or as such a child. After `fsync` the writer reads its bytes, and a reader does not.
+**Symptom.** A thread was killed in `pwrite` to a mapped file, by the `execve` of another thread or as such a child. After `fsync` the writer read its bytes, and a reader did not.
 
-**Cause.** The pages of a [withdrawn write](bug-killed-write-stayed-cached.md) to a mapped file are dropped only at the `FUSE_FLUSH` of an exiting thread. These threads send none.
-After `execve` the bytes go once the new program is killed.
+**Cause.** The pages of a mapped file were dropped only at the `FUSE_FLUSH` of an exiting thread. These threads send none.
 
-**Open.** No fix was tried. `FUSE_FSYNC` could drop the pages too, but a drop loses the bytes that a direct read is putting into a mapping of that file.
+**Fix.** The [repair](bug-killed-write-stayed-cached.md) no longer depends on who closes the file, and `read` and `fsync` wait for it too.
 
-**Test.** `test_write_that_execve_kills_leaves_no_bytes` in `tests/system/test_file_killed_threads.py`, whose case with a live process is expected to fail.
+**Tests.** `test_write_that_execve_kills_leaves_no_bytes` and `test_every_view_has_all_or_nothing_of_a_killed_write`.

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "mount/fuse_request.h"
-#include "mount/killed_writes.h"
 #include "mount/writer_pages.h"
 
 namespace ramvol {
@@ -76,12 +75,16 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
     reply();
     return;
   }
-  mount.file_probes->run_between_drops(inode_id, reply);
+  const auto schedule_reply = [=, &mount] {
+    mount.file_probes->run_between_drops(inode_id, reply);
+  };
+  // A read() names its file, and so does an lseek(), which holds the inode's lock.
+  file_info != nullptr ? mount.killed_writes->repair_file_unless_locked(inode_id, schedule_reply)
+                       : schedule_reply();
 }
 
 // Also opens directories. The kernel's permission check has just confirmed the attachment.
-void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
-  const FuseRequest request(handle);
+void open_inode(const FuseRequest& request, InodeId inode_id, int open_flags) {
   MountState& mount = request.get_mount();
   const Result<void> state = mount.file_system->check_failure();
   const FileResult<FileStatus> status = mount.file_system->get_known_status(inode_id);
@@ -93,12 +96,20 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
     request.reply_error(ENOTCONN);
     return;
   }
-  if ((file_info->flags & (O_ACCMODE | O_DIRECT)) == O_RDONLY) {
+  if ((open_flags & (O_ACCMODE | O_DIRECT)) == O_RDONLY) {
     store_pages(mount, *status);
   }
-  mount.kernel_inodes.add_open_file(inode_id, file_info->flags,
-                                    mount.session->get_withdrawal_count());
-  request.reply_open_file(inode_id, file_info->flags);
+  mount.kernel_inodes.add_open_file(inode_id, open_flags, mount.session->get_withdrawal_count());
+  request.reply_open_file(inode_id, open_flags);
+}
+
+void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  const auto reply = [=, flags = file_info->flags] { open_inode(request, inode_id, flags); };
+  KilledWrites* killed_writes = request.get_mount().killed_writes.get();
+  killed_writes != nullptr && (file_info->flags & O_ACCMODE) == O_RDWR
+      ? killed_writes->await_drop(inode_id, reply)
+      : reply();
 }
 
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
@@ -106,23 +117,62 @@ void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
   MountState& mount = request.get_mount();
   mount.kernel_inodes.remove_open_file(inode_id, file_info->flags);
   if ((file_info->flags & O_ACCMODE) != O_RDONLY) {
-    revert_killed_writes_at_release(mount, inode_id);
+    mount.killed_writes->record_release(inode_id);
   }
   request.reply_error(0);
 }
 
+void reply_with_data(const FuseRequest& request, const Extent& range, std::uint64_t read_id) {
+  MountState& mount = request.get_mount();
+  mount.prefetcher->read_file(range.stream_id, range.offset, range.length,
+                              [=, &mount](const FileResult<Bytes>& data) {
+                                request.make_callback (&FuseRequest::reply_data)(data);
+                                mount.active_reads.end_read(read_id);
+                              });
+}
+
+void fill_writer_pages(const FuseRequest& request, const Extent& range, std::uint64_t read_id) {
+  MountState& mount = request.get_mount();
+  const InodeId inode_id = range.stream_id;
+  const auto reply = [=, &mount](bool is_dirty) {
+    PageReconciler* reconciler = mount.killed_writes->find_reconciler(inode_id);
+    if (is_dirty) {
+      if (reconciler != nullptr) {
+        reconciler->record_dirty_page(range.offset);
+      }
+      request.reply_error(EINTR);
+      mount.active_reads.end_read(read_id);
+    } else if (reconciler != nullptr) {
+      reconciler->schedule_read(range, [=] { reply_with_data(request, range, read_id); });
+    } else {
+      reply_with_data(request, range, read_id);
+    }
+  };
+  KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+  inode.add_filled_pages(range);
+  if (std::cmp_less_equal(range.length, getpagesize()) && inode.is_mapped() &&
+      mount.killed_writes->needs_repair(inode_id)) {
+    mount.dirty_page_guard->check_page(inode_id, range.offset, reply);
+    mount.killed_writes->repair_file(inode_id, [] {});  // Ends the need for these checks.
+  } else {
+    reply(/*is_dirty=*/false);
+  }
+}
+
 // A read() has just asked for the attributes. A page fault relies on the deadline, like a page that
-// is already cached.
+// is already cached. Only a direct read has a lock owner.
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off_t offset,
-                 fuse_file_info* /*file_info*/) {
+                 fuse_file_info* file_info) {
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
   mount.kernel_inodes.get_inode(inode_id).has_pages = true;
+  const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
   const std::uint64_t read_id = mount.active_reads.begin_read(inode_id);
-  mount.prefetcher->read_file(inode_id, offset, length, [=, &mount](const FileResult<Bytes>& data) {
-    request.make_callback (&FuseRequest::reply_data)(data);
-    mount.active_reads.end_read(read_id);
-  });
+  if (mount.killed_writes && file_info->lock_owner == 0) {
+    fill_writer_pages(request, range, read_id);
+  } else {
+    reply_with_data(request, range, read_id);
+  }
 }
 
 // After ENOSYS the kernel opens without a request, and caches the contents. All listings of a

@@ -13,11 +13,13 @@
 #include "mount/active_reads.h"
 #include "mount/append_guard.h"
 #include "mount/confirmation_tracker.h"
+#include "mount/dirty_page_guard.h"
 #include "mount/file_clock.h"
 #include "mount/fuse_session.h"
 #include "mount/hole_puncher.h"
 #include "mount/inode_updater.h"
 #include "mount/kernel_inodes.h"
+#include "mount/killed_writes.h"
 #include "mount/memory_reserve.h"
 #include "mount/refused_writes.h"
 #include "mount/size_limiter.h"
@@ -58,8 +60,6 @@ struct MountState {
   absl::flat_hash_set<pid_t> synchronous_writer_ids;
   // They got an unconfirmed answer about a file's capabilities, and have changed nothing since.
   absl::flat_hash_set<pid_t> capability_query_thread_ids;
-  // By mapped inode, the threads that have sent a write() since they last closed it.
-  absl::flat_hash_map<InodeId, absl::flat_hash_set<pid_t>> writing_thread_ids;
   std::optional<MemoryReserve> memory_reserve;
   std::unique_ptr<Prefetcher> prefetcher;
   std::optional<ConfirmationTracker> confirmations;  // If the queries of the mount need any.
@@ -73,6 +73,8 @@ struct MountState {
   std::unique_ptr<HolePuncher> hole_puncher;
   std::unique_ptr<SizeLimiter> size_limiter;
   std::unique_ptr<RefusedWrites> refused_writes;
+  std::unique_ptr<KilledWrites> killed_writes;
+  std::unique_ptr<DirtyPageGuard> dirty_page_guard;
   std::unique_ptr<AppendGuard> append_guard;  // Only if the kernel needs it.
   std::unique_ptr<WriteBackBarrier> write_back_barrier;
 

@@ -53,6 +53,14 @@ int refresh_status(int descriptor) {
              : errno;
 }
 
+// Without all three flags, a congested connection skips the write-back.
+int write_dirty_pages(int descriptor, std::uint64_t offset, std::uint64_t length) {
+  return sync_file_range(descriptor, static_cast<off_t>(offset), static_cast<off_t>(length),
+                         SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0
+             ? 0
+             : errno;
+}
+
 // Has the kernel ask for the attributes until its copy satisfies `predicate`.
 template <typename Predicate>
 int refresh_until(int descriptor, int max_count, Predicate predicate) {
@@ -204,13 +212,25 @@ int InodeProbe::write_back_pages() {
   return syncfs(directory->get()) == 0 ? refresh_status(directory->get()) : errno;
 }
 
-int InodeProbe::write_back_file(InodeId inode_id) {
+int InodeProbe::use_open_file(InodeId inode_id, absl::FunctionRef<int(int descriptor)> action) {
   const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_RDONLY | O_NONBLOCK);
-  if (!file) {
-    return file.error();
-  }
-  constexpr unsigned int kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
-  return sync_file_range(file->get(), 0, 0, kFlags) == 0 ? refresh_status(file->get()) : errno;
+  return file ? action(file->get()) : file.error();
+}
+
+int InodeProbe::write_back_file(InodeId inode_id) {
+  return use_open_file(inode_id, [](int descriptor) {
+    const int error = write_dirty_pages(descriptor, /*offset=*/0, kMaxFileBytes);
+    return error == 0 ? refresh_status(descriptor) : error;
+  });
+}
+
+int InodeProbe::write_back_range(const Extent& range, std::atomic<pid_t>& thread_id) {
+  return use_open_file(range.stream_id, [&](int descriptor) {
+    thread_id = gettid();
+    const int error = write_dirty_pages(descriptor, range.offset, range.length);
+    thread_id = 0;
+    return error;
+  });
 }
 
 // With FUSE_AUTO_INVAL_DATA, the thread that applies another modification time drops the pages. The
@@ -277,16 +297,36 @@ int InodeProbe::request_attribute_change(InodeId inode_id) {
   return fchownat(file->get(), "", -1, -1, AT_EMPTY_PATH) == 0 ? 0 : errno;
 }
 
-int InodeProbe::request_locked_drop(InodeId inode_id) {
-  needs_locked_drop_ = true;
-  const int error = request_attribute_change(inode_id);
-  needs_locked_drop_ = false;
-  return error == ECANCELED ? 0 : error;
+int InodeProbe::check_cached_page(InodeId inode_id, std::uint64_t offset) {
+  PageSet pages;
+  const int error = list_cached_pages({inode_id, offset, 1}, pages);
+  return error == 0 && pages.get_page_count() == 0 ? ENODATA : error;
 }
 
-int InodeProbe::check_cached_page(InodeId inode_id, std::uint64_t offset) {
-  const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_RDONLY | O_NONBLOCK);
-  return file ? check_page_residency(file->get(), offset) : file.error();
+int InodeProbe::list_cached_pages(const Extent& range, PageSet& pages) {
+  return use_open_file(range.stream_id, [&](int descriptor) {
+    return list_resident_pages(descriptor, range.offset, range.length, pages);
+  });
+}
+
+int InodeProbe::check_last_page(InodeId inode_id, std::uint64_t file_size, bool& has_data) {
+  return use_open_file(
+      inode_id, [&](int descriptor) { return check_page_tail(descriptor, file_size, has_data); });
+}
+
+int InodeProbe::read_pages(InodeId inode_id, std::uint64_t offset, MutableBytes output) {
+  return use_open_file(inode_id, [&](int descriptor) {
+    posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+    const long length = syscall(SYS_pread64, descriptor, output.data(), output.size(), offset);
+    return length == std::ssize(output) ? 0 : EIO;
+  });
+}
+
+int InodeProbe::evict_pages(const Extent& range) {
+  return use_open_file(range.stream_id, [&](int descriptor) {
+    return posix_fadvise(descriptor, static_cast<off_t>(range.offset),
+                         static_cast<off_t>(range.length), POSIX_FADV_DONTNEED);
+  });
 }
 
 std::optional<std::uint64_t> InodeProbe::read_kernel_size(InodeId inode_id) {

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "fs/file_types.h"
+#include "fs/page_set.h"
 #include "mount/mount_access.h"
 
 namespace ramvol {
@@ -64,12 +65,19 @@ class InodeProbe {
   // Drops the pages, and raises the kernel's size so that no read ends without a request. Fails
   // with EAGAIN while a call extends the file.
   int expire_writer_file(InodeId inode_id);
-  // Sends a FUSE_SETATTR that the mount must not apply, with the inode's lock held.
+  // Sends a FUSE_SETATTR with the inode's lock held. The mount must fail it with ECANCELED.
   int request_attribute_change(InodeId inode_id);
-  // The same. The mount must drop the pages, and then fail with ECANCELED.
-  int request_locked_drop(InodeId inode_id);
-  // See check_page_residency().
+  // Returns ENODATA unless the page at `offset` is cached and up to date.
   int check_cached_page(InodeId inode_id, std::uint64_t offset);
+  // See list_resident_pages() and check_page_tail().
+  int list_cached_pages(const Extent& range, PageSet& pages);
+  int check_last_page(InodeId inode_id, std::uint64_t file_size, bool& has_data);
+  // Fills `output` through the page cache.
+  int read_pages(InodeId inode_id, std::uint64_t offset, MutableBytes output);
+  // Removes the pages that are not mapped, dirty or pinned.
+  int evict_pages(const Extent& range);
+  // `thread_id` is that of this thread for the duration of the write-back, and then 0.
+  int write_back_range(const Extent& range, std::atomic<pid_t>& thread_id);
   // Also makes the kernel discard the replies to earlier requests for the file's attributes.
   std::optional<std::uint64_t> read_kernel_size(InodeId inode_id);
 
@@ -99,7 +107,6 @@ class InodeProbe {
   [[nodiscard]] bool is_granting_search() const { return is_granting_search_; }
   // Returns the inode whose pages a writer's probe is dropping, or 0.
   [[nodiscard]] InodeId get_dropped_inode_id() const { return dropped_inode_id_; }
-  [[nodiscard]] bool needs_locked_drop() const { return needs_locked_drop_; }
   [[nodiscard]] bool keeps_private_directory() const { return keeps_private_directory_; }
 
  private:
@@ -112,6 +119,7 @@ class InodeProbe {
   FileResult<ThreadDescriptor> open_private_entry(InodeId inode_id);
   FileResult<ThreadDescriptor> open_writer_inode(InodeId inode_id, int flags);
   FileResult<ThreadDescriptor> open_in_private_directory(InodeId inode_id, int flags);
+  int use_open_file(InodeId inode_id, absl::FunctionRef<int(int descriptor)> action);
   int drop_open_file_pages(int descriptor, int max_refresh_count);
   int expire_open_file(int descriptor, std::uint64_t extra_bytes);
   int revalidate_entry(int parent, const std::string& name);
@@ -129,7 +137,6 @@ class InodeProbe {
   std::optional<ThreadDescriptor> private_directory_;  // During a task.
   bool has_private_entry_ = false;                     // In that directory.
   std::atomic<bool> keeps_private_directory_ = false;
-  std::atomic<bool> needs_locked_drop_ = false;
   std::atomic<InodeId> dropped_inode_id_ = 0;
   std::atomic<std::uint64_t> extra_bytes_ = 0;
   std::atomic<std::int64_t> modification_seconds_ = 0;  // Replaces a file's time, unless 0.

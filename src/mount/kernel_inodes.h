@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "fs/file_types.h"
+#include "fs/page_set.h"
 
 namespace ramvol {
 
@@ -27,6 +28,12 @@ struct KernelInode {
     extended_size = thread_id != 0 && thread_id == extending_thread_id ? 0 : extended_size;
   }
 
+  void add_filled_pages(const Extent& range) {
+    if (range.offset < kMaxFileBytes) {
+      filled_pages.add_range(get_touched_pages(range.offset, range.length));
+    }
+  }
+
   std::uint64_t reference_count = 0;
   std::uint32_t open_count = 0;
   std::uint32_t writable_count = 0;    // Open files with O_WRONLY or O_RDWR.
@@ -41,6 +48,7 @@ struct KernelInode {
   pid_t applying_thread_id = 0;
   // It has read the file since the last change of the data. Only an estimate.
   bool has_pages = false;
+  PageSet filled_pages;  // The kernel may have evicted them since.
   // The size that the last extension asked for, or 0 once that call is known to have returned.
   std::uint64_t extended_size = 0;
   std::uint32_t extension_count = 0;

@@ -4,80 +4,129 @@
 #include <cerrno>
 #include <utility>
 
-#include "mount/thread_status.h"
+#include "mount/fuse_request.h"
 
 namespace ramvol {
 namespace {
 
-bool may_have_killed_write(MountState& mount, InodeId inode_id) {
-  const KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
-  return inode.reverted_withdrawal_count &&
-         *inode.reverted_withdrawal_count < mount.session->get_withdrawal_count();
-}
-
-// One probe takes the inode's lock, and the handler of its FUSE_SETATTR has another drop the pages.
-// After a failure the next close tries again.
-void revert_killed_writes(MountState& mount, InodeId inode_id, std::function<void()> callback) {
-  const auto complete = [&mount, inode_id, count = mount.session->get_withdrawal_count(),
-                         callback = std::move(callback)](int error) {
-    if (KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
-        error == 0 && inode.reverted_withdrawal_count) {
-      inode.reverted_withdrawal_count = std::max(*inode.reverted_withdrawal_count, count);
-    }
-    callback();
-  };
-  mount.file_probes->submit_task(
-      [inode_id](InodeProbe& probe) { return probe.request_locked_drop(inode_id); },
-      [&mount, inode_id, complete](int error) {
-        // A user other than root cannot lock another user's set-id file.
-        error == EPERM ? mount.file_probes->drop_pages(inode_id, complete) : complete(error);
-      });
-}
-
-// A write is killed by a signal to its process, or by the exit of another thread of that process.
-bool may_close_after_killed_write(MountState& mount, InodeId inode_id, pid_t thread_id) {
-  const auto writers = mount.writing_thread_ids.find(inode_id);
-  const bool has_lost_writer = writers != mount.writing_thread_ids.end() &&
-                               may_be_exiting(thread_id) &&
-                               absl::erase_if(writers->second, may_be_exiting) > 0;
-  return has_lost_writer || is_exiting_by_signal(thread_id);
-}
+constexpr Duration kInodeLockTimeout = 200ms;
 
 }  // namespace
 
-// A drop loses the bytes that a direct read is putting into a mapping of the file. So for a mapped
-// file, the withdrawn request must be attributable to a process that closes it.
-void revert_killed_writes_at_close(MountState& mount, InodeId inode_id, pid_t thread_id,
-                                   std::function<void()> callback) {
-  if (may_have_killed_write(mount, inode_id) &&
-      (!mount.kernel_inodes.get_inode(inode_id).is_mapped() ||
-       may_close_after_killed_write(mount, inode_id, thread_id))) {
-    revert_killed_writes(mount, inode_id, std::move(callback));
-    return;
-  }
-  if (const auto writers = mount.writing_thread_ids.find(inode_id);
-      writers != mount.writing_thread_ids.end()) {
-    writers->second.erase(thread_id);
-  }
-  callback();
+bool KilledWrites::needs_repair(InodeId inode_id) const {
+  const KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
+  return inode.reverted_withdrawal_count &&
+         *inode.reverted_withdrawal_count < mount_.session->get_withdrawal_count();
 }
 
-void revert_killed_writes_at_release(MountState& mount, InodeId inode_id) {
-  if (!mount.kernel_inodes.get_inode(inode_id).is_mapped()) {
-    mount.writing_thread_ids.erase(inode_id);
+void KilledWrites::repair_file(InodeId inode_id, Handler handler) {
+  add_lock_waiter(inode_id, {std::move(handler), mount_.session->get_withdrawal_count()});
+}
+
+void KilledWrites::repair_file_unless_locked(InodeId inode_id, Handler handler) {
+  add_lock_waiter(inode_id, {std::move(handler), mount_.session->get_withdrawal_count(),
+                             loop_.get_time() + kInodeLockTimeout});
+}
+
+// The handler of the probe's FUSE_SETATTR calls repair_locked_file().
+void KilledWrites::add_lock_waiter(InodeId inode_id, LockWaiter waiter) {
+  if (!needs_repair(inode_id)) {
+    waiter.handler();
+    return;
   }
-  const auto end_tracking = [&mount, inode_id] {
-    if (!may_have_killed_write(mount, inode_id) &&
-        mount.kernel_inodes.get_inode(inode_id).writable_count == 0) {
-      mount.kernel_inodes.get_inode(inode_id).reverted_withdrawal_count.reset();
+  const auto complete = [this, inode_id, count = waiter.withdrawal_count] {
+    complete_lock_waiters(inode_id, count);
+  };
+  const auto [entry, is_first] = lock_waiters_.try_emplace(inode_id);
+  entry->second.push_back(std::move(waiter));
+  if (is_first) {
+    mount_.file_probes->submit_task(
+        [inode_id](InodeProbe& probe) { return probe.request_attribute_change(inode_id); },
+        [=, this](int error) {
+          // A user other than root cannot lock another user's set-id file.
+          error == EPERM ? repair_locked_file(inode_id, complete) : complete();
+        });
+  }
+}
+
+void KilledWrites::complete_lock_waiters(InodeId inode_id, std::uint64_t withdrawal_count) {
+  const auto entry = lock_waiters_.extract(inode_id);
+  for (LockWaiter& waiter : entry.mapped()) {
+    waiter.withdrawal_count <= withdrawal_count ? waiter.handler()
+                                                : add_lock_waiter(inode_id, std::move(waiter));
+  }
+}
+
+void KilledWrites::repair_locked_file(InodeId inode_id, Handler handler) {
+  if (!needs_repair(inode_id)) {
+    handler();
+    return;
+  }
+  const auto [entry, is_first] = repairs_.try_emplace(inode_id);
+  entry->second.handlers.push_back(std::move(handler));
+  if (!is_first) {
+    return;
+  }
+  const auto complete = [this, inode_id,
+                         count = mount_.session->get_withdrawal_count()](int error) {
+    if (KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
+        error == 0 && inode.reverted_withdrawal_count) {
+      inode.reverted_withdrawal_count = count;
+    }
+    const auto repair = repairs_.extract(inode_id);
+    for (const Handler& waiting_handler : repair.mapped().handlers) {
+      waiting_handler();
     }
   };
-  if (may_have_killed_write(mount, inode_id) &&
-      !mount.kernel_inodes.get_inode(inode_id).is_mapped()) {
-    revert_killed_writes(mount, inode_id, end_tracking);
+  if (mount_.kernel_inodes.get_inode(inode_id).is_mapped()) {
+    const auto reconciler = std::make_shared<PageReconciler>(mount_, inode_id, complete);
+    entry->second.reconciler = reconciler;
+    reconciler->start_comparison();
   } else {
-    end_tracking();
+    mount_.file_probes->drop_pages(inode_id, complete);
   }
+}
+
+void KilledWrites::record_release(InodeId inode_id) {
+  repair_file(inode_id, [this, inode_id] {
+    if (!needs_repair(inode_id) && mount_.kernel_inodes.get_inode(inode_id).writable_count == 0) {
+      mount_.kernel_inodes.get_inode(inode_id).reverted_withdrawal_count.reset();
+    }
+  });
+}
+
+void KilledWrites::await_drop(InodeId inode_id, Handler handler) {
+  const auto entry = repairs_.find(inode_id);
+  if (entry != repairs_.end() && !entry->second.reconciler) {
+    entry->second.handlers.push_back(std::move(handler));
+  } else {
+    handler();
+  }
+}
+
+PageReconciler* KilledWrites::find_reconciler(InodeId inode_id) const {
+  const auto entry = repairs_.find(inode_id);
+  return entry == repairs_.end() ? nullptr : entry->second.reconciler.get();
+}
+
+// No waiter holds the lock of an inode whose repair has begun.
+Time KilledWrites::poll() {
+  Time next_time = kNever;
+  std::vector<Handler> handlers;
+  for (auto& [inode_id, waiters] : lock_waiters_) {
+    for (LockWaiter& waiter : waiters) {
+      if (repairs_.contains(inode_id)) {
+        waiter.deadline = kNever;
+      } else if (waiter.deadline <= loop_.get_time()) {
+        handlers.push_back(std::exchange(waiter, {[] {}}).handler);
+      }
+      next_time = std::min(next_time, waiter.deadline);
+    }
+  }
+  for (const Handler& handler : handlers) {
+    handler();
+  }
+  return next_time;
 }
 
 }  // namespace ramvol

@@ -128,6 +128,8 @@ Result<void> Mount::start() {
     state_.size_limiter = std::make_unique<SizeLimiter>(state_.kernel_inodes, *state_.file_probes);
     state_.refused_writes =
         std::make_unique<RefusedWrites>(loop_, *state_.session, *state_.file_probes);
+    state_.killed_writes = std::make_unique<KilledWrites>(loop_, state_);
+    state_.dirty_page_guard = std::make_unique<DirtyPageGuard>(loop_, *state_.file_probes);
     if (AppendGuard::is_kernel_affected()) {
       state_.append_guard = std::make_unique<AppendGuard>(
           loop_, *state_.session, *state_.file_system, state_.kernel_inodes);
@@ -172,6 +174,8 @@ Time Mount::poll() {
   }
   // The probes' completions and the handlers that they release start changes, so they come first.
   return std::min({state_.probes ? state_.probes->poll() : kNever,
+                   state_.killed_writes ? state_.killed_writes->poll() : kNever,
+                   state_.dirty_page_guard ? state_.dirty_page_guard->poll() : kNever,
                    state_.file_probes ? state_.file_probes->poll() : kNever,
                    state_.write_back_barrier ? state_.write_back_barrier->poll() : kNever,
                    state_.file_system->poll(),

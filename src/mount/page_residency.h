@@ -1,12 +1,18 @@
-// Asks the kernel whether a page of a file is cached and up to date, without waiting for its lock.
+// Inspects the kernel's cached pages of a file through a mapping. The calling thread must not hold
+// /dev/fuse, and must own the file or be allowed to write it. The file's dirty pages are written
+// back. Both functions return 0 or an errno value.
 #pragma once
 
 #include <cstdint>
 
+#include "fs/page_set.h"
+
 namespace ramvol {
 
-// Returns 0 if it is, ENODATA if it is not, or another errno value. `offset` is that of a page. The
-// calling thread must not hold /dev/fuse, and must own the file or be allowed to write it.
-int check_page_residency(int descriptor, std::uint64_t offset);
+// Adds the pages that are cached and up to date to `pages`, without waiting for their locks.
+// `offset` is that of a page.
+int list_resident_pages(int descriptor, std::uint64_t offset, std::uint64_t length, PageSet& pages);
+// Finds whether the last page is cached with a byte other than zero beyond `file_size`.
+int check_page_tail(int descriptor, std::uint64_t file_size, bool& has_data);
 
 }  // namespace ramvol

@@ -127,17 +127,11 @@ void handle_setattr_of_any_thread(fuse_req_t handle, fuse_ino_t inode_id, struct
                                   int fields, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
-  const InodeProbe* probe = find_probe(request);
-  if (probe == nullptr) {
+  if (find_probe(request) == nullptr) {
     mount.caller_operations.setattr(handle, inode_id, values, fields, file_info);
-  } else if (probe->needs_locked_drop()) {
-    mount.file_probes->drop_pages(
-        inode_id, [request](int error) { request.reply_error(error == 0 ? ECANCELED : EIO); });
-  } else if (mount.refuses_reads || !mount.file_system->check_failure()) {
-    request.reply_error(ENOTCONN);
   } else {
-    request.make_callback (&FuseRequest::reply_changed_status)(
-        mount.file_system->get_known_status(inode_id));
+    mount.killed_writes->repair_locked_file(inode_id,
+                                            [request] { request.reply_error(ECANCELED); });
   }
 }
 

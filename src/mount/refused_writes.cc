@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "mount/fuse_request.h"
+
 namespace ramvol {
 
 // The write keeps a partly filled last page locked until its reply, unless that page is up to date.
@@ -17,14 +19,13 @@ void RefusedWrites::drop_pages(const Extent& range, std::uint64_t refused_offset
   const std::uint64_t end = range.offset + range.length;
   const std::uint64_t last_page_offset = (end - 1) / page_bytes * page_bytes;
   const auto queue_drop = [=, this, completion = std::move(completion)](int residency_error) {
-    if (is_stopped_ || (residency_error != 0 && residency_error != ENODATA)) {
-      completion(is_stopped_ ? ENOTCONN : residency_error);
+    if (residency_error != 0 && residency_error != ENODATA) {
+      completion(residency_error);
       return;
     }
     const std::uint64_t drop_end =
         residency_error == 0 ? end : std::max(last_page_offset, refused_offset);
-    drops_.push_back({{range.stream_id, refused_offset, drop_end - refused_offset}, completion});
-    loop_.request_poll();
+    drop_range({range.stream_id, refused_offset, drop_end - refused_offset}, completion);
   };
   if (last_page_offset >= range.offset && end % page_bytes == 0) {
     queue_drop(0);
@@ -37,6 +38,15 @@ void RefusedWrites::drop_pages(const Extent& range, std::uint64_t refused_offset
         },
         queue_drop);
   }
+}
+
+void RefusedWrites::drop_range(const Extent& range, const HelperThread::Completion& completion) {
+  if (is_stopped_) {
+    completion(ENOTCONN);
+    return;
+  }
+  drops_.push_back({range, completion});
+  loop_.request_poll();
 }
 
 void RefusedWrites::complete_first_drop(int error) {
@@ -63,6 +73,25 @@ void RefusedWrites::poll() {
       complete_first_drop(thread.error());
     }
   }
+}
+
+void drop_refused_pages(MountState& mount, const Extent& range,
+                        const FileResult<FileStatus>& status,
+                        const std::function<void(std::uint64_t accepted_bytes)>& callback) {
+  const InodeId inode_id = range.stream_id;
+  const std::uint64_t end = range.offset + range.length;
+  const std::uint64_t accepted_end =
+      status ? mount.file_system->find_refused_offset(inode_id).value_or(end) : range.offset;
+  if (accepted_end == end) {
+    callback(range.length);
+    return;
+  }
+  const std::uint64_t size =
+      mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
+  mount.refused_writes->drop_pages(range, accepted_end, size, [=, &mount](int error) {
+    mount.file_system->end_refusal(inode_id, mount.refuses_reads ? 0 : error);
+    callback(accepted_end - range.offset);
+  });
 }
 
 }  // namespace ramvol

@@ -25,6 +25,8 @@ class RefusedWrites {
   // `completion`, which gets 0 or an errno value.
   void drop_pages(const Extent& range, std::uint64_t refused_offset, std::uint64_t file_size,
                   HelperThread::Completion completion);
+  // Writes back and drops the pages of `range`, of which no withheld request may have one locked.
+  void drop_range(const Extent& range, const HelperThread::Completion& completion);
 
   void poll();
   // Later calls complete with ENOTCONN.
@@ -45,9 +47,17 @@ class RefusedWrites {
   FileProbes& probes_;
   std::deque<Drop> drops_;  // The thread works on the first.
   // Unlike a probe it holds /dev/fuse, so after SIGKILL nothing ends its wait for a page. That
-  // needs a page with stores, which only a failing mount drops.
+  // needs a page with stores, which is dropped only on a failing mount or after a killed write.
   std::unique_ptr<HelperThread> thread_;
   bool is_stopped_ = false;
 };
+
+struct MountState;
+
+// For the `status` of a write of `range` with Caller::has_cached_data. Calls `callback` once the
+// kernel's pages have only the accepted part.
+void drop_refused_pages(MountState& mount, const Extent& range,
+                        const FileResult<FileStatus>& status,
+                        const std::function<void(std::uint64_t accepted_bytes)>& callback);
 
 }  // namespace ramvol

@@ -10,7 +10,6 @@
 
 #include "base/error.h"
 #include "mount/fuse_request.h"
-#include "mount/killed_writes.h"
 
 namespace ramvol {
 namespace {
@@ -83,26 +82,11 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
 void complete_write(const FuseRequest& request, const Caller& caller, const Extent& range,
                     const FileResult<FileStatus>& status) {
   MountState& mount = request.get_mount();
-  const InodeId inode_id = range.stream_id;
-  const std::uint64_t end = range.offset + range.length;
-  const std::uint64_t accepted_end =
-      status ? mount.file_system->find_refused_offset(inode_id).value_or(end) : range.offset;
-  const auto reply = [=, &mount] {
+  drop_refused_pages(mount, range, status, [=, &mount](std::uint64_t accepted_bytes) {
     if (status && caller.is_synchronous) {
       mount.synchronous_writer_ids.insert(request.get_thread_id());
     }
-    status ? request.reply_written_length(accepted_end - range.offset)
-           : request.reply_error(status.error());
-  };
-  if (accepted_end == end) {
-    reply();
-    return;
-  }
-  const std::uint64_t size =
-      mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
-  mount.refused_writes->drop_pages(range, accepted_end, size, [=, &mount](int error) {
-    mount.file_system->end_refusal(inode_id, mount.refuses_reads ? 0 : error);
-    reply();
+    status ? request.reply_written_length(accepted_bytes) : request.reply_error(status.error());
   });
 }
 
@@ -127,16 +111,18 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
                   off_t offset, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
+  const Bytes bytes = to_bytes({data, length});
+  MountState& mount = request.get_mount();
+  mount.kernel_inodes.get_inode(inode_id).add_filled_pages(range);
+  if (PageReconciler* reconciler = mount.killed_writes->find_reconciler(inode_id)) {
+    reconciler->record_write(range.offset, bytes);
+  }
   if (file_info->writepage != 0) {
-    handle_write_back(request, range, to_bytes({data, length}));
+    handle_write_back(request, range, bytes);
     return;
   }
-  MountState& mount = request.get_mount();
   Caller caller = begin_change(request, /*defers_acknowledgement=*/true);
   caller.is_file_mapped = mount.kernel_inodes.get_inode(inode_id).is_mapped();
-  if (caller.is_file_mapped) {
-    mount.writing_thread_ids[inode_id].insert(request.get_thread_id());
-  }
   caller.has_cached_data = true;
   caller.is_synchronous = (file_info->flags & O_DSYNC) != 0;
   const auto complete = std::bind_front(complete_write, request, caller, range);
@@ -145,7 +131,6 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
     return;
   }
   record_modification(request, inode_id, range.offset + length);
-  const Bytes bytes = to_bytes({data, length});
   mount.append_guard ? mount.append_guard->write_file(caller, inode_id, offset, bytes, complete)
                      : mount.file_system->write_file(caller, inode_id, offset, bytes, complete);
 }
@@ -179,9 +164,7 @@ Callback<void> make_acknowledgement_callback(FuseRequest request) {
 
 // The kernel follows a write under O_SYNC or O_DSYNC with this request, whose error becomes that of
 // the write. The write is applied by then, so no errno may say that nothing was changed.
-void handle_fsync(fuse_req_t handle, fuse_ino_t /*inode_id*/, int /*is_data_only*/,
-                  fuse_file_info* /*file_info*/) {
-  const FuseRequest request(handle);
+void acknowledge_changes(const FuseRequest& request) {
   if (request.get_mount().synchronous_writer_ids.erase(request.get_thread_id()) > 0) {
     request.get_file_system().await_accepted_changes(
         [request](const Result<void>& result) { request.reply_error(result ? 0 : EIO); });
@@ -190,13 +173,21 @@ void handle_fsync(fuse_req_t handle, fuse_ino_t /*inode_id*/, int /*is_data_only
   request.get_file_system().await_changes(make_acknowledgement_callback(request));
 }
 
+void handle_fsync(fuse_req_t handle, fuse_ino_t inode_id, int /*is_data_only*/,
+                  fuse_file_info* /*file_info*/) {
+  const FuseRequest request(handle);
+  const auto reply = [request] { acknowledge_changes(request); };
+  KilledWrites* killed_writes = request.get_mount().killed_writes.get();
+  killed_writes != nullptr ? killed_writes->repair_locked_file(inode_id, reply) : reply();
+}
+
 // The kernel reports a failed write-back only to the first process that closes the file. This
 // reports it to every one.
 void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
   mount.kernel_inodes.get_inode(inode_id).end_extension(request.get_thread_id());
-  revert_killed_writes_at_close(mount, inode_id, request.get_thread_id(), [=, &mount] {
+  mount.killed_writes->repair_file(inode_id, [=, &mount] {
     mount.options.mode == WriterMode::kAsync
         ? request.reply_error(0)
         : mount.file_system->await_inode(inode_id, make_acknowledgement_callback(request));

@@ -53,6 +53,8 @@ void store_pages(MountState& mount, const FileStatus& status) {
   }
   const auto store_contents = [&](const FileResult<Bytes>& data) {
     if (data) {
+      mount.kernel_inodes.get_inode(status.inode_id)
+          .add_filled_pages({status.inode_id, 0, data->size()});
       mount.session->store_pages(status.inode_id, *data);
     }
   };

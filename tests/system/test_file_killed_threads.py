@@ -9,17 +9,11 @@ import pytest
 
 from harness.files import MIB
 from harness.forked_calls import wait_for_exit_code
-from harness.known_issues import mark_known_issue
 from harness.mappings import map_without_descriptor, pause_writer_after_copy
 from harness.system_calls import close_on_exit
 
 
-@pytest.mark.parametrize("ends_process", [
-    True,
-    pytest.param(False, marks=mark_known_issue(
-        "the writer shows the unsaved bytes of a write to a mapped file that execve has killed"
-    )),
-])
+@pytest.mark.parametrize("ends_process", [True, False])
 def test_write_that_execve_kills_leaves_no_bytes(cluster, writer, reader, ends_process):
     def execute_program():
         os.read(trigger_output, 1)

@@ -126,7 +126,6 @@ def test_marker_follows_the_stores_to_a_file_that_another_process_extends(cluste
     assert (saved_marker[:3], saved_data[:3]) != (b"new", b"old")
 
 
-@mark_known_issue("on Linux 6.1 and 6.12, a killed write can erase unsaved stores in its page")
 @pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
 def test_killed_write_keeps_the_stores_in_its_page(cluster, writer):
     def overwrite_repeatedly():
