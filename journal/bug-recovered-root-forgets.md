@@ -16,9 +16,11 @@ its first answer. The replicas of a cache's version also store its key, so keys 
 an unused key, and deleted its version. Once names are served, previous records are now ignored for any volume that has served in the new epoch, or
 that a clone or key refers to.
 
-**What remains.** A change that reached only the lost voters is in no surviving memory. So if all five are lost, so are the deletions and removals
-that their nodes have missed. The returning replica of a deleted volume then looks exactly like the replaced replica of a volume whose later
-replicas are all gone, and the root keeps the data. Copying those records to further nodes would only raise the number of losses that it takes.
+**Without a surviving voter.** The root copies what a silent node has missed to its eight successors outside the root group (`controller/tombstone_sender.h`), which keep it in their
+node records. That follows the node's suspicion by up to 0.5 s. To cover the time before, each node also keeps the ids of its last 32 deleted volumes. Both reach the next root as previous records.
+
+**Limits.** A change that reached only lost nodes is in no memory, so no fix is possible. That takes all five voters, and either the eight successors, or a loss within 3.5 s of the
+silence of all three of the volume's nodes. A node stores about 1,500 deletions or 65 removals. The root then keeps the data of the returning replica.
 A root leader of 0.1.0 keeps no record of a deleted volume, and so repeats its creation; that ends with its upgrade.
 
-**Tests.** `InheritedRecords.*`, `RecoveredRoot.KeepsTheLatestVersionOfEachKey`, `RecoveredRoot.RestoresNoDeletedKey`. Without a surviving voter, the former are expected to fail.
+**Tests.** `InheritedRecords.*`, `RecoveredRoot.KeepsTheLatestVersionOfEachKey`, `RecoveredRoot.RestoresNoDeletedKey`.

@@ -11,9 +11,13 @@ configurations, the previous root's voters and records, and the node count that 
 then fail with `no_quorum`, until each such node has reported, refuses connections or is gone, or for 20 s. After that, the previous root's
 [records](bug-recovered-root-forgets.md) keep the names of volumes whose nodes stay silent. Deleting an unreported id gives `no_quorum`.
 
-**Cost.** With silent nodes, names are served 20 s later. The command's wait for a leader was 17 s by mistake, and is now 8.5 s.
+Without those records no running process knows such a name, and an outdated voter lacks the latest ones. So an unknown name gives `no_quorum`, in a lookup and
+in a creation, while any node is silent. With the records, the previous voters and one other node may be: a live volume needs two. Cache clones have random names, and are exempt.
+`node remove` is final, so a rack that will return needs another override: `cluster recover-root --release-names`.
 
-**What remains.** If no voter of the previous root survives, and all three nodes of a volume stay silent for 20 s, no running process knows its
-name, which can then be taken. The older volume keeps its data as `NAME.<id>`. The alternative is to refuse every creation until each silent node is removed.
+**Cost.** With silent nodes, names are served 20 s later, and creations wait for the operator. The command's wait for a leader was 17 s by mistake, and is now 8.5 s.
 
-**Tests.** `RecoveredRoot.GivesNoNameAwayBeforeTheInventories`, `InheritedRecords.KeepTheNameOfAVolumeWhoseNodesStaySilent`.
+**Limit.** A node that refuses connections counts as one without an anchor, although a firewall can do the same.
+
+**Tests.** `RecoveredRoot.GivesNoNameAwayBeforeTheInventories`, `InheritedRecords.KeepTheNameOfAVolumeWhoseNodesStaySilent` and `.FreeNoNameThatWasTakenAfterTheirLastChange`,
+`test_recovery_without_voters_keeps_the_names_of_silent_nodes`.

@@ -25,6 +25,7 @@ struct InitOptions {
 
 struct RecoveryOptions {
   bool is_forced = false;
+  bool releases_names = false;
 };
 
 struct UpgradeOptions {
@@ -112,9 +113,18 @@ Result<void> run_init(CommandContext& context, const InitOptions& options) {
 Result<void> run_recover_root(CommandContext& context, const RecoveryOptions& options) {
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
+  if (options.releases_names) {
+    RAMVOL_RETURN_IF_ERROR(client->call_root<void>(&RootClient::release_names));
+    print_result(context, {{"released", true}},
+                 "New volumes can take every name that is not listed");
+    return {};
+  }
   const auto epoch =
       client->call_root<std::uint64_t>(&RootClient::start_root_recovery, options.is_forced);
   RAMVOL_RETURN_IF_ERROR(epoch);
+  if (const auto status = client->get_status(); status && status->refuses_unknown_names()) {
+    print_warning(describe_name_refusal(*status));
+  }
   print_result(context, {{"root_epoch", *epoch}},
                fmt::format("Recovered the root group with root_epoch={}", *epoch));
   return {};
@@ -275,8 +285,12 @@ void add_cluster_commands(CommandLine& command_line) {
   add_upgrade_command(command_line);
   auto [command, options] = command_line.add_command(
       "cluster recover-root", "Replace a root group that has lost its majority", run_recover_root);
-  command.add_flag("--force", options.is_forced,
-                   "Also if most nodes are silent; they must be gone for good");
+  CLI::Option* force = command.add_flag(
+      "--force", options.is_forced, "Also if most nodes are silent; they must be gone for good");
+  command
+      .add_flag("--release-names", options.releases_names,
+                "After a recovery: free the names that volumes on silent nodes may have")
+      ->excludes(force);
   command.footer("The new root group rebuilds its records from the nodes. No volume is changed.");
 }
 

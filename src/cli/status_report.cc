@@ -101,6 +101,9 @@ void add_node_problems(const control::ClusterStatus& status,
         describe_group(status.suspect_node_count(), "node", nodes, control::NODE_SUSPECT) +
         ": silent; replicas are rebuilt elsewhere if that lasts");
   }
+  if (status.refuses_unknown_names()) {
+    problems.push_back(describe_name_refusal(status));
+  }
   if (status.failure_domain_count() < kReplicaCount) {
     problems.push_back(fmt::format("only {}: add nodes in {} or more",
                                    format_count(status.failure_domain_count(), "failure domain"),
@@ -114,6 +117,13 @@ void add_node_problems(const control::ClusterStatus& status,
 }
 
 }  // namespace
+
+std::string describe_name_refusal(const control::ClusterStatus& status) {
+  return fmt::format(
+      "new volumes are refused, because {} may have their names: bring them back, remove them, or "
+      "run 'ramvol cluster recover-root --release-names'",
+      format_count(status.unreported_node_count(), "unreported node"));
+}
 
 std::vector<TableRow> summarize_cluster(const control::ClusterStatus& status) {
   std::vector<TableRow> rows{

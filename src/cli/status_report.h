@@ -17,4 +17,7 @@ std::vector<TableRow> summarize_cluster(const control::ClusterStatus& status);
 std::vector<std::string> describe_problems(const control::ClusterStatus& status,
                                            const std::vector<control::NodeSummary>& nodes);
 
+// For a `status` with refuses_unknown_names.
+std::string describe_name_refusal(const control::ClusterStatus& status);
+
 }  // namespace ramvol

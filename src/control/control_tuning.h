@@ -161,6 +161,12 @@ struct ControlTuning {
   static constexpr Duration kRollbackPeriod = 13s;
   // The nodes that a view names, through which to find a recovered root.
   static constexpr std::size_t kAddressSampleSize = 16;
+  // The nodes outside the root group that store the tombstones of one silent node.
+  static constexpr std::size_t kTombstoneCopyCount = 8;
+  static constexpr Duration kTombstoneInterval = 500ms;
+  // Both for one node's record. The bytes hold about 1,500 deletions.
+  static constexpr std::size_t kMaxTombstoneBytes = 4000;
+  static constexpr int kMaxRecentDeletionCount = 32;
 
   // The node agent
 

@@ -93,6 +93,9 @@ bool merge_view(control::ClusterView& view, const control::ClusterView& other) {
   }
   view.set_cluster_id(other.cluster_id());
   view.set_cell_size(std::max(view.cell_size(), other.cell_size()));
+  if (other.epoch() > view.epoch()) {
+    view.set_previous_epoch(other.previous_epoch());
+  }
   view.set_epoch(other.epoch());
   view.set_configuration(other.configuration());
   return true;

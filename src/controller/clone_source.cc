@@ -9,6 +9,7 @@
 #include "control/encoding.h"
 #include "control/state_names.h"
 #include "controller/layer_health.h"
+#include "controller/recovery_tracker.h"
 #include "controller/volume_health.h"
 #include "wire/layers.h"
 
@@ -93,8 +94,7 @@ Resolution resolve_parent(ClusterState& state, control::CreateVolumeRequest& req
   const std::string& name = source.parent_name();
   const Volume* parent = find_active_source(state.find_volume_by_name(name));
   if (parent == nullptr) {
-    return make_error(ErrorCode::kNotFound, "volume={} does not exist; see `ramvol volume list`",
-                      name);
+    return make_unknown_volume_error(state, name);
   }
   if (parent->parameters.kind != VolumeKind::kFiles) {
     return make_error(ErrorCode::kInvalidArgument,

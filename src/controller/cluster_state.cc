@@ -59,6 +59,7 @@ bool ClusterState::load_next_records() {
       record_location_ = location;
       if (epoch_ > 1 && !record_.has_recovery()) {  // A root of an earlier release has served them.
         record_.mutable_recovery()->set_serves_names(true);
+        record_.mutable_recovery()->set_frees_unknown_names(true);
       }
     } else if (record.has_node()) {
       load_node(location, record.node());
@@ -489,6 +490,11 @@ Volume* ClusterState::take_dirty_volume(WorkClass work_class) {
 
 std::string make_unique_node_name(const std::string& name, const Incarnation& incarnation) {
   return fmt::format("{}.{:016x}", name, incarnation.high);
+}
+
+bool is_superseded(const control::NodeRecord& record) {
+  return record.is_draining() && record.name().ends_with(make_unique_node_name(
+                                     "", decode_record<Incarnation>(record.incarnation())));
 }
 
 }  // namespace ramvol

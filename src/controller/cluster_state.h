@@ -59,6 +59,9 @@ class ClusterState {
   [[nodiscard]] bool has_complete_inventory() const {
     return epoch_ == 1 || get_recovery().is_complete();
   }
+  [[nodiscard]] bool frees_unknown_names() const {
+    return has_complete_inventory() || get_recovery().frees_unknown_names();
+  }
   // Says whether the nodes that have not reported since a recovery suffice for a group's majority.
   void set_may_hide_majority(bool may_hide_majority);
 
@@ -184,5 +187,8 @@ class ClusterState {
 
 // Returns "<name>.<the first half of the incarnation>".
 std::string make_unique_node_name(const std::string& name, const Incarnation& incarnation);
+
+// Returns whether another node has taken the name of the node with `record`, which is then drained.
+bool is_superseded(const control::NodeRecord& record);
 
 }  // namespace ramvol

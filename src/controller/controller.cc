@@ -34,6 +34,7 @@ bool needs_inventories(const control::Request& request) {
 Controller::Parts::Parts(ControllerContext& context, const control::ClusterView& view)
     : membership(context, view),
       recovery(context),
+      tombstones(context, membership),
       creator(context, membership),
       rebuilder(context),
       reconciler(context, creator, rebuilder),
@@ -252,6 +253,9 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
     case control::Request::kRemoveUnknownNodes:
       parts.recovery.remove_unknown_nodes();
       return context_.respond_done(origin, {});
+    case control::Request::kReleaseNames:
+      parts.recovery.release_names();
+      return context_.respond_done(origin, {});
     case control::Request::kStartUpgrade:
       return context_.respond_done(origin, parts.upgrader.start_upgrade(request.start_upgrade()));
     case control::Request::kCancelUpgrade:
@@ -292,8 +296,7 @@ Result<Volume*> Controller::find_active_volume(const std::string& name) {
   RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
   Volume* volume = state_.find_volume_by_name(name);
   if (volume == nullptr || volume->phase != control::PHASE_ACTIVE) {
-    return make_error(ErrorCode::kNotFound, "volume={} does not exist; see `ramvol volume list`",
-                      name);
+    return make_unknown_volume_error(state_, name);
   }
   return volume;
 }
@@ -369,7 +372,9 @@ void Controller::remove_node(const RequestOrigin& origin, const std::string& nam
   }
   parts_->refresher.run_after_refresh(
       {node}, std::nullopt, [this, origin, operation_id, incarnation = node->incarnation] {
-        context_.respond_done(origin, parts_->membership.remove_node(incarnation, operation_id));
+        const Result<void> result = parts_->membership.remove_node(incarnation, operation_id);
+        parts_->tombstones.send_tombstones();
+        context_.respond_done(origin, result);
       });
 }
 

@@ -9,6 +9,7 @@
 #include "controller/refresher.h"
 #include "controller/request_queue.h"
 #include "controller/summarizer.h"
+#include "controller/tombstone_sender.h"
 
 namespace ramvol {
 
@@ -53,6 +54,7 @@ class Controller {
 
     Membership membership;
     RecoveryTracker recovery;
+    TombstoneSender tombstones;
     VolumeCreator creator;
     Rebuilder rebuilder;
     Reconciler reconciler;

@@ -155,6 +155,7 @@ Node* Membership::open_session(ConnectionId connection_id,
   node.has_watermark = node.has_inventory = node.is_inventory_page_due = false;
   node.is_refusing = false;
   node.view_version = 0;
+  node.sent_tombstones.clear();
   node.refresh_id = refresh_count_;  // The inventory is newer than every refresh so far.
   for (const VolumeId volume_id : node.volume_ids) {
     for (PlacedReplica& replica : state_.find_volume(volume_id)->replicas) {

@@ -65,6 +65,7 @@ class Membership {
   void send_view(Node& node);
 
   void apply_previous_records(const control::NodeReport& report);
+  void apply_previous_cluster(const control::ClusterRecord& record);
   void apply_previous_node(const control::NodeRecord& record);
 
   void watch_node(Node& node);

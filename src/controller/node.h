@@ -48,6 +48,7 @@ struct Node {
   std::optional<control::NodeCounters> counters;
   std::uint64_t refresh_id = 0;
   std::uint64_t view_version = 0;  // Of the last view that it was sent.
+  std::string sent_tombstones;     // The last such command.
 
   // It has just joined. After a recovery of the root, it may have replicas that no record has.
   bool is_joining = false;

@@ -1,6 +1,6 @@
 // The part of Membership that takes over the records of a superseded root group, from the nodes
-// that had its replicas. Such a replica may lack the latest changes. So only deletions and
-// removals, which are final, count as facts.
+// that had its replicas or tombstones. Such a replica may lack the latest changes. So only
+// deletions and removals, which are final, count as facts.
 #include "controller/cache_publisher.h"
 #include "controller/membership.h"
 #include "controller/replica_reports.h"
@@ -19,7 +19,18 @@ void Membership::apply_previous_records(const control::NodeReport& report) {
       apply_previous_record(state_, record.volume());
     } else if (record.has_cache()) {
       restore_key(state_, record.cache());
+    } else if (record.has_cluster() && !state_.has_complete_inventory()) {
+      apply_previous_cluster(record.cluster());
     }
+  }
+}
+
+// A node sends this record last. A root that was itself still waiting for nodes lacked their names.
+void Membership::apply_previous_cluster(const control::ClusterRecord& record) {
+  if (!record.has_recovery() || record.recovery().frees_unknown_names()) {
+    control::RecoveryRecord recovery = state_.get_recovery();
+    recovery.set_has_previous_records(true);
+    state_.set_recovery(recovery);
   }
 }
 
@@ -28,16 +39,19 @@ void Membership::apply_previous_node(const control::NodeRecord& record) {
     return;
   }
   const auto incarnation = decode_record<Incarnation>(record.incarnation());
+  // The previous node count does not include the node of a tombstone.
+  const bool is_uncounted =
+      record.is_removed() && record.is_newcomer() && state_.find_node(incarnation) == nullptr;
   Node& node = state_.find_or_add_node(incarnation, decode_record<Address>(record.address()));
   const bool is_gone = record.is_removed() || record.is_replaced();
-  const bool has_lost_name = record.is_draining() &&
-                             record.name().ends_with(make_unique_node_name("", incarnation)) &&
-                             state_.find_node_by_name(record.name()) == nullptr;
+  const bool has_lost_name =
+      is_superseded(record) && state_.find_node_by_name(record.name()) == nullptr;
   if (node.is_gone() || (!is_gone && !has_lost_name)) {
     return;
   }
   state_.update_node(node, [&] {
     node.record.set_name(record.name());
+    node.record.set_is_newcomer(node.record.is_newcomer() || is_uncounted);
     node.record.set_is_draining(record.is_draining());
     node.record.set_is_removed(record.is_removed());
     node.record.set_is_replaced(record.is_replaced());

@@ -134,6 +134,8 @@ void Reconciler::release_removed_replicas(Volume& volume) {
       command.mutable_delete_replica()->set_volume_id(get_value(volume.volume_id));
       command.mutable_delete_replica()->set_replica_id(get_value(replica.replica_id));
       command.mutable_delete_replica()->set_command_sequence(replica.command_sequence);
+      command.mutable_delete_replica()->set_is_volume_deleted(volume.phase ==
+                                                              control::PHASE_DELETED);
       context_.send_command(node, std::move(command));
     }
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/error.h"
 #include "control/limits.h"
 
 namespace ramvol {
@@ -28,7 +29,10 @@ void RecoveryTracker::handle_registration(Node& node) {
   state_.set_recovery(recovery);
   const Configuration configuration = decode_configuration(registration.previous_configuration());
   for (const Member& member : configuration.get_members()) {
-    state_.find_or_add_node(member.incarnation, member.address);
+    Node& voter = state_.find_or_add_node(member.incarnation, member.address);
+    if (!voter.record.was_root_voter()) {
+      state_.update_node(voter, [&] { voter.record.set_was_root_voter(true); });
+    }
   }
   state_.update_node(node, [&] {
     node.record.set_is_inventoried(true);
@@ -46,6 +50,14 @@ void RecoveryTracker::remove_unknown_nodes() {
   }
 }
 
+void RecoveryTracker::release_names() {
+  if (!state_.has_complete_inventory()) {
+    control::RecoveryRecord recovery = state_.get_recovery();
+    recovery.set_frees_unknown_names(true);
+    state_.set_recovery(recovery);
+  }
+}
+
 RecoveryTracker::Survey RecoveryTracker::survey_nodes() const {
   Survey survey;
   if (state_.has_complete_inventory()) {
@@ -59,6 +71,7 @@ RecoveryTracker::Survey RecoveryTracker::survey_nodes() const {
     if (!node.is_gone() && !node.record.is_inventoried()) {
       ++survey.unreported_count;
       survey.refusing_count += node.is_refusing ? 1 : 0;
+      survey.silent_voter_count += !node.is_refusing && node.record.was_root_voter() ? 1 : 0;
       survey.has_inventory_in_transit |= node.is_reporting();
     }
   }
@@ -85,6 +98,14 @@ void RecoveryTracker::update_recovery() {
   const bool knows_node_count = recovery.previous_node_count() > 0 || has_waited;
   recovery.set_serves_names(recovery.serves_names() || has_waited ||
                             (knows_node_count && survey.unreported_count == survey.refusing_count));
+  // The previous root's records can lack only its latest volumes. Such a volume needs two nodes
+  // besides the voters whose loss the operator has asserted.
+  const std::size_t max_silent_count =
+      recovery.has_previous_records() ? survey.silent_voter_count + kReplicaCount / 2 : 0;
+  recovery.set_frees_unknown_names(
+      recovery.frees_unknown_names() ||
+      (recovery.serves_names() &&
+       survey.unreported_count - survey.refusing_count <= max_silent_count));
   recovery.set_is_complete(knows_node_count && survey.unreported_count == 0);
   state_.set_may_hide_majority(!knows_node_count || survey.unreported_count > kReplicaCount / 2);
   state_.set_recovery(recovery);
@@ -96,6 +117,20 @@ void RecoveryTracker::describe_recovery(control::ClusterStatus& status) const {
   status.set_is_awaiting_inventories(!state_.serves_names());
   status.set_unreported_node_count(survey.unreported_count);
   status.set_unknown_node_count(survey.unknown_count);
+  status.set_refuses_unknown_names(!state_.frees_unknown_names());
+}
+
+tl::unexpected<Error> make_unknown_volume_error(const ClusterState& state,
+                                                const std::string& name) {
+  if (state.frees_unknown_names()) {
+    return make_error(ErrorCode::kNotFound, "volume={} does not exist; see `ramvol volume list`",
+                      name);
+  }
+  return make_error(
+      ErrorCode::kNoQuorum,
+      "volume={} may exist on nodes that have not reported since the root group was recovered; "
+      "bring them back, remove them, or run `ramvol cluster recover-root --release-names`",
+      name);
 }
 
 }  // namespace ramvol

@@ -18,13 +18,17 @@ class RecoveryTracker {
   // Declares that the nodes which only the previous root knew are gone for good.
   void remove_unknown_nodes();
 
+  // Lets new volumes take the names that volumes on silent nodes may have.
+  void release_names();
+
   void describe_recovery(control::ClusterStatus& status) const;
 
  private:
   struct Survey {
     std::size_t unknown_count = 0;
-    std::size_t unreported_count = 0;  // With the unknown ones.
-    std::size_t refusing_count = 0;    // Of those: nothing listens at their addresses.
+    std::size_t unreported_count = 0;    // With the unknown ones.
+    std::size_t refusing_count = 0;      // Of those: nothing listens at their addresses.
+    std::size_t silent_voter_count = 0;  // Of the others: voters of the previous root.
     bool has_inventory_in_transit = false;
   };
 
@@ -35,5 +39,9 @@ class RecoveryTracker {
   ClusterState& state_;
   TimerId update_timer_;
 };
+
+// Returns kNotFound, or kNoQuorum while a volume on silent nodes may have `name`.
+[[nodiscard]] tl::unexpected<Error> make_unknown_volume_error(const ClusterState& state,
+                                                              const std::string& name);
 
 }  // namespace ramvol

@@ -11,6 +11,7 @@
 #include "control/control_tuning.h"
 #include "control/limits.h"
 #include "controller/clone_source.h"
+#include "controller/recovery_tracker.h"
 #include "controller/volume_lifetime.h"
 
 namespace ramvol {
@@ -23,6 +24,12 @@ bool has_observation(const PlacedReplica& replica) { return replica.observation.
 
 bool has_failed_node(const PlacedReplica& replica) {
   return !replica.observation && !replica.node->is_available();
+}
+
+// That holds for the clone of a cache.
+bool has_random_name(const control::CreateVolumeRequest& request) {
+  return request.has_source() && request.source().parent_name().empty() &&
+         request.source().layer_ids().empty();
 }
 
 // The root volume grows after its voters' capacity has been reserved. A small excess comes out of
@@ -174,6 +181,8 @@ bool VolumeCreator::start_plan(Creation& creation) {
     }
     context_.unplaced_requests.insert(waiter.origin);
     return false;
+  } else if (!state_.frees_unknown_names() && !has_random_name(waiter.request)) {
+    refusal = make_unknown_volume_error(state_, waiter.request.label().name());
   } else if (!near_name.empty() && state_.find_node_by_name(near_name) == nullptr) {
     refusal = make_unknown_node_error(near_name);
   } else if (state_.get_volumes_by_name().size() >= kMaxVolumeCount) {

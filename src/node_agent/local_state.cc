@@ -10,14 +10,42 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "base/feature_level.h"
+#include "control/control_tuning.h"
 #include "control/encoding.h"
 #include "controller/record_page.h"
 
 namespace ramvol {
 namespace {
 
-// A record holds one view and one plan.
+// A record holds one view, one plan, and in its last third the tombstones and smaller fields.
 constexpr std::size_t kMaxMessageBytes = kMaxNodeRecordBytes / 3;
+constexpr std::size_t kMaxRejectionBytes = 256;
+static_assert(ControlTuning::kMaxTombstoneBytes + kMaxRejectionBytes + kKiB <= kMaxMessageBytes);
+
+std::vector<control::RootRecord> decode_tombstones(const control::TombstoneRecord& tombstones) {
+  std::vector<control::RootRecord> records;
+  for (const control::Tombstones::RemovedNode& removed_node : tombstones.assigned().nodes()) {
+    control::NodeRecord& node = *records.emplace_back().mutable_node();
+    node.set_incarnation(removed_node.incarnation());
+    node.set_address(removed_node.address());
+    node.set_name(removed_node.name());
+    node.set_is_draining(removed_node.is_superseded());
+    node.set_is_removed(!removed_node.is_superseded());
+    node.set_is_newcomer(node.is_removed());
+  }
+  const auto add_deletion = [&](std::uint64_t volume_id) {
+    control::VolumeRecord& volume = *records.emplace_back().mutable_volume();
+    volume.set_volume_id(volume_id);
+    volume.set_phase(control::PHASE_DELETED);
+  };
+  for (std::uint64_t volume_id = 0;
+       const std::uint64_t delta : tombstones.assigned().volume_id_deltas()) {
+    volume_id += delta;
+    add_deletion(volume_id);
+  }
+  std::ranges::for_each(tombstones.recent_volume_ids(), add_deletion);
+  return records;
+}
 
 }  // namespace
 
@@ -72,6 +100,7 @@ void LocalState::learn_leader_view(const control::ClusterView& view) {
   record_.mutable_view()->clear_other_addresses();
   learn_view(view);
   record_.set_is_newcomer(false);
+  get_current_tombstones();
   store_record();
   for (std::uint64_t epoch = 1; epoch < view.epoch(); ++epoch) {
     if (const std::optional<ReplicaStatus> status = host_.get_status(get_root_volume_id(epoch))) {
@@ -93,18 +122,58 @@ std::vector<std::string> LocalState::read_previous_records() {
       records.emplace(record.body_case(), bytes);
     }
   };
-  for (std::uint64_t epoch = 1; epoch < get_epoch(); ++epoch) {
+  // An even earlier root may have run on behind a partition, and deleted what its successor used.
+  const std::uint64_t previous_epoch = record_.view().previous_epoch();
+  std::string cluster_record;
+  for (std::uint64_t epoch = previous_epoch != 0 ? previous_epoch : get_epoch() - 1;
+       epoch < get_epoch(); ++epoch) {
     const std::optional<ReplicaStatus> status = host_.get_status(get_root_volume_id(epoch));
     if (status && status->is_complete && !status->is_corrupt) {
       // The records before a corrupt page are still of use.
-      std::ignore = host_.scan_pages(status->volume_id, [&](auto, auto, Bytes page) {
+      const Result<void> scan = host_.scan_pages(status->volume_id, [&](auto, auto, Bytes page) {
         RecordPage(std::string(to_string_view(page))).visit_records(add_record);
       });
+      if (auto entry = records.extract(control::RootRecord::kCluster); entry && scan) {
+        cluster_record = std::move(entry.mapped());
+      }
+    }
+    if (record_.tombstones().epoch() == epoch) {
+      for (const control::RootRecord& record : decode_tombstones(record_.tombstones())) {
+        records.emplace(record.body_case(), record.SerializeAsString());
+      }
     }
   }
   std::vector<std::string> ordered_records;
   std::ranges::move(std::views::values(records), std::back_inserter(ordered_records));
+  if (!cluster_record.empty()) {
+    ordered_records.push_back(std::move(cluster_record));
+  }
   return ordered_records;
+}
+
+control::TombstoneRecord& LocalState::get_current_tombstones() {
+  control::TombstoneRecord& tombstones = *record_.mutable_tombstones();
+  if (tombstones.epoch() != get_epoch()) {
+    tombstones.Clear();
+    tombstones.set_epoch(get_epoch());
+  }
+  return tombstones;
+}
+
+void LocalState::store_tombstones(const control::Tombstones& tombstones) {
+  if (tombstones.ByteSizeLong() <= ControlTuning::kMaxTombstoneBytes) {
+    *get_current_tombstones().mutable_assigned() = tombstones;
+    store_record();
+  }
+}
+
+void LocalState::store_deletion(VolumeId volume_id) {
+  auto& volume_ids = *get_current_tombstones().mutable_recent_volume_ids();
+  if (volume_ids.size() >= ControlTuning::kMaxRecentDeletionCount) {
+    volume_ids.erase(volume_ids.begin());
+  }
+  volume_ids.Add(get_value(volume_id));
+  store_record();
 }
 
 void LocalState::create_initial_root_replica() {
@@ -154,7 +223,7 @@ Result<control::RootPlan> LocalState::grant_claim(const control::RootPlan& plan)
 }
 
 void LocalState::store_rejection(const std::string& reason) {
-  record_.set_rejection_reason(reason.substr(0, kMaxMessageBytes));
+  record_.set_rejection_reason(reason.substr(0, kMaxRejectionBytes));
   store_record();
 }
 

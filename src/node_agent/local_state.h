@@ -23,16 +23,20 @@ class LocalState {
   [[nodiscard]] bool is_newcomer() const { return !has_joined() || record_.is_newcomer(); }
   void describe_previous_root(control::Registration& registration) const;
 
-  // Returns the records in this node's replicas of superseded root groups: those of nodes, then of
-  // volumes, then of caches.
+  // Returns the records in this node's replica and tombstones of the previous root group: those of
+  // nodes, then of volumes, then of caches. That of the cluster follows if the replica was read
+  // completely.
   std::vector<std::string> read_previous_records();
+
+  void store_tombstones(const control::Tombstones& tombstones);
+  void store_deletion(VolumeId volume_id);
 
   // A node joins the cluster of the first view that it learns, and never another. Returns whether
   // the epoch changed.
   bool learn_view(const control::ClusterView& view);
 
   // The same for a view from the root leader, whose sample of nodes replaces the stored one.
-  // Deletes the replica of any root group that this leader's has superseded.
+  // Deletes the replica and the tombstones of any root group that this leader's has superseded.
   void learn_leader_view(const control::ClusterView& view);
 
   // Returns the plan that holds this node's claim, which is `plan` if no other has it.
@@ -43,6 +47,8 @@ class LocalState {
   void store_rejection(const std::string& reason);
 
  private:
+  // Discards those of an earlier epoch. Its successor has stored them before it sends a command.
+  control::TombstoneRecord& get_current_tombstones();
   void store_record();
   void create_initial_root_replica();
 

@@ -284,6 +284,8 @@ void RootSession::execute_command(const control::NodeCommand& command) {
           reporter_.collect_inventory(runtime_.get_time(), options_.tuning.inventory_page_replicas),
           std::move(report));
     }
+    case control::NodeCommand::kStoreTombstones:
+      return local_state_.store_tombstones(command.store_tombstones());
     case control::NodeCommand::kProbePeer:
       return probe_peer(command.probe_peer());
     case control::NodeCommand::BODY_NOT_SET:
@@ -369,6 +371,9 @@ void RootSession::create_replica(const control::CreateReplica& command) {
 void RootSession::delete_replica(const control::DeleteReplica& command) {
   // The watermark keeps a replica that was never created from being created later.
   skip_command_sequence(command.command_sequence());
+  if (command.is_volume_deleted()) {
+    local_state_.store_deletion(VolumeId{command.volume_id()});
+  }
   host_.delete_replica(VolumeId{command.volume_id()}, ReplicaId{command.replica_id()});
   reporter_.force_report(VolumeId{command.volume_id()});
 }

@@ -15,7 +15,7 @@ bool is_mutation(const control::Request& request) {
          request.has_start_upgrade() || request.has_cancel_upgrade() ||
          request.has_clone_volume() || request.has_update_volume() || request.has_publish_cache() ||
          request.has_delete_cache() || request.has_finalize_upgrade() ||
-         request.has_remove_unknown_nodes();
+         request.has_remove_unknown_nodes() || request.has_release_names();
 }
 
 }  // namespace

@@ -256,6 +256,7 @@ void RootBootstrap::plan_next_root() {
     fail(majority.error());
   } else {
     plan_.mutable_view()->set_cell_size(view.cell_size());
+    plan_.mutable_view()->set_previous_epoch(view.epoch());
     plan_.mutable_view()->set_feature_level(view.feature_level());
     make_plan(view.cluster_id(), std::max(view.epoch(), claimed_epoch) + 1);
   }

@@ -454,6 +454,12 @@ void RootClient::remove_unknown_nodes(Callback<void> callback) {
   implementation_->call_leader({}, std::move(request), discard_response, std::move(callback));
 }
 
+void RootClient::release_names(Callback<void> callback) {
+  control::Request request;
+  request.mutable_release_names();
+  implementation_->call_leader({}, std::move(request), discard_response, std::move(callback));
+}
+
 void RootClient::start_upgrade(const std::string& daemon_path, double nodes_per_second,
                                Callback<std::uint64_t> callback) {
   const std::uint64_t upgrade_id = (implementation_->runtime.generate_random() >> 12) + 1;

@@ -143,6 +143,9 @@ class RootClient : public VolumeLocator {
   // The same for the nodes of which a recovered root knows only the count.
   void remove_unknown_nodes(Callback<void> callback);
 
+  // Lets a recovered root give new volumes the names that volumes on silent nodes may have.
+  void release_names(Callback<void> callback);
+
   // Starts a rolling upgrade to the binary at the absolute `daemon_path` of each node, and returns
   // its id. The root group carries it out; ClusterStatus::upgrade shows the progress. Fails with
   // kBusy while another upgrade is running.

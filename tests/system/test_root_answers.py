@@ -1,11 +1,14 @@
 """The root's answers to operators and the monitor while nodes are silent."""
 
+import itertools
+
 import pytest
 
 from harness.known_issues import mark_known_issue, run_disabled_test
 from harness.monitor import Monitor
 from harness.processes import pause_processes
 from harness.programs import assert_error
+from harness.waiting import wait_until
 
 
 def test_daemon_start_counter_is_absent_instead_of_zero_after_a_root_failover(start_cluster):
@@ -61,6 +64,26 @@ def test_loss_is_not_reported_after_both_groups_have_left_the_first_nodes():
     run_disabled_test("sim_test", "FalseLoss.*")
 
 
-@mark_known_issue("with all root voters, what the root knew about silent nodes is lost")
-def test_records_of_silent_nodes_survive_the_loss_of_every_root_voter():
-    run_disabled_test("sim_test", "DISABLED_OfNoVoter/InheritedRecords.Keep*")
+@pytest.mark.long_fault
+def test_recovery_without_voters_keeps_the_names_of_silent_nodes(start_cluster):
+    cluster = start_cluster(12, "64MiB")
+    voters = cluster.get_root_voters()
+    for name in map("kept-{}".format, itertools.count()):
+        nodes = cluster.get_replica_nodes(cluster.create_volume(name, kind="block", size="1MiB"))
+        if not set(nodes) & set(voters):
+            break
+    cluster.write_volume(name, b"data")
+    anchors = [cluster.anchors[node] for node in nodes]  # They would restart their daemons.
+
+    with cluster.pause_daemons(*nodes), pause_processes(anchors):
+        cluster.kill_anchors(*voters)
+        for voter in voters:
+            cluster.launch_anchor(voter)
+        assert "--release-names" in cluster.run("cluster", "recover-root").stderr
+        refusal = cluster.run("volume", "create", name, "--size", "1MiB", check=False)
+        assert "--release-names" in assert_error(refusal, "no_quorum")
+        cluster.run("cluster", "recover-root", "--release-names")
+        cluster.create_volume("new", size="1MiB")
+
+    wait_until(lambda: cluster.run_json("status")["unreported_node_count"] == 0, "all reported")
+    assert cluster.run("read", name, "--length", 4).stdout == "data"

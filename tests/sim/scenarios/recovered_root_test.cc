@@ -49,8 +49,8 @@ class RecoveredRoot : public testing::TestWithParam<bool>, protected CloneScenar
     return version_id;
   }
 
-  void lose_root() {
-    cluster.advance_time(2s);
+  void lose_root(Duration delay = 2s) {
+    cluster.advance_time(delay);
     const Nodes voters = get_voters(get_root_id());
     std::for_each_n(voters.begin(), GetParam() ? 3 : 5,
                     std::mem_fn(&SimulatedNode::replace_anchor));
@@ -234,6 +234,7 @@ TEST_P(SecondRecovery, KeepsARename) {
   lose_root();
   stop_daemons(nodes);
   recover_root();
+  ASSERT_OK(call_root(&RootClient::release_names));
   ASSERT_OK(create_files_volume({"kept", {kMiB}}));
   start_daemons(nodes);
   cluster.advance_time(5s);
@@ -249,7 +250,31 @@ TEST_P(SecondRecovery, KeepsARename) {
 
 INSTANTIATE_TEST_SUITE_P(WithoutPreviousReplicas, SecondRecovery, testing::Values(false));
 
-class InheritedRecords : public RecoveredRoot {};
+class InheritedRecords : public RecoveredRoot {
+ protected:
+  VolumeId clone_version_that_previous_root_deletes() {
+    const VolumeId version_id = place_volume([&] { return clone_cache({}).route.volume_id; });
+    EXPECT_OK(write_and_release(version_id, "version1"));
+    EXPECT_OK(call_root(&RootClient::publish_cache, "key", version_id, Duration(60s)));
+    cluster.advance_time(2s);
+    const Nodes voters = get_voters(get_root_id());
+    const Nodes old_majority(voters.begin(), voters.begin() + 3);
+    for (const SimulatedNode* voter : old_majority) {
+      network.partition_hosts(*voter, cluster.get_operator_client());
+      for (const SimulatedNode& node : cluster.get_nodes()) {
+        if (std::ranges::count(old_majority, &node) == 0) {
+          network.partition_hosts(*voter, node);
+        }
+      }
+    }
+    cluster.advance_time(3s);
+    recover_root();
+    const std::string name = call_root(&RootClient::locate_volume, version_id).value().name;
+    EXPECT_OK(clone_volume(name, "clone"));
+    cluster.advance_time(60s);
+    return version_id;
+  }
+};
 
 TEST_P(InheritedRecords, KeepTheNameOfAVolumeWhoseNodesStaySilent) {
   const VolumeId volume_id = create_kept_volume();
@@ -258,9 +283,57 @@ TEST_P(InheritedRecords, KeepTheNameOfAVolumeWhoseNodesStaySilent) {
   stop_daemons(nodes);
   recover_root();
 
-  EXPECT_ERROR(create_files_volume({"kept", {kMiB}}), ErrorCode::kAlreadyExists);
+  EXPECT_ERROR(create_files_volume({"kept", {kMiB}}),
+               GetParam() ? ErrorCode::kAlreadyExists : ErrorCode::kNoQuorum);
   start_daemons(nodes);
   EXPECT_TRUE(wait_for_volumes({volume_id}));
+  cluster.advance_time(1s);
+  EXPECT_OK(create_files_volume({"other", {kMiB}}));
+}
+
+TEST_P(InheritedRecords, FreeNoNameThatWasTakenAfterTheirLastChange) {
+  const Nodes voters = get_voters(get_root_id());
+  const Nodes outdated_voters = {voters[3], voters[4]};
+  stop_daemons(outdated_voters);
+  const Nodes nodes = get_voters(create_kept_volume());
+  lose_root();
+  stop_daemons(nodes);
+  if (GetParam()) {
+    start_daemons(outdated_voters);
+  }
+  root_epoch = call_root(&RootClient::start_root_recovery, /*is_forced=*/true).value();
+
+  EXPECT_ERROR(create_files_volume({"kept", {kMiB}}), ErrorCode::kNoQuorum);
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "kept"), ErrorCode::kNoQuorum);
+  EXPECT_ERROR(clone_volume("kept", "clone"), ErrorCode::kNoQuorum);
+  EXPECT_TRUE(clone_cache({"key"}).route.is_created);
+}
+
+TEST_P(InheritedRecords, KeepADeletionThatEveryNodeHasMissed) {
+  const Nodes nodes = get_voters(create_kept_volume());
+  stop_daemons(nodes);
+  ASSERT_OK(call_root(&RootClient::delete_volume, "kept"));
+  lose_root();
+  recover_root();
+
+  start_daemons(nodes);
+  cluster.advance_time(5s);
+
+  EXPECT_TRUE(wait_for_volumes({}));
+}
+
+TEST_P(InheritedRecords, KeepADeletionThatAnUnsuspectedNodeHasMissed) {
+  SimulatedNode& node = *get_voters(create_kept_volume())[1];
+  network.isolate_host(node);
+  ASSERT_OK(call_root(&RootClient::delete_volume, "kept"));
+  lose_root(500ms);
+  recover_root();
+
+  node.crash_daemon();
+  network.heal_partitions();
+  cluster.advance_time(5s);
+
+  EXPECT_TRUE(wait_for_volumes({}));
 }
 
 TEST_P(InheritedRecords, KeepADeletionThatANodeHasMissed) {
@@ -313,30 +386,27 @@ TEST_P(InheritedRecords, KeepTheNameOfAReplacementNode) {
 }
 
 TEST_P(InheritedRecords, FreeNoLayerThatThePreviousRootHasDeletedBehindAPartition) {
-  const VolumeId version_id = place_volume([&] { return clone_cache({}).route.volume_id; });
-  ASSERT_OK(write_and_release(version_id, "version1"));
-  ASSERT_OK(call_root(&RootClient::publish_cache, "key", version_id, Duration(60s)));
-  cluster.advance_time(2s);
-  const Nodes voters = get_voters(get_root_id());
-  const Nodes old_majority(voters.begin(), voters.begin() + 3);
-  for (const SimulatedNode* voter : old_majority) {
-    network.partition_hosts(*voter, cluster.get_operator_client());
-    for (const SimulatedNode& node : cluster.get_nodes()) {
-      if (std::ranges::count(old_majority, &node) == 0) {
-        network.partition_hosts(*voter, node);
-      }
-    }
-  }
-  cluster.advance_time(3s);
-  recover_root();
-  const std::string name = call_root(&RootClient::locate_volume, version_id).value().name;
-  ASSERT_OK(clone_volume(name, "clone"));
-  cluster.advance_time(60s);
+  clone_version_that_previous_root_deletes();
 
   network.heal_partitions();
   cluster.advance_time(15s);
 
   EXPECT_EQ(get_volume("clone").state(), control::VOLUME_HEALTHY);
+}
+
+TEST_P(InheritedRecords, FreeNoLayerThatAnEarlierRootHasDeletedBehindAPartition) {
+  const VolumeId version_id = clone_version_that_previous_root_deletes();
+  const Nodes voters = get_voters(get_root_id());
+  std::for_each_n(voters.begin(), 3, std::mem_fn(&SimulatedNode::replace_anchor));
+  const auto recovery =
+      cluster.get_operator_client().call_root(&RootClient::start_root_recovery, /*is_forced=*/true);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_leader(get_root_volume_id(3)); }, 30s));
+
+  network.heal_partitions();
+  root_epoch = recovery.wait_for_result().value();
+  cluster.advance_time(15s);
+
+  EXPECT_OK(call_root(&RootClient::locate_volume, version_id));
 }
 
 TEST_P(InheritedRecords, RestoreNothingThatWasDeletedAfterTheirLastChange) {
@@ -359,8 +429,7 @@ TEST_P(InheritedRecords, RestoreNothingThatWasDeletedAfterTheirLastChange) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OfTwoVoters, InheritedRecords, testing::Values(true));
-// No surviving process has these facts (journal/bug-recovered-root-forgets.md).
-INSTANTIATE_TEST_SUITE_P(DISABLED_OfNoVoter, InheritedRecords, testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(OfNoVoter, InheritedRecords, testing::Values(false));
 
 }  // namespace
 }  // namespace ramvol::sim

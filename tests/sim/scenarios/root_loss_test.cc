@@ -242,7 +242,9 @@ TEST_F(RootRecoveryTest, KeepsAVolumeWhoseNameWasTakenWhileItsNodesWereSilent) {
   std::ranges::for_each(silent_nodes, [](SimulatedNode* node) { node->stop_daemon(); });
   recover_root();
   EXPECT_ERROR(call_root(&RootClient::locate_volume, volume_id), ErrorCode::kNoQuorum);
-  const VolumeId successor_id = create_volume("salvaged")->volume_id;
+  EXPECT_ERROR(create_volume("salvaged"), ErrorCode::kNoQuorum);
+  ASSERT_OK(call_root(&RootClient::release_names));
+  const VolumeId successor_id = create_volume("salvaged").value().volume_id;
 
   std::ranges::for_each(silent_nodes, [](SimulatedNode* node) { node->start_daemon(); });
   cluster.advance_time(5s);
