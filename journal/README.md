@@ -122,6 +122,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Concurrent verifications reported silent voters](bug-concurrent-verify.md)
 - [A BPF filter lets a later call reuse a confirmation](bug-confirmation-reused-under-bpf-filter.md)
 - [The connectors hid, delayed or invented errors](bug-connector-errors.md)
+- [Corrupt pages stopped a salvage, a copy or a repair](bug-corrupt-pages.md)
 - [`ramvol_node_daemon_starts_total` fell to 0 after a root failover](bug-daemon-start-counter-falls.md)
 - [Outside the default mode, the writer's kernel gave old answers from its cache](bug-delayed-reply-was-cached.md)
 - [A root request took effect after its command had ended](bug-delayed-root-request.md)
@@ -175,6 +176,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A salvage deleted another volume, left a partial copy, or dropped a clone's layers](bug-salvage.md)
 - [A volume that was sealed after the loss of a node kept its full reservation](bug-sealed-volume-keeps-reservation.md)
 - [`volume clone` said "is not sealed" after the seal had returned](bug-sealed-volume-reported-unsealed.md)
+- [A second recovery took deletions from the root before the previous one](bug-second-recovery-frees-a-live-layer.md)
 - [A second recovery of the root undid a rename](bug-second-recovery-undoes-rename.md)
 - [The root started a second upgrade before the first could be rolled back](bug-second-upgrade-within-probation.md)
 - [A changed byte in the undo log or a shared table could give a wrong page](bug-segment-checksums.md)

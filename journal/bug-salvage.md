@@ -18,7 +18,8 @@ A copy under a temporary name would be simpler, but the root cannot rename, and 
 ## Cost and limits
 
 - `ramvol` 0.2.0 sends the same request as 0.1.0, so it can no longer salvage a clone either.
-- Below feature level 2 no ttl can be removed, so the copy gets none. There, SIGKILL still leaves a partial copy.
+- At feature level 1 the root accepts only the updates of a salvage. Release 0.1.0 reads the resulting ttl, so a rollback stays possible. Its daemons cannot apply an update, so the salvage first
+  repeats the copy's own ttl, and refuses to go on if that fails. `--force` then copies without the mark.
 - Clients before 0.3.0 do not know the mark, and can read a partial copy until it expires.
 
-Tests: `test_salvage.py` and `test_released_salvage.py`. All fail on 0.2.0, and the last case of the latter is expected to fail.
+Tests: `test_salvage.py` and `test_released_salvage.py`. All fail on 0.2.0.

@@ -5,6 +5,7 @@
 #include <absl/strings/strip.h>
 
 #include "base/error.h"
+#include "control/reader_ttl.h"
 #include "net/node_proof.h"
 
 namespace ramvol {
@@ -69,7 +70,7 @@ std::optional<Token> decode_records(Bytes input) {
   }
   Token token{.credential = {{header->volume_id, header->is_read_only != 0}, header->key},
               .route = {.volume_id = header->volume_id,
-                        .parameters = header->parameters,
+                        .parameters = remove_reader_ttl(header->parameters),
                         .configuration = {.version = header->configuration_version},
                         .leader_hint = header->leader_hint}};
   token.route.layers.resize(header->parameters.layer_count);
@@ -103,7 +104,7 @@ std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_re
   }
   TokenHeader header{.key = derive_credential(secret, {route.volume_id, is_read_only}).key,
                      .volume_id = route.volume_id,
-                     .parameters = route.parameters,
+                     .parameters = add_reader_ttl(route.parameters),
                      .configuration_version = route.configuration.version,
                      .leader_hint = route.leader_hint,
                      .member_count = static_cast<std::uint16_t>(configuration.member_count),

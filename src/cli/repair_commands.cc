@@ -19,6 +19,7 @@ namespace {
 struct RepairOptions {
   std::string volume_name;
   std::string new_volume_name;
+  bool is_forced = false;
 };
 
 // Falls back to the address, because a verification also works without the root group.
@@ -106,6 +107,14 @@ Result<void> run_verify(CommandContext& context, const RepairOptions& options) {
   return verdict;
 }
 
+void warn_of_corrupt_pages(const VolumeRoute& source, const std::vector<PageKey>& corrupt_keys) {
+  for (const PageKey& key : corrupt_keys) {
+    print_warning(fmt::format(
+        "volume={} has a corrupt page at stream_id={} offset={}; the copy has {} zeros there",
+        source.name, key.stream_id, key.page_number * kPageSize, kPageSize));
+  }
+}
+
 // The copy of a layer is sealed, and only a replica that has applied the seal has all its pages.
 Result<LogIndex> copy_replica(ClusterClient& client, InterruptibleWait& wait,
                               const VolumeRoute& source, VolumeRoute target, bool is_layer) {
@@ -113,9 +122,13 @@ Result<LogIndex> copy_replica(ClusterClient& client, InterruptibleWait& wait,
   const auto attachment = client.call_data<std::shared_ptr<VolumeIo>>(
       &DataClient::attach, AttachRequest{.route = target, .is_writer = true});
   RAMVOL_RETURN_IF_ERROR(attachment);
-  auto log_index = wait.wait_for_result<LogIndex>([&](Callback<LogIndex> callback) {
+  const auto salvage = wait.wait_for_result<SalvageResult>([&](Callback<SalvageResult> callback) {
     client.get_stack().get_data_client().salvage_volume(source, /*needs_seal=*/is_layer,
                                                         *attachment, std::move(callback));
+  });
+  auto log_index = salvage.map([&](const SalvageResult& result) {
+    warn_of_corrupt_pages(source, result.corrupt_keys);
+    return result.log_index;
   });
   const bool seals = is_layer && log_index;
   const auto release = client.get_stack().wait_for_result<void>([&](Callback<void> callback) {
@@ -188,26 +201,39 @@ void keep_salvage_source(ClusterClient& client, const VolumeRoute& source) {
                                       format_error(removal.error())));
 }
 
-// Leaves a complete copy, or none. A cluster that cannot remove a ttl gets none for the copy.
-Result<LogIndex> create_copy(ClusterClient& client, InterruptibleWait& wait,
-                             const VolumeRoute& source, const std::string& name) {
-  const auto level_check = client.call_root<void>(&RootClient::check_feature_level,
-                                                  kCloneFeatureLevel, std::string("volume update"));
-  if (!level_check && level_check.error().code != ErrorCode::kInvalidArgument) {
-    return tl::unexpected(level_check.error());
+// Below kCloneFeatureLevel, only a current root removes that ttl, and no replica of release 0.1.0.
+// An update to the same value tests both.
+Result<void> check_ttl_removal(ClusterClient& client, const VolumeRoute& target) {
+  if (client.call_root<void>(&RootClient::check_feature_level, kCloneFeatureLevel,
+                             std::string("volume update"))) {
+    return {};
   }
+  Result<void> update = client.call_root<void>(&RootClient::update_volume, target.volume_id,
+                                               VolumeUpdate{.ttl = kPartialCopyTtl});
+  if (!update && update.error().code == ErrorCode::kInvalidArgument) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "daemons of an earlier release would keep the partial copy of a killed "
+                      "salvage; run `ramvol cluster upgrade --daemon PATH` first, or add --force");
+  }
+  return update;
+}
+
+// Leaves a complete copy, or none. With `is_forced`, that does not hold for SIGKILL.
+Result<LogIndex> create_copy(ClusterClient& client, InterruptibleWait& wait,
+                             const VolumeRoute& source, const std::string& name, bool is_forced) {
   const auto target = create_salvage_target(client, wait, source, name,
-                                            level_check ? kPartialCopyTtl : Duration::zero());
+                                            is_forced ? Duration::zero() : kPartialCopyTtl);
   RAMVOL_RETURN_IF_ERROR(target);
-  auto log_index = copy_replica(client, wait, source, *target, /*is_layer=*/false);
+  auto log_index = (is_forced ? Result<void>() : check_ttl_removal(client, *target)).and_then([&] {
+    return copy_replica(client, wait, source, *target, /*is_layer=*/false);
+  });
   if (!log_index) {
-    if (!client.call_root<void>(&RootClient::delete_volume_by_id, target->volume_id) &&
-        !level_check) {
+    if (!client.call_root<void>(&RootClient::delete_volume_by_id, target->volume_id) && is_forced) {
       log_index.error().message += fmt::format("; delete the partial copy volume={}", name);
     }
     return log_index;
   }
-  if (const auto removal = level_check ? remove_ttl(client, *target) : Result<void>(); !removal) {
+  if (const auto removal = is_forced ? Result<void>() : remove_ttl(client, *target); !removal) {
     return make_error(ErrorCode::kUnknownOutcome,
                       "the copy is complete, but its ttl may still delete it; keep volume={} until "
                       "`ramvol volume update {} --ttl 0s` or another salvage succeeds: {}",
@@ -227,7 +253,7 @@ Result<void> run_salvage(CommandContext& context, const RepairOptions& options) 
   RAMVOL_RETURN_IF_ERROR(source);
   keep_salvage_source(*client, *source);
   InterruptibleWait wait(client->get_stack(), std::move(*signal_descriptor));
-  const auto log_index = create_copy(*client, wait, *source, name);
+  const auto log_index = create_copy(*client, wait, *source, name, options.is_forced);
   if (wait.get_signal_number() != 0) {
     print_warning(log_index.error().message);
     exit_by_signal(wait.get_signal_number());
@@ -255,6 +281,9 @@ void add_repair_commands(CommandLine& command_line) {
   salvage_command.add_option("NAME", salvage_options.volume_name, "The lost volume")->required();
   salvage_command.add_option("NEW_NAME", salvage_options.new_volume_name, "The volume to create")
       ->required();
+  salvage_command.add_flag(
+      "--force", salvage_options.is_forced,
+      "Also with daemons of an earlier release; SIGKILL then leaves a partial copy");
   salvage_command.footer(
       "The copy may lack acknowledged writes, and is marked possibly incomplete.");
 }

@@ -160,7 +160,8 @@ void DataClient::verify_volume(VolumeRoute route, Callback<VerifyResult> callbac
 }
 
 void DataClient::salvage_volume(const VolumeRoute& source, bool needs_seal,
-                                std::shared_ptr<VolumeIo> target, Callback<LogIndex> callback) {
+                                std::shared_ptr<VolumeIo> target,
+                                Callback<SalvageResult> callback) {
   start_salvage(*dispatcher_, source, needs_seal, std::move(target), std::move(callback));
 }
 

@@ -10,6 +10,7 @@
 #include "base/runtime.h"
 #include "base/tuning.h"
 #include "ramvol/volume_io.h"
+#include "wire/batch.h"
 #include "wire/volume_route.h"
 
 namespace ramvol {
@@ -46,6 +47,11 @@ struct ReplicaDigest {
   std::uint64_t page_count = 0;
   std::uint64_t repaired_page_count = 0;  // Found corrupt by this verification, and repaired.
   std::uint64_t corrupt_page_count = 0;   // Still corrupt.
+};
+
+struct SalvageResult {
+  LogIndex log_index = 0;
+  std::vector<PageKey> corrupt_keys;  // The copy lacks these pages.
 };
 
 struct VerifyResult {
@@ -87,10 +93,10 @@ class DataClient {
   void verify_volume(VolumeRoute route, Callback<VerifyResult> callback);
 
   // Copies the most advanced complete replica of `source` that answers, without a quorum, into
-  // `target`. The copy may lack acknowledged writes. Needs the cluster secret. Returns the log
-  // index that was copied. With `needs_seal`, only a replica that has applied the seal is copied.
+  // `target`. The copy may lack acknowledged writes. Needs the cluster secret. With `needs_seal`,
+  // only a replica that has applied the seal is copied.
   void salvage_volume(const VolumeRoute& source, bool needs_seal, std::shared_ptr<VolumeIo> target,
-                      Callback<LogIndex> callback);
+                      Callback<SalvageResult> callback);
 
  private:
   std::unique_ptr<Dispatcher> dispatcher_;

@@ -9,6 +9,6 @@ namespace ramvol {
 void start_verification(Dispatcher& dispatcher, VolumeRoute route, Callback<VerifyResult> callback);
 
 void start_salvage(Dispatcher& dispatcher, const VolumeRoute& source, bool needs_seal,
-                   std::shared_ptr<VolumeIo> target, Callback<LogIndex> callback);
+                   std::shared_ptr<VolumeIo> target, Callback<SalvageResult> callback);
 
 }  // namespace ramvol

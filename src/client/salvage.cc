@@ -7,10 +7,12 @@
 namespace ramvol {
 namespace {
 
+constexpr Duration kRepairPollInterval = 100ms;
+
 class Salvage : public std::enable_shared_from_this<Salvage> {
  public:
   Salvage(Dispatcher& dispatcher, bool needs_seal, std::shared_ptr<VolumeIo> target,
-          Callback<LogIndex> callback)
+          Callback<SalvageResult> callback)
       : dispatcher_(dispatcher),
         needs_seal_(needs_seal),
         target_(std::move(target)),
@@ -48,16 +50,15 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
 
   Result<CopyChunk> decode_chunk(const Reply& reply) const {
     auto chunk = decode_copy_chunk(reply.trailer, reply.payload);
-    if (!chunk || chunk->response.is_refused != 0 ||
-        (needs_seal_ && chunk->snapshot.state.is_sealed == 0)) {
-      return make_error(ErrorCode::kLost,
-                        "replica_id={} of volume \"{}\" is incomplete or has a corrupt page",
+    if (!chunk || !chunk->has_content() || (needs_seal_ && chunk->snapshot.state.is_sealed == 0)) {
+      return make_error(ErrorCode::kLost, "replica_id={} of volume \"{}\" is incomplete",
                         reply.response.replica_id, volume_name_);
     }
     return std::move(*chunk);
   }
 
   void handle_candidate(const std::shared_ptr<Channel>& channel, const Result<CopyChunk>& chunk) {
+    candidate_count_ += chunk ? 1 : 0;
     if (has_started_) {
       return;
     }
@@ -87,18 +88,30 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   }
 
   void copy_from(PageKey first_key) {
-    request_chunk(source_, first_key, [this](const Result<CopyChunk>& chunk, Bytes payload) {
-      if (!chunk) {
-        callback_(tl::unexpected(chunk.error()));
-      } else if (chunk->snapshot.state.last_write_index != source_state_.last_write_index) {
-        callback_(
-            make_error(ErrorCode::kBusy,
-                       "volume \"{}\" was written during the salvage, so it still has a quorum",
-                       volume_name_));
-      } else {
-        write_chunk(*chunk, payload);
-      }
-    });
+    request_chunk(
+        source_, first_key, [this, first_key](const Result<CopyChunk>& chunk, Bytes payload) {
+          if (!chunk) {
+            callback_(tl::unexpected(chunk.error()));
+          } else if (chunk->snapshot.state.last_write_index != source_state_.last_write_index) {
+            callback_(
+                make_error(ErrorCode::kBusy,
+                           "volume \"{}\" was written during the salvage, so it still has a quorum",
+                           volume_name_));
+          } else if (chunk->has_corrupt_pages() && should_wait_for_repair()) {
+            dispatcher_.start_timer(
+                dispatcher_.get_runtime().get_time() + kRepairPollInterval,
+                [self = shared_from_this(), first_key] { self->copy_from(first_key); });
+          } else {
+            repair_deadline_.reset();
+            write_chunk(*chunk, payload);
+          }
+        });
+  }
+
+  bool should_wait_for_repair() {
+    const Time now = dispatcher_.get_runtime().get_time();
+    repair_deadline_ = repair_deadline_.value_or(now + volume_tuning::kVerifyRepairTimeout);
+    return candidate_count_ > 1 && now < *repair_deadline_;
   }
 
   void write_chunk(const CopyChunk& chunk, Bytes payload) {
@@ -109,7 +122,11 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
       const std::uint64_t offset = version.key.page_number * kPageSize;
       const bool is_cut = info.kind == VolumeKind::kBlock && offset < info.size_bytes;
       const std::size_t length = is_cut ? std::min(kPageSize, info.size_bytes - offset) : kPageSize;
-      batch.add_write(version.key.stream_id, offset, payload.first(length));
+      if (compute_crc32c(payload.first(kPageSize)) == version.checksum) {
+        batch.add_write(version.key.stream_id, offset, payload.first(length));
+      } else {
+        corrupt_keys_.push_back(version.key);
+      }
       payload = payload.subspan(kPageSize);
     }
     target_->write_async(
@@ -118,8 +135,9 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
           if (result && end_key != kEndPageKey) {
             self->copy_from(end_key);
           } else {
-            self->callback_(
-                result.map([&](const WriteResult&) { return self->source_state_.applied_index; }));
+            self->callback_(result.map([&](const WriteResult&) {
+              return SalvageResult{self->source_state_.applied_index, self->corrupt_keys_};
+            }));
           }
         });
   }
@@ -127,9 +145,12 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   Dispatcher& dispatcher_;
   bool needs_seal_;
   std::shared_ptr<VolumeIo> target_;
-  Callback<LogIndex> callback_;
+  Callback<SalvageResult> callback_;
   std::string volume_name_;
   std::uint64_t pending_count_ = 0;
+  std::uint64_t candidate_count_ = 0;
+  std::optional<Time> repair_deadline_;  // For the current chunk.
+  std::vector<PageKey> corrupt_keys_;
   bool has_started_ = false;
   std::shared_ptr<Channel> source_;
   VolumeState source_state_;
@@ -138,7 +159,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
 }  // namespace
 
 void start_salvage(Dispatcher& dispatcher, const VolumeRoute& source, bool needs_seal,
-                   std::shared_ptr<VolumeIo> target, Callback<LogIndex> callback) {
+                   std::shared_ptr<VolumeIo> target, Callback<SalvageResult> callback) {
   std::make_shared<Salvage>(dispatcher, needs_seal, std::move(target), std::move(callback))
       ->select_source(source);
 }

@@ -12,7 +12,8 @@ namespace ramvol {
 
 void Controller::start_clone_request(const RequestOrigin& origin, const control::Request& request,
                                      Duration timeout) {
-  if (state_.get_feature_level() < kCloneFeatureLevel) {
+  if (state_.get_feature_level() < kCloneFeatureLevel &&
+      !is_salvage_update(state_, request.update_volume())) {
     return context_.respond_done(origin,
                                  make_feature_level_error("this request", kCloneFeatureLevel));
   }

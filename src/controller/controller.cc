@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "control/control_tuning.h"
 #include "control/limits.h"
+#include "control/reader_ttl.h"
 #include "controller/cache_publisher.h"
 #include "controller/replica_reports.h"
 #include "controller/volume_lifetime.h"
@@ -157,9 +158,11 @@ void Controller::dispatch_request(const Principal& principal, RequestQueue::Entr
   switch (request.body_case()) {
     case control::Request::kLocateVolumeId:
       return respond_with_route(origin, {},
-                                find_active_volume(VolumeId{request.locate_volume_id()}));
+                                find_active_volume(VolumeId{request.locate_volume_id()}),
+                                /*has_exact_ttl=*/true);
     case control::Request::kFindVolumeName:
-      return respond_with_route(origin, principal, find_active_volume(request.find_volume_name()));
+      return respond_with_route(origin, principal, find_active_volume(request.find_volume_name()),
+                                request.takes_exact_ttl());
     case control::Request::kCreateVolume:
     case control::Request::kDeleteVolumeId:
     case control::Request::kCloneVolume:
@@ -316,12 +319,16 @@ Result<Volume*> Controller::find_active_volume(VolumeId volume_id) {
 }
 
 void Controller::respond_with_route(const RequestOrigin& origin, const Principal& principal,
-                                    const Result<Volume*>& volume) {
+                                    const Result<Volume*>& volume, bool has_exact_ttl) {
   // A token does not learn which other names exist.
   if (principal.token_volume_id && (!volume || (*volume)->volume_id != principal.token_volume_id)) {
     context_.respond_done(origin, make_token_error());
   } else if (volume) {
-    context_.respond_with_route(origin, context_.make_route(**volume));
+    control::Route route = context_.make_route(**volume);
+    if (!has_exact_ttl) {
+      route.set_parameters(encode_record(add_reader_ttl((*volume)->parameters)));
+    }
+    context_.respond_with_route(origin, std::move(route));
   } else {
     context_.respond(origin, encode_error(volume.error()));
   }

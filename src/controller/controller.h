@@ -73,7 +73,7 @@ class Controller {
   Result<Volume*> find_active_volume(const std::string& name);
   Result<Volume*> find_active_volume(VolumeId volume_id);
   void respond_with_route(const RequestOrigin& origin, const Principal& principal,
-                          const Result<Volume*>& volume);
+                          const Result<Volume*>& volume, bool has_exact_ttl);
   void inspect_volume(const RequestOrigin& origin, const std::string& name);
   void list_volumes(const RequestOrigin& origin, const std::string& previous_name);
   void remove_node(const RequestOrigin& origin, const std::string& name,

@@ -9,6 +9,7 @@
 #include "control/limits.h"
 #include "controller/cache_publisher.h"
 #include "controller/volume_health.h"
+#include "wire/salvage_marker.h"
 
 namespace ramvol {
 namespace {
@@ -83,6 +84,21 @@ void shrink_reservation(ClusterState& state, Volume& volume) {
 
 }  // namespace
 
+bool is_salvage_update(ClusterState& state, const control::UpdateVolumeRequest& request) {
+  const Volume* volume = state.find_volume(VolumeId{request.volume_id()});
+  if (volume == nullptr || request.has_size_bytes() || !request.has_ttl_ns()) {
+    return false;
+  }
+  const Duration ttl(request.ttl_ns());
+  const bool is_removal = ttl == 0s && (volume->label.possibly_incomplete() ||
+                                        volume->own_state == control::VOLUME_LOST);
+  return (is_removal || (ttl == kPartialCopyTtl && ttl == volume->parameters.ttl)) &&
+         std::ranges::none_of(volume->replicas, [](const PlacedReplica& replica) {
+           return !replica.is_destroyed() && replica.observation &&
+                  !replica.observation->parameters;
+         });
+}
+
 Result<void> start_update(ClusterState& state, Volume& volume,
                           const control::UpdateVolumeRequest& request) {
   if (volume.parameters.is_deleted != 0 || volume.lineage.is_published()) {
@@ -144,10 +160,11 @@ std::optional<Result<void>> check_update(const Volume& volume, const VolumeRefre
 }
 
 void reconcile_parameters(ControllerContext& context, Volume& volume) {
-  if (volume.is_root() || context.state.get_feature_level() < kCloneFeatureLevel) {
+  if (volume.is_root()) {
     return;
   }
-  if (volume.is_shrinking || (volume.is_sealed && volume.parameters.sealed_page_count == 0)) {
+  if (context.state.get_feature_level() >= kCloneFeatureLevel &&
+      (volume.is_shrinking || (volume.is_sealed && volume.parameters.sealed_page_count == 0))) {
     shrink_reservation(context.state, volume);
   }
   const std::string* key = context.state.get_caches().find_key(volume.volume_id);

@@ -9,6 +9,10 @@
 
 namespace ramvol {
 
+// Returns whether `request` keeps the lost source or the copy of a salvage, and no replica's daemon
+// is known to ignore it. Release 0.1.0 reads the resulting ttl, so this needs no feature level.
+bool is_salvage_update(ClusterState& state, const control::UpdateVolumeRequest& request);
+
 // Changes the record, or nothing at all. Idempotent.
 Result<void> start_update(ClusterState& state, Volume& volume,
                           const control::UpdateVolumeRequest& request);

@@ -228,7 +228,7 @@ void FrameRouter::handle_link_frame(Incarnation node, const Frame& frame) {
     copy_scheduler_.handle_chunk(body, frame.payload);
   } else if (frame.type == FrameType::kRepairResponse) {
     const auto response = consume_record<RepairMessage>(body);
-    if (Replica* replica = response ? replicas_.find_replica(response->volume_id) : nullptr) {
+    if (Replica* replica = response ? replicas_.activate_replica(response->volume_id) : nullptr) {
       replica->get_page_guard().handle_repair_response(*response, frame.payload);
     }
   }

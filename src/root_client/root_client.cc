@@ -386,6 +386,7 @@ void RootClient::delete_volume_by_id(VolumeId volume_id, Callback<void> callback
 void RootClient::find_volume(const std::string& name, Callback<VolumeRoute> callback) {
   control::Request request;
   request.set_find_volume_name(name);
+  request.set_takes_exact_ttl(true);
   implementation_->call_leader(validate_volume_name(name), std::move(request), convert_route,
                                std::move(callback));
 }

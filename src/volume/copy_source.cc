@@ -63,14 +63,11 @@ CopyChunk build_copy_chunk(const RaftState& raft_state, PageGuard& page_guard,
     if (entry.write_index <= request.base_index) {
       return true;
     }
-    const auto page = page_guard.load_page(entry);
-    if (!page) {
-      chunk.response.is_refused = 1;
-      payload_parts.clear();
-      return false;
+    if (!page_guard.load_page(entry)) {
+      chunk.response.is_refused = CopyResponse::kHasCorruptPages;
     }
     chunk.versions.push_back({key, entry.write_index, entry.page_checksum});
-    payload_parts.push_back(*page);
+    payload_parts.emplace_back(store.pages.get_page(entry.page_id));
     return true;
   });
   return chunk;

@@ -11,7 +11,7 @@
 namespace ramvol {
 
 // Replaces `payload_parts` with the chunk's pages. The chunk is refused if the replica is not
-// complete, is below the request's floor, or meets a corrupt page.
+// complete, or is below the request's floor.
 CopyChunk build_copy_chunk(const RaftState& raft_state, PageGuard& page_guard,
                            const CopyRequest& request, std::vector<Bytes>& payload_parts);
 

@@ -37,10 +37,13 @@ bool CopyTarget::is_request_due() const {
           is_source_leader_ == selector_.is_leader_selected());
 }
 
-bool CopyTarget::is_urgent() const {
+bool CopyTarget::is_voter() const {
   const Member* own_member = store_.configuration->find_member(store_.identity->replica_id);
-  return (own_member != nullptr && own_member->is_voter()) ||
-         is_root_volume(store_.identity->volume_id);
+  return own_member != nullptr && own_member->is_voter();
+}
+
+bool CopyTarget::is_urgent() const {
+  return is_voter() || is_root_volume(store_.identity->volume_id);
 }
 
 // Large chunks cost less CPU, but a write waits behind a few of them. If they are about as large as
@@ -126,7 +129,8 @@ void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
   const Duration latency = context_.raft.runtime.get_time() - request->send_time;
   requests_.erase(requests_.begin(), request + 1);
   Duration retry_delay = context_.raft.tuning.tick_interval;
-  if (chunk.response.is_refused != 0 ||
+  // The group may need this voter for its quorum. A learner could replace the only intact copy.
+  if (!chunk.has_content() || (chunk.has_corrupt_pages() && !is_voter()) ||
       chunk.snapshot.state.applied_index < store_.copy_state->floor_index) {
     mark_rare_branch("volume.copy_refused");
     selector_.record_refusal(latency);
@@ -210,10 +214,19 @@ void CopyTarget::erase_absent_pages(const CopyChunk& chunk) {
 void CopyTarget::store_pages(const CopyChunk& chunk, Bytes payload) {
   Segment& segment = store_.pages.get_segment();
   for (const PageVersion& version : chunk.versions) {
-    const PageId page_id = store_.pages.allocate_page();
-    copy_to_page(segment.get_unpublished(store_.pages.get_page(page_id)), payload.first(kPageSize),
-                 PageReuse::kLate);
+    const Bytes page = payload.first(kPageSize);
     payload = payload.subspan(kPageSize);
+    if (chunk.has_corrupt_pages() && compute_crc32c(page) != version.checksum) {
+      mark_rare_branch("volume.copy_corrupt_page");
+      page_guard_.report_corrupt_page(version.key);
+      const IndexEntry* entry = store_.index.find_entry(version.key);
+      if (entry != nullptr && entry->write_index == version.write_index &&
+          entry->page_checksum == version.checksum) {
+        continue;  // From an earlier pass.
+      }
+    }
+    const PageId page_id = store_.pages.allocate_page();
+    copy_to_page(segment.get_unpublished(store_.pages.get_page(page_id)), page, PageReuse::kLate);
     store_.index.put_page(version.key, page_id, version.write_index, version.checksum);
     segment.commit();
   }

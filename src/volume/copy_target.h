@@ -17,6 +17,7 @@
 
 #include "raft/raft_node.h"
 #include "volume/copy_source_selector.h"
+#include "volume/page_guard.h"
 #include "volume/volume_context.h"
 #include "wire/copy_chunk.h"
 
@@ -24,8 +25,8 @@ namespace ramvol {
 
 class CopyTarget {
  public:
-  CopyTarget(VolumeContext& context, RaftNode& raft)
-      : context_(context), raft_(raft), store_(raft.get_state().store) {}
+  CopyTarget(VolumeContext& context, RaftNode& raft, PageGuard& page_guard)
+      : context_(context), raft_(raft), page_guard_(page_guard), store_(raft.get_state().store) {}
 
   // Requests the next chunk if a pass is running and its pipeline has space. A learner only joins
   // the context's waiting_copy_targets, whose consumer calls send_request().
@@ -52,6 +53,7 @@ class CopyTarget {
   void restart_pipeline(Time now);
   // Returns false if the chunk was not stored.
   bool store_chunk(const CopyChunk& chunk, Bytes payload);
+  [[nodiscard]] bool is_voter() const;
   [[nodiscard]] bool is_urgent() const;
   [[nodiscard]] std::uint32_t get_chunk_page_count() const;
   void start_sweep_if_over_quota();
@@ -61,6 +63,7 @@ class CopyTarget {
 
   VolumeContext& context_;
   RaftNode& raft_;
+  PageGuard& page_guard_;
   ReplicaStore& store_;
   std::vector<PendingRequest> requests_;  // At most two, for consecutive chunks from source_node_.
   std::optional<PageKey> sweep_key_;      // Where the running sweep continues.

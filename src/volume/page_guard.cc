@@ -25,20 +25,30 @@ void PageGuard::report_corrupt_page(PageKey key) {
       repairs_.try_emplace(key, Repair{context_.raft.get_running_time()}).second) {
     mark_rare_branch("volume.corrupt_page");
     ++context_.counters.corrupt_page_count;
+    repair_progress_time_ = context_.raft.get_running_time();
     spdlog::warn("volume_id={} stream_id={} page_number={} fails its checksum; repairing it",
                  store_.identity->volume_id, key.stream_id, key.page_number);
   }
 }
 
+// The requests rotate, so that pages which no member has do not block the others.
 void PageGuard::request_repairs() {
+  if (repairs_.lower_bound(repair_key_) == repairs_.end()) {
+    repair_key_ = kFirstPageKey;
+  }
+  request_next_repairs(volume_tuning::kMaxRepairsPerTick);
+}
+
+void PageGuard::request_next_repairs(std::size_t max_count) {
   std::size_t request_count = 0;
-  for (auto repair = repairs_.begin();
-       repair != repairs_.end() && request_count < volume_tuning::kMaxRepairsPerTick;) {
+  for (auto repair = repairs_.lower_bound(repair_key_);
+       repair != repairs_.end() && request_count < max_count;) {
     const IndexEntry* entry = store_.index.find_entry(repair->first);
     if (entry == nullptr || is_intact(*entry)) {  // Overwritten or discarded since.
       repair = repairs_.erase(repair);
       continue;
     }
+    repair_key_ = repair->first.advance(1);
     const RepairMessage request{store_.identity->volume_id, {repair->first, entry->write_index}};
     for (const Member& member : raft_state_.get_configuration().get_members()) {
       if (member.replica_id != raft_state_.get_own_id()) {
@@ -78,6 +88,7 @@ void PageGuard::handle_repair_response(const RepairMessage& response, Bytes payl
   if (entry->write_index == version.write_index) {
     install_page(*entry, version, payload);
     repairs_.erase(repair);
+    request_next_repairs(1);
   } else if (entry->write_index < version.write_index &&
              pending.version.write_index <= entry->write_index) {
     pending.version = version;
@@ -126,12 +137,14 @@ void PageGuard::install_page(const IndexEntry& entry, const PageVersion& version
   store_.commit();
   mark_rare_branch("volume.repaired_page");
   ++context_.counters.repaired_page_count;
+  repair_progress_time_ = context_.raft.get_running_time();
   for (Verification& verification : verifications_) {
     ++verification.report.repaired_page_count;
   }
 }
 
-bool PageGuard::check_pages(PageKey& next_key, std::uint64_t& page_budget) {
+bool PageGuard::check_pages(PageKey& next_key, std::uint64_t& page_budget,
+                            std::uint64_t& untracked_count) {
   bool is_complete = true;
   store_.index.scan_entries(std::exchange(next_key, kFirstPageKey), [&](const IndexEntry& entry) {
     if (page_budget == 0) {
@@ -140,14 +153,25 @@ bool PageGuard::check_pages(PageKey& next_key, std::uint64_t& page_budget) {
       return false;
     }
     --page_budget;
-    load_page(entry);
+    untracked_count += !load_page(entry) && !repairs_.contains(entry.get_key()) ? 1 : 0;
     return true;
   });
   return is_complete;
 }
 
+bool PageGuard::scrub_pages(std::uint64_t& page_budget) {
+  std::uint64_t untracked_count = 0;
+  return check_pages(scrub_key_, page_budget, untracked_count);
+}
+
+bool PageGuard::is_repair_advancing() const {
+  return !repairs_.empty() && context_.raft.get_running_time() - repair_progress_time_ <
+                                  volume_tuning::kVerifyRepairTimeout;
+}
+
 void PageGuard::start_verification() {
   const Duration now = context_.raft.get_running_time();
+  repair_progress_time_ = now;
   std::erase_if(verifications_, [&](const Verification& verification) {
     return now - verification.start_time > client_tuning::kVerifyReportTimeout;
   });
@@ -159,18 +183,21 @@ void PageGuard::start_verification() {
 }
 
 bool PageGuard::advance_verification() {
-  if (verifications_.empty() || verifications_.back().repair_deadline) {
+  std::uint64_t page_budget = volume_tuning::kVerifiedPagesPerStep;
+  if (verifications_.empty() || verifications_.back().is_scanned ||
+      (repairs_.size() + page_budget > volume_tuning::kMaxCorruptKeys && is_repair_advancing())) {
     return false;
   }
-  std::uint64_t page_budget = volume_tuning::kVerifiedPagesPerStep;
-  verify_position_.first += check_pages(verify_position_.second, page_budget) ? 1 : 0;
+  std::uint64_t untracked_count = 0;
+  verify_position_.first +=
+      check_pages(verify_position_.second, page_budget, untracked_count) ? 1 : 0;
   for (Verification& verification : verifications_) {
-    if (!verification.repair_deadline && verify_position_ >= verification.end_position) {
-      verification.repair_deadline =
-          context_.raft.get_running_time() + volume_tuning::kVerifyRepairTimeout;
+    if (!verification.is_scanned) {
+      verification.report.corrupt_page_count += untracked_count;
+      verification.is_scanned = verify_position_ >= verification.end_position;
     }
   }
-  return !verifications_.back().repair_deadline;
+  return !verifications_.back().is_scanned;
 }
 
 VerifyReport PageGuard::get_verify_report(LogIndex index) const {
@@ -180,9 +207,8 @@ VerifyReport PageGuard::get_verify_report(LogIndex index) const {
     return {.state = is_pending ? VerifyReport::State::kRunning : VerifyReport::State::kMissed};
   }
   VerifyReport report = verification->report;
-  report.corrupt_page_count = repairs_.size();
-  if (verification->repair_deadline &&
-      (repairs_.empty() || context_.raft.get_running_time() >= *verification->repair_deadline)) {
+  report.corrupt_page_count += repairs_.size();
+  if (verification->is_scanned && !is_repair_advancing()) {
     report.state = VerifyReport::State::kComplete;
   }
   return report;

@@ -36,11 +36,11 @@ class PageGuard {
 
   // Checks the next pages, and subtracts them from `page_budget`. Returns true at the end of the
   // volume, and then starts over.
-  bool scrub_pages(std::uint64_t& page_budget) { return check_pages(scrub_key_, page_budget); }
+  bool scrub_pages(std::uint64_t& page_budget);
 
   // Takes the digest of the applied state, and starts checking every page.
   void start_verification();
-  // Returns whether more pages remain to be checked.
+  // Returns whether more pages can be checked now. The scan waits while many are under repair.
   bool advance_verification();
   [[nodiscard]] VerifyReport get_verify_report(LogIndex index) const;
 
@@ -53,9 +53,8 @@ class PageGuard {
     LogIndex index;
     VerifyReport report;
     ScanPosition end_position;
-    // In running time.
-    Duration start_time;
-    std::optional<Duration> repair_deadline;  // Set at end_position.
+    Duration start_time;  // In running time.
+    bool is_scanned = false;
   };
 
   struct Repair {
@@ -66,13 +65,18 @@ class PageGuard {
   };
 
   void install_page(const IndexEntry& entry, const PageVersion& version, Bytes page);
-  bool check_pages(PageKey& next_key, std::uint64_t& page_budget);
+  void request_next_repairs(std::size_t max_count);
+  // Adds the corrupt pages that exceed kMaxCorruptKeys to `untracked_count`.
+  bool check_pages(PageKey& next_key, std::uint64_t& page_budget, std::uint64_t& untracked_count);
+  [[nodiscard]] bool is_repair_advancing() const;
   [[nodiscard]] bool is_intact(const IndexEntry& entry) const;
 
   VolumeContext& context_;
   const RaftState& raft_state_;
   ReplicaStore& store_;
   std::map<PageKey, Repair> repairs_;  // Of the corrupt pages.
+  PageKey repair_key_;                 // Of the next request.
+  Duration repair_progress_time_{};    // In running time.
   PageKey scrub_key_;
   std::vector<Verification> verifications_;  // By index.
   ScanPosition verify_position_;

@@ -8,7 +8,7 @@ BodyBuffer encode_copy_chunk(const CopyChunk& chunk) {
   response.page_count = static_cast<std::uint16_t>(chunk.versions.size());
   BodyBuffer body;
   append_bytes(body, get_record_bytes(response));
-  if (response.is_refused == 0) {
+  if (chunk.has_content()) {
     append_bytes(body, get_record_bytes(chunk.snapshot));
     append_bytes(body, std::as_bytes(std::span(chunk.runs)));
     append_bytes(body, std::as_bytes(std::span(chunk.versions)));
@@ -21,8 +21,9 @@ std::optional<CopyChunk> decode_copy_chunk(Bytes body, Bytes payload) {
   if (!response) {
     return std::nullopt;
   }
-  if (response->is_refused != 0) {
-    return CopyChunk{*response};
+  CopyChunk chunk{*response};
+  if (!chunk.has_content()) {
+    return chunk;
   }
   const auto snapshot = consume_record<Snapshot>(body);
   if (!snapshot || snapshot->configuration.member_count > kMaxMembers ||
@@ -31,14 +32,15 @@ std::optional<CopyChunk> decode_copy_chunk(Bytes body, Bytes payload) {
       payload.size() != response->page_count * kPageSize) {
     return std::nullopt;
   }
-  CopyChunk chunk{*response, *snapshot};
+  chunk.snapshot = *snapshot;
   for (std::size_t index = 0; index < response->run_count; ++index) {
     chunk.runs.push_back(*consume_record<PageRun>(body));
   }
   for (std::size_t index = 0; index < response->page_count; ++index) {
     const PageVersion& version = chunk.versions.emplace_back(*consume_record<PageVersion>(body));
     if (version.key.page_number >= kMaxStreamBytes / kPageSize ||
-        version.checksum != compute_crc32c(payload.subspan(index * kPageSize, kPageSize))) {
+        (!chunk.has_corrupt_pages() &&
+         version.checksum != compute_crc32c(payload.subspan(index * kPageSize, kPageSize)))) {
       return std::nullopt;
     }
   }

@@ -14,11 +14,17 @@ struct CopyChunk {
   Snapshot snapshot;  // The source's state when it built this chunk.
   std::vector<PageRun> runs;
   std::vector<PageVersion> versions;
+
+  [[nodiscard]] bool has_corrupt_pages() const {
+    return response.is_refused == CopyResponse::kHasCorruptPages;
+  }
+  [[nodiscard]] bool has_content() const { return response.is_refused == 0 || has_corrupt_pages(); }
 };
 
 BodyBuffer encode_copy_chunk(const CopyChunk& chunk);
 
-// Returns nothing if the chunk is malformed or a page of `payload` fails its checksum.
+// Returns nothing if the chunk is malformed, or if a page of `payload` fails its checksum without
+// has_corrupt_pages().
 std::optional<CopyChunk> decode_copy_chunk(Bytes body, Bytes payload);
 
 }  // namespace ramvol

@@ -54,8 +54,3 @@ def test_partial_logs_on_a_full_follower():
 @mark_known_issue("a broken path just after the repair of another can cause an election")
 def test_broken_path_just_after_a_repair():
     run_disabled_test("sim_test", "RepairedPath.DISABLED_ThatFailedTwiceCausesNoElection*")
-
-
-@mark_known_issue("a leader with a corrupt page and only a follower that needs a copy stops")
-def test_corrupt_leader_with_a_follower_that_needs_a_copy():
-    run_disabled_test("sim_test", "CorruptLeader.DISABLED_CommitsWithAFollowerThatNeedsACopy")

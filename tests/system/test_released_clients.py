@@ -6,8 +6,10 @@ import time
 
 import pytest
 
+from harness.cluster import Cluster
 from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
+from harness.programs import RAMVOLD
 from harness.releases import get_released_program, requires_releases
 from harness.waiting import wait_until
 
@@ -40,13 +42,12 @@ def test_used_bytes_count_the_files_of_a_released_writer(cluster, released_clien
     )
 
 
-@pytest.mark.parametrize("read_interval", [
-    0.5,
-    pytest.param(14, marks=mark_known_issue("an idle reader of 0.1.0 does not hold a later ttl")),
-])
-def test_released_reader_holds_a_later_ttl(cluster, released_client, read_interval):
+@pytest.mark.parametrize("read_interval, has_token", [(0.5, False), (14, False), (14, True)])
+def test_released_reader_holds_a_later_ttl(cluster, released_client, read_interval, has_token):
     with mount_volume(cluster, cluster.create_volume("v")) as mount:
         (mount.path / "file").write_text("saved")
+    if has_token:
+        released_client = released_client.use_config(cluster.use_token("v").config_path)
     with mount_volume(released_client, "v", "--read-only") as reader:
         assert (reader.path / "file").read_text() == "saved"
         cluster.run("volume", "update", "v", "--ttl", "1s")
@@ -55,3 +56,19 @@ def test_released_reader_holds_a_later_ttl(cluster, released_client, read_interv
         while time.monotonic() < end_time:
             time.sleep(read_interval)
             assert (reader.path / "file").read_text() == "saved"
+
+
+@mark_known_issue("an idle reader of 0.1.0 from before the upgrade does not hold a later ttl")
+def test_reader_from_before_the_upgrade_holds_a_later_ttl(cluster_directory_factory):
+    old_cluster = Cluster(cluster_directory_factory(), get_released_program("0.1.0", "ramvol"))
+    try:
+        old_cluster.start(3, "256MiB")
+        cluster = old_cluster.use_current_program()
+        with mount_volume(old_cluster, old_cluster.create_volume("v"), "--read-only"):
+            cluster.run("cluster", "upgrade", "--daemon", RAMVOLD)
+            cluster.run("cluster", "upgrade", "--finalize")
+            cluster.run("volume", "update", "v", "--ttl", "1s")
+            time.sleep(14)
+            cluster.run("volume", "info", "v")
+    finally:
+        old_cluster.stop()

@@ -1,15 +1,15 @@
 """`volume salvage` by earlier releases, and in a cluster that they can still join."""
 
 import os
+import time
 
 import pytest
 
 from harness.cluster import Cluster
 from harness.front_ends import mount_volume
-from harness.known_issues import mark_known_issue
 from harness.programs import RAMVOLD, assert_error, run_command
 from harness.releases import get_released_program, requires_releases
-from harness.volume_loss import lose_volume, stall_salvage
+from harness.volume_loss import has_volume, lose_volume, stall_salvage
 
 pytestmark = requires_releases
 
@@ -39,15 +39,36 @@ def test_released_program_salvages_a_volume_but_no_clone(start_cluster, version)
         assert (mount.path / "own").read_text() == "own"
 
 
-@mark_known_issue("a killed salvage leaves its partial copy until the upgrade is finalized")
-def test_killed_salvage_leaves_no_readable_copy_at_feature_level_1(cluster_directory_factory):
+@pytest.fixture
+def level_1_cluster(cluster_directory_factory):
+    """Daemons of release 0.1.0, and the current `ramvol`."""
     old_cluster = Cluster(cluster_directory_factory(), get_released_program("0.1.0", "ramvol"))
     try:
         old_cluster.start(7, "1GiB")
-        cluster = old_cluster.use_current_program()
-        cluster.run("cluster", "upgrade", "--daemon", RAMVOLD, "--rate", 10)
-        with stall_salvage(cluster, b"data") as salvage:
-            salvage.kill()
-        assert_error(cluster.run("read", "copy", "--length", 4, check=False), "busy", "not_found")
+        yield old_cluster.use_current_program()
     finally:
         old_cluster.stop()
+
+
+def test_killed_salvage_leaves_no_readable_copy_at_feature_level_1(level_1_cluster):
+    cluster = level_1_cluster
+    cluster.run("cluster", "upgrade", "--daemon", RAMVOLD, "--rate", 10)
+    with stall_salvage(cluster, b"data") as salvage:
+        salvage.kill()
+    assert_error(cluster.run("read", "copy", "--length", 4, check=False), "busy", "not_found")
+
+    cluster.run("volume", "salvage", "source", "complete")
+    cluster.run("cluster", "upgrade", "--daemon", get_released_program("0.1.0", "ramvold"))
+    time.sleep(25)
+
+    assert not has_volume(cluster, "copy")
+    assert cluster.read_volume("complete", 4) == b"data"
+
+
+def test_salvage_with_released_daemons_needs_force(level_1_cluster):
+    cluster = level_1_cluster
+    cluster.write_volume(cluster.create_volume("source", kind="block"), b"data")
+    refusal = cluster.run("volume", "salvage", "source", "copy", check=False)
+    assert "--force" in assert_error(refusal, "invalid_argument")
+    cluster.run("volume", "salvage", "source", "copy", "--force")
+    assert cluster.read_volume("copy", 4) == b"data"

@@ -79,11 +79,11 @@ def test_recovery_without_voters_keeps_the_names_of_silent_nodes(start_cluster):
         cluster.kill_anchors(*voters)
         for voter in voters:
             cluster.launch_anchor(voter)
-        assert "--release-names" in cluster.run("cluster", "recover-root").stderr
+        assert b"--release-names" in cluster.run("cluster", "recover-root").stderr
         refusal = cluster.run("volume", "create", name, "--size", "1MiB", check=False)
         assert "--release-names" in assert_error(refusal, "no_quorum")
         cluster.run("cluster", "recover-root", "--release-names")
         cluster.create_volume("new", size="1MiB")
 
     wait_until(lambda: cluster.run_json("status")["unreported_node_count"] == 0, "all reported")
-    assert cluster.run("read", name, "--length", 4).stdout == "data"
+    assert cluster.read_volume(name, 4) == b"data"

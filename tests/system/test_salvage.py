@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from harness.programs import assert_error
+from harness.segments import PAGE_SIZE, map_segment
 from harness.volume_loss import has_volume, lose_volume, stall_salvage
 from harness.waiting import wait_until
 
@@ -64,3 +65,17 @@ def test_failed_salvage_leaves_its_source_without_a_ttl(start_cluster):
 
     assert "no longer has a ttl" in assert_error(result, "already_exists")
     assert cluster.get_volume_info("source")["ttl_seconds"] is None
+
+
+def test_salvage_reports_a_corrupt_page_and_copies_the_others(start_cluster):
+    cluster = start_cluster(7, "64MiB")
+    cluster.write_volume(cluster.create_volume("source", kind="block", size="1MiB"), DATA)
+    with map_segment(cluster.anchors[lose_volume(cluster, "source")]) as segment:
+        while (offset := segment.find(DATA[PAGE_SIZE:2 * PAGE_SIZE], 0)) >= 0:
+            segment[offset] ^= 1
+
+    result = cluster.run("volume", "salvage", "source", "copy")
+
+    assert f"corrupt page at stream_id=0 offset={PAGE_SIZE};" in result.stderr.decode()
+    expected_data = DATA[:PAGE_SIZE] + bytes(PAGE_SIZE) + DATA[2 * PAGE_SIZE:]
+    assert cluster.read_volume("copy", MIB) == expected_data

@@ -73,28 +73,5 @@ TEST(RepairedPath, DISABLED_ThatFailedTwiceCausesNoElectionAtTheNextCut) {
   EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1});
 }
 
-class CorruptLeader : public testing::Test, protected GroupScenario {
- protected:
-  CorruptLeader() : GroupScenario({.tuning = {.max_retained_pages = 8}}) {}
-};
-
-TEST_F(CorruptLeader, DISABLED_CommitsWithAFollowerThatNeedsACopy) {
-  const std::string page(kPageSize, 'c');
-  node_c.stop_daemon();
-  ASSERT_OK(writer.write_bytes(0, std::string(1 * kMiB, 'x')));
-  ASSERT_OK(writer.write_bytes(kPageSize, page));
-  cluster.advance_time(20s);
-  node_b.stop_daemon();
-  const std::size_t offset = to_string_view(node_a.get_segment()).find(page);
-  ASSERT_NE(offset, std::string_view::npos);
-  node_a.get_segment()[offset + 1] ^= std::byte{1};
-
-  node_c.start_daemon();
-
-  EXPECT_TRUE(write_within_failover("another page"));
-  node_b.start_daemon();
-  cluster.advance_time(5s);
-}
-
 }  // namespace
 }  // namespace ramvol::sim

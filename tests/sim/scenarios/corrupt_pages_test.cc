@@ -1,0 +1,66 @@
+// Corrupt pages in large numbers, or together with a second fault.
+#include "sim/scenarios/group_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+class CorruptPages : public testing::Test, protected GroupScenario {
+ protected:
+  CorruptPages()
+      : GroupScenario({.segment_bytes = 128 * kMiB, .tuning = {.scrub_pages_per_second = 0}},
+                      {.size_bytes = 24 * kMiB}) {}
+
+  // Flips a bit in each page that is filled with `value`.
+  static void corrupt_pages(SimulatedNode& node, char value) {
+    const std::string page(kPageSize, value);
+    for (MutableBytes bytes = node.get_segment(); !bytes.empty();
+         bytes = bytes.subspan(kPageSize)) {
+      if (to_string_view(bytes).starts_with(page)) {
+        bytes[1] ^= std::byte{1};
+      }
+    }
+  }
+};
+
+TEST_F(CorruptPages, AreAllRepairedByOneVerification) {
+  for (std::uint64_t offset = 0; offset < 20 * kMiB; offset += kMiB) {
+    ASSERT_OK(writer.write_bytes(offset, std::string(kMiB, 'x')));
+  }
+  cluster.advance_time(2s);
+  corrupt_pages(node_b, 'x');
+
+  const VerifyResult result =
+      cluster.add_client().start_verify(volume_id).wait_for_result().value();
+
+  EXPECT_EQ(result.replicas.at(1).corrupt_page_count, 0);
+  EXPECT_EQ(result.replicas.at(1).repaired_page_count, 20 * kMiB / kPageSize);
+}
+
+class CorruptLeader : public testing::Test, protected GroupScenario {
+ protected:
+  CorruptLeader() : GroupScenario({.tuning = {.max_retained_pages = 8}}) {}
+};
+
+TEST_F(CorruptLeader, CommitsWithAFollowerThatNeedsACopy) {
+  const std::string page(kPageSize, 'c');
+  node_c.stop_daemon();
+  ASSERT_OK(writer.write_bytes(0, std::string(1 * kMiB, 'x')));
+  ASSERT_OK(writer.write_bytes(kPageSize, page));
+  cluster.advance_time(20s);
+  node_b.stop_daemon();
+  const std::size_t offset = to_string_view(node_a.get_segment()).find(page);
+  ASSERT_NE(offset, std::string_view::npos);
+  node_a.get_segment()[offset + 1] ^= std::byte{1};
+
+  node_c.start_daemon();
+
+  EXPECT_TRUE(write_within_failover("another page"));
+  node_b.start_daemon();
+  cluster.advance_time(5s);
+  node_b.stop_daemon();
+  EXPECT_TRUE(read_text(2 * kPageSize).ends_with(page));
+  node_b.start_daemon();
+}
+
+}  // namespace
+}  // namespace ramvol::sim
