@@ -192,6 +192,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A replica with an old size refused valid requests](bug-stale-size.md)
 - [`used_bytes` omitted the files of a writer of 0.1.0](bug-stale-usage-record.md)
 - [No failover from a leader that could not commit](bug-stalled-leader.md)
+- [A client bypassed a stalled connection to the root leader only by chance](bug-stalled-root-connection.md)
 - [Mapped stores kept an old modification time](bug-store-kept-old-mtime.md)
 - [A stuck mount or job never ended](bug-stuck-mount.md)
 - [A sudden cap of a link let attachments lapse](bug-sudden-cap.md)

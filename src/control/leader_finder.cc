@@ -202,7 +202,8 @@ void LeaderFinder::probe_through_node(const Address& proxy_address,
   if (!is_searching_ || probe.address().empty() ||
       probe.view().leader_address() != view_.leader_address() || leader == candidates_.end() ||
       leader->second.silence_time > runtime_.get_time() - ControlTuning::kProxyDelay ||
-      channel_.is_awaiting_handshake({path.node_address}) ||
+      (channel_.is_awaiting_handshake({path.node_address}) &&
+       leader->second.silence_time > runtime_.get_time() - ControlTuning::kMaxHandshakeWait) ||
       proxy_address.ip == path.node_address.ip || runtime_.is_local_address(proxy_address) ||
       std::exchange(leader->second.is_probed_through_node, true)) {
     return;

@@ -34,13 +34,16 @@ class RootBacklog : public testing::Test, protected RootScenario {
       return is_held ? FrameAction::kHold : FrameAction::kDeliver;
     });
     auto result = job.call_root(&RootClient::create_volume, CreateVolumeOptions{"job", {kMiB}});
-    cluster.advance_time(12s);
+    cluster.advance_time(9s);
+    was_answered_in_time = result.is_ready();
+    cluster.advance_time(3s);
     network.set_frame_filter({});
     network.release_held_frames();
     return result;
   }
 
   int held_frame_count = 0;
+  bool was_answered_in_time = false;
 };
 
 TEST_F(RootBacklog, MakesAJobWaitOnItsFirstConnection) {
@@ -51,7 +54,8 @@ TEST_F(RootBacklog, MakesAJobWaitOnItsFirstConnection) {
 }
 
 TEST_F(RootBacklog, IsNotAssumedOfAnIdleLeader) {
-  EXPECT_ERROR(create_behind_backlog().wait_for_result(), ErrorCode::kNoQuorum);
+  EXPECT_OK(create_behind_backlog().wait_for_result());  // Through another node.
+  EXPECT_TRUE(was_answered_in_time);
 }
 
 }  // namespace
