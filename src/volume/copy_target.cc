@@ -120,6 +120,13 @@ void CopyTarget::handle_link_event(Incarnation node) {
   }
 }
 
+// The group may need a voter for its quorum. A learner could replace the only intact copy.
+bool CopyTarget::should_wait_for_repair() {
+  const Duration now = context_.raft.get_running_time();
+  repair_deadline_ = repair_deadline_.value_or(now + volume_tuning::kVerifyRepairTimeout);
+  return !is_voter() || now < *repair_deadline_;
+}
+
 void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
   const auto request =
       std::ranges::find(requests_, chunk.response.request_id, &PendingRequest::request_id);
@@ -129,8 +136,7 @@ void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
   const Duration latency = context_.raft.runtime.get_time() - request->send_time;
   requests_.erase(requests_.begin(), request + 1);
   Duration retry_delay = context_.raft.tuning.tick_interval;
-  // The group may need this voter for its quorum. A learner could replace the only intact copy.
-  if (!chunk.has_content() || (chunk.has_corrupt_pages() && !is_voter()) ||
+  if (!chunk.has_content() || (chunk.has_corrupt_pages() && should_wait_for_repair()) ||
       chunk.snapshot.state.applied_index < store_.copy_state->floor_index) {
     mark_rare_branch("volume.copy_refused");
     selector_.record_refusal(latency);
@@ -237,6 +243,7 @@ void CopyTarget::store_pages(const CopyChunk& chunk, Bytes payload) {
 // the single transaction that replaces it.
 void CopyTarget::finish_pass() {
   mark_rare_branch("volume.finish_copy_pass");
+  repair_deadline_.reset();
   store_.log.remove_through(store_.log.get_last_index());
   const CopyState copy = *store_.copy_state;
   const VolumeState& state = copy.pending_state.volume;

@@ -59,6 +59,7 @@ class CopyTarget {
   void start_sweep_if_over_quota();
   void erase_absent_pages(const CopyChunk& chunk);
   void store_pages(const CopyChunk& chunk, Bytes payload);
+  bool should_wait_for_repair();
   void finish_pass();
 
   VolumeContext& context_;
@@ -71,7 +72,8 @@ class CopyTarget {
   CopySourceSelector selector_;
   bool is_source_leader_ = false;  // Follows selector_ once no request is pending.
   Incarnation source_node_;
-  Duration retry_time_{};  // In running time.
+  std::optional<Duration> repair_deadline_;  // Of this pass, in running time.
+  Duration retry_time_{};                    // In running time.
 };
 
 }  // namespace ramvol
