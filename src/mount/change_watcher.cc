@@ -1,31 +1,26 @@
 #include "mount/change_watcher.h"
 
+#include "wire/client_messages.h"
+
 namespace ramvol {
-namespace {
 
-// The failover bound of 10 s, less the time to drop the pages.
-constexpr Duration kConfirmationTimeout = 9500ms;
-
-}  // namespace
-
-// A timeout also needs a failed confirmation, so that a pause of this process alone causes none.
+// A timeout fails the reads of pages, so a pause of this process alone must cause none.
 Time ChangeWatcher::poll(bool is_needed) {
   if (!is_needed || *state_ == State::kSealed) {
-    deadline_ = kNever;
+    has_failed_ = false;
     return kNever;
   }
-  const Time now = loop_.get_time();
-  deadline_ = std::min(deadline_, now + kConfirmationTimeout);
   if (*state_ == State::kNotified) {
     confirm_tree();
   } else if (*state_ == State::kIdle) {
     watch_volume();
   }
-  if (has_failed_ && now >= deadline_) {
-    deadline_ = now + kConfirmationTimeout;
+  if (const Time now = loop_.get_time();
+      has_failed_ && now >= std::max(deadline_, next_timeout_time_)) {
+    next_timeout_time_ = now + kMaxWatchTime;
     handlers_.handle_timeout();
   }
-  return has_failed_ ? deadline_ : kNever;
+  return has_failed_ ? std::max(deadline_, next_timeout_time_) : kNever;
 }
 
 void ChangeWatcher::watch_volume() {
@@ -41,15 +36,32 @@ void ChangeWatcher::confirm_tree() {
   *state_ = State::kConfirming;
   file_system_.confirm_tree(
       [this, start_time = loop_.get_time()](const FileResult<const FileTree*>& tree) {
-        *state_ = tree && file_system_.is_sealed() ? State::kSealed : State::kIdle;
-        has_failed_ = !tree;
-        if (tree) {
-          deadline_ = start_time + kConfirmationTimeout;
-          log_index_ = file_system_.get_known_log_index();
-          handlers_.handle_tree(**tree);
+        if (!tree) {
+          handle_update(start_time, /*is_sealed=*/false, /*has_succeeded=*/false);
+          return;
         }
-        loop_.request_poll();
+        log_index_ = file_system_.get_known_log_index();
+        handlers_.update_files(**tree, std::bind_front(&ChangeWatcher::handle_update, this,
+                                                       start_time, file_system_.is_sealed()));
       });
+  loop_.request_poll();
+}
+
+void ChangeWatcher::handle_update(Time start_time, bool is_sealed, bool has_succeeded) {
+  *state_ = has_succeeded && is_sealed ? State::kSealed : State::kIdle;
+  if (!has_succeeded) {
+    has_failed_ = true;
+  } else if (is_sealed) {
+    registration_.stop();
+  } else {
+    registration_.report_index(log_index_, [this, start_time](const Result<LogIndex>& result) {
+      has_failed_ = !result;
+      if (result) {
+        deadline_ = std::max(deadline_, start_time + kReaderPageTimeout);
+      }
+      loop_.request_poll();
+    });
+  }
   loop_.request_poll();
 }
 
