@@ -210,3 +210,4 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A swap of voters lost a volume with two live voters](bug-voter-swap.md)
 - [`--wait` failed without a fault](bug-wait-fails-without-fault.md)
 - [A killed write stayed readable if no exiting process closed its file](bug-write-killed-without-close.md)
+- [Partly fixed: the writer's probes could fail](bug-writer-probe-fails.md)

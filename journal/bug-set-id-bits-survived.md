@@ -13,7 +13,9 @@ The comparison with tmpfs has its caller with `CAP_DAC_OVERRIDE` and `CAP_FSETID
 
 Tests: `test_truncation_through_overlayfs_clears_the_set_id_bits`, `test_capability_query_of_a_user_is_confirmed` and `test_file_random.py`.
 
-## Still open
+## setgid without group execute permission, and `trusted.*`
 
-`fuse_setattr` clears setgid only with group execute permission, and a request does not carry the caller's groups or capabilities. So setgid without it survives a write, and uid 0 lists
-`trusted.*`. Tests: `test_write_of_another_group_clears_setgid` and `test_trusted_attributes_are_listed_only_with_the_capability`, which are expected to fail.
+`fuse_setattr` clears setgid only with that permission, and a request does not carry the caller's groups or capabilities. So the bit survived a write, and any uid 0 listed `trusted.*`.
+The mount now reads both from /proc, only for such files (`mount/caller_privileges.cc`). A caller outside the mount's PID namespace, or behind overlayfs, still counts as privileged.
+
+Tests: `test_write_of_another_group_clears_setgid` and `test_trusted_attributes_are_listed_only_with_the_capability`. The comparison with tmpfs draws every mode again.

@@ -8,5 +8,6 @@ that more follows. It also copies into the cached pages before it sends the requ
 
 So the mount can make neither the writer's read atomic, nor a `write` whose process is killed between two requests. For the others it could delay a first request that ends at a page
 boundary until the caller has released the inode's lock. The first reply must come before the second request, though, and in the default mode that reply is the acknowledgement.
+The second need not follow, even if /proc shows a longer call: after a fault in its buffer, the call returns the first part as written. Holding that part in the deferring modes is not built.
 
 Tests: `test_reader_sees_all_or_nothing_of_an_unaligned_write` and `test_writer_sees_all_or_nothing_of_a_write`, which are expected to fail.

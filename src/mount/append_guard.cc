@@ -7,9 +7,17 @@
 #include <array>
 #include <cerrno>
 #include <sstream>
+#include <thread>
 #include <utility>
 
 namespace ramvol {
+namespace {
+
+// The append can wait for a failover, or for the withheld page if its buffer maps that.
+constexpr Duration kAppendTimeout = 12s;
+constexpr Duration kAppendPollInterval = 200us;
+
+}  // namespace
 
 // The newest kernel on which the fault was measured to be absent is 7.3.0.
 bool AppendGuard::is_kernel_affected() {
@@ -31,6 +39,9 @@ void AppendGuard::write_file(const Caller& caller, InodeId inode_id, std::uint64
   const std::uint64_t tail_offset = std::max(offset, size);
   const std::uint64_t tail_end =
       std::min(offset + data.size(), divide_rounding_up(size, page_bytes) * page_bytes);
+  if (tail_offset < tail_end) {
+    kernel_inodes_.get_inode(inode_id).appended_tail_end = tail_end;
+  }
   if (!caller.is_file_mapped || tail_offset >= tail_end) {
     file_system_.write_file(caller, inode_id, offset, data, callback);
     return;
@@ -98,6 +109,39 @@ Bytes AppendGuard::apply_append(InodeId inode_id, std::uint64_t offset, Bytes da
   copy_bytes(append.tail.first(std::min(append.tail.size(), end - append.tail_offset)),
              buffer_.data() + (append.tail_offset - offset));
   return buffer_;
+}
+
+void AppendGuard::schedule_read(const Extent& range, pid_t thread_id,
+                                const std::function<void()>& handler) {
+  const KernelInode& inode = kernel_inodes_.get_inode(range.stream_id);
+  if (inode.extended_size != 0 && (thread_id == 0 || thread_id != inode.extending_thread_id) &&
+      inode.is_mapped() && range.offset < inode.appended_tail_end &&
+      inode.appended_tail_end <= range.offset + range.length) {
+    await_kernel_size(range.stream_id, loop_.get_time() + kAppendTimeout, handler);
+  } else {
+    handler();
+  }
+}
+
+// After a refusal or a truncation, the kernel reaches only the size of the volume's file.
+void AppendGuard::await_kernel_size(InodeId inode_id, Time deadline,
+                                    const std::function<void()>& handler) {
+  const std::uint64_t size =
+      std::min(kernel_inodes_.get_inode(inode_id).appended_tail_end,
+               file_system_.get_known_status(inode_id).value_or(FileStatus()).size);
+  probes_.submit_task(
+      [=](InodeProbe& probe) {
+        if (probe.read_kernel_size(inode_id).value_or(size) >= size) {
+          return 0;
+        }
+        std::this_thread::sleep_for(kAppendPollInterval);
+        return EINPROGRESS;
+      },
+      [=, this](int error) {
+        error == EINPROGRESS&& loop_.get_time() < deadline
+            ? await_kernel_size(inode_id, deadline, handler)
+            : handler();
+      });
 }
 
 void AppendGuard::poll() {

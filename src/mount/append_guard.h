@@ -3,7 +3,8 @@
 //
 // If that happens after the mount has read the append, the mount restores the bytes before its
 // reply, with a notification that also raises the size. If it happens before, the only copy is
-// gone, and the write fails. See journal/bug-append-becomes-zeros.md.
+// gone, and the write fails. A page that was not cached is not read until the kernel has the size.
+// See journal/bug-append-becomes-zeros.md.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -14,6 +15,7 @@
 #include <vector>
 
 #include "fs/file_system.h"
+#include "mount/file_probes.h"
 #include "mount/fuse_session.h"
 #include "mount/helper_thread.h"
 #include "mount/kernel_inodes.h"
@@ -25,8 +27,12 @@ class AppendGuard {
   static bool is_kernel_affected();
 
   AppendGuard(EventLoop& loop, FuseSession& session, FileSystem& file_system,
-              KernelInodes& kernel_inodes)
-      : loop_(loop), session_(session), file_system_(file_system), kernel_inodes_(kernel_inodes) {}
+              KernelInodes& kernel_inodes, FileProbes& probes)
+      : loop_(loop),
+        session_(session),
+        file_system_(file_system),
+        kernel_inodes_(kernel_inodes),
+        probes_(probes) {}
 
   // Like FileSystem::write_file(), for a write(). Fails with EINTR and appends nothing if the
   // kernel may have zeroed a part of `data`.
@@ -34,6 +40,8 @@ class AppendGuard {
                   const FileSystem::ChangeCallback& callback);
   // Returns `data` of a write-back, or a copy with the append that is valid until the next call.
   Bytes apply_append(InodeId inode_id, std::uint64_t offset, Bytes data);
+  // Calls `handler` once the kernel would not zero any append in the pages of a FUSE_READ.
+  void schedule_read(const Extent& range, pid_t thread_id, const std::function<void()>& handler);
 
   void poll();
   // Requests must be handled until this returns true; only then may the object be destroyed.
@@ -53,6 +61,7 @@ class AppendGuard {
     std::optional<FileStatus> status;  // Once it is accepted.
   };
 
+  void await_kernel_size(InodeId inode_id, Time deadline, const std::function<void()>& handler);
   void commit_append(InodeId inode_id, bool is_page_current);
   void complete_append(InodeId inode_id, const FileResult<FileStatus>& result);
 
@@ -60,6 +69,7 @@ class AppendGuard {
   FuseSession& session_;
   FileSystem& file_system_;
   KernelInodes& kernel_inodes_;
+  FileProbes& probes_;
   absl::node_hash_map<InodeId, Append> appends_;
   std::deque<InodeId> accepted_ids_;  // They wait for the thread.
   // It holds /dev/fuse, so after SIGKILL nothing ends its wait for a page's lock.

@@ -23,7 +23,8 @@ void DirtyPageGuard::start_next_check() {
   const Extent range{checks_.front().inode_id, checks_.front().offset, kPageSize};
   probes_.submit_task(
       [this, range](InodeProbe& probe) {
-        return probe.write_back_range(range, writing_thread_id_);
+        const int error = probe.check_write_lease(range.stream_id);
+        return error != 0 ? error : probe.write_back_range(range, writing_thread_id_);
       },
       [this](int /*error*/) {
         const DirtyCallback callback = std::move(checks_.front().callback);

@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <string_view>
 
+#include "mount/caller_privileges.h"
 #include "mount/fuse_request.h"
 
 namespace ramvol {
@@ -93,7 +94,6 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
   }
 }
 
-// A local file system lists trusted attributes for CAP_SYS_ADMIN, but a request has only a uid.
 void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, std::size_t capacity) {
   const FuseRequest request(handle);
   request.get_file_system().get_extended_attributes(
@@ -102,7 +102,7 @@ void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, std::size_t capaci
         std::string names;
         for (const auto& [name, value] : values) {
           if (check_attribute_name(name) == 0 &&
-              (request.get_caller().uid == 0 || !name.starts_with(kTrustedPrefix))) {
+              (!name.starts_with(kTrustedPrefix) || may_list_trusted_attributes(request))) {
             names.append(name).push_back('\0');
           }
         }

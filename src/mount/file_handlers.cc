@@ -169,7 +169,10 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
   const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
   const std::uint64_t read_id = mount.active_reads.begin_read(inode_id);
   if (mount.killed_writes && file_info->lock_owner == 0) {
-    fill_writer_pages(request, range, read_id);
+    const auto fill_pages = [=] { fill_writer_pages(request, range, read_id); };
+    mount.append_guard
+        ? mount.append_guard->schedule_read(range, request.get_thread_id(), fill_pages)
+        : fill_pages();
   } else {
     reply_with_data(request, range, read_id);
   }

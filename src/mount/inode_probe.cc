@@ -15,6 +15,7 @@
 
 #include "base/error.h"
 #include "mount/page_residency.h"
+#include "mount/write_lease.h"
 
 namespace ramvol {
 namespace {
@@ -215,6 +216,11 @@ int InodeProbe::write_back_pages() {
 int InodeProbe::use_open_file(InodeId inode_id, absl::FunctionRef<int(int descriptor)> action) {
   const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_RDONLY | O_NONBLOCK);
   return file ? action(file->get()) : file.error();
+}
+
+int InodeProbe::check_write_lease(InodeId inode_id) {
+  const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_PATH);
+  return !file ? file.error() : has_write_lease(file->get()) ? EAGAIN : 0;
 }
 
 int InodeProbe::write_back_file(InodeId inode_id) {

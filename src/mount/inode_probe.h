@@ -72,6 +72,8 @@ class InodeProbe {
   // See list_resident_pages() and check_page_tail().
   int list_cached_pages(const Extent& range, PageSet& pages);
   int check_last_page(InodeId inode_id, std::uint64_t file_size, bool& has_data);
+  // Fails with EAGAIN if the other methods would break a write lease.
+  int check_write_lease(InodeId inode_id);
   // Fills `output` through the page cache.
   int read_pages(InodeId inode_id, std::uint64_t offset, MutableBytes output);
   // Removes the pages that are not mapped, dirty or pinned.

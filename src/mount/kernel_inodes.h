@@ -58,6 +58,8 @@ struct KernelInode {
   // write-back has ended inside a page since the last write() began.
   std::uint64_t size_limit = kMaxFileBytes;
   bool has_last_page_write_back = false;
+  // The end of the last append within its first page.
+  std::uint64_t appended_tail_end = 0;
   // No write() among this many withdrawn requests has left bytes in its pages. Empty if no later
   // one can have either.
   std::optional<std::uint64_t> reverted_withdrawal_count;

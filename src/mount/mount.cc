@@ -134,7 +134,7 @@ Result<void> Mount::start() {
     state_.dirty_page_guard = std::make_unique<DirtyPageGuard>(loop_, *state_.file_probes);
     if (AppendGuard::is_kernel_affected()) {
       state_.append_guard = std::make_unique<AppendGuard>(
-          loop_, *state_.session, *state_.file_system, state_.kernel_inodes);
+          loop_, *state_.session, *state_.file_system, state_.kernel_inodes, *state_.file_probes);
     }
     state_.write_back_barrier = std::make_unique<WriteBackBarrier>(
         *state_.session, state_.kernel_inodes, *state_.file_probes);

@@ -24,7 +24,9 @@ void PageReconciler::start_comparison() {
   remaining_pages_ = mount_.kernel_inodes.get_inode(inode_id_).filled_pages;
   mount_.file_probes->submit_task(
       [this](InodeProbe& probe) {
-        return probe.list_cached_pages({inode_id_, 0, file_size_}, remaining_pages_);
+        const int error = probe.check_write_lease(inode_id_);
+        return error != 0 ? error
+                          : probe.list_cached_pages({inode_id_, 0, file_size_}, remaining_pages_);
       },
       bind_step(&PageReconciler::read_cached_window));
 }

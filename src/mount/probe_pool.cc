@@ -8,6 +8,7 @@ namespace {
 
 // Closing a detached mount waits for an RCU grace period, so consecutive tasks share one.
 constexpr Duration kIdleThreadTimeout = 100ms;
+constexpr Duration kThreadStartRetryInterval = 10ms;
 
 }  // namespace
 
@@ -31,6 +32,15 @@ void ProbePool::submit_task(Task task, HelperThread::Completion completion) {
       std::move(completion));
 }
 
+void ProbePool::submit_required_task(const Task& task) {
+  submit_task(task, [this, task](int error) {
+    if (error == EAGAIN) {
+      unstarted_tasks_.push_back(task);
+      start_retry_time_ = loop_.get_time() + kThreadStartRetryInterval;
+    }
+  });
+}
+
 // A descriptor of the mount point's own mount would make an unmount fail.
 void ProbePool::keep_private_directory(bool is_needed) {
   if (!std::exchange(needs_private_directory_, is_needed) && is_needed &&
@@ -50,7 +60,13 @@ Time ProbePool::poll() {
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     workers_[index].thread->poll();
   }
-  Time deadline = access_->poll();
+  if (!unstarted_tasks_.empty() && loop_.get_time() >= start_retry_time_) {
+    start_retry_time_ = kNever;
+    for (const Task& task : std::exchange(unstarted_tasks_, {})) {
+      submit_required_task(task);
+    }
+  }
+  Time deadline = std::min(access_->poll(), start_retry_time_);
   if (workers_.empty()) {
     return deadline;
   }

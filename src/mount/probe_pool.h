@@ -22,6 +22,8 @@ class ProbePool {
 
   // `completion` is called by poll(), or inside this call if no thread can be started.
   void submit_task(Task task, HelperThread::Completion completion);
+  // Like submit_task(), but repeats `task` for as long as no thread can be started for it.
+  void submit_required_task(const Task& task);
   // While `is_needed`, one thread stays and keeps the private directory in the kernel's cache.
   void keep_private_directory(bool is_needed);
   // Returns whether that thread has yet to look the directory up, which needs the root's lock.
@@ -51,6 +53,8 @@ class ProbePool {
   CallerAffinity& affinity_;
   std::unique_ptr<MountAccess> access_;
   std::vector<Worker> workers_;
+  std::vector<Task> unstarted_tasks_;
+  Time start_retry_time_ = kNever;
   bool needs_private_directory_ = false;
 };
 

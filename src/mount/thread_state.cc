@@ -63,4 +63,9 @@ ReadKind find_read_kind(pid_t thread_id) {
   return has_frame("] vfs_read") ? ReadKind::kScalar : ReadKind::kOther;
 }
 
+std::optional<bool> has_stack_frame(pid_t thread_id, std::string_view text) {
+  const std::string stack = read_thread_file(thread_id, "stack", "] fuse_");
+  return stack.empty() ? std::nullopt : std::optional(stack.find(text) != stack.npos);
+}
+
 }  // namespace ramvol

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 namespace ramvol {
 
@@ -28,5 +29,9 @@ enum class ReadKind : std::uint8_t {
 
 // Returns the call on the kernel stack of a thread that waits for fanotify. Needs CAP_SYS_ADMIN.
 ReadKind find_read_kind(pid_t thread_id);
+
+// Returns whether the kernel stack of a thread that waits for a FUSE reply contains `text`, or
+// nothing without CAP_SYS_ADMIN.
+std::optional<bool> has_stack_frame(pid_t thread_id, std::string_view text);
 
 }  // namespace ramvol

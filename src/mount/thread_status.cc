@@ -10,9 +10,7 @@
 #include "mount/mount_users.h"
 
 namespace ramvol {
-namespace {
 
-// Returns nothing if the line is absent, or the thread is not visible.
 std::optional<std::string> read_status_field(pid_t thread_id, std::string_view name) {
   if (thread_id == 0 || !is_proc_of_own_namespace()) {
     return std::nullopt;
@@ -25,8 +23,6 @@ std::optional<std::string> read_status_field(pid_t thread_id, std::string_view n
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 bool is_thread_blocked(pid_t thread_id) {
   return !read_status_field(thread_id, "State:\t").value_or("").starts_with('R');

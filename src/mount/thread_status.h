@@ -4,8 +4,14 @@
 
 #include <sys/types.h>
 
+#include <optional>
+#include <string>
+#include <string_view>
+
 namespace ramvol {
 
+// Returns nothing if the line is absent, or the thread is not visible.
+std::optional<std::string> read_status_field(pid_t thread_id, std::string_view name);
 // Returns false only if the thread is known to be running or runnable.
 bool is_thread_blocked(pid_t thread_id);
 

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "mount/caller_privileges.h"
 #include "mount/fuse_request.h"
 
 namespace ramvol {
@@ -59,7 +60,13 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
   const Caller caller = begin_change(request, /*defers_acknowledgement=*/file_info != nullptr);
-  const AttributeChange change = decode_attribute_change(*values, fields);
+  const FileResult<AttributeChange> checked_change =
+      apply_setgid_rule(request, inode_id, decode_attribute_change(*values, fields));
+  if (!checked_change) {
+    request.reply_error(checked_change.error());
+    return;
+  }
+  const AttributeChange change = *checked_change;
   const bool sets_time = change.modification_time.kind != TimeChange::Kind::kKeep;
   if (change.size || sets_time) {
     record_modification(request, inode_id, change.size.value_or(0), file_info == nullptr);

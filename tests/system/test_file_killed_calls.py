@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import mmap
 import os
 import signal
@@ -181,3 +182,18 @@ def test_fault_after_a_killed_write_keeps_the_stores_in_its_page(cluster, writer
 @mark_known_issue("on Linux 6.1 and 6.12, a fault on a dirty page can fail after a killed write")
 def test_fault_after_a_killed_write_succeeds(cluster, writer):
     assert fault_after_killed_write(cluster, writer) == 0
+
+
+def test_unrelated_kill_breaks_no_write_lease(writer):
+    def read_with_lease():
+        descriptor = os.open(writer.path / "file", os.O_RDWR | os.O_CREAT)
+        os.write(descriptor, b"data")
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        os.kill(os.getpid(), signal.SIGSTOP)
+        assert os.pread(descriptor, 4, 0) == b"data"
+
+    pid = fork_call(read_with_lease)
+    os.waitpid(pid, os.WUNTRACED)
+    withdraw_request(writer)
+    os.kill(pid, signal.SIGCONT)
+    assert wait_for_exit_code(pid) == 0

@@ -14,7 +14,10 @@ from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_c
 from harness.front_ends import mount_volume
 from harness.guest import scale_count
 from harness.known_issues import mark_known_issue
-from harness.mappings import map_without_descriptor, pause_writer_after_copy
+from harness.mappings import (
+    PAGE_FAULT_WAIT, map_source_file, map_without_descriptor, pause_writer_after_copy,
+    wait_until_blocked_in,
+)
 from harness.processes import kill_processes, pause_processes
 from harness.programs import run_command
 from harness.waiting import assert_duration_below
@@ -177,3 +180,21 @@ def test_appends_survive_stores_to_earlier_records(cluster, writer):
         for _ in range(scale_count(4000)):
             log.write(record)
     assert read_saved_files(cluster, "log")[0].count(0) == 0
+
+
+def test_append_survives_a_write_back_between_its_requests(cluster, writer):
+    def store_byte(offset):
+        with map_without_descriptor(path, PAGE_SIZE) as memory:
+            memory[offset] = ord("S")
+
+    path, head, tail = writer.path / "log", b"h" * 4000, b"t" * (PAGE_SIZE - 4000)
+    path.write_bytes(head)  # The kernel does not cache a partly written page.
+    with map_source_file(cluster, b"end") as (mount, source), open(path, "ab") as log:
+        with pause_processes(mount.get_processes()):
+            pids = [fork_call(lambda: os.writev(log.fileno(), [tail, source]))]
+            wait_until_blocked_in(pids[0], PAGE_FAULT_WAIT)
+            pids.append(fork_call(lambda: store_byte(0)))
+            time.sleep(1)
+        assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
+        store_byte(1)
+    assert read_saved_files(cluster, "log") == [b"SS" + head[2:] + tail + b"end"]

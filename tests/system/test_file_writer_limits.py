@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import itertools
 import os
 import signal
@@ -17,6 +18,7 @@ from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_c
 from harness.front_ends import mount_volume
 from harness.guest import scale_count
 from harness.known_issues import mark_known_issue
+from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.processes import kill_processes
 from harness.programs import run_command
 from harness.system_calls import LIBC, check_result
@@ -84,7 +86,6 @@ def test_stat_never_returns_the_time_before_a_write(writer):
             assert path.stat().st_mtime > 1
 
 
-@mark_known_issue("a write keeps the setgid bit of a file that its group may not execute")
 @requires_root
 def test_write_of_another_group_clears_setgid(writer):
     with open(writer.path / "file", "wb", buffering=0) as file:
@@ -94,7 +95,6 @@ def test_write_of_another_group_clears_setgid(writer):
     assert stat.S_IMODE((writer.path / "file").stat().st_mode) == 0o666
 
 
-@mark_known_issue("uid 0 lists the names of trusted attributes without CAP_SYS_ADMIN")
 @requires_root
 def test_trusted_attributes_are_listed_only_with_the_capability(writer):
     os.setxattr(writer.path, "trusted.name", b"value")
@@ -150,3 +150,66 @@ def test_lapsed_writer_caches_no_reply_that_a_pause_has_delayed(cluster, writer)
         kill_processes([writer.process])
         os.close(directory)
     assert wait_for_exit_code(query_pid) == 0
+
+
+PROCESS_LIMIT_SOURCE = """
+import mmap, os, resource, signal, sys, time
+with open(sys.argv[1] + "/file", "wb") as file:
+    file.write(b"old")
+mapping = mmap.mmap(os.open(file.name, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+assert mapping[:] == b"old"
+time.sleep(1)
+limits = resource.prlimit({pid}, resource.RLIMIT_NPROC)
+resource.prlimit({pid}, resource.RLIMIT_NPROC, (0, limits[1]))
+os.kill({pid}, signal.SIGSTOP)
+time.sleep(12)
+os.kill({pid}, signal.SIGCONT)
+time.sleep(1)
+resource.prlimit({pid}, resource.RLIMIT_NPROC, limits)
+try:
+    for _ in range(100):
+        os.write(os.pipe()[1], mapping)
+        time.sleep(0.1)
+except OSError as error:
+    print(error.strerror, flush=True)
+os._exit(0)
+"""
+
+
+@pytest.mark.long_fault
+@requires_root
+def test_lapsed_writer_drops_its_pages_once_it_can_start_a_thread(cluster):
+    cluster.create_volume("files")
+    with mount_privately(cluster, NOBODY) as mount:
+        output = run_python_as_owner(mount, PROCESS_LIMIT_SOURCE.format(pid=mount.process.pid))
+        mount.stop()
+    assert output == b"Bad address\n"
+
+
+@mark_known_issue("futimens on the writer breaks its caller's write lease")
+def test_futimens_breaks_no_write_lease(writer):
+    def set_time_with_lease():
+        descriptor = os.open(writer.path / "file", os.O_RDWR | os.O_CREAT)
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        os.utime(descriptor, (5, 5))
+
+    assert wait_for_exit_code(fork_call(set_time_with_lease)) == 0
+
+
+UNREADABLE_FILE_SOURCE = """
+import contextlib, os, sys
+descriptor = os.open(sys.argv[1] + "/file", os.O_WRONLY | os.O_CREAT, 0o200)
+os.ftruncate(descriptor, 1 << 30)
+with contextlib.suppress(OSError):
+    for offset in range(0, 1 << 30, 4096):
+        os.pwrite(descriptor, b"data", offset)
+os.fsync(descriptor)
+"""
+
+
+@mark_known_issue("without root, ENOSPC in a file that its owner may not read fails the mount")
+@requires_root
+def test_refused_write_to_an_unreadable_file_fails_only_that_call(cluster):
+    cluster.create_volume("files", size=MIB)
+    with mount_privately(cluster, NOBODY) as mount:
+        run_python_as_owner(mount, UNREADABLE_FILE_SOURCE)

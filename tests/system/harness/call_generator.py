@@ -73,7 +73,7 @@ class CallGenerator:
             "lock_operation": lambda: choose([fcntl.LOCK_SH, fcntl.LOCK_EX, fcntl.LOCK_UN]),
             "mapping_flags": lambda: choose([mmap.MAP_SHARED] * 4 + [mmap.MAP_PRIVATE]),
             "mapping_index": lambda: self.random.randrange(MAPPING_COUNT),
-            "mode": self._draw_mode,
+            "mode": lambda: choose([*COMMON_MODES, self.random.randrange(0o10000)]),
             "new_location": lambda: self._draw_location(0.8),
             "new_path": lambda: self._draw_path(choose(["root", "cwd"]), 0.8),
             "offset": self._draw_size,
@@ -102,11 +102,6 @@ class CallGenerator:
     def _draw_size(self) -> int:
         draw = self.random.randrange
         return self.random.choice([draw(100), draw(9000), draw(70_000), draw(9) << 12])
-
-    def _draw_mode(self) -> int:
-        """Without S_IXGRP, S_ISGID grants nothing, and FUSE does not clear it (fuse_setattr)."""
-        mode = self.random.choice([*COMMON_MODES, self.random.randrange(0o10000)])
-        return mode | stat.S_IXGRP if mode & stat.S_ISGID else mode
 
     def _draw_time(self) -> tuple[int, int]:
         explicit_time = divmod(self.random.randrange(MAX_EXPLICIT_TIME_NS), 10**9)

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import mmap
+import re
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -12,6 +13,8 @@ from harness.front_ends import FrontEnd, mount_volume
 from harness.processes import pause_processes
 from harness.system_calls import LIBC
 from harness.waiting import wait_until
+
+PAGE_FAULT_WAIT = "folio_wait|filemap_fault"
 
 
 @contextlib.contextmanager
@@ -26,9 +29,21 @@ def map_without_descriptor(path: Path, size: int) -> Iterator[memoryview]:
     assert LIBC.munmap(ctypes.c_void_p(address), ctypes.c_size_t(size)) == 0
 
 
-def wait_until_blocked_in(pid: int, function_name: str) -> None:
-    path = Path(f"/proc/{pid}/wchan")
-    wait_until(lambda: function_name in path.read_text(), f"it was in {function_name}", 30, 0.01)
+def wait_until_blocked_in(pid: int, function_pattern: str) -> None:
+    path, pattern = Path(f"/proc/{pid}/wchan"), re.compile(function_pattern)
+    wait_until(lambda: pattern.search(path.read_text()), f"it was in {function_pattern}", 30, 0.01)
+
+
+@contextlib.contextmanager
+def map_source_file(cluster: Cluster, data: bytes) -> Iterator[tuple[FrontEnd, mmap.mmap]]:
+    """Yield a mount and a mapping of `data`, whose first fault waits while that mount is paused."""
+    name = cluster.create_volume("source")
+    with mount_volume(cluster, name) as mount:
+        (mount.path / "file").write_bytes(data)
+    with mount_volume(cluster, name, "--read-only") as mount, contextlib.ExitStack() as exit_stack:
+        with open(mount.path / "file", "rb") as file:
+            source = exit_stack.enter_context(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY))
+        yield mount, source
 
 
 @contextlib.contextmanager
@@ -38,15 +53,10 @@ def pause_writer_after_copy(
     """Yield the pid of a process in `write(data)`, whose request the paused `writer` has not read.
 
     The source is a mapping of another mount, so pausing that mount stops the call at its copy."""
-    name = cluster.create_volume("source")
-    with mount_volume(cluster, name) as mount:
-        (mount.path / "file").write_bytes(data)
-    with mount_volume(cluster, name, "--read-only") as mount, contextlib.ExitStack() as exit_stack:
-        with open(mount.path / "file", "rb") as file:
-            source = exit_stack.enter_context(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY))
+    with map_source_file(cluster, data) as (mount, source), contextlib.ExitStack() as exit_stack:
         with pause_processes(mount.get_processes()):
             pid = fork_call(lambda: write(source))
-            wait_until_blocked_in(pid, "folio_wait")
+            wait_until_blocked_in(pid, PAGE_FAULT_WAIT)
             exit_stack.enter_context(pause_processes([writer.process]))
         wait_until_blocked_in(pid, "request_wait_answer")
         yield pid

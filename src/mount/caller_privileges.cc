@@ -1,0 +1,99 @@
+#include "mount/caller_privileges.h"
+
+#include <linux/capability.h>
+
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+#include <vector>
+
+#include "mount/thread_state.h"
+#include "mount/thread_status.h"
+
+namespace ramvol {
+namespace {
+
+std::vector<std::uint64_t> parse_numbers(std::istream& input) {
+  return {std::istream_iterator<std::uint64_t>(input), std::istream_iterator<std::uint64_t>()};
+}
+
+std::vector<std::uint64_t> read_status_ids(pid_t thread_id, std::string_view name) {
+  std::istringstream text(read_status_field(thread_id, name).value_or(""));
+  return parse_numbers(text);
+}
+
+bool uses_own_credentials(const FuseRequest& request) {
+  const std::vector<std::uint64_t> uids = read_status_ids(request.get_thread_id(), "Uid:");
+  return !uids.empty() && uids.back() == request.get_caller().uid;
+}
+
+bool has_effective_capability(pid_t thread_id, int capability) {
+  std::uint64_t mask = 0;
+  std::istringstream(read_status_field(thread_id, "CapEff:").value_or("")) >> std::hex >> mask;
+  return ((mask >> capability) & 1) != 0;
+}
+
+// Returns nothing for a thread with the same map as this process.
+std::optional<std::vector<std::uint64_t>> read_foreign_id_map(pid_t thread_id,
+                                                              std::string_view name) {
+  std::ifstream file(fmt::format("/proc/{}/{}", thread_id, name));
+  std::ifstream own_file(fmt::format("/proc/self/{}", name));
+  const std::vector<std::uint64_t> numbers = parse_numbers(file);
+  return numbers == parse_numbers(own_file) ? std::nullopt : std::optional(numbers);
+}
+
+bool is_id_mapped(pid_t thread_id, std::string_view map_name, std::uint64_t id) {
+  const auto map = read_foreign_id_map(thread_id, map_name);
+  for (std::size_t index = 0; map && index + 2 < map->size(); index += 3) {
+    if (id - (*map)[index + 1] < (*map)[index + 2]) {
+      return true;
+    }
+  }
+  return !map;
+}
+
+bool has_capability_for_file(pid_t thread_id, int capability, const FileStatus& status) {
+  return has_effective_capability(thread_id, capability) &&
+         is_id_mapped(thread_id, "uid_map", status.uid) &&
+         is_id_mapped(thread_id, "gid_map", status.gid);
+}
+
+}  // namespace
+
+// overlayfs lists with its mounter's credentials, and would not copy up an omitted attribute.
+bool may_list_trusted_attributes(const FuseRequest& request) {
+  const pid_t thread_id = request.get_thread_id();
+  return request.get_caller().uid == 0 && (!uses_own_credentials(request) ||
+                                           (has_effective_capability(thread_id, CAP_SYS_ADMIN) &&
+                                            !read_foreign_id_map(thread_id, "uid_map")) ||
+                                           has_stack_frame(thread_id, "] ovl_").value_or(true));
+}
+
+// A write sends an empty FUSE_SETATTR first, and so does chown(-1, -1).
+FileResult<AttributeChange> apply_setgid_rule(const FuseRequest& request, InodeId inode_id,
+                                              AttributeChange change) {
+  const FileStatus status =
+      request.get_file_system().get_known_status(inode_id).value_or(FileStatus());
+  const std::uint32_t mode = change.mode.value_or(status.mode);
+  const bool sets_only_times =
+      !change.size && (change.access_time.kind != TimeChange::Kind::kKeep ||
+                       change.modification_time.kind != TimeChange::Kind::kKeep);
+  const pid_t thread_id = request.get_thread_id();
+  if (S_ISDIR(status.mode) || (mode & (S_ISGID | S_IXGRP)) != S_ISGID || sets_only_times ||
+      request.get_caller().gid == status.gid || !uses_own_credentials(request) ||
+      std::ranges::count(read_status_ids(thread_id, "Groups:"), status.gid) > 0 ||
+      has_capability_for_file(thread_id, CAP_FSETID, status) ||
+      has_stack_frame(thread_id, "] ovl_").value_or(false)) {
+    return change;
+  }
+  if (request.get_caller().uid != status.uid &&
+      !has_capability_for_file(thread_id, CAP_FOWNER, status) &&
+      has_stack_frame(thread_id, "chown").value_or(false)) {
+    return tl::unexpected(EPERM);
+  }
+  change.mode = mode & ~S_ISGID;
+  return change;
+}
+
+}  // namespace ramvol

@@ -1,0 +1,17 @@
+// The two permission rules that the kernel leaves to the mount, although a request lacks the groups
+// and capabilities that they need. Those come from /proc. A sender that it does not show, or that
+// acts with other credentials than its own, counts as privileged.
+#pragma once
+
+#include "mount/fuse_request.h"
+
+namespace ramvol {
+
+bool may_list_trusted_attributes(const FuseRequest& request);
+
+// A write, truncation or chown by a user outside the file's group clears setgid, but the kernel
+// asks for that only if the group may execute the file. Returns `change` with the missing mode.
+FileResult<AttributeChange> apply_setgid_rule(const FuseRequest& request, InodeId inode_id,
+                                              AttributeChange change);
+
+}  // namespace ramvol
