@@ -107,7 +107,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An anchor could be left without a working daemon](bug-anchor-loses-daemon.md)
 - [An anchor that could not join raised no alert](bug-anchor-that-cannot-join-vanishes.md)
 - [Several anchors could exceed one memory limit together](bug-anchors-share-memory-limit.md)
-- [Partly fixed: on Linux 7.3.11 an append can become zeros](bug-append-becomes-zeros.md)
+- [On Linux 7.3.11 an append became zeros](bug-append-becomes-zeros.md)
 - [A call failed with `ESTALE` although its change was applied](bug-applied-call-gave-estale.md)
 - [A corrupt page was never repaired under partial writes](bug-busy-page-repair.md)
 - [A job started with an empty cache although a fallback key had a version](bug-cache-fallback-skipped.md)

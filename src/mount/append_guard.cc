@@ -123,6 +123,15 @@ void AppendGuard::schedule_read(const Extent& range, pid_t thread_id,
   }
 }
 
+void AppendGuard::schedule_open(InodeId inode_id, const std::function<void()>& handler) {
+  const KernelInode& inode = kernel_inodes_.get_inode(inode_id);
+  if (inode.extended_size != 0 && inode.appended_tail_end != 0) {
+    await_kernel_size(inode_id, loop_.get_time() + kAppendTimeout, handler);
+  } else {
+    handler();
+  }
+}
+
 // After a refusal or a truncation, the kernel reaches only the size of the volume's file.
 void AppendGuard::await_kernel_size(InodeId inode_id, Time deadline,
                                     const std::function<void()>& handler) {

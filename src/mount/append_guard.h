@@ -42,6 +42,8 @@ class AppendGuard {
   Bytes apply_append(InodeId inode_id, std::uint64_t offset, Bytes data);
   // Calls `handler` once the kernel would not zero any append in the pages of a FUSE_READ.
   void schedule_read(const Extent& range, pid_t thread_id, const std::function<void()>& handler);
+  // The same for a FUSE_OPEN that has made the file mapped, since no earlier append is protected.
+  void schedule_open(InodeId inode_id, const std::function<void()>& handler);
 
   void poll();
   // Requests must be handled until this returns true; only then may the object be destroyed.

@@ -100,7 +100,12 @@ void open_inode(const FuseRequest& request, InodeId inode_id, int open_flags) {
     store_pages(mount, *status);
   }
   mount.kernel_inodes.add_open_file(inode_id, open_flags, mount.session->get_withdrawal_count());
-  request.reply_open_file(inode_id, open_flags);
+  const auto reply = [=] { request.reply_open_file(inode_id, open_flags); };
+  if (mount.append_guard && (open_flags & O_ACCMODE) == O_RDWR) {
+    mount.append_guard->schedule_open(inode_id, reply);
+  } else {
+    reply();
+  }
 }
 
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {

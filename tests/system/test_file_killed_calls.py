@@ -7,6 +7,7 @@ import mmap
 import os
 import signal
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -79,7 +80,7 @@ def kill_write(cluster, writer, file, data, offset):
     trigger_output, trigger_input = os.pipe()
     with pause_writer_after_copy(cluster, writer, data, write_data) as pid:
         os.write(trigger_input, b"x")
-        wait_until(lambda: "sleep" in os.path.realpath(f"/proc/{pid}/exe"), "execve returned")
+        wait_until(lambda: Path(f"/proc/{pid}/comm").read_text() == "sleep\n", "execve returned")
     try:
         yield
     finally:

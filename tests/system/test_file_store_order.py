@@ -1,6 +1,7 @@
 """Mapped stores beside other calls, where kernels differ. `make test-kernels` shows the faults."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 import signal
@@ -20,6 +21,7 @@ from harness.mappings import (
 )
 from harness.processes import kill_processes, pause_processes
 from harness.programs import run_command
+from harness.system_calls import LIBC
 from harness.waiting import assert_duration_below
 
 PAGE_SIZE = 4096
@@ -153,13 +155,21 @@ def test_killed_write_keeps_the_stores_in_its_page(cluster, writer):
     assert {data[:100] for data in read_saved_files(cluster, *names)} == {b"\1" * 100}
 
 
-@mark_known_issue("on Linux 7.3.11, a write-back of its first page turns an append into zeros")
-def test_append_survives_a_write_back_before_the_mount_reads_it(cluster, writer):
+@pytest.mark.parametrize("retries_eintr", [True, pytest.param(False, marks=mark_known_issue(
+    "on Linux 7.3.11, a write-back of its first page makes an append fail with EINTR"
+))])
+def test_append_survives_a_write_back_before_the_mount_reads_it(cluster, writer, retries_eintr):
+    def append_data(source):
+        if retries_eintr:
+            log.write(source)
+        else:
+            assert LIBC.write(log.fileno(), (ctypes.c_char * 4).from_buffer(source), 4) == 4
+
     with open(writer.path / "log", "a+b", buffering=0) as log:
         log.write(b"head")
         with mmap.mmap(log.fileno(), 0) as mapping:
             assert mapping[:] == b"head"
-            with pause_writer_after_copy(cluster, writer, b"tail", log.write) as pid:
+            with pause_writer_after_copy(cluster, writer, b"tail", append_data) as pid:
                 mapping[:1] = b"H"
                 unmap_pid = fork_call(mapping.close)
                 time.sleep(1)
@@ -168,7 +178,6 @@ def test_append_survives_a_write_back_before_the_mount_reads_it(cluster, writer)
     assert read_saved_files(cluster, "log") == [b"Headtail"]
 
 
-@mark_known_issue("on Linux 7.3.11, a write-back of its first page turns an append into zeros")
 def test_appends_survive_stores_to_earlier_records(cluster, writer):
     def mark_last_record():
         with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
@@ -182,14 +191,16 @@ def test_appends_survive_stores_to_earlier_records(cluster, writer):
     assert read_saved_files(cluster, "log")[0].count(0) == 0
 
 
-def test_append_survives_a_write_back_between_its_requests(cluster, writer):
+@pytest.mark.parametrize("is_cached, open_mode", [(False, "a+b"), (True, "a+b"), (True, "ab")])
+def test_append_survives_a_write_back_between_its_requests(cluster, writer, is_cached, open_mode):
     def store_byte(offset):
         with map_without_descriptor(path, PAGE_SIZE) as memory:
             memory[offset] = ord("S")
 
     path, head, tail = writer.path / "log", b"h" * 4000, b"t" * (PAGE_SIZE - 4000)
     path.write_bytes(head)  # The kernel does not cache a partly written page.
-    with map_source_file(cluster, b"end") as (mount, source), open(path, "ab") as log:
+    assert not is_cached or path.read_bytes() == head
+    with map_source_file(cluster, b"end") as (mount, source), open(path, open_mode) as log:
         with pause_processes(mount.get_processes()):
             pids = [fork_call(lambda: os.writev(log.fileno(), [tail, source]))]
             wait_until_blocked_in(pids[0], PAGE_FAULT_WAIT)
