@@ -42,7 +42,10 @@ void AppendGuard::write_file(const Caller& caller, InodeId inode_id, std::uint64
   if (tail_offset < tail_end) {
     kernel_inodes_.get_inode(inode_id).appended_tail_end = tail_end;
   }
-  if (!caller.is_file_mapped || tail_offset >= tail_end) {
+  // The last mapping can have ended between the copy and this request.
+  const bool was_mapped =
+      caller.is_file_mapped || kernel_inodes_.get_inode(inode_id).has_last_page_write_back;
+  if (!was_mapped || tail_offset >= tail_end) {
     file_system_.write_file(caller, inode_id, offset, data, callback);
     return;
   }

@@ -191,16 +191,16 @@ def test_appends_survive_stores_to_earlier_records(cluster, writer):
     assert read_saved_files(cluster, "log")[0].count(0) == 0
 
 
-@pytest.mark.parametrize("is_cached, open_mode", [(False, "a+b"), (True, "a+b"), (True, "ab")])
-def test_append_survives_a_write_back_between_its_requests(cluster, writer, is_cached, open_mode):
+@pytest.mark.parametrize("is_cached, page_count", [(False, 1), (True, 1), (True, 256)])
+def test_append_survives_a_write_back_between_its_requests(cluster, writer, is_cached, page_count):
     def store_byte(offset):
         with map_without_descriptor(path, PAGE_SIZE) as memory:
             memory[offset] = ord("S")
 
-    path, head, tail = writer.path / "log", b"h" * 4000, b"t" * (PAGE_SIZE - 4000)
+    path, head, tail = writer.path / "log", b"h" * 4000, b"t" * (page_count * PAGE_SIZE - 4000)
     path.write_bytes(head)  # The kernel does not cache a partly written page.
     assert not is_cached or path.read_bytes() == head
-    with map_source_file(cluster, b"end") as (mount, source), open(path, open_mode) as log:
+    with map_source_file(cluster, b"end") as (mount, source), open(path, "ab") as log:
         with pause_processes(mount.get_processes()):
             pids = [fork_call(lambda: os.writev(log.fileno(), [tail, source]))]
             wait_until_blocked_in(pids[0], PAGE_FAULT_WAIT)
@@ -208,4 +208,5 @@ def test_append_survives_a_write_back_between_its_requests(cluster, writer, is_c
             time.sleep(1)
         assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
         store_byte(1)
-    assert read_saved_files(cluster, "log") == [b"SS" + head[2:] + tail + b"end"]
+    [data] = read_saved_files(cluster, "log")
+    assert data.count(0) == 0 and data == b"SS" + head[2:] + tail + b"end"
