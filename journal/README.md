@@ -174,6 +174,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A job inherited the TTL of another job's `--rm`](bug-rm-ttl-deletes-successor-data.md)
 - [A majority of the root voters stayed in one failure domain](bug-root-voters-in-one-domain.md)
 - [A salvage deleted another volume, left a partial copy, or dropped a clone's layers](bug-salvage.md)
+- [A data race in the monitor, and other reports of the sanitizers](bug-sanitizer-reports.md)
 - [A volume that was sealed after the loss of a node kept its full reservation](bug-sealed-volume-keeps-reservation.md)
 - [`volume clone` said "is not sealed" after the seal had returned](bug-sealed-volume-reported-unsealed.md)
 - [A second recovery took deletions from the root before the previous one](bug-second-recovery-frees-a-live-layer.md)

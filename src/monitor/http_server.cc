@@ -2,7 +2,7 @@
 
 #include <httplib.h>
 
-#include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "base/bytes.h"
@@ -81,7 +81,7 @@ class SnapshotServer final : public HttpServer, private httplib::Server {
     add_snapshot_field("/status.json", &MonitorSnapshot::status_json, "application/json");
     add_snapshot_field("/metrics", &MonitorSnapshot::metrics, "text/plain; version=0.0.4");
     Get("/readyz", [this](const httplib::Request& request, httplib::Response& response) {
-      answer_readiness(*snapshot_.load(), request, response);
+      answer_readiness(*get_snapshot(), request, response);
     });
     set_pre_routing_handler(refuse_other_methods);
     svr_sock_ = listener.release();
@@ -96,6 +96,7 @@ class SnapshotServer final : public HttpServer, private httplib::Server {
   [[nodiscard]] Address get_address() const override { return address_; }
 
   void publish_snapshot(MonitorSnapshot snapshot) override {
+    const std::lock_guard lock(snapshot_mutex_);
     snapshot_ = std::make_shared<MonitorSnapshot>(std::move(snapshot));
   }
 
@@ -116,10 +117,15 @@ class SnapshotServer final : public HttpServer, private httplib::Server {
     });
   }
 
+  std::shared_ptr<const MonitorSnapshot> get_snapshot() {
+    const std::lock_guard lock(snapshot_mutex_);
+    return snapshot_;
+  }
+
   void add_snapshot_field(const char* path, std::string MonitorSnapshot::* field,
                           const char* content_type) {
     Get(path, [=, this](const httplib::Request& /*request*/, httplib::Response& response) {
-      response.set_content((*snapshot_.load()).*field, content_type);
+      response.set_content((*get_snapshot()).*field, content_type);
     });
   }
 
@@ -143,7 +149,8 @@ class SnapshotServer final : public HttpServer, private httplib::Server {
   }
 
   Address address_;
-  std::atomic<std::shared_ptr<const MonitorSnapshot>> snapshot_;
+  std::mutex snapshot_mutex_;  // The atomic shared_ptr of GCC 12 has a data race.
+  std::shared_ptr<const MonitorSnapshot> snapshot_;
   std::jthread thread_;
 };
 

@@ -22,9 +22,9 @@ constexpr std::size_t kMaxRingMappingCount = 4096;
 
 // The daemon moves a slot from kFree to kReleased, and the holder back to kFree.
 struct RingSlot {
-  enum class State : std::uint8_t { kFree, kMapped, kReleased };
+  enum State : std::uint8_t { kFree, kMapped, kReleased };
 
-  std::atomic<State> state = State::kFree;
+  std::uint8_t state = State::kFree;  // Every access is atomic.
   std::byte* address = nullptr;
   std::size_t size_bytes = 0;
 };
@@ -32,14 +32,13 @@ struct RingSlot {
 std::array<RingSlot, kMaxRingMappingCount> ring_slots;
 
 // Reclaims the slots in `min_state` or a later one. Nothing in the holder may be instrumented, so
-// it is all inlined.
-__attribute__((no_sanitize("address", "thread"), flatten)) void reclaim_rings(
-    RingSlot::State min_state) {
+// it uses builtins. The methods of std::atomic would be instrumented calls.
+__attribute__((no_sanitize("address", "thread"))) void reclaim_rings(RingSlot::State min_state) {
   for (RingSlot& slot : ring_slots) {
-    if (slot.state.load() >= min_state) {
+    if (__atomic_load_n(&slot.state, __ATOMIC_SEQ_CST) >= min_state) {
       syscall(SYS_madvise, slot.address, slot.size_bytes, MADV_REMOVE);
       syscall(SYS_munmap, slot.address, slot.size_bytes);
-      slot.state.store(RingSlot::State::kFree);
+      __atomic_store_n(&slot.state, RingSlot::State::kFree, __ATOMIC_SEQ_CST);
     }
   }
 }
@@ -74,24 +73,25 @@ Result<AddressSpaceHolder> AddressSpaceHolder::spawn() {
 }
 
 bool AddressSpaceHolder::add_mapping(MutableBytes mapping) {
-  auto* slot = std::ranges::find_if(ring_slots, [](const RingSlot& candidate) {
-    return candidate.state == RingSlot::State::kFree;
+  auto* slot = std::ranges::find_if(ring_slots, [](RingSlot& candidate) {
+    return std::atomic_ref(candidate.state) == RingSlot::State::kFree;
   });
   if (slot == ring_slots.end() || !socket_.is_valid()) {
     return false;
   }
   slot->address = mapping.data();
   slot->size_bytes = mapping.size();
-  slot->state = RingSlot::State::kMapped;
+  std::atomic_ref(slot->state) = RingSlot::State::kMapped;
   return true;
 }
 
 // A full socket already holds a signal.
 void AddressSpaceHolder::release_mapping(MutableBytes mapping) {
-  RingSlot& slot = *std::ranges::find_if(ring_slots, [&](const RingSlot& candidate) {
-    return candidate.state == RingSlot::State::kMapped && candidate.address == mapping.data();
+  RingSlot& slot = *std::ranges::find_if(ring_slots, [&](RingSlot& candidate) {
+    return std::atomic_ref(candidate.state) == RingSlot::State::kMapped &&
+           candidate.address == mapping.data();
   });
-  slot.state = RingSlot::State::kReleased;
+  std::atomic_ref(slot.state) = RingSlot::State::kReleased;
   if (socket_.is_valid() && send(socket_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL) < 0 &&
       (errno == EPIPE || errno == ECONNRESET)) {
     spdlog::warn(

@@ -12,6 +12,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/clone_process.h"
 #include "base/file_descriptor.h"
 #include "recorder/system_call.h"
 
@@ -78,16 +79,17 @@ bool kill_writing_process(int descriptor, std::span<const std::uint64_t> words,
                           std::chrono::microseconds delay) {
   struct Arguments {
     int descriptor;
-    std::span<const std::uint64_t> words;
-  } arguments{descriptor, words};
-  const auto run_child = [](void* pointer) {
+    const void* data;
+    std::size_t length;
+  } arguments{descriptor, words.data(), words.size_bytes()};
+  const auto run_child = [](void* pointer) __attribute__((no_sanitize("thread"))) {
     const auto* call = static_cast<const Arguments*>(pointer);
-    syscall(SYS_pwrite64, call->descriptor, call->words.data(), call->words.size_bytes(), off_t{0});
+    syscall(SYS_pwrite64, call->descriptor, call->data, call->length, off_t{0});
     return 0;
   };
   std::vector<std::byte> stack(64 << 10);
-  const pid_t child_id =
-      check_call(clone(run_child, stack.data() + stack.size(), CLONE_VM | SIGCHLD, &arguments));
+  const pid_t child_id = check_call(
+      clone_process(run_child, stack.data() + stack.size(), CLONE_VM | SIGCHLD, &arguments));
   std::this_thread::sleep_for(delay);
   kill(child_id, SIGKILL);
   int status = 0;

@@ -174,7 +174,10 @@ int main(int argc, char** argv) {
                  "CLOCK_BOOTTIME in ns before the export or mount was started");
   CLI11_PARSE(app, argc, argv);
 
-  std::signal(SIGTERM, [](int) { is_stop_requested = true; });
+  struct sigaction stop_action{};
+  stop_action.sa_handler = [](int) { is_stop_requested = true; };
+  stop_action.sa_flags = SA_RESTART;  // ThreadSanitizer's signal() omits it.
+  sigaction(SIGTERM, &stop_action, nullptr);
   if (options.fills_volume) {
     empty_volume(options.target.location);
   }

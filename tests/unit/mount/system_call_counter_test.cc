@@ -9,7 +9,8 @@
 namespace ramvol {
 namespace {
 
-// The thread spins between its calls, so that it makes no others.
+// The thread spins between its calls, so that it makes no others. ThreadSanitizer takes a lock for
+// an atomic access that is not relaxed.
 TEST(SystemCallCounter, CountsOneThreadUntilItExits) {
   const std::optional<std::uint64_t> tracepoint_id = SystemCallCounter::read_tracepoint_id();
   if (!tracepoint_id || !SystemCallCounter::open(*tracepoint_id, gettid())) {
@@ -18,18 +19,20 @@ TEST(SystemCallCounter, CountsOneThreadUntilItExits) {
   std::atomic<pid_t> thread_id = 0;
   std::atomic<int> step = 0;
   const auto await_step = [&](int expected_step) {
-    while (step < expected_step) {
+    while (step.load(std::memory_order_relaxed) < expected_step) {
     }
   };
   std::thread thread([&] {
     thread_id = gettid();
-    step = 1;
+    step.store(1, std::memory_order_relaxed);
     await_step(2);
     getppid();
-    step = 3;
+    step.store(3, std::memory_order_relaxed);
     await_step(4);
   });
   await_step(1);
+  while (thread_id == 0) {
+  }
   const std::optional<SystemCallCounter> counter =
       SystemCallCounter::open(*tracepoint_id, thread_id);
   EXPECT_EQ(counter.value().read_count(), 0);

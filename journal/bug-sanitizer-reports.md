@@ -1,0 +1,13 @@
+# A data race in the monitor, and other reports of the sanitizers
+
+**Found by** the unit, simulator and system tests, without those marked `long_fault`, under each sanitizer. Six fuzzers found nothing in 180 s each, and UBSan nothing.
+
+| Report | Cause | Fix |
+|---|---|---|
+| TSan: a race on the monitor's snapshot, in `test_monitor.py` | GCC 12's `atomic<shared_ptr>::load` releases its lock with relaxed order | A mutex |
+| TSan crashed in the daemon, in dozens of tests | The holder of the address space shares the main thread's thread-local storage, and called an instrumented method of `std::atomic` | It uses builtins |
+| TSan: the history recorder crashed, or a read got `EINTR` | TSan takes `clone` for a fork, and its `signal` omits `SA_RESTART` | `clone_process` and `sigaction` |
+| Tests of nbdkit's `--run` and of the counter of system calls failed | The sanitizer's runtime was preloaded into Python, and makes system calls | The tests avoid that, with the same assertions |
+
+**Not fixed.** LSan once reported 128 bytes of libfuse at the exit of `ramvol run`, probably another process's request that was unanswered when the mount ended.
+Under TSan, which adds shadow memory, two tests of `test_limits.py` exceed their bounds on memory. `test_program_passes[fork]` fails too, because TSan supports no thread after a fork.
