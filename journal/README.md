@@ -151,6 +151,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [The library crashed at exit and after `fork`](bug-library-at-exit.md)
 - [`link` of an existing file failed with `ENOENT` beside `stat`](bug-link-failed-beside-stat.md)
 - [Logs took the pages that writes need](bug-logs-fill-segment.md)
+- [A clone with a lost layer was deleted by its old ttl](bug-lost-layer-ends-ttl.md)
 - [A marker overtook stores that were unmapped before it](bug-marker-overtook-stores.md)
 - [A mount of another user received a job's writes](bug-mount-inside-a-job.md)
 - [A mount that outgrew its memory reserve was killed (open without root)](bug-mount-outgrows-reserve.md)
@@ -212,3 +213,4 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`--wait` failed without a fault](bug-wait-fails-without-fault.md)
 - [A killed write stayed readable if no exiting process closed its file](bug-write-killed-without-close.md)
 - [Partly fixed: the writer's probes could fail](bug-writer-probe-fails.md)
+- [Leads on the operator's commands and caches](leads-of-the-root.md)

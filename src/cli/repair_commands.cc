@@ -117,14 +117,14 @@ void warn_of_corrupt_pages(const VolumeRoute& source, const std::vector<PageKey>
 
 // The copy of a layer is sealed, and only a replica that has applied the seal has all its pages.
 Result<LogIndex> copy_replica(ClusterClient& client, InterruptibleWait& wait,
-                              const VolumeRoute& source, VolumeRoute target, bool is_layer) {
-  target.parameters.ttl = {};  // No other client may attach a partial copy.
+                              const VolumeRoute& source, const VolumeRoute& target, bool is_layer) {
   const auto attachment = client.call_data<std::shared_ptr<VolumeIo>>(
-      &DataClient::attach, AttachRequest{.route = target, .is_writer = true});
+      &DataClient::attach, AttachRequest{.route = target, .is_writer = true, .is_salvage = true});
   RAMVOL_RETURN_IF_ERROR(attachment);
   const auto salvage = wait.wait_for_result<SalvageResult>([&](Callback<SalvageResult> callback) {
-    client.get_stack().get_data_client().salvage_volume(source, /*needs_seal=*/is_layer,
-                                                        *attachment, std::move(callback));
+    client.get_stack().get_data_client().salvage_volume(
+        source, /*needs_seal=*/is_layer || source.has_dropped_layers, *attachment,
+        std::move(callback));
   });
   auto log_index = salvage.map([&](const SalvageResult& result) {
     warn_of_corrupt_pages(source, result.corrupt_keys);
@@ -251,6 +251,10 @@ Result<void> run_salvage(CommandContext& context, const RepairOptions& options) 
   RAMVOL_RETURN_IF_ERROR(client);
   const auto source = client->find_route(options.volume_name);
   RAMVOL_RETURN_IF_ERROR(source);
+  if (is_partial_copy(*source)) {
+    return make_error(ErrorCode::kBusy, "volume={} is the partial copy of another salvage",
+                      source->name);
+  }
   keep_salvage_source(*client, *source);
   InterruptibleWait wait(client->get_stack(), std::move(*signal_descriptor));
   const auto log_index = create_copy(*client, wait, *source, name, options.is_forced);

@@ -81,7 +81,9 @@ DataClient::~DataClient() = default;
 void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo>> callback) {
   Dispatcher& dispatcher = *dispatcher_;
   const Result<void> layer_check =
-      check_completeness(request.route).and_then([&] { return check_layers(request.route); });
+      (request.is_salvage ? Result<void>() : check_completeness(request.route)).and_then([&] {
+        return check_layers(request.route);
+      });
   if (!layer_check) {
     dispatcher.post_task([error = layer_check.error(), callback = std::move(callback)] {
       callback(tl::unexpected(error));
@@ -112,10 +114,13 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
     }));
   };
   if (request.is_writer) {
-    submit_exclusive_call(dispatcher, channel,
-                          {.type = RequestType::kGrant, .flags = ClientRequest::kAsksForParameters},
-                          compute_deadline(dispatcher, request.busy_timeout), start_session,
-                          request.spent_time);
+    submit_exclusive_call(
+        dispatcher, channel,
+        {.type = RequestType::kGrant,
+         .flags =
+             static_cast<std::uint8_t>(ClientRequest::kAsksForParameters |
+                                       (request.is_salvage ? ClientRequest::kIsSalvageGrant : 0))},
+        compute_deadline(dispatcher, request.busy_timeout), start_session, request.spent_time);
     return;
   }
   submit_reader_attach(channel, request.spent_time, std::move(start_session));

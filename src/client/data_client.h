@@ -33,6 +33,7 @@ struct AttachRequest {
   bool is_writer = false;
   Duration busy_timeout{};  // How long to wait for another writer before failing with kBusy.
   Duration spent_time{};    // The part of the operation's timeout that has already passed.
+  bool is_salvage = false;  // Only that may attach a partial copy.
 };
 
 // Returns the request for a `route` whose lookup took `lookup_time`. That counts against

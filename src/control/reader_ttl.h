@@ -3,7 +3,7 @@
 #pragma once
 
 #include "control/limits.h"
-#include "wire/configuration.h"
+#include "wire/salvage_marker.h"
 
 namespace ramvol {
 
@@ -12,8 +12,10 @@ inline VolumeParameters add_reader_ttl(VolumeParameters parameters) {
   return parameters;
 }
 
+// A token also outlives the mark of a partial copy, which the replicas enforce.
 inline VolumeParameters remove_reader_ttl(VolumeParameters parameters) {
-  parameters.ttl = parameters.ttl == kMaxTtl ? 0s : parameters.ttl;
+  parameters.ttl =
+      parameters.ttl == kMaxTtl || parameters.ttl == kPartialCopyTtl ? 0s : parameters.ttl;
   return parameters;
 }
 

@@ -18,6 +18,8 @@ control::Route encode_own_route(const Volume& volume) {
   route.set_name(volume.get_name());
   route.set_parameters(encode_record(volume.parameters));
   route.set_configuration(encode_configuration(volume.get_configuration()));
+  route.set_has_dropped_layers(volume.parameters.layer_count == 0 &&
+                               !volume.lineage.layer_ids().empty());
   route.set_leader_hint(get_value(volume.leader_hint));
   return route;
 }

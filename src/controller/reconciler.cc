@@ -162,6 +162,9 @@ void Reconciler::update_state(Volume& volume) {
                                 ? state
                                 : assess_with_layers(state_, volume, now).state);
   if (std::exchange(volume.own_state, state) != state) {
+    if (state == control::VOLUME_LOST) {
+      volume.lost_time.reset();
+    }
     for (const VolumeId clone_id : state_.get_clone_ids(volume.volume_id)) {
       mark_dirty(clone_id);
     }
@@ -169,15 +172,30 @@ void Reconciler::update_state(Volume& volume) {
   if (state == control::VOLUME_LOST) {
     state_.record_loss(volume);
   }
-  if (state != control::VOLUME_LOST) {
+  // No job can hold the ttl of a clone with a lost layer. A new leader first sees it as
+  // unavailable.
+  const bool is_lost =
+      state == control::VOLUME_LOST || volume.counted_state == control::VOLUME_LOST;
+  if (state != control::VOLUME_LOST && volume.counted_state != control::VOLUME_UNAVAILABLE &&
+      is_lost != volume.lineage.has_lost_layer()) {
+    state_.update_volume(volume, [&] { volume.lineage.set_has_lost_layer(is_lost); });
+  }
+  bool is_ttl_suspended = volume.lineage.has_lost_layer();
+  if (!is_lost) {
     volume.lost_time.reset();
   } else if (volume.parameters.ttl > Duration::zero()) {
     volume.lost_time = volume.lost_time.value_or(state_.get_ttl_time());
     const Duration time_left =
         *volume.lost_time + get_retention_after_loss(volume) - state_.get_ttl_time();
+    is_ttl_suspended &= time_left > 0s;
     if (time_left > 0s) {
       context_.timers.reschedule(volume.retention_timer, time_left,
                                  [this, volume_id = volume.volume_id] { mark_dirty(volume_id); });
+    }
+  }
+  if (std::exchange(volume.is_ttl_suspended, is_ttl_suspended) != is_ttl_suspended) {
+    for (PlacedReplica& replica : volume.replicas) {
+      replica.update_session_id = kNoConnection;
     }
   }
 

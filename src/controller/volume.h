@@ -88,6 +88,7 @@ struct Volume {
   bool is_sealed = false;
   bool is_retired = false;
   bool is_nearly_full = false;
+  bool is_ttl_suspended = false;   // On its replicas, during the retention after a layer's loss.
   bool may_hide_majority = false;  // It is from an earlier epoch, and see ClusterState.
   bool is_shrinking = false;       // Sealed, and about to give back most of its reservation.
   std::optional<std::uint64_t> live_bytes;  // See VolumeSummary::used_bytes.

@@ -43,8 +43,14 @@ Result<void> check_growth(const Volume& volume, const VolumeParameters& paramete
   return {};
 }
 
+VolumeParameters get_replica_parameters(const Volume& volume) {
+  VolumeParameters parameters = volume.parameters;
+  parameters.ttl = volume.is_ttl_suspended ? 0s : parameters.ttl;
+  return parameters;
+}
+
 bool has_current_parameters(const Volume& volume, const PlacedReplica& replica) {
-  return replica.observation && replica.observation->parameters == volume.parameters;
+  return replica.observation && replica.observation->parameters == get_replica_parameters(volume);
 }
 
 // A replica that has not applied the seal may need the full size to replay its log.
@@ -188,7 +194,7 @@ void reconcile_parameters(ControllerContext& context, Volume& volume) {
     context.state.allocate_sequence();
     control::NodeCommand command;
     command.mutable_update_replica()->set_volume_id(get_value(volume.volume_id));
-    command.mutable_update_replica()->set_parameters(encode_record(volume.parameters));
+    command.mutable_update_replica()->set_parameters(encode_record(get_replica_parameters(volume)));
     if (needs_label) {
       command.mutable_update_replica()->set_label(
           key != nullptr

@@ -34,7 +34,8 @@ VolumeRoute decode_route(const control::Route& route) {
           .is_lost = route.is_lost(),
           .is_created = route.is_created(),
           .layers = std::move(layers),
-          .stored_bytes = route.stored_bytes()};
+          .stored_bytes = route.stored_bytes(),
+          .has_dropped_layers = route.has_dropped_layers()};
 }
 
 VolumeRoute convert_route(control::Response&& response) { return decode_route(response.route()); }

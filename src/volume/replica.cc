@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "volume/apply.h"
 #include "volume/copy_source.h"
+#include "wire/salvage_marker.h"
 
 namespace ramvol {
 namespace {
@@ -38,6 +39,10 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
   }
   if (store_.identity->parameters.is_deleted != 0 && needs_attachment(request.type)) {
     return responder_.send_response(requester, Verdict::kRetired);
+  }
+  if (store_.identity->parameters.ttl == kPartialCopyTtl && needs_complete_copy(request)) {
+    return responder_.send_response(requester, Verdict::kBusy,
+                                    to_bytes(std::string_view("volume salvage")));
   }
   switch (request.type) {
     case RequestType::kProbe:

@@ -60,6 +60,7 @@ struct CallTag {
 struct ClientRequest {
   static constexpr std::uint8_t kDependsOnPrevious = 1;
   static constexpr std::uint8_t kIsConditional = 2;
+  static constexpr std::uint8_t kIsSalvageGrant = 2;  // On a grant. See wire/salvage_marker.h.
   // On a read: the client also probes another voter, so the replica may answer without a
   // confirmation. Such a response has the flag of the same name.
   static constexpr std::uint8_t kIsWitnessed = 4;

@@ -2,6 +2,7 @@
 // copy of a salvage that was killed, and meanwhile keeps clients from using it.
 #pragma once
 
+#include "wire/client_messages.h"
 #include "wire/volume_route.h"
 
 namespace ramvol {
@@ -11,6 +12,13 @@ inline constexpr Duration kPartialCopyTtl = 10s + 251ns;
 
 inline bool is_partial_copy(const VolumeRoute& route) {
   return route.parameters.ttl == kPartialCopyTtl;
+}
+
+inline bool needs_complete_copy(const ClientRequest& request) {
+  return request.type == RequestType::kRead || request.type == RequestType::kSeal ||
+         request.type == RequestType::kSalvage ||
+         (request.type == RequestType::kGrant &&
+          (request.flags & ClientRequest::kIsSalvageGrant) == 0);
 }
 
 }  // namespace ramvol

@@ -23,6 +23,8 @@ struct VolumeRoute {
   LayerKey layer_key;   // Only from a token.
   VolumeId clone_id{};  // Set by the LayerReader of that clone.
 
+  bool has_dropped_layers = false;  // A replica without the seal still needs them.
+
   [[nodiscard]] bool is_layer() const { return clone_id != VolumeId{}; }
 };
 

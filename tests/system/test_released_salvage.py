@@ -72,3 +72,18 @@ def test_salvage_with_released_daemons_needs_force(level_1_cluster):
     assert "--force" in assert_error(refusal, "invalid_argument")
     cluster.run("volume", "salvage", "source", "copy", "--force")
     assert cluster.read_volume("copy", 4) == b"data"
+
+
+def test_replicas_refuse_a_partial_copy_until_it_is_complete(start_cluster):
+    cluster = start_cluster(7)
+    program = get_released_program("0.2.0", "ramvol")
+    with stall_salvage(cluster, b"data") as salvage:
+        job = cluster.use_token("copy")
+        read = run_command(
+            program, "read", "copy", "--length", 4, env=cluster.environment, check=False
+        )
+        second_salvage = cluster.run("volume", "salvage", "copy", "other", check=False)
+    assert_error(read, "busy")
+    assert_error(second_salvage, "busy")
+    assert salvage.wait(30) == 0
+    assert job.read_volume("copy", 4) == b"data"

@@ -212,6 +212,14 @@ TEST_P(RecoveredRoot, RestoresNoDeletedKey) {
   EXPECT_EQ(call_root(&RootClient::list_caches).value().size(), 0);
 }
 
+TEST_P(RecoveredRoot, DISABLED_KeepsTheKeyOfADeletedVersion) {
+  ASSERT_OK(call_root(&RootClient::delete_volume_by_id, publish_placed_version()));
+  lose_root();
+  recover_root();
+
+  EXPECT_EQ(clone_cache({"key"}).restored_key, "key");
+}
+
 TEST_P(RecoveredRoot, KeepsTheLatestVersionOfEachKey) {
   publish_placed_version();
   const VolumeId version_id = publish_placed_version();
@@ -225,6 +233,24 @@ TEST_P(RecoveredRoot, KeepsTheLatestVersionOfEachKey) {
 }
 
 INSTANTIATE_TEST_SUITE_P(WithOrWithoutItsPreviousReplicas, RecoveredRoot, testing::Bool());
+
+class LostLayer : public RecoveredRoot {};
+
+TEST_F(LostLayer, GivesItsCloneTheRetentionOfALostVolume) {
+  const Nodes nodes = get_voters(place_volume([&] { return create_parent("parent", "inherits"); }));
+  const VolumeId clone_id =
+      place_volume([&] { return clone_volume("parent", "clone").value().volume_id; }, nodes);
+  ASSERT_OK(call_root(&RootClient::update_volume, clone_id, VolumeUpdate{.ttl = 30s}));
+  cluster.advance_time(20s);
+
+  std::for_each_n(nodes.begin(), 2, std::mem_fn(&SimulatedNode::replace_anchor));
+
+  cluster.advance_time(38s);
+  EXPECT_OK(call_root(&RootClient::find_volume, "clone"));
+  cluster.advance_time(45s);
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "clone"), ErrorCode::kNotFound);
+  EXPECT_OK(call_root(&RootClient::delete_volume, "parent"));
+}
 
 class SecondRecovery : public RecoveredRoot {};
 
