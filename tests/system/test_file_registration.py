@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.files import WRITER_MODES, assert_errno
+from harness.files import WRITER_MODES, assert_errno, read_mapping
 from harness.front_ends import mount_volume
 from harness.guest import EMULATION_FACTOR
 from harness.processes import kill_processes, pause_processes
