@@ -117,8 +117,6 @@ def test_bytes_before_the_new_end_survive_a_truncation(cluster, writer, reader, 
     contents = bytes(range(1, 256)) * 1000
     for index in range(5):
         (writer.path / str(index)).write_bytes(contents)
-        with open(writer.path / str(index), "rb") as output:
-            os.fsync(output.fileno())
         with (
             open(reader.path / str(index), "rb") as file,
             map_file(file) as mapping,
