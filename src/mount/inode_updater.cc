@@ -25,11 +25,16 @@ InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, Prefetcher&
       file_system_(file_system),
       session_(session),
       probes_(probes),
-      page_reader_(file_system, registration_, prefetcher, session, view_, probes,
+      page_reader_(file_system, prefetcher, session, view_, probes,
                    [this](InodeId inode_id) { queue_request(inode_id); }),
       speculative_reader_(file_system, prefetcher),
-      watcher_(loop, file_system, registration_,
-               {.update_files = std::bind_front(&InodeUpdater::update_open_files, this),
+      watcher_(loop, file_system,
+               {.handle_tree =
+                    [this](const FileTree& tree) {
+                      for (const InodeId inode_id : view_.list_changed_files(tree)) {
+                        queue_request(inode_id);
+                      }
+                    },
                 .handle_timeout = [this] { page_reader_.expire_files(view_.list_open_files()); }}),
       interceptor_(ReadInterceptor::start(
           loop, probes.get_access(), std::bind_front(&InodeUpdater::synchronize_pages, this))) {}
@@ -56,9 +61,9 @@ Time InodeUpdater::poll() {
   if (loop_.get_time() >= lookup_deadline_) {
     resume_lookups();
   }
-  const Time watch_deadline = watcher_.poll(open_count_ > 0 && !is_stopping_);
+  const Time watch_deadline = watcher_.poll(view_.has_open_files() && !is_stopping_);
   start_next_update();
-  return std::min({watch_deadline, lookup_deadline_, registration_.poll()});
+  return std::min(watch_deadline, lookup_deadline_);
 }
 
 // While a probe has changed the mode of a directory, the kernel could discard the reply and use
@@ -90,43 +95,14 @@ void InodeUpdater::synchronize_pages(InodeId inode_id, const std::function<void(
     respond(status.has_value());
   };
   file_system_.confirm_tree([=, this](const FileResult<const FileTree*>& tree) {
-    update_file(inode_id, tree, complete);
+    const FileResult<const Inode*> inode = find_inode(tree, inode_id);
+    if (inode && view_.needs_update(**tree, **inode)) {
+      queue_request(inode_id).callbacks.emplace_back(complete);
+    } else {
+      complete(inode.map(&Inode::get_status));
+    }
   });
   loop_.request_poll();
-}
-
-void InodeUpdater::update_file(InodeId inode_id, const FileResult<const FileTree*>& tree,
-                               const FileCallback<FileStatus>& callback) {
-  const FileResult<const Inode*> inode = find_inode(tree, inode_id);
-  if (inode && view_.needs_update(**tree, **inode)) {
-    queue_request(inode_id).callbacks.push_back(callback);
-  } else {
-    callback(inode.map(&Inode::get_status));
-  }
-}
-
-// A file that has been deleted meanwhile needs no update.
-void InodeUpdater::update_open_files(const FileTree& tree,
-                                     const ChangeWatcher::Completion& completion) {
-  struct Progress {
-    std::size_t pending_count;
-    bool has_succeeded = true;
-  };
-  const std::vector<InodeId> inode_ids = view_.list_changed_files(tree);
-  if (inode_ids.empty()) {
-    completion(/*has_succeeded=*/true);
-    return;
-  }
-  const auto progress = std::make_shared<Progress>(Progress{inode_ids.size()});
-  for (const InodeId inode_id : inode_ids) {
-    queue_request(inode_id).callbacks.emplace_back([=, this](const FileResult<FileStatus>& status) {
-      progress->has_succeeded &=
-          status || (status.error() == ESTALE && !file_system_.get_known_status(inode_id));
-      if (--progress->pending_count == 0) {
-        completion(progress->has_succeeded);
-      }
-    });
-  }
 }
 
 // The thread that applies a new size zeroes the rest of the last page, and could do so after the
@@ -177,58 +153,15 @@ void InodeUpdater::resume_lookups() {
   }
 }
 
-void InodeUpdater::open_file(InodeId inode_id, const std::function<void(int)>& callback) {
-  const auto complete = [=, this](const FileResult<FileStatus>& status) {
-    const int error = is_stopping_ ? ENOTCONN : status ? 0 : status.error();
-    if (error != 0) {
-      view_.record_release(inode_id);
-      registration_.remove_file(inode_id);
-    } else if (open_count_++ == 0) {
-      watcher_.restart_deadline();
+// The watcher may have handled a change of the file since the FUSE_GETATTR of this open.
+void InodeUpdater::open_file(InodeId inode_id) {
+  view_.record_open(inode_id);
+  file_system_.get_known_tree([this, inode_id](const FileResult<const FileTree*>& tree) {
+    if (const FileResult<const Inode*> inode = find_inode(tree, inode_id);
+        inode && view_.needs_update(**tree, **inode)) {
+      queue_request(inode_id);
     }
-    callback(error);
-    loop_.request_poll();
-  };
-  view_.record_open(inode_id);
-  registration_.add_file(inode_id);
-  get_registered_tree(inode_id, [=, this](const FileResult<const FileTree*>& tree) {
-    update_file(inode_id, tree, complete);
   });
-}
-
-// The writes before a registration have not waited for this reader, so the tree must have them.
-void InodeUpdater::get_registered_tree(InodeId inode_id, FileCallback<const FileTree*> callback) {
-  if (!view_.is_open(inode_id) || is_stopping_) {
-    file_system_.get_known_tree(std::move(callback));
-    return;
-  }
-  registration_.await_registration(
-      inode_id, [this, callback = std::move(callback)](const Result<LogIndex>& write_index) {
-        if (!write_index) {
-          callback(tl::unexpected(get_file_errno(write_index.error())));
-        } else if (file_system_.get_known_log_index() >= *write_index) {
-          file_system_.get_known_tree(callback);
-        } else {
-          file_system_.confirm_tree(callback);
-        }
-      });
-}
-
-void InodeUpdater::reopen_file(InodeId inode_id) {
-  ++open_count_;
-  view_.record_open(inode_id);
-  registration_.add_file(inode_id);
-}
-
-void InodeUpdater::release_file(InodeId inode_id) {
-  --open_count_;
-  view_.record_release(inode_id);
-  registration_.remove_file(inode_id);
-}
-
-bool InodeUpdater::end_registration() {
-  registration_.stop();
-  return registration_.is_idle();
 }
 
 // A removed directory cannot be updated, so the kernel must not use it if it knows a subdirectory.

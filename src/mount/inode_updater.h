@@ -40,14 +40,8 @@ class InodeUpdater {
   void look_up_entry(const EntryName& entry, const FileCallback<FileStatus>& callback,
                      bool may_wait);
 
-  // Calls `callback` with 0 once the file is registered and current in the kernel. It then counts
-  // as open until release_file(). Otherwise the argument is an errno value.
-  void open_file(InodeId inode_id, const std::function<void(int error)>& callback);
-  // For the interceptor's descriptor of a file that is open already.
-  void reopen_file(InodeId inode_id);
-  void release_file(InodeId inode_id);
-  // Call it once stop() has dropped the pages. Returns whether the leader has answered.
-  [[nodiscard]] bool end_registration();
+  // Counts the open file.
+  void open_file(InodeId inode_id);
 
   // Returns null if the kernel has refused one.
   [[nodiscard]] ReadInterceptor* get_interceptor() { return interceptor_.get(); }
@@ -65,10 +59,6 @@ class InodeUpdater {
   [[nodiscard]] FileResult<const Inode*> find_inode(const FileResult<const FileTree*>& tree,
                                                     InodeId inode_id) const;
   void synchronize_pages(InodeId inode_id, const std::function<void(bool)>& respond);
-  void get_registered_tree(InodeId inode_id, FileCallback<const FileTree*> callback);
-  void update_file(InodeId inode_id, const FileResult<const FileTree*>& tree,
-                   const FileCallback<FileStatus>& callback);
-  void update_open_files(const FileTree& tree, const ChangeWatcher::Completion& completion);
   Request& queue_request(InodeId inode_id);
   void requeue_request(InodeId inode_id);
   void start_next_update();
@@ -83,7 +73,6 @@ class InodeUpdater {
   FuseSession& session_;
   ProbePool& probes_;
   KernelView view_;
-  FileRegistration registration_{file_system_.get_channel()};
   PageReader page_reader_;
   SpeculativeReader speculative_reader_;
   DirectReader direct_reader_{speculative_reader_};
@@ -96,7 +85,6 @@ class InodeUpdater {
   std::vector<std::pair<EntryName, FileCallback<FileStatus>>> waiting_lookups_;
   std::vector<std::function<void()>> early_lookups_;  // They wait for the interceptor.
   Time lookup_deadline_ = kNever;
-  std::size_t open_count_ = 0;  // Without the opens that still wait.
   bool is_stopping_ = false;
 };
 

@@ -104,13 +104,9 @@ void KernelView::record_release(InodeId inode_id) {
   }
 }
 
-void KernelView::record_page_version(InodeId inode_id, std::uint64_t version) {
+void KernelView::record_page_read(InodeId inode_id, std::uint64_t version) {
   OpenFile& file = open_files_.at(inode_id);
   file.page_version = file.page_version.value_or(version);
-}
-
-void KernelView::record_page_read(InodeId inode_id, std::uint64_t version) {
-  record_page_version(inode_id, version);
   records_.at(inode_id).is_expired = false;
 }
 

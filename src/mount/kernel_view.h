@@ -51,13 +51,10 @@ class KernelView {
 
   void record_open(InodeId inode_id) { ++open_files_[inode_id].open_count; }
   void record_release(InodeId inode_id);
-  [[nodiscard]] bool is_open(InodeId inode_id) const { return open_files_.contains(inode_id); }
-  // The first is for the start of a read, so that an update waits for it: the file can change while
-  // a layer is read.
-  void record_page_version(InodeId inode_id, std::uint64_t version);
   void record_page_read(InodeId inode_id, std::uint64_t version);
   // Returns an upper bound of the kernel's size, until the next update begins.
   [[nodiscard]] std::uint64_t get_max_size(InodeId inode_id) const;
+  [[nodiscard]] bool has_open_files() const { return !open_files_.empty(); }
 
   // Returns whether a reply may carry the status of `inode`, which is then recorded.
   bool accept_status(const FileTree& tree, const Inode& inode);

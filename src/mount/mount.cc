@@ -16,8 +16,6 @@ namespace {
 constexpr int kMaxRequestsPerDrain = 1 << 17;
 // A reply can release a later write-back of the same page, and that one the release of its file.
 constexpr int kDrainCount = 3;
-// After this, the registration of an ending reader is left to expire.
-constexpr Duration kDeregistrationTimeout = 500ms;
 
 KernelCache select_kernel_cache(const FileSystem& file_system) {
   if (!file_system.is_writer()) {
@@ -208,8 +206,7 @@ Result<void> Mount::drain_requests() {
       ++count;
     }
     result = run_until_complete([this](Callback<void> callback) {
-      state_.file_system->await_changes(
-          state_.file_system->add_reader_wait(ReaderBarrier::kAllInodes, std::move(callback)));
+      state_.file_system->await_changes(std::move(callback));
     });
   }
   return result;
@@ -254,11 +251,6 @@ Result<void> Mount::unmount_directory() {
   }
   while (state_.probes && !state_.probes->is_idle()) {
     loop_.run_once();
-  }
-  for (const Time deadline = loop_.get_time() + kDeregistrationTimeout;
-       state_.inode_updater && !state_.inode_updater->end_registration() &&
-       loop_.get_time() < deadline;) {
-    loop_.run_once(1ms);
   }
   if (state_.refused_writes) {
     state_.refused_writes->stop();

@@ -12,15 +12,8 @@ void PageReader::read_pages(InodeId inode_id, std::uint64_t offset, std::size_t 
   }
   const std::uint64_t read_id = next_read_id_++;
   reads_.emplace(read_id, Read{inode_id, std::move(callback)});
-  registration_.await_registration(inode_id, [=, this](const Result<LogIndex>& result) {
-    if (!result) {
-      complete_read(read_id, tl::unexpected(get_file_errno(result.error())));
-    } else if (reads_.contains(read_id)) {
-      view_.record_page_version(inode_id, file_system_.get_known_version(inode_id));
-      prefetcher_.read_file(inode_id, offset, length, [=, this](const FileResult<Bytes>& data) {
-        handle_data(read_id, offset, length, data);
-      });
-    }
+  prefetcher_.read_file(inode_id, offset, length, [=, this](const FileResult<Bytes>& data) {
+    handle_data(read_id, offset, length, data);
   });
 }
 

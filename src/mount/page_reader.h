@@ -11,7 +11,6 @@
 
 #include <vector>
 
-#include "fs/file_registration.h"
 #include "fs/prefetcher.h"
 #include "mount/fuse_session.h"
 #include "mount/kernel_view.h"
@@ -22,11 +21,9 @@ namespace ramvol {
 class PageReader {
  public:
   // `request_update` is called with each file that has been overridden.
-  PageReader(FileSystem& file_system, FileRegistration& registration, Prefetcher& prefetcher,
-             FuseSession& session, KernelView& view, ProbePool& probes,
-             std::function<void(InodeId)> request_update)
+  PageReader(FileSystem& file_system, Prefetcher& prefetcher, FuseSession& session,
+             KernelView& view, ProbePool& probes, std::function<void(InodeId)> request_update)
       : file_system_(file_system),
-        registration_(registration),
         prefetcher_(prefetcher),
         session_(session),
         view_(view),
@@ -60,7 +57,6 @@ class PageReader {
   void fail_reads();
 
   FileSystem& file_system_;
-  FileRegistration& registration_;
   Prefetcher& prefetcher_;
   FuseSession& session_;
   KernelView& view_;

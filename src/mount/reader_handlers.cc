@@ -91,23 +91,16 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   if (is_from_interceptor(request)) {
     reply.keep_cache = 1;
     get_updater(request).get_interceptor()->set_event_value(reader.start_speculation(inode_id));
-    get_updater(request).reopen_file(inode_id);
-    fuse_reply_open(handle, &reply);
-    return;
+  } else {
+    reader.record_open(inode_id);
   }
-  reader.record_open(inode_id);
-  get_updater(request).open_file(inode_id, [=](int error) {
-    if (error == 0) {
-      fuse_reply_open(handle, &reply);
-    } else {
-      request.reply_error(error);
-    }
-  });
+  get_updater(request).open_file(inode_id);
+  fuse_reply_open(handle, &reply);
 }
 
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
-  get_updater(request).release_file(inode_id);
+  get_view(request).record_release(inode_id);
   request.reply_error(0);
 }
 

@@ -11,7 +11,6 @@
 #include <utility>
 
 #include "volume/page_guard.h"
-#include "volume/reader_registry.h"
 #include "volume/responder.h"
 
 namespace ramvol {
@@ -27,13 +26,12 @@ struct Proposal {
 class Proposer {
  public:
   Proposer(VolumeContext& context, RaftNode& raft, const Responder& responder,
-           const PageGuard& page_guard, ReaderRegistry& readers)
+           const PageGuard& page_guard)
       : context_(context),
         raft_(raft),
         store_(raft.get_state().store),
         responder_(responder),
-        page_guard_(page_guard),
-        readers_(readers) {}
+        page_guard_(page_guard) {}
 
   // The entry must be valid. The spans of `proposal` need to last only for this call.
   void propose_entry(const Proposal& proposal);
@@ -91,7 +89,6 @@ class Proposer {
   ReplicaStore& store_;
   const Responder& responder_;
   const PageGuard& page_guard_;
-  ReaderRegistry& readers_;
   std::uint64_t leadership_id_ = 0;
   std::optional<std::uint64_t> retirement_round_;  // The first read round after the ttl's end.
   // The highest (writer_term, sequence) that this leadership has appended or queued.

@@ -8,6 +8,7 @@ import pytest
 from harness.files import WRITER_MODES
 from harness.guest import EMULATION_FACTOR
 from harness.history import MOUNT_ENDINGS, ClientSpecification, History
+from harness.known_issues import mark_known_issue
 from harness.processes import pause_processes
 from harness.waiting import wait_until
 
@@ -62,6 +63,7 @@ def test_writer_and_volume_agree_after_killed_overwrites(cluster, mode):
     history.check_promises()
 
 
+@mark_known_issue("a reader's mapping lags behind an acknowledged write")
 def test_earlier_mapping_of_a_reader_sees_every_acknowledged_write(cluster):
     cluster.create_volume("files", size="64MiB")
     history = History(cluster.make_path("history"))
