@@ -7,7 +7,12 @@ The sizes that `FIONREAD` and `copy_file_range` use lag too, and without `CAP_SY
 
 **Cause.** No request precedes these accesses ([reader-page-cache.md](reader-page-cache.md)), and the writer's acknowledgement does not wait for readers.
 
-**State.** No fix has been built, and nothing here shows that none is possible. The design below comes from reading the code, and has no measurements.
+**State.** Steps 1 to 3 below were built (f8dcdc4, 21df8e9, 4559d3c; e6805af describes them) and reverted. With them, 0 of 500 loads were stale, and consecutive
+writes to a file that a reader had open took 2.1 ms instead of 0.08 ms. Two faults remained, and no fix for either has been tried:
+
+- In the history under faults, three writes took 11.3 to 15.5 s. Each change has its own wait of 9.5 s, which starts once it is stored, so a call can
+  probably add it to a failover or to another such wait.
+- Before the acknowledgement, a mapping can still return an older version than a `read` that has completed.
 
 ## Design
 
