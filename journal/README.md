@@ -16,6 +16,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Extended attributes without a request for each write](extended-attributes.md)
 - [A reserve for metadata](metadata-reserve.md)
 - [Layering in the client, against a plain copy](layering.md)
+- [Leads of the core](leads-of-the-core.md)
 - [Reading a whole cache, and 64 starts on one machine](cache-speed.md)
 - [Unlinked files and listings under change](orphans-and-listings.md)
 - [Checkpoints and renewals that block nothing](checkpoints.md)

@@ -6,7 +6,8 @@
 
 **Cause.** An attachment lasts 9.5 s from its last renewal, which can be 2.5 s old when the outage starts.
 
-**Fix.** None was attempted. The term must not grow, so only more frequent renewals help: one each second would give 8.5 s, for
-2.5 times the entries.
+**Fix.** None is in place. The term must not grow, so only more frequent renewals help. One each second, with a call timeout of
+8.5 s, survived an isolation of 8 s and a partition of all replicas of 6.5 s. Together with the [stricter timeouts](bug-late-timeouts.md),
+it raised the failures of `CappedLink` cases 4 and 5 from 6 to 12 of 40 runs. The two were not measured separately.
 
 **Test.** `LongOutage.DISABLED_WithinTheFailoverBoundKeepsAnAttachment`, which is expected to fail.

@@ -15,4 +15,8 @@ share a full link. A follower that starts after 3 s of silence campaigns at once
 runs at that loss then failed over in time, but the loss is random, so that test is still allowed to fail. Not fixed: with losses on all links no successor
 does better, and a trickle still defers a write's timeout.
 
+Also open, from an independent, model-run test of that fix: a leader that loses its input never retransmits, so it stays. Letting
+the writer's probes report their retransmissions replaced it, but also caused elections where only the client's path was broken
+(`BrokenPath.*`). That report would have to wait until the proxies have failed too.
+
 **Test.** `PartialFault.*Leader*`, and `test_leader_on_lossy_link_is_replaced`.

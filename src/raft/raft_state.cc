@@ -13,9 +13,14 @@ constexpr Duration kMaxContactInterval = 4s;
 RaftState::RaftState(RaftContext& raft_context, ReplicaStore& replica_store)
     : context(raft_context), store(replica_store), read_rounds(context.get_generation_base()) {
   reload_position();
-  // Without a gap the volume would be retired by now. The previous daemon may have seen one.
+  if (store.header.ttl_correction.is_intact()) {
+    ttl_correction_ = store.header.ttl_correction.value;
+    // An older daemon may have reused the header page of another replica.
+    ttl_correction_.gap_time = std::min(ttl_correction_.gap_time, get_group_time());
+  }
+  // Without a gap the volume would be retired by now. A daemon of an older release stores none.
   if (store.identity->parameters.ttl > Duration::zero() && !has_ttl_left()) {
-    gap_time_ = get_group_time();
+    ttl_correction_.gap_time = get_group_time();
   }
 }
 
@@ -66,10 +71,10 @@ bool RaftState::is_contact_overdue() const {
 
 void RaftState::record_contact() {
   const Time now = context.runtime.get_time();
-  if (is_contact_overdue()) {
-    gap_time_ = get_group_time();
-  }
   if (now - store.hard_state->last_contact_time >= context.tuning.tick_interval) {
+    if (is_contact_overdue()) {
+      record_time_gap();
+    }
     store.hard_state.update([&](HardState& state) { state.last_contact_time = now; });
     store.commit();
   }
@@ -86,10 +91,10 @@ GroupTime RaftState::get_group_time() const {
 void RaftState::advance_group_time(GroupTime group_time) {
   if (const Duration lag = group_time - get_group_time(); lag > Duration::zero()) {
     store.hard_state.update([&](HardState& state) { state.time_offset += lag; });
-    store.commit();
     if (store.get_applied_index() > 0) {  // A new replica starts at zero.
       record_time_skip(lag);
     }
+    store.commit();
   }
 }
 
@@ -99,23 +104,37 @@ GroupTime RaftState::get_ttl_start_time() const {
 }
 
 Duration RaftState::get_skipped_time() const {
-  return skip_start_time_ == get_ttl_start_time() ? skipped_time_ : Duration::zero();
+  return ttl_correction_.start_time == get_ttl_start_time() ? ttl_correction_.skipped_time
+                                                            : Duration::zero();
 }
 
-// A restart forgets skipped_time_, so a large one goes into the log as a gap.
+void RaftState::store_ttl_correction(GroupTime gap_time, Duration skipped_time) {
+  ttl_correction_ = {gap_time, get_ttl_start_time(), skipped_time};
+  store.pages.get_segment().modify(store.header.ttl_correction) =
+      CheckedCell<TtlCorrection>::create(ttl_correction_);
+}
+
+void RaftState::record_time_gap() { store_ttl_correction(get_group_time(), get_skipped_time()); }
+
+// A large skip also goes into the log, for the replicas of older releases.
 void RaftState::record_time_skip(Duration skipped_time) {
   constexpr Duration kMaxSkip = 1s;
-  skipped_time_ = get_skipped_time() + skipped_time;
-  skip_start_time_ = get_ttl_start_time();
+  store_ttl_correction(ttl_correction_.gap_time, get_skipped_time() + skipped_time);
   if (skipped_time > kMaxSkip ||
-      skipped_time_ > store.identity->parameters.ttl + kAttachmentDuration) {
-    gap_time_ = get_group_time();
+      get_skipped_time() > store.identity->parameters.ttl + kAttachmentDuration) {
+    record_time_gap();
   }
+}
+
+void RaftState::restart_local_ttl() {
+  store_ttl_correction(ttl_correction_.gap_time,
+                       std::max(get_group_time() - get_ttl_start_time(), get_skipped_time()));
 }
 
 // Without a ttl, no retirement can overtake the record of the gap.
 bool RaftState::has_time_gap() const {
-  return is_after_renewals(gap_time_) ||
+  const GroupTime gap_time = ttl_correction_.gap_time;
+  return (gap_time != GroupTime{} && is_after_renewals(gap_time)) ||
          (store.identity->parameters.ttl > Duration::zero() && is_contact_overdue());
 }
 

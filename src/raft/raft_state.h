@@ -52,6 +52,8 @@ class RaftState {
   [[nodiscard]] bool has_time_gap() const;
   // Returns whether the volume's ttl has yet to pass on this node's own clock.
   [[nodiscard]] bool has_ttl_left() const;
+  // Makes has_ttl_left() count from now, in the open transaction that installs a copied state.
+  void restart_local_ttl();
 
   // Returns a message from this replica in its current term.
   [[nodiscard]] RaftMessage create_message(RaftMessageType type, const Member& receiver) const;
@@ -71,15 +73,16 @@ class RaftState {
   [[nodiscard]] bool is_after_renewals(std::optional<GroupTime> time) const;
   [[nodiscard]] GroupTime get_ttl_start_time() const;
   [[nodiscard]] Duration get_skipped_time() const;
+  // These three join the segment's open transaction.
   void record_time_skip(Duration skipped_time);
+  void record_time_gap();
+  void store_ttl_correction(GroupTime gap_time, Duration skipped_time);
 
   LogIndex commit_index_ = 0;
   Configuration configuration_;
   LogIndex configuration_index_ = 0;
   std::optional<GroupTime> reader_time_;
-  std::optional<GroupTime> gap_time_;
-  Duration skipped_time_{};      // What other clocks have added to group time.
-  GroupTime skip_start_time_{};  // The get_ttl_start_time() to which skipped_time_ refers.
+  TtlCorrection ttl_correction_;
 };
 
 }  // namespace ramvol

@@ -49,6 +49,13 @@ struct CopyState {
   Configuration pending_configuration;
 };
 
+// The parts of group time that do not count toward the ttl. See RaftState::has_time_gap().
+struct TtlCorrection {
+  GroupTime gap_time{};     // Of the latest gap, or zero.
+  GroupTime start_time{};   // Of the ttl to which skipped_time refers.
+  Duration skipped_time{};  // What this replica has not seen pass on its own clock.
+};
+
 struct ReplicaHeader {
   CheckedCell<ReplicaIdentity> identity;
   CheckedCell<HardState> hard_state;
@@ -59,6 +66,7 @@ struct ReplicaHeader {
   CheckedCell<IndexRoot> index_root;
   CheckedCell<StagedPayload::Root> staged_payload;
   CheckedCell<LayerIds> layer_ids;  // Never initialized by release 0.1.0, whose layer_count is 0.
+  CheckedCell<TtlCorrection> ttl_correction;  // Never initialized by releases 0.1.0 and 0.2.0.
 };
 
 // Constructing it recovers the replica, in time proportional to its log.

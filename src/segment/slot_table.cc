@@ -64,7 +64,8 @@ std::optional<SlotIndex> SlotTable::create_slot(const ReplicaIdentity& identity,
       CheckedCell<LogBounds>::create(LogStore::create_bounds(pages, base_index, base_term)),
       CheckedCell<IndexRoot>::create(PageIndex::create_root(pages)),
       CheckedCell<StagedPayload::Root>::create({}),
-      CheckedCell<LayerIds>::create(layer_ids)};
+      CheckedCell<LayerIds>::create(layer_ids),
+      CheckedCell<TtlCorrection>::create({})};
   const auto& stored_header = pages.get_page_as<ReplicaHeader>(header_page_id);
   segment_.get_unpublished(stored_header) = header;
   if (!initial_page.empty()) {

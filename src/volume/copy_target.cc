@@ -251,6 +251,7 @@ void CopyTarget::finish_pass() {
   store_.apply_state.store(copy.pending_state);
   store_.configuration.store(copy.pending_configuration);
   store_.copy_state.store({.floor_index = copy.floor_index});
+  raft_.get_state().restart_local_ttl();
   store_.commit();
   raft_.get_state().reload_position();
   spdlog::info("volume_id={} replica_id={} finished a copy pass with base_index={} floor_index={}",

@@ -54,3 +54,8 @@ def test_partial_logs_on_a_full_follower():
 @mark_known_issue("a broken path just after the repair of another can cause an election")
 def test_broken_path_just_after_a_repair():
     run_disabled_test("sim_test", "RepairedPath.DISABLED_ThatFailedTwiceCausesNoElection*")
+
+
+@mark_known_issue("a leader that receives no full-size packets is not replaced")
+def test_leader_that_cannot_receive_large_packets():
+    run_disabled_test("sim_test", "PartialFault.DISABLED_ALeaderThatCannotReceive*")

@@ -1,4 +1,6 @@
 // Neither a fault of one node's clock nor time without a quorum costs data.
+#include <set>
+
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
@@ -68,7 +70,7 @@ TEST(TtlAfterOutage, StartsAgainAlthoughDaemonsRestart) {
 // The parameter is the index of the faulty node. Node 0 leads.
 class TtlUnderClockFault : public testing::TestWithParam<std::size_t>, protected GroupScenario {
  protected:
-  TtlUnderClockFault() : GroupScenario({}, {.ttl = 60s}) {
+  TtlUnderClockFault() : GroupScenario({.node_count = 4}, {.ttl = 60s}) {
     EXPECT_OK(writer.release_attachment());
     cluster.advance_time(1s);
   }
@@ -99,6 +101,40 @@ TEST_P(TtlUnderClockFault, IsNotShortenedByAFastClock) {
   faulty_node.get_clock().set_rate(3);
 
   EXPECT_FALSE(wait_until_retired(58s));
+}
+
+TEST_P(TtlUnderClockFault, IsNotShortenedByAJumpJustBeforeRestarts) {
+  step_clock(faulty_node, 55s);
+  std::set<const Host*> receivers;
+  filter_frames(FrameAction::kDeliver, [&](const Host& source, const Host& destination,
+                                           const Frame& frame) {
+    return parse_raft_message(frame) && (&source == &faulty_node || receivers.contains(&source)) &&
+           &destination != &faulty_node && receivers.insert(&destination).second;
+  });
+  ASSERT_TRUE(cluster.wait_until([&] { return receivers.size() == 2; }));
+  clear_frame_filter();
+  cluster.advance_time(1us);
+  std::ranges::for_each(cluster.get_nodes(), &SimulatedNode::crash_daemon);
+
+  EXPECT_FALSE(wait_until_retired(57s));
+}
+
+TEST_P(TtlUnderClockFault, IsNotShortenedByAFastClockAndARestart) {
+  faulty_node.get_clock().set_rate(3);
+  cluster.advance_time(15s);
+  node_b.crash_daemon();
+
+  EXPECT_FALSE(wait_until_retired(43s));
+}
+
+TEST_P(TtlUnderClockFault, IsNotShortenedByAFastClockAndARebuild) {
+  faulty_node.get_clock().set_rate(3);
+  cluster.advance_time(15s);
+  request_replacement(node_a, 1, ReplicaId{2},
+                      cluster.create_joining_replica(volume_id, cluster.get_node(3)).value());
+
+  EXPECT_FALSE(wait_until_retired(43s));
+  EXPECT_TRUE(cluster.get_node(3).get_status(volume_id)->is_complete);
 }
 
 TEST_P(TtlUnderClockFault, EndsOnTimeDespiteAModeratelyFastClock) {

@@ -39,6 +39,15 @@ TEST_F(PartialFault, ALeaderThatCannotSendLargePacketsIsReplaced) {
   write_and_read(kPageSize, 5s);
 }
 
+TEST_F(PartialFault, DISABLED_ALeaderThatCannotReceiveLargePacketsIsReplaced) {
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    network.block_large_packets(node, node_a);
+  }
+  network.block_large_packets(writer.get_client(), node_a);
+
+  write_and_read(kPageSize, 5s);
+}
+
 TEST_F(PartialFault, ALeaderThatRestartsBeforeAWriteHasArrivedIsReplaced) {
   network.set_link_rate(writer.get_client(), node_a, 2e6);
   restart_repeatedly(node_a, 400ms);
