@@ -105,6 +105,8 @@ the code of its time; [docs](../docs) describe the current product.
 
 One entry for each: how it was found, its cause, its fix and its test.
 
+- [Leads on the operator's commands and caches](leads-of-the-root.md)
+
 - [An anchor could be left without a working daemon](bug-anchor-loses-daemon.md)
 - [An anchor that could not join raised no alert](bug-anchor-that-cannot-join-vanishes.md)
 - [Several anchors could exceed one memory limit together](bug-anchors-share-memory-limit.md)
@@ -156,6 +158,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A marker overtook stores that were unmapped before it](bug-marker-overtook-stores.md)
 - [A mount of another user received a job's writes](bug-mount-inside-a-job.md)
 - [A mount that outgrew its memory reserve was killed (open without root)](bug-mount-outgrows-reserve.md)
+- [A full writer deleted an unlinked file that `O_PATH` held](bug-o-path-file-deleted.md)
 - [Open: an outage of 7 to 10 s ends an attachment](bug-outage-ends-attachment.md)
 - [An outage deleted a volume under its reader](bug-outage-ends-ttl.md)
 - [With `--write-back`, a change by path returned unsaved](bug-path-change-was-deferred.md)
@@ -214,4 +217,3 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`--wait` failed without a fault](bug-wait-fails-without-fault.md)
 - [A killed write stayed readable if no exiting process closed its file](bug-write-killed-without-close.md)
 - [Partly fixed: the writer's probes could fail](bug-writer-probe-fails.md)
-- [Leads on the operator's commands and caches](leads-of-the-root.md)

@@ -49,8 +49,10 @@ struct FileSystemOptions {
   std::size_t cache_bytes = 64 * kMiB;  // For acknowledged file data.
   // Unacknowledged changes beyond this delay the calls of WriterMode::kAsync.
   std::size_t async_buffer_bytes = 128 * kMiB;
-  // The data of an orphan is kept while it is open, and its inode while it is referenced.
+  // An orphan is kept while it is referenced. The first may report a reference that has ended
+  // since the last call of the second.
   std::function<InodeUse(InodeId)> get_inode_use = [](InodeId) { return InodeUse::kUnused; };
+  std::function<void()> update_inode_uses = [] {};
   // The owner of the root directory of a volume that was never written.
   std::uint32_t root_uid = 0;
   std::uint32_t root_gid = 0;

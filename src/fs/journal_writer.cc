@@ -127,7 +127,7 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
   // The journal needs space too, or a volume full of orphans would write checkpoints continually.
   for (std::size_t count = 0; count < kMaxOrphansPerCall &&
                               checkpointer_.is_low_on_space(get_stored_budget_after(transaction)) &&
-                              delete_oldest_orphan(transaction.inode_id, InodeUse::kUnused);) {
+                              delete_oldest_orphan(transaction.inode_id);) {
     ++count;
   }
   if (transaction.names_inode) {
@@ -147,31 +147,31 @@ void JournalWriter::copy_inherited_pages(const Extent& range, Bytes data) {
   }
 }
 
-// Deletes the oldest orphans that are not open, until `transaction` fits, and none if it cannot
-// fit. The referenced ones go last: their FUSE_FORGET may be on its way, but O_PATH holds one too.
+// Deletes the oldest unused orphans until `transaction` fits, and none if it cannot fit.
 bool JournalWriter::reclaim_space(const Transaction& transaction) {
   const bool adds_data = transaction.added_page_count > 0;
   SpaceBudget budget = get_budget_after(transaction);
   if (budget.is_within_quota(adds_data)) {
     return true;
   }
-  const TreeSize used_size = get_used_size();
-  budget.data_pages = used_size.page_count + transaction.added_page_count;
-  budget.metadata_bytes = used_size.metadata_bytes + transaction.added_metadata_bytes;
-  if (!budget.is_within_quota(adds_data)) {
+  const auto fits_beside = [&](const TreeSize& used_size) {
+    budget.data_pages = used_size.page_count + transaction.added_page_count;
+    budget.metadata_bytes = used_size.metadata_bytes + transaction.added_metadata_bytes;
+    return budget.is_within_quota(adds_data);
+  };
+  if (!fits_beside(get_size_with_orphans(InodeUse::kReferenced)) && !fits_beside(get_used_size())) {
     return false;
   }
   while (!get_budget_after(transaction).is_within_quota(adds_data)) {
-    if (!delete_oldest_orphan(transaction.inode_id, InodeUse::kUnused) &&
-        !delete_oldest_orphan(transaction.inode_id, InodeUse::kReferenced)) {
+    if (!delete_oldest_orphan(transaction.inode_id)) {
       return false;
     }
   }
   return true;
 }
 
-bool JournalWriter::delete_oldest_orphan(InodeId excluded_id, InodeUse max_use) {
-  const std::optional<InodeId> inode_id = orphans_.take_oldest_orphan(excluded_id, max_use);
+bool JournalWriter::delete_oldest_orphan(InodeId excluded_id) {
+  const std::optional<InodeId> inode_id = orphans_.take_oldest_orphan(excluded_id);
   if (inode_id) {
     mark_rare_branch("fs.orphan_deleted_for_space");
     delete_orphan(*inode_id);
@@ -212,12 +212,19 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
   update_usage_record();
 }
 
-TreeSize JournalWriter::get_used_size() {
+TreeSize JournalWriter::get_size_with_orphans(InodeUse min_use) {
   TreeSize size = get_tree().get_named_size();
-  for (const InodeId inode_id : orphans_.update_open_ids()) {
-    size.add_inode(get_tree().get_inode(inode_id));
+  for (const InodeId inode_id : orphans_.update_used_ids()) {
+    if (options_.get_inode_use(inode_id) >= min_use) {
+      size.add_inode(get_tree().get_inode(inode_id));
+    }
   }
   return size;
+}
+
+TreeSize JournalWriter::get_used_size() {
+  options_.update_inode_uses();
+  return get_size_with_orphans(InodeUse::kReferenced);
 }
 
 namespace {
@@ -244,7 +251,7 @@ std::uint64_t estimate_inherited_bytes(const JournalState& state,
 
 // Only beside a transaction: a batch of its own could fail a mount that has nothing to save.
 void JournalWriter::update_usage_record() {
-  const std::uint64_t used_bytes = get_used_size().page_count * kPageSize;
+  const std::uint64_t used_bytes = get_size_with_orphans(InodeUse::kOpen).page_count * kPageSize;
   const std::uint64_t reclaimable_bytes = get_tree().get_page_count() * kPageSize - used_bytes;
   const UsageRecord record{
       .inherited_bytes = estimate_inherited_bytes(state_, channel_.get_layers()),

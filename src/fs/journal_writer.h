@@ -73,7 +73,7 @@ class JournalWriter {
     return pipeline_.get_unacknowledged_bytes();
   }
   [[nodiscard]] const FileTree& get_tree() const { return state_.tree; }
-  // Returns the size of the tree without the orphans that are closed, whose space counts as free.
+  // Returns the size of the tree without the orphans that are unused, whose space counts as free.
   TreeSize get_used_size();
 
  private:
@@ -82,7 +82,8 @@ class JournalWriter {
   [[nodiscard]] SpaceBudget get_stored_budget_after(const Transaction& transaction) const;
   bool reclaim_space(const Transaction& transaction);
   void apply_transaction(Transaction& transaction);
-  bool delete_oldest_orphan(InodeId excluded_id, InodeUse max_use);
+  TreeSize get_size_with_orphans(InodeUse min_use);
+  bool delete_oldest_orphan(InodeId excluded_id);
   void delete_orphan(InodeId inode_id);
   void add_to_pipeline(Transaction& transaction, Bytes frames);
   void cache_hole(const Transaction& transaction, std::uint64_t old_size);

@@ -29,19 +29,19 @@ void OrphanQueue::add_orphan(InodeId inode_id, bool is_private) {
   if (is_private) {
     private_orphans_.push_back(key);
   }
-  if (options_.get_inode_use(inode_id) == InodeUse::kOpen) {
-    open_ids_.insert(inode_id);
+  if (is_in_use(inode_id)) {
+    used_ids_.insert(inode_id);
   }
 }
 
 void OrphanQueue::add_unnamed_file(InodeId inode_id) {
   unnamed_ids_.insert(inode_id);
-  open_ids_.insert(inode_id);
+  used_ids_.insert(inode_id);
 }
 
 void OrphanQueue::remove_unnamed_file(InodeId inode_id) {
   unnamed_ids_.erase(inode_id);
-  open_ids_.erase(inode_id);
+  used_ids_.erase(inode_id);
 }
 
 std::optional<InodeId> OrphanQueue::take_unnamed_file(InodeUse max_use, InodeId excluded_id) {
@@ -59,20 +59,19 @@ std::optional<InodeId> OrphanQueue::take_private_orphan() {
     const AgeKey key = private_orphans_.back();
     private_orphans_.pop_back();
     if (options_.get_inode_use(key.second) == InodeUse::kUnused && recent_orphans_.erase(key) > 0) {
-      open_ids_.erase(key.second);
+      used_ids_.erase(key.second);
       return key.second;
     }
   }
   return take_unnamed_file(InodeUse::kUnused);
 }
 
-bool OrphanQueue::is_in_use(InodeId inode_id, InodeUse max_use) const {
-  return options_.get_inode_use(inode_id) >
-         (tree_.get_inode(inode_id).is_regular_file() ? max_use : InodeUse::kUnused);
+bool OrphanQueue::is_in_use(InodeId inode_id) const {
+  return options_.get_inode_use(inode_id) != InodeUse::kUnused;
 }
 
-std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id, InodeUse max_use) {
-  std::optional<InodeId> inode_id = take_unnamed_file(max_use, excluded_id);
+std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id) {
+  std::optional<InodeId> inode_id = take_unnamed_file(InodeUse::kUnused, excluded_id);
   if (inode_id) {
     return inode_id;
   }
@@ -85,12 +84,12 @@ std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id, Inod
     return inode_id;
   }
   const auto recent = std::ranges::find_if(recent_orphans_, [&](const AgeKey& key) {
-    return key.second != excluded_id && !is_in_use(key.second, max_use);
+    return key.second != excluded_id && !is_in_use(key.second);
   });
   if (recent != recent_orphans_.end()) {
     inode_id = recent->second;
     recent_orphans_.erase(recent);
-    open_ids_.erase(*inode_id);
+    used_ids_.erase(*inode_id);
   }
   return inode_id;
 }
@@ -109,7 +108,7 @@ std::vector<InodeId> OrphanQueue::take_closed_orphans(bool keeps_recent_orphans)
     if (key.first > max_end_time || options_.get_inode_use(key.second) == InodeUse::kOpen) {
       return false;
     }
-    open_ids_.erase(key.second);
+    used_ids_.erase(key.second);
     inode_ids.push_back(key.second);
     return true;
   });
@@ -129,7 +128,7 @@ std::optional<InodeId> OrphanQueue::take_excess_orphan() {
     add_orphan(key.second);
     return std::nullopt;
   }
-  open_ids_.erase(key.second);
+  used_ids_.erase(key.second);
   const std::uint64_t page_count = tree_.get_inode(key.second).pages.get_page_count();
   old_page_counts_.emplace(key, page_count);
   old_orphans_by_size_.emplace(page_count, key);
@@ -142,10 +141,9 @@ std::optional<InodeId> OrphanQueue::take_excess_orphan() {
   return smallest.second;
 }
 
-const absl::btree_set<InodeId>& OrphanQueue::update_open_ids() {
-  absl::erase_if(open_ids_,
-                 [&](InodeId id) { return options_.get_inode_use(id) != InodeUse::kOpen; });
-  return open_ids_;
+const absl::btree_set<InodeId>& OrphanQueue::update_used_ids() {
+  absl::erase_if(used_ids_, [&](InodeId id) { return !is_in_use(id); });
+  return used_ids_;
 }
 
 }  // namespace ramvol

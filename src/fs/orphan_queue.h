@@ -33,9 +33,9 @@ class OrphanQueue {
 
   // Returns an unused private orphan. Those that it finds in use count as public from then on.
   std::optional<InodeId> take_private_orphan();
-  // Returns the oldest orphan that is neither `excluded_id` nor used beyond `max_use`. A referenced
-  // one must be a regular file: the kernel sends no request when it opens a FIFO or a device.
-  std::optional<InodeId> take_oldest_orphan(InodeId excluded_id, InodeUse max_use);
+  // Returns the oldest unused orphan other than `excluded_id`. The kernel sends no request when it
+  // opens a FIFO or a device, or for O_PATH, so a reference counts as a use.
+  std::optional<InodeId> take_oldest_orphan(InodeId excluded_id);
   // Returns an orphan beyond max_old_orphan_count. Call it only once get_excess_time() has passed.
   // It examines one orphan, which may leave none to delete.
   std::optional<InodeId> take_excess_orphan();
@@ -46,14 +46,14 @@ class OrphanQueue {
 
   // Returns when take_excess_orphan() has work to do.
   [[nodiscard]] Time get_excess_time() const;
-  // Returns the orphans that have been open since their unlink.
-  const absl::btree_set<InodeId>& update_open_ids();
+  // Returns the orphans that have been in use since their unlink.
+  const absl::btree_set<InodeId>& update_used_ids();
 
  private:
   using AgeKey = std::pair<Time, InodeId>;           // The time is the end of the grace period.
   using SizeKey = std::pair<std::uint64_t, AgeKey>;  // Starts with the page count.
 
-  [[nodiscard]] bool is_in_use(InodeId inode_id, InodeUse max_use) const;
+  [[nodiscard]] bool is_in_use(InodeId inode_id) const;
   std::optional<InodeId> take_unnamed_file(InodeUse max_use, InodeId excluded_id = 0);
 
   const FileTree& tree_;
@@ -63,7 +63,7 @@ class OrphanQueue {
   absl::btree_set<InodeId> unnamed_ids_;
   absl::btree_map<AgeKey, std::uint64_t> old_page_counts_;  // The kernel does not use these.
   absl::btree_set<SizeKey> old_orphans_by_size_;
-  absl::btree_set<InodeId> open_ids_;  // May include orphans that were closed since.
+  absl::btree_set<InodeId> used_ids_;  // May include orphans that are unused by now.
 };
 
 }  // namespace ramvol

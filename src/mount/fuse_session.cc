@@ -20,6 +20,8 @@ constexpr std::uint32_t kDirectIoAllowMmap = 1U << 4;
 // FUSE_REQUEST_TIMEOUT likewise, and the offset of its value in fuse_init_out.
 constexpr std::uint32_t kRequestTimeoutFlag = 1U << 10;
 constexpr std::size_t kRequestTimeoutOffset = 40;
+// fuse_dev_do_read lets this many later requests overtake a FUSE_FORGET.
+constexpr int kMaxRequestsBeforeForget = 8;
 
 fuse_session* create_session(const FuseSession::Options& options,
                              const fuse_lowlevel_ops& operations, void* user_data) {
@@ -84,23 +86,58 @@ FuseSession::~FuseSession() {
     fuse_session_destroy(session_);
   }
   std::free(buffer_.mem);
+  std::free(forget_buffer_.mem);
+}
+
+MutableBytes FuseSession::receive_request(fuse_buf& buffer) {
+  if (fuse_session_receive_buf(session_, &buffer) <= 0) {
+    return {};
+  }
+  const auto& header = *static_cast<const fuse_in_header*>(buffer.mem);
+  withdrawals_.record_request(header.opcode, header.unique);
+  return {static_cast<std::byte*>(buffer.mem), header.len};
 }
 
 bool FuseSession::handle_request() {
-  if (fuse_session_receive_buf(session_, &buffer_) <= 0) {
+  std::vector<std::byte> postponed;
+  if (!postponed_requests_.empty()) {
+    postponed = std::move(postponed_requests_.front());
+    postponed_requests_.pop_front();
+  }
+  const MutableBytes request = postponed.empty() ? receive_request(buffer_) : postponed;
+  if (request.empty()) {
     return false;
   }
-  const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
-  withdrawals_.record_request(header.opcode, header.unique);
+  const auto& header = *reinterpret_cast<const fuse_in_header*>(request.data());
   if (header.opcode != FUSE_NOTIFY_REPLY) {
     affinity_.record_request(header);
   }
-  if (filter_ == nullptr ||
-      !filter_->hold_request({static_cast<const std::byte*>(buffer_.mem), header.len})) {
-    fuse_session_process_buf(session_, &buffer_);
+  if (filter_ == nullptr || !filter_->hold_request(request)) {
+    handle_held_request(request);
   }
   affinity_.update_affinity();
   return true;
+}
+
+void FuseSession::handle_queued_forgets() {
+  for (int count = 0; count <= kMaxRequestsBeforeForget;) {
+    const MutableBytes request = receive_request(forget_buffer_);
+    if (request.empty()) {
+      break;
+    }
+    const std::uint32_t opcode = load_record<fuse_in_header>(request).opcode;
+    if (opcode == FUSE_FORGET || opcode == FUSE_BATCH_FORGET) {
+      handle_held_request(request);
+      count = 0;
+    } else {
+      postponed_requests_.emplace_back(request.begin(), request.end());
+      count += opcode == FUSE_INTERRUPT ? 0 : 1;
+    }
+  }
+}
+
+Time FuseSession::poll() {
+  return !postponed_requests_.empty() && handle_request() ? Time() : kNever;
 }
 
 void FuseSession::handle_held_request(MutableBytes request) {

@@ -3,11 +3,13 @@
 
 #include <fuse_lowlevel.h>
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "mount/caller_affinity.h"
@@ -59,6 +61,11 @@ class FuseSession {
   bool handle_request();
   void set_request_filter(RequestFilter& filter) { filter_ = &filter; }
   void handle_held_request(MutableBytes request);
+  // Handles each FUSE_FORGET that the kernel has queued, also inside an operation. The other
+  // requests that it must read for that are left to handle_request() and poll().
+  void handle_queued_forgets();
+  // Returns when to call again.
+  Time poll();
 
   // Makes the kernel ask for the attributes of `inode_id` again, and discard those in the
   // replies to its earlier requests. Does not wait.
@@ -95,6 +102,8 @@ class FuseSession {
  private:
   FuseSession(void* context, CallerAffinity& affinity) : context_(context), affinity_(affinity) {}
 
+  // Returns nothing if no request is queued.
+  MutableBytes receive_request(fuse_buf& buffer);
   static ssize_t read_request(int descriptor, void* buffer, std::size_t size, void* session);
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* session);
 
@@ -102,6 +111,8 @@ class FuseSession {
   CallerAffinity& affinity_;
   fuse_session* session_ = nullptr;
   fuse_buf buffer_{};
+  fuse_buf forget_buffer_{};
+  std::deque<std::vector<std::byte>> postponed_requests_;
   WithdrawalCounter withdrawals_;
   RequestFilter* filter_ = nullptr;
   std::optional<MountPoint> mount_point_;

@@ -45,6 +45,11 @@ Mount::Mount(EventLoop& loop, CallerAffinity& affinity, std::shared_ptr<VolumeIo
           .async_buffer_bytes =
               cache_bytes ? 4 * *cache_bytes : FileSystemOptions().async_buffer_bytes,
           .get_inode_use = [this](InodeId id) { return state_.kernel_inodes.get_use(id); },
+          .update_inode_uses =
+              [this] {
+                state_.session->handle_queued_forgets();
+                loop_.request_poll();
+              },
           .root_uid = state_.options.root_uid,
           .root_gid = state_.options.root_gid,
           .may_publish = state_.options.may_publish,
@@ -173,14 +178,14 @@ Time Mount::poll() {
                                           !state_.refuses_reads);
   }
   // The probes' completions and the handlers that they release start changes, so they come first.
-  return std::min({state_.probes ? state_.probes->poll() : kNever,
-                   state_.killed_writes ? state_.killed_writes->poll() : kNever,
-                   state_.dirty_page_guard ? state_.dirty_page_guard->poll() : kNever,
-                   state_.file_probes ? state_.file_probes->poll() : kNever,
-                   state_.write_back_barrier ? state_.write_back_barrier->poll() : kNever,
-                   state_.file_system->poll(),
-                   state_.inode_updater ? state_.inode_updater->poll() : kNever,
-                   state_.confirmations ? state_.confirmations->poll() : kNever});
+  return std::min(
+      {state_.probes ? state_.probes->poll() : kNever,
+       state_.killed_writes ? state_.killed_writes->poll() : kNever,
+       state_.dirty_page_guard ? state_.dirty_page_guard->poll() : kNever,
+       state_.file_probes ? state_.file_probes->poll() : kNever,
+       state_.write_back_barrier ? state_.write_back_barrier->poll() : kNever,
+       state_.file_system->poll(), state_.inode_updater ? state_.inode_updater->poll() : kNever,
+       state_.confirmations ? state_.confirmations->poll() : kNever, state_.session->poll()});
 }
 
 void Mount::report_errors() {

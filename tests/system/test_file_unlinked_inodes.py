@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.files import MIB
+from harness.forked_calls import repeat_in_processes
 from harness.front_ends import mount_volume
 from harness.guest import scale_count
 from harness.known_issues import mark_known_issue
@@ -52,13 +53,29 @@ def test_writer_keeps_the_inodes_that_its_kernel_holds_without_open(writer):
         assert stat.S_ISFIFO(os.fstat(fifo).st_mode)
 
 
-@mark_known_issue("an unlinked file that only O_PATH holds is deleted to avoid ENOSPC")
 def test_full_writer_keeps_a_file_that_only_o_path_holds(writer):
     (writer.path / "file").write_bytes(bytes(MIB))
     with close_on_exit(os.open(writer.path / "file", os.O_PATH)) as file:
         (writer.path / "file").unlink()
         fill_volume(writer.path / "filler")
         assert os.fstat(file).st_size == MIB
+        assert os.statvfs(writer.path).f_bavail * 4096 < MIB
+    assert os.statvfs(writer.path).f_bavail * 4096 >= MIB
+
+
+@pytest.mark.parametrize("mount_options", [("--async",)])
+def test_space_is_free_once_the_last_reference_has_ended(writer):
+    """The kernel lets later requests overtake FUSE_FORGET while its queue is not empty."""
+    directory = writer.path / "directory"
+    directory.mkdir()
+    with repeat_in_processes(directory.stat, 4), open(writer.path / "next", "wb") as next_file:
+        for _ in range(scale_count(500)):
+            with open(writer.path / "file", "wb") as file:
+                os.posix_fallocate(file.fileno(), 0, VOLUME_BYTES * 5 // 8)
+            with close_on_exit(os.open(file.name, os.O_PATH)):
+                os.unlink(file.name)
+            os.posix_fallocate(next_file.fileno(), 0, VOLUME_BYTES * 5 // 8)
+            next_file.truncate(0)
 
 
 @pytest.mark.parametrize("mount_options", [("--async",)])
