@@ -15,11 +15,14 @@ queue. A threshold of 5 s failed `SaturatedLink.*`, and ignoring the client's ow
 saturation between two answers avoids timeouts just after a cap, and costs two of the five. Of the other four seeds, one is the
 release, two are sessions of nodes on a broken path, and one (33674) is unexplained.
 
-Calls are still late in 8 of about 40,000 seeds. Time across reconnections counts as a queue, and a client's isolation as the
+Calls were still late in 8 of about 40,000 seeds. Time across reconnections counted as a queue, and a client's isolation as the
 saturation of its link. A higher threshold cannot separate them: such calls reached 8.0 s, and those on a full link as little as
-6.5 s. Another attempt counted a queue only on one connection, discarded it after two reconnections, and let a prompt round trip
-refute the client's saturation. Late calls fell from 6 to 0 of 6,000 seeds (both with a renewal each second). But calls timed out
-in 8 of 40 runs of `CappedLink` cases 4 and 5, against none before, so it is not in place. In seed 33674 a follower had credit for
-a reply and did not send it. The suspect is its budget, of which unannounced bytes on idle connections can hold a part.
+6.5 s. Discarding the queue time after any two reconnections made calls time out in 8 of 40 runs of `CappedLink`.
 
-**Test.** `LateTimeout.*`.
+A log of every call that was open after 9.5 s showed the difference. All 1,120 on capped links had waited over 3 s in a queue on their
+last two connections, and only 10 of 95 in random runs had. That is now the condition, and it is checked only once, at 9.5 s. The queue
+must also have moved in the last 3 s. The calls on capped links were unaffected. A random run can still fail if its faults leave a real queue of that length.
+
+In seed 33674 a follower had credit for a reply and did not send it. The suspect is its budget, of which unannounced bytes on idle connections can hold a part.
+
+**Test.** `LateTimeout*`.

@@ -19,7 +19,8 @@ struct Reply {
 // In running time.
 struct CallTime {
   Duration start_time{};
-  Duration queue_time{};  // A reading of the total in CallClock.
+  Duration queue_time{};     // A reading of the total in CallClock.
+  bool is_deferred = false;  // The call has passed the failover bound in a queue.
 };
 
 struct Call {

@@ -37,59 +37,77 @@ class CallClock {
     const Duration previous_time = std::max(std::exchange(tick_time_, now), leader_answer_time_);
     congested_time_ += is_link_congested ? now - previous_time : Duration::zero();
   }
+  // The calls are sent again, so the time up to the next answer was no wait in a queue. Only the
+  // time at this target and the previous one counts: a longer series comes from faults.
+  void record_new_target() {
+    discarded_queue_time_ = std::exchange(target_queue_time_, queue_time_);
+    has_new_target_ = true;
+  }
   // With a moving queue, no call times out within `grace_time`. Otherwise there is none.
   void record_leader_answer(Duration now, std::optional<Duration> grace_time) {
     const Duration previous_time = std::exchange(leader_answer_time_, now);
     const Duration congested_time = std::exchange(congested_time_, {});
+    const bool has_new_target = std::exchange(has_new_target_, false);
     if (!grace_time) {
       return;
     }
-    if (std::exchange(moving_time_, now) == previous_time &&
-        now - previous_time < 3 * client_tuning::kMaxProbeInterval) {
-      queue_time_ += now - previous_time;
-    } else {
-      queue_time_ += congested_time;
+    const bool was_moving = std::exchange(moving_time_, now) == previous_time &&
+                            now - previous_time < kMaxAnswerInterval;
+    if (!has_new_target) {
+      queue_time_ += was_moving ? now - previous_time : congested_time;
     }
     grace_time_ = *grace_time;
   }
 
   [[nodiscard]] CallTime get_time(Duration now) const { return {now, queue_time_}; }
   // A call that is refused again and again does not wait for any queue.
-  void record_refusal(Call& call) const { call.time.queue_time = queue_time_; }
+  void record_refusal(Call& call) const { call.time = get_time(call.time.start_time); }
   [[nodiscard]] bool is_past_deadline(const Call& call, Duration now) const {
     return now - call.time.start_time >= timeout_;
   }
   // A call does not time out while those for which it waits are getting their verdicts.
-  [[nodiscard]] bool has_timed_out(const Call& call, Duration now) const {
-    return has_expired(get_start_time(call), now);
+  // Any fault leaves a short backlog, and can look like saturation for a moment. That defers a
+  // timeout only within the failover bound.
+  bool check_timeout(Call& call, Duration now) {
+    CallTime& time = get_start_time(call);
+    const Duration age = now - time.start_time;
+    if (age >= timeout_ + client_tuning::kMaxTimeoutGrace && !time.is_deferred) {
+      if (!is_in_queue(time, now)) {
+        return true;
+      }
+      time.is_deferred = true;
+    }
+    const Duration queue_time = queue_time_ - time.queue_time;
+    const Duration grace_time = queue_time > client_tuning::kMinQueueTime ? timeout_
+                                : queue_time > Duration::zero()           ? grace_time_
+                                                                          : Duration::zero();
+    return age >= timeout_ && now - moving_time_ >= grace_time;
   }
-  [[nodiscard]] Duration get_wait_time(const Call& call, Duration now) const {
+  [[nodiscard]] Duration get_wait_time(Call& call, Duration now) {
     return now - get_start_time(call).start_time;
   }
 
  private:
-  [[nodiscard]] const CallTime& get_start_time(const Call& call) const {
-    const CallTime& verdict_time = call.request.type == RequestType::kWrite ? write_verdict_time_
-                                   : call.has_waited                        ? read_verdict_time_
-                                                                            : call.time;
-    return verdict_time.start_time > call.time.start_time ? verdict_time : call.time;
+  static constexpr Duration kMaxAnswerInterval = 3 * client_tuning::kMaxProbeInterval;
+
+  [[nodiscard]] bool is_in_queue(const CallTime& time, Duration now) const {
+    const Duration queue_time = queue_time_ - std::max(time.queue_time, discarded_queue_time_);
+    return queue_time > client_tuning::kMinQueueTime && now - moving_time_ < kMaxAnswerInterval;
   }
 
-  // Any fault leaves a short backlog, and can look like saturation for a moment. That defers a
-  // timeout only within the failover bound.
-  [[nodiscard]] bool has_expired(const CallTime& time, Duration now) const {
-    const Duration age = now - time.start_time;
-    const Duration queue_time = queue_time_ - time.queue_time;
-    if (queue_time > timeout_ / 2) {
-      return age >= timeout_ && now - moving_time_ >= timeout_;
-    }
-    const bool has_grace = queue_time > Duration::zero() && now - moving_time_ < grace_time_;
-    return age >= timeout_ + (has_grace ? client_tuning::kMaxTimeoutGrace : Duration::zero());
+  [[nodiscard]] CallTime& get_start_time(Call& call) {
+    CallTime& verdict_time = call.request.type == RequestType::kWrite ? write_verdict_time_
+                             : call.has_waited                        ? read_verdict_time_
+                                                                      : call.time;
+    return verdict_time.start_time > call.time.start_time ? verdict_time : call.time;
   }
 
   Duration timeout_;
   Duration queue_time_{};  // The total between consecutive answers that found the queue moving.
   Duration moving_time_ = -timeout_;  // Of the latest such answer.
+  Duration target_queue_time_{};      // The total at the latest record_new_target().
+  Duration discarded_queue_time_{};   // At the one before.
+  bool has_new_target_ = false;
   Duration grace_time_{};
   Duration tick_time_{};
   Duration congested_time_{};  // Since leader_answer_time_.

@@ -49,7 +49,7 @@ bool Channel::send_calls(Time now) {
   if (target_.is_unreachable()) {
     lose_target();
   }
-  const Call* oldest_call = calls_.find_call(calls_.get_first_id());
+  Call* oldest_call = calls_.find_call(calls_.get_first_id());
   target_.send_due_probes(oldest_call != nullptr && get_lane(*oldest_call) == Lane::kWrite
                               ? clock_.get_wait_time(*oldest_call, dispatcher_.get_running_time())
                               : Duration::zero());
@@ -233,11 +233,11 @@ void Channel::finish_call(std::uint64_t call_id, const Result<Reply>& reply) {
   std::exchange(call.callback, nullptr)(call, reply);
 }
 
-void Channel::fail_calls(const Error& error, const std::function<bool(const Call&)>& predicate) {
+void Channel::fail_calls(const Error& error, const std::function<bool(Call&)>& predicate) {
   const auto self = shared_from_this();
   const std::uint64_t end_id = calls_.get_end_id();
   for (std::uint64_t call_id = calls_.get_first_id(); call_id < end_id; ++call_id) {
-    if (const Call* call = calls_.find_call(call_id); call != nullptr && predicate(*call)) {
+    if (Call* call = calls_.find_call(call_id); call != nullptr && predicate(*call)) {
       finish_call(call_id, tl::unexpected(error));
     }
   }
@@ -377,7 +377,7 @@ void Channel::tick() {
   if (now < scan_end_time_ ||
       clock_.is_past_deadline(*calls_.find_call(calls_.get_first_id()), now)) {
     fail_calls(find_denial().value_or(describe_outage()),
-               [&](const Call& call) { return clock_.has_timed_out(call, now); });
+               [&](Call& call) { return clock_.check_timeout(call, now); });
     if (is_idle()) {
       return;
     }

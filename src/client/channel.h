@@ -45,7 +45,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void submit_call(Call call);
 
   // Fails the open calls that satisfy `predicate`. Their callbacks run before this returns.
-  void fail_calls(const Error& error, const std::function<bool(const Call&)>& predicate);
+  void fail_calls(const Error& error, const std::function<bool(Call&)>& predicate);
 
   // From now on, sends only the calls that satisfy outlives_attachment().
   void hold_calls() { is_holding_calls_ = true; }

@@ -103,6 +103,7 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
   if (is_lost_ || target_id_ != response.replica_id) {
     target_id_ = response.replica_id;
     is_lost_ = is_retry_pending_ = false;
+    clock_.record_new_target();
     record_leader_answer(response);
     return true;
   }

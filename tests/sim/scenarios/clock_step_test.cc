@@ -113,7 +113,7 @@ TEST_P(TtlUnderClockFault, IsNotShortenedByAJumpJustBeforeRestarts) {
   });
   ASSERT_TRUE(cluster.wait_until([&] { return receivers.size() == 2; }));
   clear_frame_filter();
-  cluster.advance_time(1us);
+  cluster.advance_time(1ms);
   std::ranges::for_each(cluster.get_nodes(), &SimulatedNode::crash_daemon);
 
   EXPECT_FALSE(wait_until_retired(57s));

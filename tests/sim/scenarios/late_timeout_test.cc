@@ -36,6 +36,39 @@ TEST_F(LateTimeout, IsNotCausedByAMomentOfSaturation) {
   network.set_packet_editor({});
 }
 
+// The reply to the largest read arrives in small chunks, which takes over 20 s.
+class LateTimeoutOfSlowRead : public testing::Test, protected GroupScenario {
+ protected:
+  LateTimeoutOfSlowRead()
+      : GroupScenario({.tuning = {.flow = {.connection_window = {kChunkBytes, kChunkBytes,
+                                                                 kChunkBytes, 100ms}}}}) {
+    for (const SimulatedNode& node : cluster.get_nodes()) {
+      network.set_link_rate(node, reader.get_client(), 100e3);
+    }
+  }
+
+  static constexpr std::uint64_t kChunkBytes = 16 * kKiB;
+  const Attachment reader = cluster.attach_reader(volume_id).value();
+};
+
+TEST_F(LateTimeoutOfSlowRead, IsNotCausedByRepeatedRestarts) {
+  const auto read = reader.start_read(0, kMaxBatchBytes);
+  for (int count = 0; count < 8; ++count) {
+    cluster.advance_time(1250ms);
+    std::ranges::for_each(cluster.get_nodes(), &SimulatedNode::crash_daemon);
+  }
+
+  EXPECT_ERROR(read.wait_for_result(1ms), ErrorCode::kNoQuorum);
+}
+
+TEST_F(LateTimeoutOfSlowRead, IsNotCausedByALongOutage) {
+  const auto read = reader.start_read(0, kMaxBatchBytes);
+  cluster.advance_time(6s);
+  network.isolate_host(reader.get_client());
+
+  EXPECT_ERROR(read.wait_for_result(4s), ErrorCode::kNoQuorum);
+}
+
 TEST_F(LateTimeout, OfAWriteDoesNotKeepASuccessorWaiting) {
   filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
     return parse_client_request(frame).value_or(ClientRequest{}).type == RequestType::kWrite;
