@@ -157,6 +157,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A clone with a lost layer was deleted by its old ttl](bug-lost-layer-ends-ttl.md)
 - [A marker overtook stores that were unmapped before it](bug-marker-overtook-stores.md)
 - [A mount of another user received a job's writes](bug-mount-inside-a-job.md)
+- [A mount took a job's writes and left unnoticed (partly open)](bug-mount-left-unnoticed.md)
 - [A mount that outgrew its memory reserve was killed (open without root)](bug-mount-outgrows-reserve.md)
 - [A full writer deleted an unlinked file that `O_PATH` held](bug-o-path-file-deleted.md)
 - [Open: an outage of 7 to 10 s ends an attachment](bug-outage-ends-attachment.md)

@@ -16,10 +16,7 @@ The hang was the resolution of `DIR`, which sent a lookup to the paused mount be
 - A thread watches the mount table, so `run` also fails after a mount that covered its own and left again.
 
 **Cost.** A command must unmount what it mounts inside its directory. `df` shows a job's volume as `NAME@JOB_ID`. A directory inside the mount of a killed job gives `busy`, not
-`invalid_argument`. After each read of the table the thread waits 200 times the CPU time of that read, so it takes at most 0.5% of a CPU, and can miss a shorter cover.
-
-**Limit.** The mount table does not say who made a mount. So if root, the job's own user or a `ramvol` 0.2.0 mounts inside the directory and unmounts before the command exits, that counts
-as the command's own mount, like the `/proc` of a `chroot` build.
+`invalid_argument`. [A later fix](bug-mount-left-unnoticed.md) covers brief mounts, and inner ones that leave.
 
 **Tests.** In `tests/system/test_run_isolation.py`: `test_job_cannot_mount_inside_another_from_elsewhere`, `test_covered_job_fails_and_publishes_nothing` and
 `test_job_fails_after_a_covering_mount_has_left`. In `test_run_nesting.py`: `test_user_of_a_job_cannot_mount_inside_it_from_outside` and `test_paused_job_does_not_block_a_job_inside_its_directory`.

@@ -33,8 +33,10 @@ std::string format_own_job_id() {
   return fmt::format("{}.{}.{}", getpid(), read_namespace_id("pid"), read_namespace_id("mnt"));
 }
 
-bool is_ancestor_process(pid_t ancestor_id) {
-  for (std::int64_t id = getppid(); id > 0;) {
+}  // namespace
+
+bool is_ancestor_process(pid_t ancestor_id, pid_t thread_id) {
+  for (std::int64_t id = thread_id; id > 0;) {
     if (id == ancestor_id) {
       return true;
     }
@@ -44,8 +46,6 @@ bool is_ancestor_process(pid_t ancestor_id) {
   }
   return false;
 }
-
-}  // namespace
 
 std::string format_job_source_suffix() { return "@" + format_own_job_id(); }
 
@@ -67,8 +67,9 @@ std::optional<JobMount> find_enclosing_job(const MountTable& table,
       continue;
     }
     const bool is_visible_to_job = mount.is_shared || fields[2] == read_namespace_id("mnt");
-    const bool is_descendant = absl::StrContains(" " + read_job_ids() + " ", " " + job_id + " ") ||
-                               (fields[1] == read_namespace_id("pid") && is_ancestor_process(pid));
+    const bool is_descendant =
+        absl::StrContains(" " + read_job_ids() + " ", " " + job_id + " ") ||
+        (fields[1] == read_namespace_id("pid") && is_ancestor_process(pid, getppid()));
     if (is_visible_to_job && !is_descendant) {
       return JobMount{mount, pid};
     }

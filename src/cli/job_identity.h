@@ -14,6 +14,9 @@
 
 namespace ramvol {
 
+// Returns whether `thread_id` is `ancestor_id`, or belongs to one of its descendants.
+bool is_ancestor_process(pid_t ancestor_id, pid_t thread_id);
+
 // What follows the volume's name in the source of this process's mounts.
 std::string format_job_source_suffix();
 

@@ -72,11 +72,11 @@ bool MountTable::is_covered(std::uint64_t mount_id) const {
   return false;
 }
 
-bool MountTable::is_hidden(std::uint64_t mount_id) const {
-  const MountEntry* mount = find_entry(mount_id);
-  return mount != nullptr && std::ranges::none_of(entries_, [&](const MountEntry& entry) {
-           return entry.device == mount->device && entry.root == mount->root &&
-                  entry.directory == mount->directory && !is_covered(entry.mount_id);
+bool MountTable::is_hidden(const MountEntry& mount) const {
+  const MountEntry* current = find_entry(mount.mount_id);
+  return current == nullptr || std::ranges::none_of(entries_, [&](const MountEntry& entry) {
+           return entry.device == mount.device && entry.root == mount.root &&
+                  entry.directory == current->directory && !is_covered(entry.mount_id);
          });
 }
 

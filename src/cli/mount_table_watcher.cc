@@ -1,72 +1,118 @@
 #include "cli/mount_table_watcher.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <poll.h>
+#include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
-#include <chrono>
+#include <fstream>
 
 #include "base/error.h"
 #include "base/socket_pair.h"
 #include "base/thread.h"
-#include "cli/mount_table.h"
+#include "base/thread_priority.h"
+#include "cli/job_identity.h"
+#include "mount/thread_state.h"
 
 namespace ramvol {
 namespace {
 
-std::chrono::nanoseconds read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+// A `ramvol` unmounts through a descriptor, after a statx of the path. Release 0.2.0 does not
+// refuse a directory inside a job's.
+bool is_unmounting(pid_t thread_id) {
+  const long call_number = read_system_call(thread_id).value_or(SystemCall()).number;
+  std::string thread_name;
+  if (call_number == SYS_statx) {
+    std::getline(std::ifstream(fmt::format("/proc/{}/comm", thread_id)), thread_name);
+  }
+  return call_number == SYS_umount2 || thread_name == "ramvol";
+}
+
+// Returns whether `mount` has moved, as by a rename of an ancestor, and another directory has its
+// old path. That path is not opened if it now enters a volume, which this thread may serve.
+bool is_directory_replaced(const MountTable& table, const MountEntry& mount) {
+  const MountEntry* current = table.find_entry(mount.mount_id);
+  if (current == nullptr || current->directory == mount.directory) {
+    return false;
+  }
+  const auto is_only_on_old_path = [&](const MountEntry& volume) {
+    return is_within_directory(mount.directory, volume.directory) &&
+           !is_within_directory(current->directory.parent_path(), volume.directory);
+  };
+  const open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  return std::ranges::any_of(table.list_volumes(), is_only_on_old_path) ||
+         FileDescriptor(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, mount.directory.c_str(),
+                                                 &how, sizeof(how))))
+             .is_valid();
 }
 
 }  // namespace
 
-Result<std::unique_ptr<MountTableWatcher>> MountTableWatcher::start_watching(
-    std::vector<std::uint64_t> mount_ids) {
-  auto watcher = std::make_unique<MountTableWatcher>();
-  watcher->mount_ids_ = std::move(mount_ids);
-  watcher->mount_table_.reset(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
-  if (!watcher->mount_table_.is_valid()) {
+Result<void> MountTableWatcher::start_watching(std::vector<MountEntry> mounts) {
+  mounts_ = std::move(mounts);
+  mount_table_.reset(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+  if (!mount_table_.is_valid()) {
     return make_system_error("open /proc/self/mountinfo");
   }
   auto sockets = create_socket_pair();
   RAMVOL_RETURN_IF_ERROR(sockets);
-  std::tie(watcher->stop_receiver_, watcher->stop_sender_) = std::move(*sockets);
-  Result<std::jthread> thread =
-      start_thread("ramvol-mounts", [self = watcher.get()] { self->watch_mount_table(); });
-  RAMVOL_RETURN_IF_ERROR(thread);
-  watcher->thread_ = std::move(*thread);
-  return watcher;
+  std::tie(stop_receiver_, stop_sender_) = std::move(*sockets);
+  return start_thread("ramvol-mounts", [this] { watch_mount_table(); })
+      .map([this](std::jthread thread) { thread_ = std::move(thread); });
 }
 
-std::optional<std::uint64_t> MountTableWatcher::stop_watching() {
-  stop_sender_.reset();
-  thread_.join();
-  check_mount_table();
-  return hidden_mount_id_;
-}
-
-void MountTableWatcher::check_mount_table() {
-  const MountTable table;
-  for (const std::uint64_t mount_id : mount_ids_) {
-    if (table.is_hidden(mount_id)) {
-      hidden_mount_id_ = mount_id;
-    }
+void MountTableWatcher::check_path_walk(pid_t thread_id) {
+  const MountEntry* mount = outer_mount_;
+  if (mount != nullptr && is_unmounting(thread_id) && !is_ancestor_process(getpid(), thread_id)) {
+    path_walk_result_ =
+        make_error(ErrorCode::kSystem,
+                   "pid={}, which the command did not start, unmounted another file system inside "
+                   "directory={}, so writes there did not reach the volume",
+                   thread_id, mount->directory.string());
   }
 }
 
-// Each change of the table wakes every job in the namespace, so a delay bounds their CPU use.
+Result<void> MountTableWatcher::stop_watching() {
+  stop_sender_.reset();
+  thread_.join();
+  const MountTable table;
+  check_mount_table(table);
+  RAMVOL_RETURN_IF_ERROR(table_result_);
+  if (const MountEntry* mount = outer_mount_) {
+    return make_error(ErrorCode::kSystem,
+                      "another file system was mounted on {} when the command exited, so writes "
+                      "there did not reach the volume of directory={}",
+                      table.find_inner_mount(mount->mount_id)->directory.string(),
+                      mount->directory.string());
+  }
+  return path_walk_result_;
+}
+
+void MountTableWatcher::check_mount_table(const MountTable& table) {
+  const MountEntry* outer_mount = nullptr;
+  for (const MountEntry& mount : mounts_) {
+    if (table.is_hidden(mount) || is_directory_replaced(table, mount)) {
+      table_result_ =
+          make_error(ErrorCode::kSystem,
+                     "directory={} was covered by another mount, replaced or unmounted while the "
+                     "command ran, so later writes did not reach the volume",
+                     mount.directory.string());
+    } else if (table.find_inner_mount(mount.mount_id) != nullptr) {
+      outer_mount = &mount;
+    }
+  }
+  outer_mount_ = outer_mount;
+}
+
+// The kernel keeps no record of a mount that has left, so nothing may delay a read of the table.
 void MountTableWatcher::watch_mount_table() {
-  constexpr int kDelayPerCpuTime = 200;
+  raise_thread_priority();
   std::array<pollfd, 2> descriptors{
       {{stop_receiver_.get(), POLLIN}, {mount_table_.get(), POLLPRI}}};
   while (descriptors[0].revents == 0) {
-    const auto start_time = read_thread_cpu_time();
-    check_mount_table();
-    const auto delay = std::chrono::ceil<std::chrono::milliseconds>(
-        (read_thread_cpu_time() - start_time) * kDelayPerCpuTime);
-    poll(descriptors.data(), 1, static_cast<int>(delay.count()));
+    check_mount_table(MountTable());
     poll(descriptors.data(), descriptors.size(), -1);
   }
 }

@@ -181,6 +181,9 @@ Result<void> MountedVolumes::attach_and_mount(Volume volume,
   result = directory_guard_.check_directory(request.options.directory).and_then([&] {
     return request.open_directory();
   });
+  request.options.path_walk_observer = [this](pid_t thread_id) {
+    mount_table_watcher_.check_path_walk(thread_id);
+  };
   added.mount = std::make_unique<Mount>(stack_->get_loop(), *affinity_, added.attachment,
                                         request.options, report_error);
   RAMVOL_RETURN_IF_ERROR(result);
@@ -189,7 +192,7 @@ Result<void> MountedVolumes::attach_and_mount(Volume volume,
   RAMVOL_RETURN_IF_ERROR(result);
   return directory_guard_.confirm_mount(request.options.directory, request.is_job)
       .map([&](const MountEntry& entry) {
-        added.mount_id = entry.mount_id;
+        added.mount_entry = entry;
         if (!request.is_read_only && !entry.device.empty()) {
           limit_dirty_pages(entry.device);
         }
@@ -310,31 +313,10 @@ Result<void> MountedVolumes::check_operations() const {
   return result;
 }
 
-Result<std::unique_ptr<MountTableWatcher>> MountedVolumes::watch_mounts() const {
-  std::vector<std::uint64_t> mount_ids;
-  std::ranges::transform(volumes_, std::back_inserter(mount_ids), &Volume::mount_id);
-  return MountTableWatcher::start_watching(std::move(mount_ids));
-}
-
-Result<void> MountedVolumes::check_visibility(MountTableWatcher& watcher) const {
-  const std::optional<std::uint64_t> hidden_mount_id = watcher.stop_watching();
-  const MountTable table;
-  for (const Volume& volume : volumes_) {
-    if (const MountEntry* inner_mount = table.find_inner_mount(volume.mount_id);
-        inner_mount != nullptr && volume.mount_id != hidden_mount_id) {
-      return make_error(ErrorCode::kSystem,
-                        "another file system was mounted on {} when the command exited, so writes "
-                        "there did not reach the volume of directory={}",
-                        inner_mount->directory.string(), volume.request.options.directory);
-    }
-    if (volume.mount_id == hidden_mount_id) {
-      return make_error(ErrorCode::kSystem,
-                        "directory={} was covered by another mount while the command ran, so later "
-                        "writes did not reach the volume",
-                        volume.request.options.directory);
-    }
-  }
-  return {};
+Result<void> MountedVolumes::watch_mounts() {
+  std::vector<MountEntry> mounts;
+  std::ranges::transform(volumes_, std::back_inserter(mounts), &Volume::mount_entry);
+  return mount_table_watcher_.start_watching(std::move(mounts));
 }
 
 Result<void> MountedVolumes::stop_mount(Volume& volume, bool may_publish) {

@@ -51,11 +51,11 @@ class MountedVolumes {
   [[nodiscard]] const MountRequest* find_detached_request() const;
   // Returns the combined causes of the operations that failed because of a volume.
   [[nodiscard]] Result<void> check_operations() const;
-  // Returns the argument of check_visibility().
-  [[nodiscard]] Result<std::unique_ptr<MountTableWatcher>> watch_mounts() const;
+  // Must precede check_visibility().
+  Result<void> watch_mounts();
   // Fails if another file system has covered a mount, or is mounted inside one, and so may have
   // received the writes to its paths.
-  [[nodiscard]] Result<void> check_visibility(MountTableWatcher& watcher) const;
+  Result<void> check_visibility() { return mount_table_watcher_.stop_watching(); }
   EventLoop& get_loop() { return stack_->get_loop(); }
 
  private:
@@ -65,7 +65,7 @@ class MountedVolumes {
     std::shared_ptr<VolumeIo> attachment;
     std::unique_ptr<Mount> mount;
     std::optional<JobCache> cache;
-    std::uint64_t mount_id = 0;
+    MountEntry mount_entry;
   };
 
   Result<void> receive_signals(SignalHandler signal_handler);
@@ -93,6 +93,7 @@ class MountedVolumes {
   std::unique_ptr<RenewalThread> renewal_thread_;
   std::optional<CallerAffinity> affinity_;
   DirectoryGuard directory_guard_;
+  MountTableWatcher mount_table_watcher_;
   std::vector<Volume> volumes_;
 };
 

@@ -103,8 +103,7 @@ class JobRun {
   [[nodiscard]] bool has_ended() const { return exit_code_.has_value(); }
 
   Result<void> execute_command(MountedVolumes& volumes) {
-    const auto watcher = volumes.watch_mounts();
-    RAMVOL_RETURN_IF_ERROR(watcher);
+    RAMVOL_RETURN_IF_ERROR(volumes.watch_mounts());
     EventLoop& loop = volumes.get_loop();
     RAMVOL_RETURN_IF_ERROR(loop.watch_descriptor(process_.get_descriptor(), [this, &loop] {
       if (const std::optional<JobExit> exit = process_.receive_exit()) {
@@ -125,7 +124,7 @@ class JobRun {
                         "reach the volume",
                         request->options.directory);
     }
-    return combine_results(volumes.check_operations(), volumes.check_visibility(**watcher));
+    return combine_results(volumes.check_operations(), volumes.check_visibility());
   }
 
   JobProcess process_;

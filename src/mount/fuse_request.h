@@ -36,6 +36,7 @@ struct MountOptions {
   gid_t root_gid = getegid();
   WriterMode mode = WriterMode::kStrict;  // A reader ignores it.
   bool may_publish = false;               // See FileSystemOptions.
+  FuseSession::PathWalkObserver path_walk_observer;
 };
 
 // What the kernel may answer without a request. It is fixed when the directory is mounted.

@@ -60,6 +60,7 @@ Result<std::unique_ptr<FuseSession>> FuseSession::mount(const Options& options,
                                                         void* context, CallerAffinity& affinity) {
   std::unique_ptr<FuseSession> self(new FuseSession(context, affinity));
   self->request_timeout_ = options.request_timeout;
+  self->path_walk_observer_ = options.path_walk_observer;
   self->session_ = create_session(options, operations, self.get());
   if (self->session_ == nullptr ||
       fuse_session_mount(self->session_, options.mount_target.c_str()) != 0) {
@@ -111,6 +112,9 @@ bool FuseSession::handle_request() {
   const auto& header = *reinterpret_cast<const fuse_in_header*>(request.data());
   if (header.opcode != FUSE_NOTIFY_REPLY) {
     affinity_.record_request(header);
+  }
+  if (path_walk_observer_ && (header.opcode == FUSE_GETATTR || header.opcode == FUSE_LOOKUP)) {
+    path_walk_observer_(static_cast<pid_t>(header.pid));
   }
   if (filter_ == nullptr || !filter_->hold_request(request)) {
     handle_held_request(request);

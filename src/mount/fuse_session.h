@@ -25,11 +25,15 @@ inline constexpr std::string_view kUnnamedFileName = "/";
 
 class FuseSession {
  public:
+  // Called before a request that a path walk can cause, while its thread waits for the reply.
+  using PathWalkObserver = std::function<void(pid_t thread_id)>;
+
   struct Options {
     std::string directory;
     std::string mount_target;
     std::string volume_name;
     std::string source_suffix;
+    PathWalkObserver path_walk_observer;
     bool is_read_only = false;
     // The kernel aborts the mount when a request is older (Linux 6.15). Zero is no limit.
     std::chrono::seconds request_timeout{};
@@ -115,6 +119,7 @@ class FuseSession {
   std::deque<std::vector<std::byte>> postponed_requests_;
   WithdrawalCounter withdrawals_;
   RequestFilter* filter_ = nullptr;
+  PathWalkObserver path_walk_observer_;
   std::optional<MountPoint> mount_point_;
   std::chrono::seconds request_timeout_{};
   bool is_init_pending_ = false;

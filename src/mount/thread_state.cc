@@ -15,7 +15,8 @@
 namespace ramvol {
 namespace {
 
-constexpr int kMaxStateReadCount = 100;
+constexpr int kMaxYieldCount = 100;
+constexpr int kMaxStateReadCount = kMaxYieldCount + 100;
 
 // Returns the text of /proc/TID/NAME once it contains `marker`, which it does not while the thread
 // is still running. Returns an empty string after a failure.
@@ -33,10 +34,17 @@ std::string read_thread_file(pid_t thread_id, std::string_view name, std::string
     if (length < 0) {
       break;
     }
-    if (const std::string_view text(buffer.data(), length); text.find(marker) != text.npos) {
+    const std::string_view text(buffer.data(), length);
+    if (text.find(marker) != text.npos) {
       return std::string(text);
     }
-    std::this_thread::yield();
+    if (count < kMaxYieldCount) {
+      std::this_thread::yield();
+    } else if (!text.starts_with("running")) {
+      break;
+    } else {  // On Linux 6.1, a yield does not give the CPU to a thread of lower priority.
+      std::this_thread::sleep_for(std::chrono::microseconds(100));
+    }
   }
   return {};
 }

@@ -7,11 +7,13 @@ import time
 import pytest
 
 from harness.cluster import Cluster
+from harness.files import requires_root
 from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
 from harness.programs import RAMVOLD
 from harness.releases import get_released_program, requires_releases
 from harness.waiting import wait_until
+from test_run_isolation import finish_job, run_job, start_job
 
 FILE_BYTES = 8 << 20
 
@@ -72,3 +74,11 @@ def test_reader_from_before_the_upgrade_holds_a_later_ttl(cluster_directory_fact
             cluster.run("volume", "info", "v")
     finally:
         old_cluster.stop()
+
+
+@requires_root
+def test_job_fails_after_a_released_job_inside_its_directory(cluster, released_client, tmp_path):
+    released_client.program = get_released_program("0.2.0", "ramvol")
+    job = start_job(cluster, "outer", tmp_path)
+    assert run_job(released_client, "inner", tmp_path / "inner", "sleep 0.5").returncode == 0
+    assert finish_job(job) == 1

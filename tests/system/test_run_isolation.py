@@ -8,6 +8,7 @@ import pytest
 
 from harness.files import requires_root
 from harness.front_ends import is_mounted, mount_volume
+from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
 from harness.waiting import assert_duration_below, wait_until
@@ -217,6 +218,83 @@ def test_job_fails_after_a_covering_mount_has_left(cluster, tmp_path):
     time.sleep(5)
     run_command("umount", tmp_path)
     assert finish_job(job) == 1 and cluster.run_json("cache", "list") == []
+
+
+@requires_root
+def test_job_fails_after_a_brief_cover_in_a_large_mount_table(cluster, tmp_path):
+    script = f"""
+    cd {tmp_path}; mkdir other; mount -t tmpfs none other
+    for index in $(seq 12); do mkdir other/$index; mount --rbind other other/$index; done
+    exec "$@"
+    """
+    job_script = "sleep 0.1; mount -t tmpfs none $0; touch $0/file; sleep 0.5; umount $0"
+    arguments = make_arguments("key", tmp_path / "job", job_script, source_option="--cache")
+    command = ("unshare", "--mount", "sh", "-ec", script, "sh", RAMVOL, *arguments)
+    result = run_command(*command, env=cluster.environment, check=False)
+    assert result.returncode == 1 and b"covered by another mount" in result.stderr
+    assert cluster.run_json("cache", "list") == []
+
+
+@requires_root
+@mark_known_issue("a cover that leaves before `run` has read the mount table is not noticed")
+def test_job_fails_after_a_cover_while_run_was_paused(cluster, tmp_path):
+    script = "touch $0/file; read line"
+    job = start_job(cluster, "job", tmp_path, script=script)
+    with pause_processes([job]):
+        run_command("mount", "--no-canonicalize", "-t", "tmpfs", "tmpfs", tmp_path)
+        try:
+            os.write(job.stdin.fileno(), b"\n")
+            wait_until((tmp_path / "file").exists, "the command had written to the cover")
+        finally:
+            run_command("umount", "--lazy", "--no-canonicalize", tmp_path)
+    assert finish_job(job) == 1
+
+
+def test_job_fails_if_its_directory_was_replaced(cluster, tmp_path):
+    script = "mkdir -p $0; touch $0/late"
+    job = start_job(cluster, "key", tmp_path / "old/job", script=script, source_option="--cache")
+    (tmp_path / "old").rename(tmp_path / "new")
+    try:
+        assert finish_job(job) == 1 and cluster.run_json("cache", "list") == []
+    finally:
+        run_command("fusermount3", "-u", "-z", tmp_path / "new/job", check=False)
+
+
+@requires_root
+def test_job_fails_if_only_a_bind_mount_of_its_volume_remains(cluster, tmp_path):
+    directory, bind_path = tmp_path / "job", tmp_path / "bind"
+    job = start_job(cluster, "job", directory, script="touch $0/late")
+    run_command("mount", "--mkdir", "--bind", directory, bind_path)
+    try:
+        run_command("umount", directory)
+        assert finish_job(job) == 1
+    finally:
+        run_command("umount", "--lazy", bind_path)
+
+
+@requires_root
+@pytest.mark.parametrize("options", [[], ["--async"]], ids=["default", "async"])
+def test_job_fails_after_a_foreign_inner_mount_has_left(cluster, tmp_path, options):
+    script = "touch $0/inner/file; read line"
+    job = start_job(cluster, "key", tmp_path, *options, script=script, source_option="--cache")
+    run_command("mount", "--mkdir", "-t", "tmpfs", "tmpfs", tmp_path / "inner")
+    os.write(job.stdin.fileno(), b"\n")
+    wait_until((tmp_path / "inner/file").exists, "the command had written to the inner mount")
+    time.sleep(0.5)
+    run_command("umount", tmp_path / "inner")
+    assert finish_job(job) == 1 and cluster.run_json("cache", "list") == []
+
+
+@requires_root
+def test_other_processes_may_use_an_inner_mount_of_the_command(cluster, tmp_path):
+    script = "mount --mkdir -t tmpfs none $0/inner; touch $0/inner/file; read line; umount $0/inner"
+    job = start_job(cluster, "job", tmp_path, script=script)
+    os.write(job.stdin.fileno(), b"\n")
+    wait_until((tmp_path / "inner/file").exists, "the command had written to its mount")
+    for program in ("df", "du", "stat"):
+        run_command(program, tmp_path / "inner")
+    assert_error(run_job(cluster, "second", tmp_path / "inner/job", "true"), "busy")
+    assert finish_job(job) == 0
 
 
 @requires_root
