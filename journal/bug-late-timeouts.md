@@ -23,6 +23,8 @@ A log of every call that was open after 9.5 s showed the difference. All 1,120 o
 last two connections, and only 10 of 95 in random runs had. That is now the condition, and it is checked only once, at 9.5 s. The queue
 must also have moved in the last 3 s. The calls on capped links were unaffected. A random run can still fail if its faults leave a real queue of that length.
 
-In seed 33674 a follower had credit for a reply and did not send it. The suspect is its budget, of which unannounced bytes on idle connections can hold a part.
+In seed 33674 a connection had answered a ping after a partition of 25 s. It then counted as silent only after as long again, and
+meanwhile held its node's whole budget. In seed 36099 only the path from a node to the root leader was broken. Each command that still
+arrived restarted the node's timeout, so it never looked for a proxy. Now only the answer to a report does (`RootOneWayPath.*`).
 
 **Test.** `LateTimeout*`.

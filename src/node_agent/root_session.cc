@@ -217,10 +217,14 @@ void RootSession::handle_close(ConnectionId /*connection_id*/, CloseReason /*rea
 
 void RootSession::handle_frame(ConnectionId /*connection_id*/, const Frame& frame) {
   if (const auto envelope = parse_envelope(frame); envelope && envelope->has_command()) {
-    unanswered_scan_count_ = 0;
-    finder_.stop_search();
-    timers_.cancel(reconnect_timer_);
-    execute_command(envelope->command());
+    const control::NodeCommand& command = envelope->command();
+    // These answer a report. Other commands also arrive if only the path to the leader is broken.
+    if (command.has_view() || command.body_case() == control::NodeCommand::BODY_NOT_SET) {
+      unanswered_scan_count_ = 0;
+      finder_.stop_search();
+      timers_.cancel(reconnect_timer_);
+    }
+    execute_command(command);
   }
 }
 

@@ -60,6 +60,24 @@ TEST_P(RootBrokenPath, ToANodeKeepsThatNodeUpAndInUse) {
   EXPECT_EQ(cluster.get_raft_term(get_root_id()), RaftTerm{1});
 }
 
+// Each deletion sends the node a command.
+TEST(RootOneWayPath, IsBypassedAlthoughCommandsArrive) {
+  RootScenario scenario({.node_count = 3, .has_root = true});
+  constexpr int kVolumeCount = 8;
+  for (int index = 0; index < kVolumeCount; ++index) {
+    ASSERT_OK(scenario.create_volume(fmt::format("old-{}", index), 1 * kMiB));
+  }
+  scenario.network.block_link(scenario.cluster.get_node(2),
+                              scenario.cluster.get_leader(scenario.get_root_id()));
+
+  for (int index = 0; index < kVolumeCount; ++index) {
+    ASSERT_OK(scenario.call_root(&RootClient::delete_volume, fmt::format("old-{}", index)));
+    scenario.cluster.advance_time(1s);
+  }
+
+  EXPECT_EQ(scenario.get_node_summary(scenario.cluster.get_node(2)).state(), control::NODE_UP);
+}
+
 INSTANTIATE_TEST_SUITE_P(Directions, RootBrokenPath,
                          testing::Values(std::pair(true, false), std::pair(false, true),
                                          std::pair(true, true)));
