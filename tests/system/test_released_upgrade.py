@@ -17,6 +17,7 @@ from harness.programs import RAMVOLD, REPOSITORY_DIRECTORY, assert_error, run_co
 from harness.releases import get_released_program, requires_releases
 from harness.stored_data import MIB, StoredData, assert_replicas_agree
 from harness.waiting import repeat_in_background, wait_until
+from test_run_isolation import finish_job, run_job, start_job
 
 RELEASED_DAEMON = get_released_program("0.1.0", "ramvold")
 SOURCE_TREE = REPOSITORY_DIRECTORY / "docs"
@@ -70,11 +71,16 @@ def run_mixed_load(old_cluster, cluster):
         ("nbd", "block", old_cluster, cluster),
         ("mount", "files", old_cluster, cluster),
         ("mount", "files", cluster, old_cluster),
+        ("nbd", "block", old_cluster, old_cluster),  # These two use old tokens.
+        ("mount", "files", old_cluster, old_cluster),
     ]
     with contextlib.ExitStack() as exit_stack:
         exit_stack.enter_context(run_checked_load(cluster, loaded_names))
         for index, (interface, kind, writing_side, reading_side) in enumerate(clients):
             name = cluster.create_volume(f"mixed-{index}", kind=kind)
+            if writing_side is reading_side:
+                writing_side = old_cluster.use_token(name)
+                reading_side = old_cluster.use_token(name, "--read-only")
             writer = exit_stack.enter_context(attach_client(writing_side, name, interface, "write"))
             writer.write_bytes(0, b"first")
             reader = exit_stack.enter_context(attach_client(reading_side, name, interface, "read"))
@@ -174,6 +180,34 @@ def test_upgrade_and_rollback_with_clones_caches_and_tokens(old_cluster, old_ver
     assert cluster.run(*use_cache, "--", "ls", tmp_path).stdout.split() == [
         b"new-0", b"new-1", b"new-2", b"old-0", b"old-1", b"old-2", b"tree"
     ]
+
+
+@pytest.mark.parametrize("old_version", ["0.2.0"])
+def test_jobs_on_clones_and_caches_span_an_upgrade_and_a_rollback(old_cluster, tmp_path):
+    """One node has a new anchor. Each job first reads its inherited files after the change."""
+    cluster = old_cluster.use_current_program()
+    cluster.start_node("node-5")
+    copy_tree = f"cp -r {SOURCE_TREE} $0/tree"
+    assert run_job(old_cluster, "tree", tmp_path, copy_tree, "--seal").returncode == 0
+    sides = {"old": old_cluster, "new": cluster}
+    for name, side in sides.items():
+        side.run("volume", "clone", "tree", name, "--near", "node-5")
+        assert run_job(side, name, tmp_path, copy_tree, source_option="--cache").returncode == 0
+    sources = list(itertools.product(sides, ["--volume", "--cache"]))
+
+    for index, daemon in enumerate((RAMVOLD, get_released_program("0.2.0", "ramvold"))):
+        script = f"diff -r {SOURCE_TREE} $0/tree; echo {index} >> $0/log"
+        jobs = [
+            start_job(
+                sides[name], name, tmp_path / (name + option), script=script, source_option=option
+            )
+            for name, option in sources
+        ]
+        cluster.run("cluster", "upgrade", "--daemon", daemon, "--rate", 5)
+        assert [finish_job(job) for job in jobs] == [0] * len(jobs)
+
+    for side, (name, option) in itertools.product(sides.values(), sources):
+        assert run_job(side, name, tmp_path, "cat $0/log", source_option=option).stdout == b"0\n1\n"
 
 
 def test_finalization_is_refused_while_one_node_is_old(old_cluster):
