@@ -36,3 +36,23 @@ A reader who wrote none of them read each change that removed or replaced lines 
 | `test_released_upgrade.py`, `test_file_reader_access.py`, `test_file_confirmations.py`, `front_ends.py` | Code moved into helpers, and no assertion changed |
 | `cache_negative_lookup_in_kernel.patch` | The same bug and check, in the function's new file |
 | `test_limits.py` | The bound is unchanged. Only AddressSanitizer's quarantine is smaller |
+
+## From `6bf13f4` to `10dc204`
+
+Another reader, who wrote none of these changes, read them all.
+
+| Test | Verdict |
+|---|---|
+| `test_listing_and_open_fill_the_caches_of_the_kernel`, deleted | **Weaker.** The kernel now caches no attributes, and its successor rightly asserts that. But it was also the only test that `open` stores a small file's pages. `test_open_fills_the_page_cache_of_the_kernel` restores that |
+| `test_kernel_keeps_the_pages_of_a_written_file` | Changed with the product: a read now needs the mount. `mincore` still checks every page |
+| `time_push_queue_test.cc`, deleted | Its class is gone. `test_stat_never_returns_the_time_before_a_write` must now pass |
+| `RootBacklog.IsNotAssumedOfAnIdleLeader` | Stricter: success within 9 s, in place of `no_quorum` within 12 s. A client that waited for a backlog would fail it |
+| `SecondRecovery.KeepsARename`, `KeepsAVolumeWhoseNameWasTakenWhileItsNodesWereSilent` | The set-up needs `release_names`. Every assertion remains, and the refusal is a new one |
+| `InheritedRecords.KeepTheNameOfAVolumeWhoseNodesStaySilent` | Unchanged with a surviving voter. Without one it was disabled; it now runs, and expects a refusal with `no_quorum` |
+| `CorruptLeader.CommitsWithAFollowerThatNeedsACopy` | Stricter: moved, enabled, and it also reads the page |
+| `call_generator.py` | Stricter: setgid is also drawn without group execute permission |
+| `pause_writer_after_copy` | It accepts a second kernel name for the same page fault, and still waits for `request_wait_answer` |
+| `test_run_isolation.py`, `test_run_nesting.py`, `test_guest_mount_growth.py`, `test_released_*.py`, `test_file_store_order.py`, `test_file_killed_*.py`, `test_file_writer_limits.py` | Stricter: cases were added, and expected failures must now pass. The old cases are unchanged |
+| `availability.cc` | Stricter, as described above |
+| `test_file_page_cache.py` | Changed and reverted, so identical |
+| The recorder, `conftest.py`, `system_call_counter_test.cc`, `salvage_test.cc`, `test_connector_errors.py` | No assertion changed |

@@ -15,7 +15,7 @@ from harness.processes import pause_processes
 def count_resident_pages(descriptor):
     with mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY) as mapping:
         address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mapping)))
-        flags = ctypes.create_string_buffer(len(mapping) // mmap.PAGESIZE)
+        flags = ctypes.create_string_buffer(-(-len(mapping) // mmap.PAGESIZE))
         assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(len(mapping)), flags) == 0
     return sum(flag & 1 for flag in flags.raw)
 
@@ -61,6 +61,16 @@ def test_async_waits_only_for_fsync(cluster, writer, reader):
     os.close(synchronous)
     os.close(directory)
     assert describe_tree(reader.path) == describe_tree(writer.path)
+
+
+@pytest.mark.parametrize("mount_options", [("--async",)])
+def test_open_fills_the_page_cache_of_the_kernel(writer):
+    """The kernel itself does not cache a partly written page."""
+    path, contents = writer.path / "file", os.urandom(5000)
+    path.write_bytes(contents)
+    with open(path, "rb") as file:
+        assert count_resident_pages(file.fileno()) == 2
+        assert file.read() == contents
 
 
 @pytest.mark.parametrize("mount_options", [("--async",)])
