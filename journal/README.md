@@ -194,7 +194,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A slow follower lapsed attachments and stalled healthy volumes](bug-slow-follower.md)
 - [A reader on a slow link never answered](bug-slow-reader-never-answered.md)
 - [Two jobs in one directory received each other's files](bug-stacked-mounts.md)
-- [A reader's mapping lags behind an acknowledged write (open)](bug-stale-mapping-on-reader.md)
+- [A reader's mapping lagged behind an acknowledged write](bug-stale-mapping-on-reader.md)
 - [`sendfile` is stale on a reader that gets no fanotify group](bug-stale-sendfile-without-fanotify-group.md)
 - [A replica with an old size refused valid requests](bug-stale-size.md)
 - [`used_bytes` omitted the files of a writer of 0.1.0](bug-stale-usage-record.md)

@@ -1,36 +1,40 @@
-# A reader's mapping lags behind an acknowledged write (open)
+# A reader's mapping lagged behind an acknowledged write
 
 **Found by** independent, model-run tests of the mount and of the documents.
 
-**Symptom.** 472 of 500 loads right after `pwrite` and `fsync` returned the previous version. The lag has no bound if the reader's mount is paused or killed.
-The sizes that `FIONREAD` and `copy_file_range` use lag too, and without `CAP_SYS_ADMIN` or a free fanotify group so does `sendfile`.
+**Symptom.** 472 of 500 loads right after `pwrite` and `fsync` returned the previous version. The sizes that `FIONREAD` and `copy_file_range` use lagged too,
+and without `CAP_SYS_ADMIN` or a free fanotify group so did `sendfile`.
 
-**Cause.** No request precedes these accesses ([reader-page-cache.md](reader-page-cache.md)), and the writer's acknowledgement does not wait for readers.
+**Cause.** No request precedes these accesses ([reader-page-cache.md](reader-page-cache.md)), and the writer's acknowledgement did not wait for readers.
 
-**State.** Steps 1 to 3 below were built (f8dcdc4, 21df8e9, 4559d3c; e6805af describes them) and reverted. With them, 0 of 500 loads were stale, and consecutive
-writes to a file that a reader had open took 2.1 ms instead of 0.08 ms. Two faults remained, and no fix for either has been tried:
+## Fix
 
-- In the history under faults, three writes took 11.3 to 15.5 s. Each change has its own wait of 9.5 s, which starts once it is stored, so a call can
-  probably add it to a failover or to another such wait.
-- Before the acknowledgement, a mapping can still return an older version than a `read` that has completed.
+1. At `OPEN` a reader reports its open files to the leader, which confirms that like a read. The open then applies the earlier writes.
+   After each notice the reader updates its kernel and reports that log index. It repeats the report every 0.5 s (`fs/file_registration.h`).
+2. The response to a write says whether it touches a registered file. The writer's mount then asks the leader until those readers have reported
+   the write or expired (`fs/reader_barrier.h`). The daemon holds no write, so a dead reader causes neither `unknown_outcome` nor a lapse.
+3. A report renews a lease of 2.5 s, and its response names the last write. The kernel may use a state that has this write for 1.8 s from the sending of that report.
+   Then a timer drops the pages (`mount/page_reader.h`). So the writer waits at most 2.5 s, whatever a reader sends. A reader that cannot update its kernel renews only for an open or a fault.
+4. The table is in the leader's memory: at most 4,096 readers with 512 ranges of ids each, charged as waiting requests. Further files widen the ranges.
+   The log has only the sum of the readers' random ids, in unused fields of `kReaderRenewal`. A new leader knows all readers once their ids
+   reach that sum. Until then, for at most 2.5 s, every older file counts as registered (`volume/reader_table.h`).
 
-## Design
+A list of readers in the log would have needed a feature level. Always waiting after a restart would have stalled each upgrade.
 
-1. At `OPEN` a reader registers the inode with the volume's leader, in a request that is confirmed like a read. It then brings its tree up to the index of the
-   response. It repeats its set, with the log index up to which its kernel is current, after each update and as a renewal.
-2. The response to a write carries the version of that table (`ClientResponse::reserved` is free), and the writer fetches the table when it differs.
-3. A change to the data or size of a registered inode completes once each of its readers has reported that index, or its registration has expired.
-   The writer's mount waits, not the daemon: a response that is held for a dead reader would pass the 8 s after which a write is `unknown_outcome`. The mount also
-   knows of extensions that touch no data stream.
-4. The writer keeps a registered orphan, which closes the open case of [unlinked inodes](bug-unlinked-inodes-deleted-early.md).
+A first version had a lease of 9.5 s, and was reverted: after a failover, writes took up to 15.5 s. It dropped whole files, which blocks at the first page that a read has locked, so it
+failed those reads, and that is `SIGBUS`. A short lease expires in every election. So the mount now records which pages it has filled, and invalidates only those (`mount/page_invalidator.h`).
 
-## Obstacles
+The fanotify interceptor stays: it also joins the parts of a split `readv` or asynchronous read, and keeps `sendfile` exact beside an older writer or leader.
 
-| Obstacle | Consequence |
-|---|---|
-| A reader whose registration expires must drop its pages. A drop waits for page reads in flight, so it fails them, which is `SIGBUS` | The term cannot be shorter than a failover. So a dead reader delays a write to its files by 10 s |
-| A table in the leader's memory is lost by a restart or an election | Waiting out the term would stall every such write for 10 s in each upgrade. So at least the set of registered readers must be in the log, which is a new entry kind, a field of the segment and a feature level |
-| A paused or killed mount drops nothing | A second process would need its own `/dev/fuse` clone, to fail requests and invalidate pages. It blocks at a page whose read the paused mount has taken |
-| `FIONREAD` cannot fail | It stays wrong after an expiry |
+**Tests.** `tests/system/test_file_registration.py`, `test_released_registration.py`, `ReaderTableTest.*`, and `test_earlier_mapping_of_a_reader_sees_every_acknowledged_write` in `test_file_history.py`.
 
-**Tests**, expected to fail: `tests/system/test_file_reader_known_issues.py`, and `test_earlier_mapping_of_a_reader_sees_every_acknowledged_write` in `test_file_history.py`.
+## Open
+
+Until a write is acknowledged, a `read` can return it while a mapping still has the previous version. Preventing that needs the pages dropped before the write is stored.
+
+A mount that is killed, or paused for over 2 s, drops nothing (`test_mapping_of_a_killed_reader_has_no_old_data`, expected to fail). Nothing below has been built.
+
+- A watchdog process would read `ChangeWatcher::get_deadline()` and the open files from shared memory. Through a clone of `/dev/fuse` it would invalidate
+  each file, and raise its size with `FUSE_NOTIFY_STORE`. An invalidation blocks at a page with a read in flight, so it must split the range among threads.
+  It must also take the queued requests, or SIGKILL of both processes leaves those threads blocked.
+- `kListRegisteredStreams` lets the writer keep an [unlinked file](bug-unlinked-inodes-deleted-early.md) that a reader has open. No mount sends it yet.

@@ -7,7 +7,7 @@
 **Cause.** Each reader takes one of `fs.fanotify.max_user_groups` (128). If `fanotify_init` fails, `ReadInterceptor::start` returns null, and the mount
 silently [lags](bug-stale-mapping-on-reader.md) like one without root.
 
-**Open.** No fix was tried. The mount could refuse to start on `EMFILE`.
+**Fix.** The writer now waits for the readers of a file, with or without fanotify.
 
-**Test.** `test_sendfile_is_current_without_a_free_fanotify_group` in `tests/system/test_file_reader_privileges.py`, expected to fail. The limit is
+**Test.** `test_sendfile_is_current_without_a_free_fanotify_group` in `tests/system/test_file_reader_privileges.py`. The limit is
 machine-wide, so a seccomp filter gives the error to that mount alone.

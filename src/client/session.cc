@@ -268,6 +268,9 @@ void Session::fill_pipeline() {
 void Session::handle_write_reply(std::uint64_t write_id, const Call& call,
                                  const Result<Reply>& reply) {
   in_flight_bytes_ -= call.batch.get_payload_bytes();
+  if (reply) {
+    registration_->record_write_response(reply->response);
+  }
   Result<WriteResult> result = check_verdict(channel_->get_route(), reply).map([](const Reply& ok) {
     return WriteResult{ok.response.log_index, ok.response.used_bytes};
   });

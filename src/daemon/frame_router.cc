@@ -30,11 +30,14 @@ bool is_allowed(const Principal& principal, const ClientRequest& request) {
     case RequestType::kRead:
     case RequestType::kRenewReader:
     case RequestType::kWatch:
+    case RequestType::kReportFiles:
       return principal.token_volume_id == request.volume_id;
     case RequestType::kWrite:
     case RequestType::kGrant:
     case RequestType::kRenew:
     case RequestType::kRelease:
+    case RequestType::kAwaitReaders:
+    case RequestType::kListRegisteredStreams:
       return principal.token_volume_id == request.volume_id && !principal.is_read_only;
     default:
       return false;

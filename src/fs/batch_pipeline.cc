@@ -16,9 +16,11 @@ constexpr std::size_t kBytesPerOperation = 256;
 
 }  // namespace
 
-BatchPipeline::BatchPipeline(VolumeChannel& channel, ContentsCache& cache, std::uint64_t log_index)
+BatchPipeline::BatchPipeline(VolumeChannel& channel, ContentsCache& cache, ReaderBarrier& barrier,
+                             std::uint64_t log_index)
     : channel_(channel),
       cache_(cache),
+      barrier_(barrier),
       log_index_(log_index),
       acknowledged_sequence_(log_index),
       sent_sequence_(log_index),
@@ -194,6 +196,7 @@ void BatchPipeline::handle_write_result(const Result<WriteResult>& result) {
   unacknowledged_bytes_ -= batches_.front()->get_charged_bytes();
   batches_.pop_front();
   cache_.evict_buffers(++acknowledged_sequence_);
+  barrier_.handle_stored_batch(acknowledged_sequence_, log_index_);
   send_batches();
   while (!callbacks_by_sequence_.empty() &&
          callbacks_by_sequence_.begin()->first <= acknowledged_sequence_) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "fs/contents_cache.h"
+#include "fs/reader_barrier.h"
 #include "fs/transaction.h"
 #include "fs/volume_channel.h"
 
@@ -22,7 +23,8 @@ class BatchPipeline {
  public:
   // Batches are numbered consecutively after `log_index`, at which the volume was read. `cache`
   // gets the changes of all file data.
-  BatchPipeline(VolumeChannel& channel, ContentsCache& cache, std::uint64_t log_index);
+  BatchPipeline(VolumeChannel& channel, ContentsCache& cache, ReaderBarrier& barrier,
+                std::uint64_t log_index);
 
   // Copies `operations` into one batch, which is sent once it is full or awaited. With
   // `follows_reads`, that batch is not sent before the reads that have begun so far have ended.
@@ -79,6 +81,7 @@ class BatchPipeline {
 
   VolumeChannel& channel_;
   ContentsCache& cache_;
+  ReaderBarrier& barrier_;
   std::deque<std::shared_ptr<Batch>> batches_;  // Not acknowledged.
   absl::btree_multimap<std::uint64_t, Callback<void>> callbacks_by_sequence_;
   absl::btree_set<std::uint64_t> active_read_ids_;

@@ -201,6 +201,7 @@ FileResult<FileSystem::Commit> FileSystem::commit_change(const Caller& caller, c
   }
   FileResult<Transaction> transaction = plan(Planner(get_tree(), caller, options_.get_wall_time()));
   RAMVOL_RETURN_IF_ERROR(transaction);
+  transaction->is_deferred = is_deferred(caller, options_.mode);
   RAMVOL_RETURN_IF_ERROR(writer_->commit_transaction(*transaction));
   return Commit{get_tree().get_inode(transaction->inode_id).get_status(),
                 transaction->encoder.finish_frames().empty()};
@@ -217,7 +218,8 @@ void FileSystem::complete_change(const Caller& caller, const FileResult<Commit>&
   } else if (is_deferred(caller, options_.mode)) {
     writer_->defer_changes(bind_result(status, std::move(callback)));
   } else {
-    writer_->await_last_transaction(bind_result(status, std::move(callback)));
+    writer_->await_last_transaction(
+        add_reader_wait(status->inode_id, bind_result(status, std::move(callback))));
   }
 }
 
@@ -281,6 +283,16 @@ void FileSystem::await_inode(InodeId inode_id, Callback<void> callback) {
   } else {
     await_changes(std::move(callback));
   }
+}
+
+Callback<void> FileSystem::add_reader_wait(InodeId inode_id, Callback<void> callback) {
+  if (!writer_ || (writer_->get_reader_barrier().is_idle() && !must_queue())) {
+    return callback;
+  }
+  return [this, inode_id, callback = std::move(callback)](const Result<void>& result) mutable {
+    result ? writer_->get_reader_barrier().await_readers(inode_id, std::move(callback))
+           : callback(result);
+  };
 }
 
 void FileSystem::await_accepted_changes(const Callback<void>& callback) {

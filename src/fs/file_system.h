@@ -57,6 +57,7 @@ class FileSystem {
   void get_known_tree(FileCallback<const FileTree*> callback);
   // Returns the log index that a reader's tree reflects.
   [[nodiscard]] std::uint64_t get_known_log_index() const { return reader_.get_log_index(); }
+  VolumeChannel& get_channel() { return channel_; }
   // See ClockedVolumeIo::watch_writes().
   void watch_writes(std::uint64_t log_index, std::function<void()> callback) {
     channel_.get_volume().watch_writes(log_index, std::move(callback));
@@ -105,6 +106,9 @@ class FileSystem {
   void await_changes(Callback<void> callback);
   // Completes once all changes up to the last one of this inode are acknowledged.
   void await_inode(InodeId inode_id, Callback<void> callback);
+  // Returns a callback for one of the await functions that then waits for the kernels of the
+  // readers, as an acknowledgement to a caller must. See ReaderBarrier::await_readers().
+  Callback<void> add_reader_wait(InodeId inode_id, Callback<void> callback);
   // Like await_changes(), but also succeeds if the attachment has lapsed with nothing unsaved.
   void await_accepted_changes(const Callback<void>& callback);
 

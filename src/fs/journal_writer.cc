@@ -50,7 +50,7 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
       options_(options),
       state_(std::move(state)),
       contents_cache_(options.cache_bytes),
-      pipeline_(channel, contents_cache_, state_.log_index),
+      pipeline_(channel, contents_cache_, barrier_, state_.log_index),
       data_reader_(channel, pipeline_, contents_cache_),
       checkpointer_(state_, pipeline_, options, [this] { update_usage_record(); }),
       orphans_(state_.tree, options, channel.get_volume().estimate_volume_time()) {
@@ -133,7 +133,16 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
   if (transaction.names_inode) {
     orphans_.remove_unnamed_file(transaction.inode_id);
   }
+  const Inode* inode = get_tree().find_inode(transaction.inode_id);
+  const std::uint64_t old_size = inode == nullptr ? 0 : inode->attributes.size;
+  const bool is_file = inode != nullptr && inode->is_regular_file();
+  const bool has_operations = !transaction.operations.empty();
   apply_transaction(transaction);
+  if (is_file && (has_operations || transaction.removed_inherited_page_count > 0 ||
+                  get_tree().get_inode(transaction.inode_id).attributes.size != old_size)) {
+    barrier_.add_change(last_sequence_, transaction.inode_id, has_operations,
+                        transaction.is_deferred);
+  }
   has_changes_ |= transaction.encoder.get_size() > 0;
   return {};
 }
@@ -383,9 +392,10 @@ Time JournalWriter::poll() {
     delete_private_orphans();
     pipeline_.send_all_batches();
   }
+  const Time barrier_time = barrier_.poll();
   const Time deletion_time = delete_excess_orphans();
   return !failure_ && checkpointer_.poll() ? channel_.get_time()
-                                           : std::min(send_time_, deletion_time);
+                                           : std::min({send_time_, barrier_time, deletion_time});
 }
 
 void JournalWriter::confirm_tree(Callback<void> callback) {

@@ -65,6 +65,7 @@ class JournalWriter {
   // again.
   Time poll();
 
+  ReaderBarrier& get_reader_barrier() { return barrier_; }
   Checkpointer& get_checkpointer() { return checkpointer_; }
   [[nodiscard]] bool inherits_checkpoint() const { return state_.superblock.inherits_checkpoint(); }
   // Returns whether commit_transaction() has changed anything.
@@ -95,6 +96,7 @@ class JournalWriter {
   const FileSystemOptions& options_;
   JournalState state_;
   ContentsCache contents_cache_;
+  ReaderBarrier barrier_{channel_, state_.tree};
   BatchPipeline pipeline_;
   DataReader data_reader_;
   Checkpointer checkpointer_;

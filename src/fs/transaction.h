@@ -51,6 +51,7 @@ struct Transaction {
   std::optional<InodeId> orphaned_id;  // An inode that loses its last name.
   bool names_inode = false;            // An unnamed inode gets its first name.
   bool is_append = false;              // No byte before the previous end of the file changes.
+  bool is_deferred = false;            // Its call returns before it is acknowledged.
   std::uint32_t format_version = kBaseFormatVersion;  // The lowest that has all of its records.
   // Upper bounds of the growth of the tree.
   std::int64_t added_page_count = 0;

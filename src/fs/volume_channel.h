@@ -32,6 +32,16 @@ class VolumeChannel {
   void read_layer(LayerDepth depth, std::vector<Extent> extents, ReadPriority priority,
                   Callback<Bytes> callback);
 
+  // Returns a callback that does nothing once this object has been destroyed.
+  template <typename T>
+  [[nodiscard]] Callback<T> guard_callback(Callback<T> callback) const {
+    return [lifetime = std::weak_ptr(lifetime_), callback = std::move(callback)](Result<T> result) {
+      if (!lifetime.expired()) {
+        callback(std::move(result));
+      }
+    };
+  }
+
   // Remembers `error` for get_last_error().
   void record_error(const Error& error) { last_error_ = error; }
 

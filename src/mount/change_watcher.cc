@@ -1,31 +1,13 @@
 #include "mount/change_watcher.h"
 
 namespace ramvol {
-namespace {
 
-// The failover bound of 10 s, less the time to drop the pages.
-constexpr Duration kConfirmationTimeout = 9500ms;
-
-}  // namespace
-
-// A timeout also needs a failed confirmation, so that a pause of this process alone causes none.
-Time ChangeWatcher::poll(bool is_needed) {
-  if (!is_needed || *state_ == State::kSealed) {
-    deadline_ = kNever;
-    return kNever;
-  }
-  const Time now = loop_.get_time();
-  deadline_ = std::min(deadline_, now + kConfirmationTimeout);
+void ChangeWatcher::poll() {
   if (*state_ == State::kNotified) {
     confirm_tree();
   } else if (*state_ == State::kIdle) {
     watch_volume();
   }
-  if (has_failed_ && now >= deadline_) {
-    deadline_ = now + kConfirmationTimeout;
-    handlers_.handle_timeout();
-  }
-  return has_failed_ ? deadline_ : kNever;
 }
 
 void ChangeWatcher::watch_volume() {
@@ -39,17 +21,23 @@ void ChangeWatcher::watch_volume() {
 
 void ChangeWatcher::confirm_tree() {
   *state_ = State::kConfirming;
-  file_system_.confirm_tree(
-      [this, start_time = loop_.get_time()](const FileResult<const FileTree*>& tree) {
-        *state_ = tree && file_system_.is_sealed() ? State::kSealed : State::kIdle;
-        has_failed_ = !tree;
-        if (tree) {
-          deadline_ = start_time + kConfirmationTimeout;
-          log_index_ = file_system_.get_known_log_index();
-          handlers_.handle_tree(**tree);
-        }
-        loop_.request_poll();
-      });
+  file_system_.confirm_tree([this](const FileResult<const FileTree*>& tree) {
+    if (!tree) {
+      handle_update(/*is_sealed=*/false, /*has_succeeded=*/false);
+      return;
+    }
+    log_index_ = file_system_.get_known_log_index();
+    update_files_(**tree,
+                  std::bind_front(&ChangeWatcher::handle_update, this, file_system_.is_sealed()));
+  });
+  loop_.request_poll();
+}
+
+void ChangeWatcher::handle_update(bool is_sealed, bool has_succeeded) {
+  *state_ = has_succeeded && is_sealed ? State::kSealed : State::kIdle;
+  if (has_succeeded) {
+    is_sealed ? registration_.stop() : registration_.report_index(log_index_);
+  }
   loop_.request_poll();
 }
 

@@ -267,11 +267,6 @@ int InodeProbe::drop_pages(InodeId inode_id) {
   return file ? drop_open_file_pages(file->get(), kMaxRefreshCount) : file.error();
 }
 
-int InodeProbe::expire_file(InodeId inode_id) {
-  const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
-  return file ? expire_open_file(file->get(), /*extra_bytes=*/kMaxFileBytes) : file.error();
-}
-
 int InodeProbe::drop_writer_pages(InodeId inode_id) {
   const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_PATH);
   if (!file) {

@@ -86,8 +86,6 @@ class InodeProbe {
   // For a reader.
   // Waits for the reads of the file's pages, writes the dirty ones back, and drops all of them.
   int drop_pages(InodeId inode_id);
-  // Also adds a byte to the kernel's size, so that finding the end of the file needs a request.
-  int expire_file(InodeId inode_id);
   // The mount must answer with `status`.
   int apply_file_status(const FileStatus& status);
   // The mount must answer with at most `size`. After the kernel has lowered its size, the first

@@ -20,33 +20,26 @@ constexpr Duration kMaxLookupDelay = 10ms;
 }  // namespace
 
 InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, Prefetcher& prefetcher,
-                           FuseSession& session, ProbePool& probes)
+                           FuseSession& session, ProbePool& probes,
+                           std::unique_ptr<HelperThread> notification_thread)
     : loop_(loop),
       file_system_(file_system),
       session_(session),
       probes_(probes),
-      page_reader_(file_system, prefetcher, session, view_, probes,
+      invalidator_(session, std::move(notification_thread)),
+      page_reader_(file_system, registration_, prefetcher, session, view_, probes, invalidator_,
                    [this](InodeId inode_id) { queue_request(inode_id); }),
       speculative_reader_(file_system, prefetcher),
-      watcher_(loop, file_system,
-               {.handle_tree =
-                    [this](const FileTree& tree) {
-                      for (const InodeId inode_id : view_.list_changed_files(tree)) {
-                        queue_request(inode_id);
-                      }
-                    },
-                .handle_timeout = [this] { page_reader_.expire_files(view_.list_open_files()); }}),
+      watcher_(loop, file_system, registration_,
+               std::bind_front(&InodeUpdater::update_open_files, this)),
       interceptor_(ReadInterceptor::start(
           loop, probes.get_access(), std::bind_front(&InodeUpdater::synchronize_pages, this))) {}
 
 bool InodeUpdater::stop() {
   if (!std::exchange(is_stopping_, true)) {
-    if (!file_system_.is_sealed()) {
-      page_reader_.expire_files(view_.list_open_files());
-    }
     page_reader_.stop();
   }
-  return !interceptor_ || interceptor_->stop();
+  return page_reader_.is_idle() && (!interceptor_ || interceptor_->stop());
 }
 
 Time InodeUpdater::poll() {
@@ -61,9 +54,13 @@ Time InodeUpdater::poll() {
   if (loop_.get_time() >= lookup_deadline_) {
     resume_lookups();
   }
-  const Time watch_deadline = watcher_.poll(view_.has_open_files() && !is_stopping_);
+  if (open_count_ > 0 && !is_stopping_) {
+    watcher_.poll();
+  }
+  // The interceptor confirms the size before each call that could take it for the end of the file.
+  const Time expiry_time = page_reader_.poll(/*raises_sizes=*/!interceptor_);
   start_next_update();
-  return std::min(watch_deadline, lookup_deadline_);
+  return std::min({expiry_time, lookup_deadline_, registration_.poll()});
 }
 
 // While a probe has changed the mode of a directory, the kernel could discard the reply and use
@@ -95,14 +92,43 @@ void InodeUpdater::synchronize_pages(InodeId inode_id, const std::function<void(
     respond(status.has_value());
   };
   file_system_.confirm_tree([=, this](const FileResult<const FileTree*>& tree) {
-    const FileResult<const Inode*> inode = find_inode(tree, inode_id);
-    if (inode && view_.needs_update(**tree, **inode)) {
-      queue_request(inode_id).callbacks.emplace_back(complete);
-    } else {
-      complete(inode.map(&Inode::get_status));
-    }
+    update_file(inode_id, tree, complete);
   });
   loop_.request_poll();
+}
+
+void InodeUpdater::update_file(InodeId inode_id, const FileResult<const FileTree*>& tree,
+                               const FileCallback<FileStatus>& callback) {
+  const FileResult<const Inode*> inode = find_inode(tree, inode_id);
+  if (inode && view_.needs_update(**tree, **inode)) {
+    queue_request(inode_id).callbacks.push_back(callback);
+  } else {
+    callback(inode.map(&Inode::get_status));
+  }
+}
+
+// A file that has been deleted meanwhile needs no update.
+void InodeUpdater::update_open_files(const FileTree& tree,
+                                     const ChangeWatcher::Completion& completion) {
+  struct Progress {
+    std::size_t pending_count;
+    bool has_succeeded = true;
+  };
+  const std::vector<InodeId> inode_ids = view_.list_changed_files(tree);
+  if (inode_ids.empty()) {
+    completion(/*has_succeeded=*/true);
+    return;
+  }
+  const auto progress = std::make_shared<Progress>(Progress{inode_ids.size()});
+  for (const InodeId inode_id : inode_ids) {
+    queue_request(inode_id).callbacks.emplace_back([=, this](const FileResult<FileStatus>& status) {
+      progress->has_succeeded &=
+          status || (status.error() == ESTALE && !file_system_.get_known_status(inode_id));
+      if (--progress->pending_count == 0) {
+        completion(progress->has_succeeded);
+      }
+    });
+  }
 }
 
 // The thread that applies a new size zeroes the rest of the last page, and could do so after the
@@ -153,15 +179,49 @@ void InodeUpdater::resume_lookups() {
   }
 }
 
-// The watcher may have handled a change of the file since the FUSE_GETATTR of this open.
-void InodeUpdater::open_file(InodeId inode_id) {
-  view_.record_open(inode_id);
-  file_system_.get_known_tree([this, inode_id](const FileResult<const FileTree*>& tree) {
-    if (const FileResult<const Inode*> inode = find_inode(tree, inode_id);
-        inode && view_.needs_update(**tree, **inode)) {
-      queue_request(inode_id);
+void InodeUpdater::open_file(InodeId inode_id, const std::function<void(int)>& callback) {
+  const auto complete = [=, this](const FileResult<FileStatus>& status) {
+    const int error = is_stopping_ ? ENOTCONN : status ? 0 : status.error();
+    if (error != 0) {
+      remove_open_file(inode_id);
+    } else {
+      ++open_count_;
+      page_reader_.schedule_expiry();
     }
+    callback(error);
+    loop_.request_poll();
+  };
+  view_.record_open(inode_id);
+  registration_.add_file(inode_id);
+  registration_.get_leased_tree(inode_id, [=, this](const FileResult<const FileTree*>& tree) {
+    update_file(inode_id, tree, complete);
   });
+}
+
+void InodeUpdater::reopen_file(InodeId inode_id) {
+  ++open_count_;
+  view_.record_open(inode_id);
+  registration_.add_file(inode_id);
+}
+
+void InodeUpdater::release_file(InodeId inode_id) {
+  remove_open_file(inode_id);
+  if (--open_count_ == 0) {
+    page_reader_.cancel_expiry();
+  }
+}
+
+void InodeUpdater::remove_open_file(InodeId inode_id) {
+  view_.record_release(inode_id);
+  registration_.remove_file(inode_id);
+  if (!view_.is_open(inode_id)) {
+    invalidator_.remove_file(inode_id);
+  }
+}
+
+bool InodeUpdater::end_registration() {
+  registration_.stop();
+  return registration_.is_idle();
 }
 
 // A removed directory cannot be updated, so the kernel must not use it if it knows a subdirectory.
@@ -241,6 +301,9 @@ void InodeUpdater::apply_statuses() {
 
 void InodeUpdater::end_update(int error) {
   const bool has_succeeded = view_.end_update(update_, /*has_succeeded=*/error == 0);
+  if (view_.is_open(update_.status.inode_id)) {
+    page_reader_.schedule_expiry();
+  }
   resume_lookups();
   if (has_succeeded) {
     complete_request(update_.status);

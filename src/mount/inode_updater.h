@@ -21,8 +21,10 @@ namespace ramvol {
 
 class InodeUpdater {
  public:
+  // `notification_thread` has the descriptor of `session`.
   InodeUpdater(EventLoop& loop, FileSystem& file_system, Prefetcher& prefetcher,
-               FuseSession& session, ProbePool& probes);
+               FuseSession& session, ProbePool& probes,
+               std::unique_ptr<HelperThread> notification_thread);
 
   // Drops all cached pages, and starts no further update. Requests must be handled until this
   // returns true and the probes are idle.
@@ -40,8 +42,14 @@ class InodeUpdater {
   void look_up_entry(const EntryName& entry, const FileCallback<FileStatus>& callback,
                      bool may_wait);
 
-  // Counts the open file.
-  void open_file(InodeId inode_id);
+  // Calls `callback` with 0 once the file is registered and current in the kernel. It then counts
+  // as open until release_file(). Otherwise the argument is an errno value.
+  void open_file(InodeId inode_id, const std::function<void(int error)>& callback);
+  // For the interceptor's descriptor of a file that is open already.
+  void reopen_file(InodeId inode_id);
+  void release_file(InodeId inode_id);
+  // Call it once stop() has dropped the pages. Returns whether the leader has answered.
+  [[nodiscard]] bool end_registration();
 
   // Returns null if the kernel has refused one.
   [[nodiscard]] ReadInterceptor* get_interceptor() { return interceptor_.get(); }
@@ -59,6 +67,10 @@ class InodeUpdater {
   [[nodiscard]] FileResult<const Inode*> find_inode(const FileResult<const FileTree*>& tree,
                                                     InodeId inode_id) const;
   void synchronize_pages(InodeId inode_id, const std::function<void(bool)>& respond);
+  void update_file(InodeId inode_id, const FileResult<const FileTree*>& tree,
+                   const FileCallback<FileStatus>& callback);
+  void update_open_files(const FileTree& tree, const ChangeWatcher::Completion& completion);
+  void remove_open_file(InodeId inode_id);
   Request& queue_request(InodeId inode_id);
   void requeue_request(InodeId inode_id);
   void start_next_update();
@@ -73,6 +85,8 @@ class InodeUpdater {
   FuseSession& session_;
   ProbePool& probes_;
   KernelView view_;
+  FileRegistration registration_{file_system_};
+  PageInvalidator invalidator_;
   PageReader page_reader_;
   SpeculativeReader speculative_reader_;
   DirectReader direct_reader_{speculative_reader_};
@@ -85,6 +99,7 @@ class InodeUpdater {
   std::vector<std::pair<EntryName, FileCallback<FileStatus>>> waiting_lookups_;
   std::vector<std::function<void()>> early_lookups_;  // They wait for the interceptor.
   Time lookup_deadline_ = kNever;
+  std::size_t open_count_ = 0;  // Without the opens that still wait.
   bool is_stopping_ = false;
 };
 

@@ -104,9 +104,13 @@ void KernelView::record_release(InodeId inode_id) {
   }
 }
 
-void KernelView::record_page_read(InodeId inode_id, std::uint64_t version) {
+void KernelView::record_page_version(InodeId inode_id, std::uint64_t version) {
   OpenFile& file = open_files_.at(inode_id);
   file.page_version = file.page_version.value_or(version);
+}
+
+void KernelView::record_page_read(InodeId inode_id, std::uint64_t version) {
+  record_page_version(inode_id, version);
   records_.at(inode_id).is_expired = false;
 }
 
@@ -318,8 +322,7 @@ bool KernelView::begin_expiry(InodeId inode_id) {
     return false;
   }
   begin_override(inode_id);
-  record->second.max_size =
-      std::max(record->second.max_size, record->second.status.size + kMaxFileBytes);
+  record->second.max_size += kMaxFileBytes;  // The int of FIONREAD stays the same.
   record->second.is_expired = true;
   return true;
 }

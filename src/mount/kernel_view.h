@@ -51,10 +51,13 @@ class KernelView {
 
   void record_open(InodeId inode_id) { ++open_files_[inode_id].open_count; }
   void record_release(InodeId inode_id);
+  [[nodiscard]] bool is_open(InodeId inode_id) const { return open_files_.contains(inode_id); }
+  // The first is for the start of a read, so that an update waits for it: the file can change while
+  // a layer is read.
+  void record_page_version(InodeId inode_id, std::uint64_t version);
   void record_page_read(InodeId inode_id, std::uint64_t version);
   // Returns an upper bound of the kernel's size, until the next update begins.
   [[nodiscard]] std::uint64_t get_max_size(InodeId inode_id) const;
-  [[nodiscard]] bool has_open_files() const { return !open_files_.empty(); }
 
   // Returns whether a reply may carry the status of `inode`, which is then recorded.
   bool accept_status(const FileTree& tree, const Inode& inode);
@@ -74,9 +77,11 @@ class KernelView {
 
   // An override changes a file in the kernel at once, because an update may be waiting for one of
   // its pages. The file needs an update afterwards. The first lowers the size to at most `size`.
-  // The second is for InodeProbe::expire_file(), and returns false if that would change nothing.
+  // The second precedes raising it to get_max_size(), and returns false if that was done already.
   void begin_truncation(InodeId inode_id, std::uint64_t size);
   bool begin_expiry(InodeId inode_id);
+  // Returns whether neither a page nor an update has followed begin_expiry().
+  [[nodiscard]] bool is_expired(InodeId inode_id) const { return records_.at(inode_id).is_expired; }
   void end_override(InodeId inode_id);
   [[nodiscard]] bool has_overrides() const { return override_count_ > 0; }
   [[nodiscard]] std::vector<InodeId> list_open_files() const;

@@ -16,6 +16,8 @@ namespace {
 constexpr int kMaxRequestsPerDrain = 1 << 17;
 // A reply can release a later write-back of the same page, and that one the release of its file.
 constexpr int kDrainCount = 3;
+// After this, the registration of an ending reader is left to expire.
+constexpr Duration kDeregistrationTimeout = 500ms;
 
 KernelCache select_kernel_cache(const FileSystem& file_system) {
   if (!file_system.is_writer()) {
@@ -122,8 +124,15 @@ Result<void> Mount::start() {
   RAMVOL_RETURN_IF_ERROR(
       loop_.watch_descriptor(state_.session->get_descriptor(), [this] { handle_request(); }));
   if (needs_updater) {
-    state_.inode_updater = std::make_unique<InodeUpdater>(
-        loop_, *state_.file_system, *state_.prefetcher, *state_.session, *state_.probes);
+    FileResult<std::unique_ptr<HelperThread>> thread =
+        HelperThread::start(loop_, {state_.session->get_descriptor()});
+    if (!thread) {
+      errno = thread.error();
+      return make_system_error("start the thread that drops a reader's pages");
+    }
+    state_.inode_updater =
+        std::make_unique<InodeUpdater>(loop_, *state_.file_system, *state_.prefetcher,
+                                       *state_.session, *state_.probes, std::move(*thread));
     if (const ReadInterceptor* interceptor = state_.inode_updater->get_interceptor()) {
       affinity_.add_companion(interceptor->get_thread_id());
     }
@@ -212,7 +221,8 @@ Result<void> Mount::drain_requests() {
       ++count;
     }
     result = run_until_complete([this](Callback<void> callback) {
-      state_.file_system->await_changes(std::move(callback));
+      state_.file_system->await_changes(
+          state_.file_system->add_reader_wait(ReaderBarrier::kAllInodes, std::move(callback)));
     });
   }
   return result;
@@ -257,6 +267,11 @@ Result<void> Mount::unmount_directory() {
   }
   while (state_.probes && !state_.probes->is_idle()) {
     loop_.run_once();
+  }
+  for (const Time deadline = loop_.get_time() + kDeregistrationTimeout;
+       state_.inode_updater && !state_.inode_updater->end_registration() &&
+       loop_.get_time() < deadline;) {
+    loop_.run_once(1ms);
   }
   if (state_.refused_writes) {
     state_.refused_writes->stop();

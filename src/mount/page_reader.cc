@@ -3,38 +3,75 @@
 #include <cerrno>
 
 namespace ramvol {
+namespace {
 
-void PageReader::read_pages(InodeId inode_id, std::uint64_t offset, std::size_t length,
-                            FileCallback<Bytes> callback) {
-  if (must_fail_reads(inode_id)) {
+// A caller gets this long to use what the kernel has received just before an expiry.
+constexpr Duration kMinExpiryDelay = 100ms;
+// A read whose data has arrived fails if it cannot get a lease within this time.
+constexpr Duration kLeaseRetryTimeout = 8s;
+// The invalidator's thread holds /dev/fuse, so after SIGKILL nothing would end its wait for a page.
+constexpr Duration kBlockedInvalidationTimeout = 100ms;
+
+}  // namespace
+
+void PageReader::read_pages(const Extent& range, FileCallback<Bytes> callback) {
+  if (is_stopping_) {
     callback(tl::unexpected(EIO));
     return;
   }
-  const std::uint64_t read_id = next_read_id_++;
-  reads_.emplace(read_id, Read{inode_id, std::move(callback)});
-  prefetcher_.read_file(inode_id, offset, length, [=, this](const FileResult<Bytes>& data) {
-    handle_data(read_id, offset, length, data);
-  });
+  invalidator_.remove_pages(range);
+  reads_.emplace(next_read_id_, Read{range, std::move(callback)});
+  fetch_data(next_read_id_++);
 }
 
-void PageReader::handle_data(std::uint64_t read_id, std::uint64_t offset, std::size_t length,
-                             const FileResult<Bytes>& data) {
+void PageReader::fetch_data(std::uint64_t read_id) {
+  const auto [inode_id, offset, length] = reads_.at(read_id).range;
+  view_.record_page_version(inode_id, file_system_.get_known_version(inode_id));
+  prefetcher_.read_file(inode_id, offset, length,
+                        std::bind_front(&PageReader::handle_data, this, read_id));
+}
+
+void PageReader::handle_data(std::uint64_t read_id, const FileResult<Bytes>& data) {
   const auto iterator = reads_.find(read_id);
-  if (iterator == reads_.end()) {
-    return;
-  }
-  Read& read = iterator->second;
-  if (data) {
-    view_.record_page_read(read.inode_id, file_system_.get_known_version(read.inode_id));
-  }
-  if (!data || data->size() == length ||
-      offset + data->size() >= view_.get_max_size(read.inode_id)) {
+  if (iterator == reads_.end() || !data) {
     complete_read(read_id, data);
     return;
   }
-  read.file_size = file_system_.get_known_status(read.inode_id)->size;
+  if (get_time() >= registration_.get_expiry_time(file_system_.get_known_log_index())) {
+    await_lease(read_id, *data);
+    return;
+  }
+  Read& read = iterator->second;
+  const auto [inode_id, offset, length] = read.range;
+  view_.record_page_read(inode_id, file_system_.get_known_version(inode_id));
+  if (data->size() == length || offset + data->size() >= view_.get_max_size(inode_id)) {
+    complete_read(read_id, data);
+    return;
+  }
+  read.file_size = file_system_.get_known_status(inode_id)->size;
   read.data.assign(data->begin(), data->end());
-  truncate_file(read_id, read.inode_id, *read.file_size);
+  truncate_file(read_id, inode_id, *read.file_size);
+}
+
+// Keeps `data` unless the file has changed, because on a slow link a read can outlast every lease.
+void PageReader::await_lease(std::uint64_t read_id, Bytes data) {
+  Read& read = reads_.at(read_id);
+  read.retry_deadline = std::min(read.retry_deadline, get_time() + kLeaseRetryTimeout);
+  if (get_time() >= read.retry_deadline) {
+    complete_read(read_id, tl::unexpected(EIO));
+    return;
+  }
+  const InodeId inode_id = read.range.stream_id;
+  registration_.get_leased_tree(
+      inode_id,
+      [=, this, version = file_system_.get_known_version(inode_id),
+       copy = std::vector(data.begin(), data.end())](const FileResult<const FileTree*>& tree) {
+        if (!tree || file_system_.get_known_version(inode_id) == version) {
+          handle_data(read_id, tree.map([&](const FileTree*) { return Bytes(copy); }));
+        } else if (reads_.contains(read_id)) {
+          fetch_data(read_id);
+        }
+      });
 }
 
 void PageReader::truncate_file(std::uint64_t read_id, InodeId inode_id, std::uint64_t size) {
@@ -64,9 +101,9 @@ void PageReader::complete_truncated_reads(InodeId inode_id, std::uint64_t kernel
   absl::erase_if(reads_, [&](const auto& pair) {
     const Read& read = pair.second;
     const bool is_complete =
-        read.inode_id == inode_id && read.file_size && *read.file_size >= kernel_size;
+        read.range.stream_id == inode_id && read.file_size && *read.file_size >= kernel_size;
     if (is_complete) {
-      read.callback(Bytes(read.data));
+      send_reply(read, Bytes(read.data));
     }
     return is_complete;
   });
@@ -74,50 +111,88 @@ void PageReader::complete_truncated_reads(InodeId inode_id, std::uint64_t kernel
 
 void PageReader::complete_read(std::uint64_t read_id, const FileResult<Bytes>& data) {
   if (auto node = reads_.extract(read_id)) {
-    node.mapped().callback(data);
+    send_reply(node.mapped(), data);
   }
 }
 
-bool PageReader::must_fail_reads(InodeId inode_id) const {
-  return is_stopping_ || expiring_ids_.contains(inode_id);
+void PageReader::send_reply(const Read& read, const FileResult<Bytes>& data) {
+  if (data) {
+    invalidator_.add_pages(read.range);
+    schedule_expiry();
+  }
+  read.callback(data);
 }
 
-void PageReader::fail_reads() {
-  absl::erase_if(reads_, [this](const auto& pair) {
-    const bool must_fail = must_fail_reads(pair.second.inode_id);
-    if (must_fail) {
-      pair.second.callback(tl::unexpected(EIO));
+void PageReader::schedule_expiry() {
+  if (expiry_time_ == kNever) {
+    expiry_time_ = std::max(registration_.get_expiry_time(file_system_.get_known_log_index()),
+                            get_time() + kMinExpiryDelay);
+  }
+}
+
+Time PageReader::poll(bool raises_sizes) {
+  invalidator_.poll();
+  if (is_stopping_) {
+    cancel_expiry();
+  } else if (expiry_time_ != kNever) {
+    expiry_time_ =
+        std::max(expiry_time_, registration_.get_expiry_time(registration_.get_reported_index()));
+    if (get_time() >= expiry_time_) {
+      expire_files(raises_sizes);
     }
-    return must_fail;
-  });
+  }
+  if (!invalidator_.is_idle()) {
+    fail_blocking_reads();
+    return std::min(expiry_time_, block_check_time_);
+  }
+  // A larger size would expose the zeros at the end of a cached last page. The stored byte is
+  // beyond every earlier size, so no read has locked its page.
+  for (const InodeId inode_id : std::exchange(expiring_ids_, {})) {
+    if (view_.is_expired(inode_id)) {
+      std::ignore = session_.store_bytes(inode_id, view_.get_max_size(inode_id) - 1,
+                                         std::array{std::byte{0}});
+    }
+    view_.end_override(inode_id);
+  }
+  return expiry_time_;
 }
 
-void PageReader::expire_files(std::vector<InodeId> inode_ids) {
-  std::erase_if(inode_ids,
-                [this](InodeId inode_id) { return is_stopping_ || !view_.begin_expiry(inode_id); });
-  if (inode_ids.empty()) {
-    return;
+void PageReader::expire_files(bool raises_sizes) {
+  expiry_time_ = kNever;
+  for (const InodeId inode_id : view_.list_open_files()) {
+    if (raises_sizes && view_.begin_expiry(inode_id)) {
+      expiring_ids_.push_back(inode_id);
+    }
   }
-  expiring_ids_.insert(inode_ids.begin(), inode_ids.end());
-  fail_reads();
-  probes_.submit_task(
-      [inode_ids](InodeProbe& probe) {
-        for (const InodeId inode_id : inode_ids) {
-          probe.expire_file(inode_id);
-        }
-        return 0;
-      },
-      [=, this](int /*error*/) {
-        for (const InodeId inode_id : inode_ids) {
-          expiring_ids_.erase(expiring_ids_.find(inode_id));
-          view_.end_override(inode_id);
-        }
-      });
+  invalidator_.drop_pages();
+}
+
+// The kernel repeats a failed readahead for the page that a caller needs.
+void PageReader::fail_blocking_reads() {
+  const std::uint64_t batch_count = invalidator_.get_batch_count();
+  if (std::exchange(checked_batch_count_, batch_count) == batch_count) {
+    if (get_time() < block_check_time_) {
+      return;
+    }
+    absl::erase_if(reads_, [this](const auto& entry) {
+      const bool is_blocking = invalidator_.is_blocked_by(entry.second.range);
+      if (is_blocking) {
+        send_reply(entry.second, tl::unexpected(EIO));
+      }
+      return is_blocking;
+    });
+  }
+  block_check_time_ = get_time() + kBlockedInvalidationTimeout;
 }
 
 void PageReader::stop() {
   is_stopping_ = true;
-  fail_reads();
+  for (const auto& [read_id, read] : std::exchange(reads_, {})) {
+    send_reply(read, tl::unexpected(EIO));
+  }
+  if (!file_system_.is_sealed()) {
+    expire_files(/*raises_sizes=*/true);
+  }
 }
 
 }  // namespace ramvol

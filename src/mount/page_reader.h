@@ -1,5 +1,5 @@
 // Answers the reads that fill a reader's page cache, for mappings and for sendfile, and empties
-// that cache when the volume cannot be reached.
+// that cache before the lease of its FileRegistration expires.
 //
 // The kernel pads a short read with zeros up to its own size. So after a truncation the reply waits
 // until a probe has lowered that size. That probe then waits for the page that the read has locked,
@@ -7,64 +7,83 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <vector>
 
+#include "fs/file_registration.h"
 #include "fs/prefetcher.h"
-#include "mount/fuse_session.h"
 #include "mount/kernel_view.h"
+#include "mount/page_invalidator.h"
 #include "mount/probe_pool.h"
 
 namespace ramvol {
 
 class PageReader {
  public:
-  // `request_update` is called with each file that has been overridden.
-  PageReader(FileSystem& file_system, Prefetcher& prefetcher, FuseSession& session,
-             KernelView& view, ProbePool& probes, std::function<void(InodeId)> request_update)
+  // `request_update` is called with each file that has been truncated.
+  PageReader(FileSystem& file_system, FileRegistration& registration, Prefetcher& prefetcher,
+             FuseSession& session, KernelView& view, ProbePool& probes,
+             PageInvalidator& invalidator, std::function<void(InodeId)> request_update)
       : file_system_(file_system),
+        registration_(registration),
         prefetcher_(prefetcher),
         session_(session),
         view_(view),
         probes_(probes),
+        invalidator_(invalidator),
         request_update_(std::move(request_update)) {}
 
-  void read_pages(InodeId inode_id, std::uint64_t offset, std::size_t length,
-                  FileCallback<Bytes> callback);
+  void read_pages(const Extent& range, FileCallback<Bytes> callback);
 
-  // Drops the pages of these files, so that each access needs a read. Until then the reads of their
-  // pages fail with EIO, because a drop waits for them.
-  void expire_files(std::vector<InodeId> inode_ids);
+  // Call it whenever the kernel gets the size or a page of an open file from the present tree.
+  void schedule_expiry();
+  // For when no file is open.
+  void cancel_expiry() { expiry_time_ = kNever; }
 
-  // Fails the reads that wait, and starts no further probe.
+  // With `raises_sizes`, an expiry also makes the end of each open file need a read. Returns when
+  // to call again.
+  Time poll(bool raises_sizes);
+
+  // Fails the reads that wait, starts no further probe, and expires the files unless they are
+  // sealed.
   void stop();
+  // Requests must be handled until this returns true; only then may the object be destroyed.
+  [[nodiscard]] bool is_idle() const { return invalidator_.is_idle() && expiring_ids_.empty(); }
 
  private:
   struct Read {
-    InodeId inode_id;
+    Extent range;
     FileCallback<Bytes> callback;
+    Time retry_deadline = kNever;
     std::optional<std::uint64_t> file_size;  // Is set while the read waits for a truncation.
     std::vector<std::byte> data;
   };
 
-  void handle_data(std::uint64_t read_id, std::uint64_t offset, std::size_t length,
-                   const FileResult<Bytes>& data);
+  [[nodiscard]] Time get_time() const { return file_system_.get_channel().get_time(); }
+  void fetch_data(std::uint64_t read_id);
+  void handle_data(std::uint64_t read_id, const FileResult<Bytes>& data);
+  void await_lease(std::uint64_t read_id, Bytes data);
   void truncate_file(std::uint64_t read_id, InodeId inode_id, std::uint64_t size);
   void complete_truncated_reads(InodeId inode_id, std::uint64_t kernel_size);
   void complete_read(std::uint64_t read_id, const FileResult<Bytes>& data);
-  [[nodiscard]] bool must_fail_reads(InodeId inode_id) const;
-  void fail_reads();
+  void send_reply(const Read& read, const FileResult<Bytes>& data);
+  void expire_files(bool raises_sizes);
+  void fail_blocking_reads();
 
   FileSystem& file_system_;
+  FileRegistration& registration_;
   Prefetcher& prefetcher_;
   FuseSession& session_;
   KernelView& view_;
   ProbePool& probes_;
+  PageInvalidator& invalidator_;
   std::function<void(InodeId)> request_update_;
   absl::btree_map<std::uint64_t, Read> reads_;
   std::uint64_t next_read_id_ = 0;
-  absl::btree_multiset<InodeId> expiring_ids_;
+  Time expiry_time_ = kNever;
+  std::vector<InodeId> expiring_ids_;  // Their sizes are raised once the pages are dropped.
+  Time block_check_time_ = kNever;
+  std::uint64_t checked_batch_count_ = 0;
   bool is_stopping_ = false;
 };
 

@@ -91,16 +91,23 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   if (is_from_interceptor(request)) {
     reply.keep_cache = 1;
     get_updater(request).get_interceptor()->set_event_value(reader.start_speculation(inode_id));
-  } else {
-    reader.record_open(inode_id);
+    get_updater(request).reopen_file(inode_id);
+    fuse_reply_open(handle, &reply);
+    return;
   }
-  get_updater(request).open_file(inode_id);
-  fuse_reply_open(handle, &reply);
+  reader.record_open(inode_id);
+  get_updater(request).open_file(inode_id, [=](int error) {
+    if (error == 0) {
+      fuse_reply_open(handle, &reply);
+    } else {
+      request.reply_error(error);
+    }
+  });
 }
 
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
-  get_view(request).record_release(inode_id);
+  get_updater(request).release_file(inode_id);
   request.reply_error(0);
 }
 
@@ -108,14 +115,15 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
                  fuse_file_info* file_info) {
   const FuseRequest request(handle);
   const auto reply = request.make_callback(&FuseRequest::reply_data);
+  const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
   if (file_info->lock_owner == 0) {  // Only a direct read has an owner.
-    get_updater(request).get_page_reader().read_pages(inode_id, offset, length, reply);
+    get_updater(request).get_page_reader().read_pages(range, reply);
   } else {
     ReadInterceptor* interceptor = get_updater(request).get_interceptor();
     const pid_t thread_id = request.get_thread_id();
     get_updater(request).get_direct_reader().read_file(
         thread_id, interceptor == nullptr ? std::nullopt : interceptor->record_request(thread_id),
-        {inode_id, static_cast<std::uint64_t>(offset), length}, reply);
+        range, reply);
   }
 }
 

@@ -164,17 +164,19 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t o
 }
 
 Callback<void> make_acknowledgement_callback(FuseRequest request) {
-  return [request](const Result<void>& result) {
-    request.reply_error(result ? 0 : get_file_errno(result.error()));
-  };
+  return request.get_file_system().add_reader_wait(
+      /*inode_id=*/0, [request](const Result<void>& result) {
+        request.reply_error(result ? 0 : get_file_errno(result.error()));
+      });
 }
 
 // The kernel follows a write under O_SYNC or O_DSYNC with this request, whose error becomes that of
 // the write. The write is applied by then, so no errno may say that nothing was changed.
 void acknowledge_changes(const FuseRequest& request) {
   if (request.get_mount().synchronous_writer_ids.erase(request.get_thread_id()) > 0) {
-    request.get_file_system().await_accepted_changes(
-        [request](const Result<void>& result) { request.reply_error(result ? 0 : EIO); });
+    request.get_file_system().await_accepted_changes(request.get_file_system().add_reader_wait(
+        /*inode_id=*/0,
+        [request](const Result<void>& result) { request.reply_error(result ? 0 : EIO); }));
     return;
   }
   request.get_file_system().await_changes(make_acknowledgement_callback(request));

@@ -9,6 +9,7 @@
 #include "segment/page_index.h"
 #include "segment/staged_payload.h"
 #include "wire/layers.h"
+#include "wire/registration.h"
 #include "wire/volume_state.h"
 
 namespace ramvol {
@@ -67,6 +68,7 @@ struct ReplicaHeader {
   CheckedCell<StagedPayload::Root> staged_payload;
   CheckedCell<LayerIds> layer_ids;  // Never initialized by release 0.1.0, whose layer_count is 0.
   CheckedCell<TtlCorrection> ttl_correction;  // Never initialized by releases 0.1.0 and 0.2.0.
+  CheckedCell<ReaderDigest> reader_digest;    // Never initialized by releases 0.1.0 and 0.2.0.
 };
 
 // Constructing it recovers the replica, in time proportional to its log.
@@ -96,6 +98,14 @@ struct ReplicaStore {
   // Returns whether the pages are exactly the volume at the applied index.
   [[nodiscard]] bool is_complete() const {
     return !is_copying() && get_applied_index() >= std::max<LogIndex>(copy_state->floor_index, 1);
+  }
+
+  [[nodiscard]] ReaderDigest load_reader_digest() const {
+    return header.reader_digest.is_intact() ? header.reader_digest.value : ReaderDigest{};
+  }
+
+  void store_reader_digest(const ReaderDigest& digest) const {
+    pages.get_segment().modify(header.reader_digest) = CheckedCell<ReaderDigest>::create(digest);
   }
 
   // Returns whether `payload` has the checksums of `batch`.

@@ -65,7 +65,8 @@ std::optional<SlotIndex> SlotTable::create_slot(const ReplicaIdentity& identity,
       CheckedCell<IndexRoot>::create(PageIndex::create_root(pages)),
       CheckedCell<StagedPayload::Root>::create({}),
       CheckedCell<LayerIds>::create(layer_ids),
-      CheckedCell<TtlCorrection>::create({})};
+      CheckedCell<TtlCorrection>::create({}),
+      CheckedCell<ReaderDigest>::create({})};
   const auto& stored_header = pages.get_page_as<ReplicaHeader>(header_page_id);
   segment_.get_unpublished(stored_header) = header;
   if (!initial_page.empty()) {

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "volume/attachment.h"
+#include "volume/reader_registry.h"
 
 namespace ramvol {
 namespace {
@@ -157,6 +158,8 @@ Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
     }
   } else if (header.kind == EntryKind::kConfiguration) {
     store.configuration.store(load_record<Configuration>(entry.body));
+  } else if ((header.flags & EntryHeader::kHasReaderDigest) != 0) {
+    store.store_reader_digest(decode_reader_digest(header));
   }
   store.apply_state.update([&](ApplyState& state) {
     VolumeState& volume = state.volume;

@@ -7,6 +7,7 @@
 #include "base/coverage.h"
 #include "base/tuning.h"
 #include "volume/apply.h"
+#include "volume/reader_registry.h"
 
 namespace ramvol {
 
@@ -249,6 +250,7 @@ void CopyTarget::finish_pass() {
   const VolumeState& state = copy.pending_state.volume;
   store_.log.reset(state.applied_index, state.applied_term);
   store_.apply_state.store(copy.pending_state);
+  store_.store_reader_digest(create_unknown_digest(state));
   store_.configuration.store(copy.pending_configuration);
   store_.copy_state.store({.floor_index = copy.floor_index});
   raft_.get_state().restart_local_ttl();

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "volume/page_guard.h"
+#include "volume/reader_registry.h"
 #include "volume/responder.h"
 
 namespace ramvol {
@@ -26,12 +27,13 @@ struct Proposal {
 class Proposer {
  public:
   Proposer(VolumeContext& context, RaftNode& raft, const Responder& responder,
-           const PageGuard& page_guard)
+           const PageGuard& page_guard, ReaderRegistry& readers)
       : context_(context),
         raft_(raft),
         store_(raft.get_state().store),
         responder_(responder),
-        page_guard_(page_guard) {}
+        page_guard_(page_guard),
+        readers_(readers) {}
 
   // The entry must be valid. The spans of `proposal` need to last only for this call.
   void propose_entry(const Proposal& proposal);
@@ -89,6 +91,7 @@ class Proposer {
   ReplicaStore& store_;
   const Responder& responder_;
   const PageGuard& page_guard_;
+  ReaderRegistry& readers_;
   std::uint64_t leadership_id_ = 0;
   std::optional<std::uint64_t> retirement_round_;  // The first read round after the ttl's end.
   // The highest (writer_term, sequence) that this leadership has appended or queued.

@@ -25,7 +25,7 @@ Replica::Replica(VolumeContext& context, SlotIndex slot_index)
       raft_(context.raft, store_),
       responder_(context, raft_),
       page_guard_(context, raft_.get_state()),
-      proposer_(context, raft_, responder_, page_guard_),
+      proposer_(context, raft_, responder_, page_guard_, readers_),
       read_queue_(context, raft_, responder_, page_guard_),
       copy_target_(context, raft_, page_guard_) {
   apply_committed_entries();
@@ -78,6 +78,10 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
       return handle_salvage(requester, request, trailer);
     case RequestType::kWatch:
       return watch_list_.add_watch(requester, request.argument);
+    case RequestType::kReportFiles:
+    case RequestType::kAwaitReaders:
+    case RequestType::kListRegisteredStreams:
+      return readers_.handle_request(requester, request.type, trailer);
   }
   responder_.send_response(requester, Verdict::kInvalid);
 }
@@ -239,6 +243,7 @@ void Replica::tick(bool is_heartbeat_due) {
     proposer_.return_stalled_tickets();
     is_quorum_waiting_ = raft_.get_leader() != nullptr && raft_.get_leader()->is_quorum_waiting();
     watch_list_.expire_watches();
+    readers_.expire_readers();
     load_usage_record();
   }
 }
@@ -254,6 +259,7 @@ bool Replica::process() {
     load_usage_record();
   }
   release_log();
+  is_blocked |= readers_.append_digest();
   is_blocked |= proposer_.append_waiting_writes();
   const bool has_unsent_entries = !raft_.send_messages(context_.is_memory_short());
   bool has_unsent_reads = read_queue_.serve_reads();
@@ -262,6 +268,7 @@ bool Replica::process() {
   responder_.set_congested(proposer_.is_waiting_for_admission() || has_unsent_reads ||
                            is_quorum_waiting_);
   is_blocked |= watch_list_.send_notices();
+  readers_.send_responses();
   copy_target_.request_chunk();
   if (page_guard_.advance_verification()) {
     context_.raft.runtime.request_poll();
@@ -334,6 +341,7 @@ void Replica::abort_requests() {
     layer_read_queue_->abort_reads(Verdict::kNoReplica);
   }
   watch_list_.abort_watches();
+  readers_.abort_requests(Verdict::kNoReplica);
 }
 
 // The record is only displayed, so its page is not verified.

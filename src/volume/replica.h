@@ -75,6 +75,7 @@ class Replica {
   RaftNode raft_;
   Responder responder_;
   PageGuard page_guard_;
+  ReaderRegistry readers_{context_, raft_, responder_};
   Proposer proposer_;
   ReadQueue read_queue_;
   std::unique_ptr<ReadQueue> layer_read_queue_;  // From the first read as a layer.

@@ -3,7 +3,8 @@
 namespace ramvol {
 
 void Responder::send_response(const Requester& requester, Verdict verdict, Bytes trailer,
-                              std::span<const Bytes> payload, std::uint8_t flags) const {
+                              std::span<const Bytes> payload, std::uint8_t flags,
+                              std::uint16_t reader_flags) const {
   context_.counters.expired_count += verdict == Verdict::kExpired ? 1 : 0;
   if (requester.connection_id == kNoConnection) {
     context_.local_results.emplace_back(requester.tag, verdict);
@@ -38,6 +39,7 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
       .replica_id = raft_state.get_own_id(),
       .verdict = verdict,
       .flags = flags,
+      .reader_flags = reader_flags,
       .last_log_index = std::max(store.log.get_last_index(), store.copy_state->floor_index)};
   const auto body = {get_record_bytes(response), configuration, parameters, trailer};
   if (payload.empty()) {

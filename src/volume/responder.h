@@ -11,7 +11,8 @@ class Responder {
   Responder(VolumeContext& context, const RaftNode& raft) : context_(context), raft_(raft) {}
 
   void send_response(const Requester& requester, Verdict verdict, Bytes trailer = {},
-                     std::span<const Bytes> payload = {}, std::uint8_t flags = 0) const;
+                     std::span<const Bytes> payload = {}, std::uint8_t flags = 0,
+                     std::uint16_t reader_flags = 0) const;
 
   // Whether requests of this replica wait for their turn on a link.
   void set_congested(bool is_congested) { is_congested_ = is_congested; }

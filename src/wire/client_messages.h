@@ -32,6 +32,11 @@ enum class RequestType : std::uint8_t {
   // without that flag once it has applied a later write. This notice is followed by the Duration
   // that the client should wait before its next watch. Release 0.1.0 refuses the request.
   kWatch = 11,
+  // The leader answers these three; see registration.h. Releases 0.1.0 and 0.2.0 refuse them.
+  kReportFiles = 12,  // Followed by a ReaderReport. Response: a ReaderReportResult.
+  // Followed by a ReaderQuery. The response has kIsUnchanged if a reader is still not current.
+  kAwaitReaders = 13,
+  kListRegisteredStreams = 14,  // Response: the StreamRanges.
   // A client sends these two only to a cluster with kHolderActionFeatureLevel.
   kSealByHolder = 20,  // Argument: 1 to empty the list of layers.
   kRetireByHolder = 21,
@@ -114,6 +119,11 @@ struct ClientResponse {
   static constexpr std::uint8_t kHasParameters = 64;
   static constexpr std::uint8_t kHasReaders = 128;  // The last renewal of a reader has not lapsed.
 
+  // The values of reader_flags, in the response to a write. Each implies those before it.
+  static constexpr std::uint16_t kHasRegistrations = 1;
+  static constexpr std::uint16_t kHasRegisteredStream = 2;  // The batch may have changed one.
+  static constexpr std::uint16_t kHasMissingReaders = 4;  // They have not reported to this leader.
+
   CallTag tag;
   RaftTerm raft_term{};
   GroupTime group_time{};
@@ -124,7 +134,7 @@ struct ClientResponse {
   ReplicaId replica_id{};
   Verdict verdict = Verdict::kOk;
   std::uint8_t flags = 0;
-  std::uint16_t reserved = 0;
+  std::uint16_t reader_flags = 0;
   LogIndex last_log_index = 0;  // No committed entry that the replica has ever stored is after it.
 
   [[nodiscard]] bool has_flag(std::uint8_t flag) const { return (flags & flag) != 0; }

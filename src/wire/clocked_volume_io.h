@@ -4,6 +4,7 @@
 #include "base/time.h"
 #include "ramvol/volume_io.h"
 #include "wire/layers.h"
+#include "wire/registration.h"
 
 namespace ramvol {
 
@@ -50,6 +51,9 @@ class ClockedVolumeIo : public VolumeIo {
   // applied, or else within 1 s. It is a hint: only a read shows whether the volume has changed.
   // The callback may run after the attachment has ended.
   virtual void watch_writes(std::uint64_t log_index, std::function<void()> callback) = 0;
+
+  // Returns null if no reader of this volume can register a file.
+  virtual RegistrationIo* get_registration_io() { return nullptr; }
 };
 
 }  // namespace ramvol

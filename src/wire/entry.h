@@ -38,6 +38,8 @@ struct EntryHeader {
   static constexpr std::uint8_t kDependsOnPrevious = 1;
   static constexpr std::uint8_t kExceedsQuota = 2;  // The leader's verdict. The batch is omitted.
   static constexpr std::uint8_t kIsUnfenced = 4;    // A write of the root group.
+  // On a kReaderRenewal: argument and attachment_id hold a ReaderDigest.
+  static constexpr std::uint8_t kHasReaderDigest = 8;
 
   RaftTerm term{};
   GroupTime stamp{};

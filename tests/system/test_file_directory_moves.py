@@ -3,11 +3,13 @@
 import contextlib
 import os
 import resource
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.guest import scale_count
 from harness.system_calls import close_on_exit
+from harness.waiting import wait_until
 
 
 @pytest.fixture
@@ -42,8 +44,18 @@ def test_update_needs_few_descriptors(writer, reader):
 
 @pytest.mark.long_fault
 def test_planning_an_update_takes_linear_time(writer, reader):
-    """The kernel's share of the update is system time. A scan for each name takes 8 s."""
+    """A scan for each name takes 8 s. The helper thread starts once the plan is complete.
+
+    Its requests take 1.5 to 4 s of user time, depending on the machine's load, and about six times
+    as much system time.
+    """
     path = move_directories(writer, reader, scale_count(40_000), target_count=1)
-    start_seconds = reader.process.cpu_times().user
-    assert path.is_dir()
-    assert reader.process.cpu_times().user - start_seconds < 2.5
+    process = reader.process
+    start_times, thread_ids = process.cpu_times(), {thread.id for thread in process.threads()}
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(path.is_dir)
+        wait_until(lambda: {thread.id for thread in process.threads()} - thread_ids, "it planned")
+        assert process.cpu_times().user - start_times.user < 1
+        assert future.result()
+    end_times = process.cpu_times()
+    assert end_times.user - start_times.user < (end_times.system - start_times.system) / 2

@@ -63,8 +63,12 @@ def test_writer_and_volume_agree_after_killed_overwrites(cluster, mode):
     history.check_promises()
 
 
-@mark_known_issue("a reader's mapping lags behind an acknowledged write")
-def test_earlier_mapping_of_a_reader_sees_every_acknowledged_write(cluster):
+@pytest.mark.parametrize("checker_options", [
+    pytest.param(["--unordered-mappings"], id="writes"),
+    pytest.param([], id="writes-and-reads", marks=mark_known_issue(
+        "until a write is acknowledged, a reader's mapping can be older than a completed read")),
+])
+def test_earlier_mapping_of_a_reader_sees_every_acknowledged_write(cluster, checker_options):
     cluster.create_volume("files", size="64MiB")
     history = History(cluster.make_path("history"))
     options = ("--processes", 3, "--rate", 20_000, "--slot-decay", 0.5)
@@ -72,4 +76,4 @@ def test_earlier_mapping_of_a_reader_sees_every_acknowledged_write(cluster):
     writer = ClientSpecification("files", "mount", True, options)
     with history.record_client(cluster, reader), history.record_client(cluster, writer):
         time.sleep(2 * EMULATION_FACTOR)
-    history.check_promises()
+    history.check_promises(*checker_options)

@@ -258,6 +258,7 @@ def test_reader_is_updated_after_it_is_detached(writer, reader):
     assert reader.process.wait(30) == 0
 
 
+@pytest.mark.long_fault
 def test_killed_reader_exits_during_updates(cluster, writer):
     """Its helper thread is then waiting for a reply, or for a page that another thread reads."""
     sizes = itertools.count(MIB)

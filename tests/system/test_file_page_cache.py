@@ -6,7 +6,6 @@ import errno
 import mmap
 import os
 import resource
-import statistics
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -20,7 +19,6 @@ from harness.processes import pause_processes
 from harness.waiting import FAILOVER_SECONDS, repeat_in_background, sleep_until, wait_until
 
 LIBC = ctypes.CDLL(None, use_errno=True)
-RELEASED_POLL_INTERVAL_SECONDS = 0.25  # At which mounts used to look for changes.
 
 
 def map_file(file):
@@ -92,9 +90,7 @@ def test_more_sendfile_calls_can_wait_than_the_reader_has_descriptors(cluster, w
 
 
 def test_changes_are_pushed_to_what_the_kernel_answers_alone(writer, reader):
-    """Each write follows an update at once, so a reader that polls would lag a whole interval."""
     (writer.path / "file").write_bytes(b"0")
-    lags = []
     with (
         open(writer.path / "file", "r+b", buffering=0) as output,
         open(writer.path / "copy", "w+b") as copy,
@@ -108,27 +104,32 @@ def test_changes_are_pushed_to_what_the_kernel_answers_alone(writer, reader):
         for index, is_current in enumerate(checks * 10, 2):
             contents = bytes([index]) * index
             os.pwrite(output.fileno(), contents, 0)
-            start_time = time.monotonic()
-            wait_until(is_current, "the reader was updated", interval=0.001)
-            lags.append(time.monotonic() - start_time)
-    assert statistics.median(lags) < RELEASED_POLL_INTERVAL_SECONDS / 2
+            assert is_current()
 
 
+@pytest.mark.parametrize("mount_options", [("--async",)])
 @pytest.mark.parametrize("new_sizes", [[10_000], [10_000, 10_100], [200_000, 10_000]])
-def test_bytes_before_the_new_end_survive_a_truncation(writer, reader, new_sizes):
-    """The reader is paused, so the accesses reach it before any notice of the truncation."""
+def test_bytes_before_the_new_end_survive_a_truncation(cluster, writer, reader, new_sizes):
+    """The reader is paused, so the accesses reach it before any notice of the truncation.
+
+    An acknowledgement would wait for it, so another reader shows that the change is stored.
+    """
     contents = bytes(range(1, 256)) * 1000
     for index in range(5):
         (writer.path / str(index)).write_bytes(contents)
+        with open(writer.path / str(index), "rb") as output:
+            os.fsync(output.fileno())
         with (
             open(reader.path / str(index), "rb") as file,
             map_file(file) as mapping,
             repeat_in_background(lambda: os.fstat(file.fileno()), interval=0),
             ThreadPoolExecutor(2) as executor,
+            mount_volume(cluster, "files", "--read-only") as observer,
         ):
             with pause_processes(reader.get_processes()):
                 for size in new_sizes:
                     os.truncate(writer.path / str(index), size)
+                wait_until(lambda: (observer.path / str(index)).stat().st_size == size, "stored")
                 mapped = executor.submit(lambda: read_mapping(memoryview(mapping)[9000:10_000]))
                 sent = executor.submit(send_file, file, 9000)
                 time.sleep(0.02)

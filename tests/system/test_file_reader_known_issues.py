@@ -1,11 +1,8 @@
 """What a reader still answers wrongly. Each test is expected to fail."""
 
 import contextlib
-import fcntl
 import mmap
 import os
-import struct
-import termios
 import time
 
 import pytest
@@ -16,17 +13,6 @@ from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes
 from harness.system_calls import close_on_exit
 from harness.waiting import FAILOVER_SECONDS
-
-
-@mark_known_issue("FIONREAD on a reader lags behind an acknowledged append")
-def test_fionread_counts_every_acknowledged_append(writer, reader):
-    with (
-        open(writer.path / "file", "wb", buffering=0) as output,
-        open(reader.path / "file", "rb") as file,
-    ):
-        for size in range(1, 200):
-            output.write(b"x")
-            assert struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4))) == (size,)
 
 
 @pytest.mark.long_fault

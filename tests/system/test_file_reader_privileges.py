@@ -78,7 +78,6 @@ def refuse_fanotify_groups():
 
 
 @pytest.mark.skipif(platform.machine() not in FANOTIFY_INIT_NUMBERS, reason="unknown call number")
-@mark_known_issue("sendfile lags behind an acknowledged write on the 129th reader of root")
 def test_sendfile_is_current_without_a_free_fanotify_group(cluster, writer):
     with (
         ThreadPoolExecutor(1, initializer=refuse_fanotify_groups) as executor,

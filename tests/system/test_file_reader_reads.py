@@ -114,6 +114,7 @@ sys.stdout.buffer.write(file.read(16))
 
 @requires_root
 @pytest.mark.parametrize("read_flags", [0, IOSQE_ASYNC])
+@pytest.mark.long_fault
 def test_io_uring_read_is_current_while_its_thread_is_in_read(writer, reader, read_flags):
     """The reader is paused, so the read reaches it before any notice of the append."""
     with (

@@ -30,7 +30,7 @@ void check_volume(const VolumeHistory& history, std::span<const Event> events,
                   const CheckOptions& options, Report& report) {
   const VolumeHistory committed_view = build_committed_view(history, events, report);
   const WriteOrder order(committed_view, report);
-  check_linearizability(committed_view, order, report);
+  check_linearizability(committed_view, order, options, report);
   check_fencing(history, order, events, report);
   for (const ClientHistory& client : history) {
     count_operations(client, report);

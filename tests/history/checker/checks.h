@@ -11,6 +11,8 @@ namespace ramvol::history {
 struct CheckOptions {
   // The events do not list the faults of the nodes, so errors and takeover times prove nothing.
   bool has_unlisted_faults = false;
+  // A load from a mapping must see each acknowledged write, but not what another read has seen.
+  bool has_unordered_mappings = false;
 };
 
 // Runs all the checks below, and counts the operations.
@@ -18,7 +20,8 @@ void check_volume(const VolumeHistory& history, std::span<const Event> events,
                   const CheckOptions& options, Report& report);
 
 // Reads are atomic and linearizable, and no applied write is lost. `history` is a committed view.
-void check_linearizability(const VolumeHistory& history, const WriteOrder& order, Report& report);
+void check_linearizability(const VolumeHistory& history, const WriteOrder& order,
+                           const CheckOptions& options, Report& report);
 
 // Writer terms are unique, and nothing that was sent after its attachment had ended succeeds.
 void check_fencing(const VolumeHistory& history, const WriteOrder& order,

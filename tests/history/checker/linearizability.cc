@@ -84,19 +84,28 @@ StateIndex check_read(const Operation& read, const Operation* latest, const Writ
 
 }  // namespace
 
-void check_linearizability(const VolumeHistory& history, const WriteOrder& order, Report& report) {
+void check_linearizability(const VolumeHistory& history, const WriteOrder& order,
+                           const CheckOptions& options, Report& report) {
   std::vector<Operation> operations = sort_operations(history, order);
   std::priority_queue<const Operation*, std::vector<const Operation*>, CompletesLater> in_flight;
   const Operation* latest = nullptr;
+  const Operation* latest_write = nullptr;
   for (Operation& operation : operations) {
     while (!in_flight.empty() && in_flight.top()->record->completion_time < operation.invoke_time) {
       if (latest == nullptr || in_flight.top()->state > latest->state) {
         latest = in_flight.top();
       }
+      if (in_flight.top()->record->kind != OperationKind::kRead &&
+          (latest_write == nullptr || in_flight.top()->state > latest_write->state)) {
+        latest_write = in_flight.top();
+      }
       in_flight.pop();
     }
     if (operation.record->kind == OperationKind::kRead) {
-      operation.state = check_read(operation, latest, order, report);
+      const bool is_unordered =
+          options.has_unordered_mappings &&
+          static_cast<AccessMethod>(operation.record->method) == AccessMethod::kMapping;
+      operation.state = check_read(operation, is_unordered ? latest_write : latest, order, report);
     } else if (latest != nullptr && latest->state >= operation.state) {
       report.add_violation("overlapping_writers",
                            fmt::format("{} was applied although it was sent after {}",

@@ -15,6 +15,8 @@ int main(int argc, char** argv) {
       ->check(CLI::ExistingDirectory);
   app.add_flag("--unlisted-faults", options.has_unlisted_faults,
                "events.txt does not list the faults of the nodes");
+  app.add_flag("--unordered-mappings", options.has_unordered_mappings,
+               "Compare a load from a mapping only with the acknowledged writes");
   CLI11_PARSE(app, argc, argv);
 
   const std::vector<Event> events = load_events(directory / "events.txt");

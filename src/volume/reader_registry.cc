@@ -1,0 +1,232 @@
+#include "volume/reader_registry.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kReaderQueryTimeout = 750ms;
+constexpr std::size_t kMaxPendingQueryCount = 4096;
+constexpr std::uint64_t kUnknownIdSum = UINT64_MAX;
+
+}  // namespace
+
+ReaderDigest decode_reader_digest(const EntryHeader& header) {
+  const auto values = std::bit_cast<std::array<std::uint64_t, 2>>(header.attachment_id);
+  return {header.argument, values[0], std::bit_cast<GroupTime>(values[1])};
+}
+
+ReaderDigest create_unknown_digest(const VolumeState& state) {
+  return state.reader_expiry_time == GroupTime{}
+             ? ReaderDigest{}
+             : ReaderDigest{kUnknownIdSum, kUnknownIdSum,
+                            state.reader_expiry_time - kAttachmentDuration + kRenewalInterval +
+                                kRegistrationDuration};
+}
+
+bool ReaderRegistry::check_leadership() {
+  const Leader* leader = raft_.get_leader();
+  if (leadership_ &&
+      (leader == nullptr || leader->get_leadership_id() != leadership_->leadership_id)) {
+    abort_requests(Verdict::kNotLeader);
+  }
+  if (!leadership_ && leader != nullptr && leader->is_serving()) {
+    const RaftState& state = raft_.get_state();
+    const ReaderDigest digest = state.store.load_reader_digest();
+    leadership_ = std::make_unique<Leadership>(Leadership{
+        leader->get_leadership_id(),
+        ReaderTable(digest, state.store.get_applied_index(), context_.raft.get_running_time(),
+                    digest.id_sum == 0 ? GroupTime{} : state.get_group_time()),
+        digest.id_sum});
+  }
+  return leadership_ != nullptr;
+}
+
+void ReaderRegistry::abort_requests(Verdict verdict) {
+  if (const std::unique_ptr<Leadership> leadership = std::move(leadership_)) {
+    for (const PendingReport& report : leadership->reports) {
+      responder_.send_response(report.requester, verdict);
+    }
+    for (const PendingQuery& query : leadership->queries) {
+      responder_.send_response(query.requester, verdict);
+    }
+  }
+  update_charged_bytes();
+}
+
+void ReaderRegistry::update_charged_bytes() {
+  context_.remove_waiting_bytes(charged_bytes_, charged_bytes_);
+  if (leadership_) {
+    context_.add_waiting_bytes(charged_bytes_,
+                               leadership_->table.get_heap_bytes() +
+                                   leadership_->reports.size() * sizeof(PendingReport) +
+                                   leadership_->queries.size() * sizeof(PendingQuery));
+  }
+}
+
+void ReaderRegistry::handle_request(const Requester& requester, RequestType type, Bytes trailer) {
+  if (!check_leadership()) {
+    responder_.send_response(requester,
+                             raft_.get_leader() != nullptr ? Verdict::kRetry : Verdict::kNotLeader);
+  } else if (type == RequestType::kReportFiles) {
+    handle_report(requester, trailer);
+  } else if (type == RequestType::kAwaitReaders) {
+    handle_query(requester, trailer);
+  } else {
+    const StreamRanges ranges = leadership_->table.list_streams();
+    responder_.send_response(requester, Verdict::kOk, std::as_bytes(std::span(ranges)));
+  }
+  update_charged_bytes();
+}
+
+void ReaderRegistry::handle_report(const Requester& requester, Bytes trailer) {
+  const auto report = consume_record<ReaderReport>(trailer);
+  std::optional<StreamRanges> ranges = decode_ranges(trailer, kMaxReportRangeCount);
+  const Duration now = context_.raft.get_running_time();
+  if (leadership_->table_id == 0) {
+    leadership_->table_id = context_.raft.runtime.generate_random() | 1;
+  }
+  if (!report || !ranges) {
+    responder_.send_response(requester, Verdict::kInvalid);
+  } else if (report->table_id != leadership_->table_id) {
+    send_report_result(requester);
+  } else if (context_.can_hold_request(charged_bytes_, sizeof(PendingReport) + trailer.size()) &&
+             leadership_->table.record_report(requester.connection_id, *report, std::move(*ranges),
+                                              now)) {
+    leadership_->has_table_changed = true;
+    add_pending_report({requester, *report, now + volume_tuning::kReadTimeout,
+                        raft_.get_state().read_rounds.request_round()});
+  } else {
+    responder_.send_response(requester, Verdict::kRetry);
+  }
+}
+
+// Each reader has at most one, so the table bounds their number.
+void ReaderRegistry::add_pending_report(PendingReport pending) {
+  std::vector<PendingReport>& reports = leadership_->reports;
+  const auto previous = std::ranges::find_if(reports, [&](const PendingReport& other) {
+    return other.report.reader_id == pending.report.reader_id;
+  });
+  if (previous == reports.end()) {
+    reports.push_back(pending);
+    return;
+  }
+  if (pending.report.sequence >= previous->report.sequence) {
+    std::swap(pending, *previous);
+  }
+  responder_.send_response(pending.requester, Verdict::kRetry);
+}
+
+void ReaderRegistry::send_report_result(const Requester& requester) const {
+  const ReaderReportResult result{leadership_->table_id,
+                                  raft_.get_state().store.get_volume_state().last_write_index};
+  responder_.send_response(requester, Verdict::kOk, get_record_bytes(result));
+}
+
+// This needs no confirmation: whoever registers with a later leader learns of the write there.
+void ReaderRegistry::handle_query(const Requester& requester, Bytes trailer) {
+  auto query = consume_record<ReaderQuery>(trailer);
+  const VolumeState& state = raft_.get_state().store.get_volume_state();
+  if (!query) {
+    responder_.send_response(requester, Verdict::kInvalid);
+  } else if (query->write_index <= state.applied_index &&
+             leadership_->queries.size() < kMaxPendingQueryCount) {
+    // The entry that answered a repeated write is no write, so no reader would report its index.
+    query->write_index = std::min(query->write_index, state.last_write_index);
+    leadership_->has_table_changed = true;
+    leadership_->queries.push_back(
+        {requester, context_.raft.get_running_time() + kReaderQueryTimeout, *query});
+  } else {
+    responder_.send_response(requester, Verdict::kRetry);
+  }
+}
+
+std::uint16_t ReaderRegistry::get_write_flags(const BatchView& batch) {
+  if (!check_leadership() || !leadership_->table.has_registrations()) {
+    return 0;
+  }
+  const ReaderTable& table = leadership_->table;
+  bool is_registered = table.has_missing_leases();
+  for (std::size_t index = 0; index < batch.get_operation_count() && !is_registered; ++index) {
+    is_registered = table.has_stale_reader(batch.get_operation(index).extent.stream_id, UINT64_MAX);
+  }
+  return ClientResponse::kHasRegistrations |
+         (is_registered ? ClientResponse::kHasRegisteredStream : 0) |
+         (table.has_missing_leases() ? ClientResponse::kHasMissingReaders : 0);
+}
+
+void ReaderRegistry::add_digest(EntryHeader& header) {
+  if (!check_leadership()) {
+    return;
+  }
+  const ReaderDigest digest = leadership_->table.get_digest();
+  header.flags |= EntryHeader::kHasReaderDigest;
+  header.argument = digest.id_sum;
+  header.attachment_id = std::bit_cast<AttachmentId>(
+      std::array{digest.missing_id_sum, std::bit_cast<std::uint64_t>(digest.missing_expiry_time)});
+  leadership_->appended_id_sum = digest.id_sum;
+  leadership_->digest_index = raft_.get_state().store.log.get_last_index() + 1;
+  leadership_->digest_expiry_time = context_.raft.get_running_time() + kRenewalInterval;
+}
+
+// create_unknown_digest() relies on an entry within kRenewalInterval before each answered report.
+bool ReaderRegistry::append_digest() {
+  if (!check_leadership()) {
+    return false;
+  }
+  if (leadership_->table.get_digest().id_sum != leadership_->appended_id_sum ||
+      (!leadership_->reports.empty() &&
+       context_.raft.get_running_time() >= leadership_->digest_expiry_time)) {
+    if (!raft_.get_leader()->can_append(0)) {
+      return true;
+    }
+    EntryHeader header{.kind = EntryKind::kReaderRenewal};
+    add_digest(header);
+    raft_.get_leader()->append_entry(header, {}, {});
+  }
+  for (PendingReport& report : leadership_->reports) {
+    report.digest_index = report.digest_index.value_or(leadership_->digest_index);
+  }
+  return false;
+}
+
+void ReaderRegistry::send_responses() {
+  if (!check_leadership() || (leadership_->reports.empty() && leadership_->queries.empty())) {
+    return;
+  }
+  const Duration now = context_.raft.get_running_time();
+  const LogIndex applied_index = raft_.get_state().store.get_applied_index();
+  const std::uint64_t ready_round = raft_.get_state().read_rounds.get_ready_round(applied_index);
+  std::erase_if(leadership_->reports, [&](const PendingReport& report) {
+    const bool is_confirmed =
+        report.round <= ready_round && report.digest_index && *report.digest_index <= applied_index;
+    if (is_confirmed) {
+      send_report_result(report.requester);
+    } else if (now >= report.deadline) {
+      responder_.send_response(report.requester, Verdict::kRetry);
+    }
+    return is_confirmed || now >= report.deadline;
+  });
+  if (std::exchange(leadership_->has_table_changed, false)) {
+    std::erase_if(leadership_->queries, [&](const PendingQuery& pending) {
+      const bool is_current = leadership_->table.are_readers_current(pending.query);
+      if (is_current || now >= pending.deadline) {
+        responder_.send_response(pending.requester, Verdict::kOk, {}, {},
+                                 is_current ? 0 : ClientResponse::kIsUnchanged);
+      }
+      return is_current || now >= pending.deadline;
+    });
+  }
+  update_charged_bytes();
+}
+
+void ReaderRegistry::expire_readers() {
+  if (check_leadership() && !leadership_->table.is_empty()) {
+    leadership_->table.expire_readers(context_.raft.get_running_time(),
+                                      raft_.get_state().get_group_time());
+    leadership_->has_table_changed = true;
+    leadership_->reports.shrink_to_fit();
+    leadership_->queries.shrink_to_fit();
+    update_charged_bytes();
+  }
+}
+
+}  // namespace ramvol

@@ -1,0 +1,140 @@
+#include "volume/reader_table.h"
+
+#include <algorithm>
+
+namespace ramvol {
+namespace {
+
+constexpr std::size_t kMaxSubsetCount = 1024;
+constexpr std::size_t kReaderHeapBytes = 128;  // With the node of the map.
+
+}  // namespace
+
+ReaderTable::ReaderTable(const ReaderDigest& digest, LogIndex start_index, Duration now,
+                         GroupTime group_time)
+    : start_digest_(digest),
+      start_index_(start_index),
+      missing_id_sum_(digest.id_sum),
+      missing_expiry_time_(now + kRegistrationDuration),
+      missing_lease_expiry_time_(now + kReaderLeaseDuration),
+      missing_expiry_group_time_(group_time + kRegistrationDuration) {
+  expire_readers(now, group_time);
+}
+
+bool ReaderTable::record_report(ConnectionId connection_id, const ReaderReport& report,
+                                StreamRanges ranges, Duration now) {
+  if (!readers_.contains(report.reader_id)) {
+    const auto shares_connection = [&](const auto& entry) {
+      return entry.second.connection_id == connection_id;
+    };
+    if (readers_.size() >= kMaxReaderCount || (readers_.size() >= kMaxReaderCount / 2 &&
+                                               std::ranges::any_of(readers_, shares_connection))) {
+      return false;
+    }
+    // It may still have a lease from the previous leader.
+    readers_[report.reader_id] = {.lease_expiry_time = missing_lease_expiry_time_,
+                                  .connection_id = connection_id};
+    record_first_report(report);
+  }
+  Reader& reader = readers_[report.reader_id];
+  if (report.sequence >= reader.sequence) {
+    reader.sequence = report.sequence;
+    reader.current_index = report.current_index;
+    reader.expiry_time = now + kRegistrationDuration;
+    if (report.renews_lease != 0) {
+      reader.lease_expiry_time = now + kReaderLeaseDuration;
+    }
+    set_ranges(report.reader_id, reader, std::move(ranges));
+  }
+  return true;
+}
+
+void ReaderTable::record_first_report(const ReaderReport& report) {
+  if (!has_missing_readers()) {
+    return;
+  }
+  if (report.is_in_digest != 0) {
+    missing_id_sum_ -= report.reader_id;
+  } else {
+    const std::size_t count =
+        uncertain_id_sums_.size() < kMaxSubsetCount ? uncertain_id_sums_.size() : 1;
+    for (std::size_t index = 0; index < count; ++index) {
+      uncertain_id_sums_.push_back(uncertain_id_sums_[index] + report.reader_id);
+    }
+  }
+  check_completeness();
+}
+
+void ReaderTable::check_completeness() {
+  if (std::ranges::any_of(uncertain_id_sums_, [this](std::uint64_t sum) {
+        return missing_id_sum_ == sum || missing_id_sum_ == sum + expired_id_sum_;
+      })) {
+    missing_id_sum_ = 0;
+  }
+  if (!has_missing_readers()) {
+    uncertain_id_sums_ = std::vector<std::uint64_t>();
+  }
+}
+
+void ReaderTable::set_ranges(std::uint64_t reader_id, Reader& reader, StreamRanges ranges) {
+  id_sum_ += (ranges.empty() ? 0 : reader_id) - (reader.ranges.empty() ? 0 : reader_id);
+  range_count_ += ranges.size() - reader.ranges.size();
+  reader.ranges = std::move(ranges);
+}
+
+void ReaderTable::expire_readers(Duration now, GroupTime group_time) {
+  last_check_time_ = now;
+  for (auto entry = readers_.begin(); entry != readers_.end();) {
+    if (now < entry->second.expiry_time) {
+      ++entry;
+    } else {
+      set_ranges(entry->first, entry->second, {});
+      entry = readers_.erase(entry);
+    }
+  }
+  if (group_time >= start_digest_.missing_expiry_time) {
+    expired_id_sum_ = start_digest_.missing_id_sum;
+  }
+  if (now >= missing_expiry_time_) {
+    missing_id_sum_ = 0;
+  }
+  check_completeness();
+}
+
+// Passing on the earlier expiry keeps a series of restarts from renewing a dead reader.
+ReaderDigest ReaderTable::get_digest() const {
+  return {id_sum_ + missing_id_sum_, missing_id_sum_,
+          missing_id_sum_ == start_digest_.missing_id_sum ? start_digest_.missing_expiry_time
+                                                          : missing_expiry_group_time_};
+}
+
+bool ReaderTable::has_stale_reader(std::uint64_t stream_id, LogIndex write_index) const {
+  return std::ranges::any_of(readers_, [&](const auto& entry) {
+    return entry.second.current_index < write_index &&
+           last_check_time_ < entry.second.lease_expiry_time &&
+           contains_stream(entry.second.ranges, stream_id);
+  });
+}
+
+// A reader registers a file that is younger than this table by reporting to it.
+bool ReaderTable::are_readers_current(const ReaderQuery& query) const {
+  return (!has_missing_leases() || query.min_creation_index >= start_index_) &&
+         !has_stale_reader(query.stream_id, query.write_index);
+}
+
+StreamRanges ReaderTable::list_streams() const {
+  if (has_missing_readers()) {
+    return {{0, UINT64_MAX}};
+  }
+  std::vector<StreamRange> ranges;
+  for (const auto& [reader_id, reader] : readers_) {
+    ranges.insert(ranges.end(), reader.ranges.begin(), reader.ranges.end());
+  }
+  return merge_ranges(std::move(ranges), kMaxListedRangeCount);
+}
+
+std::size_t ReaderTable::get_heap_bytes() const {
+  return readers_.size() * kReaderHeapBytes + range_count_ * sizeof(StreamRange);
+}
+
+}  // namespace ramvol

@@ -1,0 +1,102 @@
+// The registration of the files that a reader has open. Its kernel uses their pages and sizes
+// without a request, so the writer acknowledges a change to one only after that reader has reported
+// the change, or its lease has expired. See journal/bug-stale-mapping-on-reader.md.
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "ramvol/volume_io.h"
+
+namespace ramvol {
+
+// How long a registration lasts after its last report.
+inline constexpr Duration kRegistrationDuration = 9500ms;
+// How long a lease lasts after the report that renewed it, and so the longest wait of a change.
+// With the 7 s of the longest outage that a writer survives, it stays within the failover bound.
+inline constexpr Duration kReaderLeaseDuration = 2500ms;
+// A reader starts to drop its pages this long after it sent that report.
+inline constexpr Duration kReaderPageTimeout = kReaderLeaseDuration - 700ms;
+inline constexpr Duration kReaderReportInterval = 500ms;
+
+inline constexpr std::size_t kMaxReportRangeCount = 512;
+inline constexpr std::size_t kMaxListedRangeCount = 4096;
+
+struct StreamRange {
+  std::uint64_t first_id = 0;
+  std::uint64_t last_id = 0;  // Inclusive.
+};
+
+// Sorted and disjoint.
+using StreamRanges = std::vector<StreamRange>;
+
+// Returns at most `max_count` ranges that cover `ranges`, which may overlap and be in any order.
+// Beyond that count, they also cover the smallest gaps.
+StreamRanges merge_ranges(std::vector<StreamRange> ranges, std::size_t max_count);
+bool contains_stream(const StreamRanges& ranges, std::uint64_t stream_id);
+// Returns nothing unless `bytes` are at most `max_count` sorted and disjoint ranges.
+std::optional<StreamRanges> decode_ranges(Bytes bytes, std::size_t max_count);
+
+// Followed by the StreamRanges of the open files. A report without any ends the registration.
+struct ReaderReport {
+  std::uint64_t reader_id = 0;  // Random.
+  // The leader ignores a report for another table, which may be a delayed one.
+  std::uint64_t table_id = 0;
+  std::uint64_t sequence = 0;
+  LogIndex current_index = 0;  // The reader's kernel has no page or size from before this write.
+  // 1 if the reader is sure that the committed ReaderDigest includes it.
+  std::uint32_t is_in_digest = 0;
+  std::uint32_t renews_lease = 0;  // 0 or 1.
+};
+
+struct ReaderReportResult {
+  std::uint64_t table_id = 0;
+  LogIndex last_write_index = 0;  // Every later write to the reported files waits for the reader.
+};
+
+struct ReaderQuery {
+  std::uint64_t stream_id = 0;
+  LogIndex write_index = 0;
+  LogIndex min_creation_index = 0;  // The file did not exist at this index.
+};
+
+// Tells a new leader when all registered readers have reported to it. Part of the segment format.
+struct ReaderDigest {
+  std::uint64_t id_sum = 0;  // Of all registered readers, modulo 2^64.
+  // The part of that sum which had not reported to the previous leader either, and its expiry.
+  std::uint64_t missing_id_sum = 0;
+  GroupTime missing_expiry_time{};
+};
+
+static_assert(Record<StreamRange> && Record<ReaderReport> && Record<ReaderReportResult> &&
+              Record<ReaderQuery> && Record<ReaderDigest>);
+
+// What an attachment offers for registration. No callback runs inside its call. A leader of release
+// 0.1.0 or 0.2.0 has no registrations, and each call then succeeds without an effect.
+class RegistrationIo {
+ public:
+  // The log indexes of this writer's latest acknowledged writes with each ClientResponse flag.
+  struct FlaggedWrites {
+    LogIndex has_registrations = 0;
+    LogIndex has_registered_stream = 0;
+    LogIndex has_missing_readers = 0;
+  };
+
+  virtual ~RegistrationIo() = default;
+
+  // For a reader, one call at a time. The result is ReaderReportResult::last_write_index, or empty
+  // from an older daemon.
+  virtual void report_files(StreamRanges ranges, LogIndex current_index, bool renews_lease,
+                            Callback<std::optional<LogIndex>> callback) = 0;
+
+  [[nodiscard]] virtual FlaggedWrites get_flagged_writes() const = 0;
+  // Returns whether no reader can use a state of the stream from before the write. It waits up to
+  // 1 s for that.
+  virtual void await_readers(const ReaderQuery& query, Callback<bool> callback) = 0;
+  // Returns ranges that cover every registered stream.
+  virtual void list_registered_streams(Callback<StreamRanges> callback) = 0;
+};
+
+}  // namespace ramvol

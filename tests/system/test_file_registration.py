@@ -1,0 +1,128 @@
+"""A change to a file that a reader has open waits until that reader's kernel has dropped it."""
+
+import errno
+import fcntl
+import os
+import struct
+import termios
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.files import MIB, WRITER_MODES, assert_errno, read_mapping
+from harness.front_ends import mount_volume
+from harness.guest import EMULATION_FACTOR
+from harness.processes import kill_processes, pause_processes
+from harness.waiting import assert_duration_below
+from test_file_page_cache import cache_file, copy_range, map_file
+
+LEASE_SECONDS = 2.5
+NO_WAIT_SECONDS = 1.9 * EMULATION_FACTOR  # A wait for an expiry takes at least 2 s.
+
+
+def overwrite_file(path, contents):
+    with open(path, "r+b", buffering=0) as file:
+        file.write(contents)
+        os.fsync(file.fileno())
+
+
+@pytest.mark.parametrize("mount_options", WRITER_MODES, ids="".join)
+def test_mapping_and_sizes_follow_every_acknowledged_change(cluster, writer):
+    (writer.path / "file").write_bytes(b"0")
+    with (
+        mount_volume(cluster.use_token("files", "--read-only"), "files", "--read-only") as reader,
+        open(writer.path / "file", "r+b", buffering=0) as output,
+        open(writer.path / "copy", "w+b") as copy,
+        open(reader.path / "file", "rb") as file,
+        map_file(file) as mapping,
+    ):
+        for value in range(1, 200):
+            os.pwrite(output.fileno(), bytes([value]), 0)
+            os.fsync(output.fileno())
+            assert mapping[0] == value
+            size = 1 + value * 7919 % 20_000
+            output.truncate(size)
+            os.fsync(output.fileno())
+            assert struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4))) == (size,)
+            assert len(copy_range(file, copy)) == size
+            assert mapping[0] == value
+
+
+@pytest.mark.parametrize("fault", ["none", "kill_daemons", "kill_anchors"])
+def test_only_a_registered_file_waits_for_a_paused_reader(cluster, writer, reader, fault):
+    """The reader cannot report to the next leader, which must know that it exists."""
+    (writer.path / "file").write_bytes(b"old")
+    (writer.path / "published").write_bytes(b"old")
+    start_time = time.monotonic()  # Precedes the last renewal, or the new leader's start.
+    with (
+        cache_file(reader.path / "file") as (read_mapped_data, *_),
+        cache_file(reader.path / "published"),
+        ThreadPoolExecutor(1) as executor,
+    ):
+        with pause_processes(reader.get_processes()):
+            if fault != "none":
+                leader = cluster.get_leader("files")
+                start_time = time.monotonic()
+                getattr(cluster, fault)(leader)
+                (writer.path / "after_failover").mkdir()
+            future = executor.submit(overwrite_file, writer.path / "file", b"new")
+            with assert_duration_below(NO_WAIT_SECONDS, "publishing by rename"):
+                (writer.path / "temporary").write_bytes(b"new")
+                (writer.path / "temporary").rename(writer.path / "published")
+            time.sleep(0.5)
+            assert not future.done() or time.monotonic() > start_time + LEASE_SECONDS
+        future.result(timeout=NO_WAIT_SECONDS)
+        assert read_mapped_data() == b"new"
+
+
+def test_restart_of_the_leader_waits_for_no_expiry(cluster, writer, reader):
+    (writer.path / "file").write_bytes(b"old")
+    with mount_volume(cluster, "files", "--read-only") as ended_reader:
+        with open(ended_reader.path / "file", "rb"):
+            assert ended_reader.stop() == 0
+    with cache_file(reader.path / "file") as (read_mapped_data, *_):
+        for contents in (b"one", b"two"):
+            cluster.kill_daemons(cluster.get_leader("files"))
+            (writer.path / contents.decode()).mkdir()
+            with assert_duration_below(NO_WAIT_SECONDS, "a write after the restart"):
+                overwrite_file(writer.path / "file", contents)
+            assert read_mapped_data() == contents
+
+
+def test_dead_reader_delays_the_writer_once(writer, reader):
+    (writer.path / "file").write_bytes(b"old")
+    with open(reader.path / "file", "rb", buffering=0) as file:
+        kill_processes(reader.get_processes())
+        with assert_duration_below(2 * LEASE_SECONDS * EMULATION_FACTOR, "three writes"):
+            for contents in (b"one", b"two", b"new"):
+                overwrite_file(writer.path / "file", contents)
+        with assert_errno(errno.ENOTCONN):
+            file.read(3)
+    assert writer.stop() == 0
+
+
+def test_expiry_drops_the_pages_behind_a_waiting_fault(cluster, writer, reader):
+    """The first fault keeps its page locked for the whole outage, and must not fail."""
+    contents = os.urandom(8 * MIB)
+    (writer.path / "file").write_bytes(contents)
+    with (
+        open(reader.path / "file", "rb") as file,
+        map_file(file) as mapping,
+        ThreadPoolExecutor(2) as executor,
+    ):
+
+        def check_bytes(offset):
+            with memoryview(mapping)[offset:offset + 16] as view:
+                assert read_mapping(view) == contents[offset:offset + 16]
+
+        check_bytes(7 * MIB)
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            futures = [executor.submit(check_bytes, 0)]
+            time.sleep(LEASE_SECONDS)
+            futures.append(executor.submit(check_bytes, 7 * MIB))
+            time.sleep(0.5)
+            assert not any(future.done() for future in futures)
+        for future in futures:
+            future.result()
+        assert file.seek(0, os.SEEK_END) == len(contents)

@@ -1,0 +1,66 @@
+"""The registration of a reader's open files, beside programs of release 0.2.0."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.front_ends import mount_volume
+from harness.programs import RAMVOLD
+from harness.releases import get_released_program, requires_releases
+from harness.waiting import wait_until
+from test_file_page_cache import cache_file
+from test_file_registration import LEASE_SECONDS, overwrite_file
+
+pytestmark = requires_releases
+
+
+@pytest.fixture
+def old_cluster(cluster_directory_factory):
+    cluster = Cluster(cluster_directory_factory(), get_released_program("0.2.0", "ramvol"))
+    try:
+        cluster.start(3, "256MiB")
+        with mount_volume(cluster, cluster.create_volume("files")) as writer:
+            (writer.path / "file").write_bytes(b"old")
+            (writer.path / "other").touch()
+        yield cluster
+    finally:
+        cluster.stop()
+
+
+@pytest.mark.parametrize("old_mount", ["none", "writer", "reader"])
+def test_mapping_follows_writes_across_an_upgrade(old_cluster, old_mount):
+    cluster = old_cluster.use_current_program()
+    clients = {"writer": cluster, "reader": cluster, old_mount: old_cluster}
+    with (
+        mount_volume(clients["writer"], "files") as writer,
+        mount_volume(clients["reader"], "files", "--read-only") as reader,
+        cache_file(reader.path / "file") as (read_mapped_data, *_),
+    ):
+        for daemon in (None, RAMVOLD, get_released_program("0.2.0", "ramvold"), RAMVOLD):
+            if daemon:
+                cluster.run("cluster", "upgrade", "--daemon", daemon)
+            (reader.path / "other").read_bytes()  # Registers all open files with the new leader.
+            for index in range(50):
+                contents = b"%03d" % index
+                overwrite_file(writer.path / "file", contents)
+                if daemon == RAMVOLD and old_mount == "none":
+                    assert read_mapped_data() == contents
+                wait_until(lambda: read_mapped_data() == contents, "it was pushed", interval=0.001)
+
+
+def test_reader_drops_its_pages_beside_an_old_leader_without_a_majority(old_cluster):
+    cluster = old_cluster.use_current_program()
+    followers = set(cluster.get_replica_nodes("files")) - {cluster.get_leader("files")}
+    with (
+        mount_volume(cluster, "files", "--read-only") as reader,
+        cache_file(reader.path / "file") as (read_mapped_data, *_),
+        ThreadPoolExecutor(1) as executor,
+    ):
+        with cluster.pause_daemons(*followers):
+            time.sleep(LEASE_SECONDS)
+            future = executor.submit(read_mapped_data)
+            time.sleep(0.3)
+            assert not future.done()
+        assert future.result() == b"old"
