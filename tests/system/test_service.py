@@ -172,7 +172,8 @@ def check_failed_starts(node):
         assert expected_message in node.read_output("journalctl --sync; journalctl -u ramvol")
     start_limit = int(get_property(node, "StartLimitBurst"))
     wait_until(lambda: int(get_property(node, "NRestarts")) > start_limit, "the start was retried")
-    node.run_script("cp -aT /etc/ramvol.original /etc/ramvol")
+    # A retry that saw a partly copied file would fail for good.
+    node.run_script("mv /etc/ramvol.original/anchor.toml /etc/ramvol")
     wait_until(lambda: get_property(node, "SubState") == "running", "the service ran")
 
 
