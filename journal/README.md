@@ -156,6 +156,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Logs took the pages that writes need](bug-logs-fill-segment.md)
 - [A clone with a lost layer was deleted by its old ttl](bug-lost-layer-ends-ttl.md)
 - [A marker overtook stores that were unmapped before it](bug-marker-overtook-stores.md)
+- [A marker overtook the stores to a file that another process was resizing](bug-marker-overtook-suspended-write-backs.md)
 - [A mount of another user received a job's writes](bug-mount-inside-a-job.md)
 - [A mount took a job's writes and left unnoticed (partly open)](bug-mount-left-unnoticed.md)
 - [A mount that outgrew its memory reserve was killed (open without root)](bug-mount-outgrows-reserve.md)

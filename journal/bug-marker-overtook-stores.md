@@ -13,11 +13,3 @@ An independent, model-run test then stalled the first version for 12 s. The kern
 only once a thread keeps that directory open (`test_write_does_not_wait_after_the_kernel_has_reclaimed_its_entries`).
 
 Test: `test_marker_follows_more_unmapped_pages_than_the_kernel_sends_at_once`, which can fail only in `make test-kernels`.
-
-## Still open: a file that is being resized
-
-During a truncation, and briefly during another process's `fsync` or `close`, those kernels keep a file's write-backs in the inode (`fuse_set_nowrite`), where no barrier sees them.
-`fsync`, `close` and exit code 0 still wait for them. The mount could hold all changes from a truncation of a mapped file until the caller has released the inode's lock. That would leave the
-time before the request is read, and is not built.
-
-Test: `test_marker_follows_the_stores_to_a_file_that_another_process_extends`, which is expected to fail.

@@ -1,14 +1,13 @@
 #include "mount/append_guard.h"
 
-#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
-#include <sstream>
 #include <thread>
 #include <utility>
+
+#include "mount/kernel_version.h"
 
 namespace ramvol {
 namespace {
@@ -20,15 +19,7 @@ constexpr Duration kAppendPollInterval = 200us;
 }  // namespace
 
 // The newest kernel on which the fault was measured to be absent is 7.3.0.
-bool AppendGuard::is_kernel_affected() {
-  utsname system{};
-  uname(&system);
-  std::array<int, 3> version{};
-  char separator = 0;
-  std::istringstream(system.release) >> version[0] >> separator >> version[1] >> separator >>
-      version[2];
-  return version > std::array{7, 3, 0};
-}
+bool AppendGuard::is_kernel_affected() { return get_kernel_version() > KernelVersion{7, 3, 0}; }
 
 // The retrieval tells whether the write keeps the page locked, and follows earlier write-backs.
 void AppendGuard::write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset,

@@ -17,6 +17,7 @@
 #include "mount/file_clock.h"
 #include "mount/fuse_session.h"
 #include "mount/hole_puncher.h"
+#include "mount/inode_lock_barrier.h"
 #include "mount/inode_updater.h"
 #include "mount/kernel_inodes.h"
 #include "mount/killed_writes.h"
@@ -78,6 +79,7 @@ struct MountState {
   std::unique_ptr<DirtyPageGuard> dirty_page_guard;
   std::unique_ptr<AppendGuard> append_guard;  // Only if the kernel needs it.
   std::unique_ptr<WriteBackBarrier> write_back_barrier;
+  std::unique_ptr<InodeLockBarrier> inode_lock_barrier;  // Only if the kernel needs it.
 
   std::unique_ptr<FileSystem> file_system;  // Destroyed first: its callbacks reply to the session.
 };

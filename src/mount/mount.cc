@@ -152,6 +152,10 @@ Result<void> Mount::start() {
     state_.write_back_barrier = std::make_unique<WriteBackBarrier>(
         *state_.session, state_.kernel_inodes, *state_.file_probes);
     state_.session->set_request_filter(*state_.write_back_barrier);
+    if (InodeLockBarrier::is_kernel_affected()) {
+      state_.inode_lock_barrier = std::make_unique<InodeLockBarrier>(loop_, state_);
+      state_.session->set_request_filter(*state_.inode_lock_barrier);
+    }
   }
   loop_.add_poller(*this);
   is_serving_ = true;
@@ -193,6 +197,7 @@ Time Mount::poll() {
        state_.killed_writes ? state_.killed_writes->poll() : kNever,
        state_.dirty_page_guard ? state_.dirty_page_guard->poll() : kNever,
        state_.file_probes ? state_.file_probes->poll() : kNever,
+       state_.inode_lock_barrier ? state_.inode_lock_barrier->poll() : kNever,
        state_.write_back_barrier ? state_.write_back_barrier->poll() : kNever,
        state_.file_system->poll(), state_.inode_updater ? state_.inode_updater->poll() : kNever,
        state_.confirmations ? state_.confirmations->poll() : kNever, state_.session->poll()});
@@ -253,6 +258,9 @@ Result<void> Mount::unmount_directory() {
     loop_.run_once(1ms);
   }
   const Result<void> mapping_result = save_mapped_stores();
+  while (state_.inode_lock_barrier && !state_.inode_lock_barrier->stop()) {
+    loop_.run_once(1ms);
+  }
   state_.refuses_reads = true;
   if (state_.file_probes) {
     state_.file_probes->stop();

@@ -12,9 +12,14 @@ constexpr std::size_t kMinBackgroundLimit = 128;
 
 bool is_background_request(const fuse_in_header& header, Bytes body) {
   return header.opcode == FUSE_READ || header.opcode == FUSE_RELEASE ||
-         header.opcode == FUSE_RELEASEDIR ||
-         (header.opcode == FUSE_WRITE &&
-          (load_record<fuse_write_in>(body).write_flags & FUSE_WRITE_CACHE) != 0);
+         header.opcode == FUSE_RELEASEDIR || is_write_back_request(header, body);
+}
+
+}  // namespace
+
+bool is_write_back_request(const fuse_in_header& header, Bytes body) {
+  return header.opcode == FUSE_WRITE &&
+         (load_record<fuse_write_in>(body).write_flags & FUSE_WRITE_CACHE) != 0;
 }
 
 bool changes_or_acknowledges(std::uint32_t opcode) {
@@ -40,8 +45,6 @@ bool changes_or_acknowledges(std::uint32_t opcode) {
       return false;
   }
 }
-
-}  // namespace
 
 // A file's FUSE_RELEASE follows its write-backs, so none is held back while no file is mapped. The
 // sender of a change can hold the root's lock, so it must not wait for a probe that needs that

@@ -18,6 +18,9 @@
 
 namespace ramvol {
 
+bool is_write_back_request(const fuse_in_header& header, Bytes body);
+bool changes_or_acknowledges(std::uint32_t opcode);
+
 class WriteBackBarrier final : public FuseSession::RequestFilter {
  public:
   WriteBackBarrier(FuseSession& session, const KernelInodes& kernel_inodes, FileProbes& probes)

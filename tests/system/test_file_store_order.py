@@ -13,7 +13,7 @@ import pytest
 from harness.files import requires_root
 from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
 from harness.front_ends import mount_volume
-from harness.guest import scale_count
+from harness.guest import requires_guest, scale_count
 from harness.known_issues import mark_known_issue
 from harness.mappings import (
     PAGE_FAULT_WAIT, map_source_file, map_without_descriptor, pause_writer_after_copy,
@@ -99,7 +99,6 @@ def test_touch_writes_back_no_other_file(writer, reader):
             assert (reader.path / "other").read_bytes() == b"old"
 
 
-@mark_known_issue("before Linux 6.16, a marker can overtake the stores to a file that is resized")
 def test_marker_follows_the_stores_to_a_file_that_another_process_extends(cluster, writer):
     def store_and_write_marker():
         with contextlib.suppress(OSError):
@@ -129,6 +128,44 @@ def test_marker_follows_the_stores_to_a_file_that_another_process_extends(cluste
 
     saved_marker, saved_data = read_saved_files(cluster, "marker", "data")
     assert (saved_marker[:3], saved_data[:3]) != (b"new", b"old")
+
+
+@requires_guest
+@pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
+def test_marker_follows_the_stores_to_a_file_that_another_thread_synchronizes(writer):
+    """fsync holds the second write-back until it runs again. Each change sets a time, in order."""
+
+    def store_and_synchronize():
+        other_memory[PAGE_SIZE] = 1
+        os.fsync(data.fileno())
+
+    def unmap_and_write_marker():
+        for thread_id in (0, writer.process.pid):
+            os.sched_setscheduler(thread_id, os.SCHED_FIFO, os.sched_param(1))
+        mapping_stack.close()
+        marker.write(b"done")
+        deadline = time.monotonic() + 0.05  # Keeps the CPU for more than a tick of the clock.
+        while time.monotonic() < deadline:
+            pass
+
+    path = writer.path / "data"
+    path.write_bytes(bytes(2 * PAGE_SIZE))
+    with (
+        open(path, "r+b") as data, open(writer.path / "marker", "wb", 0) as marker,
+        map_without_descriptor(path, 2 * PAGE_SIZE) as other_memory,
+        ThreadPoolExecutor(2) as executor, contextlib.ExitStack() as mapping_stack,
+    ):
+        memory = mapping_stack.enter_context(map_without_descriptor(path, PAGE_SIZE))
+        assert memory[0] == other_memory[PAGE_SIZE] == 0
+        with pause_processes([writer.process]):
+            futures = [executor.submit(store_and_synchronize)]
+            time.sleep(0.5)
+            memory[0] = 1
+            futures.append(executor.submit(unmap_and_write_marker))
+            time.sleep(0.5)
+        assert [future.result() for future in futures] == [None, None]
+        os.fsync(data.fileno())
+        assert os.fstat(data.fileno()).st_mtime_ns <= os.fstat(marker.fileno()).st_mtime_ns
 
 
 @pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
