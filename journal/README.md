@@ -133,6 +133,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`sendfile` of a deleted file gave `SIGBUS` in other files](bug-deleted-file-failed-other-reads.md)
 - [A dependent batch was applied after the refusal of its predecessor](bug-dependent-batch.md)
 - [A job's descendants outlived a killed supervisor](bug-descendants-outlive-supervisor.md)
+- [A direct read into a mapping was lost beside other calls](bug-direct-read-into-dropped-pages.md)
 - [A temporary DNS failure left the service failed](bug-dns-failure-stops-service.md)
 - [A lapsed or ended writer served old pages](bug-ended-writer-kept-pages.md)
 - [Open: a failover waits for a copy](bug-failover-waits-for-copy.md)
@@ -148,7 +149,9 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A burst of job starts made a busy root leader fail jobs](bug-job-starts-overload-the-root.md)
 - [A killed write erased the stores in its page](bug-killed-write-erases-stores.md)
 - [The write of a killed process stayed readable, and was never saved](bug-killed-write-stayed-cached.md)
+- [Partly fixed: a killed write was saved in part](bug-killed-write-was-torn.md)
 - [An attach failed after 14 to 16 s](bug-late-attach-error.md)
+- [A late lookup restored an old size, and an append overwrote data](bug-late-lookup-restored-old-size.md)
 - [Timeouts came late after faults](bug-late-timeouts.md)
 - [A layer above a lost layer was never rebuilt](bug-layer-above-lost-layer-not-rebuilt.md)
 - [The library crashed at exit and after `fork`](bug-library-at-exit.md)
@@ -218,4 +221,4 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A swap of voters lost a volume with two live voters](bug-voter-swap.md)
 - [`--wait` failed without a fault](bug-wait-fails-without-fault.md)
 - [A killed write stayed readable if no exiting process closed its file](bug-write-killed-without-close.md)
-- [Partly fixed: the writer's probes could fail](bug-writer-probe-fails.md)
+- [The writer's probes could fail](bug-writer-probe-fails.md)

@@ -26,9 +26,8 @@ The first two are also harmless for a store or a direct read, so the mount need 
 
 ## Limits
 
-- A killed write can be saved in part if it overlaps a dirty page, or if it starts in mapped pages and ends beyond the cached ones. The rest of its bytes, or the old ones, no longer exist.
-- A direct read into the very page in which a killed append begins is lost with that page.
+- A killed write [can be saved in part](bug-killed-write-was-torn.md).
 - On Linux 6.1 and 6.12, a page that the killed write itself created, and that was mapped before the signal, shows its bytes in that mapping until it is read.
-- Without root, the probe cannot open a file that its owner may not read. That file is repaired once it is no longer mapped.
+- Before Linux 7.3, a file that [no probe can map](bug-writer-probe-fails.md) is repaired once it is no longer mapped.
 
 Tests: `test_write_that_is_killed_in_the_queue_leaves_no_bytes` and `tests/system/test_file_killed_calls.py`.

@@ -34,9 +34,14 @@ class ActiveReads {
 
   // Calls `callback` once the present reads of the orphans of `tree` have ended.
   void await_orphan_reads(const FileTree& tree, std::function<void()> callback) {
+    await_reads([&](InodeId id) { return tree.get_orphan_ids().contains(id); },
+                std::move(callback));
+  }
+
+  void await_reads(const std::function<bool(InodeId)>& is_awaited, std::function<void()> callback) {
     const auto waiter = std::make_shared<Waiter>(Waiter{std::move(callback)});
     for (auto& [read_id, read] : reads_) {
-      if (tree.get_orphan_ids().contains(read.inode_id)) {
+      if (is_awaited(read.inode_id)) {
         ++waiter->read_count;
         read.waiters.push_back(waiter);
       }

@@ -40,22 +40,15 @@ void AppendGuard::write_file(const Caller& caller, InodeId inode_id, std::uint64
     file_system_.write_file(caller, inode_id, offset, data, callback);
     return;
   }
-  if (!thread_) {
-    thread_ = HelperThread::start(loop_, {session_.get_descriptor()}).value_or(nullptr);
-  }
-  if (!thread_) {
-    callback(tl::unexpected(ENOMEM));
-    return;
-  }
   Append& append = appends_[inode_id] = {
       .caller = caller,
       .offset = offset,
       .data = {data.begin(), data.end()},
       .callback = callback,
       .tail_offset = tail_offset,
-      .commit = [this, inode_id](bool has_byte) { commit_append(inode_id, has_byte); }};
+      .commit = [this, inode_id](Bytes last_byte) { commit_append(inode_id, !last_byte.empty()); }};
   append.tail = Bytes(append.data).subspan(tail_offset - offset, tail_end - tail_offset);
-  if (!session_.retrieve_byte(inode_id, size - 1, append.commit)) {
+  if (!session_.retrieve_bytes({inode_id, size - 1, 1}, append.commit)) {
     commit_append(inode_id, /*is_page_current=*/false);
   }
 }
@@ -144,13 +137,12 @@ void AppendGuard::await_kernel_size(InodeId inode_id, Time deadline,
         error == EINPROGRESS&& loop_.get_time() < deadline
             ? await_kernel_size(inode_id, deadline, handler)
             : handler();
-      });
+      },
+      FileProbes::Dependency::kNothing);
 }
 
 void AppendGuard::poll() {
-  if (thread_) {
-    thread_->poll();
-  }
+  thread_->poll();
   if (session_.is_unmounted()) {  // No retrieval is answered any more.
     absl::erase_if(appends_, [](const auto& entry) { return entry.second.awaits_page; });
   }

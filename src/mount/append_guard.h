@@ -27,12 +27,13 @@ class AppendGuard {
   static bool is_kernel_affected();
 
   AppendGuard(EventLoop& loop, FuseSession& session, FileSystem& file_system,
-              KernelInodes& kernel_inodes, FileProbes& probes)
+              KernelInodes& kernel_inodes, FileProbes& probes, std::unique_ptr<HelperThread> thread)
       : loop_(loop),
         session_(session),
         file_system_(file_system),
         kernel_inodes_(kernel_inodes),
-        probes_(probes) {}
+        probes_(probes),
+        thread_(std::move(thread)) {}
 
   // Like FileSystem::write_file(), for a write(). Fails with EINTR and appends nothing if the
   // kernel may have zeroed a part of `data`.

@@ -36,7 +36,8 @@ void DirtyPageGuard::start_next_check() {
         if (callback) {
           callback(/*is_dirty=*/false);
         }
-      });
+      },
+      FileProbes::Dependency::kNothing);
 }
 
 // A repeated read can take the page's lock before the blocked probe does, so it fails too.

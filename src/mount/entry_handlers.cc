@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "mount/fuse_request.h"
+#include "mount/writer_pages.h"
 
 namespace ramvol {
 namespace {
@@ -65,10 +66,18 @@ void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mo
   }
 }
 
+// The kernel never discards these attributes, and would drop the file's pages for another time.
+void reply_to_link(FuseRequest request, FileStatus status) {
+  protect_pages(request.get_mount(), status);
+  status.modification_time =
+      request.get_mount().kernel_inodes.get_inode(status.inode_id).modification_time;
+  request.reply_entry(status);
+}
+
 void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
   request.get_file_system().link_inode(request.get_caller(), inode_id, {parent_id, name},
-                                       request.make_callback(&FuseRequest::reply_entry));
+                                       request.make_callback(reply_to_link));
 }
 
 // The kernel decrements its link count after the reply. If it had accepted the new count by then,

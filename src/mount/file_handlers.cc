@@ -79,8 +79,9 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
     mount.file_probes->run_between_drops(inode_id, reply);
   };
   // A read() names its file, and so does an lseek(), which holds the inode's lock.
-  file_info != nullptr ? mount.killed_writes->repair_file_unless_locked(inode_id, schedule_reply)
-                       : schedule_reply();
+  file_info != nullptr || mount.killed_writes->needs_new_attributes(inode_id)
+      ? mount.killed_writes->repair_file_unless_locked(inode_id, schedule_reply)
+      : schedule_reply();
 }
 
 // Also opens directories. The kernel's permission check has just confirmed the attachment.
@@ -112,9 +113,13 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   const FuseRequest request(handle);
   const auto reply = [=, flags = file_info->flags] { open_inode(request, inode_id, flags); };
   KilledWrites* killed_writes = request.get_mount().killed_writes.get();
-  killed_writes != nullptr && (file_info->flags & O_ACCMODE) == O_RDWR
-      ? killed_writes->await_drop(inode_id, reply)
-      : reply();
+  if (killed_writes != nullptr && killed_writes->needs_new_attributes(inode_id)) {
+    killed_writes->repair_file(inode_id, reply);
+  } else if (killed_writes != nullptr && (file_info->flags & O_ACCMODE) == O_RDWR) {
+    killed_writes->await_drop(inode_id, reply);
+  } else {
+    reply();
+  }
 }
 
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
@@ -154,7 +159,7 @@ void fill_writer_pages(const FuseRequest& request, const Extent& range, std::uin
     }
   };
   KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
-  inode.add_filled_pages(range);
+  inode.add_filled_pages(get_touched_pages(range.offset, range.length));
   if (std::cmp_less_equal(range.length, getpagesize()) && inode.is_mapped() &&
       mount.killed_writes->needs_repair(inode_id)) {
     mount.dirty_page_guard->check_page(inode_id, range.offset, reply);

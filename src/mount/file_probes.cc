@@ -17,7 +17,8 @@ FileProbes::FileProbes(EventLoop& loop, ProbePool& probes) : loop_(loop), probes
   probes_.submit_task(&InodeProbe::open_private_directory, [](int /*error*/) {});
 }
 
-void FileProbes::submit_task(ProbePool::Task task, HelperThread::Completion completion) {
+void FileProbes::submit_task(ProbePool::Task task, HelperThread::Completion completion,
+                             Dependency dependency) {
   if (is_stopped_) {
     completion(ENOTCONN);
     return;
@@ -36,7 +37,13 @@ void FileProbes::submit_task(ProbePool::Task task, HelperThread::Completion comp
         if (remaining_completion) {
           remaining_completion(error);
         }
-      });
+      },
+      static_cast<std::size_t>(dependency));
+}
+
+void FileProbes::lock_inode(InodeId inode_id, HelperThread::Completion completion) {
+  submit_task([inode_id](InodeProbe& probe) { return probe.request_attribute_change(inode_id); },
+              std::move(completion), Dependency::kRepair);
 }
 
 void FileProbes::drop_pages(InodeId inode_id, HelperThread::Completion completion) {

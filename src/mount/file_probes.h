@@ -17,11 +17,19 @@ namespace ramvol {
 
 class FileProbes {
  public:
+  static constexpr std::size_t kReservedThreadCount = 4;
+
+  // What a task can wait for. Each of these can in turn wait for a task of an earlier kind.
+  enum class Dependency : std::uint8_t { kNothing, kPages, kRepair };
+
   FileProbes(EventLoop& loop, ProbePool& probes);
 
   // Like ProbePool::submit_task(). The task does not run if `completion` gets ENOTCONN after
   // stop(), or EINTR because the kernel had evicted the private directory and its lookup blocks.
-  void submit_task(ProbePool::Task task, HelperThread::Completion completion);
+  void submit_task(ProbePool::Task task, HelperThread::Completion completion,
+                   Dependency dependency = Dependency::kPages);
+  // See InodeProbe::request_attribute_change().
+  void lock_inode(InodeId inode_id, HelperThread::Completion completion);
   // The kernel must hold the inode's lock until `completion`, so that no write() fills a page.
   void drop_pages(InodeId inode_id, HelperThread::Completion completion);
 

@@ -132,7 +132,9 @@ fuse_file_info FuseRequest::open_file(int open_flags) const {
   fuse_file_info file_info{};
   file_info.direct_io = !is_writer;
   file_info.keep_cache = is_writer;
-  file_info.noflush = (open_flags & O_ACCMODE) == O_RDONLY && (open_flags & O_CREAT) == 0;
+  // Before Linux 6.16, a flush takes the inode's lock, whose holder waits for the probe.
+  file_info.noflush = ((open_flags & O_ACCMODE) == O_RDONLY && (open_flags & O_CREAT) == 0) ||
+                      get_mount().probes->find_probe(get_thread_id()) != nullptr;
   return file_info;
 }
 

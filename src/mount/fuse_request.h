@@ -15,6 +15,7 @@
 #include "mount/confirmation_tracker.h"
 #include "mount/dirty_page_guard.h"
 #include "mount/file_clock.h"
+#include "mount/file_extender.h"
 #include "mount/fuse_session.h"
 #include "mount/hole_puncher.h"
 #include "mount/inode_lock_barrier.h"
@@ -73,6 +74,7 @@ struct MountState {
   // Only on a writer.
   std::unique_ptr<FileProbes> file_probes;
   std::unique_ptr<HolePuncher> hole_puncher;
+  std::unique_ptr<FileExtender> file_extender;
   std::unique_ptr<SizeLimiter> size_limiter;
   std::unique_ptr<RefusedWrites> refused_writes;
   std::unique_ptr<KilledWrites> killed_writes;

@@ -53,6 +53,15 @@ void close_without_unmount(int descriptor) {
   }
 }
 
+int send_store(int descriptor, fuse_ino_t inode_id, std::uint64_t offset, const iovec& data) {
+  fuse_notify_store_out body{
+      .nodeid = inode_id, .offset = offset, .size = static_cast<std::uint32_t>(data.iov_len)};
+  fuse_out_header header{.error = FUSE_NOTIFY_STORE};
+  header.len = sizeof(header) + sizeof(body) + body.size;
+  const std::array<iovec, 3> parts = {{{&header, sizeof(header)}, {&body, sizeof(body)}, data}};
+  return writev(descriptor, parts.data(), parts.size()) < 0 ? errno : 0;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<FuseSession>> FuseSession::mount(const Options& options,
@@ -162,30 +171,28 @@ void FuseSession::store_pages(fuse_ino_t inode_id, Bytes contents) {
   fuse_lowlevel_notify_store(session_, inode_id, /*offset=*/0, &buffers, FUSE_BUF_NO_SPLICE);
 }
 
-bool FuseSession::retrieve_byte(fuse_ino_t inode_id, std::uint64_t offset,
-                                RetrievalCallback& callback) {
-  return fuse_lowlevel_notify_retrieve(session_, inode_id, /*size=*/1, static_cast<off_t>(offset),
-                                       &callback) == 0;
+bool FuseSession::retrieve_bytes(const Extent& range, RetrievalCallback& callback) {
+  return fuse_lowlevel_notify_retrieve(session_, range.stream_id, range.length,
+                                       static_cast<off_t>(range.offset), &callback) == 0;
 }
 
 // The callback may destroy its original.
 void FuseSession::handle_retrieved_byte(fuse_req_t handle, void* cookie, fuse_ino_t /*inode_id*/,
                                         off_t /*offset*/, fuse_bufvec* data) {
   const RetrievalCallback callback = *static_cast<RetrievalCallback*>(cookie);
-  const bool has_byte = fuse_buf_size(data) > 0;
+  const Bytes bytes(static_cast<const std::byte*>(data->buf[0].mem), data->buf[0].size);
   fuse_reply_none(handle);
-  callback(has_byte);
+  callback(bytes);
 }
 
 int FuseSession::store_bytes(fuse_ino_t inode_id, std::uint64_t offset, Bytes data) const {
-  fuse_notify_store_out body{
-      .nodeid = inode_id, .offset = offset, .size = static_cast<std::uint32_t>(data.size())};
-  fuse_out_header header{.error = FUSE_NOTIFY_STORE};
-  header.len = sizeof(header) + sizeof(body) + body.size;
-  const std::array<iovec, 3> parts = {{{&header, sizeof(header)},
-                                       {&body, sizeof(body)},
-                                       {const_cast<std::byte*>(data.data()), data.size()}}};
-  return writev(get_descriptor(), parts.data(), parts.size()) < 0 ? errno : 0;
+  return send_store(get_descriptor(), inode_id, offset,
+                    {const_cast<std::byte*>(data.data()), data.size()});
+}
+
+// The kernel ignores the size of an empty store. This one fails to copy its byte.
+void FuseSession::raise_size(fuse_ino_t inode_id, std::uint64_t size) const {
+  send_store(get_descriptor(), inode_id, size - 1, {nullptr, 1});
 }
 
 // libfuse would call write_reply(), which is only for the serving thread.

@@ -13,6 +13,7 @@
 
 #include "base/bytes.h"
 #include "mount/caller_affinity.h"
+#include "mount/kernel_version.h"
 #include "mount/mount_point.h"
 #include "mount/withdrawal_counter.h"
 #include "ramvol/error.h"
@@ -78,11 +79,12 @@ class FuseSession {
   // Copies the whole contents of a file into the kernel's page cache. Waits for the pages' locks.
   void store_pages(fuse_ino_t inode_id, Bytes contents);
 
-  // Asks for one byte of the page cache. There is none beyond the kernel's size, or in a page that
-  // is not up to date. Does not wait. Returns false if `callback` will not be called; otherwise it
-  // must exist until then.
-  using RetrievalCallback = std::function<void(bool has_byte)>;
-  bool retrieve_byte(fuse_ino_t inode_id, std::uint64_t offset, RetrievalCallback& callback);
+  // Linux 6.1 also returns a page that is not up to date, whose contents are undefined.
+  static bool retrieves_only_current_pages() { return get_kernel_version() >= KernelVersion{7, 3}; }
+  // Asks for bytes of the page cache. They end at the kernel's size, or before an absent page. Does
+  // not wait. Returns false if `callback` will not be called; otherwise it must exist until then.
+  using RetrievalCallback = std::function<void(Bytes data)>;
+  bool retrieve_bytes(const Extent& range, RetrievalCallback& callback);
   // The operation `retrieve_reply`.
   static void handle_retrieved_byte(fuse_req_t handle, void* cookie, fuse_ino_t inode_id,
                                     off_t offset, fuse_bufvec* data);
@@ -90,6 +92,9 @@ class FuseSession {
   // Raises the kernel's size to the end of `data`, copies that into the page cache, and returns 0
   // or an errno value. Waits for the pages' locks, so it is for another thread.
   [[nodiscard]] int store_bytes(fuse_ino_t inode_id, std::uint64_t offset, Bytes data) const;
+
+  // Only raises the size, and waits for the lock of the last page after that.
+  void raise_size(fuse_ino_t inode_id, std::uint64_t size) const;
 
   // Writes back and drops the pages that `range` touches, and returns 0 or an errno value. Waits
   // for their locks and write-backs, so it is for another thread.

@@ -1,10 +1,14 @@
 #include "mount/helper_thread.h"
 
+#include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <climits>
+#include <cstring>
 #include <system_error>
 
 #include "base/check.h"
@@ -29,7 +33,29 @@ int unshare_descriptors(const std::vector<int>& kept_descriptors) {
   return 0;
 }
 
+// Returns the descriptor that the message has after the call.
+int transfer_descriptor(long call_number, int socket, int descriptor) {
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> buffer{};
+  msghdr message{.msg_control = buffer.data(), .msg_controllen = buffer.size()};
+  cmsghdr* control = CMSG_FIRSTHDR(&message);
+  control->cmsg_len = CMSG_LEN(sizeof(int));
+  control->cmsg_level = SOL_SOCKET;
+  control->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(control), &descriptor, sizeof(int));
+  syscall(call_number, socket, &message, 0);
+  std::memcpy(&descriptor, CMSG_DATA(control), sizeof(int));
+  return descriptor;
+}
+
 }  // namespace
+
+void ThreadDescriptor::send_copy(int socket, int descriptor) {
+  transfer_descriptor(SYS_sendmsg, socket, descriptor);
+}
+
+int ThreadDescriptor::receive_copy(int socket) {
+  return transfer_descriptor(SYS_recvmsg, socket, /*descriptor=*/-1);
+}
 
 FileResult<ThreadDescriptor> ThreadDescriptor::adopt(long result) {
   if (result < 0) {

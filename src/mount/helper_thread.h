@@ -27,6 +27,10 @@ class ThreadDescriptor {
  public:
   // `result` is that of a system call. If it is negative, this returns errno.
   static FileResult<ThreadDescriptor> adopt(long result);
+  // Pass a descriptor to another table, through a socket that does not block. The second returns -1
+  // if the first has failed.
+  static void send_copy(int socket, int descriptor);
+  static int receive_copy(int socket);
 
   ThreadDescriptor(ThreadDescriptor&& other) noexcept : number_(other.release()) {}
   ThreadDescriptor& operator=(ThreadDescriptor&& other) noexcept {

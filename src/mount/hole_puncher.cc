@@ -1,10 +1,28 @@
 #include "mount/hole_puncher.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <utility>
 
+#include "mount/page_residency.h"
+
 namespace ramvol {
+namespace {
+
+// An edge that has only zeros may lack the space for a write-back.
+int zero_hole_edges(InodeProbe& probe, const std::vector<Extent>& edges) {
+  int error = probe.check_write_lease(edges.front().stream_id);
+  for (const Extent& edge : edges) {
+    std::vector<std::byte> data(edge.length);
+    error = error != 0 ? error : probe.read_pages(edge.stream_id, edge.offset, data);
+    error = error != 0 || is_all_zero(data) ? error : probe.zero_cached_bytes(edge);
+  }
+  return error;
+}
+
+}  // namespace
 
 void HolePuncher::punch_hole(const Caller& caller, InodeId inode_id, std::uint64_t offset,
                              std::uint64_t length, FileCallback<FileStatus> callback) {
@@ -12,8 +30,16 @@ void HolePuncher::punch_hole(const Caller& caller, InodeId inode_id, std::uint64
     callback(tl::unexpected(EFBIG));
     return;
   }
-  holes_[inode_id] = {
-      .caller = caller, .offset = offset, .end = offset + length, .callback = std::move(callback)};
+  const bool is_mapped = kernel_inodes_.get_inode(inode_id).is_mapped();
+  holes_[inode_id] = {.caller = caller,
+                      .offset = offset,
+                      .end = offset + length,
+                      .callback = std::move(callback),
+                      .keeps_pages = is_mapped};
+  is_mapped ? commit_hole(inode_id) : drop_pages(inode_id);
+}
+
+void HolePuncher::drop_pages(InodeId inode_id) {
   probes_.drop_pages(inode_id, [this, inode_id](int error) {
     holes_.at(inode_id).probe_error = error;
     complete_if_ready(inode_id);
@@ -26,12 +52,56 @@ void HolePuncher::commit_hole(InodeId inode_id) {
     return;
   }
   Hole& hole = entry->second;
-  file_system_.allocate_range(hole.caller, inode_id, hole.offset, hole.end - hole.offset,
-                              AllocateMode::kPunchHole,
-                              [this, inode_id, &hole](const FileResult<FileStatus>& result) {
-                                hole.result = result;
-                                complete_if_ready(inode_id);
-                              });
+  file_system_.allocate_range(
+      hole.caller, inode_id, hole.offset, hole.end - hole.offset, AllocateMode::kPunchHole,
+      [this, inode_id, &hole](const FileResult<FileStatus>& result) {
+        hole.result = result;
+        hole.keeps_pages ? zero_cached_pages(inode_id) : complete_if_ready(inode_id);
+      });
+}
+
+void HolePuncher::zero_cached_pages(InodeId inode_id) {
+  Hole& hole = holes_.at(inode_id);
+  std::vector<Extent> edges;
+  if (const FileResult<FileStatus> status = hole.result.value()) {
+    const std::uint64_t page_bytes = getpagesize();
+    const std::uint64_t inner_offset =
+        std::min(divide_rounding_up(hole.offset, page_bytes) * page_bytes, hole.end);
+    const std::uint64_t inner_end = std::max(hole.end / page_bytes * page_bytes, inner_offset);
+    if (inner_offset < inner_end) {
+      get_punched_pages(inode_id).add_range({inner_offset / kPageSize, inner_end / kPageSize});
+    }
+    for (const auto& [offset, end] :
+         {std::pair(hole.offset, inner_offset), {inner_end, hole.end}}) {
+      if (offset < std::min(end, status->size) &&
+          kernel_inodes_.get_inode(inode_id).filled_pages.contains(offset / kPageSize)) {
+        edges.push_back({inode_id, offset, std::min(end, status->size) - offset});
+      }
+    }
+  }
+  const auto complete = [this, inode_id, &hole](int error) {
+    if (error == 0) {
+      hole.probe_error = 0;
+      complete_if_ready(inode_id);
+    } else {
+      drop_pages(inode_id);
+    }
+  };
+  if (edges.empty()) {
+    complete(0);
+  } else {
+    probes_.submit_task([edges](InodeProbe& probe) { return zero_hole_edges(probe, edges); },
+                        complete);
+  }
+}
+
+PageSet& HolePuncher::get_punched_pages(InodeId inode_id) {
+  KernelInode& inode = kernel_inodes_.get_inode(inode_id);
+  if (const std::uint64_t count = session_.get_withdrawal_count();
+      std::exchange(inode.punch_withdrawal_count, count) != count) {
+    inode.punched_pages = {};
+  }
+  return inode.punched_pages;
 }
 
 void HolePuncher::complete_if_ready(InodeId inode_id) {
@@ -44,17 +114,26 @@ void HolePuncher::complete_if_ready(InodeId inode_id) {
 }
 
 Bytes HolePuncher::apply_hole(InodeId inode_id, std::uint64_t offset, Bytes data) {
-  const auto entry = holes_.find(inode_id);
-  if (entry == holes_.end() || !entry->second.is_committed ||
-      (entry->second.result && !*entry->second.result)) {
-    return data;
-  }
   const std::uint64_t data_end = offset + data.size();
-  const std::uint64_t first = std::clamp(entry->second.offset, offset, data_end);
-  const std::uint64_t end = std::clamp(entry->second.end, offset, data_end);
-  buffer_.assign(data.begin(), data.end());
-  std::ranges::fill(std::span(buffer_).subspan(first - offset, end - first), std::byte{0});
-  return buffer_;
+  buffer_.clear();
+  const auto zero_range = [&](std::uint64_t first, std::uint64_t end) {
+    if (buffer_.empty()) {
+      buffer_.assign(data.begin(), data.end());
+    }
+    first = std::clamp(first, offset, data_end);
+    end = std::clamp(end, offset, data_end);
+    std::ranges::fill(std::span(buffer_).subspan(first - offset, end - first), std::byte{0});
+  };
+  if (const auto entry = holes_.find(inode_id); entry != holes_.end() &&
+                                                entry->second.is_committed &&
+                                                (!entry->second.result || *entry->second.result)) {
+    zero_range(entry->second.offset, entry->second.end);
+  }
+  get_punched_pages(inode_id).visit_ranges(
+      get_touched_pages(offset, data.size()), [&](const StoredRange& pages) {
+        zero_range(pages.first * kPageSize, pages.end * kPageSize);
+      });
+  return buffer_.empty() ? data : buffer_;
 }
 
 }  // namespace ramvol

@@ -1,9 +1,11 @@
 // Punches holes into files that may be mapped.
 //
 // The kernel zeroes its pages only after the reply to FUSE_FALLOCATE, so a store to other bytes of
-// a page could still send the old bytes back. The reply therefore waits until those pages are
-// dropped, and until then their write-backs are zeroed in the hole. A call whose probe does not get
-// the file changes nothing and fails.
+// a page could still send the old bytes back. Until then, write-backs are zeroed in the hole.
+//
+// The pages of a file that is not mapped are dropped before the reply. In any other, that would
+// lose what a direct read is putting into them. So a probe zeroes the two edges of the hole
+// instead, and the write-backs of a whole page are zeroed until the kernel fills it again.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -12,13 +14,19 @@
 
 #include "fs/file_system.h"
 #include "mount/file_probes.h"
+#include "mount/fuse_session.h"
+#include "mount/kernel_inodes.h"
 
 namespace ramvol {
 
 class HolePuncher {
  public:
-  HolePuncher(FileSystem& file_system, FileProbes& probes)
-      : file_system_(file_system), probes_(probes) {}
+  HolePuncher(const FuseSession& session, FileSystem& file_system, KernelInodes& kernel_inodes,
+              FileProbes& probes)
+      : session_(session),
+        file_system_(file_system),
+        kernel_inodes_(kernel_inodes),
+        probes_(probes) {}
 
   // The kernel holds the inode's lock until `callback`, so it sends no write() and no other hole.
   void punch_hole(const Caller& caller, InodeId inode_id, std::uint64_t offset,
@@ -36,14 +44,20 @@ class HolePuncher {
     std::uint64_t offset = 0;
     std::uint64_t end = 0;
     FileCallback<FileStatus> callback;
+    bool keeps_pages = false;
     bool is_committed = false;
     std::optional<FileResult<FileStatus>> result;
     std::optional<int> probe_error;
   };
 
+  void drop_pages(InodeId inode_id);
+  void zero_cached_pages(InodeId inode_id);
   void complete_if_ready(InodeId inode_id);
+  PageSet& get_punched_pages(InodeId inode_id);
 
+  const FuseSession& session_;
   FileSystem& file_system_;
+  KernelInodes& kernel_inodes_;
   FileProbes& probes_;
   absl::node_hash_map<InodeId, Hole> holes_;
   std::vector<std::byte> buffer_;

@@ -179,9 +179,8 @@ void InodeLockBarrier::submit_probe(InodeId inode_id) {
   if (!probed_ids_.insert(inode_id).second) {
     return;
   }
-  mount_.file_probes->submit_task(
-      [inode_id](InodeProbe& probe) { return probe.request_attribute_change(inode_id); },
-      [this, inode_id, last_id = held_changes_.back().request_id](int /*error*/) {
+  mount_.file_probes->lock_inode(
+      inode_id, [this, inode_id, last_id = held_changes_.back().request_id](int /*error*/) {
         probed_ids_.erase(inode_id);
         for (Change& change : held_changes_) {
           if (change.request_id <= last_id) {

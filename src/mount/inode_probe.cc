@@ -88,16 +88,22 @@ int apply_status(int descriptor, const FileStatus& expected) {
 
 }  // namespace
 
+// The end of the helper thread closes these. Their numbers mean other files to the present thread.
+InodeProbe::~InodeProbe() {
+  if (handle_ && *handle_) {
+    (*handle_)->release();
+  }
+  if (kept_directory_) {
+    kept_directory_->release();
+  }
+}
+
 int InodeProbe::run_task(const std::function<int(InodeProbe&)>& task) {
-  if (!handle_error_) {
-    FileResult<ThreadDescriptor> handle = access_.create_handle(handle_);
-    handle_error_ = handle ? 0 : handle.error();
-    handle_ = handle ? handle->release() : -1;
+  if (!handle_) {
+    handle_ = access_.create_handle(ThreadDescriptor::receive_copy(socket_));
   }
-  if (*handle_error_ != 0) {
-    return *handle_error_;
-  }
-  const FileResult<ThreadDescriptor> root = access_.open_root(handle_);
+  const FileResult<ThreadDescriptor> root = handle_->and_then(
+      [this](const ThreadDescriptor& handle) { return access_.open_root(handle.get()); });
   if (!root) {
     return root.error();
   }
@@ -110,11 +116,18 @@ int InodeProbe::run_task(const std::function<int(InodeProbe&)>& task) {
   return error;
 }
 
+int InodeProbe::close_descriptors() {
+  keeps_private_directory_ = false;
+  kept_directory_.reset();
+  handle_.reset();
+  return 0;
+}
+
 FileStatus InodeProbe::adjust_status(FileStatus status) const {
   if (S_ISDIR(status.mode)) {
     status.mode |= granted_permissions_;
   } else if (const std::int64_t seconds = modification_seconds_; seconds != 0) {
-    status.modification_time.seconds = seconds;
+    status.modification_time = {seconds, 0};
     status.size += extra_bytes_;
   }
   return status;
@@ -177,7 +190,7 @@ int InodeProbe::open_private_directory() {
 int InodeProbe::keep_private_directory() {
   const int error = open_private_directory();
   if (error == 0 && !keeps_private_directory_.exchange(true)) {
-    std::exchange(private_directory_, std::nullopt)->release();
+    kept_directory_ = std::exchange(private_directory_, std::nullopt);
   }
   return error;
 }
@@ -224,10 +237,13 @@ int InodeProbe::check_write_lease(InodeId inode_id) {
 }
 
 int InodeProbe::write_back_file(InodeId inode_id) {
-  return use_open_file(inode_id, [](int descriptor) {
+  const auto write_back = [](int descriptor) {
     const int error = write_dirty_pages(descriptor, /*offset=*/0, kMaxFileBytes);
     return error == 0 ? refresh_status(descriptor) : error;
-  });
+  };
+  return check_write_lease(inode_id) == 0 && use_open_file(inode_id, write_back) == 0
+             ? 0
+             : write_back_pages();
 }
 
 int InodeProbe::write_back_range(const Extent& range, std::atomic<pid_t>& thread_id) {
@@ -300,7 +316,8 @@ int InodeProbe::request_attribute_change(InodeId inode_id) {
 
 int InodeProbe::check_cached_page(InodeId inode_id, std::uint64_t offset) {
   PageSet pages;
-  const int error = list_cached_pages({inode_id, offset, 1}, pages);
+  int error = check_write_lease(inode_id);
+  error = error != 0 ? error : list_cached_pages({inode_id, offset, 1}, pages);
   return error == 0 && pages.get_page_count() == 0 ? ENODATA : error;
 }
 
@@ -321,6 +338,11 @@ int InodeProbe::read_pages(InodeId inode_id, std::uint64_t offset, MutableBytes 
     const long length = syscall(SYS_pread64, descriptor, output.data(), output.size(), offset);
     return length == std::ssize(output) ? 0 : EIO;
   });
+}
+
+int InodeProbe::zero_cached_bytes(const Extent& range) {
+  const FileResult<ThreadDescriptor> file = open_writer_inode(range.stream_id, O_RDWR | O_NONBLOCK);
+  return file ? zero_mapped_bytes(file->get(), range.offset, range.length) : file.error();
 }
 
 int InodeProbe::evict_pages(const Extent& range) {

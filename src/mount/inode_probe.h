@@ -41,23 +41,27 @@ inline constexpr InodeId kPrivateSubdirectoryId = 3;
 
 class InodeProbe {
  public:
-  // `descriptor` is the helper thread's copy of MountAccess::get_descriptor().
-  InodeProbe(const MountAccess& access, int descriptor) : access_(access), handle_(descriptor) {}
+  // `socket` receives MountAccess::get_descriptor() before the first task, and again after
+  // close_descriptors().
+  InodeProbe(const MountAccess& access, int socket) : access_(access), socket_(socket) {}
+  ~InodeProbe();
 
-  // The following methods are for the helper thread, and the others of them only for a task of the
-  // first. They return 0 or an errno value: ENOTCONN if the mount cannot be reached, and ESTALE if
+  // The following methods are for the helper thread, and all but the first two only for a task.
+  // They return 0 or an errno value: ENOTCONN if the mount cannot be reached, and ESTALE if
   // another thread interfered.
   int run_task(const std::function<int(InodeProbe&)>& task);
+  int close_descriptors();
 
   // For a writer. The first keeps the directory until the end of the task, and the second until
-  // the end of the thread. The others call the first.
+  // close_descriptors(). The others call the first.
   int open_private_directory();
   int keep_private_directory();
   // Queues a FUSE_RELEASEDIR of the private subdirectory behind all background requests.
   int send_background_request();
   // Returns once the mount has received a FUSE_WRITE for each page that was dirty.
   int write_back_pages();
-  // The same for one file, without the lock of the superblock, which a new probe thread needs.
+  // The same for one file. Unless that cannot be opened, it takes no lock of the superblock, which
+  // a new probe thread needs.
   int write_back_file(InodeId inode_id);
   // Like drop_pages(), with as many attempts as it takes. The mount has then received every
   // write-back of the dropped pages.
@@ -76,6 +80,8 @@ class InodeProbe {
   int check_write_lease(InodeId inode_id);
   // Fills `output` through the page cache.
   int read_pages(InodeId inode_id, std::uint64_t offset, MutableBytes output);
+  // See zero_mapped_bytes(). The mount has then received every earlier write-back of the page.
+  int zero_cached_bytes(const Extent& range);
   // Removes the pages that are not mapped, dirty or pinned.
   int evict_pages(const Extent& range);
   // `thread_id` is that of this thread for the duration of the write-back, and then 0.
@@ -127,8 +133,9 @@ class InodeProbe {
   int visit_directories(const DirectoryPlan& plan, const DirectoryAction& action);
 
   const MountAccess& access_;
-  int handle_;  // Is closed when the thread ends.
-  std::optional<int> handle_error_;
+  int socket_;
+  std::optional<FileResult<ThreadDescriptor>> handle_;
+  std::optional<ThreadDescriptor> kept_directory_;
   int root_ = -1;  // During a task.
   std::atomic<InodeId> lookup_target_ = 0;
   std::atomic<bool> needs_restart_ = false;

@@ -7,13 +7,15 @@
 namespace ramvol {
 
 void KernelInodes::add_reference(const FileStatus& status) {
-  const KernelInode new_inode{.modification_time = status.modification_time};
+  const KernelInode new_inode{.is_directory = S_ISDIR(status.mode),
+                              .modification_time = status.modification_time};
   ++inodes_.try_emplace(status.inode_id, new_inode).first->second.reference_count;
 }
 
 void KernelInodes::remove_references(InodeId inode_id, std::uint64_t count) {
   KernelInode& inode = inodes_[inode_id];
   inode.reference_count -= std::min(count, inode.reference_count);
+  inode.may_have_old_attributes |= !inode.is_directory && inode.open_count == 0;
   erase_if_unused(inode_id, inode);
 }
 

@@ -28,27 +28,45 @@ struct KernelInode {
     extended_size = thread_id != 0 && thread_id == extending_thread_id ? 0 : extended_size;
   }
 
-  void add_filled_pages(const Extent& range) {
-    if (range.offset < kMaxFileBytes) {
-      filled_pages.add_range(get_touched_pages(range.offset, range.length));
+  // The kernel is replacing the contents of these whole pages.
+  void add_filled_pages(const PageRange& pages) {
+    if (pages.first < pages.end && pages.first < count_pages(kMaxFileBytes)) {
+      filled_pages.add_range(pages);
+      punched_pages.remove_range(pages);
+    }
+    if (pages.first <= stale_tail_offset / kPageSize && stale_tail_offset / kPageSize < pages.end) {
+      stale_tail.clear();
     }
   }
 
+  bool is_directory = false;
   std::uint64_t reference_count = 0;
   std::uint32_t open_count = 0;
   std::uint32_t writable_count = 0;    // Open files with O_WRONLY or O_RDWR.
   std::uint32_t read_write_count = 0;  // Open files with O_RDWR.
   // The thread that created it, until the permission check of that same open().
   pid_t creating_thread_id = 0;
-  // Of the first reply, or of the last one to FUSE_SETATTR.
+  // Of the first reply, or of the last one to FUSE_SETATTR or to a probe that drops the pages.
   Timestamp modification_time;
   // The kernel may have another modification time than that, or the volume has.
   bool is_modified = false;
+  // The kernel has evicted it while a reply to FUSE_LOOKUP was on its way. That reply creates it
+  // again, with attributes that can be older than the last change.
+  bool may_have_old_attributes = false;
   // The receiver of the last reply to FUSE_SETATTR, unless the time has changed since.
   pid_t applying_thread_id = 0;
   // It has read the file since the last change of the data. Only an estimate.
   bool has_pages = false;
   PageSet filled_pages;  // The kernel may have evicted them since.
+  // For a PageReconciler: the pages whose write-backs may have saved a part of a killed write.
+  PageSet written_back_pages;
+  // For a HolePuncher: the pages whose cached contents can only be from before their hole, unless a
+  // write() has been withdrawn since the count had this value.
+  PageSet punched_pages;
+  std::uint64_t punch_withdrawal_count = 0;
+  // For a FileExtender: the bytes beyond the previous end in a page that the kernel is dropping.
+  std::uint64_t stale_tail_offset = 0;
+  std::vector<std::byte> stale_tail;
   // The size that the last extension asked for, or 0 once that call is known to have returned.
   std::uint64_t extended_size = 0;
   std::uint32_t extension_count = 0;

@@ -15,8 +15,19 @@ constexpr Duration kInodeLockTimeout = 200ms;
 
 bool KilledWrites::needs_repair(InodeId inode_id) const {
   const KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
-  return inode.reverted_withdrawal_count &&
-         *inode.reverted_withdrawal_count < mount_.session->get_withdrawal_count();
+  return inode.may_have_old_attributes ||
+         (inode.reverted_withdrawal_count &&
+          *inode.reverted_withdrawal_count < mount_.session->get_withdrawal_count());
+}
+
+// The kernel applies the replies for any other inode, and never evicts an open one.
+bool KilledWrites::needs_new_attributes(InodeId inode_id) {
+  if (const KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
+      !inode.is_modified || inode.open_count > 0) {
+    return false;
+  }
+  mount_.session->handle_queued_forgets();
+  return mount_.kernel_inodes.get_inode(inode_id).may_have_old_attributes;
 }
 
 void KilledWrites::repair_file(InodeId inode_id, Handler handler) {
@@ -40,12 +51,10 @@ void KilledWrites::add_lock_waiter(InodeId inode_id, LockWaiter waiter) {
   const auto [entry, is_first] = lock_waiters_.try_emplace(inode_id);
   entry->second.push_back(std::move(waiter));
   if (is_first) {
-    mount_.file_probes->submit_task(
-        [inode_id](InodeProbe& probe) { return probe.request_attribute_change(inode_id); },
-        [=, this](int error) {
-          // A user other than root cannot lock another user's set-id file.
-          error == EPERM ? repair_locked_file(inode_id, complete) : complete();
-        });
+    mount_.file_probes->lock_inode(inode_id, [=, this](int error) {
+      // A user other than root cannot lock another user's set-id file.
+      error == EPERM ? repair_locked_file(inode_id, complete) : complete();
+    });
   }
 }
 
@@ -69,8 +78,9 @@ void KilledWrites::repair_locked_file(InodeId inode_id, Handler handler) {
   }
   const auto complete = [this, inode_id,
                          count = mount_.session->get_withdrawal_count()](int error) {
-    if (KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
-        error == 0 && inode.reverted_withdrawal_count) {
+    KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
+    inode.may_have_old_attributes &= error != 0;
+    if (error == 0 && inode.reverted_withdrawal_count) {
       inode.reverted_withdrawal_count = count;
     }
     const auto repair = repairs_.extract(inode_id);

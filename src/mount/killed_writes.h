@@ -26,6 +26,8 @@ class KilledWrites {
   KilledWrites(EventLoop& loop, MountState& mount) : loop_(loop), mount_(mount) {}
 
   [[nodiscard]] bool needs_repair(InodeId inode_id) const;
+  // See KernelInode::may_have_old_attributes. A repair also replaces those.
+  bool needs_new_attributes(InodeId inode_id);
 
   // These call `handler` after the repair, if one is needed. After a failure the next call tries
   // again. The sender of the withheld request holds the inode's lock never for the first, possibly

@@ -138,27 +138,48 @@ Result<void> Mount::start() {
     }
   }
   if (state_.file_system->is_writer()) {
-    state_.file_probes = std::make_unique<FileProbes>(loop_, *state_.probes);
-    state_.hole_puncher = std::make_unique<HolePuncher>(*state_.file_system, *state_.file_probes);
-    state_.size_limiter = std::make_unique<SizeLimiter>(state_.kernel_inodes, *state_.file_probes);
-    state_.refused_writes =
-        std::make_unique<RefusedWrites>(loop_, *state_.session, *state_.file_probes);
-    state_.killed_writes = std::make_unique<KilledWrites>(loop_, state_);
-    state_.dirty_page_guard = std::make_unique<DirtyPageGuard>(loop_, *state_.file_probes);
-    if (AppendGuard::is_kernel_affected()) {
-      state_.append_guard = std::make_unique<AppendGuard>(
-          loop_, *state_.session, *state_.file_system, state_.kernel_inodes, *state_.file_probes);
-    }
-    state_.write_back_barrier = std::make_unique<WriteBackBarrier>(
-        *state_.session, state_.kernel_inodes, *state_.file_probes);
-    state_.session->set_request_filter(*state_.write_back_barrier);
-    if (InodeLockBarrier::is_kernel_affected()) {
-      state_.inode_lock_barrier = std::make_unique<InodeLockBarrier>(loop_, state_);
-      state_.session->set_request_filter(*state_.inode_lock_barrier);
-    }
+    RAMVOL_RETURN_IF_ERROR(create_writer_components());
   }
   loop_.add_poller(*this);
   is_serving_ = true;
+  return {};
+}
+
+// The threads start now, because the job may later reach the limit on processes that they share.
+Result<void> Mount::create_writer_components() {
+  std::vector<std::unique_ptr<HelperThread>> threads(AppendGuard::is_kernel_affected() ? 3 : 2);
+  FileResult<void> result = state_.probes->reserve_threads(FileProbes::kReservedThreadCount);
+  for (std::unique_ptr<HelperThread>& thread : threads) {
+    result = result.and_then([&] {
+      return HelperThread::start(loop_, {state_.session->get_descriptor()})
+          .map([&](std::unique_ptr<HelperThread>&& started) { thread = std::move(started); });
+    });
+  }
+  if (!result) {
+    errno = result.error();
+    return make_system_error("start the helper threads of directory=" + state_.options.directory);
+  }
+  state_.file_probes = std::make_unique<FileProbes>(loop_, *state_.probes);
+  state_.hole_puncher = std::make_unique<HolePuncher>(*state_.session, *state_.file_system,
+                                                      state_.kernel_inodes, *state_.file_probes);
+  state_.file_extender = std::make_unique<FileExtender>(loop_, state_, std::move(threads[0]));
+  state_.size_limiter = std::make_unique<SizeLimiter>(state_.kernel_inodes, *state_.file_probes);
+  state_.refused_writes = std::make_unique<RefusedWrites>(
+      loop_, *state_.session, *state_.file_probes, std::move(threads[1]));
+  state_.killed_writes = std::make_unique<KilledWrites>(loop_, state_);
+  state_.dirty_page_guard = std::make_unique<DirtyPageGuard>(loop_, *state_.file_probes);
+  if (AppendGuard::is_kernel_affected()) {
+    state_.append_guard = std::make_unique<AppendGuard>(loop_, *state_.session, *state_.file_system,
+                                                        state_.kernel_inodes, *state_.file_probes,
+                                                        std::move(threads[2]));
+  }
+  state_.write_back_barrier = std::make_unique<WriteBackBarrier>(
+      *state_.session, state_.kernel_inodes, *state_.file_probes);
+  state_.session->set_request_filter(*state_.write_back_barrier);
+  if (InodeLockBarrier::is_kernel_affected()) {
+    state_.inode_lock_barrier = std::make_unique<InodeLockBarrier>(loop_, state_);
+    state_.session->set_request_filter(*state_.inode_lock_barrier);
+  }
   return {};
 }
 
@@ -196,6 +217,7 @@ Time Mount::poll() {
       {state_.probes ? state_.probes->poll() : kNever,
        state_.killed_writes ? state_.killed_writes->poll() : kNever,
        state_.dirty_page_guard ? state_.dirty_page_guard->poll() : kNever,
+       state_.file_extender ? state_.file_extender->poll() : kNever,
        state_.file_probes ? state_.file_probes->poll() : kNever,
        state_.inode_lock_barrier ? state_.inode_lock_barrier->poll() : kNever,
        state_.write_back_barrier ? state_.write_back_barrier->poll() : kNever,
@@ -258,7 +280,8 @@ Result<void> Mount::unmount_directory() {
     loop_.run_once(1ms);
   }
   const Result<void> mapping_result = save_mapped_stores();
-  while (state_.inode_lock_barrier && !state_.inode_lock_barrier->stop()) {
+  while ((state_.inode_lock_barrier && !state_.inode_lock_barrier->stop()) ||
+         (state_.file_extender && !state_.file_extender->stop())) {
     loop_.run_once(1ms);
   }
   state_.refuses_reads = true;
@@ -325,6 +348,7 @@ void Mount::release_resources() {
   }
   state_.inode_updater.reset();
   state_.append_guard.reset();
+  state_.file_extender.reset();
   state_.refused_writes.reset();
   state_.probes.reset();
   state_.session.reset();

@@ -47,6 +47,7 @@ class Mount : private Poller {
 
  private:
   Time poll() override;
+  Result<void> create_writer_components();
   void handle_request();
   void poll_memory_reserve();
   void report_errors();

@@ -27,7 +27,7 @@ class MountAccess {
   // Returns when to call again.
   Time poll();
 
-  // Returns what HelperThread::start() must copy, or -1 if the mount cannot be reached any more.
+  // Returns what a helper thread needs a copy of, or -1 if the mount cannot be reached any more.
   [[nodiscard]] int get_descriptor() const;
 
   [[nodiscard]] bool has_detached_mount() const { return entry_name_.empty(); }

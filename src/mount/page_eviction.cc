@@ -22,14 +22,16 @@ void evict_open_files(MountState& mount) {
   if (inode_ids.empty()) {
     return;
   }
-  mount.probes->submit_required_task([inode_ids](InodeProbe& probe) mutable {
-    const auto expire_file = [&](InodeId id) { return probe.expire_writer_file(id) != EAGAIN; };
-    for (std::erase_if(inode_ids, expire_file); !inode_ids.empty();
-         std::erase_if(inode_ids, expire_file)) {
-      std::this_thread::sleep_for(kEvictionRetryInterval);
-    }
-    return 0;
-  });
+  mount.probes->submit_task(
+      [inode_ids](InodeProbe& probe) mutable {
+        const auto expire_file = [&](InodeId id) { return probe.expire_writer_file(id) != EAGAIN; };
+        for (std::erase_if(inode_ids, expire_file); !inode_ids.empty();
+             std::erase_if(inode_ids, expire_file)) {
+          std::this_thread::sleep_for(kEvictionRetryInterval);
+        }
+        return 0;
+      },
+      [](int /*error*/) {});
 }
 
 Result<void> write_back_pages(EventLoop& loop, MountState& mount) {

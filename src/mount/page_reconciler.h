@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -39,12 +40,16 @@ class PageReconciler : public std::enable_shared_from_this<PageReconciler> {
 
   // Returns a completion that continues with `step` after a success.
   HelperThread::Completion bind_step(Step step);
+  void start_retrievals();
+  void drop_unlisted_pages(std::uint64_t first_page);
   void read_cached_window();
+  void retrieve_window();
   void read_stored_window();
   void compare_window(Bytes stored_data);
   void check_next_eviction();
   void save_window();
   void release_reads();
+  void zero_bytes_beyond_size();
   void drop_bytes_beyond_size();
 
   MountState& mount_;
@@ -52,12 +57,15 @@ class PageReconciler : public std::enable_shared_from_this<PageReconciler> {
   HelperThread::Completion completion_;
   std::uint64_t file_size_ = 0;
   PageSet remaining_pages_;
+  bool uses_retrievals_ = false;               // A probe cannot open or map the file.
+  std::uint64_t saved_end_page_ = UINT64_MAX;  // Of the last window that was saved.
   // The window is the part of the file that is being compared. A probe fills cached_data_.
   std::uint64_t window_offset_ = 0;
   std::vector<std::byte> cached_data_;
   PageSet transferred_pages_;  // Read or written by the kernel since the window was selected.
   std::vector<std::uint64_t> differing_pages_;
   std::optional<std::uint64_t> dirty_page_offset_;
+  std::map<std::uint64_t, int> failure_counts_;  // By that offset.
   // From the eviction until it is known what an evicted page must be filled with.
   bool is_evicting_ = false;
   std::vector<std::function<void()>> held_reads_;

@@ -19,11 +19,13 @@ namespace {
 // serving thread can need. So a child maps the file, and exits with inspect(address). Its exit
 // sends no SIGCHLD.
 template <typename Inspect>
-int inspect_mapping(int descriptor, std::uint64_t offset, std::uint64_t length, Inspect inspect) {
+int inspect_mapping(int descriptor, std::uint64_t offset, std::uint64_t length, Inspect inspect,
+                    bool is_writable = false) {
   const auto child_id = static_cast<pid_t>(syscall(SYS_clone, 0, nullptr, nullptr, nullptr, 0));
   if (child_id == 0) {
     const long address =
-        syscall(SYS_mmap, nullptr, length, PROT_READ, MAP_PRIVATE, descriptor, offset);
+        syscall(SYS_mmap, nullptr, length, PROT_READ | (is_writable ? PROT_WRITE : 0), MAP_SHARED,
+                descriptor, offset);
     syscall(SYS_exit, address == -1 ? errno : inspect(address));
   }
   int status = 0;
@@ -81,16 +83,24 @@ int check_page_tail(int descriptor, std::uint64_t file_size, bool& has_data) {
     if (syscall(SYS_mincore, address, 1, &flag) != 0) {
       return errno;
     }
-    const char* page = std::bit_cast<const char*>(address);
-    return (flag & 1) != 0 && std::any_of(page + used_bytes, page + page_bytes, std::identity())
-               ? EEXIST
-               : 0;
+    const Bytes page(std::bit_cast<const std::byte*>(address), page_bytes);
+    return (flag & 1) != 0 && !is_all_zero(page.subspan(used_bytes)) ? EEXIST : 0;
   };
   const int error =
       used_bytes == 0 ? 0
                       : inspect_mapping(descriptor, file_size - used_bytes, page_bytes, find_data);
   has_data = error == EEXIST;
   return has_data ? 0 : error;
+}
+
+int zero_mapped_bytes(int descriptor, std::uint64_t offset, std::uint64_t length) {
+  const std::uint64_t position = offset % getpagesize();
+  const auto zero_bytes = [=](long address) {
+    std::fill_n(std::bit_cast<char*>(address) + position, length, 0);
+    return 0;
+  };
+  return inspect_mapping(descriptor, offset - position, position + length, zero_bytes,
+                         /*is_writable=*/true);
 }
 
 }  // namespace ramvol

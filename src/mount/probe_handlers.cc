@@ -106,7 +106,9 @@ void handle_getattr_of_any_thread(fuse_req_t handle, fuse_ino_t inode_id,
       reply_to_probe(request, *probe, inode_id);
       return;
     }
-    mount.kernel_inodes.get_inode(inode_id).mark_modified();
+    KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+    inode.mark_modified();
+    inode.modification_time = probe->adjust_status({}).modification_time;
     mount.hole_puncher->commit_hole(inode_id);
   }
   // The reply makes the kernel read the pages again, so the hole must be in them.

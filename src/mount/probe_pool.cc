@@ -1,44 +1,74 @@
 #include "mount/probe_pool.h"
 
+#include <sys/socket.h>
+
 #include <algorithm>
+#include <array>
 #include <utility>
+
+#include "base/error.h"
 
 namespace ramvol {
 namespace {
 
 // Closing a detached mount waits for an RCU grace period, so consecutive tasks share one.
 constexpr Duration kIdleThreadTimeout = 100ms;
-constexpr Duration kThreadStartRetryInterval = 10ms;
 
 }  // namespace
 
-void ProbePool::submit_task(Task task, HelperThread::Completion completion) {
-  auto worker = std::ranges::find_if(
-      workers_, [](const Worker& candidate) { return candidate.thread->is_idle(); });
-  if (worker == workers_.end()) {
-    const int descriptor = access_->get_descriptor();
-    FileResult<std::unique_ptr<HelperThread>> thread = HelperThread::start(loop_, {descriptor});
-    if (!thread) {
-      completion(thread.error());
-      return;
-    }
-    affinity_.add_companion((*thread)->get_thread_id());
-    worker = workers_.insert(
-        workers_.end(), {std::make_unique<InodeProbe>(*access_, descriptor), std::move(*thread)});
-  }
-  worker->exit_time = kNever;
-  worker->thread->submit_task(
-      [task = std::move(task), &probe = *worker->probe] { return probe.run_task(task); },
-      std::move(completion));
+ProbePool::~ProbePool() {
+  reserved_count_ = 0;
+  end_idle_threads(kNever);
 }
 
-void ProbePool::submit_required_task(const Task& task) {
-  submit_task(task, [this, task](int error) {
-    if (error == EAGAIN) {
-      unstarted_tasks_.push_back(task);
-      start_retry_time_ = loop_.get_time() + kThreadStartRetryInterval;
-    }
-  });
+FileResult<void> ProbePool::reserve_threads(std::size_t thread_count) {
+  for (; reserved_count_ < thread_count; ++reserved_count_) {
+    RAMVOL_RETURN_IF_ERROR(start_worker());
+  }
+  return {};
+}
+
+FileResult<void> ProbePool::start_worker() {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, ends.data()) != 0) {
+    return tl::unexpected(errno);
+  }
+  FileDescriptor socket(ends[0]);
+  const FileDescriptor thread_socket(ends[1]);
+  FileResult<std::unique_ptr<HelperThread>> thread = HelperThread::start(loop_, {ends[1]});
+  RAMVOL_RETURN_IF_ERROR(thread);
+  affinity_.add_companion((*thread)->get_thread_id());
+  workers_.push_back(
+      {std::move(socket), std::make_unique<InodeProbe>(*access_, ends[1]), std::move(*thread)});
+  return {};
+}
+
+std::size_t ProbePool::count_idle_workers() const {
+  return std::ranges::count_if(workers_, &HelperThread::is_idle, &Worker::thread);
+}
+
+FileResult<void> ProbePool::start_task(QueuedTask& task) {
+  if (count_idle_workers() <= task.spare_count) {
+    RAMVOL_RETURN_IF_ERROR(start_worker());
+  }
+  Worker& worker = *std::ranges::find_if(workers_, &HelperThread::is_idle, &Worker::thread);
+  if (!std::exchange(worker.has_descriptor, true)) {
+    ThreadDescriptor::send_copy(worker.socket.get(), access_->get_descriptor());
+  }
+  worker.exit_time = kNever;
+  worker.thread->submit_task(
+      [task = std::move(task.task), &probe = *worker.probe] { return probe.run_task(task); },
+      std::move(task.completion));
+  return {};
+}
+
+void ProbePool::submit_task(Task task, HelperThread::Completion completion,
+                            std::size_t spare_count) {
+  QueuedTask queued{std::move(task), std::move(completion), spare_count};
+  if (const FileResult<void> result = start_task(queued); !result) {
+    reserved_count_ > 0 ? queued_tasks_.push_back(std::move(queued))
+                        : queued.completion(result.error());
+  }
 }
 
 // A descriptor of the mount point's own mount would make an unmount fail.
@@ -51,7 +81,7 @@ void ProbePool::keep_private_directory(bool is_needed) {
 
 bool ProbePool::is_private_directory_pending() const {
   return access_->has_detached_mount() && std::ranges::none_of(workers_, [](const Worker& worker) {
-           return worker.probe->keeps_private_directory();
+           return worker.has_descriptor && worker.probe->keeps_private_directory();
          });
 }
 
@@ -60,21 +90,17 @@ Time ProbePool::poll() {
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     workers_[index].thread->poll();
   }
-  if (!unstarted_tasks_.empty() && loop_.get_time() >= start_retry_time_) {
-    start_retry_time_ = kNever;
-    for (const Task& task : std::exchange(unstarted_tasks_, {})) {
-      submit_required_task(task);
-    }
-  }
-  Time deadline = std::min(access_->poll(), start_retry_time_);
+  queued_tasks_.remove_if([this](QueuedTask& task) { return start_task(task).has_value(); });
+  Time deadline = access_->poll();
   if (workers_.empty()) {
     return deadline;
   }
   const Time now = loop_.get_time();
+  const bool has_excess_workers = count_idle_workers() > reserved_count_;
   for (Worker& worker : workers_) {
     if (needs_private_directory_ && worker.probe->keeps_private_directory()) {
       worker.exit_time = kNever;
-    } else if (worker.thread->is_idle()) {
+    } else if (worker.thread->is_idle() && (worker.has_descriptor || has_excess_workers)) {
       worker.exit_time = std::min(worker.exit_time, now + kIdleThreadTimeout);
     }
   }
@@ -86,12 +112,22 @@ Time ProbePool::poll() {
 }
 
 void ProbePool::end_idle_threads(Time now) {
-  std::erase_if(workers_, [&](const Worker& worker) {
-    if (now >= worker.exit_time) {
-      affinity_.remove_companion(worker.thread->get_thread_id());
+  for (auto worker = workers_.begin(); worker != workers_.end();) {
+    if (now >= worker->exit_time &&
+        (reserved_count_ == 0 || count_idle_workers() > reserved_count_)) {
+      affinity_.remove_companion(worker->thread->get_thread_id());
+      worker->thread.reset();
+      worker = workers_.erase(worker);
+      continue;
     }
-    return now >= worker.exit_time;
-  });
+    if (now >= worker->exit_time) {
+      worker->exit_time = kNever;
+      worker->has_descriptor = false;
+      worker->thread->submit_task([&probe = *worker->probe] { return probe.close_descriptors(); },
+                                  [](int /*error*/) {});
+    }
+    ++worker;
+  }
 }
 
 InodeProbe* ProbePool::find_probe(pid_t thread_id) const {
@@ -113,8 +149,7 @@ bool ProbePool::is_dropping_pages(InodeId inode_id) const {
 }
 
 bool ProbePool::is_idle() const {
-  return std::ranges::all_of(workers_,
-                             [](const Worker& worker) { return worker.thread->is_idle(); });
+  return queued_tasks_.empty() && count_idle_workers() == workers_.size();
 }
 
 }  // namespace ramvol

@@ -1,7 +1,9 @@
 // Runs each task with an InodeProbe on a thread of its own, so that a task can end the wait of
 // another. Threads are started on demand. An idle one soon ends, because it keeps the mount alive.
+// A reserved one only closes its descriptors of the mount.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -18,12 +20,13 @@ class ProbePool {
   // The threads are companions in `affinity`.
   ProbePool(EventLoop& loop, CallerAffinity& affinity, std::unique_ptr<MountAccess> access)
       : loop_(loop), affinity_(affinity), access_(std::move(access)) {}
-  ~ProbePool() { end_idle_threads(kNever); }
+  ~ProbePool();
 
-  // `completion` is called by poll(), or inside this call if no thread can be started.
-  void submit_task(Task task, HelperThread::Completion completion);
-  // Like submit_task(), but repeats `task` for as long as no thread can be started for it.
-  void submit_required_task(const Task& task);
+  // Starts threads that stay. A task for which no further one can be started then waits for them.
+  FileResult<void> reserve_threads(std::size_t thread_count);
+  // `completion` is called by poll(), or inside this call if there is no thread to wait for. The
+  // task leaves `spare_count` idle threads for the tasks that it can depend on.
+  void submit_task(Task task, HelperThread::Completion completion, std::size_t spare_count = 0);
   // While `is_needed`, one thread stays and keeps the private directory in the kernel's cache.
   void keep_private_directory(bool is_needed);
   // Returns whether that thread has yet to look the directory up, which needs the root's lock.
@@ -42,19 +45,31 @@ class ProbePool {
 
  private:
   struct Worker {
+    FileDescriptor socket;  // Passes MountAccess::get_descriptor() to the thread.
     std::unique_ptr<InodeProbe> probe;
     std::unique_ptr<HelperThread> thread;
     Time exit_time = kNever;
+    bool has_descriptor = false;
   };
 
+  struct QueuedTask {
+    Task task;
+    HelperThread::Completion completion;
+    std::size_t spare_count = 0;
+  };
+
+  FileResult<void> start_worker();
+  [[nodiscard]] std::size_t count_idle_workers() const;
+  // Leaves `task` as it is after a failure.
+  FileResult<void> start_task(QueuedTask& task);
   void end_idle_threads(Time now);
 
   EventLoop& loop_;
   CallerAffinity& affinity_;
   std::unique_ptr<MountAccess> access_;
   std::vector<Worker> workers_;
-  std::vector<Task> unstarted_tasks_;
-  Time start_retry_time_ = kNever;
+  std::size_t reserved_count_ = 0;
+  std::list<QueuedTask> queued_tasks_;
   bool needs_private_directory_ = false;
 };
 

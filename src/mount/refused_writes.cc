@@ -11,10 +11,9 @@
 namespace ramvol {
 
 // The write keeps a partly filled last page locked until its reply, unless that page is up to date.
-// Then nothing reads the page, and dropping it would deadlock. FUSE_NOTIFY_RETRIEVE cannot tell:
-// Linux 6.1.170 also returns a page that is not up to date.
+// Then nothing reads the page, and dropping it would deadlock.
 void RefusedWrites::drop_pages(const Extent& range, std::uint64_t refused_offset,
-                               std::uint64_t file_size, HelperThread::Completion completion) {
+                               bool may_have_last_page, HelperThread::Completion completion) {
   const std::uint64_t page_bytes = getpagesize();
   const std::uint64_t end = range.offset + range.length;
   const std::uint64_t last_page_offset = (end - 1) / page_bytes * page_bytes;
@@ -29,14 +28,26 @@ void RefusedWrites::drop_pages(const Extent& range, std::uint64_t refused_offset
   };
   if (last_page_offset >= range.offset && end % page_bytes == 0) {
     queue_drop(0);
-  } else if (last_page_offset >= file_size) {
-    queue_drop(ENODATA);
+  } else if (may_have_last_page) {
+    check_cached_page(range.stream_id, last_page_offset, queue_drop);
   } else {
+    queue_drop(ENODATA);
+  }
+}
+
+void RefusedWrites::check_cached_page(InodeId inode_id, std::uint64_t offset,
+                                      const HelperThread::Completion& completion) {
+  if (!FuseSession::retrieves_only_current_pages()) {
     probes_.submit_task(
-        [=](InodeProbe& probe) {
-          return probe.check_cached_page(range.stream_id, last_page_offset);
-        },
-        queue_drop);
+        [=](InodeProbe& probe) { return probe.check_cached_page(inode_id, offset); }, completion);
+    return;
+  }
+  FuseSession::RetrievalCallback& callback = retrievals_[inode_id] = [=, this](Bytes first_byte) {
+    retrievals_.erase(inode_id);
+    completion(first_byte.empty() ? ENODATA : 0);
+  };
+  if (!session_.retrieve_bytes({inode_id, offset, 1}, callback)) {
+    completion(ENOTCONN);
   }
 }
 
@@ -56,21 +67,14 @@ void RefusedWrites::complete_first_drop(int error) {
 }
 
 void RefusedWrites::poll() {
-  if (thread_) {
-    thread_->poll();
-  }
-  while (!drops_.empty() && (!thread_ || thread_->is_idle())) {
+  thread_->poll();
+  while (!drops_.empty() && thread_->is_idle()) {
     const Drop& drop = drops_.front();
     if (session_.is_unmounted() || drop.range.length == 0) {
       complete_first_drop(0);
-    } else if (thread_) {
+    } else {
       thread_->submit_task([this, range = drop.range] { return session_.invalidate_pages(range); },
                            [this](int error) { complete_first_drop(error); });
-    } else if (FileResult<std::unique_ptr<HelperThread>> thread =
-                   HelperThread::start(loop_, {session_.get_descriptor()})) {
-      thread_ = std::move(*thread);
-    } else {
-      complete_first_drop(thread.error());
     }
   }
 }
@@ -88,7 +92,11 @@ void drop_refused_pages(MountState& mount, const Extent& range,
   }
   const std::uint64_t size =
       mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
-  mount.refused_writes->drop_pages(range, accepted_end, size, [=, &mount](int error) {
+  const bool may_have_last_page =
+      (end - 1) / getpagesize() * getpagesize() < size &&
+      (mount.kernel_inodes.get_inode(inode_id).filled_pages.contains((end - 1) / kPageSize) ||
+       mount.killed_writes->needs_repair(inode_id));
+  mount.refused_writes->drop_pages(range, accepted_end, may_have_last_page, [=, &mount](int error) {
     mount.file_system->end_refusal(inode_id, mount.refuses_reads ? 0 : error);
     callback(accepted_end - range.offset);
   });

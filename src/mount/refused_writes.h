@@ -8,6 +8,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "mount/file_probes.h"
@@ -18,12 +19,14 @@ namespace ramvol {
 
 class RefusedWrites {
  public:
-  RefusedWrites(EventLoop& loop, FuseSession& session, FileProbes& probes)
-      : loop_(loop), session_(session), probes_(probes) {}
+  RefusedWrites(EventLoop& loop, FuseSession& session, FileProbes& probes,
+                std::unique_ptr<HelperThread> thread)
+      : loop_(loop), session_(session), probes_(probes), thread_(std::move(thread)) {}
 
   // Drops the pages of the FUSE_WRITE of `range` from `refused_offset` on. Its reply must wait for
-  // `completion`, which gets 0 or an errno value.
-  void drop_pages(const Extent& range, std::uint64_t refused_offset, std::uint64_t file_size,
+  // `completion`, which gets 0 or an errno value. `may_have_last_page` is false if the page of its
+  // last byte is beyond the end of the file, or was never filled.
+  void drop_pages(const Extent& range, std::uint64_t refused_offset, bool may_have_last_page,
                   HelperThread::Completion completion);
   // Writes back and drops the pages of `range`, of which no withheld request may have one locked.
   void drop_range(const Extent& range, const HelperThread::Completion& completion);
@@ -40,11 +43,15 @@ class RefusedWrites {
     HelperThread::Completion completion;
   };
 
+  // `completion` gets ENODATA unless the page is cached and up to date.
+  void check_cached_page(InodeId inode_id, std::uint64_t offset,
+                         const HelperThread::Completion& completion);
   void complete_first_drop(int error);
 
   EventLoop& loop_;
   FuseSession& session_;
   FileProbes& probes_;
+  std::map<InodeId, FuseSession::RetrievalCallback> retrievals_;
   std::deque<Drop> drops_;  // The thread works on the first.
   // Unlike a probe it holds /dev/fuse, so after SIGKILL nothing ends its wait for a page. That
   // needs a page with stores, which is dropped only on a failing mount or after a killed write.

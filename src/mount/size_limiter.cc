@@ -49,7 +49,8 @@ void SizeLimiter::submit_queries() {
         }
         is_probing_ = false;
         submit_queries();
-      });
+      },
+      FileProbes::Dependency::kNothing);
 }
 
 }  // namespace ramvol

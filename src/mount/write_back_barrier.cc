@@ -80,8 +80,9 @@ void WriteBackBarrier::submit_barrier() {
   covered_count_ = held_requests_.size();
   background_count_ = unanswered_ids_.size();
   awaited_release_count_ = open_count_ + 1;
-  probes_.submit_task(&InodeProbe::send_background_request,
-                      [this](int error) { has_failed_barrier_ |= error != 0; });
+  probes_.submit_task(
+      &InodeProbe::send_background_request,
+      [this](int error) { has_failed_barrier_ |= error != 0; }, FileProbes::Dependency::kNothing);
 }
 
 void WriteBackBarrier::release_requests(std::size_t request_count) {

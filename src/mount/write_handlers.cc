@@ -71,9 +71,19 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
   if (change.size || sets_time) {
     record_modification(request, inode_id, change.size.value_or(0), file_info == nullptr);
   }
+  const std::uint64_t old_size =
+      mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
+  const auto reply = request.make_callback([=, &mount](FuseRequest request,
+                                                       const FileStatus& status) {
+    const auto send_status = [=] { request.reply_changed_status(status); };
+    if (status.size > old_size && mount.kernel_inodes.get_inode(inode_id).is_mapped()) {
+      mount.file_extender->extend_file({inode_id, old_size, status.size - old_size}, send_status);
+    } else {
+      send_status();
+    }
+  });
   const auto apply_change = [=](int /*error*/) {
-    request.get_file_system().change_attributes(
-        caller, inode_id, change, request.make_callback(&FuseRequest::reply_changed_status));
+    request.get_file_system().change_attributes(caller, inode_id, change, reply);
   };
   // Each write-back sets the time, so those of earlier stores must come first. The kernel sends
   // none during a truncation.
@@ -101,6 +111,11 @@ void handle_write_back(const FuseRequest& request, const Extent& range, Bytes da
   MountState& mount = request.get_mount();  // A reply frees the request.
   const InodeId inode_id = range.stream_id;
   record_modification(request, inode_id);
+  KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+  for (PageSet* pages : {&inode.filled_pages, &inode.written_back_pages}) {
+    pages->add_range(get_touched_pages(range.offset, range.length));
+  }
+  data = mount.file_extender->remove_stale_bytes(inode_id, range.offset, data);
   if (mount.append_guard) {
     data = mount.append_guard->apply_append(inode_id, range.offset, data);
   }
@@ -120,7 +135,6 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
   const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
   const Bytes bytes = to_bytes({data, length});
   MountState& mount = request.get_mount();
-  mount.kernel_inodes.get_inode(inode_id).add_filled_pages(range);
   if (PageReconciler* reconciler = mount.killed_writes->find_reconciler(inode_id)) {
     reconciler->record_write(range.offset, bytes);
   }
@@ -128,8 +142,14 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
     handle_write_back(request, range, bytes);
     return;
   }
+  KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+  inode.add_filled_pages({count_pages(range.offset), (range.offset + length) / kPageSize});
+  inode.stale_tail.clear();
+  if (!mount.killed_writes->needs_repair(inode_id)) {
+    inode.written_back_pages = {};
+  }
   Caller caller = begin_change(request, /*defers_acknowledgement=*/true);
-  caller.is_file_mapped = mount.kernel_inodes.get_inode(inode_id).is_mapped();
+  caller.is_file_mapped = inode.is_mapped();
   caller.has_cached_data = true;
   caller.is_synchronous = (file_info->flags & O_DSYNC) != 0;
   const auto complete = std::bind_front(complete_write, request, caller, range);

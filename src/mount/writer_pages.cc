@@ -23,7 +23,7 @@ void protect_pages(MountState& mount, const FileStatus& status) {
 void record_applied_status(MountState& mount, const FileStatus& status, pid_t thread_id) {
   record_thread_progress(mount, thread_id);
   KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
-  inode.is_modified |= inode.modification_time != status.modification_time;
+  inode.is_modified |= !S_ISDIR(status.mode) && inode.modification_time != status.modification_time;
   inode.modification_time = status.modification_time;
   inode.applying_thread_id = thread_id;
   if (inode.is_modified) {
@@ -54,7 +54,7 @@ void store_pages(MountState& mount, const FileStatus& status) {
   const auto store_contents = [&](const FileResult<Bytes>& data) {
     if (data) {
       mount.kernel_inodes.get_inode(status.inode_id)
-          .add_filled_pages({status.inode_id, 0, data->size()});
+          .add_filled_pages(get_touched_pages(0, data->size()));
       mount.session->store_pages(status.inode_id, *data);
     }
   };

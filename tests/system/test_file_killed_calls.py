@@ -6,8 +6,6 @@ import fcntl
 import mmap
 import os
 import signal
-import threading
-from pathlib import Path
 
 import pytest
 
@@ -15,10 +13,9 @@ from harness.files import MIB
 from harness.forked_calls import fork_call, wait_for_exit_code
 from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
-from harness.mappings import pause_writer_after_copy, wait_until_blocked_in
+from harness.mappings import kill_write, pause_direct_read, wait_until_blocked_in
 from harness.processes import pause_processes
 from harness.system_calls import LIBC, check_result
-from harness.waiting import wait_until
 
 SIZE = 64 << 10
 REQUEST_WAIT = "request_wait_answer"
@@ -62,58 +59,14 @@ def test_mapped_pages_survive_an_unrelated_kill(writer, is_child_killed):
             assert count_cached_pages(mapping) == SIZE // mmap.PAGESIZE
 
 
-@contextlib.contextmanager
-def kill_write(cluster, writer, file, data, offset):
-    """Kill a pwrite after its copy, by execve. Its process closes no file until the block ends."""
-
-    def execute_program():
-        os.read(trigger_output, 1)
-        os.execvp("sleep", ["sleep", "600"])
-
-    def write_data(source):
-        for name in os.listdir("/proc/self/fd"):
-            with contextlib.suppress(OSError):
-                os.set_inheritable(int(name), True)
-        threading.Thread(target=execute_program).start()
-        os.pwrite(file.fileno(), source, offset)
-
-    trigger_output, trigger_input = os.pipe()
-    with pause_writer_after_copy(cluster, writer, data, write_data) as pid:
-        os.write(trigger_input, b"x")
-        wait_until(lambda: Path(f"/proc/{pid}/comm").read_text() == "sleep\n", "execve returned")
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGKILL)
-        wait_for_exit_code(pid)
-        os.close(trigger_output)
-        os.close(trigger_input)
-
-
 def test_direct_read_into_a_mapping_survives_a_killed_write_to_its_file(cluster, writer, reader):
-    """A sealed mount gets no request before the direct one, so the read waits with pinned pages."""
-
-    def read_into_mapping():
-        source = os.open(mount.path / "file", os.O_RDONLY | os.O_DIRECT)
-        os.kill(os.getpid(), signal.SIGSTOP)
-        assert os.preadv(source, [mapping], 0) == SIZE
-
-    name = cluster.create_volume("input")
-    with mount_volume(cluster, name) as mount:
-        (mount.path / "file").write_bytes(b"D" * SIZE)
-    cluster.run("volume", "seal", name)
-    with mount_volume(cluster, name, "--read-only") as mount, contextlib.ExitStack() as exit_stack:
+    with contextlib.ExitStack() as exit_stack:
         output = exit_stack.enter_context(open(writer.path / "output", "w+b", buffering=0))
         output.write(b"x" * 2 * SIZE)
         mapping = exit_stack.enter_context(mmap.mmap(output.fileno(), SIZE))
-        pid = fork_call(read_into_mapping)
-        os.waitpid(pid, os.WUNTRACED)
-        with pause_processes(mount.get_processes()):
-            os.kill(pid, signal.SIGCONT)
-            wait_until_blocked_in(pid, REQUEST_WAIT)
+        with pause_direct_read(cluster, mapping):
             with kill_write(cluster, writer, output, b"K" * SIZE, SIZE):
                 pass
-        assert wait_for_exit_code(pid) == 0
         mapping.flush()
         assert set((reader.path / "output").read_bytes()[:SIZE]) == set(b"D")
 
@@ -198,3 +151,39 @@ def test_unrelated_kill_breaks_no_write_lease(writer):
     withdraw_request(writer)
     os.kill(pid, signal.SIGCONT)
     assert wait_for_exit_code(pid) == 0
+
+
+def read_after_killed_write(cluster, writer, reader, length, prepare_mapping):
+    """Return the distinct contents of all views after a killed write over a file of SIZE bytes."""
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.write(b"A" * SIZE)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            prepare_mapping(file, mapping)
+            with kill_write(cluster, writer, file, b"K" * length, 0):
+                views = {os.pread(file.fileno(), 2 * SIZE, 0), mapping[:]}
+                return views | {(reader.path / "file").read_bytes()}
+
+
+def test_killed_write_under_a_write_lease_leaves_one_view(cluster, writer, reader):
+    def take_lease(file, _):
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+
+    views = read_after_killed_write(cluster, writer, reader, SIZE, take_lease)
+    assert [len(set(view)) for view in views] == [1]
+
+
+def test_killed_write_over_a_dirty_page_is_not_torn(cluster, writer, reader):
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.write(b"A" * SIZE)
+        with mmap.mmap(file.fileno(), 1) as mapping:
+            mapping[0] = ord("A")
+            with kill_write(cluster, writer, file, b"K" * SIZE, 0):
+                os.fsync(file.fileno())
+    assert len(set((reader.path / "file").read_bytes())) == 1
+
+
+@mark_known_issue("a killed write that extends a mapped file can be saved in part")
+def test_killed_write_that_extends_a_mapped_file_is_not_torn(cluster, writer, reader):
+    views = read_after_killed_write(cluster, writer, reader, 2 * SIZE, lambda _, m: m.read())
+    assert [view == b"A" * SIZE for view in views] == [True]

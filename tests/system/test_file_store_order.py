@@ -202,13 +202,16 @@ def test_append_survives_a_write_back_before_the_mount_reads_it(cluster, writer,
         else:
             assert LIBC.write(log.fileno(), (ctypes.c_char * 4).from_buffer(source), 4) == 4
 
+    def store_and_unmap():
+        mapping[:1] = b"H"  # Waits for the paused mount if the fault starts a write-back.
+        mapping.close()
+
     with open(writer.path / "log", "a+b", buffering=0) as log:
         log.write(b"head")
         with mmap.mmap(log.fileno(), 0) as mapping:
             assert mapping[:] == b"head"
             with pause_writer_after_copy(cluster, writer, b"tail", append_data) as pid:
-                mapping[:1] = b"H"
-                unmap_pid = fork_call(mapping.close)
+                unmap_pid = fork_call(store_and_unmap)
                 time.sleep(1)
             assert [wait_for_exit_code(pid), wait_for_exit_code(unmap_pid)] == [0, 0]
         os.fsync(log.fileno())

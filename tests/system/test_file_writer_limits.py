@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import fcntl
 import itertools
+import mmap
 import os
 import signal
 import stat
@@ -186,30 +187,70 @@ def test_lapsed_writer_drops_its_pages_once_it_can_start_a_thread(cluster):
     assert output == b"Bad address\n"
 
 
-@mark_known_issue("futimens on the writer breaks its caller's write lease")
 def test_futimens_breaks_no_write_lease(writer):
     def set_time_with_lease():
         descriptor = os.open(writer.path / "file", os.O_RDWR | os.O_CREAT)
+        os.write(descriptor, b"old")
+        mapping = mmap.mmap(descriptor, 0)
         fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        mapping[:] = b"new"
         os.utime(descriptor, (5, 5))
+        os.fsync(descriptor)
+        assert os.fstat(descriptor).st_mtime == 5
 
     assert wait_for_exit_code(fork_call(set_time_with_lease)) == 0
 
 
-UNREADABLE_FILE_SOURCE = """
-import contextlib, os, sys
-descriptor = os.open(sys.argv[1] + "/file", os.O_WRONLY | os.O_CREAT, 0o200)
-os.ftruncate(descriptor, 1 << 30)
+REFUSED_WRITE_SOURCE = """
+import contextlib, fcntl, os, resource, sys, time
+descriptor = os.open(sys.argv[1] + "/file", os.O_RDWR | os.O_CREAT)
+os.ftruncate(descriptor, 2 << 20)
+os.pread(descriptor, {cached_bytes}, 0)
+{obstacle}
 with contextlib.suppress(OSError):
-    for offset in range(0, 1 << 30, 4096):
+    for offset in range(0, 2 << 20, 4096):
         os.pwrite(descriptor, b"data", offset)
+assert os.pread(descriptor, 4, offset) == bytes(4)
 os.fsync(descriptor)
+"""
+LIMIT_PROCESSES = "time.sleep(0.5); resource.prlimit({pid}, resource.RLIMIT_NPROC, (0, 0))"
+OBSTACLES = {
+    "unreadable": "os.fchmod(descriptor, 0o200)",
+    "lease": "fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)",
+    "process_limit": LIMIT_PROCESSES,
+}
+
+
+@requires_root
+@pytest.mark.parametrize("obstacle", OBSTACLES)
+@pytest.mark.parametrize("cached_bytes", [0, pytest.param(2 * MIB, marks=mark_known_issue(
+    "before Linux 7.3, ENOSPC in a cached page fails the mount if a probe cannot map the file"
+))])
+def test_refused_write_fails_only_that_call_if_no_probe_can_map_the_file(
+    cluster, obstacle, cached_bytes
+):
+    cluster.create_volume("files", size=MIB)
+    source = REFUSED_WRITE_SOURCE.format(obstacle=OBSTACLES[obstacle], cached_bytes=cached_bytes)
+    with mount_privately(cluster, NOBODY) as mount:
+        run_python_as_owner(mount, source.format(pid=mount.process.pid))
+
+
+APPEND_SOURCE = f"""
+import os, resource, sys, time
+{LIMIT_PROCESSES}
+descriptor = os.open(sys.argv[1] + "/file", os.O_RDWR | os.O_CREAT)
+if os.fork() == 0:
+    for _ in range({scale_count(2000)}):
+        os.write(descriptor, b"x" * 5000)
+    os._exit(0)
+while os.waitpid(-1, os.WNOHANG)[0] == 0:
+    size = os.fstat(descriptor).st_size
+    assert size == 0 or os.pread(descriptor, 1, size - 1) == b"x"
 """
 
 
-@mark_known_issue("without root, ENOSPC in a file that its owner may not read fails the mount")
 @requires_root
-def test_refused_write_to_an_unreadable_file_fails_only_that_call(cluster):
-    cluster.create_volume("files", size=MIB)
+def test_size_does_not_exceed_the_readable_data_at_the_process_limit(cluster):
+    cluster.create_volume("files")
     with mount_privately(cluster, NOBODY) as mount:
-        run_python_as_owner(mount, UNREADABLE_FILE_SOURCE)
+        run_python_as_owner(mount, APPEND_SOURCE.format(pid=mount.process.pid))

@@ -3,12 +3,16 @@
 import contextlib
 import ctypes
 import mmap
+import os
 import re
+import signal
+import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import IO
 
 from harness.cluster import Cluster
-from harness.forked_calls import fork_call
+from harness.forked_calls import fork_call, wait_for_exit_code
 from harness.front_ends import FrontEnd, mount_volume
 from harness.processes import pause_processes
 from harness.system_calls import LIBC
@@ -60,3 +64,56 @@ def pause_writer_after_copy(
             exit_stack.enter_context(pause_processes([writer.process]))
         wait_until_blocked_in(pid, "request_wait_answer")
         yield pid
+
+
+@contextlib.contextmanager
+def kill_write(
+    cluster: Cluster, writer: FrontEnd, file: IO[bytes], data: bytes, offset: int
+) -> Iterator[None]:
+    """Kill a pwrite after its copy, by execve. Its process closes no file until the block ends."""
+
+    def execute_program() -> None:
+        os.read(trigger_output, 1)
+        os.execvp("sleep", ["sleep", "600"])
+
+    def write_data(source: mmap.mmap) -> None:
+        for name in os.listdir("/proc/self/fd"):
+            with contextlib.suppress(OSError):
+                os.set_inheritable(int(name), True)
+        threading.Thread(target=execute_program).start()
+        os.pwrite(file.fileno(), source, offset)
+
+    trigger_output, trigger_input = os.pipe()
+    with pause_writer_after_copy(cluster, writer, data, write_data) as pid:
+        os.write(trigger_input, b"x")
+        wait_until(lambda: Path(f"/proc/{pid}/comm").read_text() == "sleep\n", "execve returned")
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGKILL)
+        wait_for_exit_code(pid)
+        os.close(trigger_output)
+        os.close(trigger_input)
+
+
+@contextlib.contextmanager
+def pause_direct_read(cluster: Cluster, mapping: mmap.mmap) -> Iterator[None]:
+    """A sealed mount gets no request before the direct one, so the read waits with pinned pages."""
+
+    def read_into_mapping() -> None:
+        source = os.open(mount.path / "file", os.O_RDONLY | os.O_DIRECT)
+        os.kill(os.getpid(), signal.SIGSTOP)
+        assert os.preadv(source, [mapping], 0) == len(mapping)
+
+    name = cluster.create_volume("input")
+    with mount_volume(cluster, name) as mount:
+        (mount.path / "file").write_bytes(b"D" * len(mapping))
+    cluster.run("volume", "seal", name)
+    with mount_volume(cluster, name, "--read-only") as mount:
+        pid = fork_call(read_into_mapping)
+        os.waitpid(pid, os.WUNTRACED)
+        with pause_processes(mount.get_processes()):
+            os.kill(pid, signal.SIGCONT)
+            wait_until_blocked_in(pid, "request_wait_answer")
+            yield
+        assert wait_for_exit_code(pid) == 0

@@ -1,0 +1,21 @@
+# A direct read into a mapping was lost beside other calls
+
+**Found by** an independent, model-run test of the mount: 11 to 33 of 128 chunks, with no fault. The killed append was known from [its repair](bug-killed-write-stayed-cached.md).
+
+**Cause.** A direct read, which every read on a reader is, pins the pages of its buffer and fills them later. Each of these calls dropped them in between.
+
+| Call | Why it dropped them | Fix |
+|---|---|---|
+| `link` | The kernel never discards that reply, and it had a new modification time | The reply has the time that the kernel has |
+| `ftruncate` to a larger size | `fuse_do_setattr` drops all pages if the reply changes the size | A notification raises the size first (`mount/file_extender.cc`) |
+| A punched hole | The mount dropped the whole file | A probe zeroes the hole's edges through a mapping. Write-backs of its whole pages are zeroed until they are filled again |
+| A killed append | The mount dropped the last page, to remove the bytes beyond the end | A probe zeroes those bytes |
+
+## Still open
+
+- A truncation to a smaller size. No notification lowers the size, and during the call the kernel discards every other reply (`FUSE_I_SIZE_UNSTABLE`). A later reply that lowers it drops the pages too,
+  except with `FUSE_EXPLICIT_INVAL_DATA`. That excludes `FUSE_AUTO_INVAL_DATA`, without which a `read` would not check the attachment.
+- The pages are still dropped if no probe can map the file, or if an extension finds bytes beyond the old end.
+- Linux 6.1 and 6.12 read the page of a killed write again, which overwrites the bytes that arrive during that request.
+
+**Tests.** `tests/system/test_file_pinned_pages.py`. Its case `shrink` is expected to fail.
