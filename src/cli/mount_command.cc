@@ -10,6 +10,7 @@
 #include "cli/job_process.h"
 #include "cli/mounted_volumes.h"
 #include "cli/unmount_socket.h"
+#include "mount/helper_thread.h"
 
 namespace ramvol {
 namespace {
@@ -84,6 +85,7 @@ Result<void> serve_detached_mount(CommandContext& context, const MountRequest& r
   if (pid == 0) {
     sockets->first.reset();
     setsid();
+    HelperThread::omit_standard_streams();
     prctl(PR_SET_PDEATHSIG, SIGTERM);
     return serve_mount(context, request, [&] { return detach_from_parent(sockets->second); });
   }

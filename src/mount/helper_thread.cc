@@ -1,5 +1,6 @@
 #include "mount/helper_thread.h"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -18,7 +19,7 @@ namespace ramvol {
 namespace {
 
 // `kept_descriptors` is sorted.
-int unshare_descriptors(const std::vector<int>& kept_descriptors) {
+int unshare_descriptors(const std::vector<int>& kept_descriptors, bool omits_standard_streams) {
   int first = STDERR_FILENO + 1;
   if (close_range(std::max(kept_descriptors.back() + 1, first), UINT_MAX, CLOSE_RANGE_UNSHARE) !=
       0) {
@@ -29,6 +30,12 @@ int unshare_descriptors(const std::vector<int>& kept_descriptors) {
       return errno;
     }
     first = std::max(first, kept + 1);
+  }
+  for (int stream = STDIN_FILENO; omits_standard_streams && stream <= STDERR_FILENO; ++stream) {
+    close_range(stream, stream, 0);
+    if (syscall(SYS_openat, AT_FDCWD, "/dev/null", O_RDWR) < 0) {
+      return errno;
+    }
   }
   return 0;
 }
@@ -79,7 +86,7 @@ FileResult<std::unique_ptr<HelperThread>> HelperThread::start(EventLoop& loop,
     self->thread_ = std::jthread([self = self.get(), descriptors](const std::stop_token& token) {
       raise_thread_priority();
       self->thread_id_ = gettid();
-      self->result_ = unshare_descriptors(descriptors);
+      self->result_ = unshare_descriptors(descriptors, omits_standard_streams);
       self->result_.notify_one();
       self->run_tasks(token);
     });

@@ -59,6 +59,9 @@ class HelperThread {
   static FileResult<std::unique_ptr<HelperThread>> start(EventLoop& loop,
                                                          std::vector<int> descriptors);
 
+  // Later threads get /dev/null instead of the standard streams, which this process will replace.
+  static void omit_standard_streams() { omits_standard_streams = true; }
+
   // The thread must be idle. `completion` is called by poll().
   void submit_task(Task task, Completion completion);
   void poll();
@@ -69,6 +72,7 @@ class HelperThread {
 
  private:
   static constexpr int kNoResult = -1;
+  static inline bool omits_standard_streams = false;
 
   explicit HelperThread(EventLoop& loop) : loop_(loop) {}
 

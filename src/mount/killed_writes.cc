@@ -97,6 +97,27 @@ void KilledWrites::repair_locked_file(InodeId inode_id, Handler handler) {
   }
 }
 
+void KilledWrites::repair_all_files(InodeId inode_id, Handler handler) {
+  const std::uint64_t count = mount_.session->get_withdrawal_count();
+  if (count == covered_withdrawal_count_) {
+    repair_file(inode_id, std::move(handler));
+    return;
+  }
+  const std::vector<InodeId> inode_ids = mount_.kernel_inodes.list_inode_ids();
+  const auto remaining_count = std::make_shared<std::size_t>(inode_ids.size());
+  const Handler complete = [=, this] {
+    if (--*remaining_count == 0) {
+      covered_withdrawal_count_ = std::max(covered_withdrawal_count_, count);
+      repair_file(inode_id, handler);
+    }
+  };
+  for (const InodeId other_id : inode_ids) {
+    mount_.kernel_inodes.get_inode(other_id).reverted_withdrawal_count
+        ? repair_file_unless_locked(other_id, complete)
+        : complete();
+  }
+}
+
 void KilledWrites::record_release(InodeId inode_id) {
   repair_file(inode_id, [this, inode_id] {
     if (!needs_repair(inode_id) && mount_.kernel_inodes.get_inode(inode_id).writable_count == 0) {

@@ -35,6 +35,8 @@ class KilledWrites {
   void repair_file(InodeId inode_id, Handler handler);
   void repair_file_unless_locked(InodeId inode_id, Handler handler);
   void repair_locked_file(InodeId inode_id, Handler handler);
+  // For FUSE_FLUSH, which releases locks that can protect any file. Also repairs all the others.
+  void repair_all_files(InodeId inode_id, Handler handler);
   // After FUSE_RELEASE of a writable file, which can outlive the descriptors of the killed process.
   void record_release(InodeId inode_id);
 
@@ -66,6 +68,7 @@ class KilledWrites {
   // Has an entry for each probe that takes an inode's lock.
   absl::flat_hash_map<InodeId, std::vector<LockWaiter>> lock_waiters_;
   absl::flat_hash_map<InodeId, Repair> repairs_;
+  std::uint64_t covered_withdrawal_count_ = 0;  // By the completed calls of repair_all_files().
 };
 
 }  // namespace ramvol

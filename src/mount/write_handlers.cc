@@ -216,7 +216,7 @@ void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
   mount.kernel_inodes.get_inode(inode_id).end_extension(request.get_thread_id());
-  mount.killed_writes->repair_file(inode_id, [=, &mount] {
+  mount.killed_writes->repair_all_files(inode_id, [=, &mount] {
     mount.options.mode == WriterMode::kAsync
         ? request.reply_error(0)
         : mount.file_system->await_inode(inode_id, make_acknowledgement_callback(request));

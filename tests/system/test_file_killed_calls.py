@@ -187,3 +187,14 @@ def test_killed_write_over_a_dirty_page_is_not_torn(cluster, writer, reader):
 def test_killed_write_that_extends_a_mapped_file_is_not_torn(cluster, writer, reader):
     views = read_after_killed_write(cluster, writer, reader, 2 * SIZE, lambda _, m: m.read())
     assert [view == b"A" * SIZE for view in views] == [True]
+
+
+def test_close_of_a_lock_file_follows_the_repair_of_other_files(cluster, writer):
+    path = writer.path / "file"
+    path.write_bytes(b"A" * SIZE)
+    with open(path, "rb") as source, open(os.open(path, os.O_WRONLY), "wb") as file:
+        with mmap.mmap(source.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+            assert b"K" not in mapping[:]
+            with kill_write(cluster, writer, file, b"K" * SIZE, 0):
+                (writer.path / "lock").write_bytes(b"")
+                assert b"K" not in mapping[:]
