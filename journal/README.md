@@ -125,6 +125,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Concurrent verifications reported silent voters](bug-concurrent-verify.md)
 - [A BPF filter lets a later call reuse a confirmation](bug-confirmation-reused-under-bpf-filter.md)
 - [The connectors hid, delayed or invented errors](bug-connector-errors.md)
+- [A copy spread one corrupt page to all three replicas](bug-copy-spreads-corrupt-page.md)
 - [Corrupt pages stopped a salvage, a copy or a repair](bug-corrupt-pages.md)
 - [`ramvol_node_daemon_starts_total` fell to 0 after a root failover](bug-daemon-start-counter-falls.md)
 - [Outside the default mode, the writer's kernel gave old answers from its cache](bug-delayed-reply-was-cached.md)

@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | One corrupt page failed a whole salvage | The source refused each chunk with such a page | It sends the chunk, with the stored checksums and a mark that earlier releases take for a refusal. The salvage waits 3 s for a repair if another replica answers. Then it leaves zeros, and warns |
-| A leader with a corrupt page committed nothing while one follower was down and the other needed a copy | The same | After 3 s a voter stores the page as corrupt, so never serves it, and repairs it later. A learner still waits: it would replace the only intact copy |
+| A leader with a corrupt page committed nothing while one follower was down and the other needed a copy | The same | None. Copying the page as corrupt [lost data](bug-copy-spreads-corrupt-page.md), and was undone |
 | `volume verify` repaired about 768 pages, and exited 1 | 64 requests in each heartbeat, for 3 s. Pages that no member had could also take all 64 | Each repair sends the next request, and the requests rotate. The scan waits while the table of repairs is full, and the report while repairs succeed |
 
 A group still stops if its longest log has a corrupt uncommitted entry while the third replica is down. That replica may have completed the entry's majority, so the

@@ -121,13 +121,8 @@ void CopyTarget::handle_link_event(Incarnation node) {
   }
 }
 
-// The group may need a voter for its quorum. A learner could replace the only intact copy.
-bool CopyTarget::should_wait_for_repair() {
-  const Duration now = context_.raft.get_running_time();
-  repair_deadline_ = repair_deadline_.value_or(now + volume_tuning::kVerifyRepairTimeout);
-  return !is_voter() || now < *repair_deadline_;
-}
-
+// A corrupt page waits for its source's repair. A majority without an intact version could change
+// part of it, and the last intact replica would then copy the result.
 void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
   const auto request =
       std::ranges::find(requests_, chunk.response.request_id, &PendingRequest::request_id);
@@ -137,7 +132,7 @@ void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
   const Duration latency = context_.raft.runtime.get_time() - request->send_time;
   requests_.erase(requests_.begin(), request + 1);
   Duration retry_delay = context_.raft.tuning.tick_interval;
-  if (!chunk.has_content() || (chunk.has_corrupt_pages() && should_wait_for_repair()) ||
+  if (!chunk.has_content() || chunk.has_corrupt_pages() ||
       chunk.snapshot.state.applied_index < store_.copy_state->floor_index) {
     mark_rare_branch("volume.copy_refused");
     selector_.record_refusal(latency);
@@ -223,15 +218,6 @@ void CopyTarget::store_pages(const CopyChunk& chunk, Bytes payload) {
   for (const PageVersion& version : chunk.versions) {
     const Bytes page = payload.first(kPageSize);
     payload = payload.subspan(kPageSize);
-    if (chunk.has_corrupt_pages() && compute_crc32c(page) != version.checksum) {
-      mark_rare_branch("volume.copy_corrupt_page");
-      page_guard_.report_corrupt_page(version.key);
-      const IndexEntry* entry = store_.index.find_entry(version.key);
-      if (entry != nullptr && entry->write_index == version.write_index &&
-          entry->page_checksum == version.checksum) {
-        continue;  // From an earlier pass.
-      }
-    }
     const PageId page_id = store_.pages.allocate_page();
     copy_to_page(segment.get_unpublished(store_.pages.get_page(page_id)), page, PageReuse::kLate);
     store_.index.put_page(version.key, page_id, version.write_index, version.checksum);
@@ -244,7 +230,6 @@ void CopyTarget::store_pages(const CopyChunk& chunk, Bytes payload) {
 // the single transaction that replaces it.
 void CopyTarget::finish_pass() {
   mark_rare_branch("volume.finish_copy_pass");
-  repair_deadline_.reset();
   store_.log.remove_through(store_.log.get_last_index());
   const CopyState copy = *store_.copy_state;
   const VolumeState& state = copy.pending_state.volume;

@@ -17,7 +17,6 @@
 
 #include "raft/raft_node.h"
 #include "volume/copy_source_selector.h"
-#include "volume/page_guard.h"
 #include "volume/volume_context.h"
 #include "wire/copy_chunk.h"
 
@@ -25,8 +24,8 @@ namespace ramvol {
 
 class CopyTarget {
  public:
-  CopyTarget(VolumeContext& context, RaftNode& raft, PageGuard& page_guard)
-      : context_(context), raft_(raft), page_guard_(page_guard), store_(raft.get_state().store) {}
+  CopyTarget(VolumeContext& context, RaftNode& raft)
+      : context_(context), raft_(raft), store_(raft.get_state().store) {}
 
   // Requests the next chunk if a pass is running and its pipeline has space. A learner only joins
   // the context's waiting_copy_targets, whose consumer calls send_request().
@@ -59,12 +58,10 @@ class CopyTarget {
   void start_sweep_if_over_quota();
   void erase_absent_pages(const CopyChunk& chunk);
   void store_pages(const CopyChunk& chunk, Bytes payload);
-  bool should_wait_for_repair();
   void finish_pass();
 
   VolumeContext& context_;
   RaftNode& raft_;
-  PageGuard& page_guard_;
   ReplicaStore& store_;
   std::vector<PendingRequest> requests_;  // At most two, for consecutive chunks from source_node_.
   std::optional<PageKey> sweep_key_;      // Where the running sweep continues.
@@ -72,8 +69,7 @@ class CopyTarget {
   CopySourceSelector selector_;
   bool is_source_leader_ = false;  // Follows selector_ once no request is pending.
   Incarnation source_node_;
-  std::optional<Duration> repair_deadline_;  // Of this pass, in running time.
-  Duration retry_time_{};                    // In running time.
+  Duration retry_time_{};  // In running time.
 };
 
 }  // namespace ramvol

@@ -27,7 +27,7 @@ Replica::Replica(VolumeContext& context, SlotIndex slot_index)
       page_guard_(context, raft_.get_state()),
       proposer_(context, raft_, responder_, page_guard_, readers_),
       read_queue_(context, raft_, responder_, page_guard_),
-      copy_target_(context, raft_, page_guard_) {
+      copy_target_(context, raft_) {
   apply_committed_entries();
   load_usage_record();
 }
