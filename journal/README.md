@@ -127,6 +127,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [The connectors hid, delayed or invented errors](bug-connector-errors.md)
 - [A copy spread one corrupt page to all three replicas](bug-copy-spreads-corrupt-page.md)
 - [Corrupt pages stopped a salvage, a copy or a repair](bug-corrupt-pages.md)
+- [A creation that spanned `recover-root` returned a lost volume](bug-creation-returns-lost-volume.md)
 - [`ramvol_node_daemon_starts_total` fell to 0 after a root failover](bug-daemon-start-counter-falls.md)
 - [Outside the default mode, the writer's kernel gave old answers from its cache](bug-delayed-reply-was-cached.md)
 - [A root request took effect after its command had ended](bug-delayed-root-request.md)
@@ -154,6 +155,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An attach failed after 14 to 16 s](bug-late-attach-error.md)
 - [A late lookup restored an old size, and an append overwrote data](bug-late-lookup-restored-old-size.md)
 - [Timeouts came late after faults](bug-late-timeouts.md)
+- [A late record of the previous root deleted a volume during its salvage](bug-late-tombstone-deletes-salvage-source.md)
 - [A layer above a lost layer was never rebuilt](bug-layer-above-lost-layer-not-rebuilt.md)
 - [The library crashed at exit and after `fork`](bug-library-at-exit.md)
 - [`link` of an existing file failed with `ENOENT` beside `stat`](bug-link-failed-beside-stat.md)
@@ -176,15 +178,20 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A recovered root freed a live layer, and two recoveries made two roots](bug-recovered-root-frees-a-live-layer.md)
 - [A recovered root gave a healthy volume's name to an empty one](bug-recovered-root-reuses-a-name.md)
 - [A replaced replica made a recovered root delete a live volume](bug-recovered-root-trusts-replaced-replica.md)
+- [`recover-root` dropped a key whose version was given to `volume delete`](bug-recovery-drops-key-of-deleted-version.md)
+- [`recover-root` undid an acknowledged publication or deletion](bug-recovery-undoes-acknowledged-change.md)
 - [One refused write failed the whole mount](bug-refused-write-failed-mount.md)
 - [A refused write stayed in the writer's page cache](bug-refused-write-stayed-cached.md)
 - [`cluster recover-root` of 0.1.0 deleted a live layer in a finalized cluster](bug-released-recover-root-lowers-the-level.md)
+- [`volume update --size` of 0.2.0 printed a ttl of 100 years](bug-released-update-prints-false-ttl.md)
 - [`get_remaining_time()` was always 0](bug-remaining-time-is-zero.md)
+- [The tombstones of removed nodes displaced those of deleted volumes](bug-removals-displace-deletions.md)
 - [Removed nodes blocked rebuilds and joins, and a drain hung](bug-removed-nodes-block-operations.md)
 - [A replacement anchor joined as `draining`](bug-replacement-joined-as-draining.md)
 - [One refusal made a client repeat every open call](bug-retry-storm.md)
 - [A job inherited the TTL of another job's `--rm`](bug-rm-ttl-deletes-successor-data.md)
 - [A majority of the root voters stayed in one failure domain](bug-root-voters-in-one-domain.md)
+- [A salvage replaced corrupt metadata by zeros, and exited with 0](bug-salvage-zeroes-metadata.md)
 - [A salvage deleted another volume, left a partial copy, or dropped a clone's layers](bug-salvage.md)
 - [A data race in the monitor, and other reports of the sanitizers](bug-sanitizer-reports.md)
 - [A volume that was sealed after the loss of a node kept its full reservation](bug-sealed-volume-keeps-reservation.md)

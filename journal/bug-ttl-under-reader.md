@@ -11,9 +11,10 @@ exposed until its first renewal.
 and the leader then appends the renewal itself. An idle reader of 0.1.0 renews only if its route has a ttl. So the root gives clients of earlier
 releases the maximum ttl in place of none, and tokens have it too (`control/reader_ttl.h`).
 
-**Cost.** Such a reader renews every 3 s, like a current one. The lookups of 0.2.0 look the same, so its `volume update --size` prints that ttl.
+**Cost.** Such a reader renews every 3 s, like a current one. The lookups of 0.2.0 look the same, so its `volume update --size` is [refused](bug-released-update-prints-false-ttl.md).
+The route of a creation has the exact ttl: 0.1.0 attaches only writers with it, except in its benchmark.
 
 **What remains.** A reader that has its route from an earlier daemon or token. It sends nothing, and closes its connections after 5 minutes. From then on every server's state
-equals that after its unmount, so no fix is possible.
+equals that after its unmount, so no fix is possible. A refusal is none either: earlier daemons kept no record of readers or tokens, so it would deny a ttl to every volume from before the upgrade, for good.
 
 **Tests.** `ParameterUpdate.*Ttl*`, `test_released_reader_holds_a_later_ttl`. `test_reader_from_before_the_upgrade_holds_a_later_ttl` is expected to fail.

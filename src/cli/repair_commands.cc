@@ -10,6 +10,7 @@
 #include "cli/interruptible_wait.h"
 #include "cli/output.h"
 #include "control/limits.h"
+#include "fs/format.h"
 #include "wire/clocked_volume_io.h"
 #include "wire/salvage_marker.h"
 
@@ -107,27 +108,60 @@ Result<void> run_verify(CommandContext& context, const RepairOptions& options) {
   return verdict;
 }
 
-void warn_of_corrupt_pages(const VolumeRoute& source, const std::vector<PageKey>& corrupt_keys) {
+void report_corrupt_pages(const VolumeRoute& source, const std::vector<PageKey>& corrupt_keys,
+                          Json& zeroed_pages) {
   for (const PageKey& key : corrupt_keys) {
+    const std::uint64_t offset = key.page_number * kPageSize;
     print_warning(fmt::format(
         "volume={} has a corrupt page at stream_id={} offset={}; the copy has {} zeros there",
-        source.name, key.stream_id, key.page_number * kPageSize, kPageSize));
+        source.name, key.stream_id, offset, kPageSize));
+    zeroed_pages.push_back(
+        {{"volume", source.name}, {"stream_id", key.stream_id}, {"offset", offset}});
   }
+}
+
+// A mount would take zeros in the superblock or its journal for an empty or earlier tree. The
+// superblock has a checksum of its own, and the rest of its page is only displayed.
+Result<void> salvage_metadata(ClusterClient& client, const VolumeRoute& source, VolumeIo& target,
+                              SalvageResult& result) {
+  if (source.parameters.kind != VolumeKind::kFiles || result.corrupt_keys.empty()) {
+    return {};
+  }
+  const bool lacks_superblock = std::erase(result.corrupt_keys, kFirstPageKey) != 0;
+  const Bytes superblock_bytes = to_bytes(result.first_page).first(sizeof(Superblock));
+  const Result<Superblock> superblock = decode_superblock(superblock_bytes);
+  if (!superblock || (lacks_superblock && superblock->version == 0) ||
+      std::ranges::count(result.corrupt_keys, get_journal_stream_id(superblock->epoch),
+                         &PageKey::stream_id) != 0) {
+    return make_error(ErrorCode::kLost,
+                      "volume={} has a corrupt page in its metadata, which no replica can repair, "
+                      "so its files cannot be salvaged",
+                      source.name);
+  }
+  if (lacks_superblock) {
+    WriteBatch batch;
+    batch.add_write(kSuperblockStreamId, 0, superblock_bytes);
+    RAMVOL_RETURN_IF_ERROR(client.get_stack().wait_for_result<WriteResult>(
+        [&](auto callback) { target.write_async(std::move(batch), std::move(callback)); }));
+  }
+  return {};
 }
 
 // The copy of a layer is sealed, and only a replica that has applied the seal has all its pages.
 Result<LogIndex> copy_replica(ClusterClient& client, InterruptibleWait& wait,
-                              const VolumeRoute& source, const VolumeRoute& target, bool is_layer) {
+                              const VolumeRoute& source, const VolumeRoute& target, bool is_layer,
+                              Json& zeroed_pages) {
   const auto attachment = client.call_data<std::shared_ptr<VolumeIo>>(
       &DataClient::attach, AttachRequest{.route = target, .is_writer = true, .is_salvage = true});
   RAMVOL_RETURN_IF_ERROR(attachment);
-  const auto salvage = wait.wait_for_result<SalvageResult>([&](Callback<SalvageResult> callback) {
+  auto salvage = wait.wait_for_result<SalvageResult>([&](Callback<SalvageResult> callback) {
     client.get_stack().get_data_client().salvage_volume(
         source, /*needs_seal=*/is_layer || source.has_dropped_layers, *attachment,
         std::move(callback));
   });
-  auto log_index = salvage.map([&](const SalvageResult& result) {
-    warn_of_corrupt_pages(source, result.corrupt_keys);
+  auto log_index = salvage.and_then([&](SalvageResult& result) -> Result<LogIndex> {
+    RAMVOL_RETURN_IF_ERROR(salvage_metadata(client, source, **attachment, result));
+    report_corrupt_pages(source, result.corrupt_keys, zeroed_pages);
     return result.log_index;
   });
   const bool seals = is_layer && log_index;
@@ -144,7 +178,7 @@ Result<LogIndex> copy_replica(ClusterClient& client, InterruptibleWait& wait,
 // `copy_ids`. They have a ttl, in case this process ends before it deletes them.
 Result<std::vector<VolumeId>> salvage_layers(ClusterClient& client, InterruptibleWait& wait,
                                              const VolumeRoute& source,
-                                             std::vector<VolumeId>& copy_ids) {
+                                             std::vector<VolumeId>& copy_ids, Json& zeroed_pages) {
   std::vector<VolumeId> layer_ids;
   for (const VolumeRoute& layer : source.layers) {
     if (!layer.is_lost) {
@@ -157,25 +191,28 @@ Result<std::vector<VolumeId>> salvage_layers(ClusterClient& client, Interruptibl
     const auto copy = client.call_root<VolumeRoute>(&RootClient::create_volume, request);
     RAMVOL_RETURN_IF_ERROR(copy);
     copy_ids.push_back(layer_ids.emplace_back(copy->volume_id));
-    RAMVOL_RETURN_IF_ERROR(copy_replica(client, wait, layer, *copy, /*is_layer=*/true));
+    RAMVOL_RETURN_IF_ERROR(
+        copy_replica(client, wait, layer, *copy, /*is_layer=*/true, zeroed_pages));
   }
   return layer_ids;
 }
 
 Result<VolumeRoute> create_salvage_target(ClusterClient& client, InterruptibleWait& wait,
                                           const VolumeRoute& source, const std::string& name,
-                                          Duration ttl) {
+                                          Duration ttl, Json& zeroed_pages) {
   std::vector<VolumeId> copy_ids;
-  auto target = salvage_layers(client, wait, source, copy_ids).and_then([&](const auto& layer_ids) {
-    return client.call_root<VolumeRoute>(
-        &RootClient::create_volume,
-        CreateVolumeOptions{.name = name,
-                            .parameters = {.size_bytes = source.parameters.size_bytes,
-                                           .ttl = ttl,
-                                           .kind = source.parameters.kind},
-                            .possibly_incomplete = true,
-                            .layer_ids = layer_ids});
-  });
+  auto target =
+      salvage_layers(client, wait, source, copy_ids, zeroed_pages)
+          .and_then([&](const auto& layer_ids) {
+            return client.call_root<VolumeRoute>(
+                &RootClient::create_volume,
+                CreateVolumeOptions{.name = name,
+                                    .parameters = {.size_bytes = source.parameters.size_bytes,
+                                                   .ttl = ttl,
+                                                   .kind = source.parameters.kind},
+                                    .possibly_incomplete = true,
+                                    .layer_ids = layer_ids});
+          });
   for (const VolumeId copy_id : copy_ids) {  // They remain as layers of the target.
     static_cast<void>(client.call_root<void>(&RootClient::delete_volume_by_id, copy_id));
   }
@@ -220,12 +257,13 @@ Result<void> check_ttl_removal(ClusterClient& client, const VolumeRoute& target)
 
 // Leaves a complete copy, or none. With `is_forced`, that does not hold for SIGKILL.
 Result<LogIndex> create_copy(ClusterClient& client, InterruptibleWait& wait,
-                             const VolumeRoute& source, const std::string& name, bool is_forced) {
-  const auto target = create_salvage_target(client, wait, source, name,
-                                            is_forced ? Duration::zero() : kPartialCopyTtl);
+                             const VolumeRoute& source, const std::string& name, bool is_forced,
+                             Json& zeroed_pages) {
+  const auto target = create_salvage_target(
+      client, wait, source, name, is_forced ? Duration::zero() : kPartialCopyTtl, zeroed_pages);
   RAMVOL_RETURN_IF_ERROR(target);
   auto log_index = (is_forced ? Result<void>() : check_ttl_removal(client, *target)).and_then([&] {
-    return copy_replica(client, wait, source, *target, /*is_layer=*/false);
+    return copy_replica(client, wait, source, *target, /*is_layer=*/false, zeroed_pages);
   });
   if (!log_index) {
     if (!client.call_root<void>(&RootClient::delete_volume_by_id, target->volume_id) && is_forced) {
@@ -257,7 +295,8 @@ Result<void> run_salvage(CommandContext& context, const RepairOptions& options) 
   }
   keep_salvage_source(*client, *source);
   InterruptibleWait wait(client->get_stack(), std::move(*signal_descriptor));
-  const auto log_index = create_copy(*client, wait, *source, name, options.is_forced);
+  Json zeroed_pages = Json::array();
+  const auto log_index = create_copy(*client, wait, *source, name, options.is_forced, zeroed_pages);
   if (wait.get_signal_number() != 0) {
     print_warning(log_index.error().message);
     exit_by_signal(wait.get_signal_number());
@@ -267,7 +306,8 @@ Result<void> run_salvage(CommandContext& context, const RepairOptions& options) 
                {{"name", name},
                 {"source", source->name},
                 {"log_index", *log_index},
-                {"possibly_incomplete", true}},
+                {"possibly_incomplete", true},
+                {"zeroed_pages", zeroed_pages}},
                fmt::format("Copied {} at log_index={} to {}, which may lack acknowledged writes",
                            source->name, *log_index, name));
   return {};

@@ -52,7 +52,8 @@ struct ReplicaDigest {
 
 struct SalvageResult {
   LogIndex log_index = 0;
-  std::vector<PageKey> corrupt_keys;  // The copy lacks these pages.
+  std::vector<PageKey> corrupt_keys;                      // The copy lacks these pages.
+  std::string first_page = std::string(kPageSize, '\0');  // Of stream 0, also if it is corrupt.
 };
 
 struct VerifyResult {

@@ -125,7 +125,10 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
       if (compute_crc32c(payload.first(kPageSize)) == version.checksum) {
         batch.add_write(version.key.stream_id, offset, payload.first(length));
       } else {
-        corrupt_keys_.push_back(version.key);
+        result_.corrupt_keys.push_back(version.key);
+      }
+      if (version.key == kFirstPageKey) {
+        result_.first_page = to_string_view(payload.first(kPageSize));
       }
       payload = payload.subspan(kPageSize);
     }
@@ -135,9 +138,8 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
           if (result && end_key != kEndPageKey) {
             self->copy_from(end_key);
           } else {
-            self->callback_(result.map([&](const WriteResult&) {
-              return SalvageResult{self->source_state_.applied_index, self->corrupt_keys_};
-            }));
+            self->result_.log_index = self->source_state_.applied_index;
+            self->callback_(result.map([&](const WriteResult&) { return self->result_; }));
           }
         });
   }
@@ -150,7 +152,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   std::uint64_t pending_count_ = 0;
   std::uint64_t candidate_count_ = 0;
   std::optional<Time> repair_deadline_;  // For the current chunk.
-  std::vector<PageKey> corrupt_keys_;
+  SalvageResult result_;
   bool has_started_ = false;
   std::shared_ptr<Channel> source_;
   VolumeState source_state_;

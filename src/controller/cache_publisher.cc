@@ -82,17 +82,33 @@ std::string encode_version_label(const Volume& version, const control::CacheReco
   return encode_replica_label(std::move(label), version.request_key, version.lineage);
 }
 
-// A key may have moved or ended in this epoch once names are served.
 void restore_key(ClusterState& state, const control::CacheRecord& record) {
   CacheTable& caches = state.get_caches();
-  const Volume* version = state.find_volume(VolumeId{record.volume_id()});
-  const control::CacheRecord* known_record = caches.find_record(record.key());
-  if (state.serves_names() || version == nullptr || version->phase != control::PHASE_ACTIVE ||
-      version->parameters.is_deleted != 0 || caches.find_key(version->volume_id) != nullptr ||
-      (known_record != nullptr && known_record->publication_id() > record.publication_id())) {
+  Volume* version = state.find_volume(VolumeId{record.volume_id()});
+  if (version == nullptr || version->phase != control::PHASE_ACTIVE ||
+      !version->parameters.may_have_key() || version->lineage.is_published() ||
+      caches.find_key(version->volume_id) != nullptr) {
     return;
   }
-  caches.put_record(record);
+  // Once names are served, a missing key may have ended in this epoch.
+  const control::CacheRecord* known_record = caches.find_record(record.key());
+  if (known_record != nullptr ? known_record->publication_id() < record.publication_id()
+                              : !state.serves_names()) {
+    release_version(state, record.key());
+    caches.put_record(record);
+  }
+  mark_published(state, *version);
+}
+
+bool is_inherited_key(ClusterState& state, const std::string& key) {
+  return state.get_caches().find_record(key)->publication_id() < get_epoch_base(state.get_epoch());
+}
+
+void erase_inherited_key(ClusterState& state, VolumeId volume_id) {
+  const std::string* key = state.get_caches().find_key(volume_id);
+  if (key != nullptr && is_inherited_key(state, *key)) {
+    erase_cache(state, std::string(*key));
+  }
 }
 
 void restore_key_from_label(ClusterState& state, VolumeId volume_id,

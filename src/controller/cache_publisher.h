@@ -25,6 +25,12 @@ void restore_key(ClusterState& state, const control::CacheRecord& record);
 void restore_key_from_label(ClusterState& state, VolumeId volume_id,
                             const control::VolumeLabel& label);
 
+// Returns whether `key`, which exists, was last published in an earlier epoch.
+bool is_inherited_key(ClusterState& state, const std::string& key);
+
+// Deletes the key that names the volume, unless it was published in this epoch.
+void erase_inherited_key(ClusterState& state, VolumeId volume_id);
+
 // Deletes a bounded number of keys.
 void delete_expired_caches(ClusterState& state);
 

@@ -2,6 +2,7 @@
 #include "base/error.h"
 #include "base/feature_level.h"
 #include "control/limits.h"
+#include "control/reader_ttl.h"
 #include "controller/cache_publisher.h"
 #include "controller/clone_source.h"
 #include "controller/controller.h"
@@ -9,6 +10,28 @@
 #include "controller/volume_parameters.h"
 
 namespace ramvol {
+namespace {
+
+// Returns the id of the key's version, if it has one.
+std::vector<VolumeId> list_version_ids(ClusterState& state, const std::string& key) {
+  const control::CacheRecord* record = state.get_caches().find_record(key);
+  return record == nullptr ? std::vector<VolumeId>() : std::vector{VolumeId{record->volume_id()}};
+}
+
+// `volume update --size` of release 0.2.0 prints the ttl of its route. See control/reader_ttl.h.
+Result<void> check_printed_ttl(ClusterState& state, const control::Request& request) {
+  const Volume* volume = state.find_volume(VolumeId{request.update_volume().volume_id()});
+  if (request.takes_exact_ttl() || request.update_volume().has_ttl_ns() || volume == nullptr ||
+      add_reader_ttl(volume->parameters) == volume->parameters) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "volume={} has no ttl, but this `ramvol` would print one; add `--ttl 0s`, or "
+                    "use the `ramvol` of version={}",
+                    volume->get_name(), RAMVOL_VERSION);
+}
+
+}  // namespace
 
 void Controller::start_clone_request(const RequestOrigin& origin, const control::Request& request,
                                      Duration timeout) {
@@ -21,12 +44,17 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
     case control::Request::kCloneVolume:
       return clone_volume(origin, request.clone_volume(), timeout);
     case control::Request::kUpdateVolume:
+      if (const Result<void> check = check_printed_ttl(state_, request); !check) {
+        return context_.respond_done(origin, check);
+      }
       return update_volume(origin, request.update_volume(), timeout);
     case control::Request::kPublishCache:
       return publish_cache(origin, request.publish_cache(), timeout);
-    case control::Request::kDeleteCache:
+    case control::Request::kDeleteCache: {
+      const auto version_ids = list_version_ids(state_, request.delete_cache().key());
       delete_cache(state_, request.delete_cache());
-      return context_.respond_done(origin, {});
+      return respond_after_replicas(origin, version_ids, timeout);
+    }
     case control::Request::kFindCacheKey: {
       const auto record = find_cache(state_, request.find_cache_key());
       control::Response response;
@@ -118,10 +146,15 @@ void Controller::publish_cache(const RequestOrigin& origin,
   if (const Result<void> validation = validate_publish_request(request); !validation) {
     return context_.respond_done(origin, validation);
   }
-  run_with_known_seals(origin, {VolumeId{request.volume_id()}}, timeout,
-                       [=, this](Duration /*time_left*/) {
-                         context_.respond_done(origin, publish_version(state_, request));
-                       });
+  run_with_known_seals(
+      origin, {VolumeId{request.volume_id()}}, timeout, [=, this](Duration time_left) {
+        std::vector<VolumeId> version_ids = list_version_ids(state_, request.key());
+        version_ids.push_back(VolumeId{request.volume_id()});
+        if (const Result<void> publication = publish_version(state_, request); !publication) {
+          return context_.respond_done(origin, publication);
+        }
+        respond_after_replicas(origin, version_ids, time_left);
+      });
 }
 
 }  // namespace ramvol

@@ -8,6 +8,7 @@
 #include "control/control_tuning.h"
 #include "control/encoding.h"
 #include "control/state_names.h"
+#include "controller/cache_publisher.h"
 #include "controller/layer_health.h"
 #include "controller/recovery_tracker.h"
 #include "controller/volume_health.h"
@@ -47,6 +48,17 @@ Result<void> check_parent(ClusterState& state, const Volume& parent, Time now) {
                       parent.get_name(), kMaxLayerCount);
   }
   return {};
+}
+
+// The nodes of a key's version may have missed the publication of its successor.
+Result<void> check_version(ClusterState& state, const std::string& key, const Volume& version,
+                           Time now) {
+  if (!state.frees_unknown_names() && is_inherited_key(state, key)) {
+    return make_error(ErrorCode::kNoQuorum,
+                      "a later version may exist on nodes that have not reported since the root "
+                      "group was recovered; bring them back, or remove them");
+  }
+  return check_parent(state, version, now);
 }
 
 // A failover of the root, or a restart of two daemons, must not make a job start cold.
@@ -128,7 +140,7 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
     if (should_wait_for_parent(state, *version, timing)) {
       return std::nullopt;
     }
-    if (check_parent(state, *version, timing.now)) {
+    if (check_version(state, key, *version, timing.now)) {
       state.get_caches().record_use(key);
       control::Lineage lineage = inherit_from(*version, request);
       lineage.set_restored_key_index(index);
@@ -197,7 +209,8 @@ void describe_restoration(ClusterState& state, const control::CloneSource& sourc
     if ((lineage.skipped_key_bits() >> index & 1) != 0) {
       // The version may have returned while the clone was being created.
       const Volume* version = find_version(state, key);
-      const auto check = version != nullptr ? check_parent(state, *version, now) : Result<void>();
+      const auto check =
+          version != nullptr ? check_version(state, key, *version, now) : Result<void>();
       route.add_warnings(
           fmt::format("cache key={} is skipped: {}", key,
                       check ? "its version was unavailable" : check.error().message));

@@ -160,9 +160,13 @@ void Controller::dispatch_request(const Principal& principal, RequestQueue::Entr
       return respond_with_route(origin, {},
                                 find_active_volume(VolumeId{request.locate_volume_id()}),
                                 /*has_exact_ttl=*/true);
-    case control::Request::kFindVolumeName:
-      return respond_with_route(origin, principal, find_active_volume(request.find_volume_name()),
-                                request.takes_exact_ttl());
+    case control::Request::kFindVolumeName: {
+      const Result<Volume*> volume = find_active_volume(request.find_volume_name());
+      if (volume && principal.has_cluster_secret()) {
+        mark_looked_up(state_, **volume);
+      }
+      return respond_with_route(origin, principal, volume, request.takes_exact_ttl());
+    }
     case control::Request::kCreateVolume:
     case control::Request::kDeleteVolumeId:
     case control::Request::kCloneVolume:
@@ -229,7 +233,7 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
     case control::Request::kListCachesAfter:
       return start_clone_request(origin, request, timeout);
     case control::Request::kDeleteVolumeId:
-      return delete_volume_by_id(origin, VolumeId{request.delete_volume_id()});
+      return delete_volume_by_id(origin, VolumeId{request.delete_volume_id()}, timeout);
     case control::Request::kInspectVolumeName:
       return inspect_volume(origin, request.inspect_volume_name());
     case control::Request::kListVolumesAfter:
@@ -285,14 +289,15 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
   }
 }
 
-void Controller::delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id) {
+void Controller::delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id,
+                                     Duration timeout) {
   const Result<Volume*> volume = find_active_volume(volume_id);
   if (volume) {
     delete_volume_on_request(state_, **volume);
   } else if (volume.error().code == ErrorCode::kNoQuorum && !state_.has_complete_inventory()) {
     return context_.respond(origin, encode_error(volume.error()));
   }
-  context_.respond_done(origin, {});
+  respond_after_replicas(origin, {volume_id}, timeout);
 }
 
 Result<Volume*> Controller::find_active_volume(const std::string& name) {

@@ -65,7 +65,7 @@ class Controller {
 
   void load_next_records();
   void dispatch_request(const Principal& principal, RequestQueue::Entry entry);
-  void delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id);
+  void delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id, Duration timeout);
   void refuse_attempt(const RequestOrigin& origin);
   void start_queued_requests(RequestQueue& queue);
   void start_request(const RequestOrigin& origin, const control::Request& request);
@@ -80,6 +80,11 @@ class Controller {
                    std::uint64_t operation_id);
   void respond_after_refresh(const RequestOrigin& origin, const std::vector<Node*>& nodes,
                              std::function<void(control::Response&)> fill_response);
+
+  // In replicated_answers.cc. Reports success once a majority of each volume's replicas has its
+  // deletion and its cache key, or the other nodes are silent.
+  void respond_after_replicas(const RequestOrigin& origin, const std::vector<VolumeId>& volume_ids,
+                              Duration timeout);
 
   // In clone_requests.cc.
   void start_clone_request(const RequestOrigin& origin, const control::Request& request,

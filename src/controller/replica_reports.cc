@@ -118,6 +118,8 @@ void apply_observation(ClusterState& state, Volume& volume, PlacedReplica& repli
           report.current_parameters().empty()
               ? std::nullopt
               : std::optional(decode_record<VolumeParameters>(report.current_parameters())),
+      .has_cache_key =
+          report.has_has_cache_key() ? std::optional(report.has_cache_key()) : std::nullopt,
       .used_bytes = report.used_bytes(),
       .joint_version = report.joint_version(),
       .responsive_ids = {report.responsive_ids().begin(), report.responsive_ids().end()},
@@ -160,8 +162,8 @@ VolumeParameters merge_inherited_parameters(const Volume& volume, const VolumePa
 void store_lineage(ClusterState& state, Volume& volume, const VolumeParameters& parameters,
                    const google::protobuf::RepeatedField<std::uint64_t>& layer_ids) {
   // The previous root has deleted this version, so the key is from an outdated record.
-  if (parameters.is_deleted != volume.parameters.is_deleted) {
-    state.get_caches().erase_key_of(volume.volume_id);
+  if (!parameters.may_have_key()) {
+    erase_inherited_key(state, volume.volume_id);
   }
   const bool learns_layers = volume.lineage.layer_ids().empty() && !layer_ids.empty();
   if (parameters != volume.parameters || learns_layers) {
@@ -224,10 +226,16 @@ void apply_previous_record(ClusterState& state, const control::VolumeRecord& rec
     return;
   }
   Volume* volume = state.find_volume(volume_id);
+  const bool is_deletion = record.phase() == control::PHASE_DELETED ||
+                           !decode_record<VolumeParameters>(record.parameters()).may_have_key();
   // The previous root may have run on behind a partition, unaware of the uses in this epoch.
   if (volume != nullptr && state.serves_names() &&
       (volume->lineage.has_served() || !state.get_clone_ids(volume_id).empty() ||
-       state.get_caches().find_key(volume_id) != nullptr)) {
+       state.get_caches().find_key(volume_id) != nullptr ||
+       (is_deletion && volume->lineage.was_looked_up()))) {
+    if (is_deletion) {
+      erase_inherited_key(state, volume_id);
+    }
     return;
   }
   if (record.phase() == control::PHASE_DELETED) {
@@ -272,6 +280,7 @@ void apply_replica_report(ClusterState& state, Node& node, const control::Replic
   for (PlacedReplica& replica : volume->replicas) {
     if (replica.node == &node) {
       replica.observation.reset();
+      replica.was_reported_absent = replica_id == kNoReplica;
     }
   }
   if (replica_id == kNoReplica) {

@@ -27,14 +27,20 @@ MissedChanges list_missed_changes(ClusterState& state, const Node& node) {
   return changes;
 }
 
-// Leaves out what exceeds kMaxTombstoneBytes.
+// Leaves out what exceeds kMaxTombstoneBytes. Removals accumulate, so they get only half of that if
+// there is a deletion.
 control::Tombstones encode_tombstones(const std::vector<const MissedChanges*>& assigned_changes) {
   constexpr std::size_t kFieldHeaderBytes = 3;
   std::size_t total_bytes = kFieldHeaderBytes;
-  const auto reserve_bytes = [&](std::size_t byte_count) {
-    total_bytes += byte_count;
-    return total_bytes <= ControlTuning::kMaxTombstoneBytes;
+  const auto reserve_bytes = [&](std::size_t byte_count,
+                                 std::size_t max_bytes = ControlTuning::kMaxTombstoneBytes) {
+    const bool fits = total_bytes + byte_count <= max_bytes;
+    total_bytes += fits ? byte_count : 0;
+    return fits;
   };
+  const bool has_deletion = std::ranges::any_of(
+      assigned_changes, [](const MissedChanges* changes) { return !changes->deleted_ids.empty(); });
+  const std::size_t max_node_bytes = ControlTuning::kMaxTombstoneBytes / (has_deletion ? 2 : 1);
   control::Tombstones tombstones;
   std::vector<VolumeId> volume_ids;
   for (const MissedChanges* changes : assigned_changes) {
@@ -44,7 +50,8 @@ control::Tombstones encode_tombstones(const std::vector<const MissedChanges*>& a
     node.set_address(changes->node->record.address());
     node.set_name(changes->node->get_name());
     node.set_is_superseded(!changes->node->record.is_removed());
-    if (changes->has_node_tombstone && reserve_bytes(kFieldHeaderBytes + node.ByteSizeLong())) {
+    if (changes->has_node_tombstone &&
+        reserve_bytes(kFieldHeaderBytes + node.ByteSizeLong(), max_node_bytes)) {
       *tombstones.add_nodes() = std::move(node);
     }
   }

@@ -24,6 +24,7 @@ struct Observation {
   bool is_corrupt = false;
   bool is_sealed = false;
   std::optional<VolumeParameters> parameters;  // Release 0.1.0 does not report them.
+  std::optional<bool> has_cache_key;           // Nor does 0.2.0 report this.
   std::uint64_t used_bytes = 0;
   std::uint64_t joint_version = 0;
   absl::InlinedVector<std::uint32_t, 4> responsive_ids;  // These two only on a leader.
@@ -40,6 +41,7 @@ struct PlacedReplica {
 
   // Not stored.
   std::optional<Observation> observation;
+  bool was_reported_absent = false;    // Unlike is_absent(), this needs no inventory.
   ConnectionId deletion_session_id{};  // The session on which its deletion was last sent.
   ConnectionId update_session_id{};    // The same for the current parameters.
   ConnectionId label_session_id{};     // The same for a label with a key or a new name.

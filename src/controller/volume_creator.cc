@@ -10,8 +10,10 @@
 #include "base/units.h"
 #include "control/control_tuning.h"
 #include "control/limits.h"
+#include "control/state_names.h"
 #include "controller/clone_source.h"
 #include "controller/recovery_tracker.h"
+#include "controller/volume_health.h"
 #include "controller/volume_lifetime.h"
 
 namespace ramvol {
@@ -62,6 +64,21 @@ Node* find_near_node(ClusterState& state, const control::CreateVolumeRequest& re
     }
   }
   return near_node;
+}
+
+// A recovered root also adopts a volume whose creation has reached only some of its nodes.
+Result<void> check_inherited_creation(const ControllerContext& context, const Volume& volume) {
+  if (!context.state.is_from_earlier_epoch(volume.volume_id) || volume.lineage.has_served()) {
+    return {};
+  }
+  const control::VolumeState state = assess_volume(volume, context.runtime.get_time());
+  if (state < control::VOLUME_UNAVAILABLE) {
+    return {};
+  }
+  return make_error(state == control::VOLUME_LOST ? ErrorCode::kLost : ErrorCode::kUnknownOutcome,
+                    "the root group was lost during the creation of volume={}, which is {}; delete "
+                    "it, and create it again",
+                    volume.get_name(), get_state_name(state));
 }
 
 }  // namespace
@@ -254,7 +271,11 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
 void VolumeCreator::answer_waiters(Creation& creation, const Volume& volume) {
   for (const Waiter& waiter : std::exchange(creation.waiters, {})) {
     const bool is_created = waiter.request.request_key() == volume.request_key;
-    if (is_created || waiter.request.accepts_existing()) {
+    if (const Result<void> check =
+            is_created ? check_inherited_creation(context_, volume) : Result<void>();
+        !check) {
+      context_.respond_done(waiter.origin, check);
+    } else if (is_created || waiter.request.accepts_existing()) {
       control::Route route = context_.make_route(volume);
       route.set_is_created(is_created);
       describe_restoration(state_, waiter.request.source(), volume, context_.runtime.get_time(),

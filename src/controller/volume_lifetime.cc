@@ -25,8 +25,18 @@ bool may_have_reference(ClusterState& state, const Volume& volume) {
 }
 
 void retain_as_layer(ClusterState& state, Volume& volume) {
+  const bool has_key = state.get_caches().find_key(volume.volume_id) != nullptr;
+  std::uint16_t deletion_bits = volume.parameters.is_deleted;
+  // Otherwise a recovered root may have yet to restore the key.
+  if (deletion_bits == 0 || volume.lineage.is_published()) {
+    deletion_bits |=
+        has_key ? VolumeParameters::kDeletedWithKey : VolumeParameters::kDeletedWithoutKey;
+  }
   std::string name = fmt::format("layer.{:x}", get_value(volume.volume_id));
   if (volume.parameters.is_deleted != 0 && volume.get_name().starts_with(name)) {
+    if (volume.parameters.is_deleted != deletion_bits) {
+      state.update_volume(volume, [&] { volume.parameters.is_deleted = deletion_bits; });
+    }
     return;
   }
   mark_rare_branch("root.retain_layer");
@@ -37,7 +47,7 @@ void retain_as_layer(ClusterState& state, Volume& volume) {
   state.update_volume(volume, [&] {
     volume.label.set_name(name);
     volume.answers_retries = !volume.request_key.empty();
-    volume.parameters.is_deleted = 1;
+    volume.parameters.is_deleted = deletion_bits;
     volume.parameters.ttl = {};
   });
 }
@@ -62,6 +72,12 @@ void delete_volume_on_request(ClusterState& state, Volume& volume) {
     state.update_volume(volume, [&] { volume.lineage.set_is_deleted_on_request(true); });
   }
   delete_volume(state, volume);
+}
+
+void mark_looked_up(ClusterState& state, Volume& volume) {
+  if (state.is_from_earlier_epoch(volume.volume_id) && !volume.lineage.was_looked_up()) {
+    state.update_volume(volume, [&] { volume.lineage.set_was_looked_up(true); });
+  }
 }
 
 void mark_published(ClusterState& state, Volume& volume) {

@@ -15,6 +15,9 @@ void delete_volume(ClusterState& state, Volume& volume);
 // no clone needs it.
 void delete_volume_on_request(ClusterState& state, Volume& volume);
 
+// Idempotent. From now on no record of a previous root deletes the volume.
+void mark_looked_up(ClusterState& state, Volume& volume);
+
 // Idempotent. From now on the volume has no ttl, and lives as long as its key.
 void mark_published(ClusterState& state, Volume& volume);
 

@@ -57,6 +57,8 @@ control::ReplicaReport encode_status(const ReplicaStatus& status) {
 void encode_usage(const ReplicaUsage& usage, control::ReplicaReport& report) {
   report.set_used_bytes(usage.used_bytes);
   report.set_current_parameters(encode_record(usage.parameters));
+  control::VolumeLabel label;
+  report.set_has_cache_key(label.ParseFromString(usage.label) && !label.cache_key().empty());
   for (const VolumeId layer_id : usage.layer_ids) {
     report.add_layer_ids(get_value(layer_id));
   }

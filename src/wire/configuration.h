@@ -71,6 +71,10 @@ struct Configuration {
 };
 
 struct VolumeParameters {
+  // The bits of is_deleted. The first is also set once the key has ended.
+  static constexpr std::uint16_t kDeletedWithoutKey = 1;
+  static constexpr std::uint16_t kDeletedWithKey = 2;
+
   std::uint64_t size_bytes = 0;
   Duration ttl{};  // Zero: the volume is kept until it is deleted.
   VolumeKind kind = VolumeKind::kFiles;
@@ -80,6 +84,7 @@ struct VolumeParameters {
   // Once every replica has applied the seal: the pages that stay reserved, at least 1. Else 0.
   std::uint32_t sealed_page_count = 0;
 
+  [[nodiscard]] bool may_have_key() const { return (is_deleted & kDeletedWithoutKey) == 0; }
   bool operator==(const VolumeParameters&) const = default;
 };
 

@@ -10,7 +10,7 @@ from harness.cluster import Cluster
 from harness.files import requires_root
 from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
-from harness.programs import RAMVOLD
+from harness.programs import RAMVOLD, assert_error
 from harness.releases import get_released_program, requires_releases
 from harness.waiting import wait_until
 from test_run_isolation import finish_job, run_job, start_job
@@ -82,3 +82,16 @@ def test_job_fails_after_a_released_job_inside_its_directory(cluster, released_c
     job = start_job(cluster, "outer", tmp_path)
     assert run_job(released_client, "inner", tmp_path / "inner", "sleep 0.5").returncode == 0
     assert finish_job(job) == 1
+
+
+def test_released_update_reports_no_false_ttl(cluster):
+    client = copy.copy(cluster)
+    client.program = get_released_program("0.2.0", "ramvol")
+    update = ("volume", "update", cluster.create_volume("v", size="1MiB"), "--size", "2MiB")
+
+    assert "--ttl 0s" in assert_error(client.run(*update, check=False), "invalid_argument")
+
+    assert cluster.get_volume_info("v")["size_bytes"] == 1 << 20
+    assert client.run_json(*update, "--ttl", "0s") == {
+        "name": "v", "size_bytes": 2 << 20, "ttl_seconds": None
+    }

@@ -87,8 +87,3 @@ def test_recovery_without_voters_keeps_the_names_of_silent_nodes(start_cluster):
 
     wait_until(lambda: cluster.run_json("status")["unreported_node_count"] == 0, "all reported")
     assert cluster.read_volume(name, 4) == b"data"
-
-
-@mark_known_issue("a recovered root drops a key whose version was given to `volume delete`")
-def test_recovery_keeps_the_key_of_a_deleted_version():
-    run_disabled_test("sim_test", "*.DISABLED_KeepsTheKeyOfADeletedVersion/*")

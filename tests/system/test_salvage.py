@@ -1,10 +1,12 @@
 """`volume salvage` keeps its source, and leaves a complete copy or none."""
 
+import json
 import os
 import signal
 
 import pytest
 
+from harness.front_ends import mount_volume
 from harness.programs import assert_error
 from harness.segments import PAGE_SIZE, map_segment
 from harness.volume_loss import has_volume, lose_volume, stall_salvage
@@ -12,6 +14,7 @@ from harness.waiting import wait_until
 
 MIB = 1 << 20
 DATA = os.urandom(MIB)
+SUPERBLOCK_MAGIC = b"ramvolfs"
 
 
 @pytest.mark.long_fault
@@ -67,15 +70,52 @@ def test_failed_salvage_leaves_its_source_without_a_ttl(start_cluster):
     assert cluster.get_volume_info("source")["ttl_seconds"] is None
 
 
+def lose_and_corrupt_source(cluster, pattern, byte_offset=0):
+    """Flip a bit at byte_offset from each occurrence of pattern on the node of the last replica."""
+    with map_segment(cluster.anchors[lose_volume(cluster, "source")]) as segment:
+        offset = -1
+        while (offset := segment.find(pattern, offset + 1)) >= 0:
+            segment[offset + byte_offset] ^= 1
+
+
 def test_salvage_reports_a_corrupt_page_and_copies_the_others(start_cluster):
     cluster = start_cluster(7, "64MiB")
     cluster.write_volume(cluster.create_volume("source", kind="block", size="1MiB"), DATA)
-    with map_segment(cluster.anchors[lose_volume(cluster, "source")]) as segment:
-        while (offset := segment.find(DATA[PAGE_SIZE:2 * PAGE_SIZE], 0)) >= 0:
-            segment[offset] ^= 1
+    lose_and_corrupt_source(cluster, DATA[PAGE_SIZE:2 * PAGE_SIZE])
 
-    result = cluster.run("volume", "salvage", "source", "copy")
+    result = cluster.run("volume", "salvage", "source", "copy", "--json")
 
     assert f"corrupt page at stream_id=0 offset={PAGE_SIZE};" in result.stderr.decode()
+    assert json.loads(result.stdout)["zeroed_pages"] == [
+        {"volume": "source", "stream_id": 0, "offset": PAGE_SIZE}
+    ]
     expected_data = DATA[:PAGE_SIZE] + bytes(PAGE_SIZE) + DATA[2 * PAGE_SIZE:]
     assert cluster.read_volume("copy", MIB) == expected_data
+
+
+@pytest.fixture
+def cluster_with_file(start_cluster):
+    cluster = start_cluster(7, "64MiB")
+    with mount_volume(cluster, cluster.create_volume("source", size="2MiB")) as mount:
+        (mount.path / "salvaged-file").write_text("saved")
+    return cluster
+
+
+@pytest.mark.parametrize("pattern", [SUPERBLOCK_MAGIC, b"salvaged-file"])
+def test_salvage_fails_if_the_metadata_is_corrupt(cluster_with_file, pattern):
+    lose_and_corrupt_source(cluster_with_file, pattern)
+
+    result = cluster_with_file.run("volume", "salvage", "source", "copy", check=False)
+
+    assert "corrupt page in its metadata" in assert_error(result, "lost")
+    assert not has_volume(cluster_with_file, "copy")
+
+
+def test_salvage_keeps_an_intact_superblock_in_a_corrupt_page(cluster_with_file):
+    lose_and_corrupt_source(cluster_with_file, SUPERBLOCK_MAGIC, byte_offset=100)
+
+    result = cluster_with_file.run("volume", "salvage", "source", "copy")
+
+    with mount_volume(cluster_with_file, "copy") as mount:
+        assert (mount.path / "salvaged-file").read_text() == "saved"
+    assert b"zeros" not in result.stderr

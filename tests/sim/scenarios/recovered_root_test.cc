@@ -62,6 +62,18 @@ class RecoveredRoot : public testing::TestWithParam<bool>, protected CloneScenar
     root_epoch = *epoch;
   }
 
+  // Drops each command of the root for `nodes`, from the first that satisfies `is_first`.
+  void drop_commands(const Nodes& nodes, bool (control::NodeCommand::*is_first)() const) {
+    filter_control_messages([=, has_started = false](const Host& /*source*/,
+                                                     const Host& destination,
+                                                     const control::Envelope& envelope) mutable {
+      const bool is_selected =
+          envelope.has_command() && std::ranges::count(nodes, &destination) != 0;
+      has_started |= is_selected && (envelope.command().*is_first)();
+      return has_started && is_selected ? FrameAction::kDrop : FrameAction::kDeliver;
+    });
+  }
+
   static void stop_daemons(const Nodes& nodes) {
     std::ranges::for_each(nodes, &SimulatedNode::stop_daemon);
   }
@@ -212,12 +224,23 @@ TEST_P(RecoveredRoot, RestoresNoDeletedKey) {
   EXPECT_EQ(call_root(&RootClient::list_caches).value().size(), 0);
 }
 
-TEST_P(RecoveredRoot, DISABLED_KeepsTheKeyOfADeletedVersion) {
+TEST_P(RecoveredRoot, KeepsTheKeyOfADeletedVersion) {
   ASSERT_OK(call_root(&RootClient::delete_volume_by_id, publish_placed_version()));
   lose_root();
   recover_root();
 
   EXPECT_EQ(clone_cache({"key"}).restored_key, "key");
+}
+
+TEST_P(RecoveredRoot, RestoresNoKeyThatWasDeletedAfterItsVersion) {
+  const VolumeId version_id = publish_placed_version();
+  place_volume([&] { return clone_cache({"key"}).route.volume_id; });  // Keeps the version.
+  ASSERT_OK(call_root(&RootClient::delete_volume_by_id, version_id));
+  ASSERT_OK(call_root(&RootClient::delete_cache, "key"));
+  lose_root();
+  recover_root();
+
+  EXPECT_EQ(call_root(&RootClient::list_caches).value().size(), 0);
 }
 
 TEST_P(RecoveredRoot, KeepsTheLatestVersionOfEachKey) {
@@ -233,6 +256,144 @@ TEST_P(RecoveredRoot, KeepsTheLatestVersionOfEachKey) {
 }
 
 INSTANTIATE_TEST_SUITE_P(WithOrWithoutItsPreviousReplicas, RecoveredRoot, testing::Bool());
+
+class LossOfAllVoters : public RecoveredRoot {
+ protected:
+  // Returns whether the call had succeeded before the loss. It is not retried afterwards.
+  template <typename Method, typename... Arguments>
+  bool lose_root_during_call(Method method, const Arguments&... arguments) {
+    SimulatedClient& client = cluster.add_client();
+    const auto result = client.call_root(method, arguments...);
+    lose_root(500ms);
+    network.isolate_host(client);
+    network.set_frame_filter({});
+    recover_root();
+    return result.wait_for_result().has_value();
+  }
+
+  // Returns that version and its stopped nodes. Those of the previous one have missed its deletion.
+  std::pair<VolumeId, Nodes> recover_without_latest_version() {
+    const Nodes first_nodes = get_voters(publish_placed_version());
+    const VolumeId version_id =
+        place_volume([&] { return clone_cache({"key"}).route.volume_id; }, first_nodes);
+    const Nodes nodes = get_voters(version_id);
+    EXPECT_OK(write_and_release(version_id, "version2"));
+    stop_daemons(first_nodes);
+    EXPECT_OK(call_root(&RootClient::publish_cache, "key", version_id, Duration(1h)));
+    lose_root();
+    stop_daemons(nodes);
+    start_daemons(first_nodes);
+    recover_root();
+    return {version_id, nodes};
+  }
+};
+
+TEST_P(LossOfAllVoters, KeepsAnAcknowledgedPublication) {
+  Nodes nodes = get_voters(publish_placed_version());
+  const VolumeId version_id = place_volume([&] { return clone_cache({"key"}).route.volume_id; });
+  ASSERT_OK(write_and_release(version_id, "version2"));
+  cluster.advance_time(1s);
+  std::ranges::copy(get_voters(version_id), std::back_inserter(nodes));
+  drop_commands(nodes, &control::NodeCommand::has_update_replica);
+
+  const bool is_acknowledged =
+      lose_root_during_call(&RootClient::publish_cache, "key", version_id, Duration(1h));
+
+  EXPECT_EQ(clone_cache({"key"}).route.layers.back().volume_id == version_id, is_acknowledged);
+}
+
+TEST_P(LossOfAllVoters, KeepsAnAcknowledgedDeletionOfAKey) {
+  drop_commands(get_voters(publish_placed_version()), &control::NodeCommand::has_delete_replica);
+
+  const bool is_acknowledged = lose_root_during_call(&RootClient::delete_cache, "key");
+
+  EXPECT_EQ(call_root(&RootClient::list_caches).value().empty(), is_acknowledged);
+}
+
+TEST_P(LossOfAllVoters, KeepsAnAcknowledgedDeletionOfAVolume) {
+  drop_commands(get_voters(create_kept_volume()), &control::NodeCommand::has_delete_replica);
+
+  const bool is_acknowledged = lose_root_during_call(&RootClient::delete_volume, "kept");
+
+  EXPECT_NE(call_root(&RootClient::find_volume, "kept").has_value(), is_acknowledged);
+}
+
+TEST_P(LossOfAllVoters, MovesAKeyToALaterVersionWhoseNodesReturn) {
+  const auto [version_id, nodes] = recover_without_latest_version();
+
+  start_daemons(nodes);
+  cluster.advance_time(5s);
+
+  EXPECT_EQ(clone_cache({"key"}).route.layers.back().volume_id, version_id);
+}
+
+TEST_P(LossOfAllVoters, RestoresNoVersionWhoseSuccessorHasOnlySilentNodes) {
+  recover_without_latest_version();
+
+  const CacheClone clone = clone_cache({"key"});
+
+  EXPECT_EQ(clone.restored_key, std::nullopt);
+  EXPECT_EQ(clone.warnings.size(), 1);
+}
+
+TEST_P(LossOfAllVoters, FailsACreationWhoseVolumeIsLost) {
+  filter_control_messages(
+      [this](const Host& /*source*/, const Host& destination, const control::Envelope& envelope) {
+        return envelope.command().has_create_replica() && &destination != &cluster.get_node(13)
+                   ? FrameAction::kDrop
+                   : FrameAction::kDeliver;
+      });
+  SimulatedClient& client = cluster.add_client();
+  const auto creation = client.call_root(
+      &RootClient::create_volume,
+      CreateVolumeOptions{.name = "new", .parameters = {kMiB}, .near_node = "node-13"});
+  lose_root(100ms);
+  network.set_frame_filter({});
+  recover_root();
+
+  EXPECT_ERROR(creation.wait_for_result(), ErrorCode::kLost);
+}
+
+// A salvage starts with such a lookup.
+TEST_P(LossOfAllVoters, KeepsAVolumeThatWasLookedUpBeforeItsTombstoneArrived) {
+  const VolumeId volume_id = create_kept_volume();
+  const Nodes nodes = get_voters(volume_id);
+  drop_commands({nodes[0]}, &control::NodeCommand::has_delete_replica);
+  ASSERT_OK(call_root(&RootClient::delete_volume, "kept"));
+  lose_root(500ms);
+  network.set_frame_filter({});
+  stop_daemons({nodes[1], nodes[2]});
+  recover_root();
+  ASSERT_OK(call_root(&RootClient::find_volume, "kept"));
+
+  start_daemons({nodes[1], nodes[2]});
+  cluster.advance_time(5s);
+
+  EXPECT_TRUE(nodes[0]->get_status(volume_id));
+}
+
+TEST_P(LossOfAllVoters, KeepsADeletionAfterManyRemovals) {
+  const Nodes nodes = get_voters(create_kept_volume());
+  Nodes removed_nodes;
+  std::generate_n(std::back_inserter(removed_nodes), 200, [&] { return &cluster.add_node(); });
+  cluster.advance_time(5s);
+  stop_daemons(removed_nodes);
+  cluster.advance_time(5s);
+  for (const SimulatedNode* node : removed_nodes) {
+    ASSERT_OK(call_root(&RootClient::remove_node, node->get_name()));
+  }
+  stop_daemons(nodes);
+  ASSERT_OK(call_root(&RootClient::delete_volume, "kept"));
+  lose_root();
+  root_epoch = call_root(&RootClient::start_root_recovery, /*is_forced=*/true).value();
+
+  start_daemons(nodes);
+  cluster.advance_time(25s);
+
+  EXPECT_EQ(call_root(&RootClient::list_volumes).value().size(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(OfTheRoot, LossOfAllVoters, testing::Values(false));
 
 class LostLayer : public RecoveredRoot {};
 

@@ -1,0 +1,19 @@
+# `recover-root` undid an acknowledged publication or deletion
+
+**Found by** a random run of the simulator.
+
+**Symptom.** After the recovery, a job restored a version that had been replaced. Deleted keys and volumes returned in the same way.
+
+**Cause.** The root answered at its own commit. If the surviving voters lagged, and the commands to the replicas were lost with the leader, no node knew of the change.
+A later version whose nodes reported after the first 20 s did not take the key either.
+
+**Fix.** The answer waits until at most one voter of each affected volume lacks the change (`controller/replicated_answers.cc`). Every majority of the old version
+then knows of its end. A later publication, or a late tombstone, now moves or ends an inherited key at any time.
+
+Suspect nodes are not awaited, or an unavailable volume could never be deleted or replaced. So while silent nodes may hide a later version, jobs skip inherited keys with a warning.
+
+**Cost.** One more round trip between the root and the nodes. If two of them have just failed, the answer waits until they are suspect. Caches are cold after a recovery that leaves nodes silent.
+
+**Limit.** If the old version's nodes were silent at the change, and every node that knew of it is lost, no memory has it.
+
+**Tests.** `LossOfAllVoters.KeepsAnAcknowledged*`, `MovesAKeyToALaterVersionWhoseNodesReturn` and `RestoresNoVersionWhoseSuccessorHasOnlySilentNodes`.

@@ -1,0 +1,12 @@
+# A salvage replaced corrupt metadata by zeros, and exited with 0
+
+**Found by** an independent, model-run test of the fix for [corrupt pages](bug-corrupt-pages.md), by reading.
+
+**Symptom.** With a flipped bit in the superblock's page or the journal, the salvage succeeded. `--json` listed no damage at all.
+
+**Cause.** Every corrupt page became zeros. But a zero superblock means a new file system, and a zero frame header the journal's end.
+
+**Fix.** The superblock is copied if its own checksum holds. Otherwise, or with a corrupt page in the current journal of the volume or a lost layer, the salvage fails with `lost`
+and leaves no copy. An earlier tree would not match the files' data. `--json` has `zeroed_pages`.
+
+**Tests.** The three of `test_salvage.py` with `corrupt` in their names.
