@@ -1,8 +1,8 @@
 # A salvage replaced corrupt metadata by zeros, and exited with 0
 
-**Found by** an independent, model-run test of the fix for [corrupt pages](bug-corrupt-pages.md), by reading.
+**Found by** an independent, model-run test of the fix for [corrupt pages](bug-corrupt-pages.md), by reading. One of the operator's tools reproduced it.
 
-**Symptom.** With a flipped bit in the superblock's page or the journal, the salvage succeeded. `--json` listed no damage at all.
+**Symptom.** With a flipped bit in the superblock's page or the journal, the salvage succeeded. The copy was empty, with old bytes in new files, or could not be mounted. `--json` listed no damage at all.
 
 **Cause.** Every corrupt page became zeros. But a zero superblock means a new file system, and a zero frame header the journal's end.
 

@@ -71,11 +71,14 @@ def test_failed_salvage_leaves_its_source_without_a_ttl(start_cluster):
 
 
 def lose_and_corrupt_source(cluster, pattern, byte_offset=0):
-    """Flip a bit at byte_offset from each occurrence of pattern on the node of the last replica."""
-    with map_segment(cluster.anchors[lose_volume(cluster, "source")]) as segment:
-        offset = -1
-        while (offset := segment.find(pattern, offset + 1)) >= 0:
-            segment[offset + byte_offset] ^= 1
+    """Flip a bit at byte_offset from each occurrence of pattern in the last replica and any learner."""
+    lose_volume(cluster, "source")
+    with cluster.pause_daemons(*cluster.anchors):
+        for anchor in cluster.anchors.values():
+            with map_segment(anchor) as segment:
+                offset = -1
+                while (offset := segment.find(pattern, offset + 1)) >= 0:
+                    segment[offset + byte_offset] ^= 1
 
 
 def test_salvage_reports_a_corrupt_page_and_copies_the_others(start_cluster):
