@@ -133,6 +133,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A root request took effect after its command had ended](bug-delayed-root-request.md)
 - [A seal or a grant was applied after its call had returned](bug-delayed-seal-and-grant.md)
 - [`sendfile` of a deleted file gave `SIGBUS` in other files](bug-deleted-file-failed-other-reads.md)
+- [A volume acknowledged writes after its deletion had succeeded](bug-deleted-volume-accepts-writes.md)
 - [A dependent batch was applied after the refusal of its predecessor](bug-dependent-batch.md)
 - [A job's descendants outlived a killed supervisor](bug-descendants-outlive-supervisor.md)
 - [A direct read into a mapping was lost beside other calls](bug-direct-read-into-dropped-pages.md)

@@ -1,5 +1,6 @@
 // The Controller's answers that wait for a volume's replicas. A recovered root learns deletions
-// and cache keys from those, and would otherwise undo a change that was acknowledged.
+// and cache keys from those, and would otherwise undo a change that was acknowledged. And a
+// majority that lacks a deletion still acknowledges writes.
 #include <algorithm>
 
 #include "base/error.h"
@@ -24,28 +25,47 @@ bool lacks_deletion_or_key(const Volume& volume, const PlacedReplica& replica, b
          (has_key && !observation->has_cache_key.value_or(true));
 }
 
-// Suspect nodes are not awaited, so that an unavailable volume can be deleted or replaced.
-bool awaits_replicas(ClusterState& state, VolumeId volume_id) {
-  const Volume* volume = state.find_volume(volume_id);
-  if (volume == nullptr) {
-    return false;
-  }
-  const bool has_key = state.get_caches().find_key(volume_id) != nullptr;
-  std::size_t outdated_count = 0;
-  bool expects_report = false;
-  for (const PlacedReplica& replica : volume->replicas) {
-    if (lacks_deletion_or_key(*volume, replica, has_key)) {
-      ++outdated_count;
-      expects_report |= replica.node->liveness <= Liveness::kReconnecting;
+// Returns the nodes of the voters that lack the change.
+std::vector<const Node*> list_outdated_nodes(ClusterState& state, VolumeId volume_id) {
+  std::vector<const Node*> nodes;
+  if (const Volume* volume = state.find_volume(volume_id)) {
+    const bool has_key = state.get_caches().find_key(volume_id) != nullptr;
+    for (const PlacedReplica& replica : volume->replicas) {
+      if (lacks_deletion_or_key(*volume, replica, has_key)) {
+        nodes.push_back(replica.node);
+      }
     }
   }
-  return outdated_count > kReplicaCount / 2 && expects_report;
+  return nodes;
+}
+
+// Returns nothing while a report is expected. Silent nodes may still serve a deleted volume, but
+// only the root resolves a key.
+std::optional<Result<void>> check_replicas(ClusterState& state, VolumeId volume_id,
+                                           bool ends_attachments, bool is_overdue) {
+  std::vector<const Node*> nodes = list_outdated_nodes(state, volume_id);
+  std::erase_if(nodes, [](const Node* node) { return node->is_refusing; });
+  const bool expects_report = std::ranges::any_of(
+      nodes, [](const Node* node) { return node->liveness <= Liveness::kReconnecting; });
+  if (nodes.size() <= kReplicaCount / 2 || (!expects_report && !ends_attachments)) {
+    return Result<void>();
+  }
+  if (expects_report && !is_overdue) {
+    return std::nullopt;
+  }
+  std::vector<std::string> node_names;
+  std::ranges::transform(nodes, std::back_inserter(node_names), &Node::get_name);
+  return make_error(ErrorCode::kUnknownOutcome,
+                    "the change of volume_id={} is stored, but has not reached {}, where it takes "
+                    "effect once the root reaches them; attachments may work until then",
+                    volume_id, fmt::join(node_names, ", "));
 }
 
 }  // namespace
 
 void Controller::respond_after_replicas(const RequestOrigin& origin,
-                                        const std::vector<VolumeId>& volume_ids, Duration timeout) {
+                                        const std::vector<VolumeId>& volume_ids,
+                                        bool ends_attachments, Duration timeout) {
   for (const VolumeId volume_id : volume_ids) {
     Volume* volume = state_.find_volume(volume_id);
     if (volume == nullptr) {
@@ -61,21 +81,14 @@ void Controller::respond_after_replicas(const RequestOrigin& origin,
     }
   }
   context_.unplaced_requests.insert(origin);
-  pending_answers_.add_request(
-      origin, timeout, [this, volume_ids](bool is_overdue) -> std::optional<Result<void>> {
-        const auto awaited_id = std::ranges::find_if(
-            volume_ids, [this](VolumeId volume_id) { return awaits_replicas(state_, volume_id); });
-        if (awaited_id == volume_ids.end()) {
-          return Result<void>();
-        }
-        if (!is_overdue) {
-          return std::nullopt;
-        }
-        return make_error(ErrorCode::kUnknownOutcome,
-                          "the change is stored, but has not reached a majority of the replicas of "
-                          "volume_id={}, so a recovery of the root group could undo it",
-                          *awaited_id);
-      });
+  pending_answers_.add_request(origin, timeout, [=, this](bool is_overdue) {
+    std::optional<Result<void>> answer = Result<void>();
+    for (const VolumeId volume_id : volume_ids) {
+      answer = answer && *answer ? check_replicas(state_, volume_id, ends_attachments, is_overdue)
+                                 : answer;
+    }
+    return answer;
+  });
 }
 
 }  // namespace ramvol

@@ -71,7 +71,7 @@ def test_failed_salvage_leaves_its_source_without_a_ttl(start_cluster):
 
 
 def lose_and_corrupt_source(cluster, pattern, byte_offset=0):
-    """Flip a bit at byte_offset from each occurrence of pattern in the last replica and any learner."""
+    """Flip a bit at byte_offset from each match of pattern in the last replica and any learner."""
     lose_volume(cluster, "source")
     with cluster.pause_daemons(*cluster.anchors):
         for anchor in cluster.anchors.values():

@@ -383,7 +383,7 @@ TEST_P(LossOfAllVoters, KeepsADeletionAfterManyRemovals) {
     ASSERT_OK(call_root(&RootClient::remove_node, node->get_name()));
   }
   stop_daemons(nodes);
-  ASSERT_OK(call_root(&RootClient::delete_volume, "kept"));
+  EXPECT_ERROR(call_root(&RootClient::delete_volume, "kept"), ErrorCode::kUnknownOutcome);
   lose_root();
   root_epoch = call_root(&RootClient::start_root_recovery, /*is_forced=*/true).value();
 
@@ -394,6 +394,19 @@ TEST_P(LossOfAllVoters, KeepsADeletionAfterManyRemovals) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OfTheRoot, LossOfAllVoters, testing::Values(false));
+
+class Deletion : public RecoveredRoot {};
+
+TEST_F(Deletion, DoesNotSucceedWhileAMajorityAcknowledgesWrites) {
+  const VolumeId volume_id = create_kept_volume();
+  const Attachment writer = cluster.attach_writer(volume_id).value();
+  const Nodes nodes = get_voters(volume_id);
+  drop_commands({nodes[0], nodes[1]}, &control::NodeCommand::has_delete_replica);
+
+  EXPECT_ERROR(call_root(&RootClient::delete_volume, "kept"), ErrorCode::kUnknownOutcome);
+
+  EXPECT_OK(writer.write_bytes(0, "saved"));
+}
 
 class LostLayer : public RecoveredRoot {};
 
@@ -499,7 +512,7 @@ TEST_P(InheritedRecords, FreeNoNameThatWasTakenAfterTheirLastChange) {
 TEST_P(InheritedRecords, KeepADeletionThatEveryNodeHasMissed) {
   const Nodes nodes = get_voters(create_kept_volume());
   stop_daemons(nodes);
-  ASSERT_OK(call_root(&RootClient::delete_volume, "kept"));
+  EXPECT_ERROR(call_root(&RootClient::delete_volume, "kept"), ErrorCode::kUnknownOutcome);
   lose_root();
   recover_root();
 

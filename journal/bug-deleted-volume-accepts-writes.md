@@ -1,0 +1,12 @@
+# A volume acknowledged writes after its deletion had succeeded
+
+**Found by** an independent, model-run test of the clients' histories.
+
+**Symptom.** Two of its nodes were cut off from the root. `volume delete` exited with 0, and 30 s later a token still attached and wrote. Without a fault, one write of 566 overtook the deletion.
+
+**Cause.** The root answered at its own commit.
+
+**Fix.** It answers once at most one voter lacks the deletion (`controller/replicated_answers.cc`). If two are silent, the answer is `unknown_outcome`, and the deletion takes effect at their return.
+A node that refuses connections has no anchor, and does not count.
+
+**Test.** `Deletion.DoesNotSucceedWhileAMajorityAcknowledgesWrites`.
