@@ -139,6 +139,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A direct read into a mapping was lost beside other calls](bug-direct-read-into-dropped-pages.md)
 - [A temporary DNS failure left the service failed](bug-dns-failure-stops-service.md)
 - [A lapsed or ended writer served old pages](bug-ended-writer-kept-pages.md)
+- [At the end of a ttl, a name was `not_found` and then `already_exists`](bug-expired-name-already-exists.md)
 - [Open: a failover waits for a copy](bug-failover-waits-for-copy.md)
 - [A reader reported a false end of file](bug-false-end-of-file-on-reader.md)
 - [`lost` can be false after the root and a volume have left the same three nodes (open)](bug-false-lost.md)

@@ -53,7 +53,7 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
     case control::Request::kDeleteCache: {
       const auto version_ids = list_version_ids(state_, request.delete_cache().key());
       delete_cache(state_, request.delete_cache());
-      return respond_after_replicas(origin, version_ids, /*ends_attachments=*/false, timeout);
+      return respond_after_replicas(origin, version_ids, /*ends_attachments=*/false);
     }
     case control::Request::kFindCacheKey: {
       const auto record = find_cache(state_, request.find_cache_key());
@@ -105,7 +105,7 @@ void Controller::clone_volume(const RequestOrigin& origin,
     source_ids.push_back(parent->volume_id);
   }
   run_with_known_seals(origin, std::move(source_ids), timeout, [=, this](Duration time_left) {
-    parts_->creator.create_volume(origin, request, time_left);
+    create_volume(origin, request, time_left);
   });
 }
 
@@ -147,13 +147,13 @@ void Controller::publish_cache(const RequestOrigin& origin,
     return context_.respond_done(origin, validation);
   }
   run_with_known_seals(
-      origin, {VolumeId{request.volume_id()}}, timeout, [=, this](Duration time_left) {
+      origin, {VolumeId{request.volume_id()}}, timeout, [=, this](Duration /*time_left*/) {
         std::vector<VolumeId> version_ids = list_version_ids(state_, request.key());
         version_ids.push_back(VolumeId{request.volume_id()});
         if (const Result<void> publication = publish_version(state_, request); !publication) {
           return context_.respond_done(origin, publication);
         }
-        respond_after_replicas(origin, version_ids, /*ends_attachments=*/false, time_left);
+        respond_after_replicas(origin, version_ids, /*ends_attachments=*/false);
       });
 }
 

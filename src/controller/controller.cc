@@ -13,6 +13,7 @@
 #include "controller/cache_publisher.h"
 #include "controller/replica_reports.h"
 #include "controller/volume_lifetime.h"
+#include "controller/volume_refresh.h"
 
 namespace ramvol {
 namespace {
@@ -224,7 +225,7 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
   const Duration timeout = get_timeout(request);
   switch (request.body_case()) {
     case control::Request::kCreateVolume:
-      return parts.creator.create_volume(origin, request.create_volume(), timeout);
+      return create_volume(origin, request.create_volume(), timeout);
     case control::Request::kCloneVolume:
     case control::Request::kUpdateVolume:
     case control::Request::kPublishCache:
@@ -233,7 +234,7 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
     case control::Request::kListCachesAfter:
       return start_clone_request(origin, request, timeout);
     case control::Request::kDeleteVolumeId:
-      return delete_volume_by_id(origin, VolumeId{request.delete_volume_id()}, timeout);
+      return delete_volume_by_id(origin, VolumeId{request.delete_volume_id()});
     case control::Request::kInspectVolumeName:
       return inspect_volume(origin, request.inspect_volume_name());
     case control::Request::kListVolumesAfter:
@@ -289,15 +290,38 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
   }
 }
 
-void Controller::delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id,
-                                     Duration timeout) {
+// Clients can learn of the end of a ttl before its report arrives. One that accepts an existing
+// volume learns of it in its attach.
+void Controller::create_volume(const RequestOrigin& origin,
+                               const control::CreateVolumeRequest& request, Duration timeout) {
+  const Time deadline = context_.runtime.get_time() + timeout;
+  pending_answers_.add_step(
+      timeout, [=, this, refresh = VolumeRefresh(parts_->membership)](bool is_overdue) mutable {
+        Volume* volume = state_.find_volume_by_name(request.label().name());
+        if (volume != nullptr && volume->phase == control::PHASE_ACTIVE &&
+            volume->parameters.ttl > 0s && !request.accepts_existing() &&
+            volume->find_leader() != nullptr && !is_overdue) {
+          refresh.request_reports(*volume);
+          if (volume->is_retired) {
+            delete_expired_volume(state_, *volume);
+          } else if (!refresh.has_committed_state(*volume)) {
+            return false;
+          }
+        }
+        parts_->creator.create_volume(
+            origin, request, std::max(deadline - context_.runtime.get_time(), Duration::zero()));
+        return true;
+      });
+}
+
+void Controller::delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id) {
   const Result<Volume*> volume = find_active_volume(volume_id);
   if (volume) {
     delete_volume_on_request(state_, **volume);
   } else if (volume.error().code == ErrorCode::kNoQuorum && !state_.has_complete_inventory()) {
     return context_.respond(origin, encode_error(volume.error()));
   }
-  respond_after_replicas(origin, {volume_id}, /*ends_attachments=*/true, timeout);
+  respond_after_replicas(origin, {volume_id}, /*ends_attachments=*/true);
 }
 
 Result<Volume*> Controller::find_active_volume(const std::string& name) {

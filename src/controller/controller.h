@@ -65,7 +65,9 @@ class Controller {
 
   void load_next_records();
   void dispatch_request(const Principal& principal, RequestQueue::Entry entry);
-  void delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id, Duration timeout);
+  void create_volume(const RequestOrigin& origin, const control::CreateVolumeRequest& request,
+                     Duration timeout);
+  void delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id);
   void refuse_attempt(const RequestOrigin& origin);
   void start_queued_requests(RequestQueue& queue);
   void start_request(const RequestOrigin& origin, const control::Request& request);
@@ -84,7 +86,7 @@ class Controller {
   // In replicated_answers.cc. Reports success once a majority of each volume's replicas has its
   // deletion and its cache key, or, unless `ends_attachments`, the other nodes are silent.
   void respond_after_replicas(const RequestOrigin& origin, const std::vector<VolumeId>& volume_ids,
-                              bool ends_attachments, Duration timeout);
+                              bool ends_attachments);
 
   // In clone_requests.cc.
   void start_clone_request(const RequestOrigin& origin, const control::Request& request,

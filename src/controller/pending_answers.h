@@ -22,8 +22,11 @@ class PendingAnswers {
   // The client waits for `timeout`.
   void add_step(Duration timeout, Step step) {
     constexpr Duration kMaxWaitTime = 5s;
-    Request request{context_.runtime.get_time() + std::min(timeout * 2 / 3, kMaxWaitTime),
-                    std::move(step)};
+    add_long_step(std::min(timeout * 2 / 3, kMaxWaitTime), std::move(step));
+  }
+
+  void add_long_step(Duration max_wait_time, Step step) {
+    Request request{context_.runtime.get_time() + max_wait_time, std::move(step)};
     if (!try_answer(request)) {
       requests_.push_back(std::move(request));
     }

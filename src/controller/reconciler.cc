@@ -85,8 +85,7 @@ void Reconciler::reconcile_volume(Volume& volume) {
   }
   if (volume.phase == control::PHASE_ACTIVE && volume.parameters.is_deleted == 0 &&
       (volume.is_retired || has_outlived_loss(state_, volume, context_.runtime.get_time()))) {
-    spdlog::info("volume={} is deleted: its ttl has ended", volume.get_name());
-    delete_volume(state_, volume);
+    delete_expired_volume(state_, volume);
   }
   release_removed_replicas(volume);
   if (volume.phase == control::PHASE_ACTIVE) {

@@ -65,7 +65,7 @@ std::optional<Result<void>> check_replicas(ClusterState& state, VolumeId volume_
 
 void Controller::respond_after_replicas(const RequestOrigin& origin,
                                         const std::vector<VolumeId>& volume_ids,
-                                        bool ends_attachments, Duration timeout) {
+                                        bool ends_attachments) {
   for (const VolumeId volume_id : volume_ids) {
     Volume* volume = state_.find_volume(volume_id);
     if (volume == nullptr) {
@@ -80,14 +80,17 @@ void Controller::respond_after_replicas(const RequestOrigin& origin,
       }
     }
   }
-  context_.unplaced_requests.insert(origin);
-  pending_answers_.add_request(origin, timeout, [=, this](bool is_overdue) {
+  // On a full link the nodes stay up, and queue notices extend the call.
+  pending_answers_.add_long_step(ControlTuning::kMaxSlowCreationTime, [=, this](bool is_overdue) {
     std::optional<Result<void>> answer = Result<void>();
     for (const VolumeId volume_id : volume_ids) {
       answer = answer && *answer ? check_replicas(state_, volume_id, ends_attachments, is_overdue)
                                  : answer;
     }
-    return answer;
+    if (answer) {
+      context_.respond_done(origin, *answer);
+    }
+    return answer.has_value();
   });
 }
 

@@ -1,5 +1,7 @@
 #include "controller/volume_lifetime.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/coverage.h"
 #include "base/feature_level.h"
 #include "control/encoding.h"
@@ -64,6 +66,11 @@ void delete_volume(ClusterState& state, Volume& volume) {
       volume.phase = control::PHASE_DELETED;
     });
   }
+}
+
+void delete_expired_volume(ClusterState& state, Volume& volume) {
+  spdlog::info("volume={} is deleted: its ttl has ended", volume.get_name());
+  delete_volume(state, volume);
 }
 
 void delete_volume_on_request(ClusterState& state, Volume& volume) {

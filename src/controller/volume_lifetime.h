@@ -10,6 +10,7 @@ namespace ramvol {
 
 // Idempotent. Unless the volume is needed, the reconciler then deletes its replicas.
 void delete_volume(ClusterState& state, Volume& volume);
+void delete_expired_volume(ClusterState& state, Volume& volume);
 
 // Also frees a sealed volume from before a recovery of the root, once every node has reported and
 // no clone needs it.

@@ -408,6 +408,14 @@ TEST_F(Deletion, DoesNotSucceedWhileAMajorityAcknowledgesWrites) {
   EXPECT_OK(writer.write_bytes(0, "saved"));
 }
 
+TEST_F(Deletion, ByATtlFreesTheNameAtOnce) {
+  const VolumeId volume_id = create_kept_volume(1s);
+  const SimulatedNode& leader = cluster.get_leader(volume_id);
+  ASSERT_TRUE(cluster.wait_until([&] { return leader.get_status(volume_id)->is_retired; }, 30s));
+
+  EXPECT_OK(create_files_volume({"kept", {kMiB}}));
+}
+
 class LostLayer : public RecoveredRoot {};
 
 TEST_F(LostLayer, GivesItsCloneTheRetentionOfALostVolume) {
