@@ -37,4 +37,3 @@ A mount that is killed, or paused for over 2 s, drops nothing (`test_mapping_of_
 - A watchdog process would read `ChangeWatcher::get_deadline()` and the open files from shared memory. Through a clone of `/dev/fuse` it would invalidate
   each file, and raise its size with `FUSE_NOTIFY_STORE`. An invalidation blocks at a page with a read in flight, so it must split the range among threads.
   It must also take the queued requests, or SIGKILL of both processes leaves those threads blocked.
-- `kListRegisteredStreams` lets the writer keep an [unlinked file](bug-unlinked-inodes-deleted-early.md) that a reader has open. No mount sends it yet.

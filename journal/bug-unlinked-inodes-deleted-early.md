@@ -9,10 +9,11 @@
 | `stat` of a path that always existed gave `ESTALE` on a reader | The file was replaced and deleted between `LOOKUP` and `GETATTR`, also in the kernel's retry | The tree keeps the last status of the latest 1,024 deleted inodes. It answers that request if the kernel has the same size, mode and owner |
 | A closed, unlinked file caused `ENOSPC` during a failover | Readahead kept it open | The removal returns once those reads are answered. With `--async` it can therefore wait for the network |
 
-**Open**, each with a test that is expected to fail:
+A file that a *reader* had open was deleted once its space was reused, because the writer did not know of it. It now asks the leader for the
+[registered files](bug-stale-mapping-on-reader.md) after the unlink is stored (`fs/orphan_readers.h`). A change that needs the space waits in the `ChangeQueue`. It gets `ENOSPC` only once every
+running reader has reported after the call began, so neither a dead reader nor a file that was just closed causes one. Nor does a read-only token: its files go last instead.
 
-- A file that a *reader* has open is still deleted once its space is reused, which can be at once. The writer does not know what readers have open; that needs
-  the [registration](bug-stale-mapping-on-reader.md). A minimum age while readers are attached was not built: every job that replaces a large file beside
-  any reader would get `ENOSPC` from a volume that `df` shows as empty. For the same reason `open` of such a path can still lose the race that `stat` had.
+**Open.** A reader registers a file at `OPEN`, and the kernel sends that after the lookup. If the file is replaced in between, and its space is needed, the reader has 50 ms.
+Registering at each lookup would double the round trips of `stat`.
 
 **Tests.** `tests/system/test_file_unlinked_inodes.py`, and `FileSystemTest.DeletesNoOrphanForAChangeThatCannotFit`.

@@ -8,6 +8,9 @@ void RegistrationClient::record_write_response(const ClientResponse& response) {
   const auto record_flag = [&](std::uint16_t flag, LogIndex& index) {
     index = std::max(index, (response.reader_flags & flag) != 0 ? response.log_index : 0);
   };
+  if (response.reader_flags != 0 || response.has_flag(ClientResponse::kHasReaders)) {
+    flagged_writes_.has_readers = std::max(flagged_writes_.has_readers, response.log_index);
+  }
   record_flag(ClientResponse::kHasRegistrations, flagged_writes_.has_registrations);
   record_flag(ClientResponse::kHasRegisteredStream, flagged_writes_.has_registered_stream);
   record_flag(ClientResponse::kHasMissingReaders, flagged_writes_.has_missing_readers);
@@ -74,11 +77,11 @@ void RegistrationClient::await_readers(const ReaderQuery& query, Callback<bool> 
               });
 }
 
-void RegistrationClient::list_registered_streams(Callback<StreamRanges> callback) {
+void RegistrationClient::list_registered_streams(Callback<RegisteredStreams> callback) {
   submit_call(RequestType::kListRegisteredStreams, {},
               [callback = std::move(callback)](const Result<Reply>& reply) {
                 callback(reply.map([](const Reply& ok) {
-                  return decode_ranges(ok.trailer, kMaxListedRangeCount).value_or(StreamRanges());
+                  return decode_stream_list(ok.trailer).value_or(RegisteredStreams());
                 }));
               });
 }

@@ -20,7 +20,7 @@ class RegistrationClient final : public RegistrationIo,
                     Callback<std::optional<LogIndex>> callback) override;
   [[nodiscard]] FlaggedWrites get_flagged_writes() const override { return flagged_writes_; }
   void await_readers(const ReaderQuery& query, Callback<bool> callback) override;
-  void list_registered_streams(Callback<StreamRanges> callback) override;
+  void list_registered_streams(Callback<RegisteredStreams> callback) override;
 
  private:
   // A leader that does not know `type` gives an empty reply.

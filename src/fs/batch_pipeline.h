@@ -47,6 +47,7 @@ class BatchPipeline {
 
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
   [[nodiscard]] std::size_t get_unacknowledged_bytes() const { return unacknowledged_bytes_; }
+  [[nodiscard]] std::uint64_t get_acknowledged_sequence() const { return acknowledged_sequence_; }
   // Returns the sequence number of the batch that holds the last change.
   [[nodiscard]] std::uint64_t get_last_sequence() const {
     return acknowledged_sequence_ + batches_.size();

@@ -48,6 +48,15 @@ void ChangeQueue::add_call(const PartialPages& partial_pages, FileCallback<void>
   run_ready_calls();
 }
 
+void ChangeQueue::retry_call(FileCallback<void> call) {
+  Call& entry = calls_.emplace_front(Call{.run = std::move(call), .pending_count = 1});
+  writer_.await_orphan_check([this, &entry](const Result<void>& result) {
+    entry.result = result.map_error([](const Error& error) { return get_file_errno(error); });
+    --entry.pending_count;
+    run_ready_calls();
+  });
+}
+
 void ChangeQueue::run_ready_calls() {
   while (!calls_.empty() && calls_.front().pending_count == 0) {
     Call call = std::move(calls_.front());

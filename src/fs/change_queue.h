@@ -1,4 +1,5 @@
-// Keeps a writer's calls in order while one of them waits for an inherited page.
+// Keeps a writer's calls in order while one of them waits for an inherited page, or for the space
+// of an orphan.
 //
 // A replica fills the rest of a partly written page with zeros. So before a change writes part of
 // an inherited page, the whole page is copied into the clone, which takes a read of its layer. The
@@ -33,6 +34,9 @@ class ChangeQueue {
   // Runs `call` after the calls before it, once the clone itself stores `partial_pages` or with the
   // errno value that prevents it. That can be inside this call.
   void add_call(const PartialPages& partial_pages, FileCallback<void> call);
+
+  // For a call that has just got EAGAIN from the writer. Runs it again, before all others.
+  void retry_call(FileCallback<void> call);
 
   [[nodiscard]] bool is_empty() const { return calls_.empty(); }
 

@@ -195,14 +195,15 @@ void FileSystem::run_inode_query(const Caller& caller, InodeId inode_id, Evaluat
 }
 
 template <typename Plan>
-FileResult<FileSystem::Commit> FileSystem::commit_change(const Caller& caller, const Plan& plan) {
+FileResult<FileSystem::Commit> FileSystem::commit_change(const Caller& caller, const Plan& plan,
+                                                         Time call_time) {
   if (const Result<void> state = check_failure(); !state || !writer_) {
     return state ? tl::unexpected(EROFS) : to_file_error(state.error());
   }
   FileResult<Transaction> transaction = plan(Planner(get_tree(), caller, options_.get_wall_time()));
   RAMVOL_RETURN_IF_ERROR(transaction);
   transaction->is_deferred = is_deferred(caller, options_.mode);
-  RAMVOL_RETURN_IF_ERROR(writer_->commit_transaction(*transaction));
+  RAMVOL_RETURN_IF_ERROR(writer_->commit_transaction(*transaction, call_time));
   return Commit{get_tree().get_inode(transaction->inode_id).get_status(),
                 transaction->encoder.finish_frames().empty()};
 }
@@ -226,14 +227,36 @@ void FileSystem::complete_change(const Caller& caller, const FileResult<Commit>&
 template <typename Plan>
 void FileSystem::run_change(const Caller& caller, Plan plan, ChangeCallback callback,
                             const PartialPages& partial_pages) {
-  if (!must_queue(partial_pages)) {
-    complete_change(caller, commit_change(caller, plan), std::move(callback));
-    return;
+  auto attempt = [this, caller, plan = std::move(plan), callback = std::move(callback)](
+                     const FileResult<void>& queue_result, Time call_time) mutable {
+    const FileResult<Commit> commit =
+        queue_result.and_then([&] { return commit_change(caller, plan, call_time); });
+    if (!commit && commit.error() == EAGAIN) {
+      return false;
+    }
+    complete_change(caller, commit, std::move(callback));
+    return true;
+  };
+  if (must_queue(partial_pages) || !attempt({}, /*call_time=*/kNever)) {
+    queue_attempt(std::move(attempt), partial_pages);
   }
-  queue_->add_call(partial_pages, [=, this](const FileResult<void>& copy_result) {
-    complete_change(caller, copy_result.and_then([&] { return commit_change(caller, plan); }),
-                    callback);
-  });
+}
+
+void FileSystem::queue_attempt(Attempt attempt, const PartialPages& partial_pages) {
+  auto call = std::bind_front(&FileSystem::run_attempt, this,
+                              std::make_shared<Attempt>(std::move(attempt)), channel_.get_time());
+  if (must_queue(partial_pages)) {
+    queue_->add_call(partial_pages, std::move(call));
+  } else {
+    queue_->retry_call(std::move(call));
+  }
+}
+
+void FileSystem::run_attempt(const std::shared_ptr<Attempt>& attempt, Time call_time,
+                             const FileResult<void>& queue_result) {
+  if (!(*attempt)(queue_result, call_time)) {
+    queue_->retry_call(std::bind_front(&FileSystem::run_attempt, this, attempt, call_time));
+  }
 }
 
 void FileSystem::await_tree(std::function<void()> callback) {
@@ -516,26 +539,28 @@ void FileSystem::write_file(const Caller& caller, InodeId inode_id, std::uint64_
                             Bytes data, ChangeCallback callback) {
   const PartialPages partial_pages =
       find_partial_pages(get_tree(), inode_id, offset, offset + data.size());
-  if (!must_queue(partial_pages)) {
-    commit_write(caller, inode_id, offset, data, {}, std::move(callback));
-    return;
+  if (must_queue(partial_pages) ||
+      !commit_write(caller, inode_id, offset, data, {}, /*call_time=*/kNever, callback)) {
+    queue_attempt(
+        [=, this, copy = std::vector(data.begin(), data.end())](
+            const FileResult<void>& queue_result, Time call_time) mutable {
+          return commit_write(caller, inode_id, offset, copy, queue_result, call_time, callback);
+        },
+        partial_pages);
   }
-  queue_->add_call(partial_pages, [=, this, copy = std::vector(data.begin(), data.end())](
-                                      const FileResult<void>& copy_result) {
-    commit_write(caller, inode_id, offset, copy, copy_result, callback);
-  });
 }
 
-void FileSystem::commit_write(const Caller& caller, InodeId inode_id, std::uint64_t offset,
-                              Bytes data, const FileResult<void>& copy_result,
-                              ChangeCallback callback) {
+bool FileSystem::commit_write(const Caller& caller, InodeId inode_id, std::uint64_t offset,
+                              Bytes data, const FileResult<void>& queue_result, Time call_time,
+                              ChangeCallback& callback) {
   const Inode* inode = get_tree().find_inode(inode_id);
   const std::uint64_t old_size = inode == nullptr ? 0 : inode->attributes.size;
   const auto commit_part = [&](Bytes part) {
-    return copy_result.and_then([&] {
-      return commit_change(caller, [&](const Planner& planner) {
-        return planner.plan_write(inode_id, offset, part);
-      });
+    return queue_result.and_then([&] {
+      return commit_change(
+          caller,
+          [&](const Planner& planner) { return planner.plan_write(inode_id, offset, part); },
+          call_time);
     });
   };
   const Extent range{inode_id, offset, data.size()};
@@ -544,6 +569,10 @@ void FileSystem::commit_write(const Caller& caller, InodeId inode_id, std::uint6
     fail_page_save(range, refusal->second.error);
   }
   FileResult<Commit> commit = commit_part(data);
+  const auto must_retry = [&] { return !commit && commit.error() == EAGAIN; };
+  if (must_retry()) {
+    return false;
+  }
   if (!commit && caller.is_page_write_back) {
     fail_page_save(range, commit.error());
   } else if (!commit && caller.has_cached_data) {
@@ -558,12 +587,17 @@ void FileSystem::commit_write(const Caller& caller, InodeId inode_id, std::uint6
       }
     }
   }
+  if (must_retry()) {
+    refusals_.erase(inode_id);
+    return false;
+  }
   complete_change(caller, commit, std::move(callback));
   // A small file is closed next, so this starts the round trip for which close would wait. After a
   // larger file's first write, the daemons are awake for its close (journal/write-back.md).
   if (old_size == 0 && writer_ && options_.mode != WriterMode::kAsync) {
     writer_->send_changes();
   }
+  return true;
 }
 
 void FileSystem::fail_page_save(const Extent& range, int error) {

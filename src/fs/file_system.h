@@ -159,7 +159,7 @@ class FileSystem {
     bool is_empty = false;
   };
   template <typename Plan>
-  FileResult<Commit> commit_change(const Caller& caller, const Plan& plan);
+  FileResult<Commit> commit_change(const Caller& caller, const Plan& plan, Time call_time);
   void complete_change(const Caller& caller, const FileResult<Commit>& commit,
                        ChangeCallback callback);
   // `plan` can run after this call, so it must own its arguments.
@@ -169,9 +169,15 @@ class FileSystem {
   [[nodiscard]] bool must_queue(const PartialPages& partial_pages = {}) const {
     return queue_ && (!queue_->is_empty() || !partial_pages.pages.empty());
   }
-  // `copy_result` is that of the partial pages.
-  void commit_write(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
-                    const FileResult<void>& copy_result, ChangeCallback callback);
+  // Returns false, without a change or a completion, if it must be repeated after an orphan check.
+  // `queue_result` is that of the ChangeQueue.
+  using Attempt = std::function<bool(const FileResult<void>& queue_result, Time call_time)>;
+  // Unless must_queue(), a first attempt has just returned false.
+  void queue_attempt(Attempt attempt, const PartialPages& partial_pages);
+  void run_attempt(const std::shared_ptr<Attempt>& attempt, Time call_time,
+                   const FileResult<void>& queue_result);
+  bool commit_write(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
+                    const FileResult<void>& queue_result, Time call_time, ChangeCallback& callback);
   void fail_page_save(const Extent& range, int error);
   void read_as_reader(const Extent& range, ReadPriority priority, FileCallback<Bytes> callback);
   Result<void> start_writer();

@@ -53,7 +53,7 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
       pipeline_(channel, contents_cache_, barrier_, state_.log_index),
       data_reader_(channel, pipeline_, contents_cache_),
       checkpointer_(state_, pipeline_, options, [this] { update_usage_record(); }),
-      orphans_(state_.tree, options, channel.get_volume().estimate_volume_time()) {
+      orphans_(state_.tree, options, orphan_readers_, channel.get_volume().estimate_volume_time()) {
   // A clone's parent may never have been written either.
   InodeAttributes root = get_tree().get_inode(kRootInodeId).attributes;
   if (state_.superblock.version == 0 ||
@@ -113,16 +113,15 @@ SpaceBudget JournalWriter::get_stored_budget_after(const Transaction& transactio
   return budget;
 }
 
-FileResult<void> JournalWriter::commit_transaction(Transaction& transaction) {
+FileResult<void> JournalWriter::commit_transaction(Transaction& transaction, Time call_time) {
   if (transaction.orphaned_id) {
     transaction.set_unlink_time(channel_.get_volume().estimate_volume_time());
   }
   const bool is_growing =
       transaction.added_page_count > 0 ||
       (transaction.added_page_count == 0 && transaction.added_metadata_bytes > 0);
-  if (is_growing && !reclaim_space(transaction)) {
-    mark_rare_branch("fs.no_space");
-    return tl::unexpected(ENOSPC);
+  if (is_growing) {
+    RAMVOL_RETURN_IF_ERROR(reclaim_space(transaction, call_time));
   }
   // The journal needs space too, or a volume full of orphans would write checkpoints continually.
   for (std::size_t count = 0; count < kMaxOrphansPerCall &&
@@ -157,26 +156,38 @@ void JournalWriter::copy_inherited_pages(const Extent& range, Bytes data) {
 }
 
 // Deletes the oldest unused orphans until `transaction` fits, and none if it cannot fit.
-bool JournalWriter::reclaim_space(const Transaction& transaction) {
+FileResult<void> JournalWriter::reclaim_space(const Transaction& transaction, Time call_time) {
   const bool adds_data = transaction.added_page_count > 0;
   SpaceBudget budget = get_budget_after(transaction);
   if (budget.is_within_quota(adds_data)) {
-    return true;
+    return {};
   }
   const auto fits_beside = [&](const TreeSize& used_size) {
     budget.data_pages = used_size.page_count + transaction.added_page_count;
     budget.metadata_bytes = used_size.metadata_bytes + transaction.added_metadata_bytes;
     return budget.is_within_quota(adds_data);
   };
-  if (!fits_beside(get_size_with_orphans(InodeUse::kReferenced)) && !fits_beside(get_used_size())) {
-    return false;
+  if (!fits_beside(add_pinned_orphans(get_size_with_orphans(InodeUse::kReferenced))) &&
+      !fits_beside(get_used_size())) {
+    mark_rare_branch("fs.no_space");
+    const bool may_fit = fits_beside(get_size_with_orphans(InodeUse::kReferenced)) &&
+                         orphan_readers_.get_confirmation_time() < call_time;
+    return tl::unexpected(may_fit ? EAGAIN : ENOSPC);
   }
   while (!get_budget_after(transaction).is_within_quota(adds_data)) {
-    if (!delete_oldest_orphan(transaction.inode_id)) {
-      return false;
+    if (delete_oldest_orphan(transaction.inode_id)) {
+      continue;
     }
+    if (orphan_readers_.has_unchecked_orphans()) {
+      return tl::unexpected(EAGAIN);
+    }
+    const std::optional<InodeId> inode_id = orphans_.take_revocable_orphan(transaction.inode_id);
+    if (!inode_id) {
+      return tl::unexpected(ENOSPC);
+    }
+    delete_orphan(*inode_id);
   }
-  return true;
+  return {};
 }
 
 bool JournalWriter::delete_oldest_orphan(InodeId excluded_id) {
@@ -233,7 +244,18 @@ TreeSize JournalWriter::get_size_with_orphans(InodeUse min_use) {
 
 TreeSize JournalWriter::get_used_size() {
   options_.update_inode_uses();
-  return get_size_with_orphans(InodeUse::kReferenced);
+  return add_pinned_orphans(get_size_with_orphans(InodeUse::kReferenced));
+}
+
+TreeSize JournalWriter::add_pinned_orphans(TreeSize size) const {
+  for (const auto& [inode_id, use] : orphan_readers_.get_uses()) {
+    const Inode* inode = get_tree().find_inode(inode_id);
+    if (inode != nullptr && use == ReaderUse::kOpen &&
+        options_.get_inode_use(inode_id) == InodeUse::kUnused) {
+      size.add_inode(*inode);
+    }
+  }
+  return size;
 }
 
 namespace {
@@ -387,6 +409,7 @@ void JournalWriter::defer_changes(Callback<void> callback) {
 }
 
 Time JournalWriter::poll() {
+  const Time check_time = orphan_readers_.poll();
   if (send_time_ != kNever && channel_.get_time() >= send_time_) {
     send_time_ = kNever;
     delete_private_orphans();
@@ -394,8 +417,9 @@ Time JournalWriter::poll() {
   }
   const Time barrier_time = barrier_.poll();
   const Time deletion_time = delete_excess_orphans();
-  return !failure_ && checkpointer_.poll() ? channel_.get_time()
-                                           : std::min({send_time_, barrier_time, deletion_time});
+  return !failure_ && checkpointer_.poll()
+             ? channel_.get_time()
+             : std::min({send_time_, check_time, barrier_time, deletion_time});
 }
 
 void JournalWriter::confirm_tree(Callback<void> callback) {

@@ -25,8 +25,13 @@ class JournalWriter {
   // Ends the writer unless it has ended already. The transactions so far are still sent.
   void fail_writer(Error error);
 
-  // Fails with ENOSPC, and then applies nothing of `transaction`.
-  FileResult<void> commit_transaction(Transaction& transaction);
+  // Fails with ENOSPC, or with EAGAIN if that depends on the files that readers have had open since
+  // `call_time`. It then applies nothing of `transaction`.
+  FileResult<void> commit_transaction(Transaction& transaction, Time call_time);
+  // For a retry after EAGAIN.
+  void await_orphan_check(Callback<void> callback) {
+    orphan_readers_.await_check(std::move(callback));
+  }
 
   // `data` is what the layers hold of `range`, which starts at a page and ends at one or at the end
   // of the file. Stores the pages that are still inherited in the clone. No caller sees a change.
@@ -81,7 +86,9 @@ class JournalWriter {
   [[nodiscard]] SpaceBudget get_budget_after(const Transaction& transaction) const;
   // Without the pages that are in layers, and with all records.
   [[nodiscard]] SpaceBudget get_stored_budget_after(const Transaction& transaction) const;
-  bool reclaim_space(const Transaction& transaction);
+  FileResult<void> reclaim_space(const Transaction& transaction, Time call_time);
+  // Adds the orphans that only readers keep.
+  [[nodiscard]] TreeSize add_pinned_orphans(TreeSize size) const;
   void apply_transaction(Transaction& transaction);
   TreeSize get_size_with_orphans(InodeUse min_use);
   bool delete_oldest_orphan(InodeId excluded_id);
@@ -100,6 +107,7 @@ class JournalWriter {
   BatchPipeline pipeline_;
   DataReader data_reader_;
   Checkpointer checkpointer_;
+  OrphanReaders orphan_readers_{channel_, pipeline_, state_.tree, !options_.may_publish};
   OrphanQueue orphans_;
   // The batch of the last transaction, and the first inode that it can have created.
   std::uint64_t last_sequence_ = 0;

@@ -1,6 +1,7 @@
 #include "fs/orphan_queue.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace ramvol {
@@ -8,8 +9,8 @@ namespace ramvol {
 // The age continues from the unlink, or a series of short jobs would never end a grace period. It
 // is measured on the volume's clock, because the wall clocks of two writers may differ.
 OrphanQueue::OrphanQueue(const FileTree& tree, const FileSystemOptions& options,
-                         Duration volume_time)
-    : tree_(tree), options_(options) {
+                         OrphanReaders& readers, Duration volume_time)
+    : tree_(tree), options_(options), readers_(readers) {
   constexpr Duration kMaxAge = std::chrono::years(10);
   const Time grace_end_time = options_.get_time() + options_.orphan_grace_period;
   for (const InodeId inode_id : tree_.get_orphan_ids()) {
@@ -19,6 +20,7 @@ OrphanQueue::OrphanQueue(const FileTree& tree, const FileSystemOptions& options,
     }
     const Duration unlink_time =
         std::clamp(tree_.get_inode(inode_id).unlink_time, volume_time - kMaxAge, volume_time);
+    readers_.add_orphan(inode_id);
     recent_orphans_.emplace(grace_end_time - (volume_time - unlink_time), inode_id);
   }
 }
@@ -28,6 +30,8 @@ void OrphanQueue::add_orphan(InodeId inode_id, bool is_private) {
   recent_orphans_.insert(key);
   if (is_private) {
     private_orphans_.push_back(key);
+  } else {
+    readers_.add_orphan(inode_id);
   }
   if (is_in_use(inode_id)) {
     used_ids_.insert(inode_id);
@@ -75,23 +79,44 @@ std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id) {
   if (inode_id) {
     return inode_id;
   }
+  const auto is_deletable = [&](InodeId id) {
+    return id != excluded_id && readers_.get_use(id) == ReaderUse::kUnused;
+  };
   const auto old = std::ranges::find_if(
-      old_page_counts_, [&](const auto& entry) { return entry.first.second != excluded_id; });
+      old_page_counts_, [&](const auto& entry) { return is_deletable(entry.first.second); });
   if (old != old_page_counts_.end()) {
     inode_id = old->first.second;
     old_orphans_by_size_.erase({old->second, old->first});
     old_page_counts_.erase(old);
     return inode_id;
   }
+  // The search ends at the first unchecked orphan, since those after it are younger.
   const auto recent = std::ranges::find_if(recent_orphans_, [&](const AgeKey& key) {
-    return key.second != excluded_id && !is_in_use(key.second);
+    return readers_.get_use(key.second) == ReaderUse::kUnchecked ||
+           (is_deletable(key.second) && !is_in_use(key.second));
   });
-  if (recent != recent_orphans_.end()) {
+  if (recent != recent_orphans_.end() && is_deletable(recent->second)) {
     inode_id = recent->second;
     recent_orphans_.erase(recent);
     used_ids_.erase(*inode_id);
   }
   return inode_id;
+}
+
+std::optional<InodeId> OrphanQueue::take_revocable_orphan(InodeId excluded_id) {
+  for (const auto& [key, page_count] : std::exchange(old_page_counts_, {})) {
+    recent_orphans_.insert(key);
+  }
+  old_orphans_by_size_.clear();
+  for (const AgeKey& key : recent_orphans_ | std::views::reverse) {
+    if (const InodeId inode_id = key.second; inode_id != excluded_id && !is_in_use(inode_id) &&
+                                             readers_.get_use(inode_id) == ReaderUse::kRevocable) {
+      recent_orphans_.erase(AgeKey(key));
+      used_ids_.erase(inode_id);
+      return inode_id;
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<InodeId> OrphanQueue::take_closed_orphans(bool keeps_recent_orphans) {
@@ -124,8 +149,8 @@ Time OrphanQueue::get_excess_time() const {
 std::optional<InodeId> OrphanQueue::take_excess_orphan() {
   const AgeKey key = *recent_orphans_.begin();
   recent_orphans_.erase(recent_orphans_.begin());
-  if (options_.get_inode_use(key.second) != InodeUse::kUnused) {
-    add_orphan(key.second);
+  if (is_in_use(key.second) || readers_.get_use(key.second) != ReaderUse::kUnused) {
+    recent_orphans_.emplace(options_.get_time() + options_.orphan_grace_period, key.second);
     return std::nullopt;
   }
   used_ids_.erase(key.second);

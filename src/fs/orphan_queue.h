@@ -1,5 +1,5 @@
-// Chooses which orphans a writer deletes. It cannot know which files its readers have open, so an
-// orphan stays until its space is needed.
+// Chooses which orphans a writer deletes. An orphan stays until its space is needed, because
+// readers register only regular files, and older releases nothing.
 //
 // Every mount loads the metadata of all orphans, so their number is bounded too: of those that are
 // older than the grace period, only the largest max_old_orphan_count stay. Programs and libraries,
@@ -13,14 +13,15 @@
 #include <vector>
 
 #include "fs/file_system_options.h"
-#include "fs/file_tree.h"
+#include "fs/orphan_readers.h"
 
 namespace ramvol {
 
 class OrphanQueue {
  public:
   // Adopts the orphans of `tree`. `volume_time` is the present time on the volume's clock.
-  OrphanQueue(const FileTree& tree, const FileSystemOptions& options, Duration volume_time);
+  OrphanQueue(const FileTree& tree, const FileSystemOptions& options, OrphanReaders& readers,
+              Duration volume_time);
 
   // An orphan is private if no reader can have seen a name of it.
   void add_orphan(InodeId inode_id, bool is_private = false);
@@ -36,6 +37,9 @@ class OrphanQueue {
   // Returns the oldest unused orphan other than `excluded_id`. The kernel sends no request when it
   // opens a FIFO or a device, or for O_PATH, so a reference counts as a use.
   std::optional<InodeId> take_oldest_orphan(InodeId excluded_id);
+  // For when that has found none. Returns the youngest with ReaderUse::kRevocable, which a silent
+  // reader is least likely to have open.
+  std::optional<InodeId> take_revocable_orphan(InodeId excluded_id);
   // Returns an orphan beyond max_old_orphan_count. Call it only once get_excess_time() has passed.
   // It examines one orphan, which may leave none to delete.
   std::optional<InodeId> take_excess_orphan();
@@ -58,6 +62,7 @@ class OrphanQueue {
 
   const FileTree& tree_;
   const FileSystemOptions& options_;
+  OrphanReaders& readers_;
   absl::btree_set<AgeKey> recent_orphans_;
   std::vector<AgeKey> private_orphans_;
   absl::btree_set<InodeId> unnamed_ids_;

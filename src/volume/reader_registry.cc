@@ -71,8 +71,9 @@ void ReaderRegistry::handle_request(const Requester& requester, RequestType type
   } else if (type == RequestType::kAwaitReaders) {
     handle_query(requester, trailer);
   } else {
-    const StreamRanges ranges = leadership_->table.list_streams();
-    responder_.send_response(requester, Verdict::kOk, std::as_bytes(std::span(ranges)));
+    responder_.send_response(
+        requester, Verdict::kOk,
+        encode_stream_list(leadership_->table.list_streams(context_.raft.get_running_time())));
   }
   update_charged_bytes();
 }
@@ -89,8 +90,9 @@ void ReaderRegistry::handle_report(const Requester& requester, Bytes trailer) {
   } else if (report->table_id != leadership_->table_id) {
     send_report_result(requester);
   } else if (context_.can_hold_request(charged_bytes_, sizeof(PendingReport) + trailer.size()) &&
-             leadership_->table.record_report(requester.connection_id, *report, std::move(*ranges),
-                                              now)) {
+             leadership_->table.record_report(
+                 {requester.connection_id, requester.has_read_only_token}, *report,
+                 std::move(*ranges), now)) {
     leadership_->has_table_changed = true;
     add_pending_report({requester, *report, now + volume_tuning::kReadTimeout,
                         raft_.get_state().read_rounds.request_round()});

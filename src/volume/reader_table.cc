@@ -21,11 +21,11 @@ ReaderTable::ReaderTable(const ReaderDigest& digest, LogIndex start_index, Durat
   expire_readers(now, group_time);
 }
 
-bool ReaderTable::record_report(ConnectionId connection_id, const ReaderReport& report,
+bool ReaderTable::record_report(const Sender& sender, const ReaderReport& report,
                                 StreamRanges ranges, Duration now) {
   if (!readers_.contains(report.reader_id)) {
     const auto shares_connection = [&](const auto& entry) {
-      return entry.second.connection_id == connection_id;
+      return entry.second.sender.connection_id == sender.connection_id;
     };
     if (readers_.size() >= kMaxReaderCount || (readers_.size() >= kMaxReaderCount / 2 &&
                                                std::ranges::any_of(readers_, shares_connection))) {
@@ -33,7 +33,7 @@ bool ReaderTable::record_report(ConnectionId connection_id, const ReaderReport& 
     }
     // It may still have a lease from the previous leader.
     readers_[report.reader_id] = {.lease_expiry_time = missing_lease_expiry_time_,
-                                  .connection_id = connection_id};
+                                  .sender = sender};
     record_first_report(report);
   }
   Reader& reader = readers_[report.reader_id];
@@ -122,15 +122,27 @@ bool ReaderTable::are_readers_current(const ReaderQuery& query) const {
          !has_stale_reader(query.stream_id, query.write_index);
 }
 
-StreamRanges ReaderTable::list_streams() const {
+RegisteredStreams ReaderTable::list_streams(Duration now) const {
+  RegisteredStreams streams;
+  const auto add_reader = [&](const StreamRanges& ranges, bool is_pinning, Duration report_age) {
+    std::ranges::copy(ranges, std::back_inserter(streams.all_ranges));
+    if (is_pinning && !ranges.empty()) {
+      std::ranges::copy(ranges, std::back_inserter(streams.pinned_ranges));
+      streams.max_report_age = std::max(streams.max_report_age, report_age);
+    }
+  };
   if (has_missing_readers()) {
-    return {{0, UINT64_MAX}};
+    add_reader({{0, UINT64_MAX}}, has_missing_leases(), kRegistrationDuration);
   }
-  std::vector<StreamRange> ranges;
   for (const auto& [reader_id, reader] : readers_) {
-    ranges.insert(ranges.end(), reader.ranges.begin(), reader.ranges.end());
+    const Duration age = now - (reader.expiry_time - kRegistrationDuration);
+    add_reader(reader.ranges, age < kReaderLeaseDuration && !reader.sender.has_read_only_token,
+               age);
   }
-  return merge_ranges(std::move(ranges), kMaxListedRangeCount);
+  for (StreamRanges* ranges : {&streams.all_ranges, &streams.pinned_ranges}) {
+    *ranges = merge_ranges(std::move(*ranges), kMaxListedRangeCount);
+  }
+  return streams;
 }
 
 std::size_t ReaderTable::get_heap_bytes() const {

@@ -16,12 +16,17 @@ class ReaderTable {
  public:
   static constexpr std::size_t kMaxReaderCount = 4096;
 
+  struct Sender {
+    ConnectionId connection_id{};
+    bool has_read_only_token = false;
+  };
+
   // `digest` is that of the log up to `start_index`, which includes the leader's first entry.
   ReaderTable(const ReaderDigest& digest, LogIndex start_index, Duration now, GroupTime group_time);
 
-  // Returns false if the table is full, or half full and `connection_id` has another reader.
+  // Returns false if the table is full, or half full and `sender` has another reader.
   // Ignores a report that a later one has overtaken.
-  bool record_report(ConnectionId connection_id, const ReaderReport& report, StreamRanges ranges,
+  bool record_report(const Sender& sender, const ReaderReport& report, StreamRanges ranges,
                      Duration now);
   void expire_readers(Duration now, GroupTime group_time);
 
@@ -37,7 +42,7 @@ class ReaderTable {
   // The opposite, and also for the missing readers.
   [[nodiscard]] bool are_readers_current(const ReaderQuery& query) const;
   // A missing reader can have any stream open.
-  [[nodiscard]] StreamRanges list_streams() const;
+  [[nodiscard]] RegisteredStreams list_streams(Duration now) const;
   [[nodiscard]] std::size_t get_heap_bytes() const;
 
  private:
@@ -47,7 +52,7 @@ class ReaderTable {
     LogIndex current_index = 0;
     Duration expiry_time{};
     Duration lease_expiry_time{};
-    ConnectionId connection_id{};  // Of its first report.
+    Sender sender;  // Of its first report.
   };
 
   void record_first_report(const ReaderReport& report);

@@ -23,6 +23,7 @@ struct Requester {
   CallTag tag;
   std::uint64_t configuration_version = 0;
   bool asks_for_parameters = false;
+  bool has_read_only_token = false;
 };
 
 struct VolumeContext {

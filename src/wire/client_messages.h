@@ -36,7 +36,7 @@ enum class RequestType : std::uint8_t {
   kReportFiles = 12,  // Followed by a ReaderReport. Response: a ReaderReportResult.
   // Followed by a ReaderQuery. The response has kIsUnchanged if a reader is still not current.
   kAwaitReaders = 13,
-  kListRegisteredStreams = 14,  // Response: the StreamRanges.
+  kListRegisteredStreams = 14,  // Response: a StreamListHeader.
   // A client sends these two only to a cluster with kHolderActionFeatureLevel.
   kSealByHolder = 20,  // Argument: 1 to empty the list of layers.
   kRetireByHolder = 21,

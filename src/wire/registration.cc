@@ -60,4 +60,30 @@ std::optional<StreamRanges> decode_ranges(Bytes bytes, std::size_t max_count) {
   return ranges;
 }
 
+std::vector<std::byte> encode_stream_list(const RegisteredStreams& streams) {
+  std::vector<std::byte> bytes;
+  const StreamListHeader header{streams.max_report_age, streams.pinned_ranges.size()};
+  for (const Bytes part :
+       {get_record_bytes(header), std::as_bytes(std::span(streams.pinned_ranges)),
+        std::as_bytes(std::span(streams.all_ranges))}) {
+    std::ranges::copy(part, std::back_inserter(bytes));
+  }
+  return bytes;
+}
+
+std::optional<RegisteredStreams> decode_stream_list(Bytes bytes) {
+  const auto header = consume_record<StreamListHeader>(bytes);
+  if (!header || header->pinned_range_count > bytes.size() / sizeof(StreamRange)) {
+    return std::nullopt;
+  }
+  const std::size_t pinned_bytes = header->pinned_range_count * sizeof(StreamRange);
+  auto pinned_ranges = decode_ranges(bytes.first(pinned_bytes), kMaxListedRangeCount);
+  auto all_ranges = decode_ranges(bytes.subspan(pinned_bytes), kMaxListedRangeCount);
+  if (!pinned_ranges || !all_ranges) {
+    return std::nullopt;
+  }
+  return RegisteredStreams{std::move(*all_ranges), std::move(*pinned_ranges),
+                           header->max_report_age};
+}
+
 }  // namespace ramvol

@@ -62,6 +62,23 @@ struct ReaderQuery {
   LogIndex min_creation_index = 0;  // The file did not exist at this index.
 };
 
+// Followed by RegisteredStreams::pinned_ranges and then by all_ranges.
+struct StreamListHeader {
+  Duration max_report_age{};
+  std::uint64_t pinned_range_count = 0;
+};
+
+struct RegisteredStreams {
+  StreamRanges all_ranges;
+  // Their files stay even if that causes ENOSPC. This omits the readers with a read-only token, and
+  // those that have been silent for kReaderLeaseDuration.
+  StreamRanges pinned_ranges;
+  Duration max_report_age{};  // Of the other readers.
+};
+
+std::vector<std::byte> encode_stream_list(const RegisteredStreams& streams);
+std::optional<RegisteredStreams> decode_stream_list(Bytes bytes);
+
 // Tells a new leader when all registered readers have reported to it. Part of the segment format.
 struct ReaderDigest {
   std::uint64_t id_sum = 0;  // Of all registered readers, modulo 2^64.
@@ -71,7 +88,7 @@ struct ReaderDigest {
 };
 
 static_assert(Record<StreamRange> && Record<ReaderReport> && Record<ReaderReportResult> &&
-              Record<ReaderQuery> && Record<ReaderDigest>);
+              Record<ReaderQuery> && Record<StreamListHeader> && Record<ReaderDigest>);
 
 // What an attachment offers for registration. No callback runs inside its call. A leader of release
 // 0.1.0 or 0.2.0 has no registrations, and each call then succeeds without an effect.
@@ -79,6 +96,7 @@ class RegistrationIo {
  public:
   // The log indexes of this writer's latest acknowledged writes with each ClientResponse flag.
   struct FlaggedWrites {
+    LogIndex has_readers = 0;  // Or has_registrations.
     LogIndex has_registrations = 0;
     LogIndex has_registered_stream = 0;
     LogIndex has_missing_readers = 0;
@@ -95,8 +113,7 @@ class RegistrationIo {
   // Returns whether no reader can use a state of the stream from before the write. It waits up to
   // 1 s for that.
   virtual void await_readers(const ReaderQuery& query, Callback<bool> callback) = 0;
-  // Returns ranges that cover every registered stream.
-  virtual void list_registered_streams(Callback<StreamRanges> callback) = 0;
+  virtual void list_registered_streams(Callback<RegisteredStreams> callback) = 0;
 };
 
 }  // namespace ramvol

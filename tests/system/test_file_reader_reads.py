@@ -187,7 +187,7 @@ def test_sendfile_of_a_deleted_file_fails_no_other_file(cluster):
     cluster.create_volume("files", size=16 * MIB)
     with (
         mount_volume(cluster, "files") as writer,
-        mount_volume(cluster, "files", "--read-only") as reader,
+        mount_volume(cluster.use_token("files", "--read-only"), "files", "--read-only") as reader,
         contextlib.ExitStack() as exit_stack,
     ):
         contents = os.urandom(4 * MIB)

@@ -85,10 +85,10 @@ def test_open_unlinked_file_keeps_its_space_until_closed(writer):
     assert len(fill_file(writer.path / "filler")) >= 4 * MIB - 4096
 
 
-def test_remote_descriptor_is_stale_once_its_space_is_reused(cluster, writer):
+def test_descriptor_of_a_read_only_token_is_stale_once_its_space_is_reused(cluster, writer):
     data = os.urandom(4 * MIB)
     (writer.path / "artifact").write_bytes(data)
-    with mount_volume(cluster, "small", "--read-only") as reader:
+    with mount_volume(cluster.use_token("small", "--read-only"), "small", "--read-only") as reader:
         with open(reader.path / "artifact", "rb", buffering=0) as file:
             os.unlink(writer.path / "artifact")
             assert os.pread(file.fileno(), len(data), 0) == data

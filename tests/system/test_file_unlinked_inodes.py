@@ -1,5 +1,6 @@
 """Unlinked inodes on a volume whose space is reused."""
 
+import errno
 import os
 import stat
 import time
@@ -7,11 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.files import MIB
+from harness.files import MIB, WRITER_MODES, assert_errno
 from harness.forked_calls import repeat_in_processes
 from harness.front_ends import mount_volume
 from harness.guest import scale_count
-from harness.known_issues import mark_known_issue
+from harness.processes import kill_processes, pause_processes
 from harness.system_calls import close_on_exit
 from harness.waiting import repeat_in_background
 
@@ -117,10 +118,66 @@ def test_reader_finds_a_path_whose_replaced_files_are_deleted_at_once(writer, re
         assert (status.st_size, status.st_nlink) == (16384, 0)
 
 
-@mark_known_issue("a replaced file that a reader has open gives ESTALE once its space is reused")
+@pytest.mark.parametrize("mount_options", WRITER_MODES, ids="".join)
 def test_replaced_file_stays_readable_while_a_reader_has_it_open(writer, reader):
-    (writer.path / "file").write_bytes(b"data")
+    with open(writer.path / "file", "wb", buffering=0) as output:
+        output.write(b"data")
+        os.fsync(output.fileno())
     with open(reader.path / "file", "rb") as file:
         (writer.path / "file").unlink()
         reuse_space(writer.path)
         assert file.read() == b"data"
+
+
+def allocate_file(path):
+    with open(path, "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, VOLUME_BYTES * 5 // 8)
+        file.write(b"data")
+        file.flush()
+        os.fsync(file.fileno())
+
+
+@pytest.mark.parametrize("mount_options", WRITER_MODES, ids="".join)
+def test_open_file_of_a_reader_keeps_its_space_until_it_is_closed(writer, reader):
+    allocate_file(writer.path / "file")
+    with open(reader.path / "file", "rb") as file:
+        (writer.path / "file").unlink()
+        with assert_errno(errno.ENOSPC):
+            allocate_file(writer.path / "file")
+        assert os.statvfs(writer.path).f_bavail * 4096 < VOLUME_BYTES // 2
+        fill_volume(writer.path / "file")
+        assert file.read(4) == b"data"
+    allocate_file(writer.path / "file")
+
+
+def test_open_file_survives_a_new_writer_a_new_leader_and_a_pause(cluster, writer, reader):
+    (writer.path / "file").write_bytes(b"data")
+    with open(reader.path / "file", "rb") as file:
+        (writer.path / "file").unlink()
+        assert writer.stop() == 0
+        leader = cluster.get_leader("files")
+        with pause_processes(reader.get_processes()):
+            cluster.kill_daemons(leader)
+            with mount_volume(cluster, "files") as successor:
+                reuse_space(successor.path)
+        assert file.read() == b"data"
+
+
+def test_dead_reader_causes_no_enospc(writer, reader):
+    allocate_file(writer.path / "file")
+    with open(reader.path / "file", "rb"):
+        kill_processes(reader.get_processes())
+        (writer.path / "file").unlink()
+        allocate_file(writer.path / "file")
+
+
+def test_file_of_a_read_only_token_is_deleted_only_to_avoid_enospc(cluster, writer):
+    allocate_file(writer.path / "file")
+    with (
+        mount_volume(cluster.use_token("files", "--read-only"), "files", "--read-only") as reader,
+        open(reader.path / "file", "rb") as file,
+    ):
+        (writer.path / "file").unlink()
+        reuse_space(writer.path)
+        assert file.read(4) == b"data"
+        allocate_file(writer.path / "file")

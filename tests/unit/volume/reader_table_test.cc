@@ -11,7 +11,7 @@ class ReaderTableTest : public testing::Test {
   static constexpr LogIndex kWriteIndex = 20;
 
   bool send_report(const ReaderReport& report, Duration now = 0s, std::uint64_t connection = 1) {
-    return table_.record_report(ConnectionId{connection}, report, {{kStreamId, kStreamId}}, now);
+    return table_.record_report({ConnectionId{connection}}, report, {{kStreamId, kStreamId}}, now);
   }
 
   bool must_wait(Duration now, std::uint64_t stream_id = kStreamId) {
@@ -41,7 +41,11 @@ TEST_F(ReaderTableTest, RegistrationOutlastsALeaseThatIsNotRenewed) {
   EXPECT_TRUE(must_wait(kReaderLeaseDuration - 1ms));
   EXPECT_FALSE(must_wait(kReaderLeaseDuration));
   EXPECT_FALSE(must_wait(kRegistrationDuration));
-  EXPECT_TRUE(contains_stream(table_.list_streams(), kStreamId));
+  EXPECT_TRUE(contains_stream(table_.list_streams(4s).pinned_ranges, kStreamId));
+  const RegisteredStreams streams =
+      decode_stream_list(encode_stream_list(table_.list_streams(kRegistrationDuration))).value();
+  EXPECT_TRUE(contains_stream(streams.all_ranges, kStreamId));
+  EXPECT_TRUE(streams.pinned_ranges.empty());
   EXPECT_FALSE(must_wait(kRegistrationDuration + 2s));
   EXPECT_FALSE(table_.has_registrations());
 }
