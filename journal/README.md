@@ -217,7 +217,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A client bypassed a stalled connection to the root leader only by chance](bug-stalled-root-connection.md)
 - [Mapped stores kept an old modification time](bug-store-kept-old-mtime.md)
 - [A stuck mount or job never ended](bug-stuck-mount.md)
-- [A sudden cap of a link let attachments lapse](bug-sudden-cap.md)
+- [A capped link let attachments lapse, also on other machines](bug-sudden-cap.md)
 - [A token holder could give another holder forged data](bug-token-holder-poses-as-node.md)
 - [One token pinned gigabytes of a daemon's memory](bug-token-pins-memory.md)
 - [A reader's read of 1 MiB mixed two writes](bug-torn-read-on-reader.md)

@@ -14,8 +14,10 @@
 
 namespace ramvol {
 
+using IpAddress = std::array<std::uint8_t, 16>;  // IPv6, or IPv4-mapped (::ffff:a.b.c.d).
+
 struct Address {
-  std::array<std::uint8_t, 16> ip{};  // IPv6, or IPv4-mapped (::ffff:a.b.c.d).
+  IpAddress ip{};
   std::uint16_t port = 0;
 
   auto operator<=>(const Address&) const = default;

@@ -102,4 +102,12 @@ Result<Address> get_bound_address(int descriptor) {
   return to_address(*address.get());
 }
 
+Result<Address> get_peer_address(int descriptor) {
+  SocketAddress address;
+  if (getpeername(descriptor, address.get(), &address.length) != 0) {
+    return make_system_error("getpeername");
+  }
+  return to_address(*address.get());
+}
+
 }  // namespace ramvol

@@ -39,5 +39,6 @@ Result<FileDescriptor> bind_unix_listener(const Address& node_address);
 
 // Returns the local address of a TCP socket.
 Result<Address> get_bound_address(int descriptor);
+Result<Address> get_peer_address(int descriptor);
 
 }  // namespace ramvol

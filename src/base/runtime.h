@@ -145,6 +145,9 @@ class Runtime {
   // Returns whether TCP is repeating lost packets. That tells a lossy path from a slow one.
   virtual bool is_retransmitting(ConnectionId /*connection_id*/) { return false; }
 
+  // Identifies the machine at the other end. Returns zeros unless that is an open TCP connection.
+  virtual IpAddress get_peer_ip(ConnectionId /*connection_id*/) { return {}; }
+
   // Returns false once the peer's kernel has accepted an outbound connection, which it also does
   // for a busy or paused process. That tells such a process from a broken path.
   virtual bool is_connecting(ConnectionId connection_id) = 0;

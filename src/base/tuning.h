@@ -31,7 +31,7 @@ struct FlowTuning {
 
   // The minimums of all processes of a machine must fit into its link's buffer. A node's is larger
   // than a client's, because renewals commit behind its entries.
-  std::uint64_t min_budget_bytes = 16 * kKiB;
+  std::uint64_t min_budget_bytes = 6 * kKiB;
   std::uint64_t initial_budget_bytes = 128 * kKiB;  // A daemon may restart on a congested link.
   // Gives each of 64 connections a standing credit for the largest frame.
   std::uint64_t max_budget_bytes = 512 * kMiB;
@@ -42,6 +42,9 @@ struct FlowTuning {
   // So it falls if over 0.1% are lost, which a few slow or silent peers do not cause.
   std::uint64_t floor_loss_divisor = 32;
   std::uint64_t floor_growth_divisor = 256;
+  // With this many peers on other machines, the losses of one machine alone lower no floor. The
+  // client of one volume has fewer, and sends too little to its followers to lose a ping there.
+  int min_attribution_peer_count = 4;
   Duration loss_memory = 4s;      // After this time without a loss, it also grows by what arrives.
   Duration onset_interval = 30s;  // A busy machine's delay comes and goes more often.
   // Per target_delay. With faster growth, the processes of one machine overflow its buffer
@@ -56,7 +59,12 @@ struct FlowTuning {
   // Waiting payloads within this many bytes of their turn go at once, so each needs no poll.
   static constexpr std::int64_t kTurnSlackBytes = 64 * kKiB;
   // By TrafficClass. A renewal commits behind uncommitted entries, and admission bounds those.
-  static constexpr std::array<std::int64_t, 5> kClassWeights{0, 1, 8, 8, 32};
+  static constexpr std::array<std::int64_t, 6> kClassWeights{0, 1, 8, 8, 32, 128};
+  // A renewal may wait behind an entry that has been uncommitted for this long. Both ends then use
+  // at least overdue_budget_bytes, which takes a part of the link from the machine's other
+  // processes.
+  Duration overdue_commit_time = 2s;
+  std::uint64_t overdue_budget_bytes = 64 * kKiB;
 
   // Limits one slow path, which leaves the budgets alone. Its target is above theirs.
   WindowTuning connection_window{16 * kKiB, 1 * kMiB, 16 * kMiB, 100ms};

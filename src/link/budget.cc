@@ -22,6 +22,9 @@ Time Budget::grant_bytes(std::uint64_t limit_bytes, Time now) {
   if (total_weight == 0) {
     return kNever;
   }
+  if (backlog_counts[static_cast<std::size_t>(TrafficClass::kOverdue)] > 0) {
+    limit_bytes = std::max(limit_bytes, tuning_.overdue_budget_bytes);
+  }
   const auto get_open_bytes = [](const Share& share) {
     return std::max(share.granted_bytes, share.sent_bytes) - share.arrived_bytes;
   };

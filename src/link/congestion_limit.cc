@@ -63,6 +63,15 @@ void CongestionLimit::record_late_ping(Time now) {
   is_survey_due_ = limit_bytes_ > floor_bytes_ || floor_bytes_ < tuning_.max_floor_bytes;
 }
 
+// It takes only the first step, which leaves a healthy link usable.
+void CongestionLimit::record_unattributed_loss(Time now) {
+  if (is_delayed(now)) {
+    floor_bytes_ = std::min(
+        floor_bytes_,
+        std::max(tuning_.max_floor_bytes / tuning_.floor_loss_divisor, tuning_.min_budget_bytes));
+  }
+}
+
 // If no other ping was answered meanwhile, this machine has stalled, or its link is broken. With
 // few peers, answers are too rare to show that quickly.
 void CongestionLimit::record_lost_ping(std::size_t peer_count, Time now) {

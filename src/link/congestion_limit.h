@@ -46,6 +46,8 @@ class CongestionLimit {
   // A ping has been unanswered for longer than get_target().
   void record_late_ping(Time now);
   void record_lost_ping(std::size_t peer_count, Time now);
+  // The loss may be that of another machine's link.
+  void record_unattributed_loss(Time now);
   // Returns whether to ping some other peers.
   bool take_survey_request() { return std::exchange(is_survey_due_, false); }
 

@@ -22,6 +22,7 @@ void FlowController::add_connection(ConnectionId connection_id,
                  is_local ? tuning_.local_window_bytes : tuning_.connection_window.initial_bytes}));
   peer.is_remote_control = options && options->is_local == 0 && options->is_control != 0;
   if (!is_local) {
+    peer.machine_ip = runtime_.get_peer_ip(connection_id);
     remote_peers_.push_back(&peer);
     output_budget_.add_share(peer.output);
     input_budget_.add_share(peer.input);
@@ -138,6 +139,12 @@ void FlowController::send_frame(ConnectionId connection_id, FrameType type,
   peer->queued_bytes += frame.content.size();
 }
 
+void FlowController::mark_frames_overdue(ConnectionId connection_id) {
+  if (Peer* peer = find_peer(connection_id); peer != nullptr && !peer->frames.empty()) {
+    peer->frames_class = TrafficClass::kOverdue;
+  }
+}
+
 // The chunks precede their frame, which has the end of the payload.
 void FlowController::send_queued_frames(Peer& peer) {
   while (!peer.frames.empty()) {
@@ -206,7 +213,7 @@ void FlowController::handle_status(Peer& peer, const FlowStatus& status) {
   peer.output.arrived_bytes = arrived_bytes;
   peer.input.arrived_bytes = peer.input.sent_bytes = sent_bytes;
   peer.received_status = status;
-  peer.received_status.backlog_class = std::min(status.backlog_class, TrafficClass::kFirstReplica);
+  peer.received_status.backlog_class = std::min(status.backlog_class, TrafficClass::kOverdue);
   peer.due_flags |= (status.flags & FlowStatus::kIsPing) != 0 ? FlowStatus::kIsPong : 0;
   if ((status.flags & FlowStatus::kIsPong) != 0 && peer.ping_time != kNever) {
     handle_pong(peer);
@@ -279,14 +286,27 @@ void FlowController::send_status(Peer& peer, Time now) {
   }
 }
 
+void FlowController::record_lost_ping(const Peer& peer, Time now) {
+  const auto other_count = std::ranges::count_if(
+      remote_peers_, [&](const Peer* other) { return other->machine_ip != peer.machine_ip; });
+  if (loss_attribution_.record_loss(peer.machine_ip, now) ||
+      other_count < tuning_.min_attribution_peer_count) {
+    limit_.record_lost_ping(remote_peers_.size(), now);
+  } else {
+    limit_.record_unattributed_loss(now);
+  }
+}
+
 void FlowController::check_ping(Peer& peer, Time now) {
   const Duration ping_age = now - std::min(peer.ping_time, now);
-  const bool is_silent = ping_age > peer.round_trip_time + tuning_.silence_timeout;
+  // A longer round trip has spanned an outage, and does not predict the next one.
+  const Duration round_trip_time = std::min(peer.round_trip_time, 2 * tuning_.max_base_delay);
+  const bool is_silent = ping_age > round_trip_time + tuning_.silence_timeout;
   // A peer's own full link explains the loss. Otherwise it would spread to every busy machine.
   // One that has never answered could not report that.
   if (is_silent && !peer.input.is_silent && peer.pong_time != Time{} &&
       (peer.received_status.flags & FlowStatus::kIsSaturated) == 0) {
-    limit_.record_lost_ping(remote_peers_.size(), now);
+    record_lost_ping(peer, now);
   }
   peer.input.is_silent = peer.output.is_silent = is_silent;
   if (ping_age > limit_.get_target() && !is_silent) {

@@ -16,6 +16,7 @@
 #include "base/runtime.h"
 #include "link/budget.h"
 #include "link/congestion_limit.h"
+#include "link/loss_attribution.h"
 
 namespace ramvol {
 
@@ -37,6 +38,8 @@ class FlowController {
   // overtake those, and must not be given a payload.
   void send_frame(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
                   std::span<const Bytes> payload = {});
+  // Gives the class kOverdue to the frames that have had their turn, but are not yet sent whole.
+  void mark_frames_overdue(ConnectionId connection_id);
   // Call it for every received frame. Returns nothing for one of flow control, and joins the chunks
   // of a payload. The result is valid until the next call.
   std::optional<Frame> receive_frame(ConnectionId connection_id, const Frame& frame);
@@ -92,6 +95,7 @@ class FlowController {
     bool has_credits;
     bool is_local;  // It is outside the budgets.
     std::uint64_t window_bytes;
+    IpAddress machine_ip{};
     bool is_remote_control = false;
     bool is_active = false;  // In active_peers_.
 
@@ -127,6 +131,7 @@ class FlowController {
   void send_status(Peer& peer, Time now);
   void handle_status(Peer& peer, const FlowStatus& status);
   void handle_pong(Peer& peer);
+  void record_lost_ping(const Peer& peer, Time now);
   void check_ping(Peer& peer, Time now);
   void start_survey(Time now);
 
@@ -136,6 +141,7 @@ class FlowController {
   std::vector<Peer*> remote_peers_;  // Those that share the budgets.
   std::vector<Peer*> active_peers_;
   CongestionLimit limit_{tuning_};
+  LossAttribution loss_attribution_{tuning_};
   Budget output_budget_{tuning_};
   Budget input_budget_{tuning_};
   std::vector<std::byte> joined_payload_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "base/listener.h"
 #include "net/connection_protocol.h"
 #include "net/epoll.h"
 #include "net/frame_codec.h"
@@ -57,6 +58,10 @@ class Connection {
   // so start_io() may be called again with another socket.
   [[nodiscard]] bool is_connecting() const {
     return read_tcp_counters(socket_.get()).is_connecting;
+  }
+
+  [[nodiscard]] IpAddress get_peer_ip() const {
+    return get_peer_address(socket_.get()).value_or(Address{}).ip;
   }
 
   [[nodiscard]] bool is_retransmitting() const {

@@ -201,6 +201,10 @@ bool EventLoop::is_connecting(ConnectionId connection_id) {
   return transport_->is_connecting(connection_id);
 }
 
+IpAddress EventLoop::get_peer_ip(ConnectionId connection_id) {
+  return transport_->get_peer_ip(connection_id);
+}
+
 bool EventLoop::is_retransmitting(ConnectionId connection_id) {
   return transport_->is_retransmitting(connection_id);
 }

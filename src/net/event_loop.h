@@ -88,6 +88,7 @@ class EventLoop final : public Runtime {
   std::size_t get_queued_bytes(ConnectionId connection_id) override;
   bool check_transfer_progress(ConnectionId connection_id) override;
   bool is_connecting(ConnectionId connection_id) override;
+  IpAddress get_peer_ip(ConnectionId connection_id) override;
   bool is_retransmitting(ConnectionId connection_id) override;
   void close(ConnectionId connection_id) override;
   bool is_local_address(const Address& address) override;

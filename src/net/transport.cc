@@ -197,6 +197,11 @@ bool Transport::is_connecting(ConnectionId connection_id) {
   return connection != nullptr && connection->is_connecting();
 }
 
+IpAddress Transport::get_peer_ip(ConnectionId connection_id) {
+  const Connection* connection = find_open_connection(connection_id);
+  return connection != nullptr ? connection->get_peer_ip() : IpAddress{};
+}
+
 bool Transport::is_retransmitting(ConnectionId connection_id) {
   Connection* connection = find_open_connection(connection_id);
   return connection != nullptr && connection->is_retransmitting();

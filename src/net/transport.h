@@ -35,6 +35,7 @@ class Transport {
   std::size_t get_queued_bytes(ConnectionId connection_id);
   bool check_transfer_progress(ConnectionId connection_id);
   bool is_connecting(ConnectionId connection_id);
+  IpAddress get_peer_ip(ConnectionId connection_id);
   bool is_retransmitting(ConnectionId connection_id);
   void close(ConnectionId connection_id);
   bool is_local_address(const Address& address) {

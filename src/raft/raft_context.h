@@ -22,6 +22,7 @@ struct RaftContext {
   std::uint64_t election_count = 0;
   std::uint64_t leadership_count = 0;
   HedgeDelay hedge_delay{tuning};
+  Duration loss_report_time = Duration::min();  // Of any leader's latest kIsLossy, in running time.
   // The lowest node whose periodic heartbeat has arrived since the last poll.
   std::optional<Member> heartbeat_sender;
   absl::flat_hash_map<Incarnation, std::shared_ptr<std::uint64_t>> link_lag_pages;  // See LinkLag.
@@ -32,7 +33,7 @@ struct RaftContext {
 
   // Returns how long a leader waits for a quorum before it steps down.
   [[nodiscard]] Duration get_quorum_timeout() const {
-    return flow.was_lossy() ? tuning.election_timeout * 3 / 2 : tuning.election_timeout;
+    return flow.was_lossy() ? tuning.election_timeout * 3 : tuning.election_timeout;
   }
 
   // Returns the start of a counter whose values exceed those of every earlier daemon.

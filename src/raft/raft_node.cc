@@ -128,7 +128,7 @@ void RaftNode::follow_leader(const Member& leader, const RaftMessage& message) {
   leader_base_index_ = message.get_body<Append>().base_index;
   has_refused_shorter_log_ = false;
   if (is_new_leader || message.has_flag(RaftMessage::kHasQuorum)) {
-    const RaftContext& context = state_.context;
+    RaftContext& context = state_.context;
     const Duration live_deadline = context.get_running_time() + context.tuning.election_timeout;
     if (std::exchange(leader_live_deadline_, live_deadline) != live_deadline ||
         candidacy_ != Candidacy::kNone) {
@@ -138,6 +138,7 @@ void RaftNode::follow_leader(const Member& leader, const RaftMessage& message) {
       reset_election_timer();
       state_.record_contact();
       if (message.has_flag(RaftMessage::kIsLossy)) {
+        context.loss_report_time = context.get_running_time();
         extend_timeout();
       }
     }
@@ -355,7 +356,15 @@ void RaftNode::tick(bool is_heartbeat_due) {
   if (follower_ && is_heartbeat_due) {
     follower_->handle_heartbeat_tick();
   }
-  if (state_.context.get_running_time() >= election_deadline_ && can_campaign()) {
+  const RaftContext& context = state_.context;
+  const Duration now = context.get_running_time();
+  // A sudden cap can drop all warnings of one leader, but hardly those of its whole machine.
+  if (now >= election_deadline_ && follower_ && candidacy_ == Candidacy::kNone &&
+      fast_campaign_count_ == 0 && !has_extended_timeout_ &&
+      now - context.tuning.flow.loss_memory < context.loss_report_time) {
+    extend_timeout();
+  }
+  if (now >= election_deadline_ && can_campaign()) {
     fast_campaign_count_ = std::max(fast_campaign_count_ - 1, 0);
     start_campaign(Candidacy::kPreVote);
   }

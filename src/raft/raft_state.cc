@@ -185,6 +185,13 @@ RaftMessage RaftState::create_message(RaftMessageType type, const Member& receiv
           .type = type};
 }
 
+Duration RaftState::get_uncommitted_age() const {
+  const LogIndex index = get_commit_index();
+  return index < store.log.get_last_index()
+             ? context.running_clock.get_last_time() - store.log.get_entry(index + 1).local_time
+             : Duration::zero();
+}
+
 bool RaftState::send_message(const Member& receiver, const RaftMessage& message,
                              Bytes trailer) const {
   const ConnectionId connection_id = context.peers.acquire_connection(receiver);

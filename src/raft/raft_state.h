@@ -19,6 +19,8 @@ class RaftState {
   [[nodiscard]] ReplicaId get_own_id() const { return store.identity->replica_id; }
   [[nodiscard]] RaftTerm get_term() const { return store.hard_state->term; }
   [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
+  // Returns how long the oldest uncommitted entry has been in the log, or zero.
+  [[nodiscard]] Duration get_uncommitted_age() const;
 
   // The latest in the log, committed or not. Quorums are counted in it.
   [[nodiscard]] const Configuration& get_configuration() const { return configuration_; }

@@ -205,17 +205,30 @@ bool Replicator::acquire_turn(ConnectionId connection_id) {
   return context.flow.acquire_turn(connection_id, flow_, entry.page_ids.size() * kPageSize);
 }
 
+bool Replicator::is_commit_overdue() const {
+  return state_->get_uncommitted_age() > state_->context.tuning.flow.overdue_commit_time;
+}
+
+TrafficClass Replicator::select_traffic_class(LogIndex urgent_index) const {
+  if (next_index_ < urgent_index) {
+    // Every job waits for the root group, whose quorum needs more than one follower.
+    return is_root_volume(state_->store.identity->volume_id) ? TrafficClass::kFirstReplica
+                                                             : TrafficClass::kFurtherReplica;
+  }
+  return is_commit_overdue() ? TrafficClass::kOverdue : TrafficClass::kFirstReplica;
+}
+
 bool Replicator::send_messages(const Replicator* relay, LogIndex urgent_index,
                                CopySourceFinder find_copy_source) {
   if (is_deferred_ && !is_heartbeat_due_) {
     return true;
   }
-  // Every job waits for the root group, whose quorum needs more than one follower.
-  flow_.traffic_class =
-      next_index_ >= urgent_index || is_root_volume(state_->store.identity->volume_id)
-          ? TrafficClass::kFirstReplica
-          : TrafficClass::kFurtherReplica;
+  flow_.traffic_class = select_traffic_class(urgent_index);
   const bool has_sent_all = send_entries(relay);
+  if (is_commit_overdue() && progress_.match_index >= state_->get_commit_index()) {
+    const RaftContext& context = state_->context;
+    context.flow.mark_frames_overdue(context.peers.find_connection(progress_.member.incarnation));
+  }
   const bool is_round_due =
       progress_.member.is_voter() && sent_round_ < state_->read_rounds.get_started_round();
   if ((is_heartbeat_due_ || is_round_due) && !is_paused_) {

@@ -70,6 +70,8 @@ class Replicator {
 
   [[nodiscard]] RaftMessage create_append(const Append& append) const;
   [[nodiscard]] Append describe_position() const;
+  [[nodiscard]] bool is_commit_overdue() const;
+  [[nodiscard]] TrafficClass select_traffic_class(LogIndex urgent_index) const;
   bool acquire_turn(ConnectionId connection_id);
   bool send_entries(const Replicator* relay);
   bool relay_entries(const Replicator& relay);

@@ -26,15 +26,9 @@ void StallDetector::record_waiting_write(Duration wait_time) {
 }
 
 Duration StallDetector::get_wait_time() const {
-  RaftContext& context = state_.context;
-  const LogStore& log = state_.store.log;
-  Duration wait_time =
-      client_wait_ ? context.get_running_time() - client_wait_->start_time : Duration::zero();
-  if (const LogIndex index = state_.get_commit_index(); index < log.get_last_index()) {
-    wait_time = std::max(
-        wait_time, context.running_clock.get_last_time() - log.get_entry(index + 1).local_time);
-  }
-  return wait_time;
+  return std::max(state_.get_uncommitted_age(),
+                  client_wait_ ? state_.context.get_running_time() - client_wait_->start_time
+                               : Duration::zero());
 }
 
 bool StallDetector::check_stall() {

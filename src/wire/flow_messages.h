@@ -20,8 +20,9 @@ enum class TrafficClass : std::uint16_t {
   kForeground = 2,      // Writes to a leader, read replies and other copies.
   kFurtherReplica = 3,  // Entries that no commit waits for, since another follower is ahead.
   kFirstReplica = 4,    // The other entries, and all of the root group.
+  kOverdue = 5,  // Entries that delay a commit by overdue_commit_time. Version 0.2.0 reads it as 4.
 };
-inline constexpr std::size_t kTrafficClassCount = 5;
+inline constexpr std::size_t kTrafficClassCount = 6;
 
 // The counts are of payload bytes since the start of the connection.
 struct FlowStatus {

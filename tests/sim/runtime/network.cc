@@ -117,6 +117,16 @@ bool Network::is_on_same_machine(const Host& host, const Address& address) const
   return host.machine_link != nullptr && hosts_.at(address)->machine_link == host.machine_link;
 }
 
+IpAddress Network::get_machine_ip(const Host& host) const {
+  IpAddress ip = host.get_address().ip;
+  if (host.machine_link != nullptr) {
+    for (const auto& [address, other] : hosts_) {
+      ip = other->machine_link == host.machine_link ? std::min(ip, address.ip) : ip;
+    }
+  }
+  return ip;
+}
+
 Address Network::register_host(Host& host) {
   const std::size_t host_number = hosts_.size() + 1;
   const Address address{

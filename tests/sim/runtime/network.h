@@ -157,6 +157,8 @@ class Network {
   void transmit_packets(const std::shared_ptr<Socket>& socket);
   // Returns whether either end is in the middle of sending a packet that can arrive.
   [[nodiscard]] bool is_transferring(const Socket& socket) const;
+  // The hosts that share a MachineLink have the address of the first of them.
+  [[nodiscard]] IpAddress get_machine_ip(const Host& host) const;
   [[nodiscard]] bool is_retransmitting(const Socket& socket) const;
   // Removes the first received packet.
   Packet read_packet(Socket& socket);

@@ -163,6 +163,12 @@ bool Process::check_transfer_progress(ConnectionId connection_id) {
   return entry != sockets_.end() && network_.is_transferring(*entry->second);
 }
 
+IpAddress Process::get_peer_ip(ConnectionId connection_id) {
+  const auto entry = sockets_.find(connection_id);
+  return entry != sockets_.end() ? network_.get_machine_ip(*entry->second->peer->host)
+                                 : IpAddress{};
+}
+
 bool Process::is_retransmitting(ConnectionId connection_id) {
   const auto entry = sockets_.find(connection_id);
   return entry != sockets_.end() && network_.is_retransmitting(*entry->second);

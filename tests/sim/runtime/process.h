@@ -60,6 +60,7 @@ class Process : public Runtime {
   void flush() override;
   std::size_t get_queued_bytes(ConnectionId connection_id) override;
   bool check_transfer_progress(ConnectionId connection_id) override;
+  IpAddress get_peer_ip(ConnectionId connection_id) override;
   bool is_retransmitting(ConnectionId connection_id) override;
   bool is_connecting(ConnectionId connection_id) override {
     const auto entry = sockets_.find(connection_id);

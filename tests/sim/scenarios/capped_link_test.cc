@@ -196,6 +196,49 @@ INSTANTIATE_TEST_SUITE_P(Roles, CappedLink,
                                          CappedLinkParameters{CappedRole::kAll, false},
                                          CappedLinkParameters{CappedRole::kAll, true}));
 
+// Losses have left the nodes their minimum, at which the write would outlast the attachment.
+TEST(MinimalBudget, CommitsALargeWriteWithinItsAttachment) {
+  const std::uint64_t budget_bytes = FlowTuning().min_budget_bytes;
+  GroupScenario scenario({.tuning = {.flow = {.initial_budget_bytes = budget_bytes,
+                                              .max_budget_bytes = budget_bytes,
+                                              .max_floor_bytes = budget_bytes}},
+                          .network = {.min_latency = 80ms, .max_latency = 80ms}});
+  SimulatedCluster& cluster = scenario.cluster;
+  const Attachment writer =
+      cluster
+          .attach_writer(cluster.create_volume().value(), {}, {.colocated_node = &scenario.node_a})
+          .value();
+
+  EXPECT_OK(writer.write_bytes(0, std::string(1 * kMiB, 'x')));
+  EXPECT_OK(writer.write_bytes(0, "next"));
+}
+
+// Only the warning of another leader gets through.
+TEST_F(GroupTest, WaitsLongerForASilentLeaderAfterAnotherHasReportedLosses) {
+  const SimulatedNode& other_leader = cluster.get_node(3);
+  ASSERT_OK(cluster.create_volume({.node_indexes = {3, 1, 2}}));
+  network.set_packet_editor([&](const Host& source, const Host&, Packet& packet) {
+    if (&source == &other_leader && packet.frame_type == FrameType::kRaftMessage) {
+      auto message = load_record<RaftMessage>(packet.get_frame().body);
+      message.flags |= message.type == RaftMessageType::kAppend ? RaftMessage::kIsLossy : 0;
+      std::memcpy(packet.content.data(), &message, sizeof(message));
+    }
+  });
+  cluster.advance_time(500ms);
+  ASSERT_OK(writer.write_bytes(0, "data"));
+
+  filter_frames(FrameAction::kDrop, [&](const Host& source, const Host&, const Frame& frame) {
+    return &source == &node_a && frame.type == FrameType::kRaftMessage;
+  });
+  cluster.advance_time(1600ms);
+
+  EXPECT_EQ(get_value(cluster.get_raft_term(volume_id)), 1);
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return get_value(cluster.get_raft_term(volume_id)) > 1; }, 1500ms));
+  clear_frame_filter();
+  network.set_packet_editor({});
+}
+
 // A job's own download keeps the buffer of the leader's link nearly full, without any loss.
 TEST(ForeignTraffic, DoesNotStarveALeader) {
   std::array<MachineLink, 3> links;

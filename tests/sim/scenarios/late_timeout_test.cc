@@ -69,6 +69,39 @@ TEST_F(LateTimeoutOfSlowRead, IsNotCausedByALongOutage) {
   EXPECT_ERROR(read.wait_for_result(4s), ErrorCode::kNoQuorum);
 }
 
+// The first pause gives the connection a round trip of 20 s.
+TEST(SilentPeer, HoldsNoBudgetAfterALongRoundTrip) {
+  constexpr std::uint64_t kBudgetBytes = 48 * kKiB;
+  GroupScenario scenario({.tuning = {.flow = {.initial_budget_bytes = kBudgetBytes,
+                                              .max_budget_bytes = kBudgetBytes,
+                                              .max_floor_bytes = kBudgetBytes,
+                                              .connection_window = {kMiB, kMiB, kMiB, 100ms}}}});
+  SimulatedCluster& cluster = scenario.cluster;
+  const Attachment other_writer = cluster.attach_writer(cluster.create_volume().value()).value();
+  SimulatedClient& client = scenario.writer.get_client();
+  int pong_count = 0;
+  scenario.filter_frames(
+      FrameAction::kDeliver, [&](const Host& source, const Host& destination, const Frame& frame) {
+        if (&source == &client && &destination == &scenario.node_a &&
+            frame.type == FrameType::kFlowStatus &&
+            (load_record<FlowStatus>(frame.body).flags & FlowStatus::kIsPong) != 0) {
+          ++pong_count;
+        }
+        return false;
+      });
+  scenario.writer.start_read(0, kMaxBatchBytes);
+  ASSERT_TRUE(cluster.wait_until([&] { return pong_count == 3; }));
+  client.pause_host(ClockMode::kFrozen);
+  cluster.advance_time(20s);
+  client.resume_host();
+  ASSERT_TRUE(cluster.wait_until([&] { return pong_count == 4; }));
+  client.pause_host(ClockMode::kFrozen);
+  cluster.advance_time(10ms);
+
+  EXPECT_OK(other_writer.start_write(0, std::string(64 * kKiB, 'x')).wait_for_result(3s));
+  client.resume_host();
+}
+
 TEST_F(LateTimeout, OfAWriteDoesNotKeepASuccessorWaiting) {
   filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
     return parse_client_request(frame).value_or(ClientRequest{}).type == RequestType::kWrite;
