@@ -20,8 +20,11 @@ saturation of its link. A higher threshold cannot separate them: such calls reac
 6.5 s. Discarding the queue time after any two reconnections made calls time out in 8 of 40 runs of `CappedLink`.
 
 A log of every call that was open after 9.5 s showed the difference. All 1,120 on capped links had waited over 3 s in a queue on their
-last two connections, and only 10 of 95 in random runs had. That is now the condition, and it is checked only once, at 9.5 s. The queue
-must also have moved in the last 3 s. The calls on capped links were unaffected. A random run can still fail if its faults leave a real queue of that length.
+last two connections, and only 10 of 95 in random runs had. That condition still made calls time out just after the cap of a client's link, in
+4 of 60 further runs. So a call now needs 2 s, of which the previous connection counts half, in a queue that has moved in the last 3 s. This is checked
+once, at 9.5 s. In 420 variations of the late seeds, calls that were open after 9.6 s fell from 102 to 28. On capped clients, 1 of 60 runs has a timeout, as before.
+
+Not fixed: the rest wait in a real queue after their faults, because jitter of over 25 ms and a partition have shrunk the budgets.
 
 In seed 33674 a connection had answered a ping after a partition of 25 s. It then counted as silent only after as long again, and
 meanwhile held its node's whole budget. In seed 36099 only the path from a node to the root leader was broken. Each command that still

@@ -15,8 +15,9 @@ share a full link. A follower that starts after 3 s of silence campaigns at once
 runs at that loss then failed over in time, but the loss is random, so that test is still allowed to fail. Not fixed: with losses on all links no successor
 does better, and a trickle still defers a write's timeout.
 
-Also open, from an independent, model-run test of that fix: a leader that loses its input never retransmits, so it stays. Letting
-the writer's probes report their retransmissions replaced it, but also caused elections where only the client's path was broken
-(`BrokenPath.*`). That report would have to wait until the proxies have failed too.
+An independent, model-run test of that fix found that a leader which loses its input never retransmits, so it stayed. Letting
+the writer report its retransmissions also caused elections where only the client's path was broken. Instead, such a leader now sends
+padded probes to its voters, and one that takes as long as a retransmission counts as a loss (`link/loss_prober.h`). Voters of older
+releases do not pad their answers. Writes of 1 MiB at 20 to 30% inbound loss then took at most 8.7 s in eight runs, against up to 23 s.
 
-**Test.** `PartialFault.*Leader*`, and `test_leader_on_lossy_link_is_replaced`.
+**Test.** `PartialFault.*Leader*`, and `test_lossy_leader.py`.

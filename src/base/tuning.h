@@ -141,6 +141,8 @@ inline constexpr std::size_t kProbedProxyCount = 2;
 // left one keeps that for this long.
 inline constexpr Duration kMinProxyDuration = 5s;
 inline constexpr Duration kDirectProbeInterval = 400ms;
+inline constexpr Duration kRetransmissionTime = 190ms;  // TCP's shortest timeout is 200 ms.
+inline constexpr int kRoundTripsPerProbe = 4;           // With the handshakes of TCP and TLS.
 
 }  // namespace link_tuning
 
@@ -167,7 +169,7 @@ inline constexpr Duration kLookupInterval = 500ms;
 // With the operation timeout of 8 s, it stays within the failover bound.
 inline constexpr Duration kMaxTimeoutGrace = 1500ms;
 // Only a call that has waited for longer in a queue may exceed that bound.
-inline constexpr Duration kMinQueueTime = 3s;
+inline constexpr Duration kMinQueueTime = 2s;
 // An error blames the group for a longer stall, as one election takes.
 inline constexpr Duration kMinOutageTime = 1s;
 // Between attempts to attach a busy volume. Each costs a log entry, and delays a takeover.

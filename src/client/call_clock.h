@@ -38,7 +38,7 @@ class CallClock {
     congested_time_ += is_link_congested ? now - previous_time : Duration::zero();
   }
   // The calls are sent again, so the time up to the next answer was no wait in a queue. Only the
-  // time at this target and the previous one counts: a longer series comes from faults.
+  // time at this target counts, and half of that at the previous one: a series comes from faults.
   void record_new_target() {
     discarded_queue_time_ = std::exchange(target_queue_time_, queue_time_);
     has_new_target_ = true;
@@ -91,7 +91,10 @@ class CallClock {
   static constexpr Duration kMaxAnswerInterval = 3 * client_tuning::kMaxProbeInterval;
 
   [[nodiscard]] bool is_in_queue(const CallTime& time, Duration now) const {
-    const Duration queue_time = queue_time_ - std::max(time.queue_time, discarded_queue_time_);
+    const Duration target_start = std::max(time.queue_time, target_queue_time_);
+    const Duration previous_start = std::max(time.queue_time, discarded_queue_time_);
+    const Duration queue_time =
+        queue_time_ + congested_time_ - target_start + (target_start - previous_start) / 2;
     return queue_time > client_tuning::kMinQueueTime && now - moving_time_ < kMaxAnswerInterval;
   }
 

@@ -142,6 +142,7 @@ void LinkTable::connect_link(Link& link) {
 void LinkTable::open_link(Link& link) {
   link.is_open = true;
   link.is_refused = false;
+  link.min_round_trip_time.reset();
   link.silent_scan_count = link.outage_scan_count = 0;
   link.backoff.reset_delay();
   link.control_time = runtime_.get_time() + link_tuning::kControlDelay;
@@ -299,6 +300,23 @@ void LinkTable::scan_control_connection(Link& link) {
   }
 }
 
+bool LinkTable::probe_packet_loss(Incarnation node) {
+  Link* link = find_link(node);
+  if (link == nullptr || link->path.node_address.port == 0) {
+    return false;
+  }
+  std::optional<Duration>& min_time = link->min_round_trip_time;
+  for (const ConnectionId connection_id : {link->connection_id, link->control_id}) {
+    if (const Duration time = flow_.get_state(connection_id).round_trip_time;
+        time > Duration::zero()) {
+      min_time = std::min(min_time.value_or(time), time);
+    }
+  }
+  return min_time && loss_prober_.check_path(node, link->path,
+                                             link_tuning::kRetransmissionTime +
+                                                 link_tuning::kRoundTripsPerProbe * *min_time);
+}
+
 std::optional<Address> LinkTable::find_proxy_address(Incarnation node) const {
   const Link* link = find_link(node);
   return link != nullptr ? link->path.proxy_address : std::nullopt;
@@ -417,7 +435,9 @@ void LinkTable::scan_links() {
   for (Link* link : idle_links) {
     erase_unused_link(*link);
   }
-  has_active_link |= prober_.expire_probes(runtime_.get_time());
+  const Time now = runtime_.get_time();
+  has_active_link |= prober_.expire_probes(now);
+  has_active_link |= loss_prober_.expire_probes(now);
   scan_time_ = has_active_link ? runtime_.get_time() + link_tuning::kScanInterval : scan_time_;
 }
 

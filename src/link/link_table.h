@@ -14,6 +14,7 @@
 #include "base/backoff.h"
 #include "base/runtime.h"
 #include "link/flow_controller.h"
+#include "link/loss_prober.h"
 #include "link/path_prober.h"
 #include "wire/configuration.h"
 #include "wire/peer_messages.h"
@@ -75,6 +76,10 @@ class LinkTable final : public ConnectionHandler {
   // Returns whether the last connection or attempt has failed, and none has opened since.
   [[nodiscard]] bool has_failed(Incarnation node) const;
 
+  // Returns whether a padded probe of the link's path has taken as long as a retransmission. Each
+  // probe costs a connection, and the calls start about two in a second.
+  bool probe_packet_loss(Incarnation node);
+
   // Returns the proxy of the connections that this side opens, if they have one.
   [[nodiscard]] std::optional<Address> find_proxy_address(Incarnation node) const;
   // Names a node that is likely to forward to `node`. Does nothing if there is no link to `node`.
@@ -111,9 +116,10 @@ class LinkTable final : public ConnectionHandler {
     int outage_scan_count = 0;    // Like silent_scan_count, over all attempts to connect.
     int transfer_scan_count = 0;  // Left until is_transferring() ends.
     Backoff backoff{1ms, 250ms};
-    Time connect_time{};           // The earliest next attempt.
-    Time direct_probe_time{};      // Of the next probe, while the path has a proxy.
-    Time path_time = Time::min();  // Of the last change of the path.
+    Time connect_time{};                          // The earliest next attempt.
+    Time direct_probe_time{};                     // Of the next probe, while the path has a proxy.
+    std::optional<Duration> min_round_trip_time;  // That probe_packet_loss() has seen.
+    Time path_time = Time::min();                 // Of the last change of the path.
   };
 
   [[nodiscard]] Link* find_link(Incarnation node) const;
@@ -149,6 +155,7 @@ class LinkTable final : public ConnectionHandler {
   // Includes inbound connections that a link receives on but does not send on.
   absl::flat_hash_map<ConnectionId, Link*> connection_links_;
   PathProber prober_{runtime_, std::bind_front(&LinkTable::change_path, this)};
+  LossProber loss_prober_{runtime_};
   std::size_t scan_count_ = 0;
   Time scan_time_ = kNever;
   Time connect_time_ = kNever;

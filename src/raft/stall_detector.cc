@@ -57,18 +57,6 @@ bool StallDetector::check_link(Duration now) {
     measurement_->start_time = now;
     measurement_->start_totals = totals;
   }
-  bool are_all_lossy = true;
-  for (const Replicator& replicator : replicators_) {
-    const Member& member = replicator.get_member();
-    if (!member.is_voter() || std::ranges::count(measurement_->lossy_ids, member.replica_id) > 0) {
-      continue;
-    }
-    if (context.runtime.is_retransmitting(context.peers.find_connection(member.incarnation))) {
-      measurement_->lossy_ids.push_back(member.replica_id);
-    } else {
-      are_all_lossy = false;
-    }
-  }
   const FlowController::Totals& start = measurement_->start_totals;
   const std::uint64_t byte_count =
       totals.output_bytes - start.output_bytes +
@@ -76,8 +64,22 @@ bool StallDetector::check_link(Duration now) {
   const Duration duration = now - measurement_->start_time;
   const bool has_queue = totals.prompt_pong_count - start.prompt_pong_count <
                          kMinPromptPongCount + totals.queued_pong_count - start.queued_pong_count;
-  return are_all_lossy && !has_queue && duration >= kMinMeasurementTime &&
-         static_cast<double>(byte_count) < kMinBytesPerSecond * to_seconds(duration);
+  const bool is_link_idle =
+      !has_queue && static_cast<double>(byte_count) < kMinBytesPerSecond * to_seconds(duration);
+  bool are_all_lossy = true;
+  for (const Replicator& replicator : replicators_) {
+    const Member& member = replicator.get_member();
+    if (!member.is_voter() || std::ranges::count(measurement_->lossy_ids, member.replica_id) > 0) {
+      continue;
+    }
+    if (context.runtime.is_retransmitting(context.peers.find_connection(member.incarnation)) ||
+        (is_link_idle && context.peers.probe_packet_loss(member.incarnation))) {
+      measurement_->lossy_ids.push_back(member.replica_id);
+    } else {
+      are_all_lossy = false;
+    }
+  }
+  return are_all_lossy && is_link_idle && duration >= kMinMeasurementTime;
 }
 
 }  // namespace ramvol

@@ -1,9 +1,9 @@
 // Detects a leader whose heartbeats pass, but whose writes do not, by a fault of its own node.
 //
 // A write must have waited for seconds, in the log or on its way from the client, and the node must
-// show a cause: its daemon keeps restarting, or it loses packets to every other voter while its
-// link carries almost nothing and has no queue. A link that is merely full has one, also if other
-// processes fill it.
+// show a cause: its daemon keeps restarting, or it loses packets to or from every other voter
+// while its link carries almost nothing and has no queue. A link that is merely full has one, also
+// if other processes fill it.
 #pragma once
 
 #include <optional>

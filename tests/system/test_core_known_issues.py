@@ -56,11 +56,6 @@ def test_broken_path_just_after_a_repair():
     run_disabled_test("sim_test", "RepairedPath.DISABLED_ThatFailedTwiceCausesNoElection*")
 
 
-@mark_known_issue("a leader that receives no full-size packets is not replaced")
-def test_leader_that_cannot_receive_large_packets():
-    run_disabled_test("sim_test", "PartialFault.DISABLED_ALeaderThatCannotReceive*")
-
-
 @mark_known_issue("a copy waits for the repair of a page whose only intact replica is down")
 def test_copy_from_a_corrupt_leader():
     run_disabled_test("sim_test", "CorruptLeader.DISABLED_CommitsWithAFollowerThatNeedsACopy")

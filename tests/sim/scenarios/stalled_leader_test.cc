@@ -39,11 +39,31 @@ TEST_F(PartialFault, ALeaderThatCannotSendLargePacketsIsReplaced) {
   write_and_read(kPageSize, 5s);
 }
 
-TEST_F(PartialFault, DISABLED_ALeaderThatCannotReceiveLargePacketsIsReplaced) {
+TEST_F(PartialFault, ALeaderThatCannotReceiveLargePacketsIsReplaced) {
   for (const SimulatedNode& node : cluster.get_nodes()) {
     network.block_large_packets(node, node_a);
   }
   network.block_large_packets(writer.get_client(), node_a);
+
+  write_and_read(kPageSize, 5s);
+}
+
+// The entries of those groups block the data connections on which the followers answer.
+TEST_F(PartialFault, ALeaderThatCannotReceiveLargePacketsIsReplacedBesideOtherGroups) {
+  std::vector<Attachment> other_writers;
+  for (const std::size_t leader_index : {1, 2}) {
+    const auto other_id =
+        cluster.create_volume({.node_indexes = {leader_index, 3 - leader_index, 0}});
+    other_writers.push_back(cluster.attach_writer(other_id.value()).value());
+  }
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    network.block_large_packets(node, node_a);
+  }
+  network.block_large_packets(writer.get_client(), node_a);
+  for (const Attachment& other_writer : other_writers) {
+    ASSERT_OK(other_writer.write_bytes(0, std::string(256 * kKiB, 'x')));
+  }
+  cluster.advance_time(1s);
 
   write_and_read(kPageSize, 5s);
 }

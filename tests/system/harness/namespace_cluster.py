@@ -70,11 +70,14 @@ class NamespaceCluster(Cluster):
         wait_until(lambda: "ready address=" in log_path.read_text(), f"{node_name} was ready")
 
     @contextlib.contextmanager
-    def drop_packets(self, links: Iterable[tuple[str, str]], percent: int = 100) -> Iterator[None]:
+    def drop_packets(
+        self, links: Iterable[tuple[str, str]], percent: int = 100, min_length: int = 0
+    ) -> Iterator[None]:
         """Silently drop packets from the first to the second node of each link, and its clients."""
         rules: dict[str, str] = {}
         for source, destination in links:
             condition = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+            condition += f" meta length >= {min_length}"
             rule = f"ip saddr {get_ip_address(source)} {condition} drop; "
             rules[destination] = rules.get(destination, "") + rule
         with contextlib.ExitStack() as exit_stack:
