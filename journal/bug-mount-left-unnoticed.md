@@ -9,14 +9,16 @@ In each case the command's writes went elsewhere, and `run` exited with 0 and pu
 | A brief cover | The watcher slept for 200 times its CPU time after each read of the table | It reads at once, at the mount's priority |
 | A foreign mount inside the directory left before the exit | The table does not say who made a mount, so it counted as the command's own | Its `umount` walks a path through the job's mount. That request names the thread, and `run` fails unless it is a descendant |
 | The directory was unmounted while a bind mount of the volume remained | One check looked for the device anywhere, and the other ignored a missing mount | A missing mount counts as hidden |
-| An ancestor was renamed, and the next job took the old path | The check followed the mount to its new path | `run` fails if the old path is a directory again. A move alone, or a symbolic link in its place, stays allowed as in 0.2.0 |
+| An ancestor was renamed, and the next job took the old path | The check followed the mount to its new path | `run` fails after any move, and checks for one every 100 ms |
+
+The last fix first allowed a move unless the old path was a directory again. A second independent, model-run test got past that with a symbolic link, and by moving the replacement away.
 
 On Linux 6.1 the second fix first failed: the mount preempts its caller, and `sched_yield` did not let that go to sleep, so `/proc` showed no system call. The mount now sleeps after 100 yields.
 
 **Cost.** In three alternating runs with 30 jobs and 60 mounts, each job uses 0.54 ms of CPU time for a change of the table, not 0.13 ms. The start of a job is unchanged within the noise.
 While a writable mount is inside the directory, a `stat` through it takes 26 µs, not 16.
 
-**What remains.** A mount that leaves before the watcher has read the table. And an inner one that is removed with no path walk by a visible thread: through `/proc/self/fd`, or from an outer PID namespace.
+**What remains.** A mount that leaves before the watcher has read the table, or a rename that is undone between two checks; inotify would report that, but would limit a user to 128 jobs. And an inner one that is removed with no path walk by a visible thread: through `/proc/self/fd`, or from an outer PID namespace.
 
 **Why detection cannot be complete.** `poll` on the table reports only that something has changed, and merges changes. `FAN_MNT_ATTACH` needs Linux 6.15 and `CAP_SYS_ADMIN`, and gives only an id, which `statmount` no
 longer resolves once the mount has left. A mount on the directory or above it sends no FUSE request. To fail after each unexplained change would fail every job beside any short mount.

@@ -223,6 +223,10 @@ Result<MountDirectory> MountDirectory::open(const fs::path& path, bool creates_m
   return directory;
 }
 
+bool MountDirectory::has_moved() const {
+  return find_canonical_path(descriptor_) != canonical_path_;
+}
+
 // fusermount3 is another process, and makes its own checks.
 std::string MountDirectory::get_mount_target() const {
   return geteuid() == 0 ? get_descriptor_path(descriptor_) : canonical_path_.string();

@@ -28,6 +28,8 @@ class MountDirectory {
   static Result<MountDirectory> open(const std::filesystem::path& path, bool creates_missing);
 
   [[nodiscard]] const std::filesystem::path& get_canonical_path() const { return canonical_path_; }
+  // Returns whether the directory now has another path. Sends no request to a file system.
+  [[nodiscard]] bool has_moved() const;
   // Returns the path to mount on and to unmount. For root it names this directory as long as this
   // object exists, whatever replaces a component of its path.
   [[nodiscard]] std::string get_mount_target() const;

@@ -73,11 +73,10 @@ bool MountTable::is_covered(std::uint64_t mount_id) const {
 }
 
 bool MountTable::is_hidden(const MountEntry& mount) const {
-  const MountEntry* current = find_entry(mount.mount_id);
-  return current == nullptr || std::ranges::none_of(entries_, [&](const MountEntry& entry) {
-           return entry.device == mount.device && entry.root == mount.root &&
-                  entry.directory == current->directory && !is_covered(entry.mount_id);
-         });
+  return std::ranges::none_of(entries_, [&](const MountEntry& entry) {
+    return entry.device == mount.device && entry.root == mount.root &&
+           entry.directory == mount.directory && !is_covered(entry.mount_id);
+  });
 }
 
 const MountEntry* MountTable::find_inner_mount(std::uint64_t mount_id) const {

@@ -32,14 +32,15 @@ class MountTable {
   [[nodiscard]] std::vector<MountEntry> list_volumes() const;
   // Returns whether another mount is on top of that one, or on a directory of its path.
   [[nodiscard]] bool is_covered(std::uint64_t mount_id) const;
-  // Like is_covered(), but a bind mount of the same files on the same path takes its place. Also
-  // true if `mount`, which is from an earlier table, has been unmounted.
+  // Returns whether the path of `mount`, which is from an earlier table, no longer leads to its
+  // files. It may have been covered, unmounted or moved, or an ancestor renamed.
   [[nodiscard]] bool is_hidden(const MountEntry& mount) const;
   // Returns a writable mount of another file system inside the directory of that one, or null.
   [[nodiscard]] const MountEntry* find_inner_mount(std::uint64_t mount_id) const;
-  [[nodiscard]] const MountEntry* find_entry(std::uint64_t mount_id) const;
 
  private:
+  [[nodiscard]] const MountEntry* find_entry(std::uint64_t mount_id) const;
+
   std::vector<MountEntry> entries_;
 };
 

@@ -1,7 +1,6 @@
 #include "cli/mount_table_watcher.h"
 
 #include <fcntl.h>
-#include <linux/openat2.h>
 #include <poll.h>
 #include <sys/syscall.h>
 
@@ -30,28 +29,12 @@ bool is_unmounting(pid_t thread_id) {
   return call_number == SYS_umount2 || thread_name == "ramvol";
 }
 
-// Returns whether `mount` has moved, as by a rename of an ancestor, and another directory has its
-// old path. That path is not opened if it now enters a volume, which this thread may serve.
-bool is_directory_replaced(const MountTable& table, const MountEntry& mount) {
-  const MountEntry* current = table.find_entry(mount.mount_id);
-  if (current == nullptr || current->directory == mount.directory) {
-    return false;
-  }
-  const auto is_only_on_old_path = [&](const MountEntry& volume) {
-    return is_within_directory(mount.directory, volume.directory) &&
-           !is_within_directory(current->directory.parent_path(), volume.directory);
-  };
-  const open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
-  return std::ranges::any_of(table.list_volumes(), is_only_on_old_path) ||
-         FileDescriptor(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, mount.directory.c_str(),
-                                                 &how, sizeof(how))))
-             .is_valid();
-}
-
 }  // namespace
 
-Result<void> MountTableWatcher::start_watching(std::vector<MountEntry> mounts) {
+Result<void> MountTableWatcher::start_watching(std::vector<MountEntry> mounts,
+                                               Directories directories) {
   mounts_ = std::move(mounts);
+  directories_ = std::move(directories);
   mount_table_.reset(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
   if (!mount_table_.is_valid()) {
     return make_system_error("open /proc/self/mountinfo");
@@ -93,10 +76,10 @@ Result<void> MountTableWatcher::stop_watching() {
 void MountTableWatcher::check_mount_table(const MountTable& table) {
   const MountEntry* outer_mount = nullptr;
   for (const MountEntry& mount : mounts_) {
-    if (table.is_hidden(mount) || is_directory_replaced(table, mount)) {
+    if (table.is_hidden(mount)) {
       table_result_ =
           make_error(ErrorCode::kSystem,
-                     "directory={} was covered by another mount, replaced or unmounted while the "
+                     "directory={} was covered by another mount, moved or unmounted while the "
                      "command ran, so later writes did not reach the volume",
                      mount.directory.string());
     } else if (table.find_inner_mount(mount.mount_id) != nullptr) {
@@ -107,13 +90,18 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
 }
 
 // The kernel keeps no record of a mount that has left, so nothing may delay a read of the table.
+// A rename does not wake poll(). inotify would report it, but a user has only 128 instances.
 void MountTableWatcher::watch_mount_table() {
+  constexpr int kRenameCheckIntervalMs = 100;
   raise_thread_priority();
   std::array<pollfd, 2> descriptors{
       {{stop_receiver_.get(), POLLIN}, {mount_table_.get(), POLLPRI}}};
   while (descriptors[0].revents == 0) {
     check_mount_table(MountTable());
-    poll(descriptors.data(), descriptors.size(), -1);
+    while (poll(descriptors.data(), descriptors.size(),
+                table_result_ ? kRenameCheckIntervalMs : -1) == 0 &&
+           std::ranges::none_of(directories_, &MountDirectory::has_moved)) {
+    }
   }
 }
 

@@ -1,14 +1,16 @@
-// Detects that another file system has received the writes to a job's directory: one that covers a
-// mount of this process, or one inside it that is not the command's own.
+// Detects that the writes to a job's directory may have gone elsewhere: its path has stopped
+// leading to the mount of this process, or a mount inside it is not the command's own.
 #pragma once
 
 #include <sys/types.h>
 
 #include <atomic>
+#include <memory>
 #include <thread>
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "cli/mount_directory.h"
 #include "cli/mount_table.h"
 #include "ramvol/error.h"
 
@@ -16,7 +18,10 @@ namespace ramvol {
 
 class MountTableWatcher {
  public:
-  Result<void> start_watching(std::vector<MountEntry> mounts);
+  using Directories = std::vector<std::shared_ptr<const MountDirectory>>;
+
+  // `directories` are those beneath `mounts`.
+  Result<void> start_watching(std::vector<MountEntry> mounts, Directories directories);
 
   // The table does not say whose an inner mount is. But its removal walks a path through the outer
   // one, and that request names the thread. Call it while `thread_id` waits for the reply.
@@ -31,6 +36,7 @@ class MountTableWatcher {
   void watch_mount_table();
 
   std::vector<MountEntry> mounts_;
+  Directories directories_;
   std::atomic<const MountEntry*> outer_mount_ = nullptr;  // One that has a writable inner mount.
   Result<void> table_result_;                             // Belongs to thread_ while that runs.
   Result<void> path_walk_result_;

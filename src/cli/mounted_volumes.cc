@@ -315,8 +315,12 @@ Result<void> MountedVolumes::check_operations() const {
 
 Result<void> MountedVolumes::watch_mounts() {
   std::vector<MountEntry> mounts;
-  std::ranges::transform(volumes_, std::back_inserter(mounts), &Volume::mount_entry);
-  return mount_table_watcher_.start_watching(std::move(mounts));
+  MountTableWatcher::Directories directories;
+  for (const Volume& volume : volumes_) {
+    mounts.push_back(volume.mount_entry);
+    directories.push_back(volume.request.directory);
+  }
+  return mount_table_watcher_.start_watching(std::move(mounts), std::move(directories));
 }
 
 Result<void> MountedVolumes::stop_mount(Volume& volume, bool may_publish) {

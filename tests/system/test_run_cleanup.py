@@ -166,7 +166,8 @@ def test_root_unmounts_its_own_mount_after_the_job_replaced_the_path(cluster, tm
     run_command("mount", "-t", "tmpfs", "tmpfs", other_path)
     try:
         volume = f"job:{tmp_path}/job/mount"
-        cluster.run("run", "--size", "1MiB", "--volume", volume, "--", "sh", "-c", script)
+        arguments = ("run", "--size", "1MiB", "--volume", volume, "--", "sh", "-c", script)
+        assert "moved" in assert_error(cluster.run(*arguments, check=False), "system_error")
         assert is_mounted(other_path)
         assert not is_mounted(tmp_path / "moved/mount")
     finally:

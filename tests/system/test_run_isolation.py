@@ -180,10 +180,11 @@ def test_job_cannot_mount_inside_another_from_elsewhere(
     run="{RAMVOL} run --size 1MiB --volume"
     $run first:old/job -- sh -c 'echo > ready; cat end' & read line < ready
     code=0; {prefix} $run second:{parent_name}/job/inner -- true || code=$?
-    : > end; wait $!; echo $code
+    : > end; first_code=0; wait $! || first_code=$?; echo $first_code $code
     """
     result = run_command("unshare", "--mount", "sh", "-ec", script, env=cluster.environment)
-    assert int(result.stdout) == expected_code
+    expected_first_code = 1 if parent_name == "new" else 0  # Its directory has moved.
+    assert list(map(int, result.stdout.split())) == [expected_first_code, expected_code]
 
 
 @requires_root
@@ -250,14 +251,20 @@ def test_job_fails_after_a_cover_while_run_was_paused(cluster, tmp_path):
     assert finish_job(job) == 1
 
 
-def test_job_fails_if_its_directory_was_replaced(cluster, tmp_path):
-    script = "mkdir -p $0; touch $0/late"
-    job = start_job(cluster, "key", tmp_path / "old/job", script=script, source_option="--cache")
-    (tmp_path / "old").rename(tmp_path / "new")
+@pytest.mark.parametrize("script", [
+    "mkdir -p $0; touch $0/late",
+    "mkdir -p other/job; ln -s other old; touch $0/late",
+    "mkdir -p $0; touch $0/late; mv old other",
+    "mkdir -p $0; touch $0/late; sleep 2; mv old other; mv new old",
+], ids=["directory", "link", "moved-away", "restored"])
+def test_job_fails_if_its_directory_was_replaced(cluster, tmp_path, script):
+    script = f"cd {tmp_path}; sleep 0.2; mv old new; {script}"
     try:
-        assert finish_job(job) == 1 and cluster.run_json("cache", "list") == []
+        result = run_job(cluster, "key", tmp_path / "old/job", script, source_option="--cache")
     finally:
         run_command("fusermount3", "-u", "-z", tmp_path / "new/job", check=False)
+    assert "moved" in assert_error(result, "system_error")
+    assert cluster.run_json("cache", "list") == []
 
 
 @requires_root
