@@ -167,7 +167,8 @@ def test_root_unmounts_its_own_mount_after_the_job_replaced_the_path(cluster, tm
     try:
         volume = f"job:{tmp_path}/job/mount"
         arguments = ("run", "--size", "1MiB", "--volume", volume, "--", "sh", "-c", script)
-        assert "moved" in assert_error(cluster.run(*arguments, check=False), "system_error")
+        result = cluster.run(*arguments, check=False)
+        assert result.returncode == 1 and b"moved" in result.stderr
         assert is_mounted(other_path)
         assert not is_mounted(tmp_path / "moved/mount")
     finally:

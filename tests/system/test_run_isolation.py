@@ -263,7 +263,7 @@ def test_job_fails_if_its_directory_was_replaced(cluster, tmp_path, script):
         result = run_job(cluster, "key", tmp_path / "old/job", script, source_option="--cache")
     finally:
         run_command("fusermount3", "-u", "-z", tmp_path / "new/job", check=False)
-    assert "moved" in assert_error(result, "system_error")
+    assert result.returncode == 1 and b"moved" in result.stderr
     assert cluster.run_json("cache", "list") == []
 
 

@@ -17,7 +17,6 @@ HISTORY_RECORDER = BUILD_DIRECTORY / "tests" / "ramvol-record-history"
 HISTORY_CHECKER = BUILD_DIRECTORY / "tests" / "ramvol-check-history"
 
 EXIT_CODES = {
-    "system_error": 1,
     "invalid_argument": 2,
     "not_found": 3,
     "already_exists": 3,
