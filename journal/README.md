@@ -228,6 +228,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Unlinked inodes were deleted too early, or kept their space](bug-unlinked-inodes-deleted-early.md)
 - [A cache version with an unreadable older layer was not skipped](bug-unreadable-layer-not-skipped.md)
 - [An upgrade lost its rate and its missing nodes with the root leader](bug-upgrade-forgets-its-progress.md)
+- [`volume verify` reported a replica that it had just repaired](bug-verify-reports-repaired-replica.md)
 - [A second cluster issued the volume ids of the first](bug-volume-ids-repeat-in-a-new-cluster.md)
 - [A swap of voters lost a volume with two live voters](bug-voter-swap.md)
 - [`--wait` failed without a fault](bug-wait-fails-without-fault.md)

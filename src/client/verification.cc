@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "base/tuning.h"
 #include "client/inspection.h"
@@ -30,7 +32,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
       return;
     }
     result_ = {.log_index = reply->response.log_index};
-    has_missed_ = false;
+    has_missed_ = has_repaired_ = false;
     deadline_ = dispatcher_.get_runtime().get_time() + client_tuning::kVerifyReportTimeout;
     for (const Member& member : route.configuration.get_members()) {
       if (member.is_voter()) {
@@ -65,22 +67,36 @@ class Verification : public std::enable_shared_from_this<Verification> {
     }
     if (report && report->state == VerifyReport::State::kComplete) {
       ReplicaDigest& digest = result_.replicas[replica_index];
+      repaired_page_counts_[digest.member.replica_id] += report->repaired_page_count;
+      has_repaired_ |= report->repaired_page_count > 0;
       digest = {digest.member,
                 true,
                 report->digest,
                 report->page_count,
-                report->repaired_page_count,
+                repaired_page_counts_[digest.member.replica_id],
                 report->corrupt_page_count};
     }
     has_missed_ |= report && report->state == VerifyReport::State::kMissed;
     if (--pending_count_ > 0) {
       return;
     }
-    if (has_missed_ && attempt_count_ < client_tuning::kMaxVerifyAttempts) {
+    // A digest precedes the repairs, and those of partly overwritten pages change their checksums.
+    if ((has_missed_ || (has_repaired_ && has_different_digests())) &&
+        attempt_count_ < client_tuning::kMaxVerifyAttempts) {
       propose_entry();
     } else {
       callback_(result_);
     }
+  }
+
+  [[nodiscard]] bool has_different_digests() const {
+    std::set<std::uint64_t> digests;
+    for (const ReplicaDigest& replica : result_.replicas) {
+      if (replica.has_answered) {
+        digests.insert(replica.digest);
+      }
+    }
+    return digests.size() > 1;
   }
 
   Dispatcher& dispatcher_;
@@ -91,6 +107,8 @@ class Verification : public std::enable_shared_from_this<Verification> {
   int attempt_count_ = 0;
   int pending_count_ = 0;
   bool has_missed_ = false;
+  bool has_repaired_ = false;
+  std::map<ReplicaId, std::uint64_t> repaired_page_counts_;  // Over all attempts.
 };
 
 }  // namespace

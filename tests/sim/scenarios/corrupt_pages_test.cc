@@ -36,6 +36,30 @@ TEST_F(CorruptPages, AreAllRepairedByOneVerification) {
   EXPECT_EQ(result.replicas.at(1).repaired_page_count, 20 * kMiB / kPageSize);
 }
 
+// A page that is merged with a corrupt one has another checksum until its repair.
+TEST(MergedCorruptPage, HasTheSameDigestOnceVerificationHasRepairedIt) {
+  GroupScenario scenario({.tuning = {.scrub_pages_per_second = 0}, .checks_every_step = false});
+  const std::string page(kPageSize, 'c');
+  ASSERT_OK(scenario.writer.write_bytes(0, page));
+  scenario.cluster.advance_time(1s);
+  const MutableBytes segment = scenario.node_b.get_segment();
+  const std::size_t offset = to_string_view(segment).find(page);
+  ASSERT_NE(offset, std::string_view::npos);
+  segment[offset + 100] ^= std::byte{1};
+  scenario.filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
+    return frame.type == FrameType::kRepairResponse;
+  });
+  ASSERT_OK(scenario.writer.write_bytes(0, "partial"));
+  const auto verification = scenario.cluster.add_client().start_verify(scenario.volume_id);
+  scenario.cluster.advance_time(1s);
+  scenario.clear_frame_filter();
+
+  const VerifyResult result = verification.wait_for_result().value();
+
+  EXPECT_EQ(result.replicas.at(1).digest, result.replicas.at(0).digest);
+  EXPECT_EQ(result.replicas.at(1).repaired_page_count, 1);
+}
+
 // Only node_b has the intact `page`, and it is silent. node_c needs a copy.
 class CorruptLeader : public testing::Test, protected GroupScenario {
  protected:
