@@ -221,7 +221,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A token holder could give another holder forged data](bug-token-holder-poses-as-node.md)
 - [One token pinned gigabytes of a daemon's memory](bug-token-pins-memory.md)
 - [A reader's read of 1 MiB mixed two writes](bug-torn-read-on-reader.md)
-- [Open: an unaligned write, and a read on the writer, are not atomic](bug-torn-write-on-writer.md)
+- [Partly fixed: an unaligned write, and a read on the writer, were not atomic](bug-torn-write-on-writer.md)
 - [A new ttl deleted a volume under a reader](bug-ttl-under-reader.md)
 - [`volume update` succeeded while a possible leader had the old values](bug-ttl-update-confirmed-too-early.md)
 - [overlayfs with `index=on` lost a change to a hard-linked file](bug-undecodable-file-handles.md)

@@ -1,13 +1,21 @@
-# Open: an unaligned write, and a read on the writer, are not atomic
+# Partly fixed: an unaligned write, and a read on the writer, were not atomic
 
-Found by an independent, model-run test of the mount. Release 0.1.0 promised both, with `direct_io`.
+Found by an independent, model-run test of the mount. Release 0.1.0 promised both, with `direct_io`, which [loses data](bug-refused-write-stayed-cached.md) beside mappings.
 
-Checked against `fs/fuse/file.c` of Linux 7.3.11: `fuse_fill_write_pages` ends a request at a partly written page that is not up to date, and `fuse_write_in` has no field that says
-that more follows. It also copies into the cached pages before it sends the request, and a read takes no lock of the inode. Only `direct_io` avoids both, is fixed at `open`, and
-[loses data](bug-refused-write-stayed-cached.md) beside mappings.
+`fuse_fill_write_pages` ends a request at a partly written page that is not up to date, and `fuse_write_in` has no field that says that more follows. Holding that first part is no fix: in the default mode
+its reply is the acknowledgement, and after a fault in the buffer no second part follows.
 
-So the mount can make neither the writer's read atomic, nor a `write` whose process is killed between two requests. For the others it could delay a first request that ends at a page
-boundary until the caller has released the inode's lock. The first reply must come before the second request, though, and in the default mode that reply is the acknowledgement.
-The second need not follow, even if /proc shows a longer call: after a fault in its buffer, the call returns the first part as written. Holding that part in the deferring modes is not built.
+But before each write the kernel asks for the file's capabilities, with the inode's lock held. The mount now finds the call's offset in /proc, and withholds that reply while a probe reads the first
+page (`mount/first_page_loader.cc`). The kernel then sends one request. The original case went to 0 torn reads of 2,000, and 0 torn files of 10. The changelog has the cost.
 
-Tests: `test_reader_sees_all_or_nothing_of_an_unaligned_write` and `test_writer_sees_all_or_nothing_of_a_write`, which are expected to fail.
+## Still open
+
+| Case | Reason |
+|---|---|
+| The first page is beyond the end of the file | No read fills it, and a notification that does would also raise the size |
+| The write touches 257 pages | A request has at most 256 |
+| io_uring, AIO, `sendfile`, or a caller that the mount may not trace | /proc does not show the offset |
+| A lease, or without root an unreadable file | The probe cannot open the file |
+| A read on the writer | A write copies into the cached pages one by one, and a read takes no lock of the inode. The mount sees neither call end, so it cannot keep them apart |
+
+Tests: `test_reader_sees_all_or_nothing_of_an_unaligned_write` and `test_reader_sees_only_whole_records`. Its case `beyond_end`, and `test_writer_sees_all_or_nothing_of_a_write`, are expected to fail.

@@ -40,23 +40,24 @@ void AppendGuard::write_file(const Caller& caller, InodeId inode_id, std::uint64
     file_system_.write_file(caller, inode_id, offset, data, callback);
     return;
   }
-  Append& append = appends_[inode_id] = {
-      .caller = caller,
-      .offset = offset,
-      .data = {data.begin(), data.end()},
-      .callback = callback,
-      .tail_offset = tail_offset,
-      .commit = [this, inode_id](Bytes last_byte) { commit_append(inode_id, !last_byte.empty()); }};
+  Append& append = appends_[inode_id] = {.caller = caller,
+                                         .offset = offset,
+                                         .data = {data.begin(), data.end()},
+                                         .callback = callback,
+                                         .tail_offset = tail_offset};
   append.tail = Bytes(append.data).subspan(tail_offset - offset, tail_end - tail_offset);
-  if (!session_.retrieve_bytes({inode_id, size - 1, 1}, append.commit)) {
-    commit_append(inode_id, /*is_page_current=*/false);
-  }
+  session_.retrieve_bytes({inode_id, size - 1, 1}, [this, inode_id](Bytes last_byte) {
+    commit_append(inode_id, !last_byte.empty());
+  });
 }
 
 // The kernel zeroes up to the end of the page, so intact data that ends with a zero is refused too.
 void AppendGuard::commit_append(InodeId inode_id, bool is_page_current) {
   Append& append = appends_.at(inode_id);
-  append.awaits_page = false;
+  if (session_.is_unmounted()) {
+    complete_append(inode_id, tl::unexpected(ENOTCONN));
+    return;
+  }
   if (is_page_current && append.tail.back() == std::byte{0} &&
       kernel_inodes_.get_inode(inode_id).has_last_page_write_back) {
     complete_append(inode_id, tl::unexpected(EINTR));
@@ -143,9 +144,6 @@ void AppendGuard::await_kernel_size(InodeId inode_id, Time deadline,
 
 void AppendGuard::poll() {
   thread_->poll();
-  if (session_.is_unmounted()) {  // No retrieval is answered any more.
-    absl::erase_if(appends_, [](const auto& entry) { return entry.second.awaits_page; });
-  }
   while (!accepted_ids_.empty() && thread_->is_idle()) {
     const InodeId inode_id = accepted_ids_.front();
     accepted_ids_.pop_front();

@@ -59,8 +59,6 @@ class AppendGuard {
     // The part of `data` that is beyond the previous size, in the page of that size.
     std::uint64_t tail_offset = 0;
     Bytes tail;
-    FuseSession::RetrievalCallback commit;
-    bool awaits_page = true;
     std::optional<FileStatus> status;  // Once it is accepted.
   };
 

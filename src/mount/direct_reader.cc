@@ -24,7 +24,8 @@ bool is_in_split_read(pid_t thread_id, std::size_t length) {
   if (!call || (call->number != SYS_read && call->number != SYS_pread64)) {
     return false;
   }
-  const auto [descriptor, address, total_length] = call->arguments;
+  const std::uint64_t address = call->arguments[1];
+  const std::uint64_t total_length = call->arguments[2];
   return address % kPageSize + length == kMaxTransferBytes && total_length > length;
 }
 

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "mount/caller_privileges.h"
+#include "mount/first_page_loader.h"
 #include "mount/fuse_request.h"
 
 namespace ramvol {
@@ -86,8 +87,10 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
   if (const int error = check_attribute_name(name); error != 0) {
     request.reply_error(error);
   } else if (capacity == 0 && name == kCapabilityName && mount.file_probes) {
-    mount.file_probes->run_between_drops(inode_id,
-                                         [=] { reply_capability_length(request, inode_id); });
+    mount.file_probes->run_between_drops(inode_id, [=, &mount] {
+      load_first_page(mount, inode_id, request.get_thread_id(),
+                      [=] { reply_capability_length(request, inode_id); });
+    });
   } else {
     mount.capability_query_thread_ids.erase(request.get_thread_id());
     reply_attribute(request, inode_id, name, capacity);

@@ -60,7 +60,7 @@ void FileExtender::check_tail() {
   const auto [inode_id, offset, length] = extension.range;
   const std::uint64_t page_bytes = getpagesize();
   phase_ = Phase::kRetrievingTail;
-  retrieval_callback_ = [this, &extension](Bytes tail) {
+  const auto check_bytes = [this, &extension](Bytes tail) {
     if (is_all_zero(tail)) {
       complete_extension();
       return;
@@ -72,11 +72,11 @@ void FileExtender::check_tail() {
     phase_ = Phase::kIdle;
   };
   if (extension.has_stale_tail || offset % page_bytes == 0 ||
-      !mount_.kernel_inodes.get_inode(inode_id).filled_pages.contains(offset / kPageSize) ||
-      !mount_.session->retrieve_bytes(
-          {inode_id, offset, std::min(length, page_bytes - offset % page_bytes)},
-          retrieval_callback_)) {
+      !mount_.kernel_inodes.get_inode(inode_id).filled_pages.contains(offset / kPageSize)) {
     complete_extension();
+  } else {
+    mount_.session->retrieve_bytes(
+        {inode_id, offset, std::min(length, page_bytes - offset % page_bytes)}, check_bytes);
   }
 }
 
@@ -86,10 +86,9 @@ void FileExtender::complete_extension() {
   extensions_.pop_front();
 }
 
-// No retrieval is answered after an unmount.
 bool FileExtender::stop() {
   is_stopped_ = true;
-  return thread_->is_idle() && (extensions_.empty() || mount_.session->is_unmounted());
+  return thread_->is_idle() && extensions_.empty();
 }
 
 // Another thread can have stored other values there since the size was raised.

@@ -53,7 +53,6 @@ class FileExtender {
   MountState& mount_;
   std::deque<Extension> extensions_;
   Phase phase_ = Phase::kIdle;  // Of the first.
-  FuseSession::RetrievalCallback retrieval_callback_;
   std::vector<std::byte> buffer_;
   bool is_stopped_ = false;
   Time next_check_time_ = kNever;

@@ -150,7 +150,14 @@ void FuseSession::handle_queued_forgets() {
 }
 
 Time FuseSession::poll() {
-  return !postponed_requests_.empty() && handle_request() ? Time() : kNever;
+  if (is_unmounted()) {
+    failed_retrievals_.splice(failed_retrievals_.end(), retrievals_);
+  }
+  const std::list<RetrievalCallback> callbacks = std::exchange(failed_retrievals_, {});
+  for (const RetrievalCallback& callback : callbacks) {
+    callback({});
+  }
+  return (!postponed_requests_.empty() && handle_request()) || !callbacks.empty() ? Time() : kNever;
 }
 
 void FuseSession::handle_held_request(MutableBytes request) {
@@ -171,15 +178,20 @@ void FuseSession::store_pages(fuse_ino_t inode_id, Bytes contents) {
   fuse_lowlevel_notify_store(session_, inode_id, /*offset=*/0, &buffers, FUSE_BUF_NO_SPLICE);
 }
 
-bool FuseSession::retrieve_bytes(const Extent& range, RetrievalCallback& callback) {
-  return fuse_lowlevel_notify_retrieve(session_, range.stream_id, range.length,
-                                       static_cast<off_t>(range.offset), &callback) == 0;
+void FuseSession::retrieve_bytes(const Extent& range, RetrievalCallback callback) {
+  retrievals_.push_front(std::move(callback));
+  if (fuse_lowlevel_notify_retrieve(session_, range.stream_id, range.length,
+                                    static_cast<off_t>(range.offset), &retrievals_.front()) != 0) {
+    failed_retrievals_.splice(failed_retrievals_.end(), retrievals_, retrievals_.begin());
+  }
 }
 
-// The callback may destroy its original.
 void FuseSession::handle_retrieved_byte(fuse_req_t handle, void* cookie, fuse_ino_t /*inode_id*/,
                                         off_t /*offset*/, fuse_bufvec* data) {
-  const RetrievalCallback callback = *static_cast<RetrievalCallback*>(cookie);
+  const RetrievalCallback callback = std::move(*static_cast<RetrievalCallback*>(cookie));
+  static_cast<FuseSession*>(fuse_req_userdata(handle))
+      ->retrievals_.remove_if(
+          [cookie](const RetrievalCallback& entry) { return &entry == cookie; });
   const Bytes bytes(static_cast<const std::byte*>(data->buf[0].mem), data->buf[0].size);
   fuse_reply_none(handle);
   callback(bytes);

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <functional>
+#include <list>
 #include <memory>
 #include <optional>
 #include <string>
@@ -82,9 +83,9 @@ class FuseSession {
   // Linux 6.1 also returns a page that is not up to date, whose contents are undefined.
   static bool retrieves_only_current_pages() { return get_kernel_version() >= KernelVersion{7, 3}; }
   // Asks for bytes of the page cache. They end at the kernel's size, or before an absent page. Does
-  // not wait. Returns false if `callback` will not be called; otherwise it must exist until then.
+  // not wait. After a failure or an unmount, `callback` gets none.
   using RetrievalCallback = std::function<void(Bytes data)>;
-  bool retrieve_bytes(const Extent& range, RetrievalCallback& callback);
+  void retrieve_bytes(const Extent& range, RetrievalCallback callback);
   // The operation `retrieve_reply`.
   static void handle_retrieved_byte(fuse_req_t handle, void* cookie, fuse_ino_t inode_id,
                                     off_t offset, fuse_bufvec* data);
@@ -122,6 +123,8 @@ class FuseSession {
   fuse_buf buffer_{};
   fuse_buf forget_buffer_{};
   std::deque<std::vector<std::byte>> postponed_requests_;
+  std::list<RetrievalCallback> retrievals_;
+  std::list<RetrievalCallback> failed_retrievals_;
   WithdrawalCounter withdrawals_;
   RequestFilter* filter_ = nullptr;
   PathWalkObserver path_walk_observer_;

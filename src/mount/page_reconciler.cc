@@ -64,18 +64,15 @@ void PageReconciler::drop_unlisted_pages(std::uint64_t first_page) {
 }
 
 void PageReconciler::retrieve_window() {
-  retrieval_callback_ = [this](Bytes data) {
-    cached_data_.assign(data.begin(), data.end());
-    if (data.empty()) {
-      remaining_pages_.remove_range({0, window_offset_ / kPageSize + 1});
-    }
-    bind_step(data.empty() ? &PageReconciler::read_cached_window
-                           : &PageReconciler::read_stored_window)(0);
-  };
-  if (!mount_.session->retrieve_bytes({inode_id_, window_offset_, cached_data_.size()},
-                                      retrieval_callback_)) {
-    completion_(ENOTCONN);
-  }
+  mount_.session->retrieve_bytes(
+      {inode_id_, window_offset_, cached_data_.size()}, [this](Bytes data) {
+        cached_data_.assign(data.begin(), data.end());
+        if (data.empty()) {
+          remaining_pages_.remove_range({0, window_offset_ / kPageSize + 1});
+        }
+        bind_step(data.empty() ? &PageReconciler::read_cached_window
+                               : &PageReconciler::read_stored_window)(0);
+      });
 }
 
 void PageReconciler::read_cached_window() {
@@ -183,13 +180,10 @@ void PageReconciler::check_next_eviction() {
   }
   const std::uint64_t offset = differing_pages_.back() * kPageSize;
   differing_pages_.pop_back();
-  retrieval_callback_ = [this](Bytes cached_byte) {
+  mount_.session->retrieve_bytes({inode_id_, offset, 1}, [this](Bytes cached_byte) {
     bind_step(!cached_byte.empty() ? &PageReconciler::save_window
                                    : &PageReconciler::check_next_eviction)(0);
-  };
-  if (!mount_.session->retrieve_bytes({inode_id_, offset, 1}, retrieval_callback_)) {
-    save_window();
-  }
+  });
 }
 
 void PageReconciler::save_window() {

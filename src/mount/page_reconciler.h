@@ -69,7 +69,6 @@ class PageReconciler : public std::enable_shared_from_this<PageReconciler> {
   // From the eviction until it is known what an evicted page must be filled with.
   bool is_evicting_ = false;
   std::vector<std::function<void()>> held_reads_;
-  FuseSession::RetrievalCallback retrieval_callback_;
   bool has_bytes_beyond_size_ = false;
 };
 

@@ -42,13 +42,8 @@ void RefusedWrites::check_cached_page(InodeId inode_id, std::uint64_t offset,
         [=](InodeProbe& probe) { return probe.check_cached_page(inode_id, offset); }, completion);
     return;
   }
-  FuseSession::RetrievalCallback& callback = retrievals_[inode_id] = [=, this](Bytes first_byte) {
-    retrievals_.erase(inode_id);
-    completion(first_byte.empty() ? ENODATA : 0);
-  };
-  if (!session_.retrieve_bytes({inode_id, offset, 1}, callback)) {
-    completion(ENOTCONN);
-  }
+  session_.retrieve_bytes({inode_id, offset, 1},
+                          [=](Bytes first_byte) { completion(first_byte.empty() ? ENODATA : 0); });
 }
 
 void RefusedWrites::drop_range(const Extent& range, const HelperThread::Completion& completion) {

@@ -8,7 +8,6 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 
 #include "mount/file_probes.h"
@@ -51,7 +50,6 @@ class RefusedWrites {
   EventLoop& loop_;
   FuseSession& session_;
   FileProbes& probes_;
-  std::map<InodeId, FuseSession::RetrievalCallback> retrievals_;
   std::deque<Drop> drops_;  // The thread works on the first.
   // Unlike a probe it holds /dev/fuse, so after SIGKILL nothing ends its wait for a page. That
   // needs a page with stores, which is dropped only on a failing mount or after a killed write.

@@ -16,6 +16,7 @@ namespace ramvol {
 namespace {
 
 constexpr int kMaxYieldCount = 100;
+constexpr int kYieldCountBeforeSleep = 4;
 constexpr int kMaxStateReadCount = kMaxYieldCount + 100;
 
 // Returns the text of /proc/TID/NAME once it contains `marker`, which it does not while the thread
@@ -38,12 +39,13 @@ std::string read_thread_file(pid_t thread_id, std::string_view name, std::string
     if (text.find(marker) != text.npos) {
       return std::string(text);
     }
-    if (count < kMaxYieldCount) {
+    if (count >= kYieldCountBeforeSleep && text.starts_with("running")) {
+      // On Linux 6.1, a yield does not give the CPU to a thread of lower priority.
+      std::this_thread::sleep_for(std::chrono::microseconds(count));
+    } else if (count < kMaxYieldCount) {
       std::this_thread::yield();
-    } else if (!text.starts_with("running")) {
+    } else {
       break;
-    } else {  // On Linux 6.1, a yield does not give the CPU to a thread of lower priority.
-      std::this_thread::sleep_for(std::chrono::microseconds(100));
     }
   }
   return {};
@@ -59,6 +61,15 @@ std::optional<SystemCall> read_system_call(pid_t thread_id) {
     text >> argument;
   }
   return text ? std::optional(call) : std::nullopt;
+}
+
+std::optional<OpenFileState> read_open_file(pid_t thread_id, int descriptor) {
+  std::istringstream text(
+      read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor), "pos:"));
+  OpenFileState file{.has_lease = text.view().find(" LEASE ") != std::string_view::npos};
+  std::string label;
+  text >> label >> file.position >> label >> std::oct >> file.flags;
+  return text ? std::optional(file) : std::nullopt;
 }
 
 // The compiler can inline vfs_readv into its two callers.

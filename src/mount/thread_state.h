@@ -13,13 +13,21 @@ namespace ramvol {
 
 struct SystemCall {
   long number = -1;
-  std::array<std::uint64_t, 3> arguments{};
+  std::array<std::uint64_t, 6> arguments{};
 };
 
 // Returns nothing without the permission to trace the thread. The registers do not prove what the
 // thread waits for: a worker of io_uring has those of its creator, and io_uring also runs requests
 // while a thread returns from another call.
 std::optional<SystemCall> read_system_call(pid_t thread_id);
+
+struct OpenFileState {
+  std::uint64_t position = 0;
+  int flags = 0;
+  bool has_lease = false;
+};
+
+std::optional<OpenFileState> read_open_file(pid_t thread_id, int descriptor);
 
 enum class ReadKind : std::uint8_t {
   kOther,     // Or unknown.

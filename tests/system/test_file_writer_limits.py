@@ -50,7 +50,6 @@ def test_call_waits_for_deferred_changes(cluster, writer, call_name):
             assert not wait([future], timeout=1).done or future.exception()
 
 
-@mark_known_issue("the kernel splits an unaligned write, so a reader can see a part of it")
 def test_reader_sees_all_or_nothing_of_an_unaligned_write(writer, reader):
     offset, length, values = 100, 8192, itertools.cycle(range(1, 256))
 
@@ -62,6 +61,32 @@ def test_reader_sees_all_or_nothing_of_an_unaligned_write(writer, reader):
         with open(reader.path / "file", "rb") as file, repeat_in_processes(overwrite_range, 1):
             for _ in range(scale_count(2000)):
                 assert len(set(os.pread(file.fileno(), length, offset))) == 1
+
+
+@pytest.mark.parametrize("call_name", ["write", "append", "writev", "pwritev2", pytest.param(
+    "beyond_end", marks=mark_known_issue("an unaligned write beyond the last page can be torn")
+)])
+def test_reader_sees_only_whole_records(writer, reader, call_name):
+    def write_record():
+        calls[call_name](output.fileno())
+        os.posix_fadvise(output.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    path, record = writer.path / "file", b"x" * 9001
+    calls = {
+        "write": lambda descriptor: os.write(descriptor, record),
+        "append": lambda descriptor: (output.seek(0), os.write(descriptor, record)),
+        "writev": lambda descriptor: os.writev(descriptor, [record[:10], record[10:]]),
+        "pwritev2": lambda descriptor: os.pwritev(descriptor, [record], 0, os.RWF_APPEND),
+        "beyond_end": lambda _: (output.seek(4096, os.SEEK_CUR), output.write(record[4096:])),
+    }
+    with open(path, "ab" if call_name == "append" else "wb", 0) as output:
+        pid = fork_call(lambda: [write_record() for _ in range(scale_count(1000))])
+        with open(reader.path / "file", "rb") as file:
+            sizes = set()
+            while not os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                sizes.add(os.fstat(file.fileno()).st_size)
+        assert wait_for_exit_code(pid) == 0
+    assert not any(size % len(record) for size in sizes)
 
 
 @mark_known_issue("a read on the writer can see a part of a concurrent write")
