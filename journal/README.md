@@ -94,6 +94,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Past figures of blocks, faults and the peak load](past-figures.md)
 - [How ramvol is compared with its peers](benchmark-method.md)
 - [Leads about the connectors and `run`](leads-of-the-connectors.md)
+- [Leads of the mount](leads-of-the-mount.md)
 - [A second reader's verdicts on replaced tests](replaced-tests.md)
 - [Scenarios as commands](scenarios.md)
 - [Simulating 1,000 nodes with full-size volumes](fleet-simulation.md)
@@ -218,6 +219,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Mapped stores kept an old modification time](bug-store-kept-old-mtime.md)
 - [A stuck mount or job never ended](bug-stuck-mount.md)
 - [A capped link let attachments lapse, also on other machines](bug-sudden-cap.md)
+- [Mostly open: `syncfs` and `umount` succeed without saving](bug-syncfs-and-umount-save-nothing.md)
 - [A token holder could give another holder forged data](bug-token-holder-poses-as-node.md)
 - [One token pinned gigabytes of a daemon's memory](bug-token-pins-memory.md)
 - [A reader's read of 1 MiB mixed two writes](bug-torn-read-on-reader.md)

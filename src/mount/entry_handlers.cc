@@ -141,8 +141,7 @@ void handle_readdir(fuse_req_t handle, fuse_ino_t inode_id, std::size_t capacity
       }));
 }
 
-void handle_statfs(fuse_req_t handle, fuse_ino_t /*inode_id*/) {
-  const FuseRequest request(handle);
+void reply_with_usage(const FuseRequest& request) {
   request.get_file_system().get_usage(
       request.make_callback([](FuseRequest request, const FileSystemUsage& usage) {
         // An empty file with a short name is charged about 300 bytes.
@@ -157,6 +156,17 @@ void handle_statfs(fuse_req_t handle, fuse_ino_t /*inode_id*/) {
         result.f_namemax = kMaxNameBytes;
         fuse_reply_statfs(request.get_handle(), &result);
       }));
+}
+
+// This is the last request of umount(8), after which its caller may kill the mount.
+void handle_statfs(fuse_req_t handle, fuse_ino_t inode_id) {
+  const FuseRequest request(handle);
+  if (inode_id == kRootInodeId) {
+    request.get_file_system().await_changes(
+        [request](const Result<void>& /*result*/) { reply_with_usage(request); });
+  } else {
+    reply_with_usage(request);
+  }
 }
 
 }  // namespace

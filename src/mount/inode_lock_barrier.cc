@@ -147,6 +147,7 @@ std::vector<InodeId> InodeLockBarrier::list_suspendable_inodes() {
     return entry.second.unanswered_count == 0 && entry.second.last_reply_time < expired_time;
   });
   std::vector<InodeId> inode_ids;
+  inode_ids.reserve(queries_.size() + activities_.size());
   for (const CapabilityQuery& query : queries_) {
     inode_ids.push_back(query.inode_id);
   }

@@ -173,14 +173,29 @@ def test_killed_write_under_a_write_lease_leaves_one_view(cluster, writer, reade
     assert [len(set(view)) for view in views] == [1]
 
 
+@mark_known_issue("before Linux 7.3, a mapping keeps a killed write under a write lease")
+def test_mapping_equals_the_volume_after_a_killed_write_under_a_lease(cluster, writer, reader):
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.write(b"A" * SIZE)
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            assert b"K" not in mapping[:]
+            with kill_write(cluster, writer, file, b"K" * SIZE, 0):
+                os.fsync(file.fileno())
+                assert set(mapping[:]) == set((reader.path / "file").read_bytes())
+
+
+@mark_known_issue("before Linux 7.3, a killed write over a dirty page is saved in part")
 def test_killed_write_over_a_dirty_page_is_not_torn(cluster, writer, reader):
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.write(b"A" * SIZE)
         with mmap.mmap(file.fileno(), 1) as mapping:
-            mapping[0] = ord("A")
+            assert mapping[:] == b"A"
             with kill_write(cluster, writer, file, b"K" * SIZE, 0):
+                mapping[:] = b"S"
                 os.fsync(file.fileno())
-    assert len(set((reader.path / "file").read_bytes())) == 1
+    assert len(set((reader.path / "file").read_bytes()[1:])) == 1
 
 
 @mark_known_issue("a killed write that extends a mapped file can be saved in part")

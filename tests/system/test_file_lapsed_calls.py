@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness.files import WRITER_MODES, assert_errno
+from harness.front_ends import mount_volume
 from harness.processes import pause_processes
 from harness.waiting import FAILOVER_SECONDS, sleep_until, wait_until
 
@@ -51,3 +52,24 @@ def test_applied_call_does_not_fail_with_estale(cluster, writer, reader, mount_o
             with assert_errno(errno.ESTALE, errno.EIO):
                 later_call(descriptor)
         os.closerange(descriptor, descriptor + 1)  # Ignores the error of close.
+
+
+@pytest.mark.long_fault
+def test_lapsed_writer_reports_no_end_of_file(cluster, writer):
+    (writer.path / "file").write_bytes(b"old")
+    with open(writer.path / "file", "rb") as file, open(os.devnull, "wb") as output:
+        with pause_processes([writer.process]):
+            with mount_volume(cluster, "files", "--wait", "30s") as successor:
+                (successor.path / "file").write_bytes(b"old and new")
+
+        def is_sendfile_refused():
+            try:
+                os.sendfile(output.fileno(), file.fileno(), 3, 1)
+            except OSError:
+                return True
+
+        with pytest.raises(OSError):
+            os.pread(file.fileno(), 1, 3)
+        with pytest.raises(OSError):
+            file.seek(0, os.SEEK_END)
+        wait_until(is_sendfile_refused, "sendfile failed")

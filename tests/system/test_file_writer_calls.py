@@ -23,6 +23,7 @@ INOTIFY_EVENT = struct.Struct("iIII")
 NAME_MAX = 255
 PATH_CHANGES = {
     "truncate": lambda path: os.truncate(path, 0),
+    "open": lambda path: os.close(os.open(path, os.O_RDONLY | os.O_TRUNC)),
     "chmod": lambda path: os.chmod(path, 0o600),
     "utime": lambda path: os.utime(path, (1, 1)),
     "setxattr": lambda path: os.setxattr(path, "user.name", b"value"),

@@ -30,13 +30,17 @@ WRITEV_NUMBER = {"x86_64": "20", "aarch64": "66"}.get(os.uname().machine)
 asynchronous = pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
 
 
-@mark_known_issue("syncfs and umount succeed without saving deferred changes")
 @requires_root
 @asynchronous
-@pytest.mark.parametrize("call_name", ["syncfs", "umount"])
+@pytest.mark.parametrize("call_name", ["umount_command", *(
+    pytest.param(name, marks=mark_known_issue(f"{name}(2) succeeds without saving the changes"))
+    for name in ("syncfs", "umount")
+)])
 def test_call_waits_for_deferred_changes(cluster, writer, call_name):
     def save_changes():
-        if call_name == "umount":
+        if call_name == "umount_command":
+            run_command("umount", writer.path)
+        elif call_name == "umount":
             check_result(LIBC.umount(bytes(writer.path)))
         else:
             with open(writer.path / "file") as file:
