@@ -108,6 +108,9 @@ void HolePuncher::complete_if_ready(InodeId inode_id) {
   if (const Hole& hole = holes_.at(inode_id);
       hole.probe_error && (hole.result || !hole.is_committed)) {
     const Hole completed = std::move(holes_.extract(inode_id).mapped());
+    if (*completed.probe_error != 0) {  // The kernel then keeps its pages.
+      get_punched_pages(inode_id) = {};
+    }
     completed.callback(*completed.probe_error == 0 ? completed.result.value()
                                                    : tl::unexpected(*completed.probe_error));
   }

@@ -48,8 +48,12 @@ void record_modification(const FuseRequest& request, InodeId inode_id, std::uint
   }
 }
 
-// The change of a thread follows its query of the file's capabilities.
-Caller begin_change(const FuseRequest& request, bool defers_acknowledgement) {
+// The change of a thread follows its query of the file's capabilities. It holds the inode's lock,
+// so the kernel has dropped the pages that an earlier change had left.
+Caller begin_change(const FuseRequest& request, InodeId inode_id, bool defers_acknowledgement) {
+  KernelInode& inode = request.get_mount().kernel_inodes.get_inode(inode_id);
+  inode.punched_pages = {};
+  inode.stale_tail.clear();
   request.get_mount().capability_query_thread_ids.erase(request.get_thread_id());
   return request.get_caller(defers_acknowledgement);
 }
@@ -59,7 +63,8 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
                     fuse_file_info* file_info) {
   const FuseRequest request(handle);
   MountState& mount = request.get_mount();
-  const Caller caller = begin_change(request, /*defers_acknowledgement=*/file_info != nullptr);
+  const Caller caller =
+      begin_change(request, inode_id, /*defers_acknowledgement=*/file_info != nullptr);
   const FileResult<AttributeChange> checked_change =
       apply_setgid_rule(request, inode_id, decode_attribute_change(*values, fields));
   if (!checked_change) {
@@ -144,11 +149,10 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
   }
   KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
   inode.add_filled_pages({count_pages(range.offset), (range.offset + length) / kPageSize});
-  inode.stale_tail.clear();
   if (!mount.killed_writes->needs_repair(inode_id)) {
     inode.written_back_pages = {};
   }
-  Caller caller = begin_change(request, /*defers_acknowledgement=*/true);
+  Caller caller = begin_change(request, inode_id, /*defers_acknowledgement=*/true);
   caller.is_file_mapped = inode.is_mapped();
   caller.has_cached_data = true;
   caller.is_synchronous = (file_info->flags & O_DSYNC) != 0;
@@ -172,7 +176,7 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t o
   const bool keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0;
   record_modification(request, inode_id, keeps_size ? 0 : offset + length);
   MountState& mount = request.get_mount();
-  const Caller caller = begin_change(request, /*defers_acknowledgement=*/true);
+  const Caller caller = begin_change(request, inode_id, /*defers_acknowledgement=*/true);
   const auto reply = request.make_callback(&FuseRequest::reply_success);
   if ((flags & FALLOC_FL_PUNCH_HOLE) == 0) {
     mount.file_system->allocate_range(
