@@ -53,7 +53,8 @@ Controller::Parts::Parts(ControllerContext& context, const control::ClusterView&
 Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning& tuning,
                        LeadershipId leadership_id, control::ClusterView view,
                        ViewObserver view_observer)
-    : leadership_id_(leadership_id),
+    : host_(host),
+      leadership_id_(leadership_id),
       initial_view_(std::move(view)),
       view_observer_(std::move(view_observer)),
       timers_(runtime),
@@ -95,6 +96,8 @@ Time Controller::poll() {
   context_.overload.record_backlog(
       has_handshakes || context_.open_requests.size() >= ControlTuning::kMinVolumeRequestWindow,
       context_.runtime.get_time());
+  handshake_overload_.record_backlog(has_handshakes, context_.runtime.get_time());
+  transfer_volume_leaderships();
   delete_expired_caches(state_);
   pending_answers_.answer_ready_requests();
   for (const WorkClass work_class : {WorkClass::kForeground, WorkClass::kBulk}) {
@@ -109,6 +112,26 @@ Time Controller::poll() {
     context_.runtime.request_poll();
   }
   return context_.runtime.get_time() + Membership::kMaxClockStep / 2;
+}
+
+// An attach to a volume that this node leads would wait behind the handshakes of all new jobs.
+void Controller::transfer_volume_leaderships() {
+  constexpr Duration kTransferInterval = 500ms;
+  const Time now = context_.runtime.get_time();
+  if (!handshake_overload_.has_lasting_backlog(now) || !context_.overload.is_overloaded(now) ||
+      now < next_transfer_time_) {
+    return;
+  }
+  next_transfer_time_ = now + kTransferInterval;
+  for (Node* node :
+       state_.find_nodes_by_address(decode_record<Address>(initial_view_.leader_address()))) {
+    node->backlog_end_time = node->slow_end_time = now + context_.tuning.slow_node_duration;
+  }
+  for (const VolumeId volume_id : host_.list_volumes()) {
+    if (!is_root_volume(volume_id) && host_.get_leadership(volume_id)) {
+      host_.transfer_leadership(volume_id, kNoReplica);
+    }
+  }
 }
 
 void Controller::resign() {

@@ -64,6 +64,7 @@ class Controller {
   };
 
   void load_next_records();
+  void transfer_volume_leaderships();
   void dispatch_request(const Principal& principal, RequestQueue::Entry entry);
   void create_volume(const RequestOrigin& origin, const control::CreateVolumeRequest& request,
                      Duration timeout);
@@ -103,6 +104,9 @@ class Controller {
   void publish_cache(const RequestOrigin& origin, const control::PublishCacheRequest& request,
                      Duration timeout);
 
+  ReplicaHost& host_;
+  OverloadDetector handshake_overload_;
+  Time next_transfer_time_{};
   LeadershipId leadership_id_;
   control::ClusterView initial_view_;
   ViewObserver view_observer_;

@@ -20,9 +20,13 @@ class OverloadDetector {
 
   void record_answer() { ++answer_count_; }
 
+  [[nodiscard]] bool has_lasting_backlog(Time now) const {
+    return now - idle_time_ >= kMinBacklogDuration;
+  }
+
   // The answers tell a backlog from one stalled handshake or request.
   [[nodiscard]] bool is_overloaded(Time now) const {
-    return now - idle_time_ >= kMinBacklogDuration && answer_count_ >= kMinAnswerCount;
+    return has_lasting_backlog(now) && answer_count_ >= kMinAnswerCount;
   }
 
  private:

@@ -174,7 +174,10 @@ Placement VolumeCreator::choose_initial_nodes(const control::CreateVolumeRequest
   PlacementRequest placement =
       context_.make_placement_request(decode_record<VolumeParameters>(request.parameters()));
   placement.node_count = kReplicaCount;
-  placement.near_node = find_near_node(state_, request);
+  if (Node* node = find_near_node(state_, request);
+      node && placement.now >= node->backlog_end_time) {
+    placement.near_node = node;
+  }
   return choose_nodes(state_.get_topology(), placement);
 }
 
@@ -249,8 +252,9 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
   // The first replica leads term 1.
   std::vector<Node*> ordered_nodes = nodes;
   const Node* near_node = find_near_node(state_, request);
+  const Time now = context_.runtime.get_time();
   std::ranges::sort(ordered_nodes, {}, [&](const Node* node) {
-    return std::pair(node != near_node, node->leader_count);
+    return std::tuple(now < node->backlog_end_time, node != near_node, node->leader_count);
   });
   for (Node* node : ordered_nodes) {
     volume.replicas.push_back({.node = node,
@@ -264,7 +268,7 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
   for (const PlacedReplica& replica : added.replicas | std::views::reverse) {
     context_.send_creation(added, replica);
   }
-  creation.plan_time = context_.runtime.get_time();
+  creation.plan_time = now;
   creation.report_deadline.reset();
 }
 

@@ -53,6 +53,7 @@ class Process : public Runtime {
   void request_poll() override;
   void set_accept_handler(ConnectionHandler& handler) override;
   Time get_backlog_deadline() override { return {}; }  // A handshake takes no step.
+  bool has_handshake_backlog() override { return host_.has_handshake_backlog; }
   void set_payload_observer(PayloadObserver* observer) override { payload_observer_ = observer; }
   ConnectionId connect(const Address& address, ConnectionHandler& handler) override;
   void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,

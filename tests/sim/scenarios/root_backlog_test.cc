@@ -53,6 +53,20 @@ TEST_F(RootBacklog, MakesAJobWaitOnItsFirstConnection) {
   EXPECT_EQ(held_frame_count, 1);
 }
 
+// A job's attach would wait in the same backlog, for longer than its timeout.
+TEST_F(RootBacklog, OfHandshakesMovesTheVolumeLeadersAway) {
+  SimulatedNode& leader = cluster.get_leader(get_root_id());
+  const VolumeId old_id = create_volume("old", kMiB, leader.get_name()).value().volume_id;
+  ASSERT_EQ(&cluster.get_leader(old_id), &leader);
+  leader.has_handshake_backlog = true;
+
+  start_burst();
+
+  EXPECT_NE(&cluster.get_leader(old_id), &leader);
+  EXPECT_FALSE(leader.get_status(create_volume("new", kMiB, leader.get_name()).value().volume_id));
+  EXPECT_EQ(&cluster.get_leader(get_root_id()), &leader);
+}
+
 TEST_F(RootBacklog, IsNotAssumedOfAnIdleLeader) {
   EXPECT_OK(create_behind_backlog().wait_for_result());  // Through another node.
   EXPECT_TRUE(was_answered_in_time);
