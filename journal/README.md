@@ -134,6 +134,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A root request took effect after its command had ended](bug-delayed-root-request.md)
 - [A seal or a grant was applied after its call had returned](bug-delayed-seal-and-grant.md)
 - [`sendfile` of a deleted file gave `SIGBUS` in other files](bug-deleted-file-failed-other-reads.md)
+- [A deleted volume with a clone returned after `recover-root`](bug-deleted-layer-returns.md)
 - [A volume acknowledged writes after its deletion had succeeded](bug-deleted-volume-accepts-writes.md)
 - [A dependent batch was applied after the refusal of its predecessor](bug-dependent-batch.md)
 - [A job's descendants outlived a killed supervisor](bug-descendants-outlive-supervisor.md)
@@ -182,6 +183,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A recovered root gave a healthy volume's name to an empty one](bug-recovered-root-reuses-a-name.md)
 - [A replaced replica made a recovered root delete a live volume](bug-recovered-root-trusts-replaced-replica.md)
 - [`recover-root` dropped a key whose version was given to `volume delete`](bug-recovery-drops-key-of-deleted-version.md)
+- [`recover-root` removed the ttl of a clone with a lost layer](bug-recovery-removes-suspended-ttl.md)
 - [`recover-root` undid an acknowledged publication or deletion](bug-recovery-undoes-acknowledged-change.md)
 - [One refused write failed the whole mount](bug-refused-write-failed-mount.md)
 - [A refused write stayed in the writer's page cache](bug-refused-write-stayed-cached.md)
@@ -227,8 +229,10 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A new ttl deleted a volume under a reader](bug-ttl-under-reader.md)
 - [`volume update` succeeded while a possible leader had the old values](bug-ttl-update-confirmed-too-early.md)
 - [overlayfs with `index=on` lost a change to a hard-linked file](bug-undecodable-file-handles.md)
+- [A clone whose layer was lost with the root stayed `unavailable`](bug-unknown-layer-stays-unavailable.md)
 - [Unlinked inodes were deleted too early, or kept their space](bug-unlinked-inodes-deleted-early.md)
 - [A cache version with an unreadable older layer was not skipped](bug-unreadable-layer-not-skipped.md)
+- [`volume update --ttl` made the partial copy of a salvage readable](bug-update-unmarks-partial-copy.md)
 - [An upgrade lost its rate and its missing nodes with the root leader](bug-upgrade-forgets-its-progress.md)
 - [`volume verify` reported a replica that it had just repaired](bug-verify-reports-repaired-replica.md)
 - [A second cluster issued the volume ids of the first](bug-volume-ids-repeat-in-a-new-cluster.md)

@@ -10,7 +10,7 @@ A later version whose nodes reported after the first 20 s did not take the key e
 **Fix.** The answer waits until at most one voter of each affected volume lacks the change (`controller/replicated_answers.cc`). Every majority of the old version
 then knows of its end. A later publication, or a late tombstone, now moves or ends an inherited key at any time.
 
-A change of a key does not await suspect nodes, or an unavailable version could never be replaced. So while silent nodes may hide a later version, jobs skip inherited keys with a warning.
+A publication does not await suspect nodes, or an unavailable version could never be replaced. So while silent nodes may hide a later version, jobs skip inherited keys with a warning.
 
 **Cost.** One more round trip between the root and the nodes. If two of them have just failed, the answer waits until they are suspect. Caches are cold after a recovery that leaves nodes silent.
 

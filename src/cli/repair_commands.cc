@@ -221,7 +221,7 @@ Result<VolumeRoute> create_salvage_target(ClusterClient& client, InterruptibleWa
 
 Result<void> remove_ttl(ClusterClient& client, const VolumeRoute& route) {
   return client.call_root<void>(&RootClient::update_volume, route.volume_id,
-                                VolumeUpdate{.ttl = Duration::zero()});
+                                VolumeUpdate{.ttl = Duration::zero(), .is_salvage = true});
 }
 
 // No attachment can hold the ttl of a lost volume, so it would delete the source during the copy,
@@ -245,8 +245,9 @@ Result<void> check_ttl_removal(ClusterClient& client, const VolumeRoute& target)
                              std::string("volume update"))) {
     return {};
   }
-  Result<void> update = client.call_root<void>(&RootClient::update_volume, target.volume_id,
-                                               VolumeUpdate{.ttl = kPartialCopyTtl});
+  Result<void> update =
+      client.call_root<void>(&RootClient::update_volume, target.volume_id,
+                             VolumeUpdate{.ttl = kPartialCopyTtl, .is_salvage = true});
   if (!update && update.error().code == ErrorCode::kInvalidArgument) {
     return make_error(ErrorCode::kInvalidArgument,
                       "daemons of an earlier release would keep the partial copy of a killed "

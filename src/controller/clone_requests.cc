@@ -53,7 +53,7 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
     case control::Request::kDeleteCache: {
       const auto version_ids = list_version_ids(state_, request.delete_cache().key());
       delete_cache(state_, request.delete_cache());
-      return respond_after_replicas(origin, version_ids, /*ends_attachments=*/false);
+      return respond_after_replicas(origin, version_ids, /*is_deletion=*/true);
     }
     case control::Request::kFindCacheKey: {
       const auto record = find_cache(state_, request.find_cache_key());
@@ -153,7 +153,7 @@ void Controller::publish_cache(const RequestOrigin& origin,
         if (const Result<void> publication = publish_version(state_, request); !publication) {
           return context_.respond_done(origin, publication);
         }
-        respond_after_replicas(origin, version_ids, /*ends_attachments=*/false);
+        respond_after_replicas(origin, version_ids, /*is_deletion=*/false);
       });
 }
 

@@ -344,7 +344,7 @@ void Controller::delete_volume_by_id(const RequestOrigin& origin, VolumeId volum
   } else if (volume.error().code == ErrorCode::kNoQuorum && !state_.has_complete_inventory()) {
     return context_.respond(origin, encode_error(volume.error()));
   }
-  respond_after_replicas(origin, {volume_id}, /*ends_attachments=*/true);
+  respond_after_replicas(origin, {volume_id}, /*is_deletion=*/true);
 }
 
 Result<Volume*> Controller::find_active_volume(const std::string& name) {

@@ -85,9 +85,9 @@ class Controller {
                              std::function<void(control::Response&)> fill_response);
 
   // In replicated_answers.cc. Reports success once a majority of each volume's replicas has its
-  // deletion and its cache key, or, unless `ends_attachments`, the other nodes are silent.
+  // deletion and its cache key, or, unless `is_deletion`, the other nodes are silent.
   void respond_after_replicas(const RequestOrigin& origin, const std::vector<VolumeId>& volume_ids,
-                              bool ends_attachments);
+                              bool is_deletion);
 
   // In clone_requests.cc.
   void start_clone_request(const RequestOrigin& origin, const control::Request& request,

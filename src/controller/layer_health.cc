@@ -8,7 +8,7 @@ namespace ramvol {
 control::VolumeState assess_layer(ClusterState& state, VolumeId layer_id, Time now) {
   const Volume* layer = state.find_volume(layer_id);
   if (layer == nullptr) {
-    return control::VOLUME_UNAVAILABLE;
+    return state.has_complete_inventory() ? control::VOLUME_LOST : control::VOLUME_UNAVAILABLE;
   }
   return layer->phase == control::PHASE_DELETED ? control::VOLUME_LOST : assess_volume(*layer, now);
 }

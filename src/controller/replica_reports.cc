@@ -8,6 +8,7 @@
 #include "control/encoding.h"
 #include "control/limits.h"
 #include "controller/cache_publisher.h"
+#include "controller/volume_parameters.h"
 
 namespace ramvol {
 namespace {
@@ -90,10 +91,16 @@ void rename_superseded_volume(ClusterState& state, Volume& volume) {
   }
 }
 
+VolumeParameters remove_ttl_suspension(VolumeParameters parameters) {
+  parameters.ttl -= parameters.ttl > kTtlSuspension ? kTtlSuspension : 0s;
+  return parameters;
+}
+
 Volume& adopt_volume(ClusterState& state, VolumeId volume_id, const std::string& parameters,
                      const std::string& label) {
   mark_rare_branch("root.adopt_volume");
-  Volume volume{.volume_id = volume_id, .parameters = decode_record<VolumeParameters>(parameters)};
+  Volume volume{.volume_id = volume_id,
+                .parameters = remove_ttl_suspension(decode_record<VolumeParameters>(parameters))};
   decode_replica_label(label, volume);
   if (volume.get_name().empty()) {
     volume.label.set_name(fmt::format("unnamed.{:x}", get_value(volume_id)));
@@ -181,7 +188,10 @@ void apply_lineage(ClusterState& state, Volume& volume, const Observation& obser
                    const control::ReplicaReport& report) {
   VolumeParameters parameters = volume.parameters;
   if (observation.parameters && state.is_from_earlier_epoch(volume.volume_id)) {
-    parameters = merge_inherited_parameters(volume, *observation.parameters);
+    parameters = merge_inherited_parameters(volume, remove_ttl_suspension(*observation.parameters));
+    if (observation.parameters->ttl > kTtlSuspension && !volume.lineage.has_lost_layer()) {
+      state.update_volume(volume, [&] { volume.lineage.set_has_lost_layer(true); });
+    }
   }
   if (report.has_dropped_layers()) {
     parameters.layer_count = 0;

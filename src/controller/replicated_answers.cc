@@ -39,15 +39,15 @@ std::vector<const Node*> list_outdated_nodes(ClusterState& state, VolumeId volum
   return nodes;
 }
 
-// Returns nothing while a report is expected. Silent nodes may still serve a deleted volume, but
-// only the root resolves a key.
+// Returns nothing while a report is expected. Silent nodes may still serve a deleted volume, or
+// bring it back after a recovery. A replaced version has a successor that knows of the change.
 std::optional<Result<void>> check_replicas(ClusterState& state, VolumeId volume_id,
-                                           bool ends_attachments, bool is_overdue) {
+                                           bool is_deletion, bool is_overdue) {
   std::vector<const Node*> nodes = list_outdated_nodes(state, volume_id);
   std::erase_if(nodes, [](const Node* node) { return node->is_refusing; });
   const bool expects_report = std::ranges::any_of(
       nodes, [](const Node* node) { return node->liveness <= Liveness::kReconnecting; });
-  if (nodes.size() <= kReplicaCount / 2 || (!expects_report && !ends_attachments)) {
+  if (nodes.size() <= kReplicaCount / 2 || (!expects_report && !is_deletion)) {
     return Result<void>();
   }
   if (expects_report && !is_overdue) {
@@ -64,8 +64,7 @@ std::optional<Result<void>> check_replicas(ClusterState& state, VolumeId volume_
 }  // namespace
 
 void Controller::respond_after_replicas(const RequestOrigin& origin,
-                                        const std::vector<VolumeId>& volume_ids,
-                                        bool ends_attachments) {
+                                        const std::vector<VolumeId>& volume_ids, bool is_deletion) {
   for (const VolumeId volume_id : volume_ids) {
     Volume* volume = state_.find_volume(volume_id);
     if (volume == nullptr) {
@@ -84,8 +83,8 @@ void Controller::respond_after_replicas(const RequestOrigin& origin,
   pending_answers_.add_long_step(ControlTuning::kMaxSlowCreationTime, [=, this](bool is_overdue) {
     std::optional<Result<void>> answer = Result<void>();
     for (const VolumeId volume_id : volume_ids) {
-      answer = answer && *answer ? check_replicas(state_, volume_id, ends_attachments, is_overdue)
-                                 : answer;
+      answer =
+          answer && *answer ? check_replicas(state_, volume_id, is_deletion, is_overdue) : answer;
     }
     if (answer) {
       context_.respond_done(origin, *answer);

@@ -46,9 +46,11 @@ bool is_lost_in_transition(const Volume& volume) {
 }
 
 bool is_lost(const Volume& volume, Time now) {
-  // Version 0 is a volume of which a recovered root has seen only a learner.
-  if (volume.configuration_version == 0 || volume.may_have_later_configuration()) {
+  if (volume.may_have_later_configuration()) {
     return false;
+  }
+  if (volume.configuration_version == 0) {  // A recovered root has found only a learner.
+    return true;
   }
   if (volume.has_quorum(std::not_fn(&PlacedReplica::is_destroyed))) {
     return is_grace_period_over(volume, now) && is_lost_in_transition(volume);

@@ -45,7 +45,7 @@ Result<void> check_growth(const Volume& volume, const VolumeParameters& paramete
 
 VolumeParameters get_replica_parameters(const Volume& volume) {
   VolumeParameters parameters = volume.parameters;
-  parameters.ttl = volume.is_ttl_suspended ? 0s : parameters.ttl;
+  parameters.ttl += volume.is_ttl_suspended && parameters.ttl > 0s ? kTtlSuspension : 0s;
   return parameters;
 }
 
@@ -113,6 +113,11 @@ Result<void> start_update(ClusterState& state, Volume& volume,
         "volume={} cannot be updated: it is a layer or the version of a cache, and is "
         "deleted when nothing refers to it",
         volume.get_name());
+  }
+  if (volume.parameters.ttl == kPartialCopyTtl && !request.is_salvage()) {
+    return make_error(ErrorCode::kBusy,
+                      "volume={} cannot be updated: it is the partial copy of a salvage",
+                      volume.get_name());
   }
   VolumeParameters parameters = volume.parameters;
   parameters.size_bytes = request.has_size_bytes() ? request.size_bytes() : parameters.size_bytes;

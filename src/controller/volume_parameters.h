@@ -4,10 +4,14 @@
 
 #include <optional>
 
+#include "control/limits.h"
 #include "controller/controller_context.h"
 #include "controller/volume_refresh.h"
 
 namespace ramvol {
+
+// Added to the ttl on the replicas while it is suspended, so that a recovered root learns both.
+inline constexpr Duration kTtlSuspension = kMaxTtl;
 
 // Returns whether `request` keeps the lost source or the copy of a salvage, and no replica's daemon
 // is known to ignore it. Release 0.1.0 reads the resulting ttl, so this needs no feature level.

@@ -302,6 +302,7 @@ void RootClient::update_volume(VolumeId volume_id, const VolumeUpdate& update,
   request.set_takes_exact_ttl(true);
   control::UpdateVolumeRequest& body = *request.mutable_update_volume();
   body.set_volume_id(get_value(volume_id));
+  body.set_is_salvage(update.is_salvage);
   if (update.size_bytes) {
     body.set_size_bytes(*update.size_bytes);
   }

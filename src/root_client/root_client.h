@@ -67,6 +67,7 @@ struct CacheClone {
 struct VolumeUpdate {
   std::optional<std::uint64_t> size_bytes;
   std::optional<Duration> ttl;  // Zero removes it.
+  bool is_salvage = false;
 };
 
 class RootClient : public VolumeLocator {

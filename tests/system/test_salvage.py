@@ -45,6 +45,8 @@ def test_partial_copy_of_a_killed_salvage_is_never_readable(start_cluster):
     cluster = start_cluster(7)
     with stall_salvage(cluster, DATA) as salvage:
         assert "partial copy" in assert_error(cluster.run("read", "copy", check=False), "busy")
+        for ttl in ("0s", "1h"):
+            assert_error(cluster.run("volume", "update", "copy", "--ttl", ttl, check=False), "busy")
         salvage.kill()
 
     def is_deleted():

@@ -354,6 +354,41 @@ TEST_P(LossOfAllVoters, FailsACreationWhoseVolumeIsLost) {
   EXPECT_ERROR(creation.wait_for_result(), ErrorCode::kLost);
 }
 
+TEST_P(LossOfAllVoters, ReportsACloneAsLostWithItsLayer) {
+  const Nodes nodes = get_voters(place_volume([&] { return create_parent("parent", "inherits"); }));
+  place_volume([&] { return clone_volume("parent", "clone").value().volume_id; }, nodes);
+  lose_root();
+  std::ranges::for_each(nodes, &SimulatedNode::replace_anchor);
+  root_epoch = call_root(&RootClient::start_root_recovery, /*is_forced=*/true).value();
+  ASSERT_OK(call_root(&RootClient::remove_unknown_nodes));
+
+  EXPECT_TRUE(wait_for_state("clone", control::VOLUME_LOST));
+}
+
+TEST_P(LossOfAllVoters, KeepsTheTtlAndTheRetentionOfACloneWithALostLayer) {
+  const Nodes nodes = get_voters(place_volume([&] { return create_parent("parent", "inherits"); }));
+  const VolumeId clone_id =
+      place_volume([&] { return clone_volume("parent", "clone").value().volume_id; }, nodes);
+  ASSERT_OK(call_root(&RootClient::update_volume, clone_id, VolumeUpdate{.ttl = 100s}));
+  cluster.advance_time(90s);
+  std::for_each_n(nodes.begin(), 2, std::mem_fn(&SimulatedNode::replace_anchor));
+  lose_root(10s);
+  recover_root();
+
+  cluster.advance_time(40s);
+
+  EXPECT_EQ(Duration(get_volume("clone").ttl_ns()), 100s);
+}
+
+// No tombstone covers a version that remains as a layer.
+TEST_P(LossOfAllVoters, CannotUndoTheDeletionOfAKeyWithSilentNodes) {
+  const Nodes nodes = get_voters(publish_placed_version());
+  place_volume([&] { return clone_cache({"key"}).route.volume_id; }, nodes);
+  stop_daemons(nodes);
+
+  EXPECT_ERROR(call_root(&RootClient::delete_cache, "key"), ErrorCode::kUnknownOutcome);
+}
+
 // A salvage starts with such a lookup.
 TEST_P(LossOfAllVoters, KeepsAVolumeThatWasLookedUpBeforeItsTombstoneArrived) {
   const VolumeId volume_id = create_kept_volume();
