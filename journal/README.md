@@ -172,7 +172,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A mount took a job's writes and left unnoticed (partly open)](bug-mount-left-unnoticed.md)
 - [A mount that outgrew its memory reserve was killed (open without root)](bug-mount-outgrows-reserve.md)
 - [A full writer deleted an unlinked file that `O_PATH` held](bug-o-path-file-deleted.md)
-- [Open: an outage of 7 to 10 s ends an attachment](bug-outage-ends-attachment.md)
+- [An outage of 7 s ended an attachment](bug-outage-ends-attachment.md)
 - [An outage deleted a volume under its reader](bug-outage-ends-ttl.md)
 - [With `--write-back`, a change by path returned unsaved](bug-path-change-was-deferred.md)
 - [Three kinds of broken path were not bypassed](bug-path-not-bypassed.md)

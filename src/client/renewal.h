@@ -5,11 +5,15 @@
 #include <mutex>
 
 #include "client/channel.h"
+#include "wire/volume_state.h"
 
 namespace ramvol {
 
 struct Grant {
   [[nodiscard]] bool is_writer() const { return writer_term != WriterTerm{}; }
+  [[nodiscard]] Duration get_renewal_interval() const {
+    return is_writer() ? kWriterRenewalInterval : kRenewalInterval;
+  }
 
   WriterTerm writer_term{};  // 0 for a read attachment.
   AttachmentId attachment_id;

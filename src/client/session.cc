@@ -126,10 +126,10 @@ void Session::end_attachment(const Error& error) {
 // Attachments that a client began together get random phases, so that they do not renew in one
 // burst.
 void Session::start_renewal() {
-  renewal_time_ = grant_.send_time + kRenewalInterval;
+  renewal_time_ = grant_.send_time + grant_.get_renewal_interval();
   if (dispatcher_.get_channel_count() > 1) {
-    renewal_time_ -=
-        Duration(dispatcher_.get_runtime().generate_random() % kRenewalInterval.count());
+    renewal_time_ -= Duration(dispatcher_.get_runtime().generate_random() %
+                              grant_.get_renewal_interval().count());
   }
   start_timer(renewal_time_);
 }
@@ -160,7 +160,7 @@ void Session::handle_timer() {
   }
   const Time now = dispatcher_.get_runtime().get_time();
   if (now >= renewal_time_) {
-    renewal_time_ = now + kRenewalInterval;
+    renewal_time_ = now + grant_.get_renewal_interval();
     submit_renewal(now);
   }
   start_timer(deadline_ > now ? std::min(renewal_time_, deadline_) : renewal_time_);

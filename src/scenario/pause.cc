@@ -62,7 +62,7 @@ class PauseScenario {
     }
     if (options_.renewal_period > 0s) {
       const double renewal_rate =
-          static_cast<double>(record.volume_names.size()) / to_seconds(kRenewalInterval);
+          static_cast<double>(record.volume_names.size()) / to_seconds(kWriterRenewalInterval);
       details["renewals_per_second"] = renewal_rate;
       for (const std::string party : {"node", "client"}) {
         const double added_cores = result["phases"][1][party + "_cores"].get<double>() -

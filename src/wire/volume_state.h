@@ -15,6 +15,8 @@ namespace ramvol {
 // The failover term is 10 s; the last 0.5 s is left for a successor to attach and write.
 inline constexpr Duration kAttachmentDuration = 9500ms;
 inline constexpr Duration kRenewalInterval = 2500ms;
+// A write attachment outlasts any outage that is shorter than the timeout of a call.
+inline constexpr Duration kWriterRenewalInterval = kRenewalInterval / 2;
 
 // Two clocks are expected to differ in rate by at most one part in this many. NTP's limit for each
 // is 500 ppm. No promise depends on it.

@@ -18,11 +18,6 @@ def test_failover_while_a_follower_copies():
     run_disabled_test("sim_test", "SlowCopy.DISABLED_DoesNotDelayAFailover")
 
 
-@mark_known_issue("an outage of 7 to 10 s can end an attachment")
-def test_outage_within_the_failover_bound():
-    run_disabled_test("sim_test", "LongOutage.DISABLED_WithinTheFailoverBoundKeepsAnAttachment")
-
-
 @pytest.mark.long_fault
 @mark_known_issue("a call to a root leader on a saturated link can time out")
 def test_burst_of_jobs_on_a_capped_root_leader():

@@ -42,6 +42,27 @@ TEST_P(ShortOutage, PartitionOfAllReplicasKeepsTheAttachment) {
   EXPECT_OK(write_after_next_expiry());
 }
 
+TEST_P(ShortOutage, PauseOfAllNodesWithinTheTimeoutFailsNoCall) {
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.pause_host(ClockMode::kRunning);
+  }
+  const auto write = writer.start_write(0, "in flight");
+  cluster.advance_time(7500ms);
+  std::ranges::for_each(cluster.get_nodes(), &SimulatedNode::resume_host);
+
+  EXPECT_OK(write.wait_for_result());
+  EXPECT_OK(write_after_next_expiry());
+}
+
+TEST_P(ShortOutage, PartitionOfSixSecondsKeepsTheAttachment) {
+  partition_from_peers(node_a);
+  partition_from_peers(node_b);
+  cluster.advance_time(6s);
+  network.heal_partitions();
+
+  EXPECT_OK(write_after_next_expiry());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ShortOutage, testing::Range<std::uint64_t>(1, 11));
 
 }  // namespace

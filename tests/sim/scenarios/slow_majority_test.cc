@@ -99,7 +99,7 @@ TEST(SlowCopy, DISABLED_DoesNotDelayAFailover) {
 }
 
 // The outage starts just before a renewal is due.
-TEST(LongOutage, DISABLED_WithinTheFailoverBoundKeepsAnAttachment) {
+TEST(LongOutage, WithinTheFailoverBoundKeepsAnAttachment) {
   GroupScenario scenario;
   scenario.cluster.advance_time(kRenewalInterval - 100ms);
   scenario.network.isolate_host(scenario.writer.get_client());
