@@ -128,6 +128,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [The connectors hid, delayed or invented errors](bug-connector-errors.md)
 - [A copy spread one corrupt page to all three replicas](bug-copy-spreads-corrupt-page.md)
 - [Corrupt pages stopped a salvage, a copy or a repair](bug-corrupt-pages.md)
+- [A crashed mount never exited](bug-crashed-mount-never-exits.md)
 - [A creation that spanned `recover-root` returned a lost volume](bug-creation-returns-lost-volume.md)
 - [`ramvol_node_daemon_starts_total` fell to 0 after a root failover](bug-daemon-start-counter-falls.md)
 - [Outside the default mode, the writer's kernel gave old answers from its cache](bug-delayed-reply-was-cached.md)
@@ -140,6 +141,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A job's descendants outlived a killed supervisor](bug-descendants-outlive-supervisor.md)
 - [A direct read into a mapping was lost beside other calls](bug-direct-read-into-dropped-pages.md)
 - [A temporary DNS failure left the service failed](bug-dns-failure-stops-service.md)
+- [A mount that was detached at once exited with `not_found`](bug-early-unmount-gave-not-found.md)
 - [A lapsed or ended writer served old pages](bug-ended-writer-kept-pages.md)
 - [At the end of a ttl, a name was `not_found` and then `already_exists`](bug-expired-name-already-exists.md)
 - [Open: a failover waits for a copy](bug-failover-waits-for-copy.md)

@@ -40,7 +40,7 @@ Result<void> serve_mount(const CommandContext& context, MountRequest request,
       return {};
     }
     RAMVOL_RETURN_IF_ERROR(
-        UnmountListener::create(request.options.directory).map([&](UnmountListener created) {
+        UnmountListener::create(volumes.get_first_device()).map([&](UnmountListener created) {
           listener = std::move(created);
         }));
     RAMVOL_RETURN_IF_ERROR(volumes.get_loop().watch_descriptor(listener->get_descriptor(), [&] {

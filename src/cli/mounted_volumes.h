@@ -42,6 +42,7 @@ class MountedVolumes {
   [[nodiscard]] std::vector<JobVolume> list_volumes() const;
   // One for each request of a cache that has got a clone.
   [[nodiscard]] std::vector<CacheResult> list_caches() const;
+  [[nodiscard]] dev_t get_first_device() const { return volumes_.front().mount->get_device(); }
   [[nodiscard]] bool is_connected() const {
     return std::ranges::all_of(volumes_, &Mount::is_connected, &Volume::mount);
   }

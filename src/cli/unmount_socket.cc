@@ -111,12 +111,10 @@ std::optional<Result<void>> receive_result(const std::vector<FileDescriptor>& so
 
 }  // namespace
 
-Result<UnmountListener> UnmountListener::create(const std::filesystem::path& directory) {
-  const Result<dev_t> device = find_mount_device(directory);
-  RAMVOL_RETURN_IF_ERROR(device);
+Result<UnmountListener> UnmountListener::create(dev_t device) {
   std::random_device random;
   const SocketAddress address = to_abstract_socket_address(
-      fmt::format("{}{:08x}{:08x}", get_socket_name_prefix(*device), random(), random()));
+      fmt::format("{}{:08x}{:08x}", get_socket_name_prefix(device), random(), random()));
   UnmountListener self;
   self.listener_.reset(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (bind(self.listener_.get(), address.get(), address.length) != 0 ||

@@ -16,8 +16,8 @@ namespace ramvol {
 
 class UnmountListener {
  public:
-  // `directory` must be the root of this process's mount. Sends no request to it.
-  static Result<UnmountListener> create(const std::filesystem::path& directory);
+  // `device` is that of this process's mount, which may already have left its directory.
+  static Result<UnmountListener> create(dev_t device);
 
   [[nodiscard]] int get_descriptor() const { return listener_.get(); }
   // Returns whether a request of root or of this user was waiting, and is for this mount.

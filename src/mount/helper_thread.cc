@@ -81,12 +81,18 @@ FileResult<std::unique_ptr<HelperThread>> HelperThread::start(EventLoop& loop,
                                                               std::vector<int> descriptors) {
   descriptors.push_back(loop.get_wake_descriptor());
   std::ranges::sort(descriptors);
+  return start_with_task(loop,
+                         [&] { return unshare_descriptors(descriptors, omits_standard_streams); });
+}
+
+FileResult<std::unique_ptr<HelperThread>> HelperThread::start_with_task(EventLoop& loop,
+                                                                        const Task& first_task) {
   std::unique_ptr<HelperThread> self(new HelperThread(loop));
   try {
-    self->thread_ = std::jthread([self = self.get(), descriptors](const std::stop_token& token) {
+    self->thread_ = std::jthread([self = self.get(), &first_task](const std::stop_token& token) {
       raise_thread_priority();
       self->thread_id_ = gettid();
-      self->result_ = unshare_descriptors(descriptors, omits_standard_streams);
+      self->result_ = first_task();
       self->result_.notify_one();
       self->run_tasks(token);
     });

@@ -59,6 +59,12 @@ class HelperThread {
   static FileResult<std::unique_ptr<HelperThread>> start(EventLoop& loop,
                                                          std::vector<int> descriptors);
 
+  // For a thread that only writes to /dev/fuse. It shares the caller's table: a copy of the device
+  // would stay open during a core dump, which waits for the threads that wait for a reply.
+  static FileResult<std::unique_ptr<HelperThread>> start_notifier(EventLoop& loop) {
+    return start_with_task(loop, [] { return 0; });
+  }
+
   // Later threads get /dev/null instead of the standard streams, which this process will replace.
   static void omit_standard_streams() { omits_standard_streams = true; }
 
@@ -76,6 +82,8 @@ class HelperThread {
 
   explicit HelperThread(EventLoop& loop) : loop_(loop) {}
 
+  static FileResult<std::unique_ptr<HelperThread>> start_with_task(EventLoop& loop,
+                                                                   const Task& first_task);
   void run_tasks(const std::stop_token& stop_token);
 
   EventLoop& loop_;

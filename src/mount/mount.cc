@@ -124,8 +124,7 @@ Result<void> Mount::start() {
   RAMVOL_RETURN_IF_ERROR(
       loop_.watch_descriptor(state_.session->get_descriptor(), [this] { handle_request(); }));
   if (needs_updater) {
-    FileResult<std::unique_ptr<HelperThread>> thread =
-        HelperThread::start(loop_, {state_.session->get_descriptor()});
+    FileResult<std::unique_ptr<HelperThread>> thread = HelperThread::start_notifier(loop_);
     if (!thread) {
       errno = thread.error();
       return make_system_error("start the thread that drops a reader's pages");
@@ -151,8 +150,8 @@ Result<void> Mount::create_writer_components() {
   FileResult<void> result = state_.probes->reserve_threads(FileProbes::kReservedThreadCount);
   for (std::unique_ptr<HelperThread>& thread : threads) {
     result = result.and_then([&] {
-      return HelperThread::start(loop_, {state_.session->get_descriptor()})
-          .map([&](std::unique_ptr<HelperThread>&& started) { thread = std::move(started); });
+      return HelperThread::start_notifier(loop_).map(
+          [&](std::unique_ptr<HelperThread>&& started) { thread = std::move(started); });
     });
   }
   if (!result) {

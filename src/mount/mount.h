@@ -37,6 +37,7 @@ class Mount : private Poller {
 
   // Returns whether another process has unmounted the directory.
   [[nodiscard]] bool is_unmounted() const { return state_.session->is_unmounted(); }
+  [[nodiscard]] dev_t get_device() const { return state_.session->get_mount_point().get_device(); }
   // Asks the kernel whether the file system still exists, and so holds its device number.
   [[nodiscard]] bool is_connected() const;
   // Also true after `umount -l` while the mount is still in use. Reads the mount table.

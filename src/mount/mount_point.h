@@ -15,6 +15,7 @@ class MountPoint {
   // /proc/self/fd.
   MountPoint(const std::filesystem::path& directory, std::filesystem::path mount_target);
 
+  [[nodiscard]] dev_t get_device() const { return device_; }
   // Returns whether the mount namespace of this process has the file system nowhere.
   [[nodiscard]] bool is_detached() const;
   // Returns whether unmounting `mount_target` would remove this file system, and no other.

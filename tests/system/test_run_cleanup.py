@@ -15,7 +15,10 @@ from harness.files import requires_root
 from harness.front_ends import is_mounted, mount_volume
 from harness.processes import is_alive, kill_processes, pause_processes, wait_for_exit
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
+from harness.system_calls import LIBC
 from harness.waiting import wait_until
+
+MNT_DETACH = 2
 
 # Each descendant creates its file by absolute path, again and again.
 DESCENDANTS_SCRIPT = """
@@ -109,6 +112,19 @@ def test_exit_leaves_another_mount_on_the_directory(cluster, is_detached):
         os.close(descriptor)
         assert (exit_code, os.listdir(old.path)) == (0, ["marker"])
         run_command("umount", old.path)
+
+
+@requires_root
+def test_mount_that_is_detached_as_it_starts_exits_with_0(cluster, tmp_path):
+    cluster.create_volume("v")
+    for _ in range(20):
+        process, log_path = cluster.spawn("mount", "v", tmp_path)
+        while LIBC.umount2(bytes(tmp_path), MNT_DETACH) != 0:
+            assert process.poll() is None
+            time.sleep(0.0002)
+        time.sleep(0.05)
+        process.terminate()  # Another mount namespace can hold a copy of the mount.
+        assert process.wait(30) == 0, log_path.read_text()
 
 
 @pytest.mark.parametrize("command", ["run", "nbd", "write"])

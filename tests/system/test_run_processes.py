@@ -137,6 +137,17 @@ def test_mount_whose_serving_thread_is_stuck_loses_its_volume(cluster, tmp_path)
         assert writer.stop() == EXIT_CODES["expired"]
 
 
+def test_idle_helper_threads_hold_no_copy_of_the_device(writer, reader):
+    """The crash handler closes only the main table, which is the one with the signalfd."""
+    def has_device_copy(thread):
+        listing = run_command("ls", "-l", f"/proc/{thread.id}/fd", check=False).stdout
+        return b"/dev/fuse" in listing and b"signalfd" not in listing
+
+    for mount in (writer, reader):
+        os.listdir(mount.path)
+        wait_until(lambda: not any(map(has_device_copy, mount.process.threads())), "none had", 5)
+
+
 def test_crashed_reader_exits_during_updates(cluster, writer):
     """Its helper thread is then waiting for a reply, which no signal interrupts."""
     sizes = itertools.count(MIB)
