@@ -24,6 +24,9 @@ A list of readers in the log would have needed a feature level. Always waiting a
 A first version had a lease of 9.5 s, and was reverted: after a failover, writes took up to 15.5 s. It dropped whole files, which blocks at the first page that a read has locked, so it
 failed those reads, and that is `SIGBUS`. A short lease expires in every election. So the mount now records which pages it has filled, and invalidates only those (`mount/page_invalidator.h`).
 
+A mount that is killed or paused drops nothing, so a child process does (`mount/page_watchdog.h`). It holds each file that has pages, and calls `mmap` on it, for which `fuse_file_mmap`
+drops the pages without a request. Notifications were not used: a process that waits for a page while it holds `/dev/fuse` survives SIGKILL, and keeps the mount hanging.
+
 The fanotify interceptor stays: it also joins the parts of a split `readv` or asynchronous read, and keeps `sendfile` exact beside an older writer or leader.
 
 **Tests.** `tests/system/test_file_registration.py`, `test_released_registration.py`, `ReaderTableTest.*`, and `test_earlier_mapping_of_a_reader_sees_every_acknowledged_write` in `test_file_history.py`.
@@ -32,8 +35,5 @@ The fanotify interceptor stays: it also joins the parts of a split `readv` or as
 
 Until a write is acknowledged, a `read` can return it while a mapping still has the previous version. Preventing that needs the pages dropped before the write is stored.
 
-A mount that is killed, or paused for over 2 s, drops nothing (`test_mapping_of_a_killed_reader_has_no_old_data`, expected to fail). Nothing below has been built.
-
-- A watchdog process would read `ChangeWatcher::get_deadline()` and the open files from shared memory. Through a clone of `/dev/fuse` it would invalidate
-  each file, and raise its size with `FUSE_NOTIFY_STORE`. An invalidation blocks at a page with a read in flight, so it must split the range among threads.
-  It must also take the queued requests, or SIGKILL of both processes leaves those threads blocked.
+The watchdog cannot raise a size, or pass a page on which a fault waits for a paused mount. Nothing runs if it is killed or paused with the mount
+(`test_mapping_of_a_killed_reader_has_no_old_data`, expected to fail).

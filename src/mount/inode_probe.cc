@@ -109,7 +109,7 @@ int InodeProbe::run_task(const std::function<int(InodeProbe&)>& task) {
   }
   root_ = root->get();
   const int error = task(*this);
-  if (std::exchange(has_private_entry_, false)) {  // It would keep a removed file referenced.
+  if (has_private_entry_.exchange(false)) {  // It would keep a removed file referenced.
     open_in_private_directory(/*inode_id=*/0, O_PATH);
   }
   private_directory_.reset();

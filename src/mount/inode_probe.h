@@ -89,6 +89,9 @@ class InodeProbe {
   // Also makes the kernel discard the replies to earlier requests for the file's attributes.
   std::optional<std::uint64_t> read_kernel_size(InodeId inode_id);
 
+  // Opens the file for reading, in the private directory.
+  int use_open_file(InodeId inode_id, absl::FunctionRef<int(int descriptor)> action);
+
   // For a reader.
   // Waits for the reads of the file's pages, writes the dirty ones back, and drops all of them.
   int drop_pages(InodeId inode_id);
@@ -110,6 +113,7 @@ class InodeProbe {
   [[nodiscard]] bool take_restart() { return needs_restart_.exchange(false); }
   // Returns what the reply to FUSE_GETATTR must carry in place of `status`, with no timeout.
   [[nodiscard]] FileStatus adjust_status(FileStatus status) const;
+  [[nodiscard]] bool has_private_entry() const { return has_private_entry_; }
   [[nodiscard]] bool is_granting_search() const { return is_granting_search_; }
   // Returns the inode whose pages a writer's probe is dropping, or 0.
   [[nodiscard]] InodeId get_dropped_inode_id() const { return dropped_inode_id_; }
@@ -125,7 +129,6 @@ class InodeProbe {
   FileResult<ThreadDescriptor> open_private_entry(InodeId inode_id);
   FileResult<ThreadDescriptor> open_writer_inode(InodeId inode_id, int flags);
   FileResult<ThreadDescriptor> open_in_private_directory(InodeId inode_id, int flags);
-  int use_open_file(InodeId inode_id, absl::FunctionRef<int(int descriptor)> action);
   int drop_open_file_pages(int descriptor, int max_refresh_count);
   int expire_open_file(int descriptor, std::uint64_t extra_bytes);
   int revalidate_entry(int parent, const std::string& name);
@@ -142,7 +145,7 @@ class InodeProbe {
   std::atomic<bool> is_granting_search_ = false;
   std::atomic<mode_t> granted_permissions_ = 0;
   std::optional<ThreadDescriptor> private_directory_;  // During a task.
-  bool has_private_entry_ = false;                     // In that directory.
+  std::atomic<bool> has_private_entry_ = false;        // In that directory.
   std::atomic<bool> keeps_private_directory_ = false;
   std::atomic<InodeId> dropped_inode_id_ = 0;
   std::atomic<std::uint64_t> extra_bytes_ = 0;

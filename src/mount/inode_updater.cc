@@ -20,15 +20,16 @@ constexpr Duration kMaxLookupDelay = 10ms;
 }  // namespace
 
 InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, Prefetcher& prefetcher,
-                           FuseSession& session, ProbePool& probes,
+                           FuseSession& session, ProbePool& probes, PageWatchdog& watchdog,
                            std::unique_ptr<HelperThread> notification_thread)
     : loop_(loop),
       file_system_(file_system),
       session_(session),
       probes_(probes),
+      watchdog_(watchdog),
       invalidator_(session, std::move(notification_thread)),
       page_reader_(file_system, registration_, prefetcher, session, view_, probes, invalidator_,
-                   [this](InodeId inode_id) { queue_request(inode_id); }),
+                   watchdog, [this](InodeId inode_id) { queue_request(inode_id); }),
       speculative_reader_(file_system, prefetcher),
       watcher_(loop, file_system, registration_,
                std::bind_front(&InodeUpdater::update_open_files, this)),
@@ -60,7 +61,7 @@ Time InodeUpdater::poll() {
   // The interceptor confirms the size before each call that could take it for the end of the file.
   const Time expiry_time = page_reader_.poll(/*raises_sizes=*/!interceptor_);
   start_next_update();
-  return std::min({expiry_time, lookup_deadline_, registration_.poll()});
+  return std::min({expiry_time, lookup_deadline_, registration_.poll(), watchdog_.poll()});
 }
 
 // While a probe has changed the mode of a directory, the kernel could discard the reply and use
@@ -216,6 +217,7 @@ void InodeUpdater::remove_open_file(InodeId inode_id) {
   registration_.remove_file(inode_id);
   if (!view_.is_open(inode_id)) {
     invalidator_.remove_file(inode_id);
+    watchdog_.remove_file(inode_id);
   }
 }
 

@@ -23,7 +23,7 @@ class InodeUpdater {
  public:
   // `notification_thread` has the descriptor of `session`.
   InodeUpdater(EventLoop& loop, FileSystem& file_system, Prefetcher& prefetcher,
-               FuseSession& session, ProbePool& probes,
+               FuseSession& session, ProbePool& probes, PageWatchdog& watchdog,
                std::unique_ptr<HelperThread> notification_thread);
 
   // Drops all cached pages, and starts no further update. Requests must be handled until this
@@ -84,6 +84,7 @@ class InodeUpdater {
   FileSystem& file_system_;
   FuseSession& session_;
   ProbePool& probes_;
+  PageWatchdog& watchdog_;
   KernelView view_;
   FileRegistration registration_{file_system_};
   PageInvalidator invalidator_;

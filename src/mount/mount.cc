@@ -82,6 +82,11 @@ Result<void> Mount::start() {
   Result<FileClock> clock = FileClock::create();
   RAMVOL_RETURN_IF_ERROR(clock);
   state_.clock = std::move(*clock);
+  if (!state_.file_system->is_writer()) {
+    Result<std::unique_ptr<PageWatchdog>> watchdog = PageWatchdog::start();
+    RAMVOL_RETURN_IF_ERROR(watchdog);
+    watchdog_ = std::move(*watchdog);
+  }
   RAMVOL_RETURN_IF_ERROR(run_until_complete(
       [this](Callback<void> callback) { state_.file_system->load_metadata(std::move(callback)); }));
 
@@ -95,6 +100,8 @@ Result<void> Mount::start() {
   const bool needs_updater = state_.cache == KernelCache::kNothing;
   if (needs_updater) {
     add_reader_handlers(operations);
+  } else {
+    watchdog_.reset();
   }
   if (needs_updater ||
       (state_.file_system->is_writer() && state_.options.mode == WriterMode::kStrict)) {
@@ -129,9 +136,10 @@ Result<void> Mount::start() {
       errno = thread.error();
       return make_system_error("start the thread that drops a reader's pages");
     }
-    state_.inode_updater =
-        std::make_unique<InodeUpdater>(loop_, *state_.file_system, *state_.prefetcher,
-                                       *state_.session, *state_.probes, std::move(*thread));
+    state_.probes->share_descriptor(watchdog_->get_descriptor());
+    state_.inode_updater = std::make_unique<InodeUpdater>(
+        loop_, *state_.file_system, *state_.prefetcher, *state_.session, *state_.probes, *watchdog_,
+        std::move(*thread));
     if (const ReadInterceptor* interceptor = state_.inode_updater->get_interceptor()) {
       affinity_.add_companion(interceptor->get_thread_id());
     }
@@ -351,6 +359,7 @@ void Mount::release_resources() {
   state_.refused_writes.reset();
   state_.probes.reset();
   state_.session.reset();
+  watchdog_.reset();
 }
 
 }  // namespace ramvol

@@ -63,6 +63,7 @@ class Mount : private Poller {
   EventLoop& loop_;
   CallerAffinity& affinity_;
   ErrorHandler error_handler_;
+  std::unique_ptr<PageWatchdog> watchdog_;  // Of a reader whose volume is not sealed.
   MountState state_;
   std::optional<Error> last_error_;
   std::optional<ErrorCode> reported_code_;  // Of the last call of error_handler_.

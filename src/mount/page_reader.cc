@@ -21,10 +21,14 @@ void PageReader::read_pages(const Extent& range, FileCallback<Bytes> callback) {
   }
   invalidator_.remove_pages(range);
   reads_.emplace(next_read_id_, Read{range, std::move(callback)});
-  fetch_data(next_read_id_++);
+  watchdog_.add_file(probes_, range.stream_id,
+                     std::bind_front(&PageReader::fetch_data, this, next_read_id_++));
 }
 
 void PageReader::fetch_data(std::uint64_t read_id) {
+  if (!reads_.contains(read_id)) {
+    return;
+  }
   const auto [inode_id, offset, length] = reads_.at(read_id).range;
   view_.record_page_version(inode_id, file_system_.get_known_version(inode_id));
   prefetcher_.read_file(inode_id, offset, length,
@@ -68,7 +72,7 @@ void PageReader::await_lease(std::uint64_t read_id, Bytes data) {
        copy = std::vector(data.begin(), data.end())](const FileResult<const FileTree*>& tree) {
         if (!tree || file_system_.get_known_version(inode_id) == version) {
           handle_data(read_id, tree.map([&](const FileTree*) { return Bytes(copy); }));
-        } else if (reads_.contains(read_id)) {
+        } else {
           fetch_data(read_id);
         }
       });
@@ -127,6 +131,9 @@ void PageReader::schedule_expiry() {
   if (expiry_time_ == kNever) {
     expiry_time_ = std::max(registration_.get_expiry_time(file_system_.get_known_log_index()),
                             get_time() + kMinExpiryDelay);
+    if (invalidator_.is_idle()) {
+      watchdog_.set_expiry_time(expiry_time_);
+    }
   }
 }
 
@@ -145,6 +152,7 @@ Time PageReader::poll(bool raises_sizes) {
     fail_blocking_reads();
     return std::min(expiry_time_, block_check_time_);
   }
+  watchdog_.set_expiry_time(expiry_time_);
   // A larger size would expose the zeros at the end of a cached last page. The stored byte is
   // beyond every earlier size, so no read has locked its page.
   for (const InodeId inode_id : std::exchange(expiring_ids_, {})) {

@@ -14,7 +14,7 @@
 #include "fs/prefetcher.h"
 #include "mount/kernel_view.h"
 #include "mount/page_invalidator.h"
-#include "mount/probe_pool.h"
+#include "mount/page_watchdog.h"
 
 namespace ramvol {
 
@@ -23,7 +23,8 @@ class PageReader {
   // `request_update` is called with each file that has been truncated.
   PageReader(FileSystem& file_system, FileRegistration& registration, Prefetcher& prefetcher,
              FuseSession& session, KernelView& view, ProbePool& probes,
-             PageInvalidator& invalidator, std::function<void(InodeId)> request_update)
+             PageInvalidator& invalidator, PageWatchdog& watchdog,
+             std::function<void(InodeId)> request_update)
       : file_system_(file_system),
         registration_(registration),
         prefetcher_(prefetcher),
@@ -31,6 +32,7 @@ class PageReader {
         view_(view),
         probes_(probes),
         invalidator_(invalidator),
+        watchdog_(watchdog),
         request_update_(std::move(request_update)) {}
 
   void read_pages(const Extent& range, FileCallback<Bytes> callback);
@@ -77,6 +79,7 @@ class PageReader {
   KernelView& view_;
   ProbePool& probes_;
   PageInvalidator& invalidator_;
+  PageWatchdog& watchdog_;
   std::function<void(InodeId)> request_update_;
   absl::btree_map<std::uint64_t, Read> reads_;
   std::uint64_t next_read_id_ = 0;

@@ -110,6 +110,9 @@ void handle_getattr_of_any_thread(fuse_req_t handle, fuse_ino_t inode_id,
     inode.mark_modified();
     inode.modification_time = probe->adjust_status({}).modification_time;
     mount.hole_puncher->commit_hole(inode_id);
+  } else if (probe->has_private_entry()) {
+    // Applying the reply could wait for a page, whose read waits for this open.
+    mount.session->invalidate_attributes(inode_id);
   }
   // The reply makes the kernel read the pages again, so the hole must be in them.
   request.get_file_system().await_tree([=] { reply_to_probe(request, *probe, inode_id); });

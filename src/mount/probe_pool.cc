@@ -35,7 +35,8 @@ FileResult<void> ProbePool::start_worker() {
   }
   FileDescriptor socket(ends[0]);
   const FileDescriptor thread_socket(ends[1]);
-  FileResult<std::unique_ptr<HelperThread>> thread = HelperThread::start(loop_, {ends[1]});
+  FileResult<std::unique_ptr<HelperThread>> thread =
+      HelperThread::start(loop_, {ends[1], shared_descriptor_});
   RAMVOL_RETURN_IF_ERROR(thread);
   affinity_.add_companion((*thread)->get_thread_id());
   workers_.push_back(

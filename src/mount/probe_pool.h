@@ -22,6 +22,8 @@ class ProbePool {
       : loop_(loop), affinity_(affinity), access_(std::move(access)) {}
   ~ProbePool();
 
+  // Gives each later thread a copy of `descriptor`.
+  void share_descriptor(int descriptor) { shared_descriptor_ = descriptor; }
   // Starts threads that stay. A task for which no further one can be started then waits for them.
   FileResult<void> reserve_threads(std::size_t thread_count);
   // `completion` is called by poll(), or inside this call if there is no thread to wait for. The
@@ -68,6 +70,7 @@ class ProbePool {
   CallerAffinity& affinity_;
   std::unique_ptr<MountAccess> access_;
   std::vector<Worker> workers_;
+  int shared_descriptor_ = -1;
   std::size_t reserved_count_ = 0;
   std::list<QueuedTask> queued_tasks_;
   bool needs_private_directory_ = false;

@@ -14,6 +14,9 @@
 namespace ramvol {
 namespace {
 
+// Of the files of the PageWatchdog, which do not count as open.
+constexpr std::uint64_t kWatchdogFileHandle = 1;
+
 InodeUpdater& get_updater(const FuseRequest& request) { return *request.get_mount().inode_updater; }
 
 KernelView& get_view(const FuseRequest& request) { return get_updater(request).get_view(); }
@@ -46,7 +49,9 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
 }
 
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {
-  get_view(FuseRequest(handle)).remove_references(inode_id, count);
+  if (inode_id != kPrivateDirectoryId) {
+    get_view(FuseRequest(handle)).remove_references(inode_id, count);
+  }
   fuse_reply_none(handle);
 }
 
@@ -78,15 +83,21 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
     request.reply_error(EROFS);
     return;
   }
+  // With direct_io each read sends a request.
+  fuse_file_info reply{};
+  reply.direct_io = reply.noflush = 1;
+  if (request.get_mount().probes->find_probe(request.get_thread_id()) != nullptr) {
+    reply.keep_cache = 1;
+    reply.fh = kWatchdogFileHandle;
+    fuse_reply_open(handle, &reply);
+    return;
+  }
   // After ESTALE the kernel looks the path up again.
   if (!is_from_interceptor(request) &&
       request.get_file_system().get_tree().find_deleted_status(inode_id) != nullptr) {
     request.reply_error(ESTALE);
     return;
   }
-  // With direct_io each read sends a request.
-  fuse_file_info reply{};
-  reply.direct_io = reply.noflush = 1;
   SpeculativeReader& reader = get_updater(request).get_speculative_reader();
   if (is_from_interceptor(request)) {
     reply.keep_cache = 1;
@@ -105,9 +116,11 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   });
 }
 
-void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
+void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  get_updater(request).release_file(inode_id);
+  if (file_info->fh != kWatchdogFileHandle) {
+    get_updater(request).release_file(inode_id);
+  }
   request.reply_error(0);
 }
 

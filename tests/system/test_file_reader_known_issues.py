@@ -16,7 +16,7 @@ from harness.waiting import FAILOVER_SECONDS
 
 
 @pytest.mark.long_fault
-@mark_known_issue("a mapping keeps its old data after the reader's mount was killed")
+@mark_known_issue("a mapping keeps its old data if the reader's watchdog is killed with it")
 def test_mapping_of_a_killed_reader_has_no_old_data(writer, reader):
     (writer.path / "file").write_bytes(b"old")
     with (
@@ -24,6 +24,7 @@ def test_mapping_of_a_killed_reader_has_no_old_data(writer, reader):
         mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping,
     ):
         assert read_mapping(mapping) == b"old"
+        kill_processes(reader.process.children())
         kill_processes([reader.process])
         with open(writer.path / "file", "r+b") as output:
             output.write(b"new")

@@ -13,7 +13,7 @@ import pytest
 from harness.files import MIB, WRITER_MODES, assert_errno, read_mapping
 from harness.front_ends import mount_volume
 from harness.guest import EMULATION_FACTOR
-from harness.processes import kill_processes, pause_processes
+from harness.processes import kill_processes, pause_processes, wait_for_exit
 from harness.waiting import assert_duration_below
 from test_file_page_cache import cache_file, copy_range, map_file
 
@@ -126,3 +126,32 @@ def test_expiry_drops_the_pages_behind_a_waiting_fault(cluster, writer, reader):
         for future in futures:
             future.result()
         assert file.seek(0, os.SEEK_END) == len(contents)
+
+
+def test_mapping_of_a_killed_mount_has_no_old_data(writer, reader):
+    (writer.path / "file").write_bytes(b"old")
+    with cache_file(reader.path / "file") as (read_mapped_data, *_):
+        watchdogs = reader.process.children()
+        kill_processes([reader.process])
+        overwrite_file(writer.path / "file", b"new")
+        with assert_errno(errno.EFAULT):
+            read_mapped_data()
+    wait_for_exit(watchdogs)
+
+
+def test_mapping_of_a_paused_mount_has_no_old_data(writer, reader):
+    """The drop of the first file waits for a fault, and must not delay that of the second."""
+    for name in ("first", "second"):
+        (writer.path / name).write_bytes(b"old")
+    with (
+        cache_file(reader.path / "first") as (read_first_mapping, *_),
+        cache_file(reader.path / "second") as (read_second_mapping, *_),
+        ThreadPoolExecutor(2) as executor,
+    ):
+        (reader.path / "first").read_bytes()  # An open drops the pages.
+        with pause_processes([reader.process]):
+            first_future = executor.submit(read_first_mapping)
+            overwrite_file(writer.path / "second", b"new")
+            second_future = executor.submit(read_second_mapping)
+            time.sleep(0.2)
+        assert (first_future.result(), second_future.result()) == (b"old", b"new")
