@@ -59,7 +59,9 @@ void RegistrationClient::report_files(StreamRanges ranges, LogIndex current_inde
     } else if (std::exchange(report_.table_id, result->table_id) != result->table_id) {
       report_files(ranges, current_index, renews_lease, callback);
     } else {
-      digest_expiry_time_ = ranges.empty() ? Time{} : now + kRegistrationDuration;
+      if (renews_lease && !ranges.empty()) {
+        digest_expiry_time_ = now + kReaderPageTimeout;
+      }
       callback(result->last_write_index);
     }
   };

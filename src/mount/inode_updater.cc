@@ -58,8 +58,7 @@ Time InodeUpdater::poll() {
   if (open_count_ > 0 && !is_stopping_) {
     watcher_.poll();
   }
-  // The interceptor confirms the size before each call that could take it for the end of the file.
-  const Time expiry_time = page_reader_.poll(/*raises_sizes=*/!interceptor_);
+  const Time expiry_time = page_reader_.poll();
   start_next_update();
   return std::min({expiry_time, lookup_deadline_, registration_.poll(), watchdog_.poll()});
 }
@@ -115,6 +114,13 @@ void InodeUpdater::update_open_files(const FileTree& tree,
     std::size_t pending_count;
     bool has_succeeded = true;
   };
+  for (const InodeId inode_id : view_.list_open_files()) {
+    if (tree.find_inode(inode_id) == nullptr) {  // Its pages could not be read again.
+      view_.record_deletion(inode_id);
+      invalidator_.remove_file(inode_id);
+      watchdog_.remove_file(inode_id);
+    }
+  }
   const std::vector<InodeId> inode_ids = view_.list_changed_files(tree);
   if (inode_ids.empty()) {
     completion(/*has_succeeded=*/true);

@@ -249,6 +249,9 @@ void KernelView::add_update_status(const FileStatus& status, InodeUpdate& update
   record.certainty = Certainty::kUpdating;
   record.max_size = std::max(get_max_size(status.inode_id), status.size);
   record.is_expired = false;
+  if (std::exchange(record.has_raised_size, false)) {
+    record.status.size = status.size;
+  }
   update.statuses.push_back(status);
 }
 
@@ -313,18 +316,31 @@ KernelView::Record& KernelView::begin_override(InodeId inode_id) {
 
 void KernelView::begin_truncation(InodeId inode_id, std::uint64_t size) {
   Record& record = begin_override(inode_id);
-  record.status.size = std::min(record.status.size, size);
+  record.status.size =
+      std::exchange(record.has_raised_size, false) ? size : std::min(record.status.size, size);
 }
 
 bool KernelView::begin_expiry(InodeId inode_id) {
   const auto record = records_.find(inode_id);  // FUSE_FORGET can overtake FUSE_RELEASE.
-  if (record == records_.end() || record->second.is_expired) {
+  if (record == records_.end() || record->second.is_expired || record->second.is_deleted) {
     return false;
   }
   begin_override(inode_id);
   record->second.max_size += kMaxFileBytes;  // The int of FIONREAD stays the same.
   record->second.is_expired = true;
   return true;
+}
+
+bool KernelView::record_raised_size(InodeId inode_id) {
+  Record& record = records_.at(inode_id);
+  record.has_raised_size |= record.is_expired;
+  return record.is_expired;
+}
+
+void KernelView::record_deletion(InodeId inode_id) {
+  if (const auto record = records_.find(inode_id); record != records_.end()) {
+    record->second.is_deleted = true;
+  }
 }
 
 void KernelView::end_override(InodeId inode_id) {

@@ -80,8 +80,10 @@ class KernelView {
   // The second precedes raising it to get_max_size(), and returns false if that was done already.
   void begin_truncation(InodeId inode_id, std::uint64_t size);
   bool begin_expiry(InodeId inode_id);
-  // Returns whether neither a page nor an update has followed begin_expiry().
-  [[nodiscard]] bool is_expired(InodeId inode_id) const { return records_.at(inode_id).is_expired; }
+  // Returns false if a page or an update has followed begin_expiry(), so that the size must stay.
+  bool record_raised_size(InodeId inode_id);
+  // The file cannot change any more, so begin_expiry() skips it.
+  void record_deletion(InodeId inode_id);
   void end_override(InodeId inode_id);
   [[nodiscard]] bool has_overrides() const { return override_count_ > 0; }
   [[nodiscard]] std::vector<InodeId> list_open_files() const;
@@ -104,7 +106,10 @@ class KernelView {
     std::uint32_t override_count = 0;
     Certainty certainty = Certainty::kKnown;
     bool has_had_subdirectories = false;
+    bool is_deleted = false;
     bool is_expired = false;
+    // Then no last page is cached, and `status` must get the present size before any reply.
+    bool has_raised_size = false;
   };
 
   struct OpenFile {

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMinExpiryDelay = 100ms;
 // A read whose data has arrived fails if it cannot get a lease within this time.
 constexpr Duration kLeaseRetryTimeout = 8s;
+// For an lseek() whose FUSE_GETATTR was answered just before an expiry, and which has yet to read
+// the size.
+constexpr Duration kSizeRaiseDelay = 200ms;
 // The invalidator's thread holds /dev/fuse, so after SIGKILL nothing would end its wait for a page.
 constexpr Duration kBlockedInvalidationTimeout = 100ms;
 
@@ -137,7 +140,7 @@ void PageReader::schedule_expiry() {
   }
 }
 
-Time PageReader::poll(bool raises_sizes) {
+Time PageReader::poll() {
   invalidator_.poll();
   if (is_stopping_) {
     cancel_expiry();
@@ -145,7 +148,7 @@ Time PageReader::poll(bool raises_sizes) {
     expiry_time_ =
         std::max(expiry_time_, registration_.get_expiry_time(registration_.get_reported_index()));
     if (get_time() >= expiry_time_) {
-      expire_files(raises_sizes);
+      expire_files();
     }
   }
   if (!invalidator_.is_idle()) {
@@ -153,10 +156,13 @@ Time PageReader::poll(bool raises_sizes) {
     return std::min(expiry_time_, block_check_time_);
   }
   watchdog_.set_expiry_time(expiry_time_);
+  if (!expiring_ids_.empty() && get_time() < raise_time_) {
+    return std::min(expiry_time_, raise_time_);
+  }
   // A larger size would expose the zeros at the end of a cached last page. The stored byte is
   // beyond every earlier size, so no read has locked its page.
   for (const InodeId inode_id : std::exchange(expiring_ids_, {})) {
-    if (view_.is_expired(inode_id)) {
+    if (view_.record_raised_size(inode_id)) {
       std::ignore = session_.store_bytes(inode_id, view_.get_max_size(inode_id) - 1,
                                          std::array{std::byte{0}});
     }
@@ -165,10 +171,11 @@ Time PageReader::poll(bool raises_sizes) {
   return expiry_time_;
 }
 
-void PageReader::expire_files(bool raises_sizes) {
+void PageReader::expire_files() {
   expiry_time_ = kNever;
   for (const InodeId inode_id : view_.list_open_files()) {
-    if (raises_sizes && view_.begin_expiry(inode_id)) {
+    if (view_.begin_expiry(inode_id)) {
+      raise_time_ = expiring_ids_.empty() ? get_time() + kSizeRaiseDelay : raise_time_;
       expiring_ids_.push_back(inode_id);
     }
   }
@@ -199,7 +206,7 @@ void PageReader::stop() {
     send_reply(read, tl::unexpected(EIO));
   }
   if (!file_system_.is_sealed()) {
-    expire_files(/*raises_sizes=*/true);
+    expire_files();
   }
 }
 

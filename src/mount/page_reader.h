@@ -42,9 +42,8 @@ class PageReader {
   // For when no file is open.
   void cancel_expiry() { expiry_time_ = kNever; }
 
-  // With `raises_sizes`, an expiry also makes the end of each open file need a read. Returns when
-  // to call again.
-  Time poll(bool raises_sizes);
+  // Returns when to call again.
+  Time poll();
 
   // Fails the reads that wait, starts no further probe, and expires the files unless they are
   // sealed.
@@ -69,7 +68,7 @@ class PageReader {
   void complete_truncated_reads(InodeId inode_id, std::uint64_t kernel_size);
   void complete_read(std::uint64_t read_id, const FileResult<Bytes>& data);
   void send_reply(const Read& read, const FileResult<Bytes>& data);
-  void expire_files(bool raises_sizes);
+  void expire_files();
   void fail_blocking_reads();
 
   FileSystem& file_system_;
@@ -85,6 +84,7 @@ class PageReader {
   std::uint64_t next_read_id_ = 0;
   Time expiry_time_ = kNever;
   std::vector<InodeId> expiring_ids_;  // Their sizes are raised once the pages are dropped.
+  Time raise_time_{};
   Time block_check_time_ = kNever;
   std::uint64_t checked_batch_count_ = 0;
   bool is_stopping_ = false;

@@ -24,8 +24,8 @@ struct PageWatchdog::SharedState {
 
 namespace {
 
-// A running mount has dropped the pages by then, and the lease lasts 400 ms longer.
-constexpr Duration kWatchdogDelay = 300ms;
+// A running mount has dropped the pages by then, and the lease lasts 300 ms longer.
+constexpr Duration kWatchdogDelay = 150ms;
 constexpr int kWatchdogPollIntervalMs = 100;
 constexpr int kWorkerProgressTimeoutMs = 10;
 

@@ -11,15 +11,16 @@ constexpr std::uint64_t kUnknownIdSum = UINT64_MAX;
 
 ReaderDigest decode_reader_digest(const EntryHeader& header) {
   const auto values = std::bit_cast<std::array<std::uint64_t, 2>>(header.attachment_id);
-  return {header.argument, values[0], std::bit_cast<GroupTime>(values[1])};
+  return {header.argument, values[0], std::bit_cast<GroupTime>(values[1]),
+          header.stamp + kRenewalInterval + kReaderLeaseDuration};
 }
 
 ReaderDigest create_unknown_digest(const VolumeState& state) {
+  const GroupTime expiry_time =
+      state.reader_expiry_time - kAttachmentDuration + kRenewalInterval + kReaderLeaseDuration;
   return state.reader_expiry_time == GroupTime{}
              ? ReaderDigest{}
-             : ReaderDigest{kUnknownIdSum, kUnknownIdSum,
-                            state.reader_expiry_time - kAttachmentDuration + kRenewalInterval +
-                                kRegistrationDuration};
+             : ReaderDigest{kUnknownIdSum, kUnknownIdSum, expiry_time, expiry_time};
 }
 
 bool ReaderRegistry::check_leadership() {
@@ -101,20 +102,20 @@ void ReaderRegistry::handle_report(const Requester& requester, Bytes trailer) {
   }
 }
 
-// Each reader has at most one, so the table bounds their number.
-void ReaderRegistry::add_pending_report(PendingReport pending) {
+// A reader sends a copy on each of two connections, and waits for no earlier report. So the table
+// bounds their number.
+void ReaderRegistry::add_pending_report(const PendingReport& pending) {
   std::vector<PendingReport>& reports = leadership_->reports;
-  const auto previous = std::ranges::find_if(reports, [&](const PendingReport& other) {
+  const auto has_same_reader = [&](const PendingReport& other) {
     return other.report.reader_id == pending.report.reader_id;
+  };
+  std::erase_if(reports, [&](const PendingReport& other) {
+    return has_same_reader(other) && other.report.sequence < pending.report.sequence;
   });
-  if (previous == reports.end()) {
-    reports.push_back(pending);
-    return;
+  if (std::ranges::count_if(reports, has_same_reader) >= 2) {
+    reports.erase(std::ranges::find_if(reports, has_same_reader));
   }
-  if (pending.report.sequence >= previous->report.sequence) {
-    std::swap(pending, *previous);
-  }
-  responder_.send_response(pending.requester, Verdict::kRetry);
+  reports.push_back(pending);
 }
 
 void ReaderRegistry::send_report_result(const Requester& requester) const {
@@ -133,6 +134,7 @@ void ReaderRegistry::handle_query(const Requester& requester, Bytes trailer) {
              leadership_->queries.size() < kMaxPendingQueryCount) {
     // The entry that answered a repeated write is no write, so no reader would report its index.
     query->write_index = std::min(query->write_index, state.last_write_index);
+    expire_readers();
     leadership_->has_table_changed = true;
     leadership_->queries.push_back(
         {requester, context_.raft.get_running_time() + kReaderQueryTimeout, *query});
@@ -146,13 +148,13 @@ std::uint16_t ReaderRegistry::get_write_flags(const BatchView& batch) {
     return 0;
   }
   const ReaderTable& table = leadership_->table;
-  bool is_registered = table.has_missing_leases();
+  bool is_registered = table.has_missing_readers();
   for (std::size_t index = 0; index < batch.get_operation_count() && !is_registered; ++index) {
     is_registered = table.has_stale_reader(batch.get_operation(index).extent.stream_id, UINT64_MAX);
   }
   return ClientResponse::kHasRegistrations |
          (is_registered ? ClientResponse::kHasRegisteredStream : 0) |
-         (table.has_missing_leases() ? ClientResponse::kHasMissingReaders : 0);
+         (table.has_missing_readers() ? ClientResponse::kHasMissingReaders : 0);
 }
 
 void ReaderRegistry::add_digest(EntryHeader& header) {

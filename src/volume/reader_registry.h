@@ -65,7 +65,7 @@ class ReaderRegistry {
   // Creates or destroys leadership_, and returns whether it exists.
   bool check_leadership();
   void handle_report(const Requester& requester, Bytes trailer);
-  void add_pending_report(PendingReport pending);
+  void add_pending_report(const PendingReport& pending);
   void handle_query(const Requester& requester, Bytes trailer);
   void send_report_result(const Requester& requester) const;
   void update_charged_bytes();

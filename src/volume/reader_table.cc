@@ -15,9 +15,8 @@ ReaderTable::ReaderTable(const ReaderDigest& digest, LogIndex start_index, Durat
     : start_digest_(digest),
       start_index_(start_index),
       missing_id_sum_(digest.id_sum),
-      missing_expiry_time_(now + kRegistrationDuration),
-      missing_lease_expiry_time_(now + kReaderLeaseDuration),
-      missing_expiry_group_time_(group_time + kRegistrationDuration) {
+      missing_expiry_time_(now + std::min(kReaderLeaseDuration, digest.expiry_time - group_time)),
+      missing_expiry_group_time_(group_time + (missing_expiry_time_ - now)) {
   expire_readers(now, group_time);
 }
 
@@ -32,8 +31,7 @@ bool ReaderTable::record_report(const Sender& sender, const ReaderReport& report
       return false;
     }
     // It may still have a lease from the previous leader.
-    readers_[report.reader_id] = {.lease_expiry_time = missing_lease_expiry_time_,
-                                  .sender = sender};
+    readers_[report.reader_id] = {.lease_expiry_time = missing_expiry_time_, .sender = sender};
     record_first_report(report);
   }
   Reader& reader = readers_[report.reader_id];
@@ -44,7 +42,9 @@ bool ReaderTable::record_report(const Sender& sender, const ReaderReport& report
     if (report.renews_lease != 0) {
       reader.lease_expiry_time = now + kReaderLeaseDuration;
     }
-    set_ranges(report.reader_id, reader, std::move(ranges));
+    range_count_ += ranges.size() - reader.ranges.size();
+    reader.ranges = std::move(ranges);
+    update_lease(report.reader_id, reader, now);
   }
   return true;
 }
@@ -56,9 +56,8 @@ void ReaderTable::record_first_report(const ReaderReport& report) {
   if (report.is_in_digest != 0) {
     missing_id_sum_ -= report.reader_id;
   } else {
-    const std::size_t count =
-        uncertain_id_sums_.size() < kMaxSubsetCount ? uncertain_id_sums_.size() : 1;
-    for (std::size_t index = 0; index < count; ++index) {
+    const std::size_t count = uncertain_id_sums_.size();  // The last one is the sum of all.
+    for (std::size_t index = count < kMaxSubsetCount ? 0 : count - 1; index < count; ++index) {
       uncertain_id_sums_.push_back(uncertain_id_sums_[index] + report.reader_id);
     }
   }
@@ -76,29 +75,34 @@ void ReaderTable::check_completeness() {
   }
 }
 
-void ReaderTable::set_ranges(std::uint64_t reader_id, Reader& reader, StreamRanges ranges) {
-  id_sum_ += (ranges.empty() ? 0 : reader_id) - (reader.ranges.empty() ? 0 : reader_id);
-  range_count_ += ranges.size() - reader.ranges.size();
-  reader.ranges = std::move(ranges);
+void ReaderTable::update_lease(std::uint64_t reader_id, Reader& reader, Duration now) {
+  id_sum_ -= reader.has_lease ? reader_id : 0;
+  reader.has_lease = !reader.ranges.empty() && now < reader.lease_expiry_time;
+  id_sum_ += reader.has_lease ? reader_id : 0;
 }
 
 void ReaderTable::expire_readers(Duration now, GroupTime group_time) {
-  last_check_time_ = now;
   for (auto entry = readers_.begin(); entry != readers_.end();) {
+    update_lease(entry->first, entry->second, now);
     if (now < entry->second.expiry_time) {
       ++entry;
     } else {
-      set_ranges(entry->first, entry->second, {});
+      range_count_ -= entry->second.ranges.size();
       entry = readers_.erase(entry);
     }
   }
   if (group_time >= start_digest_.missing_expiry_time) {
     expired_id_sum_ = start_digest_.missing_id_sum;
   }
+  const bool had_missing_readers = has_missing_readers();
   if (now >= missing_expiry_time_) {
     missing_id_sum_ = 0;
   }
   check_completeness();
+  if (had_missing_readers && !has_missing_readers()) {
+    unknown_ranges_expiry_time_ =
+        missing_expiry_time_ - kReaderLeaseDuration + kRegistrationDuration;
+  }
 }
 
 // Passing on the earlier expiry keeps a series of restarts from renewing a dead reader.
@@ -110,15 +114,14 @@ ReaderDigest ReaderTable::get_digest() const {
 
 bool ReaderTable::has_stale_reader(std::uint64_t stream_id, LogIndex write_index) const {
   return std::ranges::any_of(readers_, [&](const auto& entry) {
-    return entry.second.current_index < write_index &&
-           last_check_time_ < entry.second.lease_expiry_time &&
+    return entry.second.current_index < write_index && entry.second.has_lease &&
            contains_stream(entry.second.ranges, stream_id);
   });
 }
 
 // A reader registers a file that is younger than this table by reporting to it.
 bool ReaderTable::are_readers_current(const ReaderQuery& query) const {
-  return (!has_missing_leases() || query.min_creation_index >= start_index_) &&
+  return (!has_missing_readers() || query.min_creation_index >= start_index_) &&
          !has_stale_reader(query.stream_id, query.write_index);
 }
 
@@ -131,16 +134,21 @@ RegisteredStreams ReaderTable::list_streams(Duration now) const {
       streams.max_report_age = std::max(streams.max_report_age, report_age);
     }
   };
-  if (has_missing_readers()) {
-    add_reader({{0, UINT64_MAX}}, has_missing_leases(), kRegistrationDuration);
+  if (has_missing_readers() || now < unknown_ranges_expiry_time_) {
+    add_reader({{0, UINT64_MAX}}, has_missing_readers(), kRegistrationDuration);
   }
   for (const auto& [reader_id, reader] : readers_) {
     const Duration age = now - (reader.expiry_time - kRegistrationDuration);
-    add_reader(reader.ranges, age < kReaderLeaseDuration && !reader.sender.has_read_only_token,
+    add_reader(reader.ranges,
+               age < kReaderLeaseDuration && reader.ranges.size() < kMaxReportRangeCount &&
+                   !reader.sender.has_read_only_token,
                age);
   }
   for (StreamRanges* ranges : {&streams.all_ranges, &streams.pinned_ranges}) {
     *ranges = merge_ranges(std::move(*ranges), kMaxListedRangeCount);
+  }
+  if (streams.pinned_ranges.size() == kMaxListedRangeCount) {
+    streams.pinned_ranges.clear();
   }
   return streams;
 }

@@ -1,7 +1,7 @@
 // The registrations of a volume's readers (wire/registration.h), in the memory of one leadership.
 //
 // The log has only the sum of the readers' ids. A new table lacks readers until the ids that have
-// reported to it reach that sum, or else for kRegistrationDuration. Performs no I/O. Each `now` is
+// reported to it reach that sum, or else for kReaderLeaseDuration. Performs no I/O. Each `now` is
 // running time, so that a paused leader expires nothing before it learns of its successor.
 #pragma once
 
@@ -32,11 +32,8 @@ class ReaderTable {
 
   [[nodiscard]] ReaderDigest get_digest() const;
   [[nodiscard]] bool has_missing_readers() const { return missing_id_sum_ != 0; }
-  [[nodiscard]] bool has_missing_leases() const {
-    return has_missing_readers() && last_check_time_ < missing_lease_expiry_time_;
-  }
   [[nodiscard]] bool is_empty() const { return readers_.empty() && !has_missing_readers(); }
-  [[nodiscard]] bool has_registrations() const { return id_sum_ != 0 || has_missing_readers(); }
+  [[nodiscard]] bool has_registrations() const { return range_count_ > 0 || has_missing_readers(); }
   // Returns whether a known reader has a lease on the stream, and has not reported `write_index`.
   [[nodiscard]] bool has_stale_reader(std::uint64_t stream_id, LogIndex write_index) const;
   // The opposite, and also for the missing readers.
@@ -52,23 +49,23 @@ class ReaderTable {
     LogIndex current_index = 0;
     Duration expiry_time{};
     Duration lease_expiry_time{};
-    Sender sender;  // Of its first report.
+    bool has_lease = false;  // As of the last update_lease().
+    Sender sender;           // Of its first report.
   };
 
   void record_first_report(const ReaderReport& report);
-  void set_ranges(std::uint64_t reader_id, Reader& reader, StreamRanges ranges);
+  void update_lease(std::uint64_t reader_id, Reader& reader, Duration now);
   void check_completeness();
 
   std::map<std::uint64_t, Reader> readers_;
-  std::uint64_t id_sum_ = 0;  // Of the readers with ranges.
+  std::uint64_t id_sum_ = 0;  // Of the readers with has_lease.
   std::size_t range_count_ = 0;
-  Duration last_check_time_{};  // Of expire_readers().
+  Duration unknown_ranges_expiry_time_{};  // Of the missing readers whose leases have expired.
 
   ReaderDigest start_digest_;
   LogIndex start_index_;
   std::uint64_t missing_id_sum_;
   Duration missing_expiry_time_;
-  Duration missing_lease_expiry_time_;
   GroupTime missing_expiry_group_time_;
   std::uint64_t expired_id_sum_ = 0;  // start_digest_.missing_id_sum, once that has expired.
   // The sums of subsets of the readers that do not know whether start_digest_ includes them.

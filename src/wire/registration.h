@@ -15,11 +15,12 @@ namespace ramvol {
 // How long a registration lasts after its last report.
 inline constexpr Duration kRegistrationDuration = 9500ms;
 // How long a lease lasts after the report that renewed it, and so the longest wait of a change.
-// With the 7 s of the longest outage that a writer survives, it stays within the failover bound.
-inline constexpr Duration kReaderLeaseDuration = 2500ms;
+// With the 8 s after which the next request of the same call fails, it stays within the failover
+// bound.
+inline constexpr Duration kReaderLeaseDuration = 1750ms;
 // A reader starts to drop its pages this long after it sent that report.
-inline constexpr Duration kReaderPageTimeout = kReaderLeaseDuration - 700ms;
-inline constexpr Duration kReaderReportInterval = 500ms;
+inline constexpr Duration kReaderPageTimeout = kReaderLeaseDuration - 450ms;
+inline constexpr Duration kReaderReportInterval = 400ms;
 
 inline constexpr std::size_t kMaxReportRangeCount = 512;
 inline constexpr std::size_t kMaxListedRangeCount = 4096;
@@ -71,7 +72,8 @@ struct StreamListHeader {
 struct RegisteredStreams {
   StreamRanges all_ranges;
   // Their files stay even if that causes ENOSPC. This omits the readers with a read-only token, and
-  // those that have been silent for kReaderLeaseDuration.
+  // those that have been silent for kReaderLeaseDuration. It has no range that was widened to bound
+  // their number.
   StreamRanges pinned_ranges;
   Duration max_report_age{};  // Of the other readers.
 };
@@ -81,10 +83,11 @@ std::optional<RegisteredStreams> decode_stream_list(Bytes bytes);
 
 // Tells a new leader when all registered readers have reported to it. Part of the segment format.
 struct ReaderDigest {
-  std::uint64_t id_sum = 0;  // Of all registered readers, modulo 2^64.
+  std::uint64_t id_sum = 0;  // Of all readers with a lease, modulo 2^64.
   // The part of that sum which had not reported to the previous leader either, and its expiry.
   std::uint64_t missing_id_sum = 0;
   GroupTime missing_expiry_time{};
+  GroupTime expiry_time{};  // A lease beyond this would have needed a later digest.
 };
 
 static_assert(Record<StreamRange> && Record<ReaderReport> && Record<ReaderReportResult> &&

@@ -1,5 +1,6 @@
 """A change to a file that a reader has open waits until that reader's kernel has dropped it."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -15,10 +16,12 @@ from harness.front_ends import mount_volume
 from harness.guest import EMULATION_FACTOR
 from harness.processes import kill_processes, pause_processes, wait_for_exit
 from harness.waiting import assert_duration_below
-from test_file_page_cache import cache_file, copy_range, map_file
+from test_file_page_cache import cache_file, copy_range, map_file, send_file
+from test_file_reader_privileges import refuse_fanotify_groups
+from test_file_unlinked_inodes import fill_volume
 
-LEASE_SECONDS = 2.5
-NO_WAIT_SECONDS = 1.9 * EMULATION_FACTOR  # A wait for an expiry takes at least 2 s.
+LEASE_SECONDS = 1.75
+NO_WAIT_SECONDS = 1.5 * EMULATION_FACTOR
 
 
 def overwrite_file(path, contents):
@@ -94,7 +97,7 @@ def test_dead_reader_delays_the_writer_once(writer, reader):
     (writer.path / "file").write_bytes(b"old")
     with open(reader.path / "file", "rb", buffering=0) as file:
         kill_processes(reader.get_processes())
-        with assert_duration_below(2 * LEASE_SECONDS * EMULATION_FACTOR, "three writes"):
+        with assert_duration_below(2.5 * LEASE_SECONDS * EMULATION_FACTOR, "three writes"):
             for contents in (b"one", b"two", b"new"):
                 overwrite_file(writer.path / "file", contents)
         with assert_errno(errno.ENOTCONN):
@@ -155,3 +158,46 @@ def test_mapping_of_a_paused_mount_has_no_old_data(writer, reader):
             second_future = executor.submit(read_second_mapping)
             time.sleep(0.2)
         assert (first_future.result(), second_future.result()) == (b"old", b"new")
+
+
+@pytest.mark.parametrize("initializer", [None, refuse_fanotify_groups])
+def test_call_after_an_expiry_reaches_the_new_end(cluster, writer, initializer):
+    """The reader misses an append, and cannot reach the volume until the call has begun."""
+    (writer.path / "file").write_bytes(b"old")
+    with (
+        ThreadPoolExecutor(1, initializer=initializer) as executor,
+        contextlib.ExitStack() as exit_stack,
+    ):
+        mount = mount_volume(cluster, "files", "--read-only")
+        reader = executor.submit(exit_stack.enter_context, mount).result()
+        file = exit_stack.enter_context(open(reader.path / "file", "rb"))
+        copy = exit_stack.enter_context(open(writer.path / "copy", "w+b"))
+        contents = os.urandom(20_000)
+        with contextlib.ExitStack() as outage:
+            with pause_processes(reader.get_processes()):
+                overwrite_file(writer.path / "file", contents)
+                outage.enter_context(cluster.pause_daemons(*cluster.get_replica_nodes("files")))
+            time.sleep(1)
+            arguments = (send_file, file) if initializer else (copy_range, file, copy)
+            future = executor.submit(*arguments)
+            time.sleep(0.2)
+        assert future.result() == contents
+
+
+def test_expiry_keeps_the_pages_of_a_deleted_file(cluster, writer):
+    (writer.path / "file").write_bytes(b"x" * MIB)
+    with (
+        mount_volume(cluster.use_token("files", "--read-only"), "files", "--read-only") as reader,
+        open(reader.path / "file", "rb") as file,
+        map_file(file) as mapping,
+    ):
+        (writer.path / "file").unlink()
+        time.sleep(0.5)
+        assert read_mapping(mapping) == b"x" * MIB
+        fill_volume(writer.path / "filler")
+        with assert_errno(errno.ESTALE):
+            file.read(1)
+        time.sleep(0.5)
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            time.sleep(LEASE_SECONDS)
+        assert read_mapping(mapping) == b"x" * MIB

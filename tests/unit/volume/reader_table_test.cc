@@ -19,8 +19,10 @@ class ReaderTableTest : public testing::Test {
     return !table_.are_readers_current({stream_id, kWriteIndex});
   }
 
-  void replace_leader(Duration now) {
-    table_ = ReaderTable(table_.get_digest(), /*start_index=*/10, now, GroupTime{} + now);
+  void replace_leader(Duration now, Duration digest_expiry_time = 1h) {
+    ReaderDigest digest = table_.get_digest();
+    digest.expiry_time = GroupTime{} + digest_expiry_time;
+    table_ = ReaderTable(digest, /*start_index=*/10, now, GroupTime{} + now);
   }
 
   ReaderTable table_{{}, /*start_index=*/1, 0s, GroupTime{}};
@@ -37,16 +39,16 @@ TEST_F(ReaderTableTest, WriteWaitsUntilItsReaderHasReportedIt) {
 
 TEST_F(ReaderTableTest, RegistrationOutlastsALeaseThatIsNotRenewed) {
   send_report({.reader_id = 7, .sequence = 1, .renews_lease = 1});
-  send_report({.reader_id = 7, .sequence = 2}, 2s);
+  send_report({.reader_id = 7, .sequence = 2}, 1s);
   EXPECT_TRUE(must_wait(kReaderLeaseDuration - 1ms));
   EXPECT_FALSE(must_wait(kReaderLeaseDuration));
   EXPECT_FALSE(must_wait(kRegistrationDuration));
-  EXPECT_TRUE(contains_stream(table_.list_streams(4s).pinned_ranges, kStreamId));
+  EXPECT_TRUE(contains_stream(table_.list_streams(2s).pinned_ranges, kStreamId));
   const RegisteredStreams streams =
       decode_stream_list(encode_stream_list(table_.list_streams(kRegistrationDuration))).value();
   EXPECT_TRUE(contains_stream(streams.all_ranges, kStreamId));
   EXPECT_TRUE(streams.pinned_ranges.empty());
-  EXPECT_FALSE(must_wait(kRegistrationDuration + 2s));
+  EXPECT_FALSE(must_wait(kRegistrationDuration + 1s));
   EXPECT_FALSE(table_.has_registrations());
 }
 
@@ -66,10 +68,28 @@ TEST_F(ReaderTableTest, RestartsDoNotRenewADeadReader) {
   send_report({.reader_id = 7, .renews_lease = 1});
   replace_leader(1s);
   EXPECT_TRUE(must_wait(kReaderLeaseDuration));
+  replace_leader(2s);
+  EXPECT_TRUE(must_wait(2s));
   EXPECT_FALSE(must_wait(1s + kReaderLeaseDuration));
-  replace_leader(6s);
-  replace_leader(1s + kRegistrationDuration);
-  EXPECT_FALSE(table_.has_registrations());
+}
+
+TEST_F(ReaderTableTest, NewLeaderWaitsForNoExpiredLease) {
+  send_report({.reader_id = 7, .renews_lease = 1});
+  EXPECT_FALSE(must_wait(2s));
+  replace_leader(2s);
+  EXPECT_FALSE(must_wait(2s));
+  send_report({.reader_id = 50, .renews_lease = 1}, 2s);
+  replace_leader(9s, /*digest_expiry_time=*/7s);
+  EXPECT_FALSE(must_wait(9s));
+}
+
+TEST_F(ReaderTableTest, WidenedRangesPinNoFile) {
+  std::vector<StreamRange> ranges(2 * kMaxReportRangeCount);
+  for (std::uint64_t index = 0; index < ranges.size(); ++index) {
+    ranges[index] = {2 * index, 2 * index};
+  }
+  table_.record_report({}, {.reader_id = 7}, merge_ranges(ranges, kMaxReportRangeCount), 0s);
+  EXPECT_FALSE(contains_stream(table_.list_streams(0s).pinned_ranges, 1));
 }
 
 TEST_F(ReaderTableTest, OneConnectionCannotFillTheTable) {
