@@ -12,6 +12,7 @@ In each case the command's writes went elsewhere, and `run` exited with 0 and pu
 | An ancestor was renamed, and the next job took the old path | The check followed the mount to its new path | `run` fails after any move, and checks for one every 100 ms |
 
 The last fix first allowed a move unless the old path was a directory again. A second independent, model-run test got past that with a symbolic link, and by moving the replacement away.
+It then gave another target to a link in the `DIR` of a job without root, so those links are checked too (`test_job_fails_if_a_link_in_its_path_was_replaced`).
 
 On Linux 6.1 the second fix first failed: the mount preempts its caller, and `sched_yield` did not let that go to sleep, so `/proc` showed no system call. The mount now sleeps after 100 yields.
 

@@ -17,3 +17,6 @@ is still fatal.
 **Cost.** Under a memory limit, a job waits for the write-back of its mapped stores sooner. That was not timed.
 
 **Test.** `tests/system/test_guest_mount_growth.py`, in a guest. With a read-only `/sys` and cgroup v1 it failed in 2 of 2 runs without the refill, and passed in 5 of 5 with it. Its case `read-only-sysfs-burst` is expected to fail: in one run each, it failed with v2 and passed with v1.
+
+On Linux 6.1, where the `root` cases have no `max_bytes` to lower, the other three cases passed 5 of 9 runs on a host with a load of 100 to 250 on 32 CPUs. In the four failures the attachment lapsed or a write timed out,
+and nothing was killed. A sampled run had at most 5 MiB of dirty pages, so this is not the fault above. Whether the overloaded host explains it is open.

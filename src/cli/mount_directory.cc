@@ -99,8 +99,8 @@ Result<fs::path> resolve_components(const fs::path& path, bool creates_missing) 
 
 // Resolves the links in `path`, except inside the mount of another job, which may be paused.
 fs::path resolve_links_outside_jobs(const MountTable& table, const fs::path& path,
-                                    int& link_count) {
-  constexpr int kMaxLinkCount = 40;
+                                    std::vector<SymbolicLink>& links) {
+  constexpr std::size_t kMaxLinkCount = 40;
   fs::path result = "/";
   for (const fs::path& name : path.relative_path()) {
     const fs::path parent = result;
@@ -108,8 +108,9 @@ fs::path resolve_links_outside_jobs(const MountTable& table, const fs::path& pat
     if (may_follow_links(parent) && !find_enclosing_job(table, result)) {
       std::error_code error;
       const fs::path target = fs::read_symlink(result, error);
-      if (!error && ++link_count <= kMaxLinkCount) {
-        result = resolve_links_outside_jobs(table, parent / target, link_count);
+      if (!error && links.size() < kMaxLinkCount) {
+        links.push_back({result, target});
+        result = resolve_links_outside_jobs(table, parent / target, links);
       }
     }
   }
@@ -195,11 +196,24 @@ Result<void> remove_dead_mount(const fs::path& path) {
   return {};
 }
 
+bool SymbolicLink::is_replaced() const {
+  std::error_code error;
+  const fs::path current_target = fs::read_symlink(path, error);
+  return error ? error == std::errc::invalid_argument : current_target != target;
+}
+
+std::vector<SymbolicLink> list_followed_links(const fs::path& path) {
+  std::error_code error;
+  std::vector<SymbolicLink> links;
+  resolve_links_outside_jobs(MountTable(), fs::absolute(path, error), links);
+  return links;
+}
+
 Result<fs::path> MountDirectory::resolve_path(const fs::path& path, bool creates_missing) {
   const MountTable table;
   std::error_code error;
-  int link_count = 0;
-  if (fs::path target = resolve_links_outside_jobs(table, fs::absolute(path, error), link_count);
+  std::vector<SymbolicLink> links;
+  if (fs::path target = resolve_links_outside_jobs(table, fs::absolute(path, error), links);
       find_enclosing_job(table, target)) {
     return target;
   }

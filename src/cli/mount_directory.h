@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "ramvol/error.h"
@@ -14,6 +15,17 @@ bool is_dead_mount(const std::filesystem::path& directory);
 
 // Removes the topmost mount on `path`, whose process has died.
 Result<void> remove_dead_mount(const std::filesystem::path& path);
+
+struct SymbolicLink {
+  // Returns whether `path` is now another link, or no link. A missing one receives no writes.
+  [[nodiscard]] bool is_replaced() const;
+
+  std::filesystem::path path;
+  std::filesystem::path target;
+};
+
+// Returns the links that MountDirectory::open() follows in `path`.
+std::vector<SymbolicLink> list_followed_links(const std::filesystem::path& path);
 
 class MountDirectory {
  public:

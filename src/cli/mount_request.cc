@@ -20,8 +20,11 @@ void add_mount_options(CLI::App& command, MountRequest& request) {
 }
 
 Result<void> MountRequest::resolve_directory(const std::filesystem::path& path) {
-  return MountDirectory::resolve_path(path, is_job).map([this](const auto& canonical_path) {
+  return MountDirectory::resolve_path(path, is_job).map([&](const auto& canonical_path) {
     options.directory = canonical_path;
+    if (is_job) {
+      links = list_followed_links(path);
+    }
   });
 }
 

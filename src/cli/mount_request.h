@@ -29,6 +29,7 @@ struct MountRequest {
   Duration busy_timeout{};
   MountOptions options;
   std::shared_ptr<MountDirectory> directory;  // Must outlive the mount.
+  std::vector<SymbolicLink> links;            // In the path that a job was given.
   std::optional<VolumeOptions> creation;      // If set, a missing volume is created.
   std::optional<CacheRequest> cache;  // If set, the volume is a new clone, made with `creation`.
   // kSeal applies if the job succeeds, and kRetire if this process has created the volume.

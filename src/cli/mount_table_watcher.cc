@@ -32,9 +32,16 @@ bool is_unmounting(pid_t thread_id) {
 }  // namespace
 
 Result<void> MountTableWatcher::start_watching(std::vector<MountEntry> mounts,
-                                               Directories directories) {
+                                               Directories directories,
+                                               std::vector<SymbolicLink> links) {
   mounts_ = std::move(mounts);
   directories_ = std::move(directories);
+  links_ = std::move(links);
+  for (const MountEntry& mount : mounts_) {  // To read a covered link would send a request.
+    std::erase_if(links_, [&](const SymbolicLink& link) {
+      return is_within_directory(link.path, mount.directory);
+    });
+  }
   mount_table_.reset(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
   if (!mount_table_.is_valid()) {
     return make_system_error("open /proc/self/mountinfo");
@@ -87,6 +94,13 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
     }
   }
   outer_mount_ = outer_mount;
+  if (const auto link = std::ranges::find_if(links_, &SymbolicLink::is_replaced);
+      link != links_.end()) {
+    table_result_ = make_error(
+        ErrorCode::kSystem,
+        "link={} was replaced while the command ran, so later writes did not reach the volume",
+        link->path.string());
+  }
 }
 
 // The kernel keeps no record of a mount that has left, so nothing may delay a read of the table.
@@ -100,7 +114,8 @@ void MountTableWatcher::watch_mount_table() {
     check_mount_table(MountTable());
     while (poll(descriptors.data(), descriptors.size(),
                 table_result_ ? kRenameCheckIntervalMs : -1) == 0 &&
-           std::ranges::none_of(directories_, &MountDirectory::has_moved)) {
+           std::ranges::none_of(directories_, &MountDirectory::has_moved) &&
+           std::ranges::none_of(links_, &SymbolicLink::is_replaced)) {
     }
   }
 }

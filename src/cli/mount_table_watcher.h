@@ -20,8 +20,9 @@ class MountTableWatcher {
  public:
   using Directories = std::vector<std::shared_ptr<const MountDirectory>>;
 
-  // `directories` are those beneath `mounts`.
-  Result<void> start_watching(std::vector<MountEntry> mounts, Directories directories);
+  // `directories` are those beneath `mounts`, and `links` lead to them.
+  Result<void> start_watching(std::vector<MountEntry> mounts, Directories directories,
+                              std::vector<SymbolicLink> links);
 
   // The table does not say whose an inner mount is. But its removal walks a path through the outer
   // one, and that request names the thread. Call it while `thread_id` waits for the reply.
@@ -37,6 +38,7 @@ class MountTableWatcher {
 
   std::vector<MountEntry> mounts_;
   Directories directories_;
+  std::vector<SymbolicLink> links_;
   std::atomic<const MountEntry*> outer_mount_ = nullptr;  // One that has a writable inner mount.
   Result<void> table_result_;                             // Belongs to thread_ while that runs.
   Result<void> path_walk_result_;

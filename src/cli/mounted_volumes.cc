@@ -316,11 +316,14 @@ Result<void> MountedVolumes::check_operations() const {
 Result<void> MountedVolumes::watch_mounts() {
   std::vector<MountEntry> mounts;
   MountTableWatcher::Directories directories;
+  std::vector<SymbolicLink> links;
   for (const Volume& volume : volumes_) {
     mounts.push_back(volume.mount_entry);
     directories.push_back(volume.request.directory);
+    std::ranges::copy(volume.request.links, std::back_inserter(links));
   }
-  return mount_table_watcher_.start_watching(std::move(mounts), std::move(directories));
+  return mount_table_watcher_.start_watching(std::move(mounts), std::move(directories),
+                                             std::move(links));
 }
 
 Result<void> MountedVolumes::stop_mount(Volume& volume, bool may_publish) {

@@ -127,6 +127,23 @@ def test_root_removes_the_dead_mount_of_a_user(home):
     assert int(result.stdout) == EXIT_CODES["unknown_outcome"]
 
 
+@requires_root
+@pytest.mark.parametrize("change, expected_code", [
+    ("ln -sfn first link", 0),
+    ("ln -sfn second link", 1),
+    ("rm link; mkdir link", 1),
+    ("ln -sfn second link; sleep 2; ln -sfn first link", 1),
+], ids=["same-target", "other-target", "directory", "restored"])
+def test_job_fails_if_a_link_in_its_path_was_replaced(home, change, expected_code):
+    script = f"""
+    {AS_NOBODY} mkdir first second; ln -s first link
+    {AS_NOBODY} ./ramvol run --config config --volume job:link/work -- sh -ec 'sleep 0.2; {change}'
+    """
+    result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home, check=False)
+    assert result.returncode == expected_code, result.stderr
+    assert (b"was replaced" in result.stderr) == bool(expected_code)
+
+
 @pytest.mark.long_fault
 def test_mount_whose_serving_thread_is_stuck_loses_its_volume(cluster, tmp_path):
     with mount_volume(cluster, cluster.create_volume("files")) as writer:
