@@ -8,14 +8,19 @@
 |---|---|---|
 | `link` | The kernel never discards that reply, and it had a new modification time | The reply has the time that the kernel has |
 | `ftruncate` to a larger size | `fuse_do_setattr` drops all pages if the reply changes the size | A notification raises the size first (`mount/file_extender.cc`) |
-| A punched hole | The mount dropped the whole file | A probe zeroes the hole's edges through a mapping. Write-backs of its whole pages are zeroed until they are filled again |
+| A punched hole | The mount dropped the whole file | A notification zeroes the hole's edges. Write-backs of its whole pages are zeroed until they are filled again |
 | A killed append | The mount dropped the last page, to remove the bytes beyond the end | A probe zeroes those bytes |
+
+An independent, model-run test broke the first version twice:
+
+- It looked for bytes beyond the old end only after it had raised the size, and erased the stores of a process that had already seen that size. A probe now looks before the truncation begins.
+- It zeroed a hole's edges through a writable mapping, whose end raised `IN_CLOSE_WRITE` on the file.
 
 ## Still open
 
 - A truncation to a smaller size. No notification lowers the size, and during the call the kernel discards every other reply (`FUSE_I_SIZE_UNSTABLE`). A later reply that lowers it drops the pages too,
   except with `FUSE_EXPLICIT_INVAL_DATA`. That excludes `FUSE_AUTO_INVAL_DATA`, without which a `read` would not check the attachment.
-- The pages are still dropped if no probe can map the file, or if an extension finds bytes beyond the old end.
+- An extension or a killed append still drops pages if no probe can map the last one. So does an extension that finds bytes beyond the old end, or whose caller the mount may not trace.
 - Linux 6.1 and 6.12 read the page of a killed write again, which overwrites the bytes that arrive during that request.
 
 **Tests.** `tests/system/test_file_pinned_pages.py`. Its case `shrink` is expected to fail.

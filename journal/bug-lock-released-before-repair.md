@@ -6,6 +6,6 @@
 
 **Cause.** A `close` waited only for the [repair](bug-killed-write-stayed-cached.md) of its own file, and a dying process can close the lock file first.
 
-**Fix.** After a withdrawn request, each `close` of a writable file waits for the repair of all files.
+**Fix.** After a withdrawn request, each `close` of a writable file waits for the repair of all files. So even with `--async`, it can then wait for the network.
 
 **Test.** `test_close_of_a_lock_file_follows_the_repair_of_other_files`, which can fail only in `make test-kernels`.

@@ -9,4 +9,6 @@
 
 **Fix.** A referenced orphan stays, and `df` counts it. Before a refusal or `statfs`, the mount reads ahead until no `FUSE_FORGET` can be queued, and postpones the other requests.
 
-**Tests.** `test_full_writer_keeps_a_file_that_only_o_path_holds`, and `test_space_is_free_once_the_last_reference_has_ended`, which fails without the read-ahead.
+An independent, model-run test then got `ENOSPC` from an empty volume. A probe removes its private entry by a lookup that fails, and Linux 7.3.0 keeps the entry unless the error is `ENOENT`.
+
+**Tests.** `test_probe_leaves_no_reference_to_an_unlinked_file`, `test_full_writer_keeps_a_file_that_only_o_path_holds`, and `test_space_is_free_once_the_last_reference_has_ended`, which fails without the read-ahead.

@@ -1,5 +1,6 @@
 // The FUSE requests for extended attributes. The kernel has checked their permissions.
 // journal/extended-attributes.md has its rules.
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <cerrno>
@@ -80,6 +81,24 @@ void reply_capability_length(const FuseRequest& request, InodeId inode_id) {
   }
 }
 
+void prepare_change(const FuseRequest& request, InodeId inode_id) {
+  MountState& mount = request.get_mount();
+  const pid_t thread_id = request.get_thread_id();
+  const auto reply = [=] { reply_capability_length(request, inode_id); };
+  const KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+  if (inode.writable_count == 0 ||
+      mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size == 0) {
+    reply();
+    return;
+  }
+  const SystemCall call = read_system_call(thread_id).value_or(SystemCall());
+  if (inode.is_mapped() && (call.number == SYS_ftruncate || call.number == SYS_truncate)) {
+    mount.file_extender->check_tail(inode_id, thread_id, reply);
+  } else {
+    load_first_page(mount, inode_id, thread_id, call, reply);
+  }
+}
+
 void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
                      std::size_t capacity) {
   const FuseRequest request(handle);
@@ -87,10 +106,7 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
   if (const int error = check_attribute_name(name); error != 0) {
     request.reply_error(error);
   } else if (capacity == 0 && name == kCapabilityName && mount.file_probes) {
-    mount.file_probes->run_between_drops(inode_id, [=, &mount] {
-      load_first_page(mount, inode_id, request.get_thread_id(),
-                      [=] { reply_capability_length(request, inode_id); });
-    });
+    mount.file_probes->run_between_drops(inode_id, [=] { prepare_change(request, inode_id); });
   } else {
     mount.capability_query_thread_ids.erase(request.get_thread_id());
     reply_attribute(request, inode_id, name, capacity);

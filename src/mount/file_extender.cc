@@ -2,10 +2,7 @@
 
 #include <unistd.h>
 
-#include <algorithm>
-
 #include "mount/fuse_request.h"
-#include "mount/page_residency.h"
 #include "mount/thread_status.h"
 
 namespace ramvol {
@@ -15,8 +12,47 @@ constexpr Duration kNotificationPollInterval = 2ms;
 
 }  // namespace
 
+bool FileExtender::has_cached_tail(InodeId inode_id, std::uint64_t size) const {
+  return size % getpagesize() != 0 &&
+         mount_.kernel_inodes.get_inode(inode_id).filled_pages.contains(size / kPageSize);
+}
+
+// A later store is concurrent with the truncation, so it may count as one within the new size.
+void FileExtender::check_tail(InodeId inode_id, pid_t thread_id,
+                              const std::function<void()>& handler) {
+  const std::uint64_t size =
+      mount_.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
+  const auto complete = [=, this, count = mount_.session->get_withdrawal_count()](int error) {
+    checked_counts_.erase(thread_id);
+    if (error == 0) {
+      checked_counts_[thread_id] = count;
+    }
+    handler();
+  };
+  if (!has_cached_tail(inode_id, size)) {
+    complete(0);
+    return;
+  }
+  mount_.file_probes->submit_task(
+      [=](InodeProbe& probe) {
+        bool has_data = false;
+        int error = probe.check_write_lease(inode_id);
+        error = error != 0 ? error : probe.check_last_page(inode_id, size, has_data);
+        return has_data ? EEXIST : error;
+      },
+      complete);
+}
+
 // A read can keep the last page locked for a whole failover.
-void FileExtender::extend_file(const Extent& range, const std::function<void()>& handler) {
+void FileExtender::extend_file(const Extent& range, pid_t thread_id,
+                               const std::function<void()>& handler) {
+  const auto check = checked_counts_.extract(thread_id);
+  const bool is_checked = check && check.mapped() == mount_.session->get_withdrawal_count();
+  if (range.length == 0 || !mount_.kernel_inodes.get_inode(range.stream_id).is_mapped() ||
+      (!is_checked && has_cached_tail(range.stream_id, range.offset))) {
+    handler();
+    return;
+  }
   const std::uint64_t page_bytes = getpagesize();
   const bool keeps_last_page = (range.offset + range.length - 1) % page_bytes >= range.length;
   mount_.active_reads.await_reads(
@@ -31,57 +67,31 @@ void FileExtender::extend_file(const Extent& range, const std::function<void()>&
 // The size is raised by the time that the thread blocks.
 Time FileExtender::poll() {
   thread_->poll();
-  if (phase_ == Phase::kRaisingSize && thread_->is_idle()) {
-    check_tail();
-  } else if (phase_ == Phase::kRaisingSize && loop_.get_time() >= next_check_time_) {
+  if (is_raising_size_ && thread_->is_idle()) {
+    complete_extension();
+  } else if (is_raising_size_ && loop_.get_time() >= next_check_time_) {
     next_check_time_ = loop_.get_time() + kNotificationPollInterval;
     if (is_notifying_ && is_thread_blocked(thread_->get_thread_id())) {
-      check_tail();
+      complete_extension();
     }
   }
-  if (phase_ == Phase::kIdle && !extensions_.empty() && thread_->is_idle()) {
-    phase_ = Phase::kRaisingSize;
+  if (!extensions_.empty() && thread_->is_idle()) {
+    is_raising_size_ = true;
     next_check_time_ = loop_.get_time() + kNotificationPollInterval;
     is_notifying_ = false;
-    const Extension& extension = extensions_.front();
     thread_->submit_task(
-        [this, range = extension.range, extra_bytes = extension.has_stale_tail ? 1 : 0] {
+        [this, range = extensions_.front().range] {
           is_notifying_ = true;
-          mount_.session->raise_size(range.stream_id, range.offset + range.length + extra_bytes);
+          mount_.session->raise_size(range.stream_id, range.offset + range.length);
           return 0;
         },
         [](int /*error*/) {});
   }
-  return phase_ == Phase::kRaisingSize ? next_check_time_ : kNever;
-}
-
-void FileExtender::check_tail() {
-  Extension& extension = extensions_.front();
-  const auto [inode_id, offset, length] = extension.range;
-  const std::uint64_t page_bytes = getpagesize();
-  phase_ = Phase::kRetrievingTail;
-  const auto check_bytes = [this, &extension](Bytes tail) {
-    if (is_all_zero(tail)) {
-      complete_extension();
-      return;
-    }
-    KernelInode& inode = mount_.kernel_inodes.get_inode(extension.range.stream_id);
-    inode.stale_tail_offset = extension.range.offset;
-    inode.stale_tail.assign(tail.begin(), tail.end());
-    extension.has_stale_tail = true;
-    phase_ = Phase::kIdle;
-  };
-  if (extension.has_stale_tail || offset % page_bytes == 0 ||
-      !mount_.kernel_inodes.get_inode(inode_id).filled_pages.contains(offset / kPageSize)) {
-    complete_extension();
-  } else {
-    mount_.session->retrieve_bytes(
-        {inode_id, offset, std::min(length, page_bytes - offset % page_bytes)}, check_bytes);
-  }
+  return is_raising_size_ ? next_check_time_ : kNever;
 }
 
 void FileExtender::complete_extension() {
-  phase_ = Phase::kIdle;
+  is_raising_size_ = false;
   extensions_.front().handler();
   extensions_.pop_front();
 }
@@ -89,22 +99,6 @@ void FileExtender::complete_extension() {
 bool FileExtender::stop() {
   is_stopped_ = true;
   return thread_->is_idle() && extensions_.empty();
-}
-
-// Another thread can have stored other values there since the size was raised.
-Bytes FileExtender::remove_stale_bytes(InodeId inode_id, std::uint64_t offset, Bytes data) {
-  const KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
-  if (inode.stale_tail.empty() || inode.stale_tail_offset < offset ||
-      inode.stale_tail_offset >= offset + data.size()) {
-    return data;
-  }
-  buffer_.assign(data.begin(), data.end());
-  const MutableBytes tail = MutableBytes(buffer_).subspan(inode.stale_tail_offset - offset);
-  std::ranges::transform(tail, inode.stale_tail, tail.begin(),
-                         [](std::byte value, std::byte stale_value) {
-                           return value == stale_value ? std::byte{0} : value;
-                         });
-  return buffer_;
 }
 
 }  // namespace ramvol

@@ -2,15 +2,15 @@
 //
 // If the reply to FUSE_SETATTR has another size than the kernel, that drops all pages of the file,
 // also those that a direct read is filling. So a notification raises its size first. The kernel
-// then does not zero the bytes beyond the old end either. If a store or a killed append has left
-// any, the pages are dropped after all.
+// then does not zero the bytes beyond the old end either. So a probe must have found none there,
+// before the truncation has suspended the write-backs for which that probe waits.
 #pragma once
 
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
-#include <vector>
 
 #include "mount/fuse_session.h"
 #include "mount/helper_thread.h"
@@ -25,12 +25,11 @@ class FileExtender {
   FileExtender(EventLoop& loop, MountState& mount, std::unique_ptr<HelperThread> thread)
       : loop_(loop), mount_(mount), thread_(std::move(thread)) {}
 
-  // `range` has been added to the file. `handler` replies to the FUSE_SETATTR.
-  void extend_file(const Extent& range, const std::function<void()>& handler);
-
-  // Returns `data` of a write-back, or a copy without the bytes that were beyond the old end, which
-  // is valid until the next call.
-  Bytes remove_stale_bytes(InodeId inode_id, std::uint64_t offset, Bytes data);
+  // For the query of capabilities with which `thread_id` begins a truncation. `handler` replies.
+  void check_tail(InodeId inode_id, pid_t thread_id, const std::function<void()>& handler);
+  // For its FUSE_SETATTR, also after a failure. `range` has been added to the file, and may be
+  // empty.
+  void extend_file(const Extent& range, pid_t thread_id, const std::function<void()>& handler);
 
   // Returns when to call again.
   Time poll();
@@ -41,19 +40,17 @@ class FileExtender {
   struct Extension {
     Extent range;
     std::function<void()> handler;
-    bool has_stale_tail = false;
   };
 
-  enum class Phase : std::uint8_t { kIdle, kRaisingSize, kRetrievingTail };
-
-  void check_tail();
+  [[nodiscard]] bool has_cached_tail(InodeId inode_id, std::uint64_t size) const;
   void complete_extension();
 
   EventLoop& loop_;
   MountState& mount_;
   std::deque<Extension> extensions_;
-  Phase phase_ = Phase::kIdle;  // Of the first.
-  std::vector<std::byte> buffer_;
+  bool is_raising_size_ = false;  // For the first.
+  // The withdrawal count at which a thread's truncation found only zeros beyond the end.
+  std::map<pid_t, std::uint64_t> checked_counts_;
   bool is_stopped_ = false;
   Time next_check_time_ = kNever;
   std::atomic<bool> is_notifying_ = false;

@@ -4,15 +4,13 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
-#include "mount/thread_state.h"
-
 namespace ramvol {
 namespace {
 
 // Returns the start of the thread's write, if the kernel would split it there. A probe would break
 // a write lease, which only the caller's own open file can have.
-std::optional<std::uint64_t> find_split_write(pid_t thread_id, std::uint64_t file_size) {
-  const SystemCall call = read_system_call(thread_id).value_or(SystemCall());
+std::optional<std::uint64_t> find_split_write(pid_t thread_id, const SystemCall& call,
+                                              std::uint64_t file_size) {
   const bool is_scalar = call.number == SYS_write || call.number == SYS_pwrite64;
   const bool has_offset =
       call.number == SYS_pwrite64 || call.number == SYS_pwritev || call.number == SYS_pwritev2;
@@ -39,13 +37,12 @@ std::optional<std::uint64_t> find_split_write(pid_t thread_id, std::uint64_t fil
 
 }  // namespace
 
-void load_first_page(MountState& mount, InodeId inode_id, pid_t thread_id,
+void load_first_page(MountState& mount, InodeId inode_id, pid_t thread_id, const SystemCall& call,
                      const std::function<void()>& handler) {
   const std::uint64_t size =
       mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
   const KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
-  const std::optional<std::uint64_t> offset =
-      inode.writable_count > 0 && size > 0 ? find_split_write(thread_id, size) : std::nullopt;
+  const std::optional<std::uint64_t> offset = find_split_write(thread_id, call, size);
   if (!offset) {
     handler();
     return;

@@ -8,11 +8,12 @@
 #include <functional>
 
 #include "mount/fuse_request.h"
+#include "mount/thread_state.h"
 
 namespace ramvol {
 
 // For that query of `thread_id`. Also calls `handler` if the page cannot be loaded.
-void load_first_page(MountState& mount, InodeId inode_id, pid_t thread_id,
+void load_first_page(MountState& mount, InodeId inode_id, pid_t thread_id, const SystemCall& call,
                      const std::function<void()>& handler);
 
 }  // namespace ramvol

@@ -6,23 +6,9 @@
 #include <cerrno>
 #include <utility>
 
-#include "mount/page_residency.h"
+#include "mount/fuse_request.h"
 
 namespace ramvol {
-namespace {
-
-// An edge that has only zeros may lack the space for a write-back.
-int zero_hole_edges(InodeProbe& probe, const std::vector<Extent>& edges) {
-  int error = probe.check_write_lease(edges.front().stream_id);
-  for (const Extent& edge : edges) {
-    std::vector<std::byte> data(edge.length);
-    error = error != 0 ? error : probe.read_pages(edge.stream_id, edge.offset, data);
-    error = error != 0 || is_all_zero(data) ? error : probe.zero_cached_bytes(edge);
-  }
-  return error;
-}
-
-}  // namespace
 
 void HolePuncher::punch_hole(const Caller& caller, InodeId inode_id, std::uint64_t offset,
                              std::uint64_t length, FileCallback<FileStatus> callback) {
@@ -30,7 +16,7 @@ void HolePuncher::punch_hole(const Caller& caller, InodeId inode_id, std::uint64
     callback(tl::unexpected(EFBIG));
     return;
   }
-  const bool is_mapped = kernel_inodes_.get_inode(inode_id).is_mapped();
+  const bool is_mapped = mount_.kernel_inodes.get_inode(inode_id).is_mapped();
   holes_[inode_id] = {.caller = caller,
                       .offset = offset,
                       .end = offset + length,
@@ -40,7 +26,7 @@ void HolePuncher::punch_hole(const Caller& caller, InodeId inode_id, std::uint64
 }
 
 void HolePuncher::drop_pages(InodeId inode_id) {
-  probes_.drop_pages(inode_id, [this, inode_id](int error) {
+  mount_.file_probes->drop_pages(inode_id, [this, inode_id](int error) {
     holes_.at(inode_id).probe_error = error;
     complete_if_ready(inode_id);
   });
@@ -52,7 +38,7 @@ void HolePuncher::commit_hole(InodeId inode_id) {
     return;
   }
   Hole& hole = entry->second;
-  file_system_.allocate_range(
+  mount_.file_system->allocate_range(
       hole.caller, inode_id, hole.offset, hole.end - hole.offset, AllocateMode::kPunchHole,
       [this, inode_id, &hole](const FileResult<FileStatus>& result) {
         hole.result = result;
@@ -74,30 +60,39 @@ void HolePuncher::zero_cached_pages(InodeId inode_id) {
     for (const auto& [offset, end] :
          {std::pair(hole.offset, inner_offset), {inner_end, hole.end}}) {
       if (offset < std::min(end, status->size) &&
-          kernel_inodes_.get_inode(inode_id).filled_pages.contains(offset / kPageSize)) {
+          mount_.kernel_inodes.get_inode(inode_id).filled_pages.contains(offset / kPageSize)) {
         edges.push_back({inode_id, offset, std::min(end, status->size) - offset});
       }
     }
   }
-  const auto complete = [this, inode_id, &hole](int error) {
-    if (error == 0) {
-      hole.probe_error = 0;
-      complete_if_ready(inode_id);
-    } else {
-      drop_pages(inode_id);
-    }
-  };
   if (edges.empty()) {
-    complete(0);
+    hole.probe_error = 0;
+    complete_if_ready(inode_id);
   } else {
-    probes_.submit_task([edges](InodeProbe& probe) { return zero_hole_edges(probe, edges); },
-                        complete);
+    mount_.active_reads.await_reads([=](InodeId id) { return id == inode_id; },
+                                    [=, this] { zero_edges(inode_id, edges); });
   }
 }
 
+// The answer to the retrieval follows the write-backs that have copied the old bytes.
+void HolePuncher::zero_edges(InodeId inode_id, std::vector<Extent> edges) {
+  const Extent edge = edges.back();
+  edges.pop_back();
+  mount_.refused_writes->zero_range(edge, [=, this](int error) {
+    if (error == 0 && !edges.empty()) {
+      zero_edges(inode_id, edges);
+      return;
+    }
+    mount_.session->retrieve_bytes(edge, [=, this](Bytes /*data*/) {
+      holes_.at(inode_id).probe_error = error;
+      complete_if_ready(inode_id);
+    });
+  });
+}
+
 PageSet& HolePuncher::get_punched_pages(InodeId inode_id) {
-  KernelInode& inode = kernel_inodes_.get_inode(inode_id);
-  if (const std::uint64_t count = session_.get_withdrawal_count();
+  KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
+  if (const std::uint64_t count = mount_.session->get_withdrawal_count();
       std::exchange(inode.punch_withdrawal_count, count) != count) {
     inode.punched_pages = {};
   }

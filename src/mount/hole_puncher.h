@@ -4,7 +4,7 @@
 // a page could still send the old bytes back. Until then, write-backs are zeroed in the hole.
 //
 // The pages of a file that is not mapped are dropped before the reply. In any other, that would
-// lose what a direct read is putting into them. So a probe zeroes the two edges of the hole
+// lose what a direct read is putting into them. So a notification zeroes the two edges of the hole
 // instead, and the write-backs of a whole page are zeroed until the kernel fills it again.
 #pragma once
 
@@ -13,20 +13,14 @@
 #include <vector>
 
 #include "fs/file_system.h"
-#include "mount/file_probes.h"
-#include "mount/fuse_session.h"
-#include "mount/kernel_inodes.h"
 
 namespace ramvol {
 
+struct MountState;
+
 class HolePuncher {
  public:
-  HolePuncher(const FuseSession& session, FileSystem& file_system, KernelInodes& kernel_inodes,
-              FileProbes& probes)
-      : session_(session),
-        file_system_(file_system),
-        kernel_inodes_(kernel_inodes),
-        probes_(probes) {}
+  explicit HolePuncher(MountState& mount) : mount_(mount) {}
 
   // The kernel holds the inode's lock until `callback`, so it sends no write() and no other hole.
   void punch_hole(const Caller& caller, InodeId inode_id, std::uint64_t offset,
@@ -52,13 +46,11 @@ class HolePuncher {
 
   void drop_pages(InodeId inode_id);
   void zero_cached_pages(InodeId inode_id);
+  void zero_edges(InodeId inode_id, std::vector<Extent> edges);
   void complete_if_ready(InodeId inode_id);
   PageSet& get_punched_pages(InodeId inode_id);
 
-  const FuseSession& session_;
-  FileSystem& file_system_;
-  KernelInodes& kernel_inodes_;
-  FileProbes& probes_;
+  MountState& mount_;
   absl::node_hash_map<InodeId, Hole> holes_;
   std::vector<std::byte> buffer_;
 };

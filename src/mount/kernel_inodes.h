@@ -34,9 +34,6 @@ struct KernelInode {
       filled_pages.add_range(pages);
       punched_pages.remove_range(pages);
     }
-    if (pages.first <= stale_tail_offset / kPageSize && stale_tail_offset / kPageSize < pages.end) {
-      stale_tail.clear();
-    }
   }
 
   bool is_directory = false;
@@ -64,9 +61,6 @@ struct KernelInode {
   // write() has been withdrawn since the count had this value.
   PageSet punched_pages;
   std::uint64_t punch_withdrawal_count = 0;
-  // For a FileExtender: the bytes beyond the previous end in a page that the kernel is dropping.
-  std::uint64_t stale_tail_offset = 0;
-  std::vector<std::byte> stale_tail;
   // The size that the last extension asked for, or 0 once that call is known to have returned.
   std::uint64_t extended_size = 0;
   std::uint32_t extension_count = 0;

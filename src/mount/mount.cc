@@ -167,8 +167,7 @@ Result<void> Mount::create_writer_components() {
     return make_system_error("start the helper threads of directory=" + state_.options.directory);
   }
   state_.file_probes = std::make_unique<FileProbes>(loop_, *state_.probes);
-  state_.hole_puncher = std::make_unique<HolePuncher>(*state_.session, *state_.file_system,
-                                                      state_.kernel_inodes, *state_.file_probes);
+  state_.hole_puncher = std::make_unique<HolePuncher>(state_);
   state_.file_extender = std::make_unique<FileExtender>(loop_, state_, std::move(threads[0]));
   state_.size_limiter = std::make_unique<SizeLimiter>(state_.kernel_inodes, *state_.file_probes);
   state_.refused_writes = std::make_unique<RefusedWrites>(

@@ -1,6 +1,7 @@
 #include "mount/page_residency.h"
 
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -23,6 +24,7 @@ int inspect_mapping(int descriptor, std::uint64_t offset, std::uint64_t length, 
                     bool is_writable = false) {
   const auto child_id = static_cast<pid_t>(syscall(SYS_clone, 0, nullptr, nullptr, nullptr, 0));
   if (child_id == 0) {
+    syscall(SYS_prctl, PR_SET_DUMPABLE, 0);  // A truncation can cause SIGBUS.
     const long address =
         syscall(SYS_mmap, nullptr, length, PROT_READ | (is_writable ? PROT_WRITE : 0), MAP_SHARED,
                 descriptor, offset);
@@ -84,7 +86,11 @@ int check_page_tail(int descriptor, std::uint64_t file_size, bool& has_data) {
       return errno;
     }
     const Bytes page(std::bit_cast<const std::byte*>(address), page_bytes);
-    return (flag & 1) != 0 && !is_all_zero(page.subspan(used_bytes)) ? EEXIST : 0;
+    return (flag & 1) != 0 &&
+                   std::ranges::any_of(page.subspan(used_bytes),
+                                       [](std::byte value) { return value != std::byte{0}; })
+               ? EEXIST
+               : 0;
   };
   const int error =
       used_bytes == 0 ? 0

@@ -3,16 +3,11 @@
 // back. The result is 0 or an errno value.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "fs/page_set.h"
 
 namespace ramvol {
-
-inline bool is_all_zero(Bytes bytes) {
-  return std::ranges::all_of(bytes, [](std::byte value) { return value == std::byte{0}; });
-}
 
 // Adds the pages that are cached and up to date to `pages`, without waiting for their locks.
 // `offset` is that of a page.

@@ -42,8 +42,8 @@ void handle_lookup_of_any_thread(fuse_req_t handle, fuse_ino_t parent_id, const 
   const InodeProbe* probe = find_probe(request);
   const InodeId inode_id = probe == nullptr ? 0 : probe->get_lookup_target();
   if (inode_id == 0) {
-    // Unlike ENOENT, this error leaves no entry.
-    parent_id == kPrivateDirectoryId ? request.reply_error(ENXIO)
+    // After any other error, Linux 7.3.0 keeps the previous entry, and so its inode.
+    parent_id == kPrivateDirectoryId ? request.reply_error(ENOENT)
                                      : mount.caller_operations.lookup(handle, parent_id, name);
     return;
   }

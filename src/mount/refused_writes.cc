@@ -55,6 +55,13 @@ void RefusedWrites::drop_range(const Extent& range, const HelperThread::Completi
   loop_.request_poll();
 }
 
+void RefusedWrites::zero_range(const Extent& range, const HelperThread::Completion& completion) {
+  drop_range(range, completion);
+  if (!is_stopped_) {
+    drops_.back().keeps_pages = true;
+  }
+}
+
 void RefusedWrites::complete_first_drop(int error) {
   const HelperThread::Completion completion = std::move(drops_.front().completion);
   drops_.pop_front();
@@ -68,8 +75,13 @@ void RefusedWrites::poll() {
     if (session_.is_unmounted() || drop.range.length == 0) {
       complete_first_drop(0);
     } else {
-      thread_->submit_task([this, range = drop.range] { return session_.invalidate_pages(range); },
-                           [this](int error) { complete_first_drop(error); });
+      thread_->submit_task(
+          [this, range = drop.range, keeps_pages = drop.keeps_pages] {
+            return keeps_pages ? session_.store_bytes(range.stream_id, range.offset,
+                                                      std::vector<std::byte>(range.length))
+                               : session_.invalidate_pages(range);
+          },
+          [this](int error) { complete_first_drop(error); });
     }
   }
 }

@@ -29,6 +29,8 @@ class RefusedWrites {
                   HelperThread::Completion completion);
   // Writes back and drops the pages of `range`, of which no withheld request may have one locked.
   void drop_range(const Extent& range, const HelperThread::Completion& completion);
+  // Zeroes the cached bytes of `range` instead, which is within the size.
+  void zero_range(const Extent& range, const HelperThread::Completion& completion);
 
   void poll();
   // Later calls complete with ENOTCONN.
@@ -40,6 +42,7 @@ class RefusedWrites {
   struct Drop {
     Extent range;
     HelperThread::Completion completion;
+    bool keeps_pages = false;
   };
 
   // `completion` gets ENODATA unless the page is cached and up to date.

@@ -51,9 +51,7 @@ void record_modification(const FuseRequest& request, InodeId inode_id, std::uint
 // The change of a thread follows its query of the file's capabilities. It holds the inode's lock,
 // so the kernel has dropped the pages that an earlier change had left.
 Caller begin_change(const FuseRequest& request, InodeId inode_id, bool defers_acknowledgement) {
-  KernelInode& inode = request.get_mount().kernel_inodes.get_inode(inode_id);
-  inode.punched_pages = {};
-  inode.stale_tail.clear();
+  request.get_mount().kernel_inodes.get_inode(inode_id).punched_pages = {};
   request.get_mount().capability_query_thread_ids.erase(request.get_thread_id());
   return request.get_caller(defers_acknowledgement);
 }
@@ -78,15 +76,18 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
   }
   const std::uint64_t old_size =
       mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
-  const auto reply = request.make_callback([=, &mount](FuseRequest request,
-                                                       const FileStatus& status) {
-    const auto send_status = [=] { request.reply_changed_status(status); };
-    if (status.size > old_size && mount.kernel_inodes.get_inode(inode_id).is_mapped()) {
-      mount.file_extender->extend_file({inode_id, old_size, status.size - old_size}, send_status);
+  const auto reply = [=, &mount](const FileResult<FileStatus>& status) {
+    const auto send_status = [=] {
+      request.make_callback (&FuseRequest::reply_changed_status)(status);
+    };
+    if (change.size && mount.file_extender) {
+      const std::uint64_t size = std::max(old_size, status.value_or(FileStatus()).size);
+      mount.file_extender->extend_file({inode_id, old_size, size - old_size},
+                                       request.get_thread_id(), send_status);
     } else {
       send_status();
     }
-  });
+  };
   const auto apply_change = [=](int /*error*/) {
     request.get_file_system().change_attributes(caller, inode_id, change, reply);
   };
@@ -120,7 +121,6 @@ void handle_write_back(const FuseRequest& request, const Extent& range, Bytes da
   for (PageSet* pages : {&inode.filled_pages, &inode.written_back_pages}) {
     pages->add_range(get_touched_pages(range.offset, range.length));
   }
-  data = mount.file_extender->remove_stale_bytes(inode_id, range.offset, data);
   if (mount.append_guard) {
     data = mount.append_guard->apply_append(inode_id, range.offset, data);
   }

@@ -6,10 +6,14 @@ import os
 import pytest
 
 from harness.files import punch_hole
+from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
+from harness.guest import scale_count
 from harness.known_issues import mark_known_issue
 from harness.mappings import kill_write, pause_direct_read
+from harness.system_calls import LIBC, close_on_exit
 
 READ_BYTES, FILE_BYTES = 9216, 10000
+IN_CLOSE_WRITE = 8
 
 
 @pytest.mark.parametrize("call_name, expected_tail", [
@@ -46,6 +50,7 @@ def test_direct_read_into_a_mapping_survives(cluster, writer, reader, call_name,
         assert (data.count(b"D"), data[READ_BYTES:]) == (READ_BYTES, expected_tail)
 
 
+@pytest.mark.skipif(os.uname().release.startswith("6.1."), reason="that kernel saves those stores")
 @pytest.mark.parametrize("size", [5, 100, FILE_BYTES])
 def test_extension_exposes_no_store_beyond_the_previous_end(writer, reader, size):
     with open(writer.path / "file", "w+b", buffering=0) as file:
@@ -58,3 +63,37 @@ def test_extension_exposes_no_store_beyond_the_previous_end(writer, reader, size
             mapping[4:5] = b"S"
     for mount in (writer, reader):
         assert (mount.path / "file").read_bytes() == b"SSSSS".ljust(size, b"\0")
+
+
+@pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
+def test_store_survives_the_extension_whose_size_it_has_seen(writer, reader):
+    def extend_file():
+        for end in ends:
+            file.truncate(end)
+            while progress[0] != end % 256:
+                os.sched_yield()
+
+    ends, progress = range(100, scale_count(30000) + 1, 100), mmap.mmap(-1, 1)
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.truncate(ends[-1])
+        with mmap.mmap(file.fileno(), 0) as mapping, repeat_in_processes(writer.path.stat, 3):
+            file.truncate(0)
+            pid = fork_call(extend_file)
+            for end in ends:
+                while not os.pread(file.fileno(), 1, end - 1):
+                    pass
+                mapping[end - 100:end] = b"x" * 100
+                progress[0] = end % 256
+            assert wait_for_exit_code(pid) == 0
+            mapping.flush()
+    assert (reader.path / "file").read_bytes().count(b"x") == ends[-1]
+
+
+def test_hole_reports_no_close_of_its_file(writer):
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.write(b"x" * FILE_BYTES)
+        with close_on_exit(LIBC.inotify_init1(os.O_NONBLOCK)) as events:
+            assert LIBC.inotify_add_watch(events, os.fsencode(file.name), IN_CLOSE_WRITE) > 0
+            assert punch_hole(file.fileno(), 50, offset=100) == 0
+            with pytest.raises(BlockingIOError):
+                os.read(events, 4096)

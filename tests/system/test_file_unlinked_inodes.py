@@ -64,6 +64,14 @@ def test_full_writer_keeps_a_file_that_only_o_path_holds(writer):
     assert os.statvfs(writer.path).f_bavail * 4096 >= MIB
 
 
+def test_probe_leaves_no_reference_to_an_unlinked_file(writer):
+    for _ in range(2):
+        with open(writer.path / "file", "w+b") as file:
+            os.posix_fallocate(file.fileno(), 0, VOLUME_BYTES * 5 // 8)
+            os.utime(file.fileno(), (5, 5))
+        os.unlink(file.name)
+
+
 @pytest.mark.parametrize("mount_options", [("--async",)])
 def test_space_is_free_once_the_last_reference_has_ended(writer):
     """The kernel lets later requests overtake FUSE_FORGET while its queue is not empty."""
