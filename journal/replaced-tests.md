@@ -56,3 +56,20 @@ Another reader, who wrote none of these changes, read them all.
 | `availability.cc` | Stricter, as described above |
 | `test_file_page_cache.py` | Changed and reverted, so identical |
 | The recorder, `conftest.py`, `system_call_counter_test.cc`, `salvage_test.cc`, `test_connector_errors.py` | No assertion changed |
+
+## After `10dc204`
+
+The same reader, for the changes of the other developers. The planted bugs were not read.
+
+| Test | Verdict |
+|---|---|
+| `test_refused_write_to_an_unreadable_file_fails_only_that_call` | **Weaker.** Its successor has more obstacles, but no write-only descriptor. The original is restored, and must pass |
+| `CorruptLeader.CommitsWithAFollowerThatNeedsACopy` | Expected to fail again, because its fix could lose a page and was undone. It is a known issue |
+| `test_planning_an_update_takes_linear_time` | Stricter for the planning: 1 s, not 2.5 s. The total is now bounded only by half of the system time, which allows more. The old measure was 1.1 to 1.2 s in four runs, so this hides no regression |
+| `test_earlier_mapping_of_a_reader_sees_every_acknowledged_write`, `--unordered-mappings` | The old case stays as an expected failure. Only the added case, which must pass, uses the weaker rule |
+| `test_sendfile_of_a_deleted_file_fails_no_other_file`, `test_descriptor_of_a_read_only_token_is_stale_once_its_space_is_reused` | Only the reader of a read-only token still loses a file, so they use one. The assertions are unchanged |
+| `test_bytes_before_the_new_end_survive_a_truncation` | It needs `--async` to truncate beside a paused reader. The order and assertions are unchanged |
+| `test_append_survives_a_write_back_before_the_mount_reads_it` | The store moved to the child, where it may block. The assertions are unchanged |
+| `InheritedRecords.KeepADeletionThatEveryNodeHasMissed` | The deletion now reports `unknown_outcome`, and must still take effect |
+| `test_changes_are_pushed_to_what_the_kernel_answers_alone` | Stricter: no lag is allowed |
+| `test_salvage.py`, `test_lossy_leader.py`, `test_file_killed_calls.py`, `test_file_unlinked_inodes.py`, `clock_step_test.cc`, `slow_majority_test.cc` | As strict or stricter: helpers, added cases, and expected failures that must now pass |

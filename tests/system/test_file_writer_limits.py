@@ -230,6 +230,24 @@ def test_futimens_breaks_no_write_lease(writer):
     assert wait_for_exit_code(fork_call(set_time_with_lease)) == 0
 
 
+UNREADABLE_FILE_SOURCE = """
+import contextlib, os, sys
+descriptor = os.open(sys.argv[1] + "/file", os.O_WRONLY | os.O_CREAT, 0o200)
+os.ftruncate(descriptor, 1 << 30)
+with contextlib.suppress(OSError):
+    for offset in range(0, 1 << 30, 4096):
+        os.pwrite(descriptor, b"data", offset)
+os.fsync(descriptor)
+"""
+
+
+@requires_root
+def test_refused_write_to_an_unreadable_file_fails_only_that_call(cluster):
+    cluster.create_volume("files", size=MIB)
+    with mount_privately(cluster, NOBODY) as mount:
+        run_python_as_owner(mount, UNREADABLE_FILE_SOURCE)
+
+
 REFUSED_WRITE_SOURCE = """
 import contextlib, fcntl, os, resource, sys, time
 descriptor = os.open(sys.argv[1] + "/file", os.O_RDWR | os.O_CREAT)
