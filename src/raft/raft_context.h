@@ -31,8 +31,8 @@ struct RaftContext {
   // Failure detection uses this time, which leaves out the daemon's own stalls.
   [[nodiscard]] Duration get_running_time() const { return running_clock.get_elapsed(); }
 
-  // Returns how long a leader waits for a quorum before it steps down. A deferred call times out 8 s
-  // after that, which must be within the failover bound.
+  // Returns how long a leader waits for a quorum before it steps down. A deferred call times out 8
+  // s after that, which must be within the failover bound.
   [[nodiscard]] Duration get_quorum_timeout() const {
     return flow.was_lossy() ? tuning.election_timeout * 3 / 2 : tuning.election_timeout;
   }
