@@ -8,6 +8,8 @@ its reply is the acknowledgement, and after a fault in the buffer no second part
 But before each write the kernel asks for the file's capabilities, with the inode's lock held. The mount now finds the call's offset in /proc, and withholds that reply while a probe reads the first
 page (`mount/first_page_loader.cc`). The kernel then sends one request. The original case went to 0 torn reads of 2,000, and 0 torn files of 10. The changelog has the cost.
 
+/proc shows a call only once its thread sleeps, so the mount repeats the query for a preempted caller. Without that, `test_unaligned_write_of_a_preempted_caller_is_whole` failed on Linux 6.1.
+
 ## Still open
 
 | Case | Reason |

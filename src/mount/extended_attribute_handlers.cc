@@ -91,8 +91,14 @@ void prepare_change(const FuseRequest& request, InodeId inode_id) {
     reply();
     return;
   }
-  const SystemCall call = read_system_call(thread_id).value_or(SystemCall());
-  if (inode.is_mapped() && (call.number == SYS_ftruncate || call.number == SYS_truncate)) {
+  bool is_running = false;
+  const SystemCall call = read_system_call(thread_id, &is_running).value_or(SystemCall());
+  if (is_running) {  // The empty task lets other requests come before the next attempt.
+    mount.file_probes->submit_task(
+        [](InodeProbe&) { return 0; },
+        [=](int error) { error == 0 ? prepare_change(request, inode_id) : reply(); },
+        FileProbes::Dependency::kNothing);
+  } else if (inode.is_mapped() && (call.number == SYS_ftruncate || call.number == SYS_truncate)) {
     mount.file_extender->check_tail(inode_id, thread_id, reply);
   } else {
     load_first_page(mount, inode_id, thread_id, call, reply);

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <sstream>
 #include <string>
 #include <thread>
@@ -21,7 +22,8 @@ constexpr int kMaxStateReadCount = kMaxYieldCount + 100;
 
 // Returns the text of /proc/TID/NAME once it contains `marker`, which it does not while the thread
 // is still running. Returns an empty string after a failure.
-std::string read_thread_file(pid_t thread_id, std::string_view name, std::string_view marker) {
+std::string read_thread_file(pid_t thread_id, std::string_view name, std::string_view marker,
+                             bool* is_running = nullptr) {
   static const bool is_usable = is_proc_of_own_namespace();
   if (!is_usable) {
     return {};
@@ -32,11 +34,11 @@ std::string read_thread_file(pid_t thread_id, std::string_view name, std::string
   std::array<char, 2048> buffer{};
   for (int count = 0; file && count < kMaxStateReadCount; ++count) {
     const long length = syscall(SYS_pread64, file->get(), buffer.data(), buffer.size(), 0);
-    if (length < 0) {
-      break;
+    const std::string_view text(buffer.data(), std::max(length, 0L));
+    if (is_running != nullptr) {
+      *is_running = text.starts_with("running");
     }
-    const std::string_view text(buffer.data(), length);
-    if (text.find(marker) != text.npos) {
+    if (length < 0 || text.find(marker) != text.npos) {
       return std::string(text);
     }
     if (count >= kYieldCountBeforeSleep && text.starts_with("running")) {
@@ -53,8 +55,8 @@ std::string read_thread_file(pid_t thread_id, std::string_view name, std::string
 
 }  // namespace
 
-std::optional<SystemCall> read_system_call(pid_t thread_id) {
-  std::istringstream text(read_thread_file(thread_id, "syscall", " 0x"));
+std::optional<SystemCall> read_system_call(pid_t thread_id, bool* is_running) {
+  std::istringstream text(read_thread_file(thread_id, "syscall", " 0x", is_running));
   SystemCall call;
   text >> call.number >> std::hex;
   for (std::uint64_t& argument : call.arguments) {

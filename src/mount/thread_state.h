@@ -18,8 +18,9 @@ struct SystemCall {
 
 // Returns nothing without the permission to trace the thread. The registers do not prove what the
 // thread waits for: a worker of io_uring has those of its creator, and io_uring also runs requests
-// while a thread returns from another call.
-std::optional<SystemCall> read_system_call(pid_t thread_id);
+// while a thread returns from another call. `is_running` is set if the thread got no CPU to begin
+// its wait.
+std::optional<SystemCall> read_system_call(pid_t thread_id, bool* is_running = nullptr);
 
 struct OpenFileState {
   std::uint64_t position = 0;

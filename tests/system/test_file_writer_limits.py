@@ -93,6 +93,28 @@ def test_reader_sees_only_whole_records(writer, reader, call_name):
     assert not any(size % len(record) for size in sizes)
 
 
+@pytest.mark.long_fault
+def test_unaligned_write_of_a_preempted_caller_is_whole(writer, reader):
+    """/proc shows a call only once its thread sleeps, which needs a CPU."""
+
+    def write_records():
+        os.sched_setaffinity(0, cpus)
+        os.sched_setaffinity(writer.process.pid, cpus)
+        os.nice(19)
+        while time.monotonic() < deadline and output.tell() < 32 * MIB:
+            output.write(record)
+
+    cpus, record = [max(os.sched_getaffinity(0))], b"x" * 4099
+    with open(writer.path / "file", "wb", 0) as output, open(reader.path / "file", "rb") as file:
+        with repeat_in_processes(lambda: os.sched_setaffinity(0, cpus), 2):
+            sizes, deadline = set(), time.monotonic() + 4
+            pid = fork_call(write_records)
+            while time.monotonic() < deadline:
+                sizes.add(os.fstat(file.fileno()).st_size)
+        assert wait_for_exit_code(pid) == 0
+    assert not any(size % len(record) for size in sizes)
+
+
 @mark_known_issue("a read on the writer can see a part of a concurrent write")
 @asynchronous
 def test_writer_sees_all_or_nothing_of_a_write(writer):
