@@ -6,6 +6,8 @@
 
 **Fix.** Differing pages are saved, not evicted, if they adjoin a page that was written back or saved, or continue in the next window.
 
+The storm tore one aligned write of 64 KiB, once, and its cause is not known. After the fix, storms that killed 6,168 such writers on three kernels tore none. No test forces the case of the window.
+
 ## Still open
 
 If the write extends the file or ends inside an uncached page, its length was only in the withdrawn request, so it cannot be completed. If it has also overwritten a dirty page, the stores beneath it no longer
