@@ -2,7 +2,6 @@
 #include "base/error.h"
 #include "base/feature_level.h"
 #include "control/limits.h"
-#include "control/reader_ttl.h"
 #include "controller/cache_publisher.h"
 #include "controller/clone_source.h"
 #include "controller/controller.h"
@@ -18,19 +17,6 @@ std::vector<VolumeId> list_version_ids(ClusterState& state, const std::string& k
   return record == nullptr ? std::vector<VolumeId>() : std::vector{VolumeId{record->volume_id()}};
 }
 
-// `volume update --size` of release 0.2.0 prints the ttl of its route. See control/reader_ttl.h.
-Result<void> check_printed_ttl(ClusterState& state, const control::Request& request) {
-  const Volume* volume = state.find_volume(VolumeId{request.update_volume().volume_id()});
-  if (request.takes_exact_ttl() || request.update_volume().has_ttl_ns() || volume == nullptr ||
-      add_reader_ttl(volume->parameters) == volume->parameters) {
-    return {};
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "volume={} has no ttl, but this `ramvol` would print one; add `--ttl 0s`, or "
-                    "use the `ramvol` of version={}",
-                    volume->get_name(), RAMVOL_VERSION);
-}
-
 }  // namespace
 
 void Controller::start_clone_request(const RequestOrigin& origin, const control::Request& request,
@@ -44,9 +30,6 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
     case control::Request::kCloneVolume:
       return clone_volume(origin, request.clone_volume(), timeout);
     case control::Request::kUpdateVolume:
-      if (const Result<void> check = check_printed_ttl(state_, request); !check) {
-        return context_.respond_done(origin, check);
-      }
       return update_volume(origin, request.update_volume(), timeout);
     case control::Request::kPublishCache:
       return publish_cache(origin, request.publish_cache(), timeout);

@@ -299,7 +299,6 @@ void RootClient::request_volume(const CreateVolumeOptions& options,
 void RootClient::update_volume(VolumeId volume_id, const VolumeUpdate& update,
                                Callback<void> callback) {
   control::Request request;
-  request.set_takes_exact_ttl(true);
   control::UpdateVolumeRequest& body = *request.mutable_update_volume();
   body.set_volume_id(get_value(volume_id));
   body.set_is_salvage(update.is_salvage);

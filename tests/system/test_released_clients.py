@@ -10,7 +10,7 @@ from harness.cluster import Cluster
 from harness.files import requires_root
 from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
-from harness.programs import RAMVOLD, assert_error
+from harness.programs import RAMVOLD
 from harness.releases import get_released_program, requires_releases
 from harness.waiting import wait_until
 from test_run_isolation import finish_job, run_job, start_job
@@ -84,14 +84,20 @@ def test_job_fails_after_a_released_job_inside_its_directory(cluster, released_c
     assert finish_job(job) == 1
 
 
-def test_released_update_reports_no_false_ttl(cluster):
+def resize_with_released_client(cluster):
     client = copy.copy(cluster)
     client.program = get_released_program("0.2.0", "ramvol")
-    update = ("volume", "update", cluster.create_volume("v", size="1MiB"), "--size", "2MiB")
+    volume = cluster.create_volume("v", size="1MiB")
+    return client.run_json("volume", "update", volume, "--size", "2MiB")
 
-    assert "--ttl 0s" in assert_error(client.run(*update, check=False), "invalid_argument")
 
-    assert cluster.get_volume_info("v")["size_bytes"] == 1 << 20
-    assert client.run_json(*update, "--ttl", "0s") == {
-        "name": "v", "size_bytes": 2 << 20, "ttl_seconds": None
-    }
+def test_released_update_resizes_and_sets_no_ttl(cluster):
+    assert resize_with_released_client(cluster)["size_bytes"] == 2 << 20
+
+    info = cluster.get_volume_info("v")
+    assert (info["size_bytes"], info["ttl_seconds"]) == (2 << 20, None)
+
+
+@mark_known_issue("`volume update --size` of 0.2.0 prints a ttl of 100 years")
+def test_released_update_reports_no_false_ttl(cluster):
+    assert resize_with_released_client(cluster)["ttl_seconds"] is None
