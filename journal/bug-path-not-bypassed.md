@@ -12,4 +12,7 @@ which refuse to forward. The links of copies knew no other node.
 An older daemon does not pad its answer. Every other round of probes prefers suggested proxies: the volume's members on a client,
 and for a copy the proxy of the link between its target and the leader.
 
-**Test.** `PartialFault.APath*` and `ProxySelection.*`.
+The simulator found an election when a link kept its proxy after a repair, and the path to that proxy broke. Such a link now probes
+the direct path after 0.5 s of silence.
+
+**Test.** `PartialFault.APath*`, `RepairedPath.*` and `ProxySelection.*`.

@@ -20,4 +20,6 @@ the writer report its retransmissions also caused elections where only the clien
 padded probes to its voters, and one that takes as long as a retransmission counts as a loss (`link/loss_prober.h`). Voters of older
 releases do not pad their answers. Writes of 1 MiB at 20 to 30% inbound loss then took at most 8.7 s in eight runs, against up to 23 s.
 
+Seed 16939 showed a needless handover: a client's report of a waiting write counted for 2 s after that write had been applied. An applied write now ends it.
+
 **Test.** `PartialFault.*Leader*`, and `test_lossy_leader.py`.

@@ -140,6 +140,8 @@ inline constexpr std::size_t kProbedProxyCount = 2;
 // broken path may still pass a short probe. A link that needs a proxy again this soon after it has
 // left one keeps that for this long.
 inline constexpr Duration kMinProxyDuration = 5s;
+// It leaves a silent proxy sooner, and before an election timeout.
+inline constexpr int kProxySuspectScans = 2;
 inline constexpr Duration kDirectProbeInterval = 400ms;
 inline constexpr Duration kRetransmissionTime = 190ms;  // TCP's shortest timeout is 200 ms.
 inline constexpr int kRoundTripsPerProbe = 4;           // With the handshakes of TCP and TLS.

@@ -21,7 +21,8 @@ constexpr std::uint64_t kMinPromptPongCount = 3;
 void StallDetector::record_waiting_write(Duration wait_time) {
   const Duration now = state_.context.get_running_time();
   if (wait_time >= kMinMeasuredWaitTime) {
-    client_wait_ = {now - std::min(wait_time, kMaxWaitTime), now};
+    client_wait_ = {now - std::min(wait_time, kMaxWaitTime), now,
+                    state_.store.get_volume_state().last_write_index};
   }
 }
 
@@ -33,7 +34,9 @@ Duration StallDetector::get_wait_time() const {
 
 bool StallDetector::check_stall() {
   const Duration now = state_.context.get_running_time();
-  if (client_wait_ && now - client_wait_->report_time > kClientWaitLifetime) {
+  if (client_wait_ &&
+      (now - client_wait_->report_time > kClientWaitLifetime ||
+       state_.store.get_volume_state().last_write_index != client_wait_->write_index)) {
     client_wait_.reset();
   }
   const Duration wait_time = get_wait_time();

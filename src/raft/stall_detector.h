@@ -30,6 +30,7 @@ class StallDetector {
   struct ClientWait {
     Duration start_time;
     Duration report_time;
+    LogIndex write_index;  // Of the last applied write. The next one ends the wait.
   };
   struct Measurement {
     Duration start_time;

@@ -46,11 +46,6 @@ def test_partial_logs_on_a_full_follower():
     run_disabled_test("sim_test", "PartialLogs.DISABLED_OnAFullFollowerDoNotStopItsGroups")
 
 
-@mark_known_issue("a broken path just after the repair of another can cause an election")
-def test_broken_path_just_after_a_repair():
-    run_disabled_test("sim_test", "RepairedPath.DISABLED_ThatFailedTwiceCausesNoElection*")
-
-
 @mark_known_issue("a copy waits for the repair of a page whose only intact replica is down")
 def test_copy_from_a_corrupt_leader():
     run_disabled_test("sim_test", "CorruptLeader.DISABLED_CommitsWithAFollowerThatNeedsACopy")

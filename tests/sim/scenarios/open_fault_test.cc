@@ -1,4 +1,4 @@
-// Combinations of faults that still stop a group or cause an election. These tests fail.
+// Combinations of faults that must neither stop a group nor cause an election.
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
@@ -55,10 +55,12 @@ TEST(PartialLogs, DISABLED_OnAFullFollowerDoNotStopItsGroups) {
   }
 }
 
+class RepairedPath : public testing::TestWithParam<std::uint64_t> {};
+
 // A link that needs a proxy twice within 5 s keeps it, and the next cut is on the path to it.
-TEST(RepairedPath, DISABLED_ThatFailedTwiceCausesNoElectionAtTheNextCut) {
-  GroupScenario scenario;
-  scenario.cluster.advance_time(1s);
+TEST_P(RepairedPath, ThatFailedTwiceCausesNoElectionAtTheNextCut) {
+  GroupScenario scenario({.seed = GetParam(), .node_count = 5});
+  scenario.cluster.advance_time(1s + (GetParam() - 1) * 25ms);
   for (int count = 0; count < 2; ++count) {
     scenario.network.partition_hosts(scenario.node_a, scenario.node_c);
     scenario.cluster.advance_time(2500ms);
@@ -72,6 +74,8 @@ TEST(RepairedPath, DISABLED_ThatFailedTwiceCausesNoElectionAtTheNextCut) {
 
   EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1});
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RepairedPath, testing::Range<std::uint64_t>(1, 11));
 
 }  // namespace
 }  // namespace ramvol::sim

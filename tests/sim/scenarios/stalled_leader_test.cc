@@ -82,6 +82,25 @@ TEST_F(PartialFault, ALeaderThatCommitsBetweenItsRestartsStays) {
   EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
 }
 
+TEST_F(PartialFault, ALeaderThatHasCommittedALateWriteAfterItsRestartsStays) {
+  for (int count = 0; count < 3; ++count) {
+    node_a.crash_daemon();
+    cluster.advance_time(100ms);
+  }
+  filter_frames(FrameAction::kHold, [](const Host&, const Host&, const Frame& frame) {
+    return parse_client_request(frame).value_or(ClientRequest{}).type == RequestType::kWrite;
+  });
+  const auto write = writer.start_write(0, "late");
+  cluster.advance_time(1200ms);
+  clear_frame_filter();
+  network.release_held_frames();
+  ASSERT_OK(write.wait_for_result());
+
+  cluster.advance_time(5s);
+
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+}
+
 TEST_F(PartialFault, TwoFollowersThatKeepRestartingElectALeader) {
   node_a.pause_host();
   restart_repeatedly(node_b, 400ms);
