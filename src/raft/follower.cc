@@ -52,6 +52,7 @@ void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes pa
     return;
   }
   matched_index_ = std::max(matched_index_, append.previous_index);
+  leader_commit_index_ = append.commit_index;
   const bool has_stored_all = !message.has_flag(RaftMessage::kHasEntry) ||
                               store_entries(append.previous_index, trailer, payload);
   commit_matched_entries(append.commit_index);
@@ -125,12 +126,27 @@ bool Follower::store_entry(LogIndex index, const EntryHeader& header, Bytes body
     mark_rare_branch("raft.truncate_conflict");
     state_.truncate_after(index - 1);
   }
-  if (!state_.store.log.has_space(batch.get_piece_count())) {
+  if (!state_.store.log.has_space(batch.get_piece_count()) ||
+      !acquire_backlog_turn(index, header.term, batch.get_piece_count())) {
     mark_rare_branch("raft.follower_full");
     return false;
   }
   state_.append_entry(header, body, payload, local_time);
   return true;
+}
+
+bool Follower::acquire_backlog_turn(LogIndex index, RaftTerm term, std::size_t piece_count) const {
+  RaftContext& context = state_.context;
+  const ReplicaStore& store = state_.store;
+  if (term == state_.get_term() || index <= leader_commit_index_) {
+    context.backlog_gate.release_turn(store.identity->volume_id);
+    return true;
+  }
+  const Tuning& tuning = context.tuning;
+  return store.pages.get_available_count() > 2 * tuning.max_uncommitted_pages ||
+         store.log.count_pages(state_.get_commit_index(), index - 1) + piece_count <=
+             tuning.min_retained_pages ||
+         context.backlog_gate.acquire_turn(store.identity->volume_id, context.get_running_time());
 }
 
 // The copy floor was applied by a source, so it is committed even if the leader does not know yet.

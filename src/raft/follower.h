@@ -45,6 +45,9 @@ class Follower {
   bool store_entries(LogIndex previous_index, Bytes trailer, Bytes payload);
   bool store_entry(LogIndex index, const EntryHeader& header, Bytes body, Bytes payload,
                    Time local_time);
+  // See BacklogGate.
+  [[nodiscard]] bool acquire_backlog_turn(LogIndex index, RaftTerm term,
+                                          std::size_t piece_count) const;
   void commit_matched_entries(LogIndex leader_commit_index);
   [[nodiscard]] ConnectionId find_relay_connection(const Member& target) const;
   [[nodiscard]] bool relay_entries(const RelayTarget& target, LogIndex last_index) const;
@@ -56,6 +59,7 @@ class Follower {
   Member leader_;
   std::optional<Member> copy_source_;
   std::optional<Address> proxy_address_;
+  LogIndex leader_commit_index_ = 0;
   LogIndex matched_index_ = 0;  // The log equals this leader's up to here.
   std::uint64_t leader_round_ = 0;
   int leader_restart_count_ = 0;    // Each soon after the previous one.

@@ -8,6 +8,7 @@
 #include "base/runtime.h"
 #include "base/tuning.h"
 #include "link/link_table.h"
+#include "raft/backlog_gate.h"
 #include "raft/hedge_delay.h"
 
 namespace ramvol {
@@ -26,6 +27,7 @@ struct RaftContext {
   // The lowest node whose periodic heartbeat has arrived since the last poll.
   std::optional<Member> heartbeat_sender;
   absl::flat_hash_map<Incarnation, std::shared_ptr<std::uint64_t>> link_lag_pages;  // See LinkLag.
+  BacklogGate backlog_gate;
   std::vector<Bytes> payload_parts;  // Scratch space for one send.
 
   // Failure detection uses this time, which leaves out the daemon's own stalls.
