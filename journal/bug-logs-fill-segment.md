@@ -12,4 +12,7 @@ healthy ones and the root group.
 the memory that logs may still take, so nearly full small nodes have fewer writes in flight. Not fixed: many separate losses of
 majorities can still use up that memory, until the volumes are deleted.
 
-**Test.** `LogSpace.*`.
+The simulator showed that a returning follower can also fill with a part of each of several uncommitted logs. Each commits only with the no-op
+at its end, so all those groups stopped. Below 32 MiB of free pages, a node now stores such logs one after the other (`raft/backlog_gate.h`).
+
+**Test.** `LogSpace.*` and `PartialLogs.*`.

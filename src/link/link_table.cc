@@ -371,12 +371,14 @@ void LinkTable::probe_paths(Link& link) {
   const Time deadline = now + link_tuning::kMaxSilentScans * link_tuning::kScanInterval;
   link.outage_scan_count += link.is_awaiting_frame && !runtime_.is_local_address(address) ? 1 : 0;
   const int phase = link.outage_scan_count % link_tuning::kMaxSilentScans;
-  // On a full link, padding or more probes would add to the load that has caused the silence.
+  // On a full link, padding would add to the load that has caused the silence.
   const bool is_padded = !flow_.is_saturated() && !flow_.is_peer_saturated(link.connection_id);
+  // There, a return to the direct path would also cost a slow reconnection, and the queued frames.
+  const bool may_leave_proxy =
+      link.path.proxy_address && is_padded &&
+      (now >= link.direct_probe_time || phase == link_tuning::kProxySuspectScans);
   // An attempt to connect is itself a probe of its path.
-  if ((phase == link_tuning::kSuspectScans && link.is_open) ||
-      (link.path.proxy_address && (now >= link.direct_probe_time ||
-                                   (is_padded && phase == link_tuning::kProxySuspectScans)))) {
+  if ((phase == link_tuning::kSuspectScans && link.is_open) || may_leave_proxy) {
     link.direct_probe_time = now + link_tuning::kDirectProbeInterval;
     prober_.start_probe(link.node, {address}, deadline, is_padded);
   }

@@ -41,11 +41,6 @@ def test_rebuild_into_the_last_replica_slots():
     run_disabled_test("sim_test", "Fleet.DISABLED_RebuildsARackIntoTheLastReplicaSlots")
 
 
-@mark_known_issue("a full follower that holds partial logs of several groups stops them")
-def test_partial_logs_on_a_full_follower():
-    run_disabled_test("sim_test", "PartialLogs.DISABLED_OnAFullFollowerDoNotStopItsGroups")
-
-
 @mark_known_issue("a copy waits for the repair of a page whose only intact replica is down")
 def test_copy_from_a_corrupt_leader():
     run_disabled_test("sim_test", "CorruptLeader.DISABLED_CommitsWithAFollowerThatNeedsACopy")

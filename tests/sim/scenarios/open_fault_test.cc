@@ -5,7 +5,7 @@ namespace ramvol::sim {
 namespace {
 
 // Each group has its leader on an empty node, and shares both followers with the other groups.
-TEST(PartialLogs, DISABLED_OnAFullFollowerDoNotStopItsGroups) {
+TEST(PartialLogs, OnAFullFollowerDoNotStopItsGroups) {
   constexpr std::size_t kGroupCount = 12;
   SimulatedCluster cluster(
       {.node_count = kGroupCount + 3, .segment_bytes = 128 * kMiB, .checks_every_step = false});
