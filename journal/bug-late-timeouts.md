@@ -21,8 +21,8 @@ saturation of its link. A higher threshold cannot separate them: such calls reac
 
 A log of every call that was open after 9.5 s showed the difference. All 1,120 on capped links had waited over 3 s in a queue on their
 last two connections, and only 10 of 95 in random runs had. That condition still made calls time out just after the cap of a client's link, in
-4 of 60 further runs. So a call now needs 2 s, of which the previous connection counts half, in a queue that has moved in the last 3 s. This is checked
-once, at 9.5 s. In 420 variations of the late seeds, calls that were open after 9.6 s fell from 102 to 28. On capped clients, 1 of 60 runs has a timeout, as before.
+4 of 60 further runs. So a call now needs 1.5 s, of which the previous connection counts half, in a queue that has moved in the last 3 s. This is checked
+once, at 9.5 s. In 420 variations of the late seeds, calls that were open after 9.6 s fell from 102 to 35. With 2 s they fell to 22, but `CappedLink` case 2 had timeouts.
 
 Not fixed: the rest wait in a real queue after their faults, because jitter of over 25 ms and a partition have shrunk the budgets.
 

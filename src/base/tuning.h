@@ -171,7 +171,7 @@ inline constexpr Duration kLookupInterval = 500ms;
 // With the operation timeout of 8 s, it stays within the failover bound.
 inline constexpr Duration kMaxTimeoutGrace = 1500ms;
 // Only a call that has waited for longer in a queue may exceed that bound.
-inline constexpr Duration kMinQueueTime = 2s;
+inline constexpr Duration kMinQueueTime = 1500ms;
 // An error blames the group for a longer stall, as one election takes.
 inline constexpr Duration kMinOutageTime = 1s;
 // Between attempts to attach a busy volume. Each costs a log entry, and delays a takeover.
