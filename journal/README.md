@@ -165,6 +165,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A layer above a lost layer was never rebuilt](bug-layer-above-lost-layer-not-rebuilt.md)
 - [The library crashed at exit and after `fork`](bug-library-at-exit.md)
 - [`link` of an existing file failed with `ENOENT` beside `stat`](bug-link-failed-beside-stat.md)
+- [A reader's listing returned a name that the next writer had added](bug-listing-returned-added-name.md)
 - [A killed process released a lock before its write was repaired](bug-lock-released-before-repair.md)
 - [Logs took the pages that writes need](bug-logs-fill-segment.md)
 - [A clone with a lost layer was deleted by its old ttl](bug-lost-layer-ends-ttl.md)

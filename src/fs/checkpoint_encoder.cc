@@ -24,7 +24,9 @@ bool CheckpointEncoder::encode_slice(std::uint64_t byte_count) {
   if (!scan_inodes() || !scan_entries()) {
     return false;
   }
-  add_scanned_record(RecordType::kNextInodeId, tree_.get_next_inode_id());
+  const std::uint64_t next_cookie = tree_.get_next_cookie();
+  add_scanned_record(RecordType::kNextInodeId, tree_.get_next_inode_id(),
+                     to_string_view(get_record_bytes(next_cookie)));
   return true;
 }
 

@@ -83,7 +83,8 @@ std::uint64_t Inode::clamp_length(std::uint64_t offset, std::uint64_t length) co
   return offset < attributes.size ? std::min(length, attributes.size - offset) : 0;
 }
 
-FileTree::FileTree() : named_size_{.metadata_bytes = get_record_size<InodeId>()} {
+FileTree::FileTree()
+    : named_size_{.metadata_bytes = get_record_size<InodeId>(sizeof(next_cookie_))} {
   Inode& root = *(inodes_[kRootInodeId] = std::make_unique<Inode>());
   root.attributes = {.inode_id = kRootInodeId, .mode = S_IFDIR | 0755};
   root.directory = std::make_unique<Directory>();
@@ -191,9 +192,13 @@ bool FileTree::apply_record(RecordType type, Bytes body, RecordOrigin origin) {
                             {version, origin.depth + static_cast<LayerDepth>(record.depth)});
       });
     case RecordType::kNextInodeId:
-      return decode_and_apply<InodeId>(body, [&](InodeId inode_id, auto) {
+      return decode_and_apply<InodeId>(body, [&](InodeId inode_id, auto text) {
+        Bytes remainder = to_bytes(text);
+        min_new_cookie_ =
+            std::max(min_new_cookie_, consume_record<std::uint64_t>(remainder).value_or(0));
+        next_cookie_ = std::max(next_cookie_, min_new_cookie_);
         next_inode_id_ = std::max(next_inode_id_, inode_id);
-        return inode_id <= kMaxCounterValue;
+        return inode_id <= kMaxCounterValue && min_new_cookie_ <= kMaxCounterValue;
       });
     case RecordType::kUnlinkTime:
       return decode_and_apply<UnlinkTimeRecord>(
@@ -281,6 +286,7 @@ bool FileTree::add_entry(const EntryRecord& record, std::string_view name, std::
     return false;
   }
   directory.next_cookie = std::max(directory.next_cookie, record.cookie + 1);
+  next_cookie_ = std::max(next_cookie_, directory.next_cookie);
   if (inode->directory) {
     ++directory.subdirectory_count;
     directory.subdirectory_version = subdirectory_version_ = version;

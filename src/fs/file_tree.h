@@ -126,6 +126,11 @@ class FileTree {
   // Returns the size of the tree without its orphans.
   [[nodiscard]] const TreeSize& get_named_size() const { return named_size_; }
   [[nodiscard]] const absl::btree_set<InodeId>& get_orphan_ids() const { return orphan_ids_; }
+  // Return a cookie above all that any directory, or `directory`, has ever had.
+  [[nodiscard]] std::uint64_t get_next_cookie() const { return next_cookie_; }
+  [[nodiscard]] std::uint64_t get_next_cookie(const Directory& directory) const {
+    return std::max(directory.next_cookie, min_new_cookie_);
+  }
 
  private:
   bool apply_compressed_records(Bytes body, RecordOrigin origin);
@@ -147,6 +152,8 @@ class FileTree {
   Inodes inodes_;
   absl::btree_set<InodeId> orphan_ids_;
   InodeId next_inode_id_ = kFirstInodeId;
+  std::uint64_t next_cookie_ = kFirstEntryCookie;
+  std::uint64_t min_new_cookie_ = 0;  // A checkpoint omits the next_cookie of each directory.
   std::uint64_t subdirectory_version_ = 0;
   TreeSize named_size_;
   TreeSize orphan_size_;

@@ -71,7 +71,7 @@ enum class RecordType : std::uint16_t {
   kRemoveEntry = 5,  // The InodeId of the directory, followed by the name.
   kAddPages = 6,     // PageRecord. Pages that the file has already stay where they are.
   kRemovePages = 7,  // PageRecord.
-  kNextInodeId = 8,  // InodeId.
+  kNextInodeId = 8,  // InodeId, and since release 0.3.0 the next cookie, which others ignore.
   kUnlinkTime = 9,   // UnlinkTimeRecord.
   // Since version 2.
   kSetExtendedAttribute = 10,     // An InodeId, followed by the name, a zero byte and the value.

@@ -33,7 +33,7 @@ FileResult<ResolvedEntry> resolve_entry(const FileTree& tree, const EntryName& e
   if (const Directory::Entry* found = directory->find_entry(entry.name)) {
     return ResolvedEntry{*parent, &tree.get_inode(found->inode_id), found->cookie};
   }
-  return ResolvedEntry{*parent, nullptr, directory->next_cookie};
+  return ResolvedEntry{*parent, nullptr, tree.get_next_cookie(*directory)};
 }
 
 FileResult<const Inode*> look_up_inode(const FileTree& tree, const EntryName& entry) {

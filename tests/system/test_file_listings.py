@@ -8,7 +8,8 @@ import struct
 import pytest
 
 from harness.files import WRITER_MODES
-from harness.system_calls import check_result
+from harness.front_ends import mount_volume
+from harness.system_calls import check_result, close_on_exit
 
 NAME_OFFSET = 19  # In struct linux_dirent64.
 
@@ -68,3 +69,21 @@ def test_listing_of_a_moved_directory_has_its_new_parent(writer):
     os.listdir(writer.path / "old/child")
     child = (writer.path / "old/child").rename(writer.path / "new/child")
     assert list_inode_numbers(child)[b".."] == child.parent.stat().st_ino
+
+
+def test_listing_omits_a_name_that_a_successor_adds(cluster, writer, reader):
+    names = [f"{index:0200}" for index in range(1000)]
+    with close_on_exit(os.open(writer.path, os.O_RDONLY)) as root:
+        for name in names:
+            os.mknod(name, dir_fd=root)
+        os.fsync(root)
+        listing = os.scandir(reader.path)
+        next(listing)
+        for name in names[1:]:
+            os.unlink(name, dir_fd=root)
+        for _ in range(2500):  # Causes a checkpoint.
+            os.setxattr(root, "user.filler", bytes(1024))
+    assert writer.stop() == 0
+    with listing, mount_volume(cluster, "files") as successor:
+        (successor.path / "added").touch()
+        assert "added" not in [entry.name for entry in listing]

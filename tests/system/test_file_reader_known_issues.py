@@ -8,7 +8,6 @@ import time
 import pytest
 
 from harness.files import read_mapping
-from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes
 from harness.system_calls import close_on_exit
@@ -50,23 +49,3 @@ def test_removed_directory_has_a_status(writer, reader):
         (writer.path / "parent/child").rmdir()
         (writer.path / "parent").rmdir()
         assert os.fstat(directory).st_nlink == 0
-
-
-@pytest.mark.parametrize("mount_options", [("--async",)])
-@mark_known_issue("a reader's listing can return a name that the next writer has added")
-def test_listing_omits_a_name_that_a_successor_adds(cluster, writer, reader):
-    names = [f"{index:0200}" for index in range(1000)]
-    with close_on_exit(os.open(writer.path, os.O_RDONLY)) as root:
-        for name in names:
-            os.mknod(name, dir_fd=root)
-        os.fsync(root)
-        listing = os.scandir(reader.path)
-        next(listing)
-        for name in names[1:]:
-            os.unlink(name, dir_fd=root)
-        for _ in range(2500):  # Causes a checkpoint, which omits the directory's next cookie.
-            os.setxattr(root, "user.filler", bytes(1024))
-    assert writer.stop() == 0
-    with listing, mount_volume(cluster, "files") as successor:
-        (successor.path / "added").touch()
-        assert "added" not in [entry.name for entry in listing]
