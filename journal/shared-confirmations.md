@@ -1,5 +1,7 @@
 # One confirmation for each system call
 
+The counting of system calls was [removed](bug-confirmation-reused-under-bpf-filter.md) later.
+
 ## Problem
 
 `find` and `cksum` of 1,000 files on a reader that is not sealed took 9,929 serial round trips: 7,620 `GETATTR`, 2,078 `READ` and 204

@@ -43,8 +43,7 @@ void reply_text(FuseRequest request, std::string_view text, std::size_t capacity
 void reply_attribute(const FuseRequest& request, InodeId inode_id, const std::string& name,
                      std::size_t capacity) {
   // For a user attribute the kernel has just checked the read permission, which confirms.
-  const bool has_confirmed =
-      name.starts_with(kUserPrefix) || request.track_confirmation(nullptr).has_confirmed;
+  const bool has_confirmed = name.starts_with(kUserPrefix);
   request.get_file_system().get_extended_attributes(
       {.has_confirmed = has_confirmed}, inode_id, name,
       request.make_callback([capacity](FuseRequest request, const auto& values) {
@@ -122,7 +121,7 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
 void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, std::size_t capacity) {
   const FuseRequest request(handle);
   request.get_file_system().get_extended_attributes(
-      {.has_confirmed = request.track_confirmation(nullptr).has_confirmed}, inode_id, std::nullopt,
+      Caller(), inode_id, std::nullopt,
       request.make_callback([capacity](FuseRequest request, const auto& values) {
         std::string names;
         for (const auto& [name, value] : values) {

@@ -33,25 +33,22 @@ void handle_init(void* user_data, fuse_conn_info* connection) {
 // The file exists by then, so that check must not fail the call.
 void complete_creation(const FuseRequest& request, InodeId inode_id) {
   MountState& mount = request.get_mount();
-  const ConfirmationTracker::Request tracked = request.track_confirmation(nullptr);
   mount.file_system->get_status(
       {.has_confirmed = true}, inode_id, [=, &mount](const FileResult<FileStatus>& status) {
         mount.kernel_inodes.get_inode(inode_id).creating_thread_id = 0;
         if (!status) {
           mount.session->invalidate_attributes(inode_id);  // The kernel then discards the reply.
         }
-        request.make_status_callback(status ? tracked : ConfirmationTracker::Request())(
+        request.make_callback (&FuseRequest::reply_status)(
             status ? status : mount.file_system->get_known_status(inode_id));
       });
 }
 
 // Only a request without `file_info` can be that of stat().
-void reply_with_status(const FuseRequest& request, InodeId inode_id, bool has_file_info,
-                       const ConfirmationTracker::Request& tracked) {
+void reply_with_status(const FuseRequest& request, InodeId inode_id, bool has_file_info) {
   MountState& mount = request.get_mount();
-  Caller caller = request.get_caller();
-  caller.has_confirmed = tracked.has_confirmed;
-  const FileCallback<FileStatus> reply = request.make_status_callback(tracked);
+  const Caller caller = request.get_caller();
+  const FileCallback<FileStatus> reply = request.make_callback(&FuseRequest::reply_status);
   mount.file_system->get_status(caller, inode_id, [=, &mount](const auto& status) {
     status&& mount.size_limiter && !has_file_info ? mount.size_limiter->limit_size(*status, reply)
                                                   : reply(status);
@@ -67,9 +64,8 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
     return;
   }
   inode.end_extension(request.get_thread_id());
-  const auto reply = [=, has_file_info = file_info != nullptr,
-                      tracked = request.track_confirmation(file_info)] {
-    reply_with_status(request, inode_id, has_file_info, tracked);
+  const auto reply = [=, has_file_info = file_info != nullptr] {
+    reply_with_status(request, inode_id, has_file_info);
   };
   if (!mount.file_probes || !mount.file_system->check_failure()) {
     reply();

@@ -58,23 +58,6 @@ double FuseRequest::get_attribute_timeout() const {
 }
 
 // A read or a write names its open file.
-ConfirmationTracker::Request FuseRequest::track_confirmation(
-    const fuse_file_info* file_info) const {
-  std::optional<ConfirmationTracker>& tracker = get_mount().confirmations;
-  return tracker && file_info == nullptr ? tracker->begin_request(get_thread_id())
-                                         : ConfirmationTracker::Request();
-}
-
-FileCallback<FileStatus> FuseRequest::make_status_callback(
-    const ConfirmationTracker::Request& tracked) const {
-  return make_callback([tracked](FuseRequest request, const FileStatus& status) {
-    if (tracked.thread_id != 0) {
-      request.get_mount().confirmations->record_success(tracked);
-    }
-    request.reply_status(status);
-  });
-}
-
 void FuseRequest::reply_error(int error) const {
   get_file_system().record_failed_call(error);
   fuse_reply_err(request_, error);

@@ -12,7 +12,6 @@
 #include "fs/prefetcher.h"
 #include "mount/active_reads.h"
 #include "mount/append_guard.h"
-#include "mount/confirmation_tracker.h"
 #include "mount/dirty_page_guard.h"
 #include "mount/file_clock.h"
 #include "mount/file_extender.h"
@@ -65,7 +64,6 @@ struct MountState {
   absl::flat_hash_set<pid_t> capability_query_thread_ids;
   std::optional<MemoryReserve> memory_reserve;
   std::unique_ptr<Prefetcher> prefetcher;
-  std::optional<ConfirmationTracker> confirmations;  // If the queries of the mount need any.
   std::unique_ptr<FuseSession> session;
   std::unique_ptr<ProbePool> probes;            // Null on a sealed volume.
   fuse_lowlevel_ops caller_operations{};        // For the requests of all other threads.
@@ -118,13 +116,6 @@ class FuseRequest {
       }
     };
   }
-
-  // For FUSE_GETATTR. The callback replies, and records the confirmation for the rest of the
-  // call.
-  [[nodiscard]] ConfirmationTracker::Request track_confirmation(
-      const fuse_file_info* file_info) const;
-  [[nodiscard]] FileCallback<FileStatus> make_status_callback(
-      const ConfirmationTracker::Request& tracked) const;
 
   void reply_error(int error) const;
   void reply_success(const FileStatus& /*status*/) const { reply_error(0); }

@@ -103,10 +103,6 @@ Result<void> Mount::start() {
   } else {
     watchdog_.reset();
   }
-  if (needs_updater ||
-      (state_.file_system->is_writer() && state_.options.mode == WriterMode::kStrict)) {
-    state_.confirmations.emplace(loop_);
-  }
   const bool needs_probes = state_.cache != KernelCache::kAllForever;
   if (needs_probes) {
     add_probe_handlers(operations, state_);
@@ -219,16 +215,16 @@ Time Mount::poll() {
                                           !state_.refuses_reads);
   }
   // The probes' completions and the handlers that they release start changes, so they come first.
-  return std::min(
-      {state_.probes ? state_.probes->poll() : kNever,
-       state_.killed_writes ? state_.killed_writes->poll() : kNever,
-       state_.dirty_page_guard ? state_.dirty_page_guard->poll() : kNever,
-       state_.file_extender ? state_.file_extender->poll() : kNever,
-       state_.file_probes ? state_.file_probes->poll() : kNever,
-       state_.inode_lock_barrier ? state_.inode_lock_barrier->poll() : kNever,
-       state_.write_back_barrier ? state_.write_back_barrier->poll() : kNever,
-       state_.file_system->poll(), state_.inode_updater ? state_.inode_updater->poll() : kNever,
-       state_.confirmations ? state_.confirmations->poll() : kNever, state_.session->poll()});
+  return std::min({state_.probes ? state_.probes->poll() : kNever,
+                   state_.killed_writes ? state_.killed_writes->poll() : kNever,
+                   state_.dirty_page_guard ? state_.dirty_page_guard->poll() : kNever,
+                   state_.file_extender ? state_.file_extender->poll() : kNever,
+                   state_.file_probes ? state_.file_probes->poll() : kNever,
+                   state_.inode_lock_barrier ? state_.inode_lock_barrier->poll() : kNever,
+                   state_.write_back_barrier ? state_.write_back_barrier->poll() : kNever,
+                   state_.file_system->poll(),
+                   state_.inode_updater ? state_.inode_updater->poll() : kNever,
+                   state_.session->poll()});
 }
 
 void Mount::report_errors() {

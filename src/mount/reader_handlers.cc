@@ -2,7 +2,7 @@
 //
 // The kernel checks permissions itself, with attributes that it never caches. So it sends
 // FUSE_GETATTR for a directory before it follows any name in it, ".." included, and for an inode
-// before it opens it. That request confirms the tree, for the rest of the same system call too, and
+// before it opens it. That request confirms the tree, and
 // is answered only once the subdirectories that the kernel knows are current. So it may keep those.
 #include <fcntl.h>
 #include <poll.h>
@@ -55,14 +55,11 @@ void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) 
   fuse_reply_none(handle);
 }
 
-void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
+void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
   // Setting the interceptor's mark must not fail because the volume is unavailable at that moment.
-  const ConfirmationTracker::Request tracked =
-      is_from_interceptor(request) ? ConfirmationTracker::Request{.has_confirmed = true}
-                                   : request.track_confirmation(file_info);
-  get_updater(request).synchronize_inode(inode_id, tracked.has_confirmed,
-                                         request.make_status_callback(tracked));
+  get_updater(request).synchronize_inode(inode_id, /*has_confirmed=*/is_from_interceptor(request),
+                                         request.make_callback(&FuseRequest::reply_status));
 }
 
 // io_uring polls a file before it compares the offset of a read with the size.
