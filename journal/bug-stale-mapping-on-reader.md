@@ -47,5 +47,8 @@ The fanotify interceptor stays: it also joins the parts of a split `readv` or as
 
 Until a write is acknowledged, a `read` can return it while a mapping still has the previous version. Preventing that needs the pages dropped before the write is stored.
 
+A drop takes time in proportion to the mapped pages of all processes, and the writer waits only for the lease (`test_many_mappings_see_an_acknowledged_write`, expected to fail).
+The journal does not name the overwritten range, so the whole file is dropped. No fix was tried.
+
 The watchdog cannot raise a size, or pass a page on which a fault waits for a paused mount. Nothing runs if it is killed or paused with the mount
 (`test_mapping_of_a_killed_reader_has_no_old_data`, expected to fail).

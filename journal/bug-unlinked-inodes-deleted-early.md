@@ -11,7 +11,7 @@
 
 A file that a *reader* had open was deleted once its space was reused, because the writer did not know of it. It now asks the leader for the
 [registered files](bug-stale-mapping-on-reader.md) after the unlink is stored (`fs/orphan_readers.h`). A change that needs the space waits in the `ChangeQueue`. It gets `ENOSPC` only once every
-running reader has reported after the call began, so neither a dead reader nor a file that was just closed causes one. Nor does a read-only token: its files go last instead.
+running reader has reported after the call began, so neither a dead reader nor a file that was just closed causes one. Nor does a read-only token: its files go last instead, also after those that a reader which is unknown to a new leader may have open.
 
 **Open.** A reader registers a file at `OPEN`, and the kernel sends that after the lookup. If the file is replaced in between, and its space is needed, the reader has 50 ms.
 Registering at each lookup would double the round trips of `stat`.

@@ -108,12 +108,14 @@ std::optional<InodeId> OrphanQueue::take_revocable_orphan(InodeId excluded_id) {
     recent_orphans_.insert(key);
   }
   old_orphans_by_size_.clear();
-  for (const AgeKey& key : recent_orphans_ | std::views::reverse) {
-    if (const InodeId inode_id = key.second; inode_id != excluded_id && !is_in_use(inode_id) &&
-                                             readers_.get_use(inode_id) == ReaderUse::kRevocable) {
-      recent_orphans_.erase(AgeKey(key));
-      used_ids_.erase(inode_id);
-      return inode_id;
+  for (const ReaderUse use : {ReaderUse::kUnknown, ReaderUse::kRevocable}) {
+    for (const AgeKey& key : recent_orphans_ | std::views::reverse) {
+      if (const InodeId inode_id = key.second;
+          inode_id != excluded_id && !is_in_use(inode_id) && readers_.get_use(inode_id) == use) {
+        recent_orphans_.erase(AgeKey(key));
+        used_ids_.erase(inode_id);
+        return inode_id;
+      }
     }
   }
   return std::nullopt;

@@ -103,6 +103,11 @@ void OrphanReaders::handle_list(const Result<RegisteredStreams>& streams) {
   confirmation_time_ = last_request_time_ - streams->max_report_age - kReportDelay;
   uses_.clear();
   const absl::btree_set<InodeId>& orphan_ids = tree_.get_orphan_ids();
+  if (streams->is_incomplete) {
+    for (const InodeId inode_id : orphan_ids) {
+      uses_[inode_id] = ReaderUse::kUnknown;
+    }
+  }
   for (const StreamRange& range : streams->all_ranges) {
     for (auto id = orphan_ids.lower_bound(range.first_id);
          id != orphan_ids.end() && *id <= range.last_id; ++id) {

@@ -17,6 +17,7 @@ namespace ramvol {
 
 enum class ReaderUse : std::uint8_t {
   kUnused,
+  kUnknown,    // The list was incomplete.
   kRevocable,  // Open only on readers that must not cause ENOSPC. See RegisteredStreams.
   kOpen,
   kUnchecked,
@@ -32,7 +33,7 @@ class OrphanReaders {
   void add_orphan(InodeId inode_id);
   [[nodiscard]] ReaderUse get_use(InodeId inode_id) const;
   [[nodiscard]] bool has_unchecked_orphans() const { return !unchecked_orphans_.empty(); }
-  // Returns the orphans that were kRevocable or kOpen in the last list.
+  // Returns the orphans that were not kUnused in the last list.
   [[nodiscard]] const absl::btree_map<InodeId, ReaderUse>& get_uses() const { return uses_; }
   // Returns a time at which each orphan with kOpen was still open on a running reader.
   [[nodiscard]] Time get_confirmation_time() const { return confirmation_time_; }

@@ -126,7 +126,7 @@ bool ReaderTable::are_readers_current(const ReaderQuery& query) const {
 }
 
 RegisteredStreams ReaderTable::list_streams(Duration now) const {
-  RegisteredStreams streams;
+  RegisteredStreams streams{.is_incomplete = now < unknown_ranges_expiry_time_};
   const auto add_reader = [&](const StreamRanges& ranges, bool is_pinning, Duration report_age) {
     std::ranges::copy(ranges, std::back_inserter(streams.all_ranges));
     if (is_pinning && !ranges.empty()) {
@@ -134,8 +134,8 @@ RegisteredStreams ReaderTable::list_streams(Duration now) const {
       streams.max_report_age = std::max(streams.max_report_age, report_age);
     }
   };
-  if (has_missing_readers() || now < unknown_ranges_expiry_time_) {
-    add_reader({{0, UINT64_MAX}}, has_missing_readers(), kRegistrationDuration);
+  if (has_missing_readers()) {
+    add_reader({{0, UINT64_MAX}}, /*is_pinning=*/true, kRegistrationDuration);
   }
   for (const auto& [reader_id, reader] : readers_) {
     const Duration age = now - (reader.expiry_time - kRegistrationDuration);

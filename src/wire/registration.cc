@@ -62,7 +62,8 @@ std::optional<StreamRanges> decode_ranges(Bytes bytes, std::size_t max_count) {
 
 std::vector<std::byte> encode_stream_list(const RegisteredStreams& streams) {
   std::vector<std::byte> bytes;
-  const StreamListHeader header{streams.max_report_age, streams.pinned_ranges.size()};
+  const StreamListHeader header{streams.max_report_age, streams.pinned_ranges.size(),
+                                streams.is_incomplete ? 1U : 0U};
   for (const Bytes part :
        {get_record_bytes(header), std::as_bytes(std::span(streams.pinned_ranges)),
         std::as_bytes(std::span(streams.all_ranges))}) {
@@ -83,7 +84,7 @@ std::optional<RegisteredStreams> decode_stream_list(Bytes bytes) {
     return std::nullopt;
   }
   return RegisteredStreams{std::move(*all_ranges), std::move(*pinned_ranges),
-                           header->max_report_age};
+                           header->max_report_age, header->is_incomplete != 0};
 }
 
 }  // namespace ramvol

@@ -67,6 +67,7 @@ struct ReaderQuery {
 struct StreamListHeader {
   Duration max_report_age{};
   std::uint64_t pinned_range_count = 0;
+  std::uint64_t is_incomplete = 0;
 };
 
 struct RegisteredStreams {
@@ -75,7 +76,8 @@ struct RegisteredStreams {
   // those that have been silent for kReaderLeaseDuration. It has no range that was widened to bound
   // their number.
   StreamRanges pinned_ranges;
-  Duration max_report_age{};  // Of the other readers.
+  Duration max_report_age{};   // Of the other readers.
+  bool is_incomplete = false;  // A silent reader has registered only with an earlier leader.
 };
 
 std::vector<std::byte> encode_stream_list(const RegisteredStreams& streams);

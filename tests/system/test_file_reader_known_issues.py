@@ -7,11 +7,14 @@ import time
 
 import pytest
 
-from harness.files import read_mapping
+from harness.files import MIB, read_mapping
+from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes
 from harness.system_calls import close_on_exit
 from harness.waiting import FAILOVER_SECONDS
+
+MADV_POPULATE_READ = 22
 
 
 @pytest.mark.long_fault
@@ -49,3 +52,23 @@ def test_removed_directory_has_a_status(writer, reader):
         (writer.path / "parent/child").rmdir()
         (writer.path / "parent").rmdir()
         assert os.fstat(directory).st_nlink == 0
+
+
+@pytest.mark.long_fault
+@mark_known_issue("a reader needs longer than its lease to drop about 100 GB of mappings")
+def test_many_mappings_see_an_acknowledged_write(cluster):
+    cluster.create_volume("files", size="300MiB")
+    with (
+        mount_volume(cluster, "files") as writer,
+        mount_volume(cluster, "files", "--read-only") as reader,
+        open(writer.path / "file", "wb", buffering=0) as output,
+        open(reader.path / "file", "rb") as file,
+        contextlib.ExitStack() as exit_stack,
+    ):
+        output.truncate(256 * MIB)
+        mappings = [mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+                    for _ in range(900)]
+        for mapping in mappings:  # Only now, because each mmap drops the pages.
+            exit_stack.enter_context(mapping).madvise(MADV_POPULATE_READ)
+        os.pwrite(output.fileno(), b"x", 256 * MIB - 1)
+        assert mapping[-1:] == b"x"

@@ -12,6 +12,7 @@ from harness.files import MIB, WRITER_MODES, assert_errno
 from harness.forked_calls import repeat_in_processes
 from harness.front_ends import mount_volume
 from harness.guest import scale_count
+from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes
 from harness.system_calls import close_on_exit
 from harness.waiting import repeat_in_background
@@ -189,3 +190,32 @@ def test_file_of_a_read_only_token_is_deleted_only_to_avoid_enospc(cluster, writ
         reuse_space(writer.path)
         assert file.read(4) == b"data"
         allocate_file(writer.path / "file")
+
+
+def test_missing_reader_does_not_expose_the_file_of_a_token(cluster, writer, reader):
+    """A new leader does not know the files of the dead reader, so no orphan is surely closed."""
+    allocate_file(writer.path / "closed")
+    (writer.path / "closed").unlink()
+    (writer.path / "file").write_bytes(b"data")
+    with (
+        mount_volume(cluster.use_token("files", "--read-only"), "files", "--read-only") as survivor,
+        open(survivor.path / "file", "rb") as file,
+        open(reader.path / "file", "rb"),
+    ):
+        leader = cluster.get_leader("files")
+        kill_processes(reader.get_processes())
+        cluster.kill_daemons(leader)
+        (writer.path / "file").unlink()
+        time.sleep(1)  # The writer lists the registered files every 0.5 s.
+        allocate_file(writer.path / "new")
+        assert file.read() == b"data"
+
+
+@mark_known_issue("a reader's O_PATH descriptor does not keep an unlinked file")
+def test_o_path_on_a_reader_keeps_an_unlinked_file(writer, reader):
+    (writer.path / "file").write_bytes(b"data")
+    with close_on_exit(os.open(reader.path / "file", os.O_PATH)) as file:
+        (writer.path / "file").unlink()
+        reuse_space(writer.path)
+        with open(f"/proc/self/fd/{file}", "rb") as reopened:
+            assert reopened.read() == b"data"
