@@ -18,5 +18,7 @@ is still fatal.
 
 **Test.** `tests/system/test_guest_mount_growth.py`, in a guest. With a read-only `/sys` and cgroup v1 it failed in 2 of 2 runs without the refill, and passed in 5 of 5 with it. Its case `read-only-sysfs-burst` is expected to fail: in one run each, it failed with v2 and passed with v1.
 
-On Linux 6.1, where the `root` cases have no `max_bytes` to lower, the other three cases passed 5 of 9 runs on a host with a load of 100 to 250 on 32 CPUs. In the four failures the attachment lapsed or a write timed out,
-and nothing was killed. A sampled run had at most 5 MiB of dirty pages, so this is not the fault above. Whether the overloaded host explains it is open.
+On Linux 6.1 the other three cases passed 10 of 19 runs, on a host with a load of 60 to 250 on 32 CPUs.
+
+- Eight failures were lapses or timeouts. In the two that were sampled, the cgroup was not seen full, and in one of them the daemons outside it had stalled too. None occurred in the six runs with a raised priority of QEMU.
+- One run of `root-burst` was OOM-killed with no dirty page: 77 MiB of heap, 9 MiB of rings and 10 MiB of kernel memory filled the limit. The refill's check omits kernel memory, which may be the cause. That is open.
