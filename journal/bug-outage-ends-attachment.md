@@ -6,7 +6,7 @@
 
 **Cause.** An attachment lasts 9.5 s from its last renewal, which could be 2.5 s old when the outage started.
 
-**Fix.** A writer renews every 1.25 s, which doubles its renewal entries. An attachment thus survives 8.25 s, and one bound of 8 s
+**Fix.** A writer renews every 1.25 s, which doubles its renewal entries. Their CPU time was not measured again. An attachment thus survives 8.25 s, and one bound of 8 s
 holds for it and for calls. A longer outage still ends it, as P4 allows: the term cannot grow, because a successor must attach within 10 s.
 While a mount's main thread is blocked, its second thread renews only every 3 s.
 

@@ -18,7 +18,7 @@ does better, and a trickle still defers a write's timeout.
 An independent, model-run test of that fix found that a leader which loses its input never retransmits, so it stayed. Letting
 the writer report its retransmissions also caused elections where only the client's path was broken. Instead, such a leader now sends
 padded probes to its voters, and one that takes as long as a retransmission counts as a loss (`link/loss_prober.h`). Voters of older
-releases do not pad their answers. Writes of 1 MiB at 20 to 30% inbound loss then took at most 8.7 s in eight runs, against up to 23 s.
+releases do not pad their answers. Writes of 1 MiB at 20 to 30% inbound loss then took over 10 s in one of 16 runs (12.3 s), against 7 of 12 before.
 
 Seed 16939 showed a needless handover: a client's report of a waiting write counted for 2 s after that write had been applied. An applied write now ends it.
 

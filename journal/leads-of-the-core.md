@@ -5,7 +5,7 @@ loss or a wrong answer.
 
 | Lead | Result |
 |---|---|
-| After a resize, a retried write that has committed gets `invalid_argument` | Fixed: a replica that knows a smaller size asks for a retry (`Replica::check_extent`) |
+| After a resize, a retried write that has committed gets `invalid_argument` | Fixed: a replica that knows a smaller size asks for a retry (`ParameterUpdate.AWriteWaitsForALeaderWithTheOldSize`) |
 | A resent grant holds a volume with no client | [At most 9.5 s](bug-delayed-seal-and-grant.md). It starts a new term, so it admits no old write |
 | The leader's loss while a follower copies | [Open](bug-failover-waits-for-copy.md). Calls fail with an explicit error |
 | A large discard or `verify` stalls the event loop | `verify` takes 512 pages in a step. A discard is applied in one poll, whose duration was not measured |
