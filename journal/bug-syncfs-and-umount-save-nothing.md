@@ -7,6 +7,7 @@
 **Cause.** The kernel sends `FUSE_SYNCFS` and `FUSE_DESTROY` only for virtiofs and `fuseblk`, and Linux 6.1 and 6.12 send the former only for virtiofs.
 
 **Partial fix.** `umount` of util-linux 2.38 first calls `statfs` on the root directory, and that request now waits for all changes. `umount(2)` and `fusermount3 -u` send none.
+An independent, model-run test found that the command does not wait either with a relative path, the name of the volume, `-l` or `-c`.
 
 ## Attempts
 
@@ -20,4 +21,4 @@ A prototype server withheld its replies, and was then killed. The first two rows
 
 `umount` can never report a failed save: `fuse_conn_destroy` returns nothing. It could only be refused with `EBUSY` while changes are deferred, which would fail an ordinary `cp && umount`; that was not built.
 
-**Test.** `test_call_waits_for_deferred_changes`. Its cases `syncfs` and `umount` are expected to fail.
+**Test.** `test_call_waits_for_deferred_changes`. All its cases but `umount_command` are expected to fail.

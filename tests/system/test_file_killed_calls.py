@@ -213,3 +213,14 @@ def test_close_of_a_lock_file_follows_the_repair_of_other_files(cluster, writer)
             with kill_write(cluster, writer, file, b"K" * SIZE, 0):
                 (writer.path / "lock").write_bytes(b"")
                 assert b"K" not in mapping[:]
+
+
+@mark_known_issue("a killed write from mapped pages into an uncached one can be saved in part")
+def test_killed_write_that_ends_in_an_uncached_page_is_not_torn(cluster, writer, reader):
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.write(b"A" * (SIZE + 200))
+        with mmap.mmap(file.fileno(), SIZE) as mapping:
+            assert b"K" not in mapping[:]
+            with kill_write(cluster, writer, file, b"K" * (SIZE + 100), 0):
+                os.fsync(file.fileno())
+    assert (reader.path / "file").read_bytes().count(b"K") in (0, SIZE + 100)

@@ -1,5 +1,6 @@
 """A direct read goes on to fill the pages that it has pinned, so no other call may drop them."""
 
+import fcntl
 import mmap
 import os
 
@@ -21,6 +22,9 @@ IN_CLOSE_WRITE = 8
     ("extend", b"x" * 784 + bytes(FILE_BYTES)),
     ("punch", b"x" * 684 + bytes(50) + b"x" * 50),
     ("kill_append", b"x" * 784 + bytes(FILE_BYTES)),
+    pytest.param("extend_with_lease", b"x" * 784 + bytes(FILE_BYTES), marks=mark_known_issue(
+        "an extension loses a concurrent direct read if no probe can map the file"
+    )),
     pytest.param("shrink", b"x" * 783, marks=mark_known_issue(
         "a truncation that shrinks a file loses a concurrent direct read into its mapping"
     )),
@@ -31,7 +35,12 @@ def test_direct_read_into_a_mapping_survives(cluster, writer, reader, call_name,
             pass
         os.posix_fallocate(file.fileno(), 0, 2 * FILE_BYTES)
 
+    def extend_with_lease():
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        file.truncate(2 * FILE_BYTES)
+
     calls = {
+        "extend_with_lease": extend_with_lease,
         "link": lambda: os.link(file.name, writer.path / "link"),
         "extend": lambda: file.truncate(2 * FILE_BYTES),
         "punch": lambda: punch_hole(file.fileno(), 50, offset=FILE_BYTES - 100),

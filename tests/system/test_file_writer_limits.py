@@ -33,13 +33,15 @@ asynchronous = pytest.mark.parametrize("mount_options", [("--async",)], ids="".j
 @requires_root
 @asynchronous
 @pytest.mark.parametrize("call_name", ["umount_command", *(
-    pytest.param(name, marks=mark_known_issue(f"{name}(2) succeeds without saving the changes"))
-    for name in ("syncfs", "umount")
+    pytest.param(name, marks=mark_known_issue(f"{name} succeeds without saving the changes"))
+    for name in ("syncfs", "umount", "relative_umount_command")
 )])
 def test_call_waits_for_deferred_changes(cluster, writer, call_name):
     def save_changes():
         if call_name == "umount_command":
             run_command("umount", writer.path)
+        elif call_name == "relative_umount_command":
+            run_command("umount", writer.path.name, cwd=writer.path.parent)
         elif call_name == "umount":
             check_result(LIBC.umount(bytes(writer.path)))
         else:
