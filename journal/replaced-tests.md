@@ -73,3 +73,6 @@ The same reader, for the changes of the other developers. The planted bugs were 
 | `InheritedRecords.KeepADeletionThatEveryNodeHasMissed` | The deletion now reports `unknown_outcome`, and must still take effect |
 | `test_changes_are_pushed_to_what_the_kernel_answers_alone` | Stricter: no lag is allowed |
 | `test_salvage.py`, `test_lossy_leader.py`, `test_file_killed_calls.py`, `test_file_unlinked_inodes.py`, `clock_step_test.cc`, `slow_majority_test.cc` | As strict or stricter: helpers, added cases, and expected failures that must now pass |
+| `test_path_takes_one_confirmation`, `system_call_counter_test.cc`, deleted | Their optimization is gone. Both tests of correctness in that file keep their assertions, and must pass |
+| `test_released_update_reports_no_false_ttl` | Expected to fail again, because its fix refused working commands and was undone |
+| `open_fault_test.cc` | Stricter: both tests are enabled. `RepairedPath` has the same cluster, and ten seeds |
