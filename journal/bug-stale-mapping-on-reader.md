@@ -34,7 +34,8 @@ and expires by the group's clock. An independent, model-run test of that version
 | A short outage ended a program whose file had been deleted | The expiry dropped pages that cannot be read again |
 | `ENOSPC` beside a reader with 1,000 open files | Widened ranges kept files that nobody had open |
 
-It also found that at 4 Mbit/s each lease expired behind a large read. Reports now take the bypass connection too.
+It also found that at 4 Mbit/s each lease expired behind a large read. Reports now take the bypass connection too. A later such test found that a leader which had been paused
+granted leases beyond its digest's expiry, because it timed the digests in running time. It now uses the group's clock.
 
 A mount that is killed or paused drops nothing, so a child process does (`mount/page_watchdog.h`). It holds each file that has pages, and calls `mmap` on it, for which `fuse_file_mmap`
 drops the pages without a request. Notifications were not used: a process that waits for a page while it holds `/dev/fuse` survives SIGKILL, and keeps the mount hanging.

@@ -168,7 +168,7 @@ void ReaderRegistry::add_digest(EntryHeader& header) {
       std::array{digest.missing_id_sum, std::bit_cast<std::uint64_t>(digest.missing_expiry_time)});
   leadership_->appended_id_sum = digest.id_sum;
   leadership_->digest_index = raft_.get_state().store.log.get_last_index() + 1;
-  leadership_->digest_expiry_time = context_.raft.get_running_time() + kRenewalInterval;
+  leadership_->digest_expiry_time = raft_.get_state().get_group_time() + kRenewalInterval;
 }
 
 // create_unknown_digest() relies on an entry within kRenewalInterval before each answered report.
@@ -178,7 +178,7 @@ bool ReaderRegistry::append_digest() {
   }
   if (leadership_->table.get_digest().id_sum != leadership_->appended_id_sum ||
       (!leadership_->reports.empty() &&
-       context_.raft.get_running_time() >= leadership_->digest_expiry_time)) {
+       raft_.get_state().get_group_time() >= leadership_->digest_expiry_time)) {
     if (!raft_.get_leader()->can_append(0)) {
       return true;
     }

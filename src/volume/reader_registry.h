@@ -54,9 +54,9 @@ class ReaderRegistry {
     std::uint64_t leadership_id = 0;
     ReaderTable table;
     std::uint64_t appended_id_sum = 0;
-    std::uint64_t table_id = 0;  // Is chosen at the first report.
-    LogIndex digest_index = 0;   // Of the last entry with a digest.
-    Duration digest_expiry_time{};
+    std::uint64_t table_id = 0;      // Is chosen at the first report.
+    LogIndex digest_index = 0;       // Of the last entry with a digest.
+    GroupTime digest_expiry_time{};  // Unlike running time, this counts a pause of the daemon.
     std::vector<PendingReport> reports;
     std::vector<PendingQuery> queries;
     bool has_table_changed = false;  // Since the queries were evaluated.

@@ -15,7 +15,7 @@ from harness.files import MIB, WRITER_MODES, assert_errno, read_mapping
 from harness.front_ends import mount_volume
 from harness.guest import EMULATION_FACTOR
 from harness.processes import kill_processes, pause_processes, wait_for_exit
-from harness.waiting import assert_duration_below
+from harness.waiting import assert_duration_below, sleep_until
 from test_file_page_cache import cache_file, copy_range, map_file, send_file
 from test_file_reader_privileges import refuse_fanotify_groups
 from test_file_unlinked_inodes import fill_volume
@@ -201,3 +201,25 @@ def test_expiry_keeps_the_pages_of_a_deleted_file(cluster, writer):
         with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
             time.sleep(LEASE_SECONDS)
         assert read_mapping(mapping) == b"x" * MIB
+
+
+def test_new_leader_waits_for_a_lease_from_a_leader_that_was_paused(cluster, writer):
+    """The pauses delay the leader's running time, but not the clock by which a digest expires."""
+    for name in ("file", "other"):
+        (writer.path / name).write_bytes(b"old")
+    daemon = cluster.get_daemon(cluster.get_leader("files"))
+    with mount_volume(cluster, "files", "--read-only") as reader:
+        mount_time = time.monotonic()
+        sleep_until(mount_time + 1.35)  # The leader then skips the attachment's next renewal.
+        with open(reader.path / "file", "rb"):
+            for start_seconds in (1.6, 2.7):
+                sleep_until(mount_time + start_seconds)
+                with pause_processes([daemon]):
+                    time.sleep(0.7)
+            sleep_until(mount_time + 4.8)
+            processes, renewal_time = reader.get_processes(), time.monotonic()
+            (reader.path / "other").read_bytes()
+            with pause_processes(processes):
+                daemon.kill()
+                overwrite_file(writer.path / "file", b"new")
+                assert time.monotonic() - renewal_time > LEASE_SECONDS - 0.05
