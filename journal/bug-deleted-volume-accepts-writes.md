@@ -7,6 +7,8 @@
 **Cause.** The root answered at its own commit.
 
 **Fix.** It answers once at most one voter lacks the deletion (`controller/replicated_answers.cc`). If two are silent, the answer is `unknown_outcome`, and the deletion takes effect at their return.
-A node that refuses connections has no anchor, and does not count.
+
+**A test of this fix** found two more. A node that refused connections did not count, although a firewall can cause that. And `volume delete A B` stopped at A's `unknown_outcome`.
+Both are fixed (`test_deletions_that_two_refusing_nodes_have_missed_are_all_stored`).
 
 **Test.** `Deletion.DoesNotSucceedWhileAMajorityAcknowledgesWrites`.

@@ -15,6 +15,10 @@ uses no proxy unless the leader's machine does not accept it, and extends its ca
 failed in three runs, and the slowest took 31 s. Two further runs, while other tests used those CPUs, and one with 40 such processes, did not end within
 120 s. It was not repeated on 100 machines.
 
-**What remains.** The leader admits no more jobs per second than before. A job that waits for 60 s still fails, and so does one of release 0.2.0 or earlier.
+**A second attempt.** The remaining failures are mostly attaches, probably to volumes that the same node leads. It now hands those over after 1 s of backlog, and new volumes avoid it. On four CPUs of an idle
+machine, in alternating runs, 164, 0 and 285 jobs failed before, and 274, 17 and 58 after: **no clear gain**. The runs took 65 to 82 s before, and 59 to 63 s after. All four CPUs were busy.
+Each waiting job also connected to three more nodes per second. It now stops that while it hears of the overload; the effect was not measured.
 
-**Tests.** `RootBacklog.*`.
+**What remains.** The bug is open. The leader admits no more jobs per second than before. A job that waits for 60 s still fails, and so does one of release 0.2.0 or earlier.
+
+**Tests.** `RootBacklog.*`. `test_root_overload.py` with `--full-size` is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** Both are `lost` once the missing replicas cannot be on unreported nodes.
 
-**Test.** `LossOfAllVoters.ReportsACloneAsLostWithItsLayer`.
+A test of this fix found that a salvage of the clone then gave `invalid_argument`. It gives `lost`.
+
+**Tests.** `LossOfAllVoters.ReportsACloneAsLostWithItsLayer`, `test_salvage_reports_a_layer_that_was_lost_with_the_root`.

@@ -12,4 +12,6 @@ From independent, model-run tests of 0.2.0.
 | A timeout of `--finalize` says that nothing changed | By reading: it gives `unknown_outcome` once a node may be marked |
 | `node remove` accepts a reconnecting node | By reading: it refuses until the node is `suspect` |
 | `volume list` takes 10 to 17 s under root faults | Not run. Each page of 200 volumes has its own timeout of 8.5 s |
-| A second upgrade within 10 s of finalizing; exit code 0 without a publication | Not run |
+| A sealed volume grows after a root failover | [Fixed](bug-ttl-update-confirmed-too-early.md) |
+| Exit code 0 without a publication | By reading: as [documented](../docs/caches.md), with a warning |
+| A second upgrade within 10 s of finalizing | Not run |

@@ -76,3 +76,13 @@ The same reader, for the changes of the other developers. The planted bugs were 
 | `test_path_takes_one_confirmation`, `system_call_counter_test.cc`, deleted | Their optimization is gone. Both tests of correctness in that file keep their assertions, and must pass |
 | `test_released_update_reports_no_false_ttl` | Expected to fail again, because its fix refused working commands and was undone |
 | `open_fault_test.cc` | Stricter: both tests are enabled. `RepairedPath` has the same cluster, and ten seeds |
+
+## Restored since
+
+| Test | Result |
+|---|---|
+| `RootCappedLink` with filled volumes | Passes for 16 of 16 seeds, and is enabled. The size of 300 nodes did not end within 15 minutes on a busy machine |
+| The rack test with 400 volumes | Enabled. Of 120 seeds, 112 rebuild the rack. The other 8 never get there: the last slots below 90% are in two failure domains, so a creation gets a correct `no_space` |
+| The cache history | CI runs 10 s with lost layers. In 90 s each with those and with node faults, no volume or reservation leaked. The long history was not repeated with segments of 1 GiB |
+
+A run without faults reported one `FileExistsError`, in a job whose mount was killed 25 ms after the command's start. `os.makedirs` raises that if its `stat` fails, so the job now uses `mkdir`.

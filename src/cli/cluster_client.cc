@@ -66,7 +66,11 @@ Result<void> delete_each(CommandContext& context, const std::vector<std::string>
       print_result(context, {{target.json_field, name}, {"deleted", true}},
                    fmt::format("Deleted {} {}", target.noun, name));
     } else if (result.error().code == ErrorCode::kNotFound) {
-      context.exit_code = report_error(result.error());
+      context.exit_code = std::max(context.exit_code, report_error(result.error()));
+    } else if (result.error().code == ErrorCode::kUnknownOutcome) {
+      context.exit_code = report_error(
+          {ErrorCode::kUnknownOutcome,
+           fmt::format("deletion of {} {}: {}", target.noun, name, result.error().message)});
     } else {
       return result;
     }

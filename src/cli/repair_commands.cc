@@ -11,6 +11,7 @@
 #include "cli/output.h"
 #include "control/limits.h"
 #include "fs/format.h"
+#include "fs/inherited_tree_loader.h"
 #include "wire/clocked_volume_io.h"
 #include "wire/salvage_marker.h"
 
@@ -120,30 +121,56 @@ void report_corrupt_pages(const VolumeRoute& source, const std::vector<PageKey>&
   }
 }
 
+tl::unexpected<Error> make_metadata_error(const VolumeRoute& source) {
+  return make_error(ErrorCode::kLost,
+                    "volume={} has a corrupt page in its metadata, which no replica can repair, so "
+                    "its files cannot be salvaged",
+                    source.name);
+}
+
 // A mount would take zeros in the superblock or its journal for an empty or earlier tree. The
-// superblock has a checksum of its own, and the rest of its page is only displayed.
-Result<void> salvage_metadata(ClusterClient& client, const VolumeRoute& source, VolumeIo& target,
-                              SalvageResult& result) {
+// superblock has a checksum of its own, and the rest of its page is only displayed. A clone may
+// need only the data of a layer, so that copy gets an invalid superblock instead of an error.
+Result<void> salvage_metadata(ClusterClient& client, const VolumeRoute& source, bool is_layer,
+                              VolumeIo& target, SalvageResult& result) {
   if (source.parameters.kind != VolumeKind::kFiles || result.corrupt_keys.empty()) {
     return {};
   }
-  const bool lacks_superblock = std::erase(result.corrupt_keys, kFirstPageKey) != 0;
-  const Bytes superblock_bytes = to_bytes(result.first_page).first(sizeof(Superblock));
-  const Result<Superblock> superblock = decode_superblock(superblock_bytes);
-  if (!superblock || (lacks_superblock && superblock->version == 0) ||
+  std::string superblock_bytes = result.first_page.substr(0, sizeof(Superblock));
+  const Result<Superblock> superblock = decode_superblock(to_bytes(superblock_bytes));
+  if (superblock && superblock->version != 0 &&
       std::ranges::count(result.corrupt_keys, get_journal_stream_id(superblock->epoch),
-                         &PageKey::stream_id) != 0) {
-    return make_error(ErrorCode::kLost,
-                      "volume={} has a corrupt page in its metadata, which no replica can repair, "
-                      "so its files cannot be salvaged",
-                      source.name);
+                         &PageKey::stream_id) == 0) {
+    std::erase(result.corrupt_keys, kFirstPageKey);
+  } else if (is_layer) {
+    std::ranges::fill(superblock_bytes, '?');
+  } else {
+    return make_metadata_error(source);
   }
-  if (lacks_superblock) {
-    WriteBatch batch;
-    batch.add_write(kSuperblockStreamId, 0, superblock_bytes);
-    RAMVOL_RETURN_IF_ERROR(client.get_stack().wait_for_result<WriteResult>(
-        [&](auto callback) { target.write_async(std::move(batch), std::move(callback)); }));
+  WriteBatch batch;
+  batch.add_write(kSuperblockStreamId, 0, to_bytes(superblock_bytes));
+  RAMVOL_RETURN_IF_ERROR(client.get_stack().wait_for_result<WriteResult>(
+      [&](auto callback) { target.write_async(std::move(batch), std::move(callback)); }));
+  return {};
+}
+
+// Fails if the copy of a clone needs a layer whose superblock salvage_metadata() has made invalid.
+Result<void> check_inherited_metadata(ClusterClient& client, const VolumeRoute& source,
+                                      const std::shared_ptr<VolumeIo>& target,
+                                      const SalvageResult& result) {
+  if (source.layers.empty() ||
+      !decode_superblock(to_bytes(result.first_page).first(sizeof(Superblock)))
+           .value_or(Superblock{})
+           .inherits_checkpoint()) {
+    return {};
   }
+  VolumeChannel channel(target, [&] { return client.get_stack().get_loop().get_time(); });
+  const auto tree = client.get_stack().wait_for_result<InheritedTree>(
+      [&](auto callback) { load_inherited_tree(channel, result.log_index, std::move(callback)); });
+  if (!tree && tree.error().code == ErrorCode::kInvalidArgument) {
+    return make_metadata_error(source);
+  }
+  RAMVOL_RETURN_IF_ERROR(tree);
   return {};
 }
 
@@ -160,7 +187,10 @@ Result<LogIndex> copy_replica(ClusterClient& client, InterruptibleWait& wait,
         std::move(callback));
   });
   auto log_index = salvage.and_then([&](SalvageResult& result) -> Result<LogIndex> {
-    RAMVOL_RETURN_IF_ERROR(salvage_metadata(client, source, **attachment, result));
+    RAMVOL_RETURN_IF_ERROR(salvage_metadata(client, source, is_layer, **attachment, result));
+    if (!is_layer && !zeroed_pages.empty()) {
+      RAMVOL_RETURN_IF_ERROR(check_inherited_metadata(client, source, *attachment, result));
+    }
     report_corrupt_pages(source, result.corrupt_keys, zeroed_pages);
     return result.log_index;
   });
@@ -184,6 +214,10 @@ Result<std::vector<VolumeId>> salvage_layers(ClusterClient& client, Interruptibl
     if (!layer.is_lost) {
       layer_ids.push_back(layer.volume_id);
       continue;
+    }
+    if (layer.parameters.size_bytes == 0) {
+      return make_error(ErrorCode::kLost,
+                        "no replica of layer {} is known, so nothing can be salvaged", layer.name);
     }
     const CreateVolumeOptions request{
         .name = fmt::format("salvage.{:016x}", client.get_stack().get_loop().generate_random()),

@@ -168,6 +168,7 @@ void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& 
     const Path leader_path{decode_record<Address>(view_.leader_address())};
     if (probe.is_leader_overloaded()) {
       overload_time_ = runtime_.get_time();
+      other_node_time_ = overload_time_ + ControlTuning::kOtherNodeInterval;
       channel_.extend_timeouts(leader_path);
     }
     if (!probe.is_leader_overloaded() || channel_.is_connecting(leader_path)) {

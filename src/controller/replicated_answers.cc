@@ -43,8 +43,7 @@ std::vector<const Node*> list_outdated_nodes(ClusterState& state, VolumeId volum
 // bring it back after a recovery. A replaced version has a successor that knows of the change.
 std::optional<Result<void>> check_replicas(ClusterState& state, VolumeId volume_id,
                                            bool is_deletion, bool is_overdue) {
-  std::vector<const Node*> nodes = list_outdated_nodes(state, volume_id);
-  std::erase_if(nodes, [](const Node* node) { return node->is_refusing; });
+  const std::vector<const Node*> nodes = list_outdated_nodes(state, volume_id);
   const bool expects_report = std::ranges::any_of(
       nodes, [](const Node* node) { return node->liveness <= Liveness::kReconnecting; });
   if (nodes.size() <= kReplicaCount / 2 || (!expects_report && !is_deletion)) {

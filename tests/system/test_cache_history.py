@@ -49,20 +49,22 @@ def lose_volumes(cluster, history, seconds):
         history.add_event("loss", start_time, read_clock())
 
 
+@pytest.mark.long_fault
 @pytest.mark.parametrize("max_file_size", [64 << 10, 8 << 20], ids=["small", "large"])
 @pytest.mark.parametrize("inject_faults", [inject_no_fault, inject_node_faults, lose_volumes])
 def test_cache_history_violates_no_promise(
     start_cluster, is_full_size, request, inject_faults, max_file_size
 ):
-    if not is_full_size:
+    if not is_full_size and (inject_faults, max_file_size) != (lose_volumes, 64 << 10):
         pytest.skip("needs --full-size; test_history.py has a short variant")
     cluster = start_cluster(9 if inject_faults is lose_volumes else 5, "4GiB", uses_namespaces=True)
     history = History(cluster.make_path("history"))
     load = CacheLoad(runner_count=8, mean_gap_seconds=0.05, max_file_size=max_file_size)
     caches = CacheWorkload(cluster.hosts, history, load)
+    seconds = request.config.getoption("--history-seconds") if is_full_size else 10
 
     with caches.run_jobs():
-        inject_faults(cluster, history, request.config.getoption("--history-seconds"))
+        inject_faults(cluster, history, seconds)
     caches.read_every_key()
 
     counts = history.check_caches()

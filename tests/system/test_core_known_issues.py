@@ -19,12 +19,6 @@ def test_failover_while_a_follower_copies():
 
 
 @pytest.mark.long_fault
-@mark_known_issue("a call to a root leader on a saturated link can time out")
-def test_burst_of_jobs_on_a_capped_root_leader():
-    run_disabled_test("sim_test", "DISABLED_Filled/RootCappedLink.*")
-
-
-@pytest.mark.long_fault
 @mark_known_issue("a sudden cap of a link can cause an election")
 def test_sudden_cap_on_further_seeds():
     for seed in range(1, 9):
@@ -33,12 +27,6 @@ def test_sudden_cap_on_further_seeds():
             "--gtest_filter=Roles/CappedLink.*/5",
             f"--gtest_random_seed={seed}",
         )
-
-
-@pytest.mark.long_fault
-@mark_known_issue("a rebuild that needs every free replica slot can stay blocked")
-def test_rebuild_into_the_last_replica_slots():
-    run_disabled_test("sim_test", "Fleet.DISABLED_RebuildsARackIntoTheLastReplicaSlots")
 
 
 @mark_known_issue("a copy waits for the repair of a page whose only intact replica is down")

@@ -7,7 +7,7 @@ import pytest
 from harness.known_issues import mark_known_issue, run_disabled_test
 from harness.monitor import Monitor
 from harness.processes import pause_processes
-from harness.programs import assert_error
+from harness.programs import EXIT_CODES, assert_error
 from harness.waiting import wait_until
 
 
@@ -87,3 +87,34 @@ def test_recovery_without_voters_keeps_the_names_of_silent_nodes(start_cluster):
 
     wait_until(lambda: cluster.run_json("status")["unreported_node_count"] == 0, "all reported")
     assert cluster.read_volume(name, 4) == b"data"
+
+
+@pytest.mark.long_fault
+def test_salvage_reports_a_layer_that_was_lost_with_the_root(start_cluster):
+    cluster = start_cluster(12, "64MiB")
+    cluster.run("volume", "seal", cluster.create_volume("parent", size="1MiB"))
+    lost_names = {*cluster.get_root_voters(), *cluster.get_replica_nodes("parent")}
+    survivor = min(cluster.anchors.keys() - lost_names)
+    cluster.run("volume", "clone", "parent", "clone", "--near", survivor)
+    cluster.kill_anchors(*lost_names)
+    for name in lost_names:
+        cluster.launch_anchor(name)
+    cluster.run("cluster", "recover-root", "--force")
+    cluster.run("node", "remove", "--unknown")
+    wait_until(lambda: cluster.run_json("status")["unreported_node_count"] == 0, "all reported")
+
+    result = cluster.run("volume", "salvage", "clone", "copy", check=False)
+
+    assert "no replica of layer" in assert_error(result, "lost")
+
+
+def test_deletions_that_two_refusing_nodes_have_missed_are_all_stored(start_cluster):
+    cluster = start_cluster(5, "64MiB")
+    names = [cluster.create_volume(name, size="1MiB") for name in ("first", "second")]
+    cluster.kill_anchors(*cluster.get_replica_nodes("first")[:2])  # A firewall looks the same.
+
+    result = cluster.run("volume", "delete", *names, check=False)
+
+    assert result.returncode == EXIT_CODES["unknown_outcome"]
+    assert b"volume first" in result.stderr
+    assert cluster.run_json("volume", "list") == []

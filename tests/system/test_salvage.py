@@ -124,3 +124,29 @@ def test_salvage_keeps_an_intact_superblock_in_a_corrupt_page(cluster_with_file)
     with mount_volume(cluster_with_file, "copy") as mount:
         assert (mount.path / "salvaged-file").read_text() == "saved"
     assert b"zeros" not in result.stderr
+
+
+@pytest.mark.long_fault
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_corrupt_journal_of_a_layer_fails_only_a_clone_that_needs_it(start_cluster, has_checkpoint):
+    cluster = start_cluster(7, "64MiB")
+    with mount_volume(cluster, cluster.create_volume("source", size="8MiB")) as mount:
+        (mount.path / "inherited").write_text("saved")
+        (mount.path / "removed-file").touch()
+        (mount.path / "removed-file").unlink()
+    cluster.run("volume", "seal", "source")
+    cluster.run("volume", "clone", "source", "clone")
+    with mount_volume(cluster, "clone") as mount:
+        for _ in range(30000 if has_checkpoint else 1):
+            os.utime(mount.path / "inherited")
+    cluster.run("volume", "verify", "clone")  # Its replicas may be lost too.
+    lose_and_corrupt_source(cluster, b"removed-file")
+
+    result = cluster.run("volume", "salvage", "clone", "copy", check=has_checkpoint)
+
+    if has_checkpoint:
+        with mount_volume(cluster, "copy") as mount:
+            assert (mount.path / "inherited").read_text() == "saved"
+    else:
+        assert "corrupt page in its metadata" in assert_error(result, "lost")
+        assert not has_volume(cluster, "copy")

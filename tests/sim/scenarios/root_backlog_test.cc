@@ -1,4 +1,6 @@
 // A new client of a root leader that has a backlog, and so is late with its handshake.
+#include <set>
+
 #include "sim/scenarios/root_scenario.h"
 
 namespace ramvol::sim {
@@ -30,6 +32,9 @@ class RootBacklog : public testing::Test, protected RootScenario {
     const Host& leader = cluster.get_leader(get_root_id());
     network.set_frame_filter([&](const Host& source, const Host& destination, const Frame&) {
       const bool is_held = &source == &job && &destination == &leader;
+      if (&source == &job) {
+        contacted_hosts.insert(&destination);
+      }
       held_frame_count += is_held ? 1 : 0;
       return is_held ? FrameAction::kHold : FrameAction::kDeliver;
     });
@@ -42,6 +47,7 @@ class RootBacklog : public testing::Test, protected RootScenario {
     return result;
   }
 
+  std::set<const Host*> contacted_hosts;
   int held_frame_count = 0;
   bool was_answered_in_time = false;
 };
@@ -51,6 +57,17 @@ TEST_F(RootBacklog, MakesAJobWaitOnItsFirstConnection) {
 
   EXPECT_OK(create_behind_backlog().wait_for_result());
   EXPECT_EQ(held_frame_count, 1);
+}
+
+TEST_F(RootBacklog, MakesAJobConnectToNoFurtherNodes) {
+  for (int count = 0; count < 12; ++count) {
+    cluster.add_node();
+  }
+  cluster.advance_time(2s);
+  start_burst();
+
+  EXPECT_OK(create_behind_backlog().wait_for_result());
+  EXPECT_LE(contacted_hosts.size(), 5 + 2 * ControlTuning::kOtherNodesPerRound);
 }
 
 // A job's attach would wait in the same backlog, for longer than its timeout.

@@ -162,8 +162,7 @@ TEST_P(RootCappedLink, FailsNoCreationAndKillsNoNode) {
 
 INSTANTIATE_TEST_SUITE_P(Small, RootCappedLink,
                          testing::Values(BurstSize{6, 5, 4, 50, 2.5e6, false}));
-// An open bug: a call to the root can time out.
-INSTANTIATE_TEST_SUITE_P(DISABLED_Filled, RootCappedLink,
+INSTANTIATE_TEST_SUITE_P(Filled, RootCappedLink,
                          testing::Values(BurstSize{6, 5, 4, 50, 2.5e6, true}));
 // 300 nodes and 30,000 volumes take too long for every run.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Large, RootCappedLink,

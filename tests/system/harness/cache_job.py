@@ -7,6 +7,7 @@ files that it has not read, and still knows what they must contain. This program
 job, so it imports nothing of the harness.
 """
 
+import contextlib
 import ctypes
 import hashlib
 import json
@@ -157,7 +158,9 @@ class Tree:
 
     def _replace_file(self, path: str) -> None:
         for name in DIRECTORY_NAMES:
-            os.makedirs(name, exist_ok=True)
+            # os.makedirs raises FileExistsError if the mount is killed before its `stat`.
+            with contextlib.suppress(FileExistsError):
+                os.mkdir(name)
         size = random.randint(1, random.choice([self._max_file_size, 10 * PAGE_SIZE]))
         seed = random.getrandbits(32) + 1
         with open("temporary", "xb") as file:
