@@ -170,8 +170,15 @@ tl::expected<RebuildPlan, PlanFailure> plan_shrink(const PlacedReplica& leader, 
 
 // A node has at most one replica of a volume. If only the node of a corrupt replica could take its
 // successor, the group drops that replica first. It has no vote, so the quorum stays the same.
-bool can_replace_in_place(const PlacedReplica& leader, const Targets& targets) {
-  return targets.failed.size() == 1 && targets.draining.empty() && targets.kept.size() >= 2 &&
+bool can_replace_in_place(const Volume& volume, const PlacedReplica& leader,
+                          const Targets& targets) {
+  // Such a plan would also drop a live voter that waits for its successor.
+  const auto is_leaving_voter = [](const PlacedReplica& replica) {
+    return !replica.is_target() && replica.is_voter() && !replica.is_destroyed() &&
+           !replica.node->is_dead_or_gone();
+  };
+  return std::ranges::none_of(volume.replicas, is_leaving_voter) && targets.failed.size() == 1 &&
+         targets.draining.empty() && targets.kept.size() >= 2 &&
          targets.failed.front()->is_destroyed() && targets.failed.front()->node->is_available() &&
          std::ranges::all_of(targets.kept, [&](auto* replica) {
            return replica->is_reachable() && is_current(leader, *replica);
@@ -273,7 +280,8 @@ tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& con
     return make_plan(targets.kept);
   }
   auto plan = plan_replacement(context, volume, targets, voter_count, space_limit, has_waited);
-  if (!plan && plan.error() == PlanFailure::kNoSpace && can_replace_in_place(*leader, targets)) {
+  if (!plan && plan.error() == PlanFailure::kNoSpace &&
+      can_replace_in_place(volume, *leader, targets)) {
     return make_plan(targets.kept);
   }
   return plan;

@@ -1,5 +1,6 @@
 // The joint configuration of a move must not make a volume depend on its new replica for long.
 #include "sim/scenarios/group_scenario.h"
+#include "sim/scenarios/root_scenario.h"
 
 namespace ramvol::sim {
 namespace {
@@ -56,6 +57,26 @@ TEST_F(VoterSwap, WaitsForALearnerThatIsSecondsBehind) {
   EXPECT_TRUE(cluster.wait_until(
       [&] { return cluster.get_configuration(volume_id).find_member(ReplicaId{3}) == nullptr; },
       1500ms));
+}
+
+TEST(DrainedVoter, StaysIfItsOnlySuccessorFails) {
+  RootScenario scenario({.node_count = 4});
+  SimulatedCluster& cluster = scenario.cluster;
+  const VolumeId volume_id = scenario.create_volume("volume").value().volume_id;
+  SimulatedNode& target = *std::ranges::find_if(
+      cluster.get_nodes(), [&](const SimulatedNode& node) { return !node.get_status(volume_id); });
+  // The node now skips the creation, as it does without space.
+  target.call_data_plane(
+      [](DataPlane& data_plane) { data_plane.advance_command_watermark(UINT64_MAX / 2); });
+
+  ASSERT_OK(scenario.call_root(&RootClient::drain_node,
+                               scenario.get_voters(volume_id)[1]->get_name(), true));
+
+  const auto lacks_voter = [&] {
+    return std::ranges::count_if(cluster.get_configuration(volume_id).get_members(),
+                                 &Member::is_voter) < 3;
+  };
+  EXPECT_FALSE(cluster.wait_until(lacks_voter, 5s));
 }
 
 }  // namespace
