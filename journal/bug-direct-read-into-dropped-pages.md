@@ -22,5 +22,7 @@ An independent, model-run test broke the first version twice:
   except with `FUSE_EXPLICIT_INVAL_DATA`. That excludes `FUSE_AUTO_INVAL_DATA`, without which a `read` would not check the attachment.
 - An extension or a killed append still drops pages if no probe can map the last one. So does an extension that finds bytes beyond the old end, or whose caller the mount may not trace.
 - Linux 6.1 and 6.12 read the page of a killed write again, which overwrites the bytes that arrive during that request.
+- The fix added a hang, which an independent, model-run test of the mount met in 1 of 940 kills under a load made for it. A notification waits for a page that a later read has locked, and keeps
+  `/dev/fuse` open after SIGKILL. The loss was worse, so the fix stays. No remedy has been tried. `test_file_killed_writer.py` is expected to fail.
 
 **Tests.** `tests/system/test_file_pinned_pages.py`. Its case `shrink` is expected to fail.

@@ -1,0 +1,56 @@
+"""A writer's mount must exit after SIGKILL, whatever its notifications are waiting for."""
+
+import contextlib
+import mmap
+import os
+import signal
+import time
+from pathlib import Path
+
+import psutil
+
+from harness.files import punch_hole, requires_root
+from harness.forked_calls import fork_call, wait_for_exit_code
+from harness.known_issues import mark_known_issue
+from harness.programs import run_command
+
+FILE_BYTES = 20000
+
+
+def is_notification_blocked(process):
+    stacks = [path.read_text() for path in Path(f"/proc/{process.pid}/task").glob("*/stack")]
+    return any("folio_wait" in stack and "fuse_dev_do_write" in stack for stack in stacks)
+
+
+@requires_root
+@mark_known_issue("a writer that is killed while it zeroes the edge of a hole may never exit")
+def test_writer_exits_if_killed_while_a_notification_awaits_a_page(writer):
+    def repeat_call(is_punching):
+        file = open(writer.path / "file", "r+b")
+        mapping = mmap.mmap(file.fileno(), FILE_BYTES)
+        while is_punching:
+            punch_hole(file.fileno(), 15000, offset=4100)
+        while mapping[:]:
+            mapping.madvise(mmap.MADV_DONTNEED)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    (writer.path / "file").write_bytes(b"x" * FILE_BYTES)
+    with contextlib.ExitStack() as stack:
+        pids = [fork_call(lambda: repeat_call(index == 0)) for index in range(3)]
+        for pid in pids:
+            stack.callback(wait_for_exit_code, pid)
+        stack.callback(run_command, "umount", "--force", "-c", writer.path, check=False)
+        try:
+            for _ in range(500):
+                writer.process.suspend()
+                time.sleep(0.003)
+                if is_notification_blocked(writer.process):
+                    break
+                writer.process.resume()
+                time.sleep(0.002)
+        finally:
+            for pid in (writer.process.pid, *pids):
+                os.kill(pid, signal.SIGKILL)
+
+        _, surviving_processes = psutil.wait_procs([writer.process], timeout=3)
+        assert not surviving_processes
