@@ -32,3 +32,8 @@ def test_sudden_cap_on_further_seeds():
 @mark_known_issue("a copy waits for the repair of a page whose only intact replica is down")
 def test_copy_from_a_corrupt_leader():
     run_disabled_test("sim_test", "CorruptLeader.DISABLED_CommitsWithAFollowerThatNeedsACopy")
+
+
+@mark_known_issue("a corrupt uncommitted entry on the only current replica stops its group")
+def test_corrupt_uncommitted_entry():
+    run_disabled_test("sim_test", "GroupTest.DISABLED_ServesAfterACorruptUncommittedEntry")

@@ -109,5 +109,25 @@ TEST_F(CorruptLeader, DISABLED_CommitsWithAFollowerThatNeedsACopy) {
   node_b.start_daemon();
 }
 
+TEST_F(GroupTest, DISABLED_ServesAfterACorruptUncommittedEntry) {
+  const std::string page(kPageSize, 'u');
+  ASSERT_OK(writer.write_bytes(0, "data"));
+  cluster.advance_time(1s);
+  node_b.stop_daemon();
+  node_c.stop_daemon();
+  writer.start_write(kPageSize, page);
+  cluster.advance_time(50ms);
+  const std::size_t offset = to_string_view(node_a.get_segment()).find(page);
+  ASSERT_NE(offset, std::string_view::npos);
+  node_a.get_segment()[offset] ^= std::byte{1};
+  node_c.start_daemon();
+  cluster.advance_time(2s);
+
+  EXPECT_EQ(read_text(4), "data");
+
+  node_b.start_daemon();
+  cluster.advance_time(20s);
+}
+
 }  // namespace
 }  // namespace ramvol::sim
