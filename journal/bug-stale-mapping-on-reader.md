@@ -53,3 +53,17 @@ The journal does not name the overwritten range, so the whole file is dropped. N
 
 The watchdog cannot raise a size, or pass a page on which a fault waits for a paused mount. Nothing runs if it is killed or paused with the mount
 (`test_mapping_of_a_killed_reader_has_no_old_data`, expected to fail).
+
+`tests/system/test_file_reader_limits.py` has an expected failure for each of these. No fix was tried.
+
+| Symptom | Cause | Found by |
+|---|---|---|
+| On a paused mount without fanotify, `sendfile` ends at the old size | Only the mount can raise the size. With fanotify the call waits | Reading the code |
+| `FIONREAD` gives the old size during a partition | The kernel sends no request that could wait | Reading the code |
+| A mapping of a killed mount keeps its old data | The watchdog receives no descriptor beyond its `RLIMIT_NOFILE`, and the mount does not learn of that | An independent, model-run test of the mount |
+| One large write takes over 10 s beside a reader that is paused for 1 s at a time | The wait is bounded for each FUSE request, not for the call | An independent, model-run test of the reader |
+| 16 MiB from an unaligned buffer that is not resident take 17 s beside a healthy reader (Linux 7.3). An aligned or resident buffer is fast | Probably the same, with a request that ends at each page fault. The requests were not traced | The control run of the previous test |
+| A fault in a mapping breaks a write lease | The mount opens the file for its watchdog | Reading the code |
+| A new leader whose clock has jumped ahead skips a lease. Shown only on `ReaderTable`, not with daemons | The digest expires by the group's clock | Reading the code |
+
+A modified client with a read-only token can register every file and never report a write, which delays each write by 1.75 s. That is read from the code, and has no test.

@@ -15,5 +15,7 @@ running reader has reported after the call began, so neither a dead reader nor a
 
 **Open.** A reader registers a file at `OPEN`, and the kernel sends that after the lookup. If the file is replaced in between, and its space is needed, the reader has 50 ms.
 Registering at each lookup would double the round trips of `stat`.
+On a full volume, a reader with a read-only token gets `ESTALE` for a replaced file, because a token must not cause `ENOSPC`
+(`test_replaced_file_stays_readable_with_a_read_only_token` in `test_file_reader_limits.py`, expected to fail).
 
 **Tests.** `tests/system/test_file_unlinked_inodes.py`, and `FileSystemTest.DeletesNoOrphanForAChangeThatCannotFit`.

@@ -83,6 +83,18 @@ TEST_F(ReaderTableTest, NewLeaderWaitsForNoExpiredLease) {
   EXPECT_FALSE(must_wait(9s));
 }
 
+// A known issue, which tests/system/test_file_reader_limits.py runs.
+TEST_F(ReaderTableTest, DISABLED_NewLeaderWaitsAfterAClockJump) {
+  send_report({.reader_id = 7, .renews_lease = 1});
+  ReaderDigest digest = table_.get_digest();
+  digest.expiry_time = GroupTime{} + 7s;
+  for (const auto clock_jump : {0s, 60s}) {
+    const ReaderTable table(digest, /*start_index=*/10, 1s, GroupTime{} + 1s + clock_jump);
+    EXPECT_FALSE(table.are_readers_current({kStreamId, kWriteIndex}))
+        << "clock_jump=" << clock_jump.count() << " s";
+  }
+}
+
 TEST_F(ReaderTableTest, WidenedRangesPinNoFile) {
   std::vector<StreamRange> ranges(2 * kMaxReportRangeCount);
   for (std::uint64_t index = 0; index < ranges.size(); ++index) {
