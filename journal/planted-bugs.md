@@ -109,3 +109,8 @@ cores, nearly all of it compiling.
 - Our first `reuse_page_of_queued_send` reordered the steps of `Replica::process()` and survived: the
   sends of those steps never refer to a page that is freed and allocated before the flush. Only a
   response from a frame handler (a witnessed read, a repair, a salvage) needs the delayed reuse.
+
+## After the fixes of version 0.3.0
+
+Of the 73 bugs whose check is a named test, 69 were caught. `leak_truncated_pages` and `omit_layers_from_replica` fail other tests, which are now their checks.
+`witness_in_old_configuration` and `skip_unreported_version` survive, for unknown reasons. The seven bugs that need seeds 0 to 2,999 were not run, because seed 2934 fails without a bug.

@@ -1,5 +1,6 @@
 """The signals that reach a job's processes, and what a killed or stuck process leaves behind."""
 
+import contextlib
 import fcntl
 import itertools
 import os
@@ -48,8 +49,10 @@ def home(cluster):
 def test_killed_helper_lets_no_descendant_write_beneath_the_mount(cluster, tmp_path, names):
     process, log_path = start_job(cluster, tmp_path, DESCENDANTS_SCRIPT)
     writers = [psutil.Process(int(pid)) for pid in re.findall(r"pid (\d+)", log_path.read_text())]
-    processes = {child.name(): child for child in process.children(recursive=True)}
-    processes["ramvol-run"] = process
+    processes = {"ramvol-run": process}
+    for child in process.children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):  # The writers start short-lived commands.
+            processes[child.name()] = child
     victims = [processes[f"ramvol-{name}"] for name in names.split()]
     try:
         with pause_processes(victims):
