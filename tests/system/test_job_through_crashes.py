@@ -77,6 +77,11 @@ def test_tar_git_and_ccache_succeed_and_reader_sees_identical_tree(
         run_command("git", "fsck", "--full", "--strict", cwd=directory)
 
     def build_objects(directory):
+        """Build with misses and then with hits. Hits alone are too fast for a kill to meet them."""
+        if (directory.parent / "ccache").exists():
+            shutil.rmtree(directory.parent / "ccache")
+        compile_sources(directory.parent / "clone_repository", directory, "ccache")
+        shutil.rmtree(directory)
         compile_sources(directory.parent / "clone_repository", directory, "ccache")
 
     steps = [
