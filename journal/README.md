@@ -137,6 +137,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`sendfile` of a deleted file gave `SIGBUS` in other files](bug-deleted-file-failed-other-reads.md)
 - [A deleted volume with a clone returned after `recover-root`](bug-deleted-layer-returns.md)
 - [A volume acknowledged writes after its deletion had succeeded](bug-deleted-volume-accepts-writes.md)
+- [`volume delete` of several names hid an `unknown_outcome`](bug-deletion-exit-code.md)
 - [A dependent batch was applied after the refusal of its predecessor](bug-dependent-batch.md)
 - [A job's descendants outlived a killed supervisor](bug-descendants-outlive-supervisor.md)
 - [A direct read into a mapping was lost beside other calls](bug-direct-read-into-dropped-pages.md)

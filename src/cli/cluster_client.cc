@@ -60,6 +60,7 @@ Result<void> delete_each(CommandContext& context, const std::vector<std::string>
   }
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
+  bool has_unknown_outcome = false;
   for (const std::string& name : names) {
     const Result<void> result = client->call_root<void>(target.delete_by_name, name);
     if (result) {
@@ -68,9 +69,13 @@ Result<void> delete_each(CommandContext& context, const std::vector<std::string>
     } else if (result.error().code == ErrorCode::kNotFound) {
       context.exit_code = std::max(context.exit_code, report_error(result.error()));
     } else if (result.error().code == ErrorCode::kUnknownOutcome) {
+      has_unknown_outcome = true;
       context.exit_code = report_error(
           {ErrorCode::kUnknownOutcome,
            fmt::format("deletion of {} {}: {}", target.noun, name, result.error().message)});
+    } else if (has_unknown_outcome) {  // That outranks every refusal.
+      report_error(result.error());
+      break;
     } else {
       return result;
     }

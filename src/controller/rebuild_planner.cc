@@ -172,12 +172,14 @@ tl::expected<RebuildPlan, PlanFailure> plan_shrink(const PlacedReplica& leader, 
 // successor, the group drops that replica first. It has no vote, so the quorum stays the same.
 bool can_replace_in_place(const Volume& volume, const PlacedReplica& leader,
                           const Targets& targets) {
-  // Such a plan would also drop a live voter that waits for its successor.
+  // If the failed replica is a successor, the plan would also drop the live voter that it replaces.
   const auto is_leaving_voter = [](const PlacedReplica& replica) {
     return !replica.is_target() && replica.is_voter() && !replica.is_destroyed() &&
            !replica.node->is_dead_or_gone();
   };
-  return std::ranges::none_of(volume.replicas, is_leaving_voter) && targets.failed.size() == 1 &&
+  return targets.failed.size() == 1 &&
+         (targets.failed.front()->is_voter() ||
+          std::ranges::none_of(volume.replicas, is_leaving_voter)) &&
          targets.draining.empty() && targets.kept.size() >= 2 &&
          targets.failed.front()->is_destroyed() && targets.failed.front()->node->is_available() &&
          std::ranges::all_of(targets.kept, [&](auto* replica) {
