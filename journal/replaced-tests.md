@@ -86,3 +86,12 @@ The same reader, for the changes of the other developers. The planted bugs were 
 | The cache history | CI runs 10 s with lost layers. In 90 s each with those and with node faults, no volume or reservation leaked. The long history was not repeated with segments of 1 GiB |
 
 A run without faults reported one `FileExistsError`, in a job whose mount was killed 25 ms after the command's start. `os.makedirs` raises that if its `stat` fails, so the job now uses `mkdir`.
+
+## The build through crashes, and two open verdicts
+
+`test_tar_git_and_ccache_succeed_and_reader_sees_identical_tree` repeated its build until two kills had met it. A repetition had only cache hits and took 40 ms, between
+comparisons of 3 s, so the test could time out. Each repetition now builds with misses and then with hits. A model-run second reader found that the objects of the misses were no
+longer compared, which is restored. A kill meets the hits less often than before; neither version requires that.
+
+The same reader found two tests weaker, and neither has been changed yet. `Fleet.RebuildsARackIntoTheLastReplicaSlots` may skip three of its four seeds, and
+`harness/cache_job.py` counts a directory that has become a file as `io_error`, not as a mismatch.

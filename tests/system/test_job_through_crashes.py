@@ -81,6 +81,11 @@ def test_tar_git_and_ccache_succeed_and_reader_sees_identical_tree(
         if (directory.parent / "ccache").exists():
             shutil.rmtree(directory.parent / "ccache")
         compile_sources(directory.parent / "clone_repository", directory, "ccache")
+        reader_directory = reader.path / directory.name
+        assert read_tree(reader_directory) == read_tree(directory)
+        assert read_tree(reader_directory, includes_metadata=False) == read_tree(
+            tmp_path / "objects", includes_metadata=False
+        )
         shutil.rmtree(directory)
         compile_sources(directory.parent / "clone_repository", directory, "ccache")
 
