@@ -241,6 +241,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An upgrade lost its rate and its missing nodes with the root leader](bug-upgrade-forgets-its-progress.md)
 - [`volume verify` reported a replica that it had just repaired](bug-verify-reports-repaired-replica.md)
 - [A second cluster issued the volume ids of the first](bug-volume-ids-repeat-in-a-new-cluster.md)
+- [A voter that was lost during a drain was not replaced](bug-voter-lost-during-drain.md)
 - [A swap of voters lost a volume with two live voters](bug-voter-swap.md)
 - [`--wait` failed without a fault](bug-wait-fails-without-fault.md)
 - [A killed write stayed readable if no exiting process closed its file](bug-write-killed-without-close.md)

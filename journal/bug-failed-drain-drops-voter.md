@@ -10,7 +10,6 @@ before a replacement on the same node. That plan also omitted the drained voter.
 **Fix.** The root makes no such plan for a failed successor while a live voter waits for it. The first version also refused it for a corrupt voter, which an
 independent, model-run test of the fix found.
 
-**Open.** That test also found an older case: if another voter's anchor stays down during the drain and no spare node exists, the current learner is not promoted.
-Not tried: taking the draining voter back when a plan lacks space. That would also resume a drain whose successor is corrupt.
+That test also found [an older case](bug-voter-lost-during-drain.md).
 
-**Tests.** `DrainedVoter.*`, and `test_voter_that_fails_during_a_drain_is_replaced`, whose case `anchor_loss` is expected to fail.
+**Tests.** `DrainedVoter.*`, and `test_voter_that_fails_during_a_drain_is_replaced`.

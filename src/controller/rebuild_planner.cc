@@ -1,5 +1,7 @@
 #include "controller/rebuild_planner.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -170,19 +172,15 @@ tl::expected<RebuildPlan, PlanFailure> plan_shrink(const PlacedReplica& leader, 
 
 // A node has at most one replica of a volume. If only the node of a corrupt replica could take its
 // successor, the group drops that replica first. It has no vote, so the quorum stays the same.
-bool can_replace_in_place(const Volume& volume, const PlacedReplica& leader,
-                          const Targets& targets) {
-  // If the failed replica is a successor, the plan would also drop the live voter that it replaces.
-  const auto is_leaving_voter = [](const PlacedReplica& replica) {
-    return !replica.is_target() && replica.is_voter() && !replica.is_destroyed() &&
-           !replica.node->is_dead_or_gone();
+bool can_replace_in_place(const Volume& volume, const PlacedReplica& leader, const Replicas& kept,
+                          const Replicas& failed) {
+  const auto is_dropped_live_voter = [&](const PlacedReplica& replica) {
+    return replica.is_voter() && !replica.is_destroyed() && !replica.node->is_dead_or_gone() &&
+           !absl::c_linear_search(kept, &replica);
   };
-  return targets.failed.size() == 1 &&
-         (targets.failed.front()->is_voter() ||
-          std::ranges::none_of(volume.replicas, is_leaving_voter)) &&
-         targets.draining.empty() && targets.kept.size() >= 2 &&
-         targets.failed.front()->is_destroyed() && targets.failed.front()->node->is_available() &&
-         std::ranges::all_of(targets.kept, [&](auto* replica) {
+  return failed.size() == 1 && std::ranges::none_of(volume.replicas, is_dropped_live_voter) &&
+         kept.size() >= 2 && failed.front()->is_destroyed() &&
+         failed.front()->node->is_available() && std::ranges::all_of(kept, [&](auto* replica) {
            return replica->is_reachable() && is_current(leader, *replica);
          });
 }
@@ -215,7 +213,10 @@ tl::expected<RebuildPlan, PlanFailure> plan_replacement(const ControllerContext&
     }
     kept.push_back(leaving[index]);
   }
-  return tl::unexpected(PlanFailure::kNoSpace);
+  if (std::ranges::all_of(kept, &PlacedReplica::is_target)) {
+    return tl::unexpected(PlanFailure::kNoSpace);
+  }
+  return make_plan(kept);
 }
 
 }  // namespace
@@ -268,10 +269,15 @@ tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& con
   if (voter_count < targets.get_size() && !has_waited) {
     return tl::unexpected(PlanFailure::kWait);
   }
-  // A voter that an earlier intent dropped may have returned.
+  // A voter that an earlier intent dropped may have returned. One on a draining node replaces a
+  // failed target if no other node has space: the leader promotes no learner until then.
   for (const PlacedReplica& replica : volume.replicas) {
-    if (targets.kept.size() < voter_count && !replica.is_target() && replica.node->is_eligible() &&
-        is_sound_voter(*leader, replica)) {
+    if (replica.is_target() || !is_sound_voter(*leader, replica)) {
+      continue;
+    }
+    if (replica.node->record.is_draining()) {
+      targets.draining.push_back(&replica);
+    } else if (targets.kept.size() < voter_count && replica.node->is_eligible()) {
       targets.kept.push_back(&replica);
     }
   }
@@ -282,8 +288,9 @@ tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& con
     return make_plan(targets.kept);
   }
   auto plan = plan_replacement(context, volume, targets, voter_count, space_limit, has_waited);
+  targets.kept.insert(targets.kept.end(), targets.draining.begin(), targets.draining.end());
   if (!plan && plan.error() == PlanFailure::kNoSpace &&
-      can_replace_in_place(volume, *leader, targets)) {
+      can_replace_in_place(volume, *leader, targets.kept, targets.failed)) {
     return make_plan(targets.kept);
   }
   return plan;

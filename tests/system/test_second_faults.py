@@ -6,7 +6,6 @@ import time
 
 import pytest
 
-from harness.known_issues import mark_known_issue
 from harness.segments import map_segment
 from harness.waiting import wait_until
 
@@ -25,12 +24,7 @@ def corrupt_replica_identity(cluster, node_name, volume_id):
 
 
 @pytest.mark.long_fault
-@pytest.mark.parametrize("fault", [
-    "corruption",
-    pytest.param("anchor_loss", marks=mark_known_issue(
-        "without a spare node, a voter that is lost during a drain is not replaced"
-    )),
-])
+@pytest.mark.parametrize("fault", ["corruption", "anchor_loss"])
 def test_voter_that_fails_during_a_drain_is_replaced(start_cluster, fault):
     def count_voters():
         info = cluster.get_volume_info("v")

@@ -6,6 +6,7 @@
 #include "segment/segment.h"
 #include "sim/scenarios/root_scenario.h"
 #include "wire/frame_type.h"
+#include "wire/peer_messages.h"
 
 namespace ramvol::sim {
 namespace {
@@ -184,6 +185,68 @@ TEST(RootRebuild, ReplacesACorruptReplicaEvenIfOnlyItsOwnNodeHasSpace) {
     EXPECT_EQ(scenario.cluster.get_configuration(volume_id).member_count, 3);
     EXPECT_TRUE(scenario.check_load());
   }
+}
+
+TEST(RootRebuild, PromotesTheLearnerOfADrainIfAVoterIsLostWithoutASpareNode) {
+  for (const auto& [drained_index, lost_index] : {std::pair(0, 1), {1, 0}, {1, 2}}) {
+    RootScenario scenario({.node_count = 4});
+    scenario.start_load(1);
+    const VolumeId volume_id = scenario.volumes[0].volume_id;
+    const std::vector<SimulatedNode*> voters = scenario.get_voters(volume_id);
+    scenario.network.set_frame_filter([&](const Host&, const Host&, const Frame& frame) {
+      return frame.type == FrameType::kCopyRequest &&
+                     load_record<CopyRequest>(frame.body).volume_id == volume_id
+                 ? FrameAction::kDrop
+                 : FrameAction::kDeliver;
+    });
+    SimulatedNode& drained_node = *voters[drained_index];
+    ASSERT_OK(scenario.call_root(&RootClient::drain_node, drained_node.get_name(), true));
+    wait_for_learner(scenario.cluster, volume_id);
+    scenario.cluster.advance_time(2s);
+
+    voters[lost_index]->kill_anchor();
+    scenario.cluster.advance_time(4s);
+    scenario.network.set_frame_filter({});
+
+    ASSERT_TRUE(scenario.wait_for_state("loaded-0", control::VOLUME_HEALTHY, 25s));
+    drained_node.kill_anchor();
+    EXPECT_OK(scenario.volumes[0].writer.write_bytes(32 * kKiB, "later"));
+  }
+}
+
+TEST(RootRebuild, ReplacesACorruptReplicaWhileADrainIsBlocked) {
+  RootScenario scenario({.node_count = 3});
+  scenario.start_load(1);
+  const VolumeId volume_id = scenario.volumes[0].volume_id;
+  const std::vector<SimulatedNode*> voters = scenario.get_voters(volume_id);
+  ASSERT_OK(scenario.call_root(&RootClient::drain_node, voters[2]->get_name(), true));
+
+  voters[1]->stop_daemon();
+  mark_slots_corrupt(*voters[1], 2);
+  voters[1]->start_daemon();
+  scenario.cluster.advance_time(10s);
+
+  EXPECT_EQ(scenario.get_volume("loaded-0").state(), control::VOLUME_HEALTHY);
+  EXPECT_EQ(scenario.cluster.count_lost_root_members(), 0);
+  EXPECT_EQ(scenario.get_voters(scenario.get_root_id()).size(), 3);
+  EXPECT_TRUE(scenario.check_load());
+}
+
+TEST(RootRebuild, ResumesADrainWhoseOnlySuccessorIsCorrupt) {
+  RootScenario scenario({.node_count = 4});
+  scenario.start_load(1);
+  const VolumeId volume_id = scenario.volumes[0].volume_id;
+  const SimulatedNode& drained_node = *scenario.get_voters(volume_id)[1];
+  ASSERT_OK(scenario.call_root(&RootClient::drain_node, drained_node.get_name(), true));
+  SimulatedNode& successor = wait_for_learner(scenario.cluster, volume_id);
+
+  const std::size_t replica_count = successor.get_data_plane()->list_volumes().size();
+  successor.stop_daemon();
+  mark_slots_corrupt(successor, replica_count);
+  successor.start_daemon();
+
+  EXPECT_TRUE(scenario.cluster.wait_until([&] { return !drained_node.get_status(volume_id); }));
+  EXPECT_TRUE(scenario.check_load());
 }
 
 TEST(RootRebuild, RebuildsThatLostTheirQuorumDoNotBlockOthers) {
