@@ -161,6 +161,30 @@ TEST(FileSystemImage, OfEveryVersionIsReadableAndWritable) {
   check_images({"attributes.pages", 2, create_tree_with_attributes, check_tree_with_attributes});
 }
 
+// Only the last record of the checkpoint shows that the removed names had cookies.
+constexpr std::uint64_t kRemovedNameCount = 100;
+
+void create_tree_with_removed_names(TestMount& mount, const std::string& name) {
+  create_tree(mount, name);
+  const InodeId directory_id = mount.look_up(name)->inode_id;
+  for (std::uint64_t count = 0; count < kRemovedNameCount; ++count) {
+    ASSERT_TRUE(mount.create("removed", S_IFREG | 0644, directory_id));
+    ASSERT_TRUE(mount.unlink("removed", directory_id));
+  }
+}
+
+void check_tree_with_removed_names(TestMount& mount, const std::string& name) {
+  check_tree(mount, name);
+  const InodeId directory_id = mount.look_up(name)->inode_id;
+  const FileTree& tree = mount.file_system.get_tree();
+  EXPECT_GT(tree.get_next_cookie(*tree.get_inode(directory_id).directory),
+            mount.list(directory_id).back().cookie + kRemovedNameCount);
+}
+
+TEST(FileSystemImage, KeepsTheNextCookie) {
+  check_images({"cookies.pages", 1, create_tree_with_removed_names, check_tree_with_removed_names});
+}
+
 // Format version 2: a volume and a chain of clones, each of which adds a tree and changes a page of
 // one file. The second clone has a compressed checkpoint.
 constexpr std::size_t kChainLength = 4;

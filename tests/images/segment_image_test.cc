@@ -2,6 +2,7 @@
 // and the attachment, and without an election. Each image is one node of a cluster of three.
 #include "images/image_files.h"
 #include "sim/scenarios/clone_scenario.h"
+#include "wire/registration.h"
 
 namespace ramvol::sim {
 namespace {
@@ -129,6 +130,90 @@ TEST(SegmentImage, WithClonesKeepsLayersAndKeys) {
         client.call_root(&RootClient::clone_cache, options).wait_for_result().value().route);
     EXPECT_EQ(CloneScenario::read_layer(job, 0), "version1");
     EXPECT_EQ(CloneScenario::read_layer(job, 1), "version2");
+  }
+}
+
+constexpr std::uint64_t kRegisteredStreamId = 7;
+
+RegistrationIo& get_registration_io(const Attachment& attachment) {
+  return *attachment.get_volume_io()->get_wrapped_volume_io().get_registration_io();
+}
+
+// A volume of whose ttl 15 s have passed, but 45 s on its leader's clock, and a volume whose reader
+// holds a lease.
+void create_ttl_and_reader_images() {
+  SimulatedCluster cluster(kClusterOptions);
+  const VolumeId expiring_id = cluster.create_volume({.ttl = 60s, .name = "expiring"}).value();
+  const VolumeId leased_id = cluster.create_volume({.name = "leased"}).value();
+  for (const VolumeId volume_id : {expiring_id, leased_id}) {
+    const Attachment writer = cluster.attach_writer(volume_id).value();
+    ASSERT_OK(writer.write_bytes(0, "stored"));
+    ASSERT_OK(writer.release_attachment());
+  }
+  cluster.get_node(0).get_clock().set_rate(3);
+  cluster.advance_time(15s);
+  cluster.get_node(0).get_clock().set_rate(1);
+
+  const Attachment reader = cluster.attach_reader(leased_id).value();
+  ASSERT_OK(reader.get_client()
+                .start_operation<std::optional<LogIndex>>([&](const auto& callback) {
+                  get_registration_io(reader).report_files(
+                      {{kRegisteredStreamId, kRegisteredStreamId}}, /*current_index=*/0,
+                      /*renews_lease=*/true, callback);
+                })
+                .wait_for_result());
+  cluster.advance_time(300ms);
+  store_images(cluster, "leases-");
+}
+
+VolumeId find_stored_volume(SimulatedCluster& cluster, const std::string& name) {
+  const VolumeRoute route =
+      cluster.add_client().call_root(&RootClient::find_volume, name).wait_for_result().value();
+  register_volume(cluster.get_volumes(), route);
+  return route.volume_id;
+}
+
+void check_remaining_ttl(SimulatedCluster& cluster) {
+  const VolumeId volume_id = find_stored_volume(cluster, "expiring");
+  const auto is_retired = [&] {
+    return std::ranges::any_of(cluster.get_nodes(), [&](const SimulatedNode& node) {
+      return node.get_status(volume_id).value_or(ReplicaStatus{}).is_retired;
+    });
+  };
+  EXPECT_FALSE(cluster.wait_until(is_retired, 43s));
+  EXPECT_TRUE(cluster.wait_until(is_retired, 4s));
+}
+
+void check_reader_lease(SimulatedCluster& cluster) {
+  const SimulatedTime start_time = cluster.get_time();
+  const Attachment writer = cluster.attach_writer(find_stored_volume(cluster, "leased")).value();
+  const ReaderQuery query{kRegisteredStreamId, writer.write_bytes(6, "new").value().log_index};
+  EXPECT_EQ(get_registration_io(writer).get_flagged_writes().has_missing_readers,
+            query.write_index);
+  const auto has_lease_expired = [&] {
+    return writer.get_client()
+        .start_operation<bool>([&](const auto& callback) {
+          get_registration_io(writer).await_readers(query, callback);
+        })
+        .wait_for_result()
+        .value();
+  };
+  EXPECT_TRUE(cluster.poll_until(has_lease_expired, kReaderLeaseDuration));
+  EXPECT_GE(cluster.get_time() - start_time, kReaderLeaseDuration - 300ms);
+  EXPECT_EQ(writer.read_bytes(0, 9), "storednew");
+  EXPECT_EQ(cluster.attach_reader(find_stored_volume(cluster, "expiring"))->read_bytes(0, 6),
+            "stored");
+}
+
+TEST(SegmentImage, KeepsTheRemainingTtlAndTheLeaseOfAReader) {
+  create_ttl_and_reader_images();
+  for (const std::filesystem::path& directory : list_image_directories("leases-node-0.segment")) {
+    SCOPED_TRACE(directory);
+    for (const auto check_cluster : {check_remaining_ttl, check_reader_lease}) {
+      SimulatedCluster cluster(kClusterOptions);
+      restore_images(cluster, directory, "leases-");
+      check_cluster(cluster);
+    }
   }
 }
 

@@ -23,6 +23,11 @@ class RecordingVolumeIo : public ClockedVolumeIo {
   // Records that the attachment has lapsed by now.
   void record_lapse();
 
+  // Its operations are not recorded. Invalid after drop_attachment().
+  [[nodiscard]] ClockedVolumeIo& get_wrapped_volume_io() const {
+    return dynamic_cast<ClockedVolumeIo&>(*volume_io_);
+  }
+
   [[nodiscard]] AttachmentInfo get_info() const override { return info_; }
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
   void read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
