@@ -198,6 +198,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [The tombstones of removed nodes displaced those of deleted volumes](bug-removals-displace-deletions.md)
 - [Removed nodes blocked rebuilds and joins, and a drain hung](bug-removed-nodes-block-operations.md)
 - [A replacement anchor joined as `draining`](bug-replacement-joined-as-draining.md)
+- [A retried deletion of a cache key was acknowledged before any replica had it](bug-retried-cache-change-answered-early.md)
 - [One refusal made a client repeat every open call](bug-retry-storm.md)
 - [A job inherited the TTL of another job's `--rm`](bug-rm-ttl-deletes-successor-data.md)
 - [A majority of the root voters stayed in one failure domain](bug-root-voters-in-one-domain.md)

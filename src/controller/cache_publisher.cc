@@ -28,13 +28,18 @@ void erase_cache(ClusterState& state, const std::string& key) {
 
 }  // namespace
 
+bool was_published(ClusterState& state, VolumeId volume_id) {
+  const Volume* volume = state.find_volume(volume_id);
+  return volume != nullptr &&
+         (volume->lineage.is_published() || state.get_caches().find_key(volume_id) != nullptr);
+}
+
 Result<void> publish_version(ClusterState& state, const control::PublishCacheRequest& request) {
-  Volume* volume = state.find_volume(VolumeId{request.volume_id()});
-  if (volume != nullptr && (volume->lineage.is_published() ||
-                            state.get_caches().find_key(volume->volume_id) != nullptr)) {
+  if (was_published(state, VolumeId{request.volume_id()})) {
     mark_rare_branch("root.repeated_publication");
     return Result<void>();
   }
+  Volume* volume = state.find_volume(VolumeId{request.volume_id()});
   if (volume == nullptr || volume->phase != control::PHASE_ACTIVE ||
       volume->parameters.is_deleted != 0) {
     return make_error(ErrorCode::kNotFound,

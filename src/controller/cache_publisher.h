@@ -8,6 +8,9 @@
 
 namespace ramvol {
 
+// Returns whether a key names the volume, or has named it.
+bool was_published(ClusterState& state, VolumeId volume_id);
+
 // Fails unless a replica has reported the volume's seal.
 Result<void> publish_version(ClusterState& state, const control::PublishCacheRequest& request);
 

@@ -36,7 +36,8 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
     case control::Request::kDeleteCache: {
       const auto version_ids = list_version_ids(state_, request.delete_cache().key());
       delete_cache(state_, request.delete_cache());
-      return respond_after_replicas(origin, version_ids, /*is_deletion=*/true);
+      return respond_after_replicas(origin, version_ids, /*is_deletion=*/true,
+                                    /*is_cache_retry=*/version_ids.empty());
     }
     case control::Request::kFindCacheKey: {
       const auto record = find_cache(state_, request.find_cache_key());
@@ -133,10 +134,11 @@ void Controller::publish_cache(const RequestOrigin& origin,
       origin, {VolumeId{request.volume_id()}}, timeout, [=, this](Duration /*time_left*/) {
         std::vector<VolumeId> version_ids = list_version_ids(state_, request.key());
         version_ids.push_back(VolumeId{request.volume_id()});
+        const bool is_cache_retry = was_published(state_, version_ids.back());
         if (const Result<void> publication = publish_version(state_, request); !publication) {
           return context_.respond_done(origin, publication);
         }
-        respond_after_replicas(origin, version_ids, /*is_deletion=*/false);
+        respond_after_replicas(origin, version_ids, /*is_deletion=*/false, is_cache_retry);
       });
 }
 

@@ -441,6 +441,16 @@ const std::set<VolumeId>& ClusterState::get_clone_ids(VolumeId layer_id) const {
   return entry == clone_ids_by_layer_.end() ? kNone : entry->second;
 }
 
+std::vector<VolumeId> ClusterState::list_released_version_ids() const {
+  std::vector<VolumeId> version_ids;
+  for (const auto& [volume_id, volume] : volumes_) {
+    if (volume.lineage.is_published() && caches_.find_key(volume_id) == nullptr) {
+      version_ids.push_back(volume_id);
+    }
+  }
+  return version_ids;
+}
+
 void ClusterState::record_loss(Volume& volume) {
   if (!volume.lineage.was_lost()) {
     record_.set_loss_count(record_.loss_count() + 1);

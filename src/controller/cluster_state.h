@@ -119,6 +119,9 @@ class ClusterState {
   // Returns the volumes that have `layer_id` in their list of layers.
   [[nodiscard]] const std::set<VolumeId>& get_clone_ids(VolumeId layer_id) const;
 
+  // Returns the published volumes that no key names any more. It visits every volume.
+  [[nodiscard]] std::vector<VolumeId> list_released_version_ids() const;
+
   // Call the first once the records are loaded, and the second in every poll.
   void start_ttl_clock(Time now);
   void advance_ttl_clock(Time now);

@@ -85,9 +85,10 @@ class Controller {
                              std::function<void(control::Response&)> fill_response);
 
   // In replicated_answers.cc. Reports success once a majority of each volume's replicas has its
-  // deletion and its cache key, or, unless `is_deletion`, the other nodes are silent.
+  // deletion and its cache key, or, unless `is_deletion`, the other nodes are silent. No record
+  // says which version an earlier attempt has released, so `is_cache_retry` awaits all of those.
   void respond_after_replicas(const RequestOrigin& origin, const std::vector<VolumeId>& volume_ids,
-                              bool is_deletion);
+                              bool is_deletion, bool is_cache_retry = false);
 
   // In clone_requests.cc.
   void start_clone_request(const RequestOrigin& origin, const control::Request& request,

@@ -63,33 +63,40 @@ std::optional<Result<void>> check_replicas(ClusterState& state, VolumeId volume_
 }  // namespace
 
 void Controller::respond_after_replicas(const RequestOrigin& origin,
-                                        const std::vector<VolumeId>& volume_ids, bool is_deletion) {
+                                        const std::vector<VolumeId>& volume_ids, bool is_deletion,
+                                        bool is_cache_retry) {
+  auto pending_ids = is_cache_retry ? state_.list_released_version_ids() : std::vector<VolumeId>();
   for (const VolumeId volume_id : volume_ids) {
-    Volume* volume = state_.find_volume(volume_id);
+    const Volume* volume = state_.find_volume(volume_id);
     if (volume == nullptr) {
       continue;
     }
-    if (volume->phase == control::PHASE_ACTIVE) {
-      collect_garbage(state_, *volume);
-    }
+    pending_ids.push_back(volume_id);
     for (const PlacedReplica& replica : volume->replicas) {
       if (!replica.observation && replica.node->liveness == Liveness::kReconnecting) {
         parts_->membership.request_refresh(*replica.node, volume_id);
       }
     }
   }
+  for (const VolumeId volume_id : pending_ids) {
+    if (Volume& volume = *state_.find_volume(volume_id); volume.phase == control::PHASE_ACTIVE) {
+      collect_garbage(state_, volume);
+    }
+  }
   // On a full link the nodes stay up, and queue notices extend the call.
-  pending_answers_.add_long_step(ControlTuning::kMaxSlowCreationTime, [=, this](bool is_overdue) {
-    std::optional<Result<void>> answer = Result<void>();
-    for (const VolumeId volume_id : volume_ids) {
-      answer =
-          answer && *answer ? check_replicas(state_, volume_id, is_deletion, is_overdue) : answer;
-    }
-    if (answer) {
-      context_.respond_done(origin, *answer);
-    }
-    return answer.has_value();
-  });
+  pending_answers_.add_long_step(
+      ControlTuning::kMaxSlowCreationTime, [=, this](bool is_overdue) mutable {
+        Result<void> answer;
+        for (; answer && !pending_ids.empty(); pending_ids.pop_back()) {
+          const auto result = check_replicas(state_, pending_ids.back(), is_deletion, is_overdue);
+          if (!result) {
+            return false;
+          }
+          answer = *result;
+        }
+        context_.respond_done(origin, answer);
+        return true;
+      });
 }
 
 }  // namespace ramvol

@@ -264,6 +264,10 @@ class LossOfAllVoters : public RecoveredRoot {
   bool lose_root_during_call(Method method, const Arguments&... arguments) {
     SimulatedClient& client = cluster.add_client();
     const auto result = client.call_root(method, arguments...);
+    if (has_failover_during_call) {
+      cluster.advance_time(200ms);
+      cluster.get_leader(get_root_id()).crash_daemon();
+    }
     lose_root(500ms);
     network.isolate_host(client);
     network.set_frame_filter({});
@@ -286,6 +290,8 @@ class LossOfAllVoters : public RecoveredRoot {
     recover_root();
     return {version_id, nodes};
   }
+
+  bool has_failover_during_call = false;
 };
 
 TEST_P(LossOfAllVoters, KeepsAnAcknowledgedPublication) {
@@ -316,6 +322,35 @@ TEST_P(LossOfAllVoters, KeepsAnAcknowledgedDeletionOfAVolume) {
   const bool is_acknowledged = lose_root_during_call(&RootClient::delete_volume, "kept");
 
   EXPECT_NE(call_root(&RootClient::find_volume, "kept").has_value(), is_acknowledged);
+}
+
+TEST_P(LossOfAllVoters, KeepsADeletionOfAKeyThatWasRetriedAfterAFailover) {
+  drop_commands(get_voters(publish_placed_version()), &control::NodeCommand::has_delete_replica);
+  has_failover_during_call = true;
+
+  const bool is_acknowledged = lose_root_during_call(&RootClient::delete_cache, "key");
+
+  EXPECT_EQ(call_root(&RootClient::list_caches).value().empty(), is_acknowledged);
+}
+
+// Otherwise that version regains the key if the root and the new version are lost.
+TEST_P(LossOfAllVoters, AwaitsTheReplacedVersionInAPublicationThatWasRetriedAfterAFailover) {
+  const Nodes nodes = get_voters(publish_placed_version());
+  const VolumeId version_id =
+      place_volume([&] { return clone_cache({"key"}).route.volume_id; }, nodes);
+  ASSERT_OK(write_and_release(version_id, "version2"));
+  cluster.advance_time(1s);
+  drop_commands(nodes, &control::NodeCommand::has_update_replica);
+  const auto publication =
+      cluster.add_client().call_root(&RootClient::publish_cache, "key", version_id, Duration(1h));
+  cluster.advance_time(200ms);
+
+  cluster.get_leader(get_root_id()).crash_daemon();
+
+  EXPECT_FALSE(cluster.wait_until([&] { return publication.is_ready(); }, 2s));
+  network.set_frame_filter({});
+  cluster.get_leader(get_root_id()).crash_daemon();  // Only a new session repeats the commands.
+  EXPECT_OK(publication.wait_for_result());
 }
 
 TEST_P(LossOfAllVoters, MovesAKeyToALaterVersionWhoseNodesReturn) {
