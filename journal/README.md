@@ -155,6 +155,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A stalled handshake made an idle root leader report an overload](bug-idle-handshake-reports-overload.md)
 - [`ramvol run` exited with `no_quorum` although no call had failed](bug-idle-reader-failed-job.md)
 - [inotify reported a name of 256 bytes](bug-inotify-reported-private-name.md)
+- [A page that is corrupt on every remaining replica blocks a rebuild](bug-irreparable-page-blocks-rebuild.md)
 - [Signals missed a job's processes, and dead mounts stayed](bug-job-signals.md)
 - [A burst of job starts made a busy root leader fail jobs](bug-job-starts-overload-the-root.md)
 - [A killed write erased the stores in its page](bug-killed-write-erases-stores.md)

@@ -113,4 +113,5 @@ cores, nearly all of it compiling.
 ## After the fixes of version 0.3.0
 
 Of the 73 bugs whose check is a named test, 69 were caught. `leak_truncated_pages` and `omit_layers_from_replica` fail other tests, which are now their checks.
+The original check of the second had begun to learn the layers from a surviving root voter, so it has a variant without one.
 `witness_in_old_configuration` and `skip_unreported_version` survive, for unknown reasons. The seven bugs that need seeds 0 to 2,999 were not run, because seed 2934 fails without a bug.

@@ -87,11 +87,16 @@ The same reader, for the changes of the other developers. The planted bugs were 
 
 A run without faults reported one `FileExistsError`, in a job whose mount was killed 25 ms after the command's start. `os.makedirs` raises that if its `stat` fails, so the job now uses `mkdir`.
 
-## The build through crashes, and two open verdicts
+## The build through crashes, and three weaker tests
 
 `test_tar_git_and_ccache_succeed_and_reader_sees_identical_tree` repeated its build until two kills had met it. A repetition had only cache hits and took 40 ms, between
 comparisons of 3 s, so the test could time out. Each repetition now builds with misses and then with hits. A model-run second reader found that the objects of the misses were no
 longer compared, which is restored. A kill meets the hits less often than before; neither version requires that.
 
-The same reader found two tests weaker, and neither has been changed yet. `Fleet.RebuildsARackIntoTheLastReplicaSlots` may skip three of its four seeds, and
-`harness/cache_job.py` counts a directory that has become a file as `io_error`, not as a mismatch.
+The tests that those readers found weaker have been tightened:
+
+| Test | Finding | Now |
+|---|---|---|
+| `Fleet.RebuildsARackIntoTheLastReplicaSlots` | It could skip three of its four seeds | All four must rebuild. A set-up that gets `no_space` places its last volumes again, up to three times |
+| `harness/cache_job.py` | A directory that had become a file counted as `io_error` | That and the reverse are a mismatch |
+| `test_planning_an_update_takes_linear_time` | Its total had no fixed bound | It has its 2.5 s again, beside the later bounds. Five runs on a busy machine took 1.1 to 1.4 s |

@@ -34,6 +34,11 @@ def test_copy_from_a_corrupt_leader():
     run_disabled_test("sim_test", "CorruptLeader.DISABLED_CommitsWithAFollowerThatNeedsACopy")
 
 
+@mark_known_issue("a page that is corrupt on every remaining replica blocks a rebuild")
+def test_rebuild_with_an_irreparable_page():
+    run_disabled_test("sim_test", "IrreparablePage.DISABLED_DoesNotBlockARebuild")
+
+
 @mark_known_issue("a corrupt uncommitted entry on the only current replica stops its group")
 def test_corrupt_uncommitted_entry():
     run_disabled_test("sim_test", "GroupTest.DISABLED_ServesAfterACorruptUncommittedEntry")

@@ -44,11 +44,7 @@ def test_update_needs_few_descriptors(writer, reader):
 
 @pytest.mark.long_fault
 def test_planning_an_update_takes_linear_time(writer, reader):
-    """A scan for each name takes 8 s. The helper thread starts once the plan is complete.
-
-    Its requests take 1.5 to 4 s of user time, depending on the machine's load, and about six times
-    as much system time.
-    """
+    """A scan for each name takes 8 s. The helper thread starts once the plan is complete."""
     path = move_directories(writer, reader, scale_count(40_000), target_count=1)
     process = reader.process
     start_times, thread_ids = process.cpu_times(), {thread.id for thread in process.threads()}
@@ -58,4 +54,5 @@ def test_planning_an_update_takes_linear_time(writer, reader):
         assert process.cpu_times().user - start_times.user < 1
         assert future.result()
     end_times = process.cpu_times()
+    assert end_times.user - start_times.user < 2.5
     assert end_times.user - start_times.user < (end_times.system - start_times.system) / 2

@@ -18,7 +18,8 @@ struct FleetOptions {
   Duration link_fault_duration = 60s;  // Of a cap or a cut.
   Duration max_operation_duration = 10s;
   ControlTuning control_tuning;
-  bool prints_progress = false;  // The simulated time, on standard error.
+  bool prints_progress = false;            // The simulated time, on standard error.
+  std::size_t max_set_up_retry_count = 0;  // Of a batch of creations in which one gets no_space.
 };
 
 }  // namespace ramvol::sim

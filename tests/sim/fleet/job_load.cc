@@ -55,15 +55,15 @@ JobLoad::JobLoad(SimulatedCluster& cluster, const FleetOptions& options)
         {.colocated_node = &node, .max_operation_duration = options.max_operation_duration}));
   }
   while (jobs_.size() < options.volume_count) {
-    create_jobs(std::min(clients_.size(), options.volume_count - jobs_.size()));
+    create_jobs(std::min(clients_.size(), options.volume_count - jobs_.size()),
+                options.max_set_up_retry_count);
   }
   repeat_action(kWriteInterval / jobs_.size(),
                 [this] { start_write_and_read(random_.draw_element(jobs_)); });
   repeat_action(kCreationInterval / clients_.size(), [this] { start_temporary_volume(); });
 }
 
-// Each of the first job_count clients gets one job.
-void JobLoad::create_jobs(std::size_t job_count) {
+std::vector<PendingResult<VolumeRoute>> JobLoad::start_creations(std::size_t job_count) {
   std::vector<PendingResult<VolumeRoute>> routes;
   routes.reserve(job_count);
   for (std::size_t index = 0; index < job_count; ++index) {
@@ -71,6 +71,26 @@ void JobLoad::create_jobs(std::size_t job_count) {
         &RootClient::create_volume,
         CreateVolumeOptions{fmt::format("job-{}", jobs_.size() + index), parameters_,
                             cluster_.get_node(index).get_name()}));
+  }
+  return routes;
+}
+
+// Each of the first job_count clients gets one job.
+void JobLoad::create_jobs(std::size_t job_count, std::size_t max_retry_count) {
+  const auto lacks_space = [](const PendingResult<VolumeRoute>& pending_route) {
+    const Result<VolumeRoute> route = pending_route.wait_for_result();
+    return !route && route.error().code == ErrorCode::kNoSpace;
+  };
+  std::vector<PendingResult<VolumeRoute>> routes = start_creations(job_count);
+  for (std::size_t count = 0; count < max_retry_count && std::ranges::any_of(routes, lacks_space);
+       ++count) {
+    for (const PendingResult<VolumeRoute>& pending_route : routes) {
+      if (const Result<VolumeRoute> route = pending_route.wait_for_result()) {
+        std::ignore = creating_client_.call_root(&RootClient::delete_volume_by_id, route->volume_id)
+                          .wait_for_result();
+      }
+    }
+    routes = start_creations(job_count);
   }
   std::vector<std::tuple<VolumeId, PendingResult<Attachment>, PendingResult<Attachment>>> attempts;
   for (std::size_t index = 0; index < job_count; ++index) {

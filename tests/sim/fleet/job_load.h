@@ -80,7 +80,8 @@ class JobLoad {
   std::size_t refused_creation_count = 0;  // As kNoSpace, which is no error on a full fleet.
 
  private:
-  void create_jobs(std::size_t job_count);
+  std::vector<PendingResult<VolumeRoute>> start_creations(std::size_t job_count);
+  void create_jobs(std::size_t job_count, std::size_t max_retry_count);
   // Calls `action` at random intervals until finish_load().
   void repeat_action(Duration mean_interval, const std::function<void()>& action);
   // Returns a callback that records one operation, which starts now.

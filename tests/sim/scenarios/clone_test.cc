@@ -221,6 +221,35 @@ TEST_F(Clones, KeepTheirLayersAcrossARecoveryOfTheRoot) {
   EXPECT_TRUE(wait_for_volumes({}));
 }
 
+// No record of the previous root survives, so only the clone's replicas know its layers.
+TEST_F(Clones, KeepTheirLayersAcrossARecoveryOfTheRootWithoutItsRecords) {
+  const std::vector<SimulatedNode*> root_voters = get_voters(get_root_id());
+  while (cluster.get_nodes().size() < 10) {
+    cluster.add_node();
+  }
+  cluster.advance_time(1s);
+  filter_control_messages(
+      [&](const Host&, const Host& destination, const control::Envelope& envelope) {
+        return envelope.command().has_create_replica() &&
+                       std::ranges::count(root_voters, &destination) != 0
+                   ? FrameAction::kDrop
+                   : FrameAction::kDeliver;
+      });
+  const VolumeId parent_id = create_parent("parent", "inherits");
+  const VolumeId clone_id = clone_volume("parent", "clone").value().volume_id;
+  ASSERT_OK(call_root(&RootClient::delete_volume, "parent"));
+  network.set_frame_filter({});
+
+  std::ranges::for_each(root_voters, &SimulatedNode::replace_anchor);
+  root_epoch = call_root(&RootClient::recover_root).value();
+
+  ASSERT_TRUE(wait_for_volumes({parent_id, clone_id}));
+  const VolumeRoute route = call_root(&RootClient::find_volume, "clone").value();
+  ASSERT_EQ(route.layers.size(), 1);
+  EXPECT_EQ(route.layers[0].volume_id, parent_id);
+  EXPECT_EQ(read_layer(cluster.attach_reader(clone_id).value(), 0), "inherits");
+}
+
 TEST_F(Clones, HaveABoundedDepth) {
   create_parent("0", "layer  0");
   for (std::size_t depth = 1; depth <= kMaxLayerCount; ++depth) {

@@ -36,6 +36,38 @@ TEST_F(CorruptPages, AreAllRepairedByOneVerification) {
   EXPECT_EQ(result.replicas.at(1).repaired_page_count, 20 * kMiB / kPageSize);
 }
 
+// Node C has been lost, and the first page is corrupt on nodes A and B.
+class IrreparablePage : public CorruptPages {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(writer.write_bytes(0, std::string(kPageSize, 'x')));
+    cluster.advance_time(2s);
+    corrupt_pages(node_a, 'x');
+    corrupt_pages(node_b, 'x');
+    node_c.kill_anchor();
+    SimulatedNode& node_d = cluster.add_node();
+    cluster.advance_time(1s);
+    request_replacement(node_a, 1, ReplicaId{3},
+                        *cluster.create_joining_replica(volume_id, node_d));
+  }
+
+  bool wait_until_rebuilt() {
+    return cluster.wait_until(
+        [&] { return cluster.get_configuration(volume_id).find_member(ReplicaId{3}) == nullptr; });
+  }
+};
+
+TEST_F(IrreparablePage, DISABLED_DoesNotBlockARebuild) { EXPECT_TRUE(wait_until_rebuilt()); }
+
+TEST_F(IrreparablePage, IsNeverServedAndAllowsARebuildOnceOverwritten) {
+  EXPECT_ERROR(writer.read_bytes(0, kPageSize), ErrorCode::kNoQuorum);
+
+  ASSERT_OK(writer.write_bytes(0, std::string(kPageSize, 'y')));
+
+  EXPECT_TRUE(wait_until_rebuilt());
+  EXPECT_EQ(read_text(4), "yyyy");
+}
+
 // A page that is merged with a corrupt one has another checksum until its repair.
 TEST(MergedCorruptPage, HasTheSameDigestOnceVerificationHasRepairedIt) {
   GroupScenario scenario({.tuning = {.scrub_pages_per_second = 0}, .checks_every_step = false});

@@ -49,8 +49,10 @@ TEST(Fleet, RefusesTheStaleWritesOfAWriterThatPausedWithItsDaemon) {
   EXPECT_EQ(figures.at("stale_write_refused_count"), figures.at("takeover_count"));
 }
 
-FleetReport lose_rack_of_full_fleet(std::size_t volume_count, std::uint64_t seed) {
+FleetReport lose_rack_of_full_fleet(std::size_t volume_count, std::uint64_t seed,
+                                    std::size_t max_set_up_retry_count = 0) {
   FleetOptions options = kSmallFleet;
+  options.max_set_up_retry_count = max_set_up_retry_count;
   options.seed = seed;
   options.rack_count = 20;
   options.node_count = 40;
@@ -74,18 +76,11 @@ TEST(Fleet, RebuildsARackAtEightyFivePercentAndSendsEachByteOnce) {
 }
 
 // These volumes need every slot below 90%. For a few seeds the last slots are in fewer than three
-// failure domains, so a creation is rightly refused.
+// failure domains, so a creation is rightly refused, and the last volumes are placed again.
 TEST(Fleet, RebuildsARackIntoTheLastReplicaSlots) {
-  int rebuild_count = 0;
   for (const std::uint64_t seed : {1, 2, 3, 4}) {
-    const FleetReport report = lose_rack_of_full_fleet(400, seed);
-    if (report.failures.empty() ||
-        !report.failures.front().starts_with("cannot set up the fleet: no_space")) {
-      check_rebuild_of_rack(report);
-      ++rebuild_count;
-    }
+    check_rebuild_of_rack(lose_rack_of_full_fleet(400, seed, /*max_set_up_retry_count=*/3));
   }
-  EXPECT_GT(rebuild_count, 0);
 }
 
 TEST(Fleet, SpreadsTheRebuildOfANodeOverTheSurvivors) {

@@ -161,6 +161,7 @@ class Tree:
             # os.makedirs raises FileExistsError if the mount is killed before its `stat`.
             with contextlib.suppress(FileExistsError):
                 os.mkdir(name)
+            os.stat(f"{name}/")  # Raises NotADirectoryError for a file.
         size = random.randint(1, random.choice([self._max_file_size, 10 * PAGE_SIZE]))
         seed = random.getrandbits(32) + 1
         with open("temporary", "xb") as file:
@@ -251,7 +252,8 @@ def main() -> int:
     try:
         os.chdir(directory)
         run_job(record_path, name, Tree(int(max_file_size)), int(change_count), float(seconds))
-    except (MismatchError, ValueError, FileNotFoundError, FileExistsError) as error:
+    except (MismatchError, ValueError, FileNotFoundError, FileExistsError, NotADirectoryError,
+            IsADirectoryError) as error:
         append_fields(record_path, name, mismatch=repr(error)[:1000])
         return MISMATCH_EXIT_CODE
     except OSError as error:
