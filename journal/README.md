@@ -96,6 +96,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Leads about the connectors and `run`](leads-of-the-connectors.md)
 - [Leads of the mount](leads-of-the-mount.md)
 - [A second reader's verdicts on replaced tests](replaced-tests.md)
+- [What became of the caveats of release 0.2.0](caveats-of-0.2.0.md)
 - [Scenarios as commands](scenarios.md)
 - [Simulating 1,000 nodes with full-size volumes](fleet-simulation.md)
 - [The CPU time of 800 nodes on one machine](fleet-cpu.md)
@@ -225,6 +226,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`used_bytes` omitted the files of a writer of 0.1.0](bug-stale-usage-record.md)
 - [No failover from a leader that could not commit](bug-stalled-leader.md)
 - [A client bypassed a stalled connection to the root leader only by chance](bug-stalled-root-connection.md)
+- [A replaced writer whose clock has stopped reads its old data (open)](bug-stopped-clock-reads-old-data.md)
 - [Mapped stores kept an old modification time](bug-store-kept-old-mtime.md)
 - [A stuck mount or job never ended](bug-stuck-mount.md)
 - [A capped link let attachments lapse, also on other machines](bug-sudden-cap.md)

@@ -96,13 +96,16 @@ def export_volume(cluster: Cluster, volume_name: str, *options: object) -> Itera
         yield front_end
 
 
-def get_nbdkit_command(plugin_path: Path) -> list[str]:
-    # nbdkit is not instrumented, so it must load a sanitizer's runtime, and the C++ library whose
-    # exceptions that intercepts, before the plugin.
-    preloaded_paths = re.findall(
-        r"/\S*/lib(?:asan|tsan|stdc\+\+)\.so\S*", run_command("ldd", plugin_path).stdout.decode()
+def list_runtime_libraries(path: Path) -> list[str]:
+    """Return a sanitizer's runtime, and the C++ library whose exceptions that intercepts."""
+    return re.findall(
+        r"/\S*/lib(?:asan|tsan|stdc\+\+)\.so\S*", run_command("ldd", path).stdout.decode()
     )
-    return ["/usr/bin/env", f"LD_PRELOAD={':'.join(preloaded_paths)}", "nbdkit"]
+
+
+def get_nbdkit_command(plugin_path: Path) -> list[str]:
+    # nbdkit is not instrumented, so it must load those libraries before the plugin.
+    return ["/usr/bin/env", f"LD_PRELOAD={':'.join(list_runtime_libraries(plugin_path))}", "nbdkit"]
 
 
 @contextlib.contextmanager
