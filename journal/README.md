@@ -173,6 +173,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A killed process released a lock before its write was repaired](bug-lock-released-before-repair.md)
 - [Logs took the pages that writes need](bug-logs-fill-segment.md)
 - [A clone with a lost layer was deleted by its old ttl](bug-lost-layer-ends-ttl.md)
+- [A reader's mapping was older than a completed read](bug-mapping-older-than-read.md)
 - [A marker overtook stores that were unmapped before it](bug-marker-overtook-stores.md)
 - [A marker overtook the stores to a file that another process was resizing](bug-marker-overtook-suspended-write-backs.md)
 - [A mount of another user received a job's writes](bug-mount-inside-a-job.md)
@@ -248,5 +249,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A voter that was lost during a drain was not replaced](bug-voter-lost-during-drain.md)
 - [A swap of voters lost a volume with two live voters](bug-voter-swap.md)
 - [`--wait` failed without a fault](bug-wait-fails-without-fault.md)
+- [A reader cached pages that its watchdog could not drop](bug-watchdog-missed-files.md)
+- [A write from a new buffer to a reader's open file took 1 s per MiB](bug-write-from-new-buffer-was-slow.md)
 - [A killed write stayed readable if no exiting process closed its file](bug-write-killed-without-close.md)
 - [The writer's probes could fail](bug-writer-probe-fails.md)

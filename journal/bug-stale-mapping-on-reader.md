@@ -46,7 +46,7 @@ The fanotify interceptor stays: it also joins the parts of a split `readv` or as
 
 ## Open
 
-Until a write is acknowledged, a `read` can return it while a mapping still has the previous version. Preventing that needs the pages dropped before the write is stored.
+Until a write is acknowledged, a mapping can be [older than another mount's read](bug-mapping-older-than-read.md).
 
 A drop takes time in proportion to the mapped pages of all processes, and the writer waits only for the lease (`test_many_mappings_see_an_acknowledged_write`, expected to fail).
 The journal does not name the overwritten range, so the whole file is dropped. No fix was tried.
@@ -60,9 +60,7 @@ The watchdog cannot raise a size, or pass a page on which a fault waits for a pa
 |---|---|---|
 | On a paused mount without fanotify, `sendfile` ends at the old size | Only the mount can raise the size. With fanotify the call waits | Reading the code |
 | `FIONREAD` gives the old size during a partition | The kernel sends no request that could wait | Reading the code |
-| A mapping of a killed mount keeps its old data | The watchdog receives no descriptor beyond its `RLIMIT_NOFILE`, and the mount does not learn of that | An independent, model-run test of the mount |
 | One large write takes over 10 s beside a reader that is paused for 1 s at a time | The wait is bounded for each FUSE request, not for the call | An independent, model-run test of the reader |
-| 16 MiB from an unaligned buffer that is not resident take 17 s beside a healthy reader (Linux 7.3). An aligned or resident buffer is fast | Probably the same, with a request that ends at each page fault. The requests were not traced | The control run of the previous test |
 | A fault in a mapping breaks a write lease | The mount opens the file for its watchdog | Reading the code |
 | A new leader whose clock has jumped ahead skips a lease. Shown only on `ReaderTable`, not with daemons | The digest expires by the group's clock | Reading the code |
 

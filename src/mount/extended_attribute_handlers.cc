@@ -63,6 +63,7 @@ void reply_capability_length(const FuseRequest& request, InodeId inode_id) {
   MountState& mount = request.get_mount();
   const Inode* inode = mount.file_system->get_tree().find_inode(inode_id);
   mount.kernel_inodes.get_inode(inode_id).has_last_page_write_back = false;
+  mount.kernel_inodes.get_inode(inode_id).short_write_count = 0;
   const bool is_strict = mount.options.mode == WriterMode::kStrict;
   const bool is_repeated = mount.capability_query_thread_ids.erase(request.get_thread_id()) > 0;
   if (inode == nullptr || inode->extended_attributes.find_value(kCapabilityName) != nullptr ||

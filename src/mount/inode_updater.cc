@@ -83,6 +83,20 @@ void InodeUpdater::synchronize_inode(InodeId inode_id, bool has_confirmed,
   });
 }
 
+// The data is valid even if the update fails. The lease then expires.
+void InodeUpdater::complete_read(InodeId inode_id, const FileResult<Bytes>& data,
+                                 const FileCallback<Bytes>& callback) {
+  const FileTree& tree = file_system_.get_tree();
+  const Inode* inode = data ? tree.find_inode(inode_id) : nullptr;
+  if (inode == nullptr || !view_.needs_update(tree, *inode)) {
+    callback(data);
+    return;
+  }
+  queue_request(inode_id).callbacks.emplace_back(
+      [callback, copy = std::vector(data->begin(), data->end())](
+          const FileResult<FileStatus>& /*status*/) { callback(Bytes(copy)); });
+}
+
 // After an error the call is denied, because the kernel could answer it without a request.
 void InodeUpdater::synchronize_pages(InodeId inode_id, const std::function<void(bool)>& respond) {
   const auto complete = [=, this](const FileResult<FileStatus>& status) {

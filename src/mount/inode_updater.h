@@ -37,6 +37,10 @@ class InodeUpdater {
   // `has_confirmed` says that an earlier request of the same system call has confirmed the tree.
   void synchronize_inode(InodeId inode_id, bool has_confirmed, FileCallback<FileStatus> callback);
 
+  // Passes `data` to `callback` once the kernel has no older page or size of the file.
+  void complete_read(InodeId inode_id, const FileResult<Bytes>& data,
+                     const FileCallback<Bytes>& callback);
+
   // Calls `callback` with the status for the reply to a lookup, and counts that reference. Does not
   // confirm the tree.
   void look_up_entry(const EntryName& entry, const FileCallback<FileStatus>& callback,

@@ -70,6 +70,7 @@ struct KernelInode {
   // write-back has ended inside a page since the last write() began.
   std::uint64_t size_limit = kMaxFileBytes;
   bool has_last_page_write_back = false;
+  std::uint32_t short_write_count = 0;  // Of the last write(). See buffer_populator.h.
   // The end of the last append within its first page.
   std::uint64_t appended_tail_end = 0;
   // No write() among this many withdrawn requests has left bytes in its pages. Empty if no later

@@ -136,6 +136,8 @@ Result<void> Mount::start() {
     state_.inode_updater = std::make_unique<InodeUpdater>(
         loop_, *state_.file_system, *state_.prefetcher, *state_.session, *state_.probes, *watchdog_,
         std::move(*thread));
+    RAMVOL_RETURN_IF_ERROR(
+        loop_.watch_descriptor(watchdog_->get_descriptor(), [this] { handle_watchdog_exit(); }));
     if (const ReadInterceptor* interceptor = state_.inode_updater->get_interceptor()) {
       affinity_.add_companion(interceptor->get_thread_id());
     }
@@ -190,6 +192,19 @@ void Mount::handle_request() {
   is_queue_paused_ = state_.memory_reserve && state_.memory_reserve->is_exhausted();
   if (is_unmounted() || is_queue_paused_) {
     loop_.unwatch_descriptor(state_.session->get_descriptor());
+  }
+}
+
+// Nothing would drop the pages if the mount were killed or paused too.
+void Mount::handle_watchdog_exit() {
+  loop_.unwatch_descriptor(watchdog_->get_descriptor());
+  if (!state_.file_system->is_sealed()) {
+    state_.inode_updater->get_page_reader().disable_cache();
+    error_handler_(make_error(ErrorCode::kSystem,
+                              "the process ramvol-watchdog of directory={} has ended, so its "
+                              "mappings raise SIGBUS. Mount it again",
+                              state_.options.directory)
+                       .value());
   }
 }
 
@@ -354,6 +369,9 @@ void Mount::release_resources() {
   state_.refused_writes.reset();
   state_.probes.reset();
   state_.session.reset();
+  if (watchdog_) {
+    loop_.unwatch_descriptor(watchdog_->get_descriptor());
+  }
   watchdog_.reset();
 }
 

@@ -50,6 +50,7 @@ class Mount : private Poller {
   Time poll() override;
   Result<void> create_writer_components();
   void handle_request();
+  void handle_watchdog_exit();
   void poll_memory_reserve();
   void report_errors();
   Result<void> unmount_directory();

@@ -18,14 +18,16 @@ constexpr Duration kBlockedInvalidationTimeout = 100ms;
 }  // namespace
 
 void PageReader::read_pages(const Extent& range, FileCallback<Bytes> callback) {
-  if (is_stopping_) {
+  if (refuses_reads_) {
     callback(tl::unexpected(EIO));
     return;
   }
   invalidator_.remove_pages(range);
   reads_.emplace(next_read_id_, Read{range, std::move(callback)});
-  watchdog_.add_file(probes_, range.stream_id,
-                     std::bind_front(&PageReader::fetch_data, this, next_read_id_++));
+  watchdog_.add_file(probes_, range.stream_id, [this, read_id = next_read_id_++](bool may_cache) {
+    may_cache || file_system_.is_sealed() ? fetch_data(read_id)
+                                          : complete_read(read_id, tl::unexpected(EIO));
+  });
 }
 
 void PageReader::fetch_data(std::uint64_t read_id) {
@@ -202,6 +204,11 @@ void PageReader::fail_blocking_reads() {
 
 void PageReader::stop() {
   is_stopping_ = true;
+  disable_cache();
+}
+
+void PageReader::disable_cache() {
+  refuses_reads_ = true;
   for (const auto& [read_id, read] : std::exchange(reads_, {})) {
     send_reply(read, tl::unexpected(EIO));
   }

@@ -45,8 +45,9 @@ class PageReader {
   // Returns when to call again.
   Time poll();
 
-  // Fails the reads that wait, starts no further probe, and expires the files unless they are
-  // sealed.
+  // Fails the reads that wait and all later ones, and expires the files unless they are sealed.
+  void disable_cache();
+  // Also starts no further expiry.
   void stop();
   // Requests must be handled until this returns true; only then may the object be destroyed.
   [[nodiscard]] bool is_idle() const { return invalidator_.is_idle() && expiring_ids_.empty(); }
@@ -87,6 +88,7 @@ class PageReader {
   Time raise_time_{};
   Time block_check_time_ = kNever;
   std::uint64_t checked_batch_count_ = 0;
+  bool refuses_reads_ = false;
   bool is_stopping_ = false;
 };
 

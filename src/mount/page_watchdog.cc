@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <climits>
@@ -19,7 +20,6 @@ namespace ramvol {
 
 struct PageWatchdog::SharedState {
   std::atomic<Time> expiry_time = kNever;
-  std::atomic<std::size_t> next_file_index = 0;  // Of the child's workers.
 };
 
 namespace {
@@ -28,6 +28,9 @@ namespace {
 constexpr Duration kWatchdogDelay = 150ms;
 constexpr int kWatchdogPollIntervalMs = 100;
 constexpr int kWorkerProgressTimeoutMs = 10;
+constexpr int kMaxWatchdogSendCount = 5000;  // One attempt each millisecond.
+// Two sockets, a received file, and the other end of a new socket.
+constexpr std::size_t kWatchdogSpareDescriptorCount = 4;
 
 using WatchedFiles = std::multimap<InodeId, FileDescriptor>;
 
@@ -35,6 +38,24 @@ Result<void> send_watchdog_message(int socket, InodeId inode_id, std::span<const
   return send_message(
       socket, {descriptors.empty() ? "remove" : "add", {{"inode_id", std::to_string(inode_id)}}},
       descriptors);
+}
+
+// Waits while the socket is full, or the user has too many descriptors in flight.
+bool deliver_watchdog_message(int socket, InodeId inode_id, std::span<const int> descriptors) {
+  for (int count = 1; !send_watchdog_message(socket, inode_id, descriptors); ++count) {
+    if (pollfd peer{socket}; count == kMaxWatchdogSendCount || poll(&peer, 1, /*timeout=*/1) > 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Returns null after a failure.
+template <typename Value>
+Value* map_shared_value() {
+  void* memory =
+      mmap(nullptr, sizeof(Value), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  return memory == MAP_FAILED ? nullptr : new (memory) Value();
 }
 
 // A drop waits at a page that a paused mount has yet to read. Another worker then continues.
@@ -45,13 +66,17 @@ void drop_watched_pages(const WatchedFiles& files, std::atomic<std::size_t>& nex
   }
   next_index = 0;
   for (std::size_t previous_index = 0; next_index < descriptors.size();) {
-    if (const std::size_t index = next_index;
-        std::exchange(previous_index, index) == index && fork() == 0) {
+    const std::size_t index = next_index;
+    // At the process limit, this process is the only worker.
+    if (const pid_t worker_id = std::exchange(previous_index, index) == index ? fork() : 1;
+        worker_id <= 0) {
       for (std::size_t own_index = 0; (own_index = next_index++) < descriptors.size();) {
         munmap(mmap(nullptr, kPageSize, PROT_NONE, MAP_PRIVATE, descriptors[own_index], 0),
                kPageSize);
       }
-      _exit(0);
+      if (worker_id == 0) {
+        _exit(0);
+      }
     }
     poll(nullptr, 0, kWorkerProgressTimeoutMs);
   }
@@ -74,43 +99,87 @@ void isolate_watchdog(int socket) {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-[[noreturn]] void run_watchdog(PageWatchdog::SharedState& state) {
-  WatchedFiles files;
-  Time handled_expiry_time = kNever;
-  for (bool is_mount_alive = true; is_mount_alive;) {
-    pollfd socket{STDIN_FILENO, POLLIN};
-    if (poll(&socket, 1, files.empty() ? -1 : kWatchdogPollIntervalMs) > 0) {
-      if (std::optional<ReceivedMessage> message = receive_message(socket.fd, 0); !message) {
-        is_mount_alive = (socket.revents & POLLHUP) == 0;
-      } else if (!message->descriptors.empty()) {
-        files.emplace(message->get_number("inode_id"), std::move(message->descriptors.front()));
-      } else if (message->type == "remove") {
-        files.extract(message->get_number("inode_id"));
+// One process of the chain. It ends if its successor does, so the mount learns of every loss.
+class WatchdogProcess {
+ public:
+  [[noreturn]] void watch_mount(const PageWatchdog::SharedState& state) {
+    Time handled_expiry_time = kNever;
+    for (bool is_running = true; is_running && next_file_index_ != nullptr;) {
+      is_running = poll_sockets();
+      if (!is_running) {
+        successor_.reset();  // It then drops its pages concurrently.
+        shutdown(STDIN_FILENO, SHUT_RDWR);
+      }
+      const Time expiry_time = state.expiry_time;
+      if (expiry_time != kNever && !files_.empty() &&
+          (!is_running || (expiry_time != handled_expiry_time &&
+                           read_boot_clock() >= expiry_time + kWatchdogDelay))) {
+        handled_expiry_time = expiry_time;
+        drop_watched_pages(files_, *next_file_index_);
       }
     }
-    const Time expiry_time = state.expiry_time;
-    if (expiry_time != kNever &&
-        (!is_mount_alive || (expiry_time != handled_expiry_time &&
-                             read_boot_clock() >= expiry_time + kWatchdogDelay))) {
-      handled_expiry_time = expiry_time;
-      drop_watched_pages(files, state.next_file_index);
-    }
+    _exit(0);
   }
-  _exit(0);
-}
+
+ private:
+  // These return false if the process must end.
+  bool poll_sockets() {
+    std::array<pollfd, 2> sockets = {{{STDIN_FILENO, POLLIN}, {successor_.get()}}};
+    if (poll(sockets.data(), sockets.size(), files_.empty() ? -1 : kWatchdogPollIntervalMs) <= 0) {
+      return true;
+    }
+    if (sockets[1].revents != 0) {
+      return false;
+    }
+    std::optional<ReceivedMessage> message = receive_message(STDIN_FILENO, 0);
+    if (!message) {
+      return (sockets[0].revents & POLLHUP) == 0;
+    }
+    const InodeId inode_id = message->get_number("inode_id");
+    if (message->type == "remove") {
+      return files_.extract(inode_id) || deliver_watchdog_message(successor_.get(), inode_id, {});
+    }
+    return !message->descriptors.empty() &&
+           add_file(inode_id, std::move(message->descriptors.front()));
+  }
+
+  bool add_file(InodeId inode_id, FileDescriptor file) {
+    if (std::cmp_less(files_.size() + kWatchdogSpareDescriptorCount, getdtablesize())) {
+      files_.emplace(inode_id, std::move(file));
+      return true;
+    }
+    if (!successor_.is_valid()) {
+      auto sockets = create_socket_pair();
+      const pid_t child_id = sockets && !files_.empty() ? fork() : -1;
+      if (child_id < 0) {
+        return false;
+      }
+      if (child_id == 0) {
+        dup2(sockets->second.get(), STDIN_FILENO);
+        *this = WatchdogProcess();
+        return true;
+      }
+      successor_ = std::move(sockets->first);
+    }
+    return deliver_watchdog_message(successor_.get(), inode_id, std::array{file.get()});
+  }
+
+  WatchedFiles files_;
+  FileDescriptor successor_;  // Its process holds the files beyond RLIMIT_NOFILE.
+  std::atomic<std::size_t>* next_file_index_ = map_shared_value<std::atomic<std::size_t>>();
+};
 
 }  // namespace
 
 Result<std::unique_ptr<PageWatchdog>> PageWatchdog::start() {
   auto sockets = create_socket_pair();
   RAMVOL_RETURN_IF_ERROR(sockets);
-  void* memory =
-      mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) {
+  auto* state = map_shared_value<SharedState>();
+  if (state == nullptr) {
     return make_system_error("map the memory of a reader's watchdog");
   }
   std::unique_ptr<PageWatchdog> self(new PageWatchdog);
-  self->shared_state_ = new (memory) SharedState;
+  self->shared_state_ = state;
   self->socket_ = std::move(sockets->first);
   self->child_id_ = fork();
   if (self->child_id_ < 0) {
@@ -118,7 +187,7 @@ Result<std::unique_ptr<PageWatchdog>> PageWatchdog::start() {
   }
   if (self->child_id_ == 0) {
     isolate_watchdog(sockets->second.get());
-    run_watchdog(*self->shared_state_);
+    WatchdogProcess().watch_mount(*self->shared_state_);
   }
   return self;
 }
@@ -132,11 +201,11 @@ PageWatchdog::~PageWatchdog() {
 }
 
 // A descriptor of the mount point's own mount would make an unmount fail.
-void PageWatchdog::add_file(ProbePool& probes, InodeId inode_id, std::function<void()> callback) {
+void PageWatchdog::add_file(ProbePool& probes, InodeId inode_id, Completion callback) {
   const auto [entry, is_new] = files_.try_emplace(inode_id);
   entry->second.is_removed = false;
   if ((!is_new && entry->second.callbacks.empty()) || !probes.get_access().has_detached_mount()) {
-    callback();
+    callback(/*may_cache=*/true);
     return;
   }
   entry->second.callbacks.push_back(std::move(callback));
@@ -146,18 +215,18 @@ void PageWatchdog::add_file(ProbePool& probes, InodeId inode_id, std::function<v
   probes.submit_task(
       [inode_id, socket = socket_.get()](InodeProbe& probe) {
         return probe.use_open_file(inode_id, [&](int descriptor) {
-          return send_watchdog_message(socket, inode_id, {&descriptor, 1}) ? 0 : EIO;
+          return deliver_watchdog_message(socket, inode_id, {&descriptor, 1}) ? 0 : EPIPE;
         });
       },
       [this, inode_id](int error) {
         File& file = files_.at(inode_id);
         file.is_sent = error == 0;
         const auto callbacks = std::exchange(file.callbacks, {});
-        if (file.is_removed) {
+        if (file.is_removed || error == EPIPE) {
           remove_file(inode_id);
         }
-        for (const std::function<void()>& waiting_callback : callbacks) {
-          waiting_callback();
+        for (const Completion& waiting_callback : callbacks) {
+          waiting_callback(/*may_cache=*/error != EPIPE);
         }
       });
 }

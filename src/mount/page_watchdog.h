@@ -3,7 +3,8 @@
 //
 // It holds a descriptor of each file that has pages. A private mmap() of a file with direct_io
 // drops them without a request. A notification would need /dev/fuse, and a process that waits for a
-// page while it holds that device can never be killed.
+// page while it holds that device can never be killed. A child whose descriptor table is full
+// passes further files to a child of its own.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,6 +18,7 @@ namespace ramvol {
 class PageWatchdog {
  public:
   struct SharedState;
+  using Completion = std::function<void(bool may_cache)>;
 
   // Forks, so call it before the tree is loaded.
   static Result<std::unique_ptr<PageWatchdog>> start();
@@ -27,7 +29,8 @@ class PageWatchdog {
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
   // Calls `callback` once the child has the file, or cannot get it. That can be inside this call.
-  void add_file(ProbePool& probes, InodeId inode_id, std::function<void()> callback);
+  // The file's pages must not be cached if the child has not accepted its descriptor.
+  void add_file(ProbePool& probes, InodeId inode_id, Completion callback);
   void remove_file(InodeId inode_id);
   // `time` is when the mount itself starts to drop the pages, or kNever if none needs that.
   void set_expiry_time(Time time);
@@ -36,7 +39,7 @@ class PageWatchdog {
 
  private:
   struct File {
-    std::vector<std::function<void()>> callbacks;  // Not empty while a probe opens the file.
+    std::vector<Completion> callbacks;  // Not empty while a probe opens the file.
     bool is_sent = false;
     bool is_removed = false;
   };

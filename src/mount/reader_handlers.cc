@@ -133,7 +133,9 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
     const pid_t thread_id = request.get_thread_id();
     get_updater(request).get_direct_reader().read_file(
         thread_id, interceptor == nullptr ? std::nullopt : interceptor->record_request(thread_id),
-        range, reply);
+        range, [=](const FileResult<Bytes>& data) {
+          get_updater(request).complete_read(inode_id, data, reply);
+        });
   }
 }
 

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "mount/buffer_populator.h"
 #include "mount/caller_privileges.h"
 #include "mount/fuse_request.h"
 
@@ -162,6 +163,7 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
     return;
   }
   record_modification(request, inode_id, range.offset + length);
+  populate_write_buffer(request, range);
   mount.append_guard ? mount.append_guard->write_file(caller, inode_id, offset, bytes, complete)
                      : mount.file_system->write_file(caller, inode_id, offset, bytes, complete);
 }

@@ -66,7 +66,7 @@ def test_writer_and_volume_agree_after_killed_overwrites(cluster, mode):
 @pytest.mark.parametrize("checker_options", [
     pytest.param(["--unordered-mappings"], id="writes"),
     pytest.param([], id="writes-and-reads", marks=mark_known_issue(
-        "until a write is acknowledged, a reader's mapping can be older than a completed read")),
+        "until a write is acknowledged, a load from a mapping can be older than an earlier load")),
 ])
 def test_earlier_mapping_of_a_reader_sees_every_acknowledged_write(cluster, checker_options):
     cluster.create_volume("files", size="64MiB")

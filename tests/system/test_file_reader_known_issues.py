@@ -4,15 +4,18 @@ import contextlib
 import mmap
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.files import MIB, read_mapping
 from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
-from harness.processes import kill_processes
+from harness.processes import kill_processes, pause_processes
 from harness.system_calls import close_on_exit
-from harness.waiting import FAILOVER_SECONDS
+from harness.waiting import FAILOVER_SECONDS, wait_until
+from test_file_page_cache import cache_file
+from test_file_registration import overwrite_file
 
 MADV_POPULATE_READ = 22
 
@@ -26,6 +29,7 @@ def test_mapping_of_a_killed_reader_has_no_old_data(writer, reader):
         mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping,
     ):
         assert read_mapping(mapping) == b"old"
+        reader.process.suspend()  # Otherwise it would drop the pages itself.
         kill_processes(reader.process.children())
         kill_processes([reader.process])
         with open(writer.path / "file", "r+b") as output:
@@ -33,6 +37,23 @@ def test_mapping_of_a_killed_reader_has_no_old_data(writer, reader):
         time.sleep(FAILOVER_SECONDS)
         with contextlib.suppress(OSError):
             assert read_mapping(mapping) == b"new"
+
+
+@mark_known_issue("until a write is acknowledged, a mapping can be older than another mount's read")
+def test_mapping_is_not_older_than_a_read_on_another_mount(cluster, writer, reader):
+    (writer.path / "file").write_bytes(b"old")
+    with (
+        mount_volume(cluster, "files", "--read-only") as other_reader,
+        cache_file(reader.path / "file") as (read_mapped_data, *_),
+        ThreadPoolExecutor(2) as executor,
+    ):
+        with pause_processes([reader.process]):
+            executor.submit(overwrite_file, writer.path / "file", b"new")
+            wait_until(lambda: (other_reader.path / "file").read_bytes() == b"new",
+                       "the write was stored")
+            future = executor.submit(read_mapped_data)
+            time.sleep(0.2)
+        assert future.result() == b"new"
 
 
 @mark_known_issue("getcwd on a reader gives the path as of the last call in that directory")

@@ -2,8 +2,6 @@
 
 import contextlib
 import fcntl
-import mmap
-import resource
 import struct
 import termios
 import time
@@ -11,10 +9,11 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness.files import MIB, read_mapping
+from harness.files import MIB, read_mapping, requires_root
 from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue, run_disabled_test
-from harness.processes import kill_processes, pause_processes, wait_for_exit
+from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
+from harness.processes import pause_processes
 from harness.waiting import FAILOVER_SECONDS, assert_duration_below, repeat_in_background
 from test_file_page_cache import map_file, send_file
 from test_file_reader_privileges import refuse_fanotify_groups
@@ -67,26 +66,6 @@ def test_fionread_during_a_partition_has_no_old_size(start_cluster):
                 assert struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4))) == (6,)
 
 
-@mark_known_issue("a reader's watchdog omits the files beyond its RLIMIT_NOFILE")
-def test_watchdog_drops_more_files_than_its_descriptor_limit(writer, reader):
-    descriptor_limit = 8
-    [watchdog] = reader.process.children()
-    names = [f"file-{index}" for index in range(2 * descriptor_limit)]
-    with contextlib.ExitStack() as exit_stack:
-        for name in names:
-            (writer.path / name).write_bytes(b"old")
-            with open(reader.path / name, "rb") as file:
-                mapping = exit_stack.enter_context(map_file(file))
-            assert read_mapping(mapping) == b"old"
-            if name == names[0]:  # Not earlier, because the watchdog sets its limit at its start.
-                watchdog.rlimit(resource.RLIMIT_NOFILE, (descriptor_limit,) * 2)
-        kill_processes([reader.process])
-        overwrite_file(writer.path / names[-1], b"new")
-        wait_for_exit([watchdog])
-        with contextlib.suppress(OSError):
-            assert read_mapping(mapping) == b"new"
-
-
 @mark_known_issue("on a full volume, a replaced file gives ESTALE to a read-only token")
 def test_replaced_file_stays_readable_with_a_read_only_token(cluster, writer):
     (writer.path / "file").write_bytes(b"old" * MIB)
@@ -118,17 +97,23 @@ def test_large_write_beside_a_repeatedly_paused_reader_is_not_late(writer, reade
     assert not is_late, f"the write took over {FAILOVER_SECONDS} s"
 
 
+@requires_root
 @pytest.mark.long_fault
-@mark_known_issue("a write from non-resident pages to a reader's open file takes 1 s per MiB")
-def test_large_write_from_non_resident_pages_is_not_late(writer, reader):
-    (writer.path / "file").write_bytes(b"old")
-    with (
-        open(reader.path / "file", "rb"),
-        mmap.mmap(-1, 16 * MIB, mmap.MAP_PRIVATE) as mapping,
-        memoryview(mapping)[48:] as buffer,  # Unaligned, like the result of calloc.
-        assert_duration_below(FAILOVER_SECONDS, "the write"),
-    ):
-        overwrite_file(writer.path / "file", buffer)
+@mark_known_issue("an untraceable write from non-resident pages waits for readers at each page")
+def test_untraceable_write_from_non_resident_pages_is_not_late(cluster):
+    source = (
+        "import ctypes, sys; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)\n"  # PR_SET_DUMPABLE
+        "open(sys.argv[1] + '/file', 'wb', buffering=0).write(bytes({}))"
+    )
+    cluster.create_volume("files")
+    with mount_privately(cluster, NOBODY) as writer:
+        run_python_as_owner(writer, source.format(1))
+        with (
+            mount_volume(cluster, "files", "--read-only") as reader,
+            open(reader.path / "file", "rb"),
+            assert_duration_below(FAILOVER_SECONDS, "the write"),
+        ):
+            run_python_as_owner(writer, source.format(12 * MIB))
 
 
 @mark_known_issue("on a reader, a fault in a mapping breaks the write lease of its file")

@@ -3,7 +3,9 @@
 import contextlib
 import errno
 import fcntl
+import mmap
 import os
+import resource
 import struct
 import termios
 import time
@@ -15,7 +17,7 @@ from harness.files import MIB, WRITER_MODES, assert_errno, read_mapping
 from harness.front_ends import mount_volume
 from harness.guest import EMULATION_FACTOR
 from harness.processes import kill_processes, pause_processes, wait_for_exit
-from harness.waiting import assert_duration_below, sleep_until
+from harness.waiting import FAILOVER_SECONDS, assert_duration_below, sleep_until, wait_until
 from test_file_page_cache import cache_file, copy_range, map_file, send_file
 from test_file_reader_privileges import refuse_fanotify_groups
 from test_file_unlinked_inodes import fill_volume
@@ -142,6 +144,64 @@ def test_mapping_of_a_killed_mount_has_no_old_data(writer, reader):
     wait_for_exit(watchdogs)
 
 
+@pytest.mark.parametrize("victim", ["mount", "last_watchdog"])
+def test_watchdog_drops_more_files_than_its_descriptor_limit(writer, reader, victim):
+    descriptor_limit = 8
+    [watchdog] = reader.process.children()
+    names = [f"file-{index}" for index in range(2 * descriptor_limit)]
+    with contextlib.ExitStack() as exit_stack:
+        for _ in range(2):
+            exit_stack.close()
+            wait_until(lambda: all(child.num_fds() <= 2 for child in reader.process.children(True)),
+                       "the watchdogs had closed the unmapped files")
+            mappings = []
+            for name in names:
+                (writer.path / name).write_bytes(b"old")
+                with open(reader.path / name, "rb") as file:
+                    mappings.append(exit_stack.enter_context(map_file(file)))
+                assert read_mapping(mappings[-1]) == b"old"
+                # Not earlier, because the watchdog sets its limit at its start.
+                watchdog.rlimit(resource.RLIMIT_NOFILE, (descriptor_limit,) * 2)
+        watchdogs = reader.process.children(recursive=True)
+        kill_processes([reader.process if victim == "mount" else watchdogs[-1]])
+        wait_for_exit(watchdogs)
+        for mapping in mappings:
+            with assert_errno(errno.EFAULT):
+                read_mapping(mapping)
+
+
+def test_mount_caches_no_page_after_its_watchdog_is_killed(writer, reader):
+    (writer.path / "file").write_bytes(b"old")
+    with cache_file(reader.path / "file") as (read_mapped_data, *_):
+        kill_processes(reader.process.children())
+        assert (reader.path / "file").read_bytes() == b"old"
+        with assert_errno(errno.EFAULT):
+            read_mapped_data()
+        overwrite_file(writer.path / "file", b"newer")
+        assert (reader.path / "file").read_bytes() == b"newer"
+    wait_until(lambda: "ramvol-watchdog" in reader.log_path.read_text(), "the cause was logged")
+
+
+def test_mapping_and_size_are_not_older_than_a_completed_read(writer, reader):
+    def append_bytes():
+        with open(writer.path / "file", "r+b", buffering=0) as output:
+            for size in range(2, 256):
+                os.pwrite(output.fileno(), bytes([size]) * size, 0)
+
+    (writer.path / "file").write_bytes(b"\1")
+    with (
+        open(reader.path / "file", "rb") as file,
+        map_file(file) as mapping,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        future = executor.submit(append_bytes)
+        while not future.done():
+            [size] = os.pread(file.fileno(), 1, 0)
+            assert struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4))) >= (size,)
+            assert mapping[0] >= size
+        future.result()
+
+
 def test_mapping_of_a_paused_mount_has_no_old_data(writer, reader):
     """The drop of the first file waits for a fault, and must not delay that of the second."""
     for name in ("first", "second"):
@@ -223,3 +283,16 @@ def test_new_leader_waits_for_a_lease_from_a_leader_that_was_paused(cluster, wri
                 daemon.kill()
                 overwrite_file(writer.path / "file", b"new")
                 assert time.monotonic() - renewal_time > LEASE_SECONDS - 0.05
+
+
+@pytest.mark.parametrize("is_vectored", [False, True])
+def test_large_write_from_non_resident_pages_is_not_late(writer, reader, is_vectored):
+    with (
+        open(writer.path / "file", "wb", buffering=0) as output,
+        open(reader.path / "file", "rb"),
+        mmap.mmap(-1, 48 * MIB, mmap.MAP_PRIVATE) as mapping,
+        memoryview(mapping)[48:] as buffer,  # Unaligned, like the result of calloc.
+        assert_duration_below(FAILOVER_SECONDS * EMULATION_FACTOR, "the write"),
+    ):
+        length = os.writev(output.fileno(), [buffer]) if is_vectored else output.write(buffer)
+        assert length == len(buffer)
