@@ -1,6 +1,6 @@
 # A mount took a job's writes and left unnoticed (partly open)
 
-**Found by** an independent, model-run reading of the [previous fix](bug-mount-inside-a-job.md). An independent, model-run test of the mount found the last two cases.
+**Found by** an independent, model-run reading of the [previous fix](bug-mount-inside-a-job.md). An independent, model-run test of the mount found the third and fourth cases.
 
 In each case the command's writes went elsewhere, and `run` exited with 0 and published.
 
@@ -10,8 +10,9 @@ In each case the command's writes went elsewhere, and `run` exited with 0 and pu
 | A foreign mount inside the directory left before the exit | The table does not say who made a mount, so it counted as the command's own | Its `umount` walks a path through the job's mount. That request names the thread, and `run` fails unless it is a descendant |
 | The directory was unmounted while a bind mount of the volume remained | One check looked for the device anywhere, and the other ignored a missing mount | A missing mount counts as hidden |
 | An ancestor was renamed, and the next job took the old path | The check followed the mount to its new path | `run` fails after any move, and checks for one every 100 ms |
+| That rename was undone between two checks, or while `run` was paused | A check sees only the present path | inotify records `IN_MOVE_SELF` of each ancestor and link |
 
-The last fix first allowed a move unless the old path was a directory again. A second independent, model-run test got past that with a symbolic link, and by moving the replacement away.
+The fourth fix first allowed a move unless the old path was a directory again. A second independent, model-run test got past that with a symbolic link, and by moving the replacement away.
 It then gave another target to a link in the `DIR` of a job without root, so those links are checked too (`test_job_fails_if_a_link_in_its_path_was_replaced`).
 
 On Linux 6.1 the second fix first failed: the mount preempts its caller, and `sched_yield` did not let that go to sleep, so `/proc` showed no system call. The mount now sleeps after 100 yields.
@@ -19,10 +20,18 @@ On Linux 6.1 the second fix first failed: the mount preempts its caller, and `sc
 **Cost.** In three alternating runs with 30 jobs and 60 mounts, each job uses 0.54 ms of CPU time for a change of the table, not 0.13 ms. The start of a job is unchanged within the noise.
 While a writable mount is inside the directory, a `stat` through it takes 26 µs, not 16.
 
-**What remains.** A mount that leaves before the watcher has read the table, or a rename that is undone between two checks; inotify would report that, but would limit a user to 128 jobs. And an inner one that is removed with no path walk by a visible thread: through `/proc/self/fd`, or from an outer PID namespace.
+**What remains.** Each has a test that is expected to fail.
+
+- A mount that leaves before the watcher has read the table.
+- An inner one that is removed with no path walk by a visible thread: through `/proc/self/fd`, or from an outer PID namespace.
+- A link that gets another target and then the old one between two checks. Its inode's events are those of `ln -sfn` with the same target, which must not fail a job. To count the events of its directory was not tried.
+- An undone rename of an ancestor that inotify does not watch. That needs read permission, and one of a user's instances, by default 128. So `run` takes none beside over 63 other mounts of volumes.
 
 **Why detection cannot be complete.** `poll` on the table reports only that something has changed, and merges changes. `FAN_MNT_ATTACH` needs Linux 6.15 and `CAP_SYS_ADMIN`, and gives only an id, which `statmount` no
 longer resolves once the mount has left. A mount on the directory or above it sends no FUSE request. To fail after each unexplained change would fail every job beside any short mount.
+
+**Failed attempt at the inner mounts.** `run` failed if an inner mount had left and no descendant was seen to unmount one. That caught both cases. But it also failed jobs that lost nothing:
+33 of 100 that mounted and at once unmounted their own tmpfs, and all 100 that unmounted it through a descriptor. It was undone.
 
 **Failed attempt at prevention.** The command got a private mount namespace, which no later mount can enter. It needs root, and broke plain use:
 
@@ -33,5 +42,5 @@ longer resolves once the mount has left. A mount on the directory or above it se
 Propagation would restore these, and the foreign mounts with them.
 
 **Tests.** In `tests/system/test_run_isolation.py`: `test_job_fails_after_a_brief_cover_in_a_large_mount_table`, `test_job_fails_after_a_foreign_inner_mount_has_left`,
-`test_job_fails_if_its_directory_was_replaced` and `test_job_fails_if_only_a_bind_mount_of_its_volume_remains`; `test_job_fails_after_a_cover_while_run_was_paused` is expected to fail. In `test_released_clients.py`:
+`test_job_fails_if_its_directory_was_replaced`, `test_job_fails_after_an_undone_rename_while_run_was_paused` and `test_job_fails_if_only_a_bind_mount_of_its_volume_remains`. In `test_released_clients.py`:
 `test_job_fails_after_a_released_job_inside_its_directory`.

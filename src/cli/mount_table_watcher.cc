@@ -42,6 +42,7 @@ Result<void> MountTableWatcher::start_watching(std::vector<MountEntry> mounts,
       return is_within_directory(link.path, mount.directory);
     });
   }
+  watch_renames();
   mount_table_.reset(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
   if (!mount_table_.is_valid()) {
     return make_system_error("open /proc/self/mountinfo");
@@ -51,6 +52,27 @@ Result<void> MountTableWatcher::start_watching(std::vector<MountEntry> mounts,
   std::tie(stop_receiver_, stop_sender_) = std::move(*sockets);
   return start_thread("ramvol-mounts", [this] { watch_mount_table(); })
       .map([this](std::jthread thread) { thread_ = std::move(thread); });
+}
+
+// By default a user has 128 inotify instances, of which other programs must keep a part. A path in
+// one of mounts_ would send a request to this thread.
+void MountTableWatcher::watch_renames() {
+  constexpr std::size_t kMaxVolumeCount = 64;
+  if (MountTable().list_volumes().size() > kMaxVolumeCount) {
+    return;
+  }
+  std::vector<std::filesystem::path> paths;
+  std::ranges::transform(links_, std::back_inserter(paths), &SymbolicLink::path);
+  for (const MountEntry& mount : mounts_) {
+    for (auto path = mount.directory; path.has_relative_path(); path = path.parent_path()) {
+      paths.push_back(path);
+    }
+  }
+  for (const MountEntry& mount : mounts_) {
+    std::erase_if(paths,
+                  [&](const auto& path) { return is_within_directory(path, mount.directory); });
+  }
+  rename_watcher_.watch_paths(paths);
 }
 
 void MountTableWatcher::check_path_walk(pid_t thread_id) {
@@ -70,6 +92,12 @@ Result<void> MountTableWatcher::stop_watching() {
   const MountTable table;
   check_mount_table(table);
   RAMVOL_RETURN_IF_ERROR(table_result_);
+  if (const auto path = rename_watcher_.find_renamed_path()) {
+    return make_error(
+        ErrorCode::kSystem,
+        "path={} was moved while the command ran, so writes meanwhile did not reach the volume",
+        path->string());
+  }
   if (const MountEntry* mount = outer_mount_) {
     return make_error(ErrorCode::kSystem,
                       "another file system was mounted on {} when the command exited, so writes "
@@ -104,7 +132,7 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
 }
 
 // The kernel keeps no record of a mount that has left, so nothing may delay a read of the table.
-// A rename does not wake poll(). inotify would report it, but a user has only 128 instances.
+// A rename does not wake poll(), and rename_watcher_ omits some paths.
 void MountTableWatcher::watch_mount_table() {
   constexpr int kRenameCheckIntervalMs = 100;
   raise_thread_priority();

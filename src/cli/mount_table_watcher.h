@@ -12,6 +12,7 @@
 #include "base/file_descriptor.h"
 #include "cli/mount_directory.h"
 #include "cli/mount_table.h"
+#include "cli/rename_watcher.h"
 #include "ramvol/error.h"
 
 namespace ramvol {
@@ -35,10 +36,12 @@ class MountTableWatcher {
  private:
   void check_mount_table(const MountTable& table);
   void watch_mount_table();
+  void watch_renames();
 
   std::vector<MountEntry> mounts_;
   Directories directories_;
   std::vector<SymbolicLink> links_;
+  RenameWatcher rename_watcher_;
   std::atomic<const MountEntry*> outer_mount_ = nullptr;  // One that has a writable inner mount.
   Result<void> table_result_;                             // Belongs to thread_ while that runs.
   Result<void> path_walk_result_;

@@ -64,3 +64,24 @@ def test_reader_drops_its_pages_beside_an_old_leader_without_a_majority(old_clus
             time.sleep(0.3)
             assert not future.done()
         assert future.result() == b"old"
+
+
+def test_ttls_survive_an_upgrade_and_a_rollback(old_cluster):
+    """The last daemons are old, and find a reader's digest in the log and in the segment."""
+    cluster = old_cluster.use_current_program()
+    with mount_volume(old_cluster, old_cluster.create_volume("idle", "--ttl", "1h")) as writer:
+        (writer.path / "file").write_bytes(b"idle")
+    with (
+        mount_volume(cluster, "files", "--read-only") as reader,
+        cache_file(reader.path / "file"),
+    ):
+        cluster.run("volume", "update", "files", "--ttl", "1s")
+        for daemon in [RAMVOLD, get_released_program("0.2.0", "ramvold")] * 2:
+            cluster.run("cluster", "upgrade", "--daemon", daemon)
+            time.sleep(3)  # In all, longer than a read attachment and the ttl.
+            assert (reader.path / "file").read_bytes() == b"old"
+
+    wait_until(lambda: len(cluster.run_json("volume", "list")) == 1, "the ttl of 1 s had ended")
+    assert cluster.get_volume_info("idle")["ttl_seconds"] == 3600
+    with mount_volume(old_cluster, "idle", "--read-only") as reader:
+        assert (reader.path / "file").read_bytes() == b"idle"

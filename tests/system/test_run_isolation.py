@@ -267,6 +267,38 @@ def test_job_fails_if_its_directory_was_replaced(cluster, tmp_path, script):
     assert cluster.run_json("cache", "list") == []
 
 
+@pytest.mark.parametrize("other_volume_count", [0, pytest.param(64, marks=[
+    requires_root,
+    mark_known_issue("beside 64 other mounts, a rename that is undone at once is not noticed"),
+])])
+def test_job_fails_after_an_undone_rename_while_run_was_paused(
+    cluster, tmp_path, other_volume_count
+):
+    prefix = []
+    if other_volume_count:
+        script = f"""for index in $(seq {other_volume_count}); do mount -m --bind $0 $0-$index; done
+        exec "$@"
+        """
+        prefix = [
+            "unshare", "--mount", RAMVOL, *make_arguments("other", tmp_path / "bound", script)
+        ]
+    script = f"""cd {tmp_path}; run_pid=$(cut -d ' ' -f 4 /proc/$PPID/stat); kill -STOP $run_pid
+    mv old new; mkdir -p $0; touch $0/late; mv old other; mv new old; kill -CONT $run_pid
+    """
+    arguments = make_arguments("job", tmp_path / "old/job", script, "--config", cluster.config_path)
+    result = run_command(*prefix, RAMVOL, *arguments, env=cluster.environment, check=False)
+    assert result.returncode == 1 and b"moved" in result.stderr
+
+
+@requires_root
+def test_job_succeeds_after_a_rename_of_the_source_of_a_bind_mount_in_its_path(cluster, tmp_path):
+    script = f'cd {tmp_path}; mkdir source; mount --mkdir --bind source bind; exec "$@"'
+    arguments = make_arguments("job", tmp_path / "bind/job", "mv source new; touch $0/file")
+    command = ("unshare", "--mount", "sh", "-ec", script, "sh", RAMVOL, *arguments)
+    run_command(*command, env=cluster.environment)
+    assert run_job(cluster, "job", tmp_path, "ls $0").stdout == b"file\n"
+
+
 @requires_root
 def test_job_fails_if_only_a_bind_mount_of_its_volume_remains(cluster, tmp_path):
     directory, bind_path = tmp_path / "job", tmp_path / "bind"
@@ -279,17 +311,41 @@ def test_job_fails_if_only_a_bind_mount_of_its_volume_remains(cluster, tmp_path)
         run_command("umount", "--lazy", bind_path)
 
 
+UNMOUNT_BY_PATH = "umount $0"
+UNMOUNT_BY_DESCRIPTOR = "exec 3< $0; umount --lazy --no-canonicalize /proc/self/fd/3"
+
+
 @requires_root
-@pytest.mark.parametrize("options", [[], ["--async"]], ids=["default", "async"])
-def test_job_fails_after_a_foreign_inner_mount_has_left(cluster, tmp_path, options):
+@pytest.mark.parametrize("options, unmount_script", [
+    pytest.param([], UNMOUNT_BY_PATH, id="default"),
+    pytest.param(["--async"], UNMOUNT_BY_PATH, id="async"),
+    pytest.param([], UNMOUNT_BY_DESCRIPTOR, id="descriptor", marks=mark_known_issue(
+        "an inner mount that is unmounted through a descriptor is not noticed"
+    )),
+])
+def test_job_fails_after_a_foreign_inner_mount_has_left(cluster, tmp_path, options, unmount_script):
     script = "touch $0/inner/file; read line"
     job = start_job(cluster, "key", tmp_path, *options, script=script, source_option="--cache")
     run_command("mount", "--mkdir", "-t", "tmpfs", "tmpfs", tmp_path / "inner")
     os.write(job.stdin.fileno(), b"\n")
     wait_until((tmp_path / "inner/file").exists, "the command had written to the inner mount")
     time.sleep(0.5)
-    run_command("umount", tmp_path / "inner")
+    run_command("sh", "-ec", unmount_script, tmp_path / "inner")
     assert finish_job(job) == 1 and cluster.run_json("cache", "list") == []
+
+
+@requires_root
+@mark_known_issue("an inner mount that is unmounted from an outer PID namespace is not noticed")
+def test_job_fails_after_an_inner_mount_of_an_outer_pid_namespace_has_left(cluster, tmp_path):
+    script = f"""
+    mount -t tmpfs none {tmp_path}; mount --make-shared {tmp_path}; cd {tmp_path}; mkfifo 1 2 3 4
+    unshare --pid --fork --mount-proc --propagation unchanged {RAMVOL} run --size 1MiB \\
+        --volume job:job -- sh -c ': > 1; cat 2; touch job/inner/file; : > 3; cat 4' & cat 1
+    mount --mkdir -t tmpfs none job/inner; : > 2; cat 3; ls job/inner; sleep 0.5; umount job/inner
+    : > 4; code=0; wait $! || code=$?; echo $code
+    """
+    result = run_command("unshare", "--mount", "sh", "-ec", script, env=cluster.environment)
+    assert result.stdout.split() == [b"file", b"1"]
 
 
 @requires_root

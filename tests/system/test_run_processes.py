@@ -136,7 +136,10 @@ def test_root_removes_the_dead_mount_of_a_user(home):
     ("ln -sfn second link", 1),
     ("rm link; mkdir link", 1),
     ("ln -sfn second link; sleep 2; ln -sfn first link", 1),
-], ids=["same-target", "other-target", "directory", "restored"])
+    pytest.param("ln -sfn second link; ln -sfn first link", 1, marks=mark_known_issue(
+        "a link that is replaced and restored within 100 ms is not noticed"
+    )),
+], ids=["same-target", "other-target", "directory", "restored", "restored-immediately"])
 def test_job_fails_if_a_link_in_its_path_was_replaced(home, change, expected_code):
     script = f"""
     {AS_NOBODY} mkdir first second; ln -s first link
