@@ -143,6 +143,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A job's descendants outlived a killed supervisor](bug-descendants-outlive-supervisor.md)
 - [A direct read into a mapping was lost beside other calls](bug-direct-read-into-dropped-pages.md)
 - [A temporary DNS failure left the service failed](bug-dns-failure-stops-service.md)
+- [`node drain` succeeded after its anchor had been replaced](bug-drain-of-replaced-node-succeeds.md)
 - [A mount that was detached at once exited with `not_found`](bug-early-unmount-gave-not-found.md)
 - [A lapsed or ended writer served old pages](bug-ended-writer-kept-pages.md)
 - [At the end of a ttl, a name was `not_found` and then `already_exists`](bug-expired-name-already-exists.md)
@@ -159,6 +160,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A page that is corrupt on every remaining replica blocks a rebuild](bug-irreparable-page-blocks-rebuild.md)
 - [Signals missed a job's processes, and dead mounts stayed](bug-job-signals.md)
 - [A burst of job starts made a busy root leader fail jobs](bug-job-starts-overload-the-root.md)
+- [A cache key outlived its ttl by the length of a rollback](bug-key-outlives-ttl-after-rollback.md)
 - [A killed write erased the stores in its page](bug-killed-write-erases-stores.md)
 - [The write of a killed process stayed readable, and was never saved](bug-killed-write-stayed-cached.md)
 - [Partly fixed: a killed write was saved in part](bug-killed-write-was-torn.md)
@@ -195,6 +197,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`recover-root` undid an acknowledged publication or deletion](bug-recovery-undoes-acknowledged-change.md)
 - [One refused write failed the whole mount](bug-refused-write-failed-mount.md)
 - [A refused write stayed in the writer's page cache](bug-refused-write-stayed-cached.md)
+- [A client of 0.1.0 keeps the size that its token has](bug-released-client-keeps-token-size.md)
 - [`cluster recover-root` of 0.1.0 deleted a live layer in a finalized cluster](bug-released-recover-root-lowers-the-level.md)
 - [`volume update --size` of 0.2.0 printed a ttl of 100 years](bug-released-update-prints-false-ttl.md)
 - [`get_remaining_time()` was always 0](bug-remaining-time-is-zero.md)
@@ -205,6 +208,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [One refusal made a client repeat every open call](bug-retry-storm.md)
 - [A job inherited the TTL of another job's `--rm`](bug-rm-ttl-deletes-successor-data.md)
 - [A majority of the root voters stayed in one failure domain](bug-root-voters-in-one-domain.md)
+- [A salvage reported `lost` while the last replica was only silent](bug-salvage-takes-silence-for-loss.md)
 - [A salvage replaced corrupt metadata by zeros, and exited with 0](bug-salvage-zeroes-metadata.md)
 - [A salvage deleted another volume, left a partial copy, or dropped a clone's layers](bug-salvage.md)
 - [A data race in the monitor, and other reports of the sanitizers](bug-sanitizer-reports.md)

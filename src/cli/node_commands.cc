@@ -52,12 +52,14 @@ class DrainWatcher {
     const auto nodes = client_.list_nodes();
     RAMVOL_RETURN_IF_ERROR(nodes);
     const auto node = std::ranges::find(*nodes, node_name_, &control::NodeSummary::name);
-    if (node == nodes->end() || node->state() == control::NODE_UP) {
+    if (node == nodes->end() || node->state() == control::NODE_UP ||
+        node->incarnation() != incarnation_.value_or(node->incarnation())) {
       return make_error(ErrorCode::kUnknownOutcome,
                         "node={} was removed or replaced, or its drain was cancelled; see 'ramvol "
                         "node list'",
                         node_name_);
     }
+    incarnation_ = node->incarnation();
     const auto status = client_.get_status();
     RAMVOL_RETURN_IF_ERROR(status);
     total_count_ = std::max(total_count_, node->replica_count());
@@ -93,6 +95,7 @@ class DrainWatcher {
 
   ClusterClient& client_;
   std::string node_name_;
+  std::optional<std::string> incarnation_;  // A new anchor with the same name has no replicas.
   ProgressBar progress_bar_;
   std::uint32_t total_count_ = 0;
   Time idle_since_ = kNever;

@@ -18,7 +18,8 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
         target_(std::move(target)),
         callback_(std::move(callback)) {}
 
-  void select_source(const VolumeRoute& route) {
+  void select_source(VolumeRoute route) {
+    route.is_lost = false;  // The timeout of one replica is then kNoQuorum.
     volume_name_ = route.name;
     pending_count_ = route.configuration.member_count;
     if (pending_count_ == 0) {
@@ -26,9 +27,14 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     }
     for (const Member& member : route.configuration.get_members()) {
       const auto channel = std::make_shared<Channel>(dispatcher_, route, member.replica_id);
-      request_chunk(channel, kEndPageKey, [this, channel](const auto& chunk, Bytes /*payload*/) {
-        handle_candidate(channel, chunk);
-      });
+      request_chunk(channel, kEndPageKey,
+                    [this, channel, member](const auto& chunk, Bytes /*payload*/) {
+                      if (!chunk && chunk.error().code == ErrorCode::kNoQuorum &&
+                          !dispatcher_.get_links().is_gone(member.incarnation)) {
+                        silent_addresses_.push_back(member.address);
+                      }
+                      handle_candidate(channel, chunk);
+                    });
     }
   }
 
@@ -79,10 +85,16 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     }
     if (source_) {
       copy_from(kFirstPageKey);
+    } else if (!silent_addresses_.empty()) {
+      callback_(
+          make_error(ErrorCode::kNoQuorum,
+                     "no complete replica of volume \"{}\" answers; repeat the salvage if a node "
+                     "that did not answer ({}) returns",
+                     volume_name_, fmt::join(silent_addresses_, ", ")));
     } else {
       callback_(
           make_error(ErrorCode::kLost,
-                     "no complete replica of volume \"{}\" answers, so nothing can be salvaged",
+                     "no complete replica of volume \"{}\" remains, so nothing can be salvaged",
                      volume_name_));
     }
   }
@@ -151,7 +163,8 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   std::string volume_name_;
   std::uint64_t pending_count_ = 0;
   std::uint64_t candidate_count_ = 0;
-  std::optional<Time> repair_deadline_;  // For the current chunk.
+  std::vector<Address> silent_addresses_;  // Of the members whose anchors may still run.
+  std::optional<Time> repair_deadline_;    // For the current chunk.
   SalvageResult result_;
   bool has_started_ = false;
   std::shared_ptr<Channel> source_;

@@ -73,6 +73,14 @@ void CacheTable::record_use(const std::string& key) {
   }
 }
 
+void CacheTable::clamp_use_times() {
+  for (const auto& [key, entry] : entries_) {
+    if (get_use_time(entry.record) > clock_.get_time()) {
+      put_record(entry.record);
+    }
+  }
+}
+
 void CacheTable::erase_key_of(VolumeId volume_id) {
   if (const std::string* key = find_key(volume_id)) {
     erase_key(std::string(*key));

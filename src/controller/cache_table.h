@@ -36,6 +36,9 @@ class CacheTable {
   void put_record(control::CacheRecord record);
   // Restarts the ttl of an existing key.
   void record_use(const std::string& key);
+  // Restarts each ttl that would start in the future. A root of release 0.2.0 records uses by the
+  // group's time, and does not advance the TtlClock.
+  void clamp_use_times();
   void erase_key(const std::string& key);
   // Does nothing if no key names the volume.
   void erase_key_of(VolumeId volume_id);

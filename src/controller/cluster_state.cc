@@ -177,6 +177,7 @@ std::uint64_t ClusterState::allocate_sequence() {
 void ClusterState::start_ttl_clock(Time now) {
   ttl_clock_.start_clock(record_.has_ttl_clock() ? &record_.ttl_clock() : nullptr,
                          store_.get_group_time(), now);
+  caches_.clamp_use_times();
 }
 
 // Only keys have stored times, so a cluster without them stays idle.
