@@ -78,6 +78,8 @@ TEST(CacheAfterFailover, IsRestoredAheadOfTheInventoriesOfOtherNodes) {
   CloneScenario scenario({.node_count = 30, .control_tuning = {.max_active_inventory_pages = 1}});
   const std::vector<SimulatedNode*> voters =
       scenario.get_voters(scenario.publish_version("key", "version1"));
+  // Only a node with replicas has an inventory to request.
+  ASSERT_EQ(scenario.create_volumes("other", 60, 64 * kKiB), 60);
   scenario.cluster.advance_time(1s);
   scenario.filter_control_messages([&](const Host&, const Host& destination,
                                        const control::Envelope& envelope) {

@@ -159,12 +159,15 @@ TEST_F(CommitRules, ServeNoReadThatAWitnessWithALaterTermContradicts) {
 TEST_F(CommitRules, ServeNoReadThatARemovedVoterWitnesses) {
   const Attachment reader = attach_reader_beside_leader();
   ASSERT_OK(writer.write_bytes(0, "old"));
+  // The response to a renewal would tell the reader the new configuration.
+  reader.get_client().pause_host(ClockMode::kFrozen);
   request_replacement(node_a, 1, ReplicaId{2},
                       cluster.create_joining_replica(volume_id, cluster.get_node(3)).value());
   cluster.advance_time(1s);
   ASSERT_EQ(cluster.get_configuration(volume_id).find_member(ReplicaId{2}), nullptr);
   partition_from_peers(node_b);
   depose_frozen_leader();
+  reader.get_client().resume_host();
 
   EXPECT_EQ(reader.read_bytes(0, 3), "new");
 }
