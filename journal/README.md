@@ -187,6 +187,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [With `--write-back`, a change by path returned unsaved](bug-path-change-was-deferred.md)
 - [Three kinds of broken path were not bypassed](bug-path-not-bypassed.md)
 - [A file lease, or many directory moves, stopped a reader](bug-reader-blocked-by-lease-or-moves.md)
+- [A wait for readers preceded a whole timeout](bug-reader-wait-precedes-timeout.md)
 - [Read-only tokens locked out the writer](bug-readers-exhaust-connections.md)
 - [A recovered root forgot cache keys, deletions and removals](bug-recovered-root-forgets.md)
 - [A recovered root freed a live layer, and two recoveries made two roots](bug-recovered-root-frees-a-live-layer.md)

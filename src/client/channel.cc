@@ -389,10 +389,11 @@ void Channel::tick() {
   }
 }
 
-bool Channel::has_outage() const {
-  return !is_idle() &&
-         clock_.get_stall_time(dispatcher_.get_running_time()) >= client_tuning::kMinOutageTime;
+Duration Channel::get_stall_time() const {
+  return is_idle() ? Duration::zero() : clock_.get_stall_time(dispatcher_.get_running_time());
 }
+
+bool Channel::has_outage() const { return get_stall_time() >= client_tuning::kMinOutageTime; }
 
 Error Channel::describe_outage() const {
   return ramvol::describe_outage(

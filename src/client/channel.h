@@ -50,6 +50,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // From now on, sends only the calls that satisfy outlives_attachment().
   void hold_calls() { is_holding_calls_ = true; }
 
+  // Returns for how long calls have been open without any verdict.
+  [[nodiscard]] Duration get_stall_time() const;
   // Returns whether the group has left the open calls unanswered while this process was running.
   [[nodiscard]] bool has_outage() const;
 

@@ -16,6 +16,12 @@ void RegistrationClient::record_write_response(const ClientResponse& response) {
   record_flag(ClientResponse::kHasMissingReaders, flagged_writes_.has_missing_readers);
 }
 
+Duration RegistrationClient::get_spent_time() const {
+  return channel_ && !channel_->is_idle()
+             ? std::min(attachment_channel_->get_stall_time(), kReaderLeaseDuration)
+             : Duration::zero();
+}
+
 void RegistrationClient::submit_call(RequestType type, std::initializer_list<Bytes> trailer,
                                      Callback<Reply> callback) {
   const VolumeRoute& route = attachment_channel_->get_route();

@@ -15,6 +15,9 @@ class RegistrationClient final : public RegistrationIo,
       : dispatcher_(dispatcher), attachment_channel_(std::move(attachment_channel)) {}
 
   void record_write_response(const ClientResponse& response);
+  // Returns Call::spent_time for a writer's next request. Its system call may just have waited for
+  // readers, and an outage during that wait counts toward the same timeout.
+  [[nodiscard]] Duration get_spent_time() const;
 
   void report_files(StreamRanges ranges, LogIndex current_index, bool renews_lease,
                     Callback<std::optional<LogIndex>> callback) override;

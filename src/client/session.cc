@@ -260,6 +260,7 @@ void Session::fill_pipeline() {
                          const Call& write, const Result<Reply>& reply) {
       self->handle_write_reply(write_id, write, reply);
     };
+    call->spent_time = registration_->get_spent_time();
     channel_->submit_call(std::move(*call));
     call.reset();
   }
@@ -356,6 +357,7 @@ void Session::read_since_async(ReadRequest request, std::optional<std::uint64_t>
     return;
   }
   call->min_log_index = min_log_index;
+  call->spent_time = is_writer() ? registration_->get_spent_time() : Duration::zero();
   ReadCache::Copy copy;
   if (is_cacheable(*call)) {
     copy = dispatcher_.get_read_cache().find_pages(channel_->get_route().volume_id, call->trailer);

@@ -1,6 +1,8 @@
 // The traces that a fault leaves must not extend the bounds of 10 s.
 #include "sim/scenarios/group_scenario.h"
 #include "wire/flow_messages.h"
+#include "wire/registration.h"
+#include "wire/volume_state.h"
 
 namespace ramvol::sim {
 namespace {
@@ -100,6 +102,52 @@ TEST(SilentPeer, HoldsNoBudgetAfterALongRoundTrip) {
 
   EXPECT_OK(other_writer.start_write(0, std::string(64 * kKiB, 'x')).wait_for_result(3s));
   client.resume_host();
+}
+
+// One system call on a mount can wait for readers, and then send another request.
+class TimeoutAfterReaderWait : public GroupTest {
+ protected:
+  // Repeats the query for kReaderLeaseDuration, as ReaderBarrier does for a paused reader.
+  void wait_for_readers() {
+    const SimulatedTime end_time = cluster.get_time() + kReaderLeaseDuration;
+    while (cluster.get_time() < end_time) {
+      const auto query = writer.get_client().start_operation<bool>([this](Callback<bool> callback) {
+        writer.get_volume_io()->get_wrapped_volume_io().get_registration_io()->await_readers(
+            {}, std::move(callback));
+      });
+      std::ignore =
+          cluster.wait_until([&] { return query.is_ready(); }, end_time - cluster.get_time());
+    }
+  }
+};
+
+// The writer notices the outage at its next renewal.
+TEST_F(TimeoutAfterReaderWait, IncludesTheOutageDuringThatWait) {
+  node_b.stop_daemon();
+  node_c.stop_daemon();
+  const SimulatedTime deadline = cluster.get_time() + kWriterRenewalInterval + 8100ms;
+  wait_for_readers();
+
+  const auto read = writer.start_read(0, 4);
+  const auto write = writer.start_write(0, "data");
+
+  EXPECT_ERROR(write.wait_for_result(deadline - cluster.get_time()), ErrorCode::kNoQuorum);
+  EXPECT_TRUE(read.is_ready());
+}
+
+TEST_F(TimeoutAfterReaderWait, OutlastsAnOutageOfAlmostEightSeconds) {
+  cluster.advance_time(kWriterRenewalInterval - 50ms);
+  filter_frames(FrameAction::kHold, [](const Host&, const Host&, const Frame& frame) {
+    return parse_client_request(frame).has_value();
+  });
+  wait_for_readers();
+
+  const auto write = writer.start_write(0, "data");
+  cluster.advance_time(7900ms - kReaderLeaseDuration);
+  clear_frame_filter();
+  network.release_held_frames();
+
+  EXPECT_OK(write.wait_for_result());
 }
 
 TEST_F(LateTimeout, OfAWriteDoesNotKeepASuccessorWaiting) {
