@@ -27,6 +27,7 @@ struct UnmountOptions {
 Result<void> serve_mount(const CommandContext& context, MountRequest request,
                          const std::function<Result<void>()>& report_ready) {
   RAMVOL_RETURN_IF_ERROR(request.resolve_directory(request.options.directory));
+  request.options.may_be_unmounted = true;
   bool is_stop_requested = false;
   const auto created_volumes =
       MountedVolumes::create(context, [&](const signalfd_siginfo&) { is_stop_requested = true; });

@@ -15,16 +15,22 @@ bool is_within_directory(const std::filesystem::path& path,
   return std::ranges::mismatch(directory, path).in1 == directory.end();
 }
 
+std::optional<std::string> find_volume_source(const std::string& line) {
+  for (const std::string_view type : {" - fuse.ramvol ", " - fuseblk.ramvol "}) {
+    if (const std::size_t position = line.find(type); position != std::string::npos) {
+      const std::size_t start = position + type.size();
+      return line.substr(start, line.find(' ', start) - start);
+    }
+  }
+  return std::nullopt;
+}
+
 // The kernel writes a space, tab, newline or backslash in a path as an octal escape.
 MountTable::MountTable() {
-  constexpr std::string_view kVolumeType = " - fuse.ramvol ";
   std::ifstream file("/proc/self/mountinfo");
   for (std::string line; std::getline(file, line);) {
     MountEntry entry{.is_shared = absl::StrContains(line, " shared:")};
-    if (const std::size_t position = line.find(kVolumeType); position != std::string::npos) {
-      const std::size_t start = position + kVolumeType.size();
-      entry.volume_name = line.substr(start, line.find(' ', start) - start);
-    }
+    entry.volume_name = find_volume_source(line);
     std::istringstream fields(line);
     std::string directory;
     fields >> entry.mount_id >> entry.parent_id >> entry.device >> std::ws;

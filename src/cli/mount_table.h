@@ -9,6 +9,9 @@
 
 namespace ramvol {
 
+// Returns the source in a `line` of mountinfo, if that is the mount of a volume.
+std::optional<std::string> find_volume_source(const std::string& line);
+
 bool is_within_directory(const std::filesystem::path& path, const std::filesystem::path& directory);
 
 struct MountEntry {

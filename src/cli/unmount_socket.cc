@@ -1,6 +1,5 @@
 #include "cli/unmount_socket.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -18,6 +17,7 @@
 #include "base/error.h"
 #include "base/listener.h"
 #include "cli/mount_directory.h"
+#include "cli/mount_table.h"
 #include "mount/mount_users.h"
 
 namespace ramvol {
@@ -54,7 +54,7 @@ uid_t get_peer_uid(const FileDescriptor& socket) {
 // Returns the options of the ramvol file system with that device number.
 std::optional<std::vector<std::string>> find_mount_options(dev_t device) {
   const std::optional<std::string> line = find_mount_table_line("/proc/self", device);
-  if (!line || !absl::StrContains(*line, " - fuse.ramvol ")) {
+  if (!line || !find_volume_source(*line)) {
     return std::nullopt;
   }
   return absl::StrSplit(line->substr(line->rfind(' ') + 1), ',');

@@ -122,6 +122,10 @@ class FileSystem {
   // poll().
   void finish_clone(const Callback<CloneSummary>& callback);
 
+  // Returns whether a call has completed whose change can still be acknowledged.
+  [[nodiscard]] bool has_deferred_changes() {
+    return writer_ && writer_->has_deferred_changes() && check_failure();
+  }
   // Returns the error that has ended a writer for good.
   [[nodiscard]] Result<void> check_failure();
   // Returns the cause of the latest operation that failed because of the volume.

@@ -400,6 +400,7 @@ void JournalWriter::await_inode(const Inode& inode, Callback<void> callback) {
 }
 
 void JournalWriter::defer_changes(Callback<void> callback) {
+  deferred_sequence_ = pipeline_.get_last_sequence();
   if (send_time_ == kNever) {
     send_time_ = channel_.get_time() + kMaxDeferral;
   }

@@ -52,6 +52,9 @@ class JournalWriter {
   // Calls `callback` once the unacknowledged transactions fit into the buffer, which is normally at
   // once. poll() sends the rest after a short delay.
   void defer_changes(Callback<void> callback);
+  [[nodiscard]] bool has_deferred_changes() const {
+    return deferred_sequence_ > pipeline_.get_acknowledged_sequence();
+  }
   // Sends all transactions so far, without waiting for them.
   void send_changes() { pipeline_.send_all_batches(); }
   // Like await_changes(), and also confirms that the attachment was current after this call began,
@@ -118,7 +121,8 @@ class JournalWriter {
   std::optional<UsageRecord> usage_record_;  // The last one that this writer has written.
   std::optional<Error> failure_;
   bool has_changes_ = false;
-  Time send_time_ = kNever;  // Of the deferred changes.
+  std::uint64_t deferred_sequence_ = 0;  // The last batch with a deferred change.
+  Time send_time_ = kNever;              // Of the deferred changes.
 };
 
 }  // namespace ramvol

@@ -37,6 +37,7 @@ struct MountOptions {
   gid_t root_gid = getegid();
   WriterMode mode = WriterMode::kStrict;  // A reader ignores it.
   bool may_publish = false;               // See FileSystemOptions.
+  bool may_be_unmounted = false;          // An unmount by another process is a regular end.
   FuseSession::PathWalkObserver path_walk_observer;
 };
 

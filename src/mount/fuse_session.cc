@@ -24,12 +24,16 @@ constexpr std::size_t kRequestTimeoutOffset = 40;
 constexpr int kMaxRequestsBeforeForget = 8;
 
 fuse_session* create_session(const FuseSession::Options& options,
-                             const fuse_lowlevel_ops& operations, void* user_data) {
+                             const fuse_lowlevel_ops& operations, void* user_data,
+                             bool has_block_device) {
   char* mount_options = nullptr;
   fuse_opt_add_opt(&mount_options, "subtype=ramvol,noatime,default_permissions");
   fuse_opt_add_opt_escaped(&mount_options,
                            ("fsname=" + options.volume_name + options.source_suffix).c_str());
   fuse_opt_add_opt(&mount_options, options.is_read_only ? "ro" : "rw");
+  if (has_block_device) {
+    fuse_opt_add_opt(&mount_options, fmt::format("blkdev,blksize={}", getpagesize()).c_str());
+  }
   if (geteuid() == 0) {
     fuse_opt_add_opt(&mount_options, "allow_other");
   }
@@ -64,15 +68,24 @@ int send_store(int descriptor, fuse_ino_t inode_id, std::uint64_t offset, const 
 
 }  // namespace
 
-Result<std::unique_ptr<FuseSession>> FuseSession::mount(const Options& options,
+Result<std::unique_ptr<FuseSession>> FuseSession::mount(EventLoop& loop, const Options& options,
                                                         const fuse_lowlevel_ops& operations,
                                                         void* context, CallerAffinity& affinity) {
   std::unique_ptr<FuseSession> self(new FuseSession(context, affinity));
   self->request_timeout_ = options.request_timeout;
   self->path_walk_observer_ = options.path_walk_observer;
-  self->session_ = create_session(options, operations, self.get());
+  self->session_ = create_session(options, operations, self.get(), options.needs_syncfs);
+  if (self->session_ != nullptr && options.needs_syncfs) {
+    self->block_mount_ = BlockMount::create(
+        loop, self->session_, options.volume_name + options.source_suffix, options.mount_target);
+    if (!self->block_mount_) {
+      fuse_session_destroy(self->session_);
+      self->session_ = create_session(options, operations, self.get(), /*has_block_device=*/false);
+    }
+  }
   if (self->session_ == nullptr ||
-      fuse_session_mount(self->session_, options.mount_target.c_str()) != 0) {
+      (!self->block_mount_ &&
+       fuse_session_mount(self->session_, options.mount_target.c_str()) != 0)) {
     return make_error(ErrorCode::kSystem,
                       "cannot mount volume {} on directory={}; this needs access to /dev/fuse, and "
                       "either root or fusermount3 and write permission on the directory",
@@ -220,12 +233,17 @@ int FuseSession::invalidate_pages(const Extent& range) const {
 }
 
 // libfuse 3.14 cannot request two capabilities, so these hooks add them to its FUSE_INIT reply.
-// Nor does it know FUSE_TMPFILE, which is a FUSE_CREATE of kUnnamedFileName.
+// Nor does it know FUSE_TMPFILE, which is a FUSE_CREATE of kUnnamedFileName, or FUSE_SYNCFS.
 ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size, void* session) {
-  const ssize_t length = read(descriptor, buffer, size);
+  ssize_t length = read(descriptor, buffer, size);
   auto* header = static_cast<fuse_in_header*>(buffer);
   if (length > 0 && header->opcode == FUSE_TMPFILE) {
     header->opcode = FUSE_CREATE;
+  }
+  if (length > 0 && header->opcode == FUSE_SYNCFS) {
+    header->opcode = FUSE_FSYNCDIR;
+    length = header->len = sizeof(*header) + sizeof(fuse_fsync_in);
+    std::memset(header + 1, 0, sizeof(fuse_fsync_in));
   }
   if (length > 0 && header->opcode == FUSE_INIT) {
     auto& self = *static_cast<FuseSession*>(session);
@@ -252,6 +270,9 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   self.affinity_.record_reply(request_id);
   if (self.filter_ != nullptr) {
     self.filter_->record_reply(request_id);
+  }
+  if (self.reply_observer_) {
+    self.reply_observer_();
   }
   return writev(descriptor, parts, part_count);
 }

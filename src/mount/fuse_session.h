@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "mount/block_mount.h"
 #include "mount/caller_affinity.h"
 #include "mount/kernel_version.h"
 #include "mount/mount_point.h"
@@ -37,6 +38,8 @@ class FuseSession {
     std::string source_suffix;
     PathWalkObserver path_walk_observer;
     bool is_read_only = false;
+    // Where a BlockMount is possible, syncfs then arrives as `fsyncdir` of the root directory.
+    bool needs_syncfs = false;
     // The kernel aborts the mount when a request is older (Linux 6.15). Zero is no limit.
     std::chrono::seconds request_timeout{};
   };
@@ -51,7 +54,7 @@ class FuseSession {
   };
 
   // `operations` receive `context` from get_context().
-  static Result<std::unique_ptr<FuseSession>> mount(const Options& options,
+  static Result<std::unique_ptr<FuseSession>> mount(EventLoop& loop, const Options& options,
                                                     const fuse_lowlevel_ops& operations,
                                                     void* context, CallerAffinity& affinity);
   // Unmounts, unless another mount is on top. Processes that still use the mount get ENOTCONN.
@@ -66,6 +69,8 @@ class FuseSession {
   // Passes one request to the operations. Returns false if none is queued.
   bool handle_request();
   void set_request_filter(RequestFilter& filter) { filter_ = &filter; }
+  // `observer` is called before each reply.
+  void set_reply_observer(std::function<void()> observer) { reply_observer_ = std::move(observer); }
   void handle_held_request(MutableBytes request);
   // Handles each FUSE_FORGET that the kernel has queued, also inside an operation. The other
   // requests that it must read for that are left to handle_request() and poll().
@@ -108,6 +113,7 @@ class FuseSession {
   [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }
   [[nodiscard]] bool is_unmounted() const { return fuse_session_exited(session_) != 0; }
   [[nodiscard]] const MountPoint& get_mount_point() const { return *mount_point_; }
+  [[nodiscard]] BlockMount* get_block_mount() const { return block_mount_.get(); }
 
  private:
   FuseSession(void* context, CallerAffinity& affinity) : context_(context), affinity_(affinity) {}
@@ -128,6 +134,8 @@ class FuseSession {
   WithdrawalCounter withdrawals_;
   RequestFilter* filter_ = nullptr;
   PathWalkObserver path_walk_observer_;
+  std::function<void()> reply_observer_;
+  std::unique_ptr<BlockMount> block_mount_;
   std::optional<MountPoint> mount_point_;
   std::chrono::seconds request_timeout_{};
   bool is_init_pending_ = false;

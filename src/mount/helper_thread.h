@@ -65,6 +65,10 @@ class HelperThread {
     return start_with_task(loop, [] { return 0; });
   }
 
+  // Also shares that table. Waits for `first_task`, and returns its error.
+  static FileResult<std::unique_ptr<HelperThread>> start_with_task(EventLoop& loop,
+                                                                   const Task& first_task);
+
   // Later threads get /dev/null instead of the standard streams, which this process will replace.
   static void omit_standard_streams() { omits_standard_streams = true; }
 
@@ -82,8 +86,6 @@ class HelperThread {
 
   explicit HelperThread(EventLoop& loop) : loop_(loop) {}
 
-  static FileResult<std::unique_ptr<HelperThread>> start_with_task(EventLoop& loop,
-                                                                   const Task& first_task);
   void run_tasks(const std::stop_token& stop_token);
 
   EventLoop& loop_;

@@ -107,20 +107,32 @@ Result<void> Mount::start() {
   if (needs_probes) {
     add_probe_handlers(operations, state_);
   }
+  const bool defers_changes =
+      state_.file_system->is_writer() && state_.options.mode >= WriterMode::kWriteBack;
   Result<std::unique_ptr<FuseSession>> session = FuseSession::mount(
+      loop_,
       {.directory = state_.options.directory,
        .mount_target = state_.options.mount_target,
        .volume_name = state_.volume->get_info().volume_name,
        .source_suffix = state_.options.source_suffix,
        .path_walk_observer = state_.options.path_walk_observer,
        .is_read_only = !state_.file_system->is_writer(),
+       .needs_syncfs = defers_changes && !state_.options.may_publish,
        .request_timeout = state_.memory_reserve ? MemoryReserve::kRequestTimeout : 0s},
       operations, &state_, affinity_);
   RAMVOL_RETURN_IF_ERROR(session);
   state_.session = std::move(*session);
+  if (defers_changes && state_.options.may_be_unmounted) {
+    unmount_guard_.emplace(state_.options.directory, get_device());
+    state_.session->set_reply_observer([this] { update_unmount_guard(); });
+    if (BlockMount* block_mount = state_.session->get_block_mount()) {
+      block_mount->set_detach_observer([this] { unmount_guard_.reset(); });
+    }
+  }
   if (needs_probes) {
     Result<std::unique_ptr<MountAccess>> access =
-        MountAccess::create(loop_, state_.session->get_descriptor(), state_.options.directory);
+        MountAccess::create(loop_, state_.session->get_descriptor(),
+                            state_.session->get_block_mount(), state_.options.directory);
     RAMVOL_RETURN_IF_ERROR(access);
     state_.probes = std::make_unique<ProbePool>(loop_, affinity_, std::move(*access));
   }
@@ -216,8 +228,15 @@ void Mount::poll_memory_reserve() {
   }
 }
 
+void Mount::update_unmount_guard() {
+  if (unmount_guard_) {
+    unmount_guard_->set_busy(state_.file_system->has_deferred_changes());
+  }
+}
+
 Time Mount::poll() {
   report_errors();
+  update_unmount_guard();
   if (state_.memory_reserve) {
     poll_memory_reserve();
   }
@@ -359,6 +378,7 @@ void Mount::release_resources() {
   if (std::exchange(is_serving_, false)) {
     loop_.remove_poller(*this);
   }
+  unmount_guard_.reset();
   state_.file_system.reset();
   if (state_.inode_updater && state_.inode_updater->get_interceptor() != nullptr) {
     affinity_.remove_companion(state_.inode_updater->get_interceptor()->get_thread_id());

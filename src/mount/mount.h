@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "mount/fuse_request.h"
+#include "mount/unmount_guard.h"
 #include "net/event_loop.h"
 
 namespace ramvol {
@@ -53,6 +54,7 @@ class Mount : private Poller {
   void handle_watchdog_exit();
   void poll_memory_reserve();
   void report_errors();
+  void update_unmount_guard();
   Result<void> unmount_directory();
   void release_resources();
   // Makes the kernel queue its dirty pages.
@@ -66,6 +68,7 @@ class Mount : private Poller {
   ErrorHandler error_handler_;
   std::unique_ptr<PageWatchdog> watchdog_;  // Of a reader whose volume is not sealed.
   MountState state_;
+  std::optional<UnmountGuard> unmount_guard_;
   std::optional<Error> last_error_;
   std::optional<ErrorCode> reported_code_;  // Of the last call of error_handler_.
   std::size_t prefetch_bytes_ = 0;

@@ -36,24 +36,31 @@ bool clone_mount(const char* directory, int descriptor) {
          status == 0;
 }
 
-// With the descriptor of a connection that is already mounted, the kernel reuses its superblock.
-FileResult<ThreadDescriptor> mount_connection(int fuse_descriptor) {
-  const FileResult<ThreadDescriptor> context = ThreadDescriptor::adopt(fsopen("fuse", 0));
+}  // namespace
+
+// The kernel reuses the superblock of the connection.
+FileResult<ThreadDescriptor> mount_connection(int descriptor) {
+  const std::optional<struct statx> status = read_cached_status(descriptor, "");
+  const bool is_block_device = status && S_ISBLK(status->stx_mode);
+  const FileResult<ThreadDescriptor> context =
+      ThreadDescriptor::adopt(fsopen(is_block_device ? "fuseblk" : "fuse", FSOPEN_CLOEXEC));
   RAMVOL_RETURN_IF_ERROR(context);
-  const std::string number = std::to_string(fuse_descriptor);
-  if (fsconfig(context->get(), FSCONFIG_SET_STRING, "fd", number.c_str(), 0) != 0 ||
+  const std::string value =
+      (is_block_device ? "/proc/thread-self/fd/" : "") + std::to_string(descriptor);
+  if (fsconfig(context->get(), FSCONFIG_SET_STRING, is_block_device ? "source" : "fd",
+               value.c_str(), 0) != 0 ||
       fsconfig(context->get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
     return tl::unexpected(errno);
   }
-  return ThreadDescriptor::adopt(fsmount(context->get(), 0, 0));
+  return ThreadDescriptor::adopt(fsmount(context->get(), FSMOUNT_CLOEXEC, 0));
 }
 
-}  // namespace
-
 Result<std::unique_ptr<MountAccess>> MountAccess::create(EventLoop& loop, int fuse_descriptor,
+                                                         const BlockMount* block_mount,
                                                          const std::filesystem::path& directory) {
   const bool is_root = geteuid() == 0;
   std::unique_ptr<MountAccess> self(new MountAccess(loop, is_root ? fuse_descriptor : -1));
+  self->block_mount_ = block_mount;
   if (!is_root) {
     RAMVOL_RETURN_IF_ERROR(self->locate_mount(directory));
   }
@@ -102,7 +109,12 @@ Time MountAccess::poll() {
   return next_check_time_;
 }
 
+// A new mount would wait for the lock of the superblock, which syncfs holds until its reply.
 int MountAccess::get_descriptor() const {
+  if (block_mount_ != nullptr) {
+    const int root = block_mount_->get_detached_root();
+    return root >= 0 ? root : block_mount_->get_device_descriptor();
+  }
   return fuse_descriptor_ >= 0 ? fuse_descriptor_ : directory_.get();
 }
 
@@ -111,7 +123,8 @@ FileResult<ThreadDescriptor> MountAccess::create_handle(int descriptor) const {
     return tl::unexpected(ENOTCONN);
   }
   FileResult<ThreadDescriptor> copy = ThreadDescriptor::adopt(descriptor);
-  return fuse_descriptor_ >= 0 ? mount_connection(descriptor) : std::move(copy);
+  const bool is_device = (syscall(SYS_fcntl, descriptor, F_GETFL) & O_PATH) == 0;
+  return is_device ? mount_connection(descriptor) : std::move(copy);
 }
 
 FileResult<ThreadDescriptor> MountAccess::open_root(int handle) const {

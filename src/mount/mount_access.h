@@ -13,14 +13,21 @@
 #include <memory>
 
 #include "base/file_descriptor.h"
+#include "mount/block_mount.h"
 #include "mount/helper_thread.h"
 
 namespace ramvol {
 
+// Returns the root directory of another, detached mount of a mounted connection. `descriptor` is
+// its /dev/fuse, or its block device if it has one. Needs root.
+FileResult<ThreadDescriptor> mount_connection(int descriptor);
+
 class MountAccess {
  public:
-  // `directory` is absolute, and has just been mounted with `fuse_descriptor`.
+  // `directory` is absolute, and has just been mounted with `fuse_descriptor`. `block_mount` may be
+  // null.
   static Result<std::unique_ptr<MountAccess>> create(EventLoop& loop, int fuse_descriptor,
+                                                     const BlockMount* block_mount,
                                                      const std::filesystem::path& directory);
   ~MountAccess();
 
@@ -45,6 +52,7 @@ class MountAccess {
   Result<void> locate_mount(const std::filesystem::path& directory);
 
   EventLoop& loop_;
+  const BlockMount* block_mount_ = nullptr;
   int fuse_descriptor_;  // -1 unless the user is root. The other members are for other users.
   dev_t device_ = 0;
   FileDescriptor directory_;  // The clone, or else the parent of the mount point.

@@ -149,6 +149,15 @@ void handle_getxattr_of_any_thread(fuse_req_t handle, fuse_ino_t inode_id, const
       : request.get_mount().caller_operations.getxattr(handle, inode_id, name, capacity);
 }
 
+// The syncfs of a probe only has to start the write-backs.
+void handle_fsyncdir_of_any_thread(fuse_req_t handle, fuse_ino_t inode_id, int is_data_only,
+                                   fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  find_probe(request) != nullptr
+      ? request.reply_error(0)
+      : request.get_mount().caller_operations.fsyncdir(handle, inode_id, is_data_only, file_info);
+}
+
 void handle_opendir_of_any_directory(fuse_req_t handle, fuse_ino_t inode_id,
                                      fuse_file_info* file_info) {
   const FuseRequest request(handle);
@@ -175,6 +184,7 @@ void add_probe_handlers(fuse_lowlevel_ops& operations, MountState& mount) {
   if (mount.file_system->is_writer()) {
     operations.setattr = handle_setattr_of_any_thread;
     operations.getxattr = handle_getxattr_of_any_thread;
+    operations.fsyncdir = handle_fsyncdir_of_any_thread;
     operations.opendir = handle_opendir_of_any_directory;
     operations.releasedir = handle_releasedir_of_any_directory;
   }

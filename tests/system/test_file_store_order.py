@@ -32,7 +32,8 @@ def limit_background_requests(cluster, mount, limit):
     directory.mkdir()
     run_command("mount", "-t", "fusectl", "none", directory)
     try:
-        connection = directory / str(os.minor(mount.path.stat().st_dev))
+        device = mount.path.stat().st_dev
+        connection = directory / str(os.major(device) << 20 | os.minor(device))
         (connection / "max_background").write_text(str(limit))
     finally:
         run_command("umount", directory)

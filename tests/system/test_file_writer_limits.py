@@ -9,7 +9,6 @@ import os
 import signal
 import stat
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -28,32 +27,6 @@ PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 
 WRITEV_NUMBER = {"x86_64": "20", "aarch64": "66"}.get(os.uname().machine)
 
 asynchronous = pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
-
-
-@requires_root
-@asynchronous
-@pytest.mark.parametrize("call_name", ["umount_command", *(
-    pytest.param(name, marks=mark_known_issue(f"{name} succeeds without saving the changes"))
-    for name in ("syncfs", "umount", "relative_umount_command")
-)])
-def test_call_waits_for_deferred_changes(cluster, writer, call_name):
-    def save_changes():
-        if call_name == "umount_command":
-            run_command("umount", writer.path)
-        elif call_name == "relative_umount_command":
-            run_command("umount", writer.path.name, cwd=writer.path.parent)
-        elif call_name == "umount":
-            check_result(LIBC.umount(bytes(writer.path)))
-        else:
-            with open(writer.path / "file") as file:
-                check_result(LIBC.syncfs(file.fileno()))
-
-    with ThreadPoolExecutor(1) as executor:
-        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
-            (writer.path / "file").write_bytes(bytes(MIB))
-            time.sleep(0.2)
-            future = executor.submit(save_changes)
-            assert not wait([future], timeout=1).done or future.exception()
 
 
 def test_reader_sees_all_or_nothing_of_an_unaligned_write(writer, reader):

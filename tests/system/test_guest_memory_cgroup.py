@@ -60,7 +60,8 @@ def abort_mounts(directory):
     """Only this ends the processes of a deadlocked mount."""
     for fields in map(str.split, Path("/proc/self/mountinfo").read_text().splitlines()):
         if fields[4] == str(directory):
-            Path("/sys/fs/fuse/connections", fields[2].split(":")[1], "abort").write_text("1")
+            major, minor = map(int, fields[2].split(":"))
+            Path(f"/sys/fs/fuse/connections/{major << 20 | minor}/abort").write_text("1")
 
 
 @pytest.mark.timeout(600)

@@ -1,0 +1,30 @@
+// Makes an unmount fail with EBUSY while deferred changes are unsaved.
+//
+// No request precedes an unmount, and none can fail it. So this holds a descriptor of the mount.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+
+#include "base/file_descriptor.h"
+
+namespace ramvol {
+
+class UnmountGuard {
+ public:
+  // The file system `device` has just been mounted on `directory`.
+  UnmountGuard(const std::filesystem::path& directory, dev_t device);
+
+  // Sends no request to the mount. Cannot make it busy while another mount covers it.
+  void set_busy(bool is_busy);
+
+ private:
+  FileDescriptor parent_directory_;
+  std::string entry_name_;
+  dev_t device_;
+  FileDescriptor root_directory_;
+};
+
+}  // namespace ramvol

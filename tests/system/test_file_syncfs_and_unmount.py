@@ -1,0 +1,129 @@
+"""syncfs and an unmount must not succeed while deferred changes are unsaved."""
+
+import mmap
+import os
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
+import pytest
+
+from harness.files import MIB, requires_root
+from harness.known_issues import mark_known_issue
+from harness.processes import is_alive
+from harness.programs import run_command
+from harness.system_calls import LIBC, check_result
+from harness.waiting import wait_until
+
+HAS_BLOCK_MOUNTS = (
+    [int(part) for part in re.findall(r"\d+", os.uname().release)] >= [6, 18]
+    and os.access("/dev/loop-control", os.W_OK)
+)
+MNT_DETACH = 2
+
+pytestmark = requires_root
+requires_block_mounts = pytest.mark.skipif(
+    not HAS_BLOCK_MOUNTS, reason="needs Linux 6.18 and loop devices"
+)
+asynchronous = pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
+
+
+def call_syncfs(path):
+    with open(path / "file") as file:
+        check_result(LIBC.syncfs(file.fileno()))
+
+
+SAVING_CALLS = {
+    "umount_command": lambda path: run_command("umount", path),
+    "relative_umount_command": lambda path: run_command("umount", path.name, cwd=path.parent),
+    "fusermount": lambda path: run_command("fusermount3", "-u", path),
+    "umount": lambda path: check_result(LIBC.umount(bytes(path))),
+    "lazy_umount": lambda path: check_result(LIBC.umount2(bytes(path), MNT_DETACH)),
+    "syncfs": call_syncfs,
+}
+
+
+def assert_call_does_not_succeed_unsaved(cluster, path, call_name):
+    with ThreadPoolExecutor(1) as executor:
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            (path / "file").write_bytes(b"x" * MIB)
+            time.sleep(0.2)
+            future = executor.submit(SAVING_CALLS[call_name], path)
+            assert not wait([future], timeout=1).done or future.exception()
+
+
+def spawn_in_mount_namespace(cluster, directory, script="true"):
+    """Return the process of a writer that is alone in its namespace, and a path to its root."""
+    cluster.create_volume("files")
+    view = cluster.use_config(cluster.config_path)
+    view.command_prefix = ["unshare", "-m", "sh", "-c", f'{script}; exec "$@"', "sh"]
+    process, _ = view.spawn("mount", "files", directory, "--async")
+    mount_table = Path(f"/proc/{process.pid}/mountinfo")
+    wait_until(lambda: f" {directory} " in mount_table.read_text(), "it was mounted", 60)
+    return process, Path(f"/proc/{process.pid}/root{directory}")
+
+
+@asynchronous
+@pytest.mark.parametrize("call_name", [
+    "umount_command", "relative_umount_command", "fusermount", "umount",
+    pytest.param("syncfs", marks=requires_block_mounts),
+    pytest.param("lazy_umount", marks=mark_known_issue("umount -l succeeds without saving")),
+])
+def test_call_waits_for_deferred_changes(cluster, writer, call_name):
+    assert_call_does_not_succeed_unsaved(cluster, writer.path, call_name)
+
+
+@mark_known_issue("without a loop device, syncfs succeeds without saving")
+def test_syncfs_waits_without_a_loop_device(cluster, tmp_path):
+    script = "mount --bind /dev/null /dev/loop-control"
+    process, path = spawn_in_mount_namespace(cluster, tmp_path, script)
+    try:
+        assert_call_does_not_succeed_unsaved(cluster, path, "syncfs")
+    finally:
+        process.kill()
+
+
+@requires_block_mounts
+@pytest.mark.parametrize("mount_options", [("--async",), ("--write-back",)], ids="".join)
+def test_syncfs_saves_writes_and_stores(writer, reader):
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.write(b"x" * 10 * MIB)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:5] = b"store"
+            check_result(LIBC.syncfs(file.fileno()))
+            writer.process.suspend()
+            try:
+                assert (reader.path / "file").read_bytes() == b"store".ljust(10 * MIB, b"x")
+            finally:
+                writer.process.resume()
+
+
+@asynchronous
+def test_unmount_succeeds_right_after_fsync(writer):
+    with open(writer.path / "file", "wb", buffering=0) as file:
+        file.write(b"data")
+        os.fsync(file.fileno())
+    SAVING_CALLS["umount"](writer.path)
+    assert writer.process.wait(30) == 0
+
+
+@asynchronous
+def test_lazily_unmounted_writer_saves_and_exits(cluster, writer, reader):
+    with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+        (writer.path / "file").write_bytes(b"data")
+        SAVING_CALLS["lazy_umount"](writer.path)
+        time.sleep(0.5)
+    assert writer.process.wait(30) == 0
+    assert (reader.path / "file").read_bytes() == b"data"
+
+
+@requires_block_mounts
+def test_killed_writer_ends_its_namespace_and_frees_its_loop_device(cluster, tmp_path):
+    process, path = spawn_in_mount_namespace(cluster, tmp_path)
+    device = path.stat().st_dev
+    sequence_path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/diskseq")
+    sequence_number = sequence_path.read_text()
+    process.kill()
+    wait_until(lambda: not is_alive(process), "the writer had exited")
+    wait_until(lambda: sequence_path.read_text() != sequence_number, "the device was free")
