@@ -236,7 +236,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Mapped stores kept an old modification time](bug-store-kept-old-mtime.md)
 - [A stuck mount or job never ended](bug-stuck-mount.md)
 - [A capped link let attachments lapse, also on other machines](bug-sudden-cap.md)
-- [Mostly open: `syncfs` and `umount` succeed without saving](bug-syncfs-and-umount-save-nothing.md)
+- [`syncfs` and `umount` succeeded without saving (partly open)](bug-syncfs-and-umount-save-nothing.md)
 - [A token holder could give another holder forged data](bug-token-holder-poses-as-node.md)
 - [One token pinned gigabytes of a daemon's memory](bug-token-pins-memory.md)
 - [A reader's read of 1 MiB mixed two writes](bug-torn-read-on-reader.md)

@@ -1,24 +1,28 @@
-# Mostly open: `syncfs` and `umount` succeed without saving
+# `syncfs` and `umount` succeeded without saving (partly open)
 
 **Found by** independent, model-run tests of the mount and of the documents.
 
 **Symptom.** With `--async` or `--write-back`, a mount that was killed after either call lost its deferred changes.
 
-**Cause.** The kernel sends `FUSE_SYNCFS` and `FUSE_DESTROY` only for virtiofs and `fuseblk`, and Linux 6.1 and 6.12 send the former only for virtiofs.
+**Cause.** A mount of the type `fuse` gets no request for either. Linux 7.3.11 sends `FUSE_SYNCFS` for `fuseblk` and virtiofs, and 6.1 and 6.12 only for virtiofs.
 
-**Partial fix.** `umount` of util-linux 2.38 first calls `statfs` on the root directory, and that request now waits for all changes. `umount(2)` and `fusermount3 -u` send none.
-An independent, model-run test found that the command does not wait either with a relative path, the name of the volume, `-l` or `-c`.
+## Fixes
 
-## Attempts
+- **`syncfs`.** A deferring writer mounts as `fuseblk` on an empty loop device where it can (`mount/block_mount.cc`). The device's node has the name of the volume, so the mount table keeps its source.
+  The threshold of Linux 6.18 was not tested: no kernel between 6.12 and 7.3 was run.
+- **Unmounting.** `FUSE_DESTROY` cannot fail an unmount, and is not sent beside a probe's mount. So `ramvol mount` holds a descriptor of its root from before the reply to a deferred change
+  until that is saved (`mount/unmount_guard.cc`), which gives `EBUSY`. `umount /ABSOLUTE/PATH` waits in its `statfs` instead. `run` needs neither, since an unmount fails the job.
 
-A prototype server withheld its replies, and was then killed. The first two rows are from Linux 6.1, 6.12, 7.3.0 and 7.3.11, and the last from 7.3.0.
+With `fuseblk`, the thread that drops the last mount waits uninterruptibly for the reply to `FUSE_DESTROY`. By the kernel's source, the serving thread could be that thread: in a path lookup beside
+`umount -l`, or when its exit ends the mount namespace. So the writer keeps a second mount, and a helper thread drops it.
 
-| Attempt | `syncfs` | `umount` | Verdict |
-|---|---|---|---|
-| A dirty page of a private file | Succeeds at once | | No effect |
-| That page is also locked: a direct read dirties it again under a withheld write-back, and a store waits for that | Waits, and fails after the kill | Succeeds at once, since the mapping keeps the superblock | Rejected. The storing process sleeps uninterruptibly whenever changes are deferred. On 6.12 the job's cgroup then never froze, and `sync` of an unrelated process blocked behind the paused server |
-| `fuseblk` on a loop device | Waits, and fails after the kill | Waits, but succeeds after the kill. Succeeds at once beside a second mount, such as that of a probe | Not adopted. It needs root and a loop device for each mount, and changes the type and the source in the mount table, by which jobs and earlier releases find mounts |
+**Cost.** `cp && fusermount3 -u` can fail with `--async`. The machine's `sync` waits for a paused `fuseblk` mount.
 
-`umount` can never report a failed save: `fuse_conn_destroy` returns nothing. It could only be refused with `EBUSY` while changes are deferred, which would fail an ordinary `cp && umount`; that was not built.
+## Still open
 
-**Test.** `test_call_waits_for_deferred_changes`. All its cases but `umount_command` are expected to fail.
+- `syncfs` without root or a loop device, or on an older kernel. A built attempt failed on Linux 6.1, 6.12, 7.3.0 and 7.3.11: a dirty page of a private file has no effect. If that page is also locked,
+  `syncfs` waits, but a process then sleeps uninterruptibly whenever changes are deferred, and on 6.12 the job's cgroup never froze.
+- `syncfs` does not wait for mapped stores in the other two modes, or for a cache that may be published. They keep the type `fuse`, to spare them its costs. A cache counts only after exit code 0.
+- `umount -l`. No fix is possible: the kernel skips the check for references, and sends no request while a reference remains.
+
+**Tests.** `tests/system/test_file_syncfs_and_unmount.py`. The case `lazy_umount` and `test_syncfs_waits_without_a_loop_device` are expected to fail.
