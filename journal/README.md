@@ -119,6 +119,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A client could not reach a healthy cluster](bug-client-cannot-reach-cluster.md)
 - [A local client could prevent the restart of a killed daemon](bug-client-delays-daemon-exit.md)
 - [A jump of one root voter's clock ended cache keys and lost volumes](bug-clock-jump-ends-cache-keys.md)
+- [A clock jump ended a reader's lease early](bug-clock-jump-ends-reader-lease.md)
 - [One node's fast clock deleted volumes before their ttl](bug-clock-jump-ends-ttl.md)
 - [A step back of the leader's clock crashed all three daemons](bug-clock-step-back.md)
 - [`used_bytes` of a clone omitted its inherited metadata](bug-clone-usage-omits-metadata.md)
@@ -203,6 +204,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`volume update --size` of 0.2.0 printed a ttl of 100 years](bug-released-update-prints-false-ttl.md)
 - [`get_remaining_time()` was always 0](bug-remaining-time-is-zero.md)
 - [The tombstones of removed nodes displaced those of deleted volumes](bug-removals-displace-deletions.md)
+- [On a reader, a removed directory had no status](bug-removed-directory-had-no-status.md)
 - [Removed nodes blocked rebuilds and joins, and a drain hung](bug-removed-nodes-block-operations.md)
 - [A replacement anchor joined as `draining`](bug-replacement-joined-as-draining.md)
 - [A retried deletion of a cache key was acknowledged before any replica had it](bug-retried-cache-change-answered-early.md)

@@ -24,8 +24,8 @@ A list of readers in the log would have needed a feature level. Always waiting a
 A first version had a lease of 9.5 s, and was reverted: after a failover, writes took up to 15.5 s. It dropped whole files, which blocks at the first page that a read has locked, so it
 failed those reads, and that is `SIGBUS`. A short lease expires in every election. So the mount now records which pages it has filled, and invalidates only those (`mount/page_invalidator.h`).
 
-A second version had 2.5 s. A call that waited for a dead reader and then met an outage took over 10 s, also because each new leader waited again. The digest now has only readers with a lease,
-and expires by the group's clock. An independent, model-run test of that version found four more faults, each of which now has a test:
+A second version had 2.5 s. A call that waited for a dead reader and then met an outage took over 10 s, also because each new leader waited again. The digest now has only readers with a lease.
+It also expired by the group's clock, which was [unsafe](bug-clock-jump-ends-reader-lease.md). An independent, model-run test of that version found four more faults, each of which now has a test:
 
 | Symptom | Cause |
 |---|---|
@@ -62,6 +62,5 @@ The watchdog cannot raise a size, or pass a page on which a fault waits for a pa
 | `FIONREAD` gives the old size during a partition | The kernel sends no request that could wait | Reading the code |
 | One large write takes over 10 s beside a reader that is paused for 1 s at a time | The wait is bounded for each FUSE request, not for the call | An independent, model-run test of the reader |
 | A fault in a mapping breaks a write lease | The mount opens the file for its watchdog | Reading the code |
-| A new leader whose clock has jumped ahead skips a lease. Shown only on `ReaderTable`, not with daemons | The digest expires by the group's clock | Reading the code |
 
 A modified client with a read-only token can register every file and never report a write, which delays each write by 1.75 s. That is read from the code, and has no test.

@@ -13,9 +13,20 @@ A file that a *reader* had open was deleted once its space was reused, because t
 [registered files](bug-stale-mapping-on-reader.md) after the unlink is stored (`fs/orphan_readers.h`). A change that needs the space waits in the `ChangeQueue`. It gets `ENOSPC` only once every
 running reader has reported after the call began, so neither a dead reader nor a file that was just closed causes one. Nor does a read-only token: its files go last instead, also after those that a reader which is unknown to a new leader may have open.
 
-**Open.** A reader registers a file at `OPEN`, and the kernel sends that after the lookup. If the file is replaced in between, and its space is needed, the reader has 50 ms.
-Registering at each lookup would double the round trips of `stat`.
-On a full volume, a reader with a read-only token gets `ESTALE` for a replaced file, because a token must not cause `ENOSPC`
-(`test_replaced_file_stays_readable_with_a_read_only_token` in `test_file_reader_limits.py`, expected to fail).
+Reading the code showed two more ways to lose such a file.
+
+| Cause | Fix |
+|---|---|
+| A report has 512 ranges, and widened ranges kept no file | The reader sends 511, which keep every file, and covers the gaps with the fewest pages of orphans. It sends 512 only if those cover orphans and it has none open |
+| An orphan that one list had found unused was never checked again, although a slow `open` could register it later | A change that needs space uses no list that is more than 50 ms older than its call |
+
+**Open.** Each has a test that is expected to fail, in `test_file_unlinked_inodes.py` or `test_file_reader_limits.py`.
+
+| Case | Why it stays |
+|---|---|
+| A reader with a read-only token, or one that is silent for 1.75 s, on a full volume | No fix is possible: the space serves either that reader or the writer's change, and neither a token nor a dead reader may cause `ENOSPC` |
+| An `O_PATH` descriptor | No fix is possible: the kernel sends no `OPEN`, and its reference looks like that of any cached name |
+| An `open` that takes over 50 ms, and registers between the list and the deletion | The writer would have to announce a deletion in the journal before its last list, which is a new format |
+| A reader with an open orphan, and closed ones in more than 510 gaps, keeps some of them, so one large change can get `ENOSPC` | A report has no room for more ranges. Consecutive writes succeed, since each report frees further gaps |
 
 **Tests.** `tests/system/test_file_unlinked_inodes.py`, and `FileSystemTest.DeletesNoOrphanForAChangeThatCannotFit`.

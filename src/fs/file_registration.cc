@@ -6,6 +6,46 @@ namespace {
 // A close shares the report of an open that follows within this time.
 constexpr Duration kCloseReportDelay = 10ms;
 
+// Returns an estimate of the pages that the writer could free between two ranges.
+std::uint64_t count_orphan_pages(const FileTree& tree, InodeId after_id, InodeId before_id) {
+  constexpr int kMaxVisitedCount = 64;
+  const absl::btree_set<InodeId>& orphan_ids = tree.get_orphan_ids();
+  std::uint64_t page_count = 0;
+  int visited_count = 0;
+  for (auto id = orphan_ids.upper_bound(after_id); id != orphan_ids.end() && *id < before_id;
+       ++id) {
+    if (++visited_count > kMaxVisitedCount) {
+      return UINT64_MAX;
+    }
+    page_count += 1 + tree.get_inode(*id).pages.get_page_count();
+  }
+  return page_count;
+}
+
+// The writer keeps each orphan in a range, so this covers the gaps where that costs least. If it
+// still covers one, and no open file needs to be kept, kMaxReportRangeCount ranges pin nothing.
+StreamRanges limit_ranges(const FileTree& tree, const StreamRanges& ranges, bool has_open_orphan) {
+  if (ranges.size() < kMaxReportRangeCount) {
+    return ranges;
+  }
+  std::vector<std::tuple<std::uint64_t, std::uint64_t, InodeId>> gaps;
+  for (std::size_t index = 1; index < ranges.size(); ++index) {
+    const InodeId after_id = ranges[index - 1].last_id;
+    const InodeId before_id = ranges[index].first_id;
+    gaps.emplace_back(count_orphan_pages(tree, after_id, before_id), before_id - after_id,
+                      after_id);
+  }
+  std::ranges::sort(gaps);
+  const std::size_t excess_count = ranges.size() - kMaxReportRangeCount;
+  const bool pins_files = has_open_orphan || std::get<0>(gaps[excess_count]) == 0;
+  gaps.resize(excess_count + (pins_files ? 1 : 0));
+  std::vector<StreamRange> result = ranges;
+  for (const auto& [page_count, distance, after_id] : gaps) {
+    result.push_back({after_id, after_id + distance});
+  }
+  return merge_ranges(std::move(result), kMaxReportRangeCount);
+}
+
 }  // namespace
 
 void FileRegistration::add_file(InodeId inode_id) {
@@ -83,9 +123,12 @@ Time FileRegistration::poll() {
 void FileRegistration::send_report() {
   absl::erase_if(files_, [](const auto& entry) { return entry.second.open_count == 0; });
   std::vector<StreamRange> ranges;
+  const FileTree& tree = file_system_.get_tree();
+  bool has_open_orphan = false;
   if (!is_stopped_) {
     for (const auto& [inode_id, file] : files_) {
       ranges.push_back({inode_id, inode_id});
+      has_open_orphan |= tree.get_orphan_ids().contains(inode_id);
     }
   }
   is_reporting_ = true;
@@ -116,7 +159,8 @@ void FileRegistration::send_report() {
     });
   };
   channel_.get_volume().get_registration_io()->report_files(
-      merge_ranges(std::move(ranges), kMaxReportRangeCount), current_index_, renews_lease,
+      limit_ranges(tree, merge_ranges(std::move(ranges), SIZE_MAX), has_open_orphan),
+      current_index_, renews_lease,
       channel_.guard_callback<std::optional<LogIndex>>(std::move(handle_result)));
 }
 

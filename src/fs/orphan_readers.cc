@@ -33,6 +33,13 @@ ReaderUse OrphanReaders::get_use(InodeId inode_id) const {
   return entry == uses_.end() ? ReaderUse::kUnused : entry->second;
 }
 
+bool OrphanReaders::is_list_outdated(Time call_time) const {
+  return registration_io_ != nullptr && !tree_.get_orphan_ids().empty() &&
+         registration_io_->get_flagged_writes().has_readers >=
+             std::max<LogIndex>(pipeline_.get_log_index(), 1) &&
+         list_time_ < std::min(call_time, channel_.get_time() - kReportDelay);
+}
+
 void OrphanReaders::await_check(Callback<void> callback) {
   callbacks_.push_back(std::move(callback));
   pipeline_.send_all_batches();
@@ -45,7 +52,7 @@ Time OrphanReaders::poll() {
     }
     return kNever;
   }
-  if (unchecked_orphans_.empty() && uses_.empty()) {
+  if (unchecked_orphans_.empty() && uses_.empty() && callbacks_.empty()) {
     return kNever;
   }
   const Time now = channel_.get_time();
@@ -83,7 +90,10 @@ void OrphanReaders::remove_unchecked_orphans(Time max_store_time) {
 }
 
 Time OrphanReaders::get_request_time() const {
-  if (has_request_ || (stored_count_ == 0 && uses_.empty())) {
+  const bool needs_list =
+      stored_count_ > 0 || !uses_.empty() ||
+      (!callbacks_.empty() && (unchecked_orphans_.empty() || is_list_outdated(kNever)));
+  if (has_request_ || !needs_list) {
     return kNever;
   }
   const Time time =
@@ -100,6 +110,7 @@ void OrphanReaders::handle_list(const Result<RegisteredStreams>& streams) {
     return;
   }
   remove_unchecked_orphans(last_request_time_ - kReportDelay);
+  list_time_ = last_request_time_;
   confirmation_time_ = last_request_time_ - streams->max_report_age - kReportDelay;
   uses_.clear();
   const absl::btree_set<InodeId>& orphan_ids = tree_.get_orphan_ids();

@@ -37,6 +37,8 @@ class OrphanReaders {
   [[nodiscard]] const absl::btree_map<InodeId, ReaderUse>& get_uses() const { return uses_; }
   // Returns a time at which each orphan with kOpen was still open on a running reader.
   [[nodiscard]] Time get_confirmation_time() const { return confirmation_time_; }
+  // Returns whether a slow open may have registered an unused orphan before `call_time`.
+  [[nodiscard]] bool is_list_outdated(Time call_time) const;
 
   // Calls `callback` once the uses may have changed, and never inside this call.
   void await_check(Callback<void> callback);
@@ -66,6 +68,7 @@ class OrphanReaders {
   absl::btree_map<InodeId, ReaderUse> uses_;
   std::vector<Callback<void>> callbacks_;
   Time last_request_time_{};
+  Time list_time_{};  // Of the last request that has succeeded.
   Time confirmation_time_{};
   bool has_request_ = false;
 };

@@ -54,7 +54,7 @@ FileResult<std::vector<DirectoryEntry>> list_entries(const FileTree& tree, Inode
                                                      std::uint64_t cookie, std::size_t max_count) {
   const Inode* inode = tree.find_inode(inode_id);
   if (inode == nullptr || !inode->directory) {
-    return tl::unexpected(inode == nullptr ? ESTALE : ENOTDIR);
+    return tl::unexpected(inode == nullptr ? ENOENT : ENOTDIR);
   }
   if (inode->is_orphan()) {
     return tl::unexpected(ENOENT);

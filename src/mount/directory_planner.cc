@@ -107,7 +107,8 @@ void DirectoryPlanner::take_old_entries(InodeId inode_id) {
     if (find_directory(entry.parent_id) != nullptr) {
       required_ids_.push_back(entry.parent_id);
     } else {
-      view_.add_update_reference(view_.get_status(entry.parent_id), update_);
+      view_.add_update_reference(view_.get_status(entry.parent_id), update_).has_had_private_name =
+          true;
       view_.erase_subdirectory(entry, inode_id);
       update_.plan.removed_entries.push_back(entry);
     }

@@ -70,6 +70,10 @@ void InodeUpdater::synchronize_inode(InodeId inode_id, bool has_confirmed,
   const auto get_tree = has_confirmed ? &FileSystem::get_known_tree : &FileSystem::confirm_tree;
   (file_system_.*get_tree)([this, inode_id, callback = std::move(callback)](
                                const FileResult<const FileTree*>& tree) {
+    if (const auto status = tree ? view_.find_removed_directory(**tree, inode_id) : std::nullopt) {
+      synchronize_removed_directory(**tree, *status, callback);
+      return;
+    }
     const FileResult<const Inode*> inode = find_inode(tree, inode_id);
     // The file may have been replaced and deleted since the lookup of the same stat().
     if (const FileStatus* status =
@@ -81,6 +85,22 @@ void InodeUpdater::synchronize_inode(InodeId inode_id, bool has_confirmed,
       queue_request(inode_id).callbacks.push_back(callback);
     }
   });
+}
+
+// When an update finds a name stale, the kernel forgets the unused directories below it. The update
+// also follows any probe that has changed a mode.
+void InodeUpdater::synchronize_removed_directory(const FileTree& tree, const FileStatus& status,
+                                                 const FileCallback<FileStatus>& callback) {
+  if (!view_.has_stale_entries(status.inode_id) && !probes_.is_granting_search()) {
+    callback(status);
+    return;
+  }
+  queue_request(view_.find_named_ancestor(tree, status.inode_id))
+      .callbacks.emplace_back([=, this](const FileResult<FileStatus>& /*ancestor*/) {
+        session_.handle_queued_forgets();
+        view_.has_stale_entries(status.inode_id) ? callback(tl::unexpected(ENOENT))
+                                                 : callback(status);
+      });
 }
 
 // The data is valid even if the update fails. The lease then expires.

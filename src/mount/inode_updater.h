@@ -70,6 +70,8 @@ class InodeUpdater {
 
   [[nodiscard]] FileResult<const Inode*> find_inode(const FileResult<const FileTree*>& tree,
                                                     InodeId inode_id) const;
+  void synchronize_removed_directory(const FileTree& tree, const FileStatus& status,
+                                     const FileCallback<FileStatus>& callback);
   void synchronize_pages(InodeId inode_id, const std::function<void(bool)>& respond);
   void update_file(InodeId inode_id, const FileResult<const FileTree*>& tree,
                    const FileCallback<FileStatus>& callback);

@@ -65,6 +65,41 @@ bool KernelView::has_had_subdirectories(InodeId inode_id) const {
   return iterator != records_.end() && iterator->second.has_had_subdirectories;
 }
 
+bool KernelView::has_stale_entries(InodeId inode_id) const {
+  const Record& record = records_.at(inode_id);
+  return record.has_had_subdirectories &&
+         (record.certainty != Certainty::kKnown || record.has_had_private_name ||
+          !record.subdirectories.empty() || !record.displaced_subdirectories.empty());
+}
+
+// Stale entries can form a cycle.
+InodeId KernelView::find_named_ancestor(const FileTree& tree, InodeId inode_id) const {
+  for (std::size_t depth = 0; find_removed_directory(tree, inode_id); ++depth) {
+    const std::vector<EntryName>& entries = records_.at(inode_id).entries;
+    inode_id = entries.empty() || depth > records_.size() ? kRootInodeId : entries.back().parent_id;
+  }
+  return inode_id;
+}
+
+std::optional<FileStatus> KernelView::find_removed_directory(const FileTree& tree,
+                                                             InodeId inode_id) const {
+  const Inode* inode = tree.find_inode(inode_id);
+  if (inode != nullptr && !inode->is_orphan()) {
+    return std::nullopt;
+  }
+  const auto record = records_.find(inode_id);
+  if (record == records_.end() || !S_ISDIR(record->second.status.mode)) {
+    return std::nullopt;
+  }
+  if (inode != nullptr) {
+    return inode->get_status();
+  }
+  const FileStatus* last_status = tree.find_deleted_status(inode_id);
+  FileStatus status = last_status != nullptr ? *last_status : record->second.status;
+  status.link_count = 0;
+  return status;
+}
+
 const FileStatus& KernelView::add_reference(InodeId inode_id) {
   Record& record = records_.at(inode_id);
   ++record.reference_count;

@@ -48,6 +48,14 @@ class KernelView {
   [[nodiscard]] InodeId find_subdirectory(const EntryName& entry) const;
   // Returns whether the kernel has ever known a subdirectory of the inode.
   [[nodiscard]] bool has_had_subdirectories(InodeId inode_id) const;
+  // For a removed directory, which no update can reach. Returns whether the kernel may follow one
+  // of its former names without a lookup, or has it below another parent than its last.
+  [[nodiscard]] bool has_stale_entries(InodeId inode_id) const;
+  // Returns the nearest directory of `tree` below which the kernel has the removed directory.
+  [[nodiscard]] InodeId find_named_ancestor(const FileTree& tree, InodeId inode_id) const;
+  // Returns nothing unless the kernel has the inode as a directory, and `tree` has removed it.
+  [[nodiscard]] std::optional<FileStatus> find_removed_directory(const FileTree& tree,
+                                                                 InodeId inode_id) const;
 
   void record_open(InodeId inode_id) { ++open_files_[inode_id].open_count; }
   void record_release(InodeId inode_id);
@@ -106,6 +114,7 @@ class KernelView {
     std::uint32_t override_count = 0;
     Certainty certainty = Certainty::kKnown;
     bool has_had_subdirectories = false;
+    bool has_had_private_name = false;  // Of a directory.
     bool is_deleted = false;
     bool is_expired = false;
     // Then no last page is cached, and `status` must get the present size before any reply.

@@ -29,12 +29,14 @@ bool is_from_interceptor(const FuseRequest& request) {
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
   const bool is_probe = request.get_mount().probes->find_probe(request.get_thread_id()) != nullptr;
-  const auto reply = [request, is_probe](const FileResult<FileStatus>& status) {
+  const auto reply = [=](const FileResult<FileStatus>& status) {
     if (status) {
       request.send_entry(*status, /*keeps_name=*/S_ISDIR(status->mode));
     } else {
       // A directory that has been reclaimed has no entries. The probe would retry after ESTALE.
-      request.reply_error(is_probe && status.error() == ESTALE ? ENOENT : status.error());
+      const bool is_reclaimed =
+          is_probe || request.get_file_system().get_tree().find_inode(parent_id) == nullptr;
+      request.reply_error(status.error() == ESTALE && is_reclaimed ? ENOENT : status.error());
     }
   };
   const EntryName entry{parent_id, name};

@@ -4,6 +4,8 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kReaderQueryTimeout = 750ms;
+// A successor continues the wait for missing readers from the last digest.
+constexpr Duration kMissingDigestInterval = 200ms;
 constexpr std::size_t kMaxPendingQueryCount = 4096;
 constexpr std::uint64_t kUnknownIdSum = UINT64_MAX;
 
@@ -12,12 +14,12 @@ constexpr std::uint64_t kUnknownIdSum = UINT64_MAX;
 ReaderDigest decode_reader_digest(const EntryHeader& header) {
   const auto values = std::bit_cast<std::array<std::uint64_t, 2>>(header.attachment_id);
   return {header.argument, values[0], std::bit_cast<GroupTime>(values[1]),
-          header.stamp + kRenewalInterval + kReaderLeaseDuration};
+          header.stamp + ReaderTable::kDigestDuration};
 }
 
 ReaderDigest create_unknown_digest(const VolumeState& state) {
   const GroupTime expiry_time =
-      state.reader_expiry_time - kAttachmentDuration + kRenewalInterval + kReaderLeaseDuration;
+      state.reader_expiry_time - kAttachmentDuration + ReaderTable::kDigestDuration;
   return state.reader_expiry_time == GroupTime{}
              ? ReaderDigest{}
              : ReaderDigest{kUnknownIdSum, kUnknownIdSum, expiry_time, expiry_time};
@@ -34,8 +36,7 @@ bool ReaderRegistry::check_leadership() {
     const ReaderDigest digest = state.store.load_reader_digest();
     leadership_ = std::make_unique<Leadership>(Leadership{
         leader->get_leadership_id(),
-        ReaderTable(digest, state.store.get_applied_index(), context_.raft.get_running_time(),
-                    digest.id_sum == 0 ? GroupTime{} : state.get_group_time()),
+        ReaderTable(digest, state.store.get_applied_index(), context_.raft.get_running_time()),
         digest.id_sum});
   }
   return leadership_ != nullptr;
@@ -161,14 +162,17 @@ void ReaderRegistry::add_digest(EntryHeader& header) {
   if (!check_leadership()) {
     return;
   }
-  const ReaderDigest digest = leadership_->table.get_digest();
+  const GroupTime group_time = raft_.get_state().get_group_time();
+  const ReaderDigest digest =
+      leadership_->table.get_digest(context_.raft.get_running_time(), group_time);
   header.flags |= EntryHeader::kHasReaderDigest;
   header.argument = digest.id_sum;
   header.attachment_id = std::bit_cast<AttachmentId>(
       std::array{digest.missing_id_sum, std::bit_cast<std::uint64_t>(digest.missing_expiry_time)});
   leadership_->appended_id_sum = digest.id_sum;
   leadership_->digest_index = raft_.get_state().store.log.get_last_index() + 1;
-  leadership_->digest_expiry_time = raft_.get_state().get_group_time() + kRenewalInterval;
+  leadership_->digest_expiry_time =
+      group_time + (digest.missing_id_sum != 0 ? kMissingDigestInterval : kRenewalInterval);
 }
 
 // create_unknown_digest() relies on an entry within kRenewalInterval before each answered report.
@@ -176,8 +180,8 @@ bool ReaderRegistry::append_digest() {
   if (!check_leadership()) {
     return false;
   }
-  if (leadership_->table.get_digest().id_sum != leadership_->appended_id_sum ||
-      (!leadership_->reports.empty() &&
+  if (leadership_->table.get_id_sum() != leadership_->appended_id_sum ||
+      ((!leadership_->reports.empty() || leadership_->table.has_missing_readers()) &&
        raft_.get_state().get_group_time() >= leadership_->digest_expiry_time)) {
     if (!raft_.get_leader()->can_append(0)) {
       return true;
@@ -224,8 +228,7 @@ void ReaderRegistry::send_responses() {
 
 void ReaderRegistry::expire_readers() {
   if (check_leadership() && !leadership_->table.is_empty()) {
-    leadership_->table.expire_readers(context_.raft.get_running_time(),
-                                      raft_.get_state().get_group_time());
+    leadership_->table.expire_readers(context_.raft.get_running_time());
     leadership_->has_table_changed = true;
     leadership_->reports.shrink_to_fit();
     leadership_->queries.shrink_to_fit();

@@ -14,8 +14,8 @@ namespace ramvol {
 
 // Returns the digest of an entry with EntryHeader::kHasReaderDigest.
 ReaderDigest decode_reader_digest(const EntryHeader& header);
-// For a replica that has received `state` by a copy. No set of reports matches the result, which
-// expires with the last registration that the state allows.
+// For a replica that has received `state` by a copy. No set of reports matches the result, so
+// a leader with it waits for a whole lease.
 ReaderDigest create_unknown_digest(const VolumeState& state);
 
 class ReaderRegistry {

@@ -10,14 +10,15 @@ constexpr std::size_t kReaderHeapBytes = 128;  // With the node of the map.
 
 }  // namespace
 
-ReaderTable::ReaderTable(const ReaderDigest& digest, LogIndex start_index, Duration now,
-                         GroupTime group_time)
+ReaderTable::ReaderTable(const ReaderDigest& digest, LogIndex start_index, Duration now)
     : start_digest_(digest),
       start_index_(start_index),
       missing_id_sum_(digest.id_sum),
-      missing_expiry_time_(now + std::min(kReaderLeaseDuration, digest.expiry_time - group_time)),
-      missing_expiry_group_time_(group_time + (missing_expiry_time_ - now)) {
-  expire_readers(now, group_time);
+      missing_expiry_time_(now + kReaderLeaseDuration),
+      inherited_expiry_time_(
+          now + std::min(kReaderLeaseDuration,
+                         digest.missing_expiry_time - digest.expiry_time + kDigestDuration)) {
+  expire_readers(now);
 }
 
 bool ReaderTable::record_report(const Sender& sender, const ReaderReport& report,
@@ -81,7 +82,7 @@ void ReaderTable::update_lease(std::uint64_t reader_id, Reader& reader, Duration
   id_sum_ += reader.has_lease ? reader_id : 0;
 }
 
-void ReaderTable::expire_readers(Duration now, GroupTime group_time) {
+void ReaderTable::expire_readers(Duration now) {
   for (auto entry = readers_.begin(); entry != readers_.end();) {
     update_lease(entry->first, entry->second, now);
     if (now < entry->second.expiry_time) {
@@ -91,7 +92,7 @@ void ReaderTable::expire_readers(Duration now, GroupTime group_time) {
       entry = readers_.erase(entry);
     }
   }
-  if (group_time >= start_digest_.missing_expiry_time) {
+  if (now >= inherited_expiry_time_) {
     expired_id_sum_ = start_digest_.missing_id_sum;
   }
   const bool had_missing_readers = has_missing_readers();
@@ -106,10 +107,12 @@ void ReaderTable::expire_readers(Duration now, GroupTime group_time) {
 }
 
 // Passing on the earlier expiry keeps a series of restarts from renewing a dead reader.
-ReaderDigest ReaderTable::get_digest() const {
-  return {id_sum_ + missing_id_sum_, missing_id_sum_,
-          missing_id_sum_ == start_digest_.missing_id_sum ? start_digest_.missing_expiry_time
-                                                          : missing_expiry_group_time_};
+ReaderDigest ReaderTable::get_digest(Duration now, GroupTime group_time) const {
+  const Duration expiry_time = missing_id_sum_ == start_digest_.missing_id_sum
+                                   ? inherited_expiry_time_
+                                   : missing_expiry_time_;
+  return {get_id_sum(), missing_id_sum_, group_time + (expiry_time - now),
+          group_time + kDigestDuration};
 }
 
 bool ReaderTable::has_stale_reader(std::uint64_t stream_id, LogIndex write_index) const {
@@ -146,9 +149,6 @@ RegisteredStreams ReaderTable::list_streams(Duration now) const {
   }
   for (StreamRanges* ranges : {&streams.all_ranges, &streams.pinned_ranges}) {
     *ranges = merge_ranges(std::move(*ranges), kMaxListedRangeCount);
-  }
-  if (streams.pinned_ranges.size() == kMaxListedRangeCount) {
-    streams.pinned_ranges.clear();
   }
   return streams;
 }

@@ -2,19 +2,23 @@
 //
 // The log has only the sum of the readers' ids. A new table lacks readers until the ids that have
 // reported to it reach that sum, or else for kReaderLeaseDuration. Performs no I/O. Each `now` is
-// running time, so that a paused leader expires nothing before it learns of its successor.
+// running time, so that a paused leader expires nothing before it learns of its successor. The
+// age of a digest does not count, because group time follows any clock that jumps ahead.
 #pragma once
 
 #include <map>
 
 #include "base/runtime.h"
 #include "wire/registration.h"
+#include "wire/volume_state.h"
 
 namespace ramvol {
 
 class ReaderTable {
  public:
   static constexpr std::size_t kMaxReaderCount = 4096;
+  // From the stamp of a digest to its expiry_time.
+  static constexpr Duration kDigestDuration = kRenewalInterval + kReaderLeaseDuration;
 
   struct Sender {
     ConnectionId connection_id{};
@@ -22,15 +26,16 @@ class ReaderTable {
   };
 
   // `digest` is that of the log up to `start_index`, which includes the leader's first entry.
-  ReaderTable(const ReaderDigest& digest, LogIndex start_index, Duration now, GroupTime group_time);
+  ReaderTable(const ReaderDigest& digest, LogIndex start_index, Duration now);
 
   // Returns false if the table is full, or half full and `sender` has another reader.
   // Ignores a report that a later one has overtaken.
   bool record_report(const Sender& sender, const ReaderReport& report, StreamRanges ranges,
                      Duration now);
-  void expire_readers(Duration now, GroupTime group_time);
+  void expire_readers(Duration now);
 
-  [[nodiscard]] ReaderDigest get_digest() const;
+  [[nodiscard]] std::uint64_t get_id_sum() const { return id_sum_ + missing_id_sum_; }
+  [[nodiscard]] ReaderDigest get_digest(Duration now, GroupTime group_time) const;
   [[nodiscard]] bool has_missing_readers() const { return missing_id_sum_ != 0; }
   [[nodiscard]] bool is_empty() const { return readers_.empty() && !has_missing_readers(); }
   [[nodiscard]] bool has_registrations() const { return range_count_ > 0 || has_missing_readers(); }
@@ -66,7 +71,7 @@ class ReaderTable {
   LogIndex start_index_;
   std::uint64_t missing_id_sum_;
   Duration missing_expiry_time_;
-  GroupTime missing_expiry_group_time_;
+  Duration inherited_expiry_time_;    // Of start_digest_.missing_id_sum.
   std::uint64_t expired_id_sum_ = 0;  // start_digest_.missing_id_sum, once that has expired.
   // The sums of subsets of the readers that do not know whether start_digest_ includes them.
   std::vector<std::uint64_t> uncertain_id_sums_ = {0};

@@ -65,16 +65,6 @@ def test_path_of_a_directory_follows_a_rename(writer, reader):
         assert os.readlink(f"/proc/self/fd/{directory}") == str(reader.path / "new")
 
 
-@mark_known_issue("on a reader, fstat of a removed directory gives ENOENT")
-def test_removed_directory_has_a_status(writer, reader):
-    (writer.path / "parent/child").mkdir(parents=True)
-    (reader.path / "parent/child").stat()
-    with close_on_exit(os.open(reader.path / "parent", os.O_RDONLY)) as directory:
-        (writer.path / "parent/child").rmdir()
-        (writer.path / "parent").rmdir()
-        assert os.fstat(directory).st_nlink == 0
-
-
 @pytest.mark.long_fault
 @mark_known_issue("a reader needs longer than its lease to drop about 100 GB of mappings")
 def test_many_mappings_see_an_acknowledged_write(cluster):

@@ -131,6 +131,6 @@ def test_mapping_keeps_a_write_lease(writer, reader_without_fanotify):
     assert (future.result(), lease_type) == (b"data", fcntl.F_WRLCK)
 
 
-@mark_known_issue("a new leader whose clock has jumped ahead skips a reader's lease")
-def test_new_leader_waits_for_a_lease_after_a_clock_jump():
-    run_disabled_test("volume_test", "ReaderTableTest.DISABLED_NewLeaderWaitsAfterAClockJump")
+@mark_known_issue("a token client that renews its lease but reports no write delays every write")
+def test_token_client_cannot_delay_every_write():
+    run_disabled_test("volume_test", "ReaderTableTest.DISABLED_TokenClientDelaysOnlyOneWrite")

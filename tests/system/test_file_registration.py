@@ -296,3 +296,28 @@ def test_large_write_from_non_resident_pages_is_not_late(writer, reader, is_vect
     ):
         length = os.writev(output.fileno(), [buffer]) if is_vectored else output.write(buffer)
         assert length == len(buffer)
+
+
+@pytest.mark.long_fault
+def test_large_reads_on_a_slow_link_expire_no_page(start_cluster):
+    """The response to each read takes longer than a lease."""
+    cluster = start_cluster(uses_namespaces=True)
+    cluster.create_volume("files")
+    reader_node = min(set(cluster.hosts) - set(cluster.get_replica_nodes("files")))
+    contents = os.urandom(2 * MIB)
+    with (
+        mount_volume(cluster, "files") as writer,
+        mount_volume(cluster.hosts[reader_node], "files", "--read-only") as reader,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        (writer.path / "file").write_bytes(contents)
+        (writer.path / "large").write_bytes(os.urandom(4 * MIB))
+        with open(reader.path / "file", "rb") as file, map_file(file) as mapping:
+            assert read_mapping(mapping) == contents
+            cluster.limit_rate(reader_node, 500_000)
+            future = executor.submit((reader.path / "large").read_bytes)
+            while not future.done():
+                with assert_duration_below(NO_WAIT_SECONDS, "reading the cached pages"):
+                    assert read_mapping(mapping) == contents
+                time.sleep(0.1)
+            future.result()

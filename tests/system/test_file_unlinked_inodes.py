@@ -1,7 +1,9 @@
 """Unlinked inodes on a volume whose space is reused."""
 
+import contextlib
 import errno
 import os
+import shutil
 import stat
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -219,3 +221,76 @@ def test_o_path_on_a_reader_keeps_an_unlinked_file(writer, reader):
         reuse_space(writer.path)
         with open(f"/proc/self/fd/{file}", "rb") as reopened:
             assert reopened.read() == b"data"
+
+
+def test_file_that_is_opened_long_after_its_lookup_is_kept(writer, reader):
+    (writer.path / "file").write_bytes(b"data" * MIB)
+    with close_on_exit(os.open(reader.path / "file", os.O_PATH)) as descriptor:
+        (writer.path / "file").unlink()
+        time.sleep(1)  # The writer finds it unused meanwhile.
+        with open(f"/proc/self/fd/{descriptor}", "rb") as file:
+            fill_volume(writer.path / "filler")
+            assert file.read(4) == b"data"
+
+
+@pytest.mark.parametrize("is_child_open", [False, pytest.param(True, marks=mark_known_issue(
+    "on a reader, a removed directory gives ENOENT while a former subdirectory is in use"
+))])
+def test_removed_directory_has_a_status_and_no_entries(writer, reader, is_child_open):
+    (writer.path / "top/parent/child").mkdir(parents=True)
+    (reader.path / "top/parent/child").stat()
+    other_path = reader.path / ("top/parent/child" if is_child_open else ".")
+    with (
+        close_on_exit(os.open(reader.path / "top/parent", os.O_RDONLY)) as directory,
+        close_on_exit(os.open(other_path, os.O_RDONLY)),
+    ):
+        shutil.rmtree(writer.path / "top")
+        for _ in range(2):
+            assert os.fstat(directory).st_nlink == 0
+            assert os.listdir(directory) == []
+            with assert_errno(errno.ENOENT):
+                os.stat("child", dir_fd=directory)
+            reuse_space(writer.path)
+
+
+@contextlib.contextmanager
+def open_every_second_file(writer, reader, contents):
+    """Their ids need more ranges than a report has. Yields all paths, and the open files."""
+    paths = [writer.path / str(index) for index in range(1400)]
+    for path in paths:
+        path.write_bytes(contents)
+    with contextlib.ExitStack() as exit_stack:
+        yield paths, [
+            exit_stack.enter_context(open(reader.path / path.name, "rb")) for path in paths[::2]
+        ]
+
+
+def test_reader_with_many_open_files_keeps_those_and_no_others(writer, reader):
+    contents = b"x" * 8192
+    with open_every_second_file(writer, reader, contents) as (paths, files):
+        for path in paths[:800]:
+            path.unlink()
+        fill_volume(writer.path / "filler")
+        assert all(file.read() == contents for file in files)
+        assert (writer.path / "filler").stat().st_size > VOLUME_BYTES - 1000 * 8192 - 2 * MIB
+
+
+@mark_known_issue("a reader with an unlinked file among over 511 can keep the space of closed ones")
+def test_reader_with_many_open_files_causes_no_enospc(writer, reader):
+    with open_every_second_file(writer, reader, bytes(8192)) as (paths, _):
+        free_bytes = os.statvfs(writer.path).f_bavail * 4096
+        for path in [paths[0], *paths[1::2]]:
+            path.unlink()
+        with open(writer.path / "new", "wb") as file:
+            os.posix_fallocate(file.fileno(), 0, free_bytes + 650 * 8192)
+
+
+@mark_known_issue("on a full volume, a replaced file gives ESTALE to a reader that was silent")
+def test_open_file_survives_a_pause_on_a_full_volume(writer, reader):
+    (writer.path / "file").write_bytes(b"x" * MIB)
+    with open(reader.path / "file", "rb") as file:
+        (writer.path / "file").unlink()
+        with pause_processes(reader.get_processes()):
+            time.sleep(2)
+            fill_volume(writer.path / "filler")
+        assert file.read(1) == b"x"

@@ -15,17 +15,17 @@ class ReaderTableTest : public testing::Test {
   }
 
   bool must_wait(Duration now, std::uint64_t stream_id = kStreamId) {
-    table_.expire_readers(now, GroupTime{} + now);
+    table_.expire_readers(now);
     return !table_.are_readers_current({stream_id, kWriteIndex});
   }
 
-  void replace_leader(Duration now, Duration digest_expiry_time = 1h) {
-    ReaderDigest digest = table_.get_digest();
-    digest.expiry_time = GroupTime{} + digest_expiry_time;
-    table_ = ReaderTable(digest, /*start_index=*/10, now, GroupTime{} + now);
+  // `digest_time` is when the previous leader appended its last digest.
+  void replace_leader(Duration now, std::optional<Duration> digest_time = {}) {
+    const Duration time = digest_time.value_or(now);
+    table_ = ReaderTable(table_.get_digest(time, GroupTime{} + time), /*start_index=*/10, now);
   }
 
-  ReaderTable table_{{}, /*start_index=*/1, 0s, GroupTime{}};
+  ReaderTable table_{{}, /*start_index=*/1, 0s};
 };
 
 TEST_F(ReaderTableTest, WriteWaitsUntilItsReaderHasReportedIt) {
@@ -78,20 +78,21 @@ TEST_F(ReaderTableTest, NewLeaderWaitsForNoExpiredLease) {
   EXPECT_FALSE(must_wait(2s));
   replace_leader(2s);
   EXPECT_FALSE(must_wait(2s));
-  send_report({.reader_id = 50, .renews_lease = 1}, 2s);
-  replace_leader(9s, /*digest_expiry_time=*/7s);
-  EXPECT_FALSE(must_wait(9s));
+}
+
+TEST_F(ReaderTableTest, NewLeaderWaitsHoweverOldTheDigestSeems) {
+  send_report({.reader_id = 7, .renews_lease = 1});
+  replace_leader(60s, /*digest_time=*/1s);
+  EXPECT_TRUE(must_wait(60s + kReaderLeaseDuration - 1ms));
+  EXPECT_FALSE(must_wait(60s + kReaderLeaseDuration));
 }
 
 // A known issue, which tests/system/test_file_reader_limits.py runs.
-TEST_F(ReaderTableTest, DISABLED_NewLeaderWaitsAfterAClockJump) {
-  send_report({.reader_id = 7, .renews_lease = 1});
-  ReaderDigest digest = table_.get_digest();
-  digest.expiry_time = GroupTime{} + 7s;
-  for (const auto clock_jump : {0s, 60s}) {
-    const ReaderTable table(digest, /*start_index=*/10, 1s, GroupTime{} + 1s + clock_jump);
-    EXPECT_FALSE(table.are_readers_current({kStreamId, kWriteIndex}))
-        << "clock_jump=" << clock_jump.count() << " s";
+TEST_F(ReaderTableTest, DISABLED_TokenClientDelaysOnlyOneWrite) {
+  for (Duration now = 0s; now <= 2 * kReaderLeaseDuration; now += kReaderReportInterval) {
+    table_.record_report({.has_read_only_token = true}, {.reader_id = 7, .renews_lease = 1},
+                         {{0, UINT64_MAX}}, now);
+    EXPECT_EQ(must_wait(now), now < kReaderLeaseDuration);
   }
 }
 
@@ -102,6 +103,17 @@ TEST_F(ReaderTableTest, WidenedRangesPinNoFile) {
   }
   table_.record_report({}, {.reader_id = 7}, merge_ranges(ranges, kMaxReportRangeCount), 0s);
   EXPECT_FALSE(contains_stream(table_.list_streams(0s).pinned_ranges, 1));
+}
+
+TEST_F(ReaderTableTest, ManyReadersPinEveryOpenFile) {
+  for (std::uint64_t reader_id = 1; reader_id <= 10; ++reader_id) {
+    StreamRanges ranges(500);
+    for (std::uint64_t index = 0; index < ranges.size(); ++index) {
+      ranges[index] = {1000 * reader_id + 2 * index, 1000 * reader_id + 2 * index};
+    }
+    table_.record_report({}, {.reader_id = reader_id}, ranges, 0s);
+  }
+  EXPECT_TRUE(contains_stream(table_.list_streams(0s).pinned_ranges, 1000));
 }
 
 TEST_F(ReaderTableTest, OneConnectionCannotFillTheTable) {
