@@ -19,6 +19,12 @@ failed in three runs, and the slowest took 31 s. Two further runs, while other t
 machine, in alternating runs, 164, 0 and 285 jobs failed before, and 274, 17 and 58 after: **no clear gain**. The runs took 65 to 82 s before, and 59 to 63 s after. All four CPUs were busy.
 Each waiting job also connected to three more nodes per second. It now stops that while it hears of the overload; the effect was not measured.
 
+**On an idle machine.** With 32 CPUs, and the leader starved as before, none of 1,600 jobs at 200 starts per second failed in three runs. The slowest took 71 to 73 s.
+On a busy machine, with the leader held to 5% of a CPU by signals, 330 of 1,200 failed.
+
+**A third attempt failed.** The leader accepted no connection while handshakes were ready, and clients kept a silent connection for 60 s, so that the listen queue would
+order them. In runs that alternated with those three, 814 jobs failed once, and twice the burst did not end within 120 s. It was dropped.
+
 **What remains.** The bug is open. The leader admits no more jobs per second than before. A job that waits for 60 s still fails, and so does one of release 0.2.0 or earlier.
 
-**Tests.** `RootBacklog.*`. `test_root_overload.py` with `--full-size` is expected to fail.
+**Tests.** `RootBacklog.*`. Both tests of `test_root_overload.py` are expected to fail. CI runs the simulated one, and the burst needs `--full-size`.

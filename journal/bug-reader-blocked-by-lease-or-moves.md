@@ -8,7 +8,7 @@
 | After 12,000 directories had moved into 4,096 others, every path gave `EMFILE` | An update held a descriptor for each parent with an unvisited child | It caches 64, and looks the others up again |
 | After 60,000 directories had moved into one, the mount stalled for 15 s | The name of each was found by a scan of its parent | Each parent is scanned once for each update |
 
-**Open.** The holder's own read now fails with `EPERM`, and its lease is broken. `create_fd` in `fs/notify/fanotify/fanotify_user.c` opens the file for every permission event, `break_lease` precedes
+**Open: no fix is possible with fanotify, without which `sendfile` would return old data.** The holder's own read now fails with `EPERM`, and its lease is broken. `create_fd` in `fs/notify/fanotify/fanotify_user.c` opens the file for every permission event, `break_lease` precedes
 the file system's `open`, and the kernel denies the event if that fails. Permission events allow neither `O_PATH` nor `FAN_REPORT_FID`, and `F_SETLEASE` sends no FUSE request, so the mount cannot exempt the file in time.
 Read leases work, and so do write leases on a writer, a sealed volume, or a reader without `CAP_SYS_ADMIN`.
 

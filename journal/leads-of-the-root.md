@@ -14,4 +14,4 @@ From independent, model-run tests of 0.2.0.
 | `volume list` takes 10 to 17 s under root faults | Not run. Each page of 200 volumes has its own timeout of 8.5 s |
 | A sealed volume grows after a root failover | [Fixed](bug-ttl-update-confirmed-too-early.md) |
 | Exit code 0 without a publication | By reading: as [documented](../docs/caches.md), with a warning |
-| A second upgrade within 10 s of finalizing | Not run |
+| A second upgrade within 10 s of finalizing | Not reproduced in eight runs with anchors of 0.1.0: to 0.1.0 during and after finalizing, to 0.2.0, and to daemons that fail or crash |

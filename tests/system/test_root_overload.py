@@ -7,7 +7,13 @@ import time
 
 import pytest
 
-from harness.known_issues import mark_known_issue
+from harness.known_issues import mark_known_issue, run_disabled_test
+
+
+@pytest.mark.long_fault
+@mark_known_issue("a job fails after about a minute in the root leader's backlog of handshakes")
+def test_job_behind_a_long_backlog():
+    run_disabled_test("sim_test", "RootBacklog.DISABLED_FailsNoJobThatWaitsForOverAMinute")
 
 
 @pytest.mark.timeout(300)

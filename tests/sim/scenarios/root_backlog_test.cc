@@ -26,8 +26,8 @@ class RootBacklog : public testing::Test, protected RootScenario {
         "volume", [this, &client](const auto& /*result*/) { inspect_repeatedly(client); });
   }
 
-  // Starts a creation of which the leader reads nothing for 12 s.
-  PendingResult<VolumeRoute> create_behind_backlog() {
+  // Starts a creation of which the leader reads nothing for `delay`.
+  PendingResult<VolumeRoute> create_behind_backlog(Duration delay = 12s) {
     SimulatedClient& job = cluster.add_client();
     const Host& leader = cluster.get_leader(get_root_id());
     network.set_frame_filter([&](const Host& source, const Host& destination, const Frame&) {
@@ -41,7 +41,7 @@ class RootBacklog : public testing::Test, protected RootScenario {
     auto result = job.call_root(&RootClient::create_volume, CreateVolumeOptions{"job", {kMiB}});
     cluster.advance_time(9s);
     was_answered_in_time = result.is_ready();
-    cluster.advance_time(3s);
+    cluster.advance_time(delay - 9s);
     network.set_frame_filter({});
     network.release_held_frames();
     return result;
@@ -57,6 +57,12 @@ TEST_F(RootBacklog, MakesAJobWaitOnItsFirstConnection) {
 
   EXPECT_OK(create_behind_backlog().wait_for_result());
   EXPECT_EQ(held_frame_count, 1);
+}
+
+TEST_F(RootBacklog, DISABLED_FailsNoJobThatWaitsForOverAMinute) {
+  start_burst();
+
+  EXPECT_OK(create_behind_backlog(70s).wait_for_result());
 }
 
 TEST_F(RootBacklog, MakesAJobConnectToNoFurtherNodes) {
