@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <cstring>
@@ -16,26 +17,39 @@ namespace ramvol {
 CgroupUsage::CgroupUsage() {
   const HostSettings settings = read_host_settings();
   statistics_.reset(open(settings.memory_statistics_path.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto directory = settings.memory_statistics_path.parent_path();
+  kernel_usage_.reset(
+      open((directory / "memory.kmem.usage_in_bytes").c_str(), O_RDONLY | O_CLOEXEC));
   limit_bytes_ = settings.memory_limit_bytes;
-  std::ignore = can_charge(0);
+  std::ignore = read_sample();
 }
 
-bool CgroupUsage::can_charge(std::uint64_t byte_count) const {
+CgroupUsage::Sample CgroupUsage::read_sample() const {
   std::array<char, 4096> text{'\n'};
   std::ignore = pread(statistics_.get(), &text[1], text.size() - 2, 0);
+  std::array<char, 32> kernel_text{};
+  std::ignore = pread(kernel_usage_.get(), kernel_text.data(), kernel_text.size() - 1, 0);
+  bool has_all_fields = true;
   const bool is_version_1 = std::strstr(text.data(), "\ntotal_rss ") != nullptr;
   const auto read_field = [&](const char* version_2_name,
                               const char* version_1_name) -> std::uint64_t {
     const std::string prefix = fmt::format("\n{} ", is_version_1 ? version_1_name : version_2_name);
     const char* line = std::strstr(text.data(), prefix.c_str());
-    return line != nullptr ? std::strtoull(line + prefix.size(), nullptr, 10) : limit_bytes_;
+    has_all_fields &= line != nullptr;
+    return line != nullptr ? std::strtoull(line + prefix.size(), nullptr, 10) : 0;
   };
   const std::uint64_t dirty_bytes =
       read_field("file_dirty", "total_dirty") + read_field("file_writeback", "total_writeback");
   const std::uint64_t anonymous_bytes =
       read_field("anon", "total_rss") + read_field("shmem", "total_shmem");
-  return dirty_bytes <= limit_bytes_ / kDirtyPageLimitDivisor &&
-         dirty_bytes + anonymous_bytes + byte_count <= limit_bytes_;
+  const std::uint64_t kernel_bytes =
+      is_version_1 ? std::strtoull(kernel_text.data(), nullptr, 10) : read_field("kernel", "");
+  if (!has_all_fields) {
+    return {};
+  }
+  const std::uint64_t max_dirty_bytes = limit_bytes_ / kDirtyPageLimitDivisor;
+  const std::uint64_t needed_bytes = anonymous_bytes + kernel_bytes + max_dirty_bytes;
+  return {dirty_bytes <= max_dirty_bytes, limit_bytes_ - std::min(needed_bytes, limit_bytes_)};
 }
 
 }  // namespace ramvol

@@ -12,14 +12,21 @@ inline constexpr std::uint64_t kDirtyPageLimitDivisor = 8;
 
 class CgroupUsage {
  public:
+  // The defaults stand for an unknown usage.
+  struct Sample {
+    bool has_few_dirty_pages = false;  // Includes those under write-back.
+    // What can be charged so that the dirty pages' share of the limit stays available.
+    std::uint64_t spare_bytes = UINT64_MAX;
+  };
+
   CgroupUsage();
 
-  // Returns whether few pages are dirty or under write-back, and `byte_count` can be charged
-  // without them. Is false if that is unknown. Charges no memory to the cgroup.
-  [[nodiscard]] bool can_charge(std::uint64_t byte_count) const;
+  // Charges no memory to the cgroup.
+  [[nodiscard]] Sample read_sample() const;
 
  private:
   FileDescriptor statistics_;
+  FileDescriptor kernel_usage_;  // Only with version 1, whose statistics omit it.
   std::uint64_t limit_bytes_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/sysinfo.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -31,6 +32,19 @@ std::vector<const KernelInodes*>& get_reserving_mounts() {
 }
 
 Time next_refill_time{};
+
+// Makes `free_bytes` of the heap free, unless it first grows by `max_growth_bytes`.
+void extend_heap(std::size_t free_bytes, std::uint64_t max_growth_bytes) {
+  const char* initial_end = static_cast<const char*>(sbrk(0));
+  for (std::size_t length = 0;
+       length < free_bytes &&
+       std::cmp_less(static_cast<const char*>(sbrk(0)) - initial_end, max_growth_bytes);) {
+    length = std::min<std::size_t>(length + kMiB, free_bytes);
+    // The volatile keeps the compiler from removing the pair.
+    void* volatile free_space = std::malloc(length);
+    std::free(free_space);
+  }
+}
 
 void populate_heap() {
   std::ifstream mappings("/proc/self/maps");
@@ -95,13 +109,12 @@ void MemoryReserve::refill_reserve(EventLoop& loop) {
     return;
   }
   next_refill_time = now + kRefillInterval;
+  const CgroupUsage::Sample usage = cgroup_usage_.read_sample();
   if (std::ranges::any_of(mounts, &KernelInodes::get_mapped_inode_count) &&
-      !cgroup_usage_.can_charge(heap_bytes_ * mounts.size())) {
+      (!usage.has_few_dirty_pages || usage.spare_bytes == 0)) {
     return;
   }
-  // The volatile keeps the compiler from removing the pair.
-  void* volatile free_space = std::malloc(heap_bytes_ * mounts.size());
-  std::free(free_space);
+  extend_heap(heap_bytes_ * mounts.size(), usage.spare_bytes);
   populate_heap();
   loop.populate_output_rings();
 }

@@ -33,6 +33,17 @@ with mmap.mmap(descriptor, 0) as mapping:
             os.symlink("x" * 4000, f"burst-{{index}}")
 os.close(descriptor)
 """
+# Its memory and its links fit the limit, but not beside a whole reserve. A refill follows the sleep.
+LARGE_JOB = """
+import os, sys, time
+os.chdir(sys.argv[1])
+os.open("file", getattr(os, sys.argv[2]) | os.O_CREAT)
+memory = b"x" * (44 << 20)
+for index in range(4500):
+    os.symlink("x" * 4000, str(index))
+time.sleep(1.1)
+os.mkdir("last")
+"""
 READ_ONLY_SYSFS = [
     "unshare", "--mount", "sh", "-c", 'mount -o remount,bind,ro /sys && exec "$@"', "sh"
 ]
@@ -58,3 +69,13 @@ def test_job_survives_the_growth_of_its_mount(limited_cluster, prefix, link_coun
         assert process.wait(timeout=400) == 0, log_path.read_text()
     finally:
         abort_mounts(directory)
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize("open_flags", ["O_RDONLY", "O_RDWR"])
+def test_refill_of_the_reserve_stays_within_the_limit(limited_cluster, open_flags):  # noqa: F811
+    directory = limited_cluster.make_path("job")
+    limited_cluster.run(
+        "run", "--volume", f"v:{directory}", "--", sys.executable, "-c", LARGE_JOB, directory,
+        open_flags, timeout=400,
+    )
