@@ -123,7 +123,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [One node's fast clock deleted volumes before their ttl](bug-clock-jump-ends-ttl.md)
 - [A step back of the leader's clock crashed all three daemons](bug-clock-step-back.md)
 - [`used_bytes` of a clone omitted its inherited metadata](bug-clone-usage-omits-metadata.md)
-- [A reader's user can search a directory that forbids it](bug-closed-directory-searched-on-reader.md)
+- [A reader's user can search a directory that forbids it (open for cached subdirectories)](bug-closed-directory-searched-on-reader.md)
 - [The command of `run --cache` can read the cluster secret (open)](bug-command-reads-secret.md)
 - [Concurrent verifications reported silent voters](bug-concurrent-verify.md)
 - [A BPF filter lets a later call reuse a confirmation](bug-confirmation-reused-under-bpf-filter.md)

@@ -1,4 +1,4 @@
-# A reader's user can search a directory that forbids it
+# A reader's user can search a directory that forbids it (open for cached subdirectories)
 
 **Found by** the project's journal, [from the source](reader-page-cache.md). The test below first showed it.
 
@@ -8,6 +8,8 @@ while the writer moved an open directory into it and out again. With moves elsew
 **Cause.** `InodeProbe::open_with_permissions` has the kernel cache a mode with search permission for the mount's own lookup. A caller
 that got its reply earlier, and resumes only now, is checked against that mode.
 
-**Open.** No fix was tried.
+**Fix.** Without root, a reader's `FUSE_LOOKUP` repeats the permission check with the real mode (`may_search_directory`). It reads `/proc` only for a directory that lacks a search bit.
 
-**Test.** `test_directory_without_search_permission_is_never_searched` in `tests/system/test_file_reader_privileges.py`, expected to fail.
+**Open.** The kernel keeps the names of directories, so a subdirectory that it has looked up before is reached without a request. Expiring those names was not tried.
+
+**Test.** `test_directory_without_search_permission_is_never_searched` in `tests/system/test_file_reader_privileges.py`. Its case `moved` is expected to fail.

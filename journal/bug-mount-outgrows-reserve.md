@@ -9,7 +9,10 @@
 **Fix.** A writable mount lowers the `max_bytes` of its backing device to an eighth of the memory limit, so the kernel throttles the job before its dirty pages fill the cgroup.
 
 That needs root and a writable `/sys`, which most containers lack. There the reserve was not refilled while any file was open for reading and writing, so a long job used it up before its first
-dirty page. Now it is refilled whenever the cgroup's `memory.stat` shows few dirty pages and room for the whole reserve. Without the second condition, the refill itself caused an OOM kill in 2 of 3 runs.
+dirty page. Now it is refilled whenever the cgroup's `memory.stat` shows few dirty pages.
+
+A refill could itself cause an OOM kill. Its check for room omitted kernel memory, and was skipped while no file was open for reading and writing. Every refill now stops where an eighth of the limit would no longer
+be available. `test_refill_of_the_reserve_stays_within_the_limit[O_RDONLY]` was killed in `madvise` without that.
 
 **What remains.** Without that privilege, the mount can still outgrow its reserve while the cgroup stays full of dirty pages. [The journal](memory-cgroups.md#options) rejects the unprivileged options. Metadata that by itself exceeds the limit
 is still fatal.
@@ -18,7 +21,7 @@ is still fatal.
 
 **Test.** `tests/system/test_guest_mount_growth.py`, in a guest. With a read-only `/sys` and cgroup v1 it failed in 2 of 2 runs without the refill, and passed in 5 of 5 with it. Its case `read-only-sysfs-burst` is expected to fail: in one run each, it failed with v2 and passed with v1.
 
-On Linux 6.1 the other three cases passed 10 of 19 runs, on a host with a load of 60 to 250 on 32 CPUs.
+Before the last fix, the other three cases passed 9 of 9 runs on Linux 6.1, but only 10 of 19 on a host with a load of 60 to 250 on 32 CPUs.
 
 - Eight failures were lapses or timeouts. In the two that were sampled, the cgroup was not seen full, and in one of them the daemons outside it had stalled too. None occurred in the six runs with a raised priority of QEMU.
-- One run of `root-burst` was OOM-killed with no dirty page: 77 MiB of heap, 9 MiB of rings and 10 MiB of kernel memory filled the limit. The refill's check omits kernel memory, which may be the cause. That is open.
+- One run of `root-burst` was OOM-killed with no dirty page: 77 MiB of heap, 9 MiB of rings and 10 MiB of kernel memory filled the limit. A refill no longer grows the heap that far.

@@ -16,6 +16,10 @@ Tests: `test_truncation_through_overlayfs_clears_the_set_id_bits`, `test_capabil
 ## setgid without group execute permission, and `trusted.*`
 
 `fuse_setattr` clears setgid only with that permission, and a request does not carry the caller's groups or capabilities. So the bit survived a write, and any uid 0 listed `trusted.*`.
-The mount now reads both from /proc, only for such files (`mount/caller_privileges.cc`). A caller outside the mount's PID namespace, or behind overlayfs, still counts as privileged.
+The mount now reads both from /proc, only for such files (`mount/caller_privileges.cc`). overlayfs sends a change with its mounter's credentials, but /proc shows the caller's. The mount uses those if
+the thread's kernel stack has `ovl_setattr` and no copy-up.
 
-Tests: `test_write_of_another_group_clears_setgid` and `test_trusted_attributes_are_listed_only_with_the_capability`. The comparison with tmpfs draws every mode again.
+**Open.** Only root can read that stack, and /proc does not show a caller outside the mount's PID namespace. Both count as privileged. The request has no groups or capabilities, so any other
+rule would take the bit from a member of the group, or hide `trusted.*` from a copy-up. None was built.
+
+Tests: `test_write_of_another_group_clears_setgid`, `test_change_through_overlayfs_clears_setgid_without_group_execute`, `test_caller_of_an_outer_pid_namespace_has_no_privileges` (expected to fail) and `test_trusted_attributes_are_listed_only_with_the_capability`. The comparison with tmpfs draws every mode again.

@@ -59,7 +59,38 @@ bool has_capability_for_file(pid_t thread_id, int capability, const FileStatus& 
          is_id_mapped(thread_id, "gid_map", status.gid);
 }
 
+bool is_group_member(pid_t thread_id, std::uint64_t gid) {
+  const std::vector<std::uint64_t> gids = read_status_ids(thread_id, "Gid:");
+  return gids.empty() || gids.back() == gid ||
+         std::ranges::count(read_status_ids(thread_id, "Groups:"), gid) > 0;
+}
+
+// overlayfs passes on its caller's change with its mounter's credentials, and /proc still shows the
+// caller's. A copy-up must keep the mode.
+bool is_change_through_overlay(pid_t thread_id) {
+  return has_stack_frame(thread_id, "] ovl_setattr").value_or(false) &&
+         !has_stack_frame(thread_id, "] ovl_copy_up").value_or(true);
+}
+
 }  // namespace
+
+bool may_search_directory(const FuseRequest& request, InodeId inode_id) {
+  constexpr std::uint32_t kAllSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+  const FileResult<FileStatus> status = request.get_file_system().get_known_status(inode_id);
+  if (!status || (status->mode & kAllSearchBits) == kAllSearchBits) {
+    return true;
+  }
+  const Caller caller = request.get_caller();
+  const pid_t thread_id = request.get_thread_id();
+  std::uint32_t search_bit = S_IXUSR;
+  if (caller.uid != status->uid) {
+    search_bit =
+        caller.gid == status->gid || is_group_member(thread_id, status->gid) ? S_IXGRP : S_IXOTH;
+  }
+  return (status->mode & search_bit) != 0 || !uses_own_credentials(request) ||
+         has_capability_for_file(thread_id, CAP_DAC_READ_SEARCH, *status) ||
+         has_capability_for_file(thread_id, CAP_DAC_OVERRIDE, *status);
+}
 
 // overlayfs lists with its mounter's credentials, and would not copy up an omitted attribute.
 bool may_list_trusted_attributes(const FuseRequest& request) {
@@ -81,15 +112,18 @@ FileResult<AttributeChange> apply_setgid_rule(const FuseRequest& request, InodeI
                        change.modification_time.kind != TimeChange::Kind::kKeep);
   const pid_t thread_id = request.get_thread_id();
   if (S_ISDIR(status.mode) || (mode & (S_ISGID | S_IXGRP)) != S_ISGID || sets_only_times ||
-      request.get_caller().gid == status.gid || !uses_own_credentials(request) ||
-      std::ranges::count(read_status_ids(thread_id, "Groups:"), status.gid) > 0 ||
-      has_capability_for_file(thread_id, CAP_FSETID, status) ||
-      has_stack_frame(thread_id, "] ovl_").value_or(false)) {
+      is_group_member(thread_id, status.gid) ||
+      has_capability_for_file(thread_id, CAP_FSETID, status)) {
     return change;
   }
-  if (request.get_caller().uid != status.uid &&
-      !has_capability_for_file(thread_id, CAP_FOWNER, status) &&
-      has_stack_frame(thread_id, "chown").value_or(false)) {
+  if (request.get_caller().gid == status.gid || !uses_own_credentials(request) ||
+      has_stack_frame(thread_id, "] ovl_").value_or(false)) {
+    if (!is_change_through_overlay(thread_id)) {
+      return change;
+    }
+  } else if (request.get_caller().uid != status.uid &&
+             !has_capability_for_file(thread_id, CAP_FOWNER, status) &&
+             has_stack_frame(thread_id, "chown").value_or(false)) {
     return tl::unexpected(EPERM);
   }
   change.mode = mode & ~S_ISGID;

@@ -1,4 +1,4 @@
-// The two permission rules that the kernel leaves to the mount, although a request lacks the groups
+// The permission rules that the kernel leaves to the mount, although a request lacks the groups
 // and capabilities that they need. Those come from /proc. A sender that it does not show, or that
 // acts with other credentials than its own, counts as privileged.
 #pragma once
@@ -8,6 +8,9 @@
 namespace ramvol {
 
 bool may_list_trusted_attributes(const FuseRequest& request);
+
+// Repeats the kernel's check, which may have used the mode that an InodeProbe gave it.
+bool may_search_directory(const FuseRequest& request, InodeId inode_id);
 
 // A write, truncation or chown by a user outside the file's group clears setgid, but the kernel
 // asks for that only if the group may execute the file. Returns `change` with the missing mode.

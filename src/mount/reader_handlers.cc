@@ -6,9 +6,11 @@
 // is answered only once the subdirectories that the kernel knows are current. So it may keep those.
 #include <fcntl.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <cerrno>
 
+#include "mount/caller_privileges.h"
 #include "mount/fuse_request.h"
 
 namespace ramvol {
@@ -29,6 +31,11 @@ bool is_from_interceptor(const FuseRequest& request) {
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
   const bool is_probe = request.get_mount().probes->find_probe(request.get_thread_id()) != nullptr;
+  if (!is_probe && !is_handle_lookup(name) && geteuid() != 0 &&
+      !may_search_directory(request, parent_id)) {
+    request.reply_error(EACCES);
+    return;
+  }
   const auto reply = [=](const FileResult<FileStatus>& status) {
     if (status) {
       request.send_entry(*status, /*keeps_name=*/S_ISDIR(status->mode));

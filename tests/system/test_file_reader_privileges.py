@@ -37,7 +37,7 @@ for _ in range(8):
     if os.fork() == 0:
         os.nice(19)
         while time.monotonic() < deadline:
-            if os.access("closed/file", os.F_OK):
+            if os.access(f"closed/{name}", os.F_OK):
                 os.write(1, b"x")
         os._exit(0)
 while time.monotonic() < deadline:
@@ -48,8 +48,10 @@ for _ in range(8):
 """
 
 
-@mark_known_issue("without root, a reader's user can briefly search a directory that forbids it")
-def test_directory_without_search_permission_is_never_searched(cluster, writer):
+@pytest.mark.parametrize("name", ["file", pytest.param("moved", marks=mark_known_issue(
+    "without root, a reader's user can briefly reach a cached subdirectory of a forbidden directory"
+))])
+def test_directory_without_search_permission_is_never_searched(cluster, writer, name):
     def move_directory():
         os.rename(writer.path / "moved", writer.path / "closed/moved")
         os.rename(writer.path / "closed/moved", writer.path / "moved")
@@ -61,7 +63,7 @@ def test_directory_without_search_permission_is_never_searched(cluster, writer):
         mount_privately(cluster, NOBODY, "--read-only") as reader,
         repeat_in_background(move_directory, interval=0),
     ):
-        assert len(run_python_as_owner(reader, SEARCH_SOURCE)) == 0
+        assert len(run_python_as_owner(reader, f"name = {name!r}" + SEARCH_SOURCE)) == 0
 
 
 def refuse_fanotify_groups():

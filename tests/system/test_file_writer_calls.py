@@ -6,6 +6,7 @@ import errno
 import os
 import stat
 import struct
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -13,9 +14,11 @@ import pytest
 
 from harness.files import WRITER_MODES, assert_errno, requires_root
 from harness.forked_calls import fork_call, wait_for_exit_code
+from harness.known_issues import mark_known_issue
 from harness.mappings import map_without_descriptor
 from harness.processes import pause_processes
 from harness.programs import run_command
+from harness.waiting import wait_until
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 IN_ALL_EVENTS = 0xFFF
@@ -81,6 +84,71 @@ def test_truncation_through_overlayfs_clears_the_set_id_bits(cluster, writer):
         assert [stat.S_IMODE((merged / name).stat().st_mode) for name in truncations] == [0o777] * 3
     finally:
         run_command("umount", merged)
+
+
+@requires_root
+@pytest.mark.parametrize("uid, gid, expected_mode", [
+    (61234, 61234, 0o666), (61234, 4000, 0o2666), (0, 0, 0o2666)
+], ids=["other", "member", "root"])
+def test_change_through_overlayfs_clears_setgid_without_group_execute(
+    cluster, writer, uid, gid, expected_mode
+):
+    changes = {
+        "write": lambda path: os.write(os.open(path, os.O_WRONLY), b"x"),
+        "truncate": lambda path: os.truncate(path, 1),
+        "O_TRUNC": lambda path: os.open(path, os.O_WRONLY | os.O_TRUNC),
+        "copy-up": lambda path: os.open(path, os.O_WRONLY),
+        "utime": os.utime,
+    }
+
+    def change_as_user():
+        os.chdir(merged)
+        os.setgid(gid)
+        os.setuid(uid)
+        for name, change_file in changes.items():
+            change_file(name)
+
+    lower, merged = cluster.make_path("lower"), cluster.make_path("merged")
+    for directory in (lower, merged, writer.path / "upper", writer.path / "work"):
+        directory.mkdir()
+    for name in changes:
+        (lower / name).write_bytes(bytes(100))
+        os.chown(lower / name, 0, 4000)
+        (lower / name).chmod(0o2666)
+    options = f"lowerdir={lower},upperdir={writer.path}/upper,workdir={writer.path}/work"
+    run_command("mount", "-t", "overlay", "-o", options, "overlay", merged)
+    try:
+        assert wait_for_exit_code(fork_call(change_as_user)) == 0
+    finally:
+        run_command("umount", merged)
+    modes = [stat.S_IMODE((writer.path / "upper" / name).stat().st_mode) for name in changes]
+    assert modes == [expected_mode] * 3 + [0o2666] * 2
+
+
+@requires_root
+@mark_known_issue("a caller outside the mount's PID namespace counts as privileged")
+@pytest.mark.parametrize("credentials, source, expected_output", [
+    ("--reuid=61234 --regid=61234 --clear-groups",
+     "os.write(os.open('file', os.O_WRONLY), b'x'); print(oct(os.stat('file').st_mode))",
+     b"0o100666\n"),
+    ("--bounding-set=-sys_admin", "print(os.listxattr('file'))", b"[]\n"),
+], ids=["setgid", "trusted"])
+def test_caller_of_an_outer_pid_namespace_has_no_privileges(
+    cluster, credentials, source, expected_output
+):
+    client = cluster.use_config(cluster.config_path)
+    client.command_prefix = ["unshare", "--pid", "--fork"]
+    directory = cluster.make_path("job")
+    job, _ = client.spawn("run", "--size", "1MiB", "--volume", f"job:{directory}", "--", "sh", "-c",
+                          "touch $0/file; cat", directory, stdin=subprocess.PIPE)
+    try:
+        wait_until((directory / "file").exists, "the command had created its file")
+        (directory / "file").chmod(0o2666)
+        os.setxattr(directory / "file", "trusted.name", b"value")
+        command = ("setpriv", *credentials.split(), "/usr/bin/python3", "-c", "import os;" + source)
+        assert run_command(*command, cwd=directory).stdout == expected_output
+    finally:
+        job.communicate(timeout=30)
 
 
 @pytest.mark.parametrize("mount_options", WRITER_MODES, ids="".join)

@@ -33,7 +33,7 @@ with mmap.mmap(descriptor, 0) as mapping:
             os.symlink("x" * 4000, f"burst-{{index}}")
 os.close(descriptor)
 """
-# Its memory and its links fit the limit, but not beside a whole reserve. A refill follows the sleep.
+# Its memory and links fit the limit, but not beside a whole reserve. A refill follows the sleep.
 LARGE_JOB = """
 import os, sys, time
 os.chdir(sys.argv[1])
