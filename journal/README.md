@@ -140,6 +140,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A deleted volume with a clone returned after `recover-root`](bug-deleted-layer-returns.md)
 - [A volume acknowledged writes after its deletion had succeeded](bug-deleted-volume-accepts-writes.md)
 - [`volume delete` of several names hid an `unknown_outcome`](bug-deletion-exit-code.md)
+- [A deletion succeeded while a removed node still served the volume](bug-deletion-ignores-removed-replica.md)
 - [A dependent batch was applied after the refusal of its predecessor](bug-dependent-batch.md)
 - [A job's descendants outlived a killed supervisor](bug-descendants-outlive-supervisor.md)
 - [A direct read into a mapping was lost beside other calls](bug-direct-read-into-dropped-pages.md)
@@ -250,6 +251,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A clone whose layer was lost with the root stayed `unavailable`](bug-unknown-layer-stays-unavailable.md)
 - [Unlinked inodes were deleted too early, or kept their space](bug-unlinked-inodes-deleted-early.md)
 - [A cache version with an unreadable older layer was not skipped](bug-unreadable-layer-not-skipped.md)
+- [A resize gave a false `no_space` after `recover-root`](bug-unreported-node-taken-for-full.md)
 - [`volume update --ttl` made the partial copy of a salvage readable](bug-update-unmarks-partial-copy.md)
 - [An upgrade lost its rate and its missing nodes with the root leader](bug-upgrade-forgets-its-progress.md)
 - [`volume verify` reported a replica that it had just repaired](bug-verify-reports-repaired-replica.md)

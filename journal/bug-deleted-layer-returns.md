@@ -8,4 +8,6 @@
 
 **Fix.** Such a deletion is [no longer acknowledged](bug-deleted-volume-accepts-writes.md), nor is that of a key: both give `unknown_outcome`.
 
-**Test.** `LossOfAllVoters.CannotUndoTheDeletionOfAKeyWithSilentNodes`.
+**Open: not built.** The volume can still return. A tombstone is a bare id, and makes the recovered root free the volume, which would destroy its clones' data. One that ends only the name needs a new stored field.
+
+**Tests.** `LossOfAllVoters.CannotUndoTheDeletionOfAKeyWithSilentNodes`. `DISABLED_KeepsTheDeletionOfALayerWithSilentNodes` is expected to fail.

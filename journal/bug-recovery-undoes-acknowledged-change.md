@@ -14,6 +14,7 @@ A publication does not await suspect nodes, or an unavailable version could neve
 
 **Cost.** One more round trip between the root and the nodes. If two of them have just failed, the answer waits until they are suspect. Caches are cold after a recovery that leaves nodes silent.
 
-**Limit.** If the old version's nodes were silent at the change, and every node that knew of it is lost, no memory has it.
+**Open: no fix is possible while keys survive a recovery.** If the old version's nodes were silent at the change, and every node that knew of it is lost, no memory has it.
+The key then names the old version again. `LossOfAllVoters.DISABLED_RestoresNoVersionWhoseSuccessorIsLost` is expected to fail.
 
 **Tests.** `LossOfAllVoters.KeepsAnAcknowledged*`, `MovesAKeyToALaterVersionWhoseNodesReturn` and `RestoresNoVersionWhoseSuccessorHasOnlySilentNodes`.

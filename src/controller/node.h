@@ -70,6 +70,10 @@ struct Node {
   [[nodiscard]] const std::string& get_domain() const { return record.failure_domain(); }
   [[nodiscard]] bool is_connected() const { return liveness == Liveness::kConnected; }
   [[nodiscard]] bool is_gone() const { return liveness == Liveness::kGone; }
+  // Its anchor may still run behind a partition.
+  [[nodiscard]] bool is_only_removed() const {
+    return record.is_removed() && !record.is_replaced();
+  }
   [[nodiscard]] bool is_dead_or_gone() const { return liveness >= Liveness::kDead; }
   [[nodiscard]] bool accepts_commands() const {
     return session_id != kNoConnection && has_watermark;

@@ -119,8 +119,12 @@ void Reconciler::erase_outdated_record(Volume& volume) {
 }
 
 void Reconciler::release_removed_replicas(Volume& volume) {
+  // The answer to a deletion counts a voter on a removed node, which can still form a majority.
+  const bool is_being_deleted = volume.phase == control::PHASE_DELETED &&
+                                !std::ranges::all_of(volume.replicas, &PlacedReplica::is_absent);
   const auto is_released = [&](const PlacedReplica& replica) {
-    return volume.is_removed(replica) && replica.is_absent();
+    return volume.is_removed(replica) && replica.is_absent() &&
+           !(is_being_deleted && replica.node->is_only_removed());
   };
   if (std::ranges::any_of(volume.replicas, is_released)) {
     state_.update_volume(volume, [&] { std::erase_if(volume.replicas, is_released); });

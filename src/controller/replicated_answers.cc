@@ -25,10 +25,19 @@ bool lacks_deletion_or_key(const Volume& volume, const PlacedReplica& replica, b
          (has_key && !observation->has_cache_key.value_or(true));
 }
 
-// Returns the nodes of the voters that lack the change.
+// Returns the nodes of the voters that lack the change. One on a removed node may still acknowledge
+// writes, and counts unless the removals have declared the volume lost.
 std::vector<const Node*> list_outdated_nodes(ClusterState& state, VolumeId volume_id) {
   std::vector<const Node*> nodes;
   if (const Volume* volume = state.find_volume(volume_id)) {
+    for (const PlacedReplica& replica : volume->replicas) {
+      if (replica.is_voter() && replica.node->is_only_removed()) {
+        nodes.push_back(replica.node);
+      }
+    }
+    if (nodes.size() > kReplicaCount / 2) {
+      nodes.clear();
+    }
     const bool has_key = state.get_caches().find_key(volume_id) != nullptr;
     for (const PlacedReplica& replica : volume->replicas) {
       if (lacks_deletion_or_key(*volume, replica, has_key)) {

@@ -30,9 +30,18 @@ Result<void> check_growth(const Volume& volume, const VolumeParameters& paramete
       get_reservation_bytes(parameters) - get_reservation_bytes(volume.parameters);
   for (const PlacedReplica& replica : volume.replicas) {
     const Node& node = *replica.node;
+    if (node.is_gone() || volume.is_removed(replica)) {
+      continue;
+    }
+    if (!node.has_registered()) {
+      return make_error(
+          ErrorCode::kNoQuorum,
+          "volume={} cannot grow, because node={} has not reported its capacity since "
+          "the root group was recovered; try again once the volume is healthy",
+          name, node.get_name());
+    }
     const std::uint64_t limit_bytes = get_limit_bytes(node, SpaceLimit::kNewVolume);
-    if (!node.is_gone() && !volume.is_removed(replica) &&
-        node.reserved_bytes + added_bytes > limit_bytes) {
+    if (node.reserved_bytes + added_bytes > limit_bytes) {
       return make_error(ErrorCode::kNoSpace,
                         "volume={} needs another {} on node={}, which has {} left below 90% of its "
                         "segment; use a smaller --size, or delete volumes",
@@ -150,8 +159,7 @@ std::optional<Result<void>> check_update(const Volume& volume, const VolumeRefre
   std::vector<std::string> node_names;
   for (const PlacedReplica& replica : volume.replicas) {
     const control::NodeRecord& node = replica.node->record;
-    const bool may_run =
-        !replica.is_destroyed() || (!is_lost && node.is_removed() && !node.is_replaced());
+    const bool may_run = !replica.is_destroyed() || (!is_lost && replica.node->is_only_removed());
     if (!volume.is_removed(replica) && may_run &&
         !(refresh.has_report(replica) && has_current_parameters(volume, replica))) {
       node_names.push_back(node.name());

@@ -424,6 +424,42 @@ TEST_P(LossOfAllVoters, CannotUndoTheDeletionOfAKeyWithSilentNodes) {
   EXPECT_ERROR(call_root(&RootClient::delete_cache, "key"), ErrorCode::kUnknownOutcome);
 }
 
+TEST_P(LossOfAllVoters, DISABLED_KeepsTheDeletionOfALayerWithSilentNodes) {
+  const Nodes nodes = get_voters(place_volume([&] { return create_parent("parent", "inherits"); }));
+  place_volume([&] { return clone_volume("parent", "clone").value().volume_id; }, nodes);
+  stop_daemons(nodes);
+  EXPECT_ERROR(call_root(&RootClient::delete_volume, "parent"), ErrorCode::kUnknownOutcome);
+  lose_root();
+  start_daemons(nodes);
+
+  recover_root();
+
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "parent"), ErrorCode::kNotFound);
+}
+
+TEST_P(LossOfAllVoters, DISABLED_RestoresNoVersionWhoseSuccessorIsLost) {
+  std::ranges::for_each(recover_without_latest_version().second, &SimulatedNode::replace_anchor);
+  cluster.advance_time(5s);
+  ASSERT_OK(call_root(&RootClient::remove_unknown_nodes));
+
+  EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
+}
+
+TEST_P(LossOfAllVoters, DoesNotTakeAnUnreportedNodeForFull) {
+  const VolumeId volume_id = create_kept_volume();
+  SimulatedNode& node = *get_voters(volume_id)[1];
+  lose_root();
+  node.stop_daemon();
+  filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
+    return envelope.command().has_reconfigure() ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  recover_root();
+
+  EXPECT_ERROR(
+      call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.size_bytes = 2 * kMiB}),
+      ErrorCode::kNoQuorum);
+}
+
 // A salvage starts with such a lookup.
 TEST_P(LossOfAllVoters, KeepsAVolumeThatWasLookedUpBeforeItsTombstoneArrived) {
   const VolumeId volume_id = create_kept_volume();
@@ -475,6 +511,27 @@ TEST_F(Deletion, DoesNotSucceedWhileAMajorityAcknowledgesWrites) {
 
   EXPECT_ERROR(call_root(&RootClient::delete_volume, "kept"), ErrorCode::kUnknownOutcome);
 
+  EXPECT_OK(writer.write_bytes(0, "saved"));
+}
+
+TEST_F(Deletion, DoesNotSucceedWhileARemovedAndASilentNodeAcknowledgeWrites) {
+  const VolumeId volume_id = create_kept_volume();
+  const Attachment writer = cluster.attach_writer(volume_id).value();
+  const Nodes nodes = get_voters(volume_id);
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    for (const SimulatedNode* isolated_node : {nodes[0], nodes[1]}) {
+      if (&node != nodes[0] && &node != nodes[1]) {
+        network.block_link(node, *isolated_node);
+        network.block_link(*isolated_node, node);
+      }
+    }
+  }
+  cluster.advance_time(5s);
+  ASSERT_OK(call_root(&RootClient::remove_node, nodes[1]->get_name()));
+
+  EXPECT_ERROR(call_root(&RootClient::delete_volume, "kept"), ErrorCode::kUnknownOutcome);
+
+  EXPECT_ERROR(call_root(&RootClient::delete_volume_by_id, volume_id), ErrorCode::kUnknownOutcome);
   EXPECT_OK(writer.write_bytes(0, "saved"));
 }
 
