@@ -48,19 +48,16 @@ The fanotify interceptor stays: it also joins the parts of a split `readv` or as
 
 Until a write is acknowledged, a mapping can be [older than another mount's read](bug-mapping-older-than-read.md).
 
-A drop takes time in proportion to the mapped pages of all processes, and the writer waits only for the lease (`test_many_mappings_see_an_acknowledged_write`, expected to fail).
-The journal does not name the overwritten range, so the whole file is dropped. No fix was tried.
+Each of these has a test that is expected to fail, in `test_file_reader_limits.py` or `test_file_reader_known_issues.py`.
 
-The watchdog cannot raise a size, or pass a page on which a fault waits for a paused mount. Nothing runs if it is killed or paused with the mount
-(`test_mapping_of_a_killed_reader_has_no_old_data`, expected to fail).
-
-`tests/system/test_file_reader_limits.py` has an expected failure for each of these. No fix was tried.
-
-| Symptom | Cause | Found by |
-|---|---|---|
-| On a paused mount without fanotify, `sendfile` ends at the old size | Only the mount can raise the size. With fanotify the call waits | Reading the code |
-| `FIONREAD` gives the old size during a partition | The kernel sends no request that could wait | Reading the code |
-| One large write takes over 10 s beside a reader that is paused for 1 s at a time | The wait is bounded for each FUSE request, not for the call | An independent, model-run test of the reader |
-| A fault in a mapping breaks a write lease | The mount opens the file for its watchdog | Reading the code |
-
-A modified client with a read-only token can register every file and never report a write, which delays each write by 1.75 s. That is read from the code, and has no test.
+| Symptom | State |
+|---|---|
+| A mapping keeps its data if the mount and its watchdog are killed or paused together | [No fix is possible](bug-watchdog-missed-files.md) |
+| The same with the mount alone, if the watchdog could not open the file, or for the pages behind one on which a fault waits during a pause | No fix was tried. Without user namespaces, its descriptor would make an unmount fail, and a refusal would prevent every `execve` |
+| With about 100 GB of mappings, the drop outlasts the lease | No fix is possible for every size. A drop visits each page table entry, and the mount cannot bound their number: neither `mmap` nor a fault on a cached page sends a request. The writer's wait must be bounded. A longer lease would raise the limit, and break the 10 s of a failover |
+| `FIONREAD` gives the old size on a reader that is cut off, paused or killed | No fix is possible. `do_vfs_ioctl` answers from `i_size` and cannot fail, and such a reader cannot learn the new size |
+| On a killed or paused mount, `sendfile` and `copy_file_range` can end at the old size | A prototype failed. A second process held `/dev/fuse`, and raised the size as an expiry does. The call still returned 0 once the mount continued. A notification after the mount had continued made `sendfile` return 4,096 bytes of a file of 6. After a kill, callers hung for as long as that process held the device |
+| `getcwd` gives an old path | An attempt was undone. The reader registered each directory that it had looked up, and the writer waited for it at each move or removal. A running reader was then right in 200 of 200 moves, instead of none, but a paused one was not: `getcwd` sends no request. A working directory looks like any cached one, so a reader was never idle again. It delayed publishing a directory by 1.75 s when paused, removing 2,000 directories took 9.2 s instead of 2.3 s (one run each), and `test_planning_an_update_takes_linear_time` failed |
+| One large write takes over 10 s beside a reader that is paused for 1 s at a time | No fix was tried. The wait is bounded for each FUSE request, not for the call |
+| A modified client with a read-only token renews its lease and reports no write, which delays each by 1.75 s | No fix was tried. Shown only on `ReaderTable` |
+| A fault in a mapping breaks a write lease | No fix was tried. The mount opens the file for its watchdog |

@@ -8,9 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.files import MIB, read_mapping
+from harness.files import MIB, read_mapping, requires_root
 from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
+from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.processes import kill_processes, pause_processes
 from harness.system_calls import close_on_exit
 from harness.waiting import FAILOVER_SECONDS, wait_until
@@ -18,6 +19,21 @@ from test_file_page_cache import cache_file
 from test_file_registration import overwrite_file
 
 MADV_POPULATE_READ = 22
+
+# Prints what the mapping has after its mount has been dead for longer than a lease.
+UNREADABLE_MAPPING_SOURCE = """
+import contextlib, mmap, os, signal, sys, time
+descriptor = os.open(sys.argv[1] + "/file", os.O_RDONLY)
+mapping = mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY)
+os.mkdir(sys.argv[1] + ".mapped")
+while os.fstat(descriptor).st_mode & 0o777:
+    time.sleep(0.01)
+assert mapping[:] == b"old"
+os.kill({mount_pid}, signal.SIGKILL)
+time.sleep(2)
+with contextlib.suppress(OSError):
+    os.write(1, mapping)
+"""
 
 
 @pytest.mark.long_fault
@@ -37,6 +53,18 @@ def test_mapping_of_a_killed_reader_has_no_old_data(writer, reader):
         time.sleep(FAILOVER_SECONDS)
         with contextlib.suppress(OSError):
             assert read_mapping(mapping) == b"new"
+
+
+@requires_root
+@mark_known_issue("without root, a watchdog cannot drop the pages of a file that it may not read")
+def test_mapping_of_an_unreadable_file_ends_with_its_mount(cluster, writer):
+    (writer.path / "file").write_bytes(b"old")
+    with mount_privately(cluster, NOBODY, "--read-only") as reader, ThreadPoolExecutor(1) as pool:
+        source = UNREADABLE_MAPPING_SOURCE.format(mount_pid=reader.process.pid)
+        future = pool.submit(run_python_as_owner, reader, source)
+        wait_until(reader.path.with_suffix(".mapped").exists, "the file was mapped")
+        (writer.path / "file").chmod(0)
+        assert future.result() == b""
 
 
 @mark_known_issue("until a write is acknowledged, a mapping can be older than another mount's read")
