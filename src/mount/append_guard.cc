@@ -148,6 +148,7 @@ void AppendGuard::poll() {
     const InodeId inode_id = accepted_ids_.front();
     accepted_ids_.pop_front();
     const Append& append = appends_.at(inode_id);
+    session_.start_abort_watchdog(loop_);
     thread_->submit_task(
         [this, inode_id, &append] {
           return session_.store_bytes(inode_id, append.tail_offset, append.tail);

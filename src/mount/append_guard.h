@@ -73,7 +73,6 @@ class AppendGuard {
   FileProbes& probes_;
   absl::node_hash_map<InodeId, Append> appends_;
   std::deque<InodeId> accepted_ids_;  // They wait for the thread.
-  // It holds /dev/fuse, so after SIGKILL nothing ends its wait for a page's lock.
   std::unique_ptr<HelperThread> thread_;
   std::vector<std::byte> buffer_;
 };

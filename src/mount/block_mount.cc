@@ -5,7 +5,6 @@
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -55,12 +54,6 @@ FileDescriptor create_loop_device(int directory, const std::string& name, dev_t&
   return {};
 }
 
-FileDescriptor mount_detached_tmpfs() {
-  const FileDescriptor context(fsopen("tmpfs", FSOPEN_CLOEXEC));
-  fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
-  return FileDescriptor(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
-}
-
 }  // namespace
 
 std::unique_ptr<BlockMount> BlockMount::create(EventLoop& loop, fuse_session* session,
@@ -88,7 +81,7 @@ BlockMount::~BlockMount() {
 // working directory of a thread.
 bool BlockMount::mount_session(fuse_session* session, const std::string& source,
                                const std::string& mount_target) {
-  const FileDescriptor directory = mount_detached_tmpfs();
+  const FileDescriptor directory = create_detached_mount("tmpfs");
   device_ = create_loop_device(directory.get(), source, device_number_);
   const auto mount_device = [&] {
     return unshare(CLONE_FS) == 0 && fchdir(directory.get()) == 0 &&

@@ -79,6 +79,7 @@ Time FileExtender::poll() {
     is_raising_size_ = true;
     next_check_time_ = loop_.get_time() + kNotificationPollInterval;
     is_notifying_ = false;
+    mount_.session->start_abort_watchdog(loop_);
     thread_->submit_task(
         [this, range = extensions_.front().range] {
           is_notifying_ = true;

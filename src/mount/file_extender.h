@@ -54,7 +54,6 @@ class FileExtender {
   bool is_stopped_ = false;
   Time next_check_time_ = kNever;
   std::atomic<bool> is_notifying_ = false;
-  // It holds /dev/fuse, so after SIGKILL nothing ends its wait for a page's lock.
   std::unique_ptr<HelperThread> thread_;
 };
 

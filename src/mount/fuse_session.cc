@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <array>
@@ -208,6 +209,22 @@ void FuseSession::handle_retrieved_byte(fuse_req_t handle, void* cookie, fuse_in
   const Bytes bytes(static_cast<const std::byte*>(data->buf[0].mem), data->buf[0].size);
   fuse_reply_none(handle);
   callback(bytes);
+}
+
+bool FuseSession::is_connected() const {
+  pollfd descriptor{.fd = get_descriptor()};
+  return ::poll(&descriptor, 1, /*timeout=*/0) == 0;
+}
+
+// Once the connection has ended, its number can be that of another.
+void FuseSession::start_abort_watchdog(EventLoop& loop) {
+  if (abort_watchdog_) {
+    return;
+  }
+  const FileDescriptor abort_file = AbortWatchdog::open_abort_file(mount_point_->get_device());
+  if (abort_file.is_valid() && is_connected()) {
+    abort_watchdog_ = AbortWatchdog::start(loop, abort_file);
+  }
 }
 
 int FuseSession::store_bytes(fuse_ino_t inode_id, std::uint64_t offset, Bytes data) const {

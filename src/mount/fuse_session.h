@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "mount/abort_watchdog.h"
 #include "mount/block_mount.h"
 #include "mount/caller_affinity.h"
 #include "mount/kernel_version.h"
@@ -95,6 +96,9 @@ class FuseSession {
   static void handle_retrieved_byte(fuse_req_t handle, void* cookie, fuse_ino_t inode_id,
                                     off_t offset, fuse_bufvec* data);
 
+  // Must precede each of the next three. See AbortWatchdog.
+  void start_abort_watchdog(EventLoop& loop);
+
   // Raises the kernel's size to the end of `data`, copies that into the page cache, and returns 0
   // or an errno value. Waits for the pages' locks, so it is for another thread.
   [[nodiscard]] int store_bytes(fuse_ino_t inode_id, std::uint64_t offset, Bytes data) const;
@@ -111,6 +115,8 @@ class FuseSession {
 
   // Readable while a request is queued, or after an unmount.
   [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }
+  // Asks the kernel whether the file system still exists, and so holds its device number.
+  [[nodiscard]] bool is_connected() const;
   [[nodiscard]] bool is_unmounted() const { return fuse_session_exited(session_) != 0; }
   [[nodiscard]] const MountPoint& get_mount_point() const { return *mount_point_; }
   [[nodiscard]] BlockMount* get_block_mount() const { return block_mount_.get(); }
@@ -136,6 +142,7 @@ class FuseSession {
   PathWalkObserver path_walk_observer_;
   std::function<void()> reply_observer_;
   std::unique_ptr<BlockMount> block_mount_;
+  std::unique_ptr<AbortWatchdog> abort_watchdog_;
   std::optional<MountPoint> mount_point_;
   std::chrono::seconds request_timeout_{};
   bool is_init_pending_ = false;

@@ -1,6 +1,5 @@
 #include "mount/mount.h"
 
-#include <poll.h>
 #include <unistd.h>
 
 #include <utility>
@@ -63,10 +62,7 @@ Mount::Mount(EventLoop& loop, CallerAffinity& affinity, std::shared_ptr<VolumeIo
 
 Mount::~Mount() { RAMVOL_CHECK(!is_serving_, "directory={}", state_.options.directory); }
 
-bool Mount::is_connected() const {
-  pollfd descriptor{.fd = state_.session ? state_.session->get_descriptor() : -1};
-  return state_.session && ::poll(&descriptor, 1, /*timeout=*/0) == 0;
-}
+bool Mount::is_connected() const { return state_.session && state_.session->is_connected(); }
 
 Result<void> Mount::run_until_complete(const std::function<void(Callback<void>)>& start_operation) {
   std::optional<Result<void>> outcome;

@@ -38,6 +38,12 @@ bool clone_mount(const char* directory, int descriptor) {
 
 }  // namespace
 
+FileDescriptor create_detached_mount(const char* type) {
+  const FileDescriptor context(fsopen(type, FSOPEN_CLOEXEC));
+  fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
+  return FileDescriptor(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+}
+
 // The kernel reuses the superblock of the connection.
 FileResult<ThreadDescriptor> mount_connection(int descriptor) {
   const std::optional<struct statx> status = read_cached_status(descriptor, "");

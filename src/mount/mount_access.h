@@ -18,6 +18,9 @@
 
 namespace ramvol {
 
+// Returns the root directory of a new mount of the file system `type`. Needs root.
+FileDescriptor create_detached_mount(const char* type);
+
 // Returns the root directory of another, detached mount of a mounted connection. `descriptor` is
 // its /dev/fuse, or its block device if it has one. Needs root.
 FileResult<ThreadDescriptor> mount_connection(int descriptor);

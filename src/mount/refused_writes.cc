@@ -75,6 +75,7 @@ void RefusedWrites::poll() {
     if (session_.is_unmounted() || drop.range.length == 0) {
       complete_first_drop(0);
     } else {
+      session_.start_abort_watchdog(loop_);
       thread_->submit_task(
           [this, range = drop.range, keeps_pages = drop.keeps_pages] {
             return keeps_pages ? session_.store_bytes(range.stream_id, range.offset,

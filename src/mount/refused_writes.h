@@ -54,8 +54,6 @@ class RefusedWrites {
   FuseSession& session_;
   FileProbes& probes_;
   std::deque<Drop> drops_;  // The thread works on the first.
-  // Unlike a probe it holds /dev/fuse, so after SIGKILL nothing ends its wait for a page. That
-  // needs a page with stores, which is dropped only on a failing mount or after a killed write.
   std::unique_ptr<HelperThread> thread_;
   bool is_stopped_ = false;
 };

@@ -8,10 +8,12 @@ import time
 from pathlib import Path
 
 import psutil
+import pytest
 
 from harness.files import punch_hole, requires_root
 from harness.forked_calls import fork_call, wait_for_exit_code
 from harness.known_issues import mark_known_issue
+from harness.processes import kill_processes
 from harness.programs import run_command
 
 FILE_BYTES = 20000
@@ -23,8 +25,14 @@ def is_notification_blocked(process):
 
 
 @requires_root
-@mark_known_issue("a writer that is killed while it zeroes the edge of a hole may never exit")
-def test_writer_exits_if_killed_while_a_notification_awaits_a_page(writer):
+@pytest.mark.parametrize("mount_options, kills_watchdog", [
+    ((), False),
+    (("--async",), False),
+    pytest.param((), True, marks=mark_known_issue(
+        "a writer that is killed together with its watchdog may never exit"
+    )),
+], ids=["default", "async", "with_watchdog"])
+def test_writer_exits_if_killed_while_a_notification_awaits_a_page(writer, kills_watchdog):
     def repeat_call(is_punching):
         file = open(writer.path / "file", "r+b")
         mapping = mmap.mmap(file.fileno(), FILE_BYTES)
@@ -49,6 +57,8 @@ def test_writer_exits_if_killed_while_a_notification_awaits_a_page(writer):
                 writer.process.resume()
                 time.sleep(0.002)
         finally:
+            if kills_watchdog:
+                kill_processes(writer.process.children())
             for pid in (writer.process.pid, *pids):
                 os.kill(pid, signal.SIGKILL)
 
