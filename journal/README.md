@@ -167,6 +167,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A killed write erased the stores in its page](bug-killed-write-erases-stores.md)
 - [The write of a killed process stayed readable, and was never saved](bug-killed-write-stayed-cached.md)
 - [Partly fixed: a killed write was saved in part](bug-killed-write-was-torn.md)
+- [A killed writer never exited (partly open)](bug-killed-writer-never-exited.md)
 - [An attach failed after 14 to 16 s](bug-late-attach-error.md)
 - [A late lookup restored an old size, and an append overwrote data](bug-late-lookup-restored-old-size.md)
 - [Timeouts came late after faults](bug-late-timeouts.md)
@@ -185,6 +186,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A mount took a job's writes and left unnoticed (partly open)](bug-mount-left-unnoticed.md)
 - [A mount that outgrew its memory reserve was killed (open without root)](bug-mount-outgrows-reserve.md)
 - [A full writer deleted an unlinked file that `O_PATH` held](bug-o-path-file-deleted.md)
+- [A writer of 0.1.0 with an old size left a journal that became corrupt](bug-old-writer-corrupted-the-journal.md)
 - [An outage of 7 s ended an attachment](bug-outage-ends-attachment.md)
 - [An outage deleted a volume under its reader](bug-outage-ends-ttl.md)
 - [With `--write-back`, a change by path returned unsaved](bug-path-change-was-deferred.md)
@@ -208,6 +210,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [The tombstones of removed nodes displaced those of deleted volumes](bug-removals-displace-deletions.md)
 - [On a reader, a removed directory had no status](bug-removed-directory-had-no-status.md)
 - [Removed nodes blocked rebuilds and joins, and a drain hung](bug-removed-nodes-block-operations.md)
+- [After an unrelated kill, a repair caused `ENOSPC` or a stall](bug-repair-of-unrelated-files.md)
 - [A replacement anchor joined as `draining`](bug-replacement-joined-as-draining.md)
 - [A retried deletion of a cache key was acknowledged before any replica had it](bug-retried-cache-change-answered-early.md)
 - [One refusal made a client repeat every open call](bug-retry-storm.md)

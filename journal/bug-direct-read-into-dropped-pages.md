@@ -20,9 +20,9 @@ An independent, model-run test broke the first version twice:
 
 - A truncation to a smaller size. No notification lowers the size, and during the call the kernel discards every other reply (`FUSE_I_SIZE_UNSTABLE`). A later reply that lowers it drops the pages too,
   except with `FUSE_EXPLICIT_INVAL_DATA`. That excludes `FUSE_AUTO_INVAL_DATA`, without which a `read` would not check the attachment.
-- An extension or a killed append still drops pages if no probe can map the last one. So does an extension that finds bytes beyond the old end, or whose caller the mount may not trace.
+- A killed append still drops pages if no probe can map the last one. So does an extension that finds bytes beyond the old end, or follows a killed call that has not been repaired.
+- Any other extension keeps the pages, also if no probe can map the file or the caller may not be traced. It then exposes what a process has stored beyond the old end, as Linux 6.1 always does. Zeroing after the size is raised was the first version above.
 - Linux 6.1 and 6.12 read the page of a killed write again, which overwrites the bytes that arrive during that request.
-- The fix added a hang, which an independent, model-run test of the mount met in 1 of 940 kills under a load made for it. A notification waits for a page that a later read has locked, and keeps
-  `/dev/fuse` open after SIGKILL. The loss was worse, so the fix stays. No remedy has been tried. `test_file_killed_writer.py` is expected to fail.
+- The fix added [a hang](bug-killed-writer-never-exited.md).
 
-**Tests.** `tests/system/test_file_pinned_pages.py`. Its case `shrink` is expected to fail.
+**Tests.** `tests/system/test_file_pinned_pages.py`. Its case `shrink` and `test_extension_under_a_lease_exposes_no_store_beyond_the_previous_end` are expected to fail.

@@ -70,9 +70,13 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
     usage_record_.emplace();
     apply_transaction(transaction);
   } else {
-    // The previous writer may have ended during a checkpoint, or left a retired journal.
-    pipeline_.add_change({{make_stream_discard(get_journal_stream_id(state_.superblock.epoch + 1),
-                                               {0, count_pages(channel_.get_info().size_bytes)})}});
+    // The previous writer may have ended during a checkpoint, or left a retired journal. One of
+    // version 0.1.0 may also have left the rest of an older journal beyond the current one.
+    const std::uint64_t epoch = state_.superblock.epoch;
+    constexpr std::uint64_t kEndPage = count_pages(kMaxStreamBytes);
+    pipeline_.add_change({{make_stream_discard(get_journal_stream_id(epoch + 1), {0, kEndPage}),
+                           make_stream_discard(get_journal_stream_id(epoch),
+                                               {count_pages(state_.journal_bytes), kEndPage})}});
   }
   pipeline_.send_all_batches();
 }

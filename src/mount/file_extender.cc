@@ -23,9 +23,9 @@ void FileExtender::check_tail(InodeId inode_id, pid_t thread_id,
   const std::uint64_t size =
       mount_.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
   const auto complete = [=, this, count = mount_.session->get_withdrawal_count()](int error) {
-    checked_counts_.erase(thread_id);
-    if (error == 0) {
-      checked_counts_[thread_id] = count;
+    tail_checks_.erase(thread_id);
+    if (error == 0 || error == EEXIST) {
+      tail_checks_[thread_id] = {.withdrawal_count = count, .has_data = error == EEXIST};
     }
     handler();
   };
@@ -46,10 +46,13 @@ void FileExtender::check_tail(InodeId inode_id, pid_t thread_id,
 // A read can keep the last page locked for a whole failover.
 void FileExtender::extend_file(const Extent& range, pid_t thread_id,
                                const std::function<void()>& handler) {
-  const auto check = checked_counts_.extract(thread_id);
-  const bool is_checked = check && check.mapped() == mount_.session->get_withdrawal_count();
+  const auto check = tail_checks_.extract(thread_id);
+  const bool needs_zeroing =
+      check ? check.mapped().has_data ||
+                  check.mapped().withdrawal_count != mount_.session->get_withdrawal_count()
+            : mount_.killed_writes->needs_repair(range.stream_id);
   if (range.length == 0 || !mount_.kernel_inodes.get_inode(range.stream_id).is_mapped() ||
-      (!is_checked && has_cached_tail(range.stream_id, range.offset))) {
+      (needs_zeroing && has_cached_tail(range.stream_id, range.offset))) {
     handler();
     return;
   }

@@ -2,8 +2,9 @@
 //
 // If the reply to FUSE_SETATTR has another size than the kernel, that drops all pages of the file,
 // also those that a direct read is filling. So a notification raises its size first. The kernel
-// then does not zero the bytes beyond the old end either. So a probe must have found none there,
-// before the truncation has suspended the write-backs for which that probe waits.
+// then does not zero the bytes beyond the old end either. So a probe looks for such bytes, before
+// the truncation has suspended the write-backs for which it waits. If none can, only a possible
+// killed write counts: a store beyond the end is an error of its process, and a direct read is not.
 #pragma once
 
 #include <atomic>
@@ -42,15 +43,19 @@ class FileExtender {
     std::function<void()> handler;
   };
 
+  struct TailCheck {
+    std::uint64_t withdrawal_count = 0;
+    bool has_data = false;
+  };
+
   [[nodiscard]] bool has_cached_tail(InodeId inode_id, std::uint64_t size) const;
   void complete_extension();
 
   EventLoop& loop_;
   MountState& mount_;
   std::deque<Extension> extensions_;
-  bool is_raising_size_ = false;  // For the first.
-  // The withdrawal count at which a thread's truncation found only zeros beyond the end.
-  std::map<pid_t, std::uint64_t> checked_counts_;
+  bool is_raising_size_ = false;            // For the first.
+  std::map<pid_t, TailCheck> tail_checks_;  // By the thread of the truncation.
   bool is_stopped_ = false;
   Time next_check_time_ = kNever;
   std::atomic<bool> is_notifying_ = false;

@@ -108,9 +108,12 @@ void open_inode(const FuseRequest& request, InodeId inode_id, int open_flags) {
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   const auto reply = [=, flags = file_info->flags] { open_inode(request, inode_id, flags); };
-  KilledWrites* killed_writes = request.get_mount().killed_writes.get();
-  if (killed_writes != nullptr && killed_writes->needs_new_attributes(inode_id)) {
-    killed_writes->repair_file(inode_id, reply);
+  MountState& mount = request.get_mount();
+  KilledWrites* killed_writes = mount.killed_writes.get();
+  if (killed_writes != nullptr && mount.kernel_inodes.get_inode(inode_id).open_count == 0 &&
+      (killed_writes->needs_new_attributes(inode_id) || killed_writes->needs_repair(inode_id)) &&
+      mount.probes->find_probe(request.get_thread_id()) == nullptr) {
+    killed_writes->repair_released_file(inode_id, reply);
   } else if (killed_writes != nullptr && (file_info->flags & O_ACCMODE) == O_RDWR) {
     killed_writes->await_drop(inode_id, reply);
   } else {

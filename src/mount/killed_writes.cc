@@ -112,17 +112,25 @@ void KilledWrites::repair_all_files(InodeId inode_id, Handler handler) {
     }
   };
   for (const InodeId other_id : inode_ids) {
-    mount_.kernel_inodes.get_inode(other_id).reverted_withdrawal_count
+    const KernelInode& other = mount_.kernel_inodes.get_inode(other_id);
+    other.reverted_withdrawal_count&& other.open_count > 0
         ? repair_file_unless_locked(other_id, complete)
         : complete();
   }
 }
 
 void KilledWrites::record_release(InodeId inode_id) {
-  repair_file(inode_id, [this, inode_id] {
+  if (mount_.kernel_inodes.get_inode(inode_id).open_count > 0 || !needs_repair(inode_id)) {
+    repair_released_file(inode_id, [] {});
+  }
+}
+
+void KilledWrites::repair_released_file(InodeId inode_id, Handler handler) {
+  repair_file(inode_id, [this, inode_id, handler = std::move(handler)] {
     if (!needs_repair(inode_id) && mount_.kernel_inodes.get_inode(inode_id).writable_count == 0) {
       mount_.kernel_inodes.get_inode(inode_id).reverted_withdrawal_count.reset();
     }
+    handler();
   });
 }
 

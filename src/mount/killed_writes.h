@@ -38,7 +38,10 @@ class KilledWrites {
   // For FUSE_FLUSH, which releases locks that can protect any file. Also repairs all the others.
   void repair_all_files(InodeId inode_id, Handler handler);
   // After FUSE_RELEASE of a writable file, which can outlive the descriptors of the killed process.
+  // The repair of a closed inode is left to its next open, since a probe would keep its space.
   void record_release(InodeId inode_id);
+  // Like repair_file(). Unless the file is writable, later withdrawals then need no repair.
+  void repair_released_file(InodeId inode_id, Handler handler);
 
   // Calls `handler` once the file may become mapped.
   void await_drop(InodeId inode_id, Handler handler);

@@ -37,6 +37,17 @@ int inspect_mapping(int descriptor, std::uint64_t offset, std::uint64_t length, 
   return WIFEXITED(status) ? WEXITSTATUS(status) : EINTR;
 }
 
+// Returns 1 GiB if no page in that length from `offset` is cached. Otherwise 0, also before
+// Linux 6.5.
+std::uint64_t count_uncached_bytes(int descriptor, std::uint64_t offset) {
+  constexpr long kCachestatNumber = 451;
+  const std::array<std::uint64_t, 2> range = {offset, kGiB};
+  std::array<std::uint64_t, 5> page_counts{};
+  return syscall(kCachestatNumber, descriptor, &range, &page_counts, 0) == 0 && page_counts[0] == 0
+             ? kGiB
+             : 0;
+}
+
 }  // namespace
 
 int list_resident_pages(int descriptor, std::uint64_t offset, std::uint64_t length,
@@ -49,7 +60,12 @@ int list_resident_pages(int descriptor, std::uint64_t offset, std::uint64_t leng
   const std::uint64_t page_bytes = getpagesize();
   const int error = inspect_mapping(descriptor, offset, length, [&](long address) {
     std::array<unsigned char, 4096> flags{};
-    for (std::uint64_t position = 0; position < length; position += flags.size() * page_bytes) {
+    for (std::uint64_t position = 0, step = 0; position < length; position += step) {
+      step = position % kGiB == 0 ? count_uncached_bytes(descriptor, offset + position) : 0;
+      if (step > 0) {
+        continue;
+      }
+      step = flags.size() * page_bytes;
       const std::size_t page_count =
           std::min(flags.size(), divide_rounding_up(length - position, page_bytes));
       if (syscall(SYS_mincore, address + position, page_count * page_bytes, flags.data()) != 0) {

@@ -13,7 +13,9 @@ from harness.files import MIB
 from harness.forked_calls import fork_call, wait_for_exit_code
 from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
-from harness.mappings import kill_write, pause_direct_read, wait_until_blocked_in
+from harness.mappings import (
+    kill_write, map_without_descriptor, pause_direct_read, wait_until_blocked_in,
+)
 from harness.processes import pause_processes
 from harness.system_calls import LIBC, check_result
 
@@ -151,6 +153,30 @@ def test_unrelated_kill_breaks_no_write_lease(writer):
     withdraw_request(writer)
     os.kill(pid, signal.SIGCONT)
     assert wait_for_exit_code(pid) == 0
+
+
+def test_unrelated_kill_keeps_no_space_of_a_closed_file(cluster):
+    with mount_volume(cluster, cluster.create_volume("files", size=2 * MIB), "--async") as writer:
+        path = writer.path / "file"
+        for _ in range(100):
+            with open(path, "wb", buffering=0) as file:
+                os.posix_fallocate(file.fileno(), 0, MIB)
+            with map_without_descriptor(path, MIB) as mapping:
+                path.unlink()
+                withdraw_request(writer)
+                mapping[:] = bytes(MIB)
+
+
+@pytest.mark.xfail(
+    os.uname().release.startswith("6.1."), reason="before Linux 6.5, mincore visits every page"
+)
+def test_unrelated_kill_does_not_stall_a_sparse_file(writer):
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.truncate(8 << 40)
+        start_seconds = sum(writer.process.cpu_times()[:4])
+        withdraw_request(writer)
+        assert file.read(1) == b"\0"
+        assert sum(writer.process.cpu_times()[:4]) - start_seconds < 1
 
 
 def read_after_killed_write(cluster, writer, reader, length, prepare_mapping):

@@ -22,9 +22,7 @@ IN_CLOSE_WRITE = 8
     ("extend", b"x" * 784 + bytes(FILE_BYTES)),
     ("punch", b"x" * 684 + bytes(50) + b"x" * 50),
     ("kill_append", b"x" * 784 + bytes(FILE_BYTES)),
-    pytest.param("extend_with_lease", b"x" * 784 + bytes(FILE_BYTES), marks=mark_known_issue(
-        "an extension loses a concurrent direct read if no probe can map the file"
-    )),
+    ("extend_with_lease", b"x" * 784 + bytes(FILE_BYTES)),
     pytest.param("shrink", b"x" * 783, marks=mark_known_issue(
         "a truncation that shrinks a file loses a concurrent direct read into its mapping"
     )),
@@ -72,6 +70,18 @@ def test_extension_exposes_no_store_beyond_the_previous_end(writer, reader, size
             mapping[4:5] = b"S"
     for mount in (writer, reader):
         assert (mount.path / "file").read_bytes() == b"SSSSS".ljust(size, b"\0")
+
+
+@mark_known_issue("if no probe can map a file, its extension exposes stores beyond the old end")
+def test_extension_under_a_lease_exposes_no_store_beyond_the_previous_end(writer):
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.truncate(100)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            file.truncate(4)
+            mapping[:] = b"S" * 100
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            file.truncate(100)
+            assert mapping[:5] == b"SSSS\0"
 
 
 @pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)

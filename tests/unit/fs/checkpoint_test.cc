@@ -15,6 +15,23 @@ std::uint64_t get_epoch(const MemoryVolume& volume) {
   return decode_superblock(page.first(sizeof(Superblock)))->epoch;
 }
 
+TEST(WriterStart, DiscardsTheRestOfOlderJournals) {
+  MemoryVolume volume(kMiB);
+  TestMount first_writer(volume, true);
+  ASSERT_TRUE(first_writer.create("file"));
+  volume.run_until_idle();
+  const std::size_t page_count = volume.get_page_count();
+  for (const std::uint64_t epoch : {0, 1}) {
+    volume.overwrite_bytes(get_journal_stream_id(epoch), kPageSize, to_bytes("old frames"));
+    volume.overwrite_bytes(get_journal_stream_id(epoch), 2 * kMiB, to_bytes("old frames"));
+  }
+
+  TestMount writer(volume, true);
+  volume.run_until_idle();
+  EXPECT_EQ(volume.get_page_count(), page_count);
+  EXPECT_TRUE(TestMount(volume, false).look_up("file"));
+}
+
 class CheckpointTest : public testing::Test {
  protected:
   void SetUp() override {
