@@ -26,7 +26,9 @@ void handle_init(void* user_data, fuse_conn_info* connection) {
   connection->max_write = kMaxTransferBytes;
   // FUSE_RELEASE and the write-back of a page are background requests. Below this limit they stay
   // in order with later requests. The kernel may lower it: see WriteBackBarrier.
-  connection->max_background = UINT16_MAX;
+  // A sealed volume needs no order, and there the limit bounds the pages that readahead locks.
+  constexpr unsigned int kMaxSealedReadCount = 64;
+  connection->max_background = mount.cache == KernelCache::kAllForever ? kMaxSealedReadCount : UINT16_MAX;
 }
 
 // The kernel checks the permissions of a new file right after FUSE_CREATE, within the same call.

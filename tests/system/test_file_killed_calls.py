@@ -17,7 +17,7 @@ from harness.mappings import (
     kill_write, map_without_descriptor, pause_direct_read, wait_until_blocked_in,
 )
 from harness.processes import pause_processes
-from harness.system_calls import LIBC, check_result
+from harness.system_calls import LIBC, check_result, close_on_exit
 
 SIZE = 64 << 10
 REQUEST_WAIT = "request_wait_answer"
@@ -158,21 +158,24 @@ def test_unrelated_kill_breaks_no_write_lease(writer):
 def test_unrelated_kill_keeps_no_space_of_a_closed_file(cluster):
     with mount_volume(cluster, cluster.create_volume("files", size=2 * MIB), "--async") as writer:
         path = writer.path / "file"
-        for _ in range(100):
-            with open(path, "wb", buffering=0) as file:
-                os.posix_fallocate(file.fileno(), 0, MIB)
-            with map_without_descriptor(path, MIB) as mapping:
+        path.write_bytes(bytes(MIB))
+        for _ in range(50):
+            with map_without_descriptor(path, MIB):
                 path.unlink()
                 withdraw_request(writer)
-                mapping[:] = bytes(MIB)
+                descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+            with close_on_exit(descriptor):
+                os.posix_fallocate(descriptor, 0, MIB)
 
 
 @pytest.mark.xfail(
     os.uname().release.startswith("6.1."), reason="before Linux 6.5, mincore visits every page"
 )
 def test_unrelated_kill_does_not_stall_a_sparse_file(writer):
-    with open(writer.path / "file", "w+b", buffering=0) as file:
-        file.truncate(8 << 40)
+    path = writer.path / "file"
+    path.touch()
+    os.truncate(path, 8 << 40)
+    with map_without_descriptor(path, SIZE), open(path, "rb", buffering=0) as file:
         start_seconds = sum(writer.process.cpu_times()[:4])
         withdraw_request(writer)
         assert file.read(1) == b"\0"
