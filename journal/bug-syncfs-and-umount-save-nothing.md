@@ -16,6 +16,9 @@
 With `fuseblk`, the thread that drops the last mount waits uninterruptibly for the reply to `FUSE_DESTROY`. By the kernel's source, the serving thread could be that thread: in a path lookup beside
 `umount -l`, or when its exit ends the mount namespace. So the writer keeps a second mount, and a helper thread drops it.
 
+An independent, model-run test found that the first version never ended beside many dirty pages. The `WriteBackBarrier` held the `syncfs` of a probe, and waited for that probe to close its directory.
+It now counts only its own opens (`test_writer_ends_beside_many_dirty_pages`).
+
 **Cost.** `cp && fusermount3 -u` can fail with `--async`. The machine's `sync` waits for a paused `fuseblk` mount.
 
 ## Still open

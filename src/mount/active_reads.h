@@ -1,7 +1,9 @@
 // The FUSE_READ requests that a writer has not answered yet.
 //
 // The kernel's readahead keeps its file open after the last close. An unlinked file that is open
-// keeps its space, so the removal of a name returns, and a change of another file's data begins, only once those requests are answered. The kernel has then queued FUSE_RELEASE, ahead of the caller's next request.
+// keeps its space, so the removal of a name returns, and a change of another file's data begins,
+// only once those requests are answered. The kernel has then queued FUSE_RELEASE, ahead of the
+// caller's next request.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -32,7 +34,8 @@ class ActiveReads {
   }
 
   // Calls `callback` once the present reads of the orphans of `tree` have ended.
-  void await_orphan_reads(const FileTree& tree, std::function<void()> callback, InodeId excluded_id = 0) {
+  void await_orphan_reads(const FileTree& tree, std::function<void()> callback,
+                          InodeId excluded_id = 0) {
     await_reads([&](InodeId id) { return id != excluded_id && tree.get_orphan_ids().contains(id); },
                 std::move(callback));
   }

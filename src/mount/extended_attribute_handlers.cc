@@ -112,9 +112,13 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
   if (const int error = check_attribute_name(name); error != 0) {
     request.reply_error(error);
   } else if (capacity == 0 && name == kCapabilityName && mount.file_probes) {
-    mount.active_reads.await_orphan_reads(mount.file_system->get_tree(), [=, &mount] {
- mount.file_probes->run_between_drops(inode_id, [=] { prepare_change(request, inode_id); });
-}, /*excluded_id=*/inode_id);
+    mount.active_reads.await_orphan_reads(
+        mount.file_system->get_tree(),
+        [=, &mount] {
+          mount.file_probes->run_between_drops(inode_id,
+                                               [=] { prepare_change(request, inode_id); });
+        },
+        /*excluded_id=*/inode_id);
   } else {
     mount.capability_query_thread_ids.erase(request.get_thread_id());
     reply_attribute(request, inode_id, name, capacity);

@@ -28,7 +28,8 @@ void handle_init(void* user_data, fuse_conn_info* connection) {
   // in order with later requests. The kernel may lower it: see WriteBackBarrier.
   // A sealed volume needs no order, and there the limit bounds the pages that readahead locks.
   constexpr unsigned int kMaxSealedReadCount = 64;
-  connection->max_background = mount.cache == KernelCache::kAllForever ? kMaxSealedReadCount : UINT16_MAX;
+  connection->max_background =
+      mount.cache == KernelCache::kAllForever ? kMaxSealedReadCount : UINT16_MAX;
 }
 
 // The kernel checks the permissions of a new file right after FUSE_CREATE, within the same call.

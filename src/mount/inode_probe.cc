@@ -212,7 +212,7 @@ FileResult<ThreadDescriptor> InodeProbe::open_writer_inode(InodeId inode_id, int
 
 int InodeProbe::send_background_request() {
   const FileResult<ThreadDescriptor> directory =
-      open_writer_inode(kPrivateSubdirectoryId, O_RDONLY | O_DIRECTORY);
+      open_writer_inode(kPrivateSubdirectoryId, O_RDONLY | O_DIRECTORY | kBarrierOpenFlag);
   return directory ? 0 : directory.error();
 }
 

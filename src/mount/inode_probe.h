@@ -11,6 +11,7 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <fcntl.h>
 
 #include <atomic>
 #include <optional>
@@ -38,6 +39,8 @@ struct DirectoryPlan {
 // The private directory, and the subdirectory that can be opened without an event in the root.
 inline constexpr InodeId kPrivateDirectoryId = 2;
 inline constexpr InodeId kPrivateSubdirectoryId = 3;
+// Marks the opens of send_background_request(). Any other can last until a barrier has ended.
+inline constexpr int kBarrierOpenFlag = O_NONBLOCK;
 
 class InodeProbe {
  public:

@@ -52,8 +52,12 @@ bool changes_or_acknowledges(std::uint32_t opcode) {
 bool WriteBackBarrier::hold_request(Bytes request) {
   const auto header = load_record<fuse_in_header>(request);
   if (header.nodeid == kPrivateSubdirectoryId) {
-    open_count_ += header.opcode == FUSE_OPENDIR ? 1 : 0;
-    release_count_ += header.opcode == FUSE_RELEASEDIR ? 1 : 0;
+    const Bytes body = request.subspan(sizeof(header));
+    if (header.opcode == FUSE_OPENDIR) {
+      open_count_ += (load_record<fuse_open_in>(body).flags & kBarrierOpenFlag) != 0 ? 1 : 0;
+    } else if (header.opcode == FUSE_RELEASEDIR) {
+      release_count_ += (load_record<fuse_release_in>(body).flags & kBarrierOpenFlag) != 0 ? 1 : 0;
+    }
   }
   if (kernel_inodes_.get_mapped_inode_count() == 0 && held_requests_.empty()) {
     background_count_ = unanswered_ids_.size();

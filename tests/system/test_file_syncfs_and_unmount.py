@@ -3,6 +3,7 @@
 import mmap
 import os
 import re
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -10,8 +11,9 @@ from pathlib import Path
 import pytest
 
 from harness.files import MIB, requires_root
+from harness.forked_calls import fork_call, wait_for_exit_code
 from harness.known_issues import mark_known_issue
-from harness.processes import is_alive
+from harness.processes import is_alive, kill_processes
 from harness.programs import run_command
 from harness.system_calls import LIBC, check_result
 from harness.waiting import wait_until
@@ -111,6 +113,27 @@ def test_unmount_succeeds_right_after_fsync(writer):
         os.fsync(file.fileno())
     SAVING_CALLS["umount"](writer.path)
     assert wait_for_unmounted_writer(writer) == 0
+
+
+@asynchronous
+def test_writer_ends_beside_many_dirty_pages(writer, reader):
+    def store_and_stop():
+        file = open(writer.path / "file", "w+b")
+        file.truncate(8 * MIB)
+        mapping = mmap.mmap(file.fileno(), 0)
+        mapping[::8192] = b"x" * 1024
+        os.kill(os.getpid(), signal.SIGSTOP)
+
+    pid = fork_call(store_and_stop)
+    try:
+        os.waitpid(pid, os.WUNTRACED)
+        writer.process.terminate()
+        assert writer.process.wait(30) == 0
+    finally:
+        kill_processes(writer.get_processes())
+        os.kill(pid, signal.SIGKILL)
+        wait_for_exit_code(pid)
+    assert (reader.path / "file").read_bytes().count(b"x") == 1024
 
 
 @asynchronous
