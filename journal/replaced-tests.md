@@ -83,6 +83,8 @@ The same reader, for the changes of the other developers. The planted bugs were 
 |---|---|
 | `RootCappedLink` with filled volumes | Passes for 16 of 16 seeds, and is enabled. The size of 300 nodes did not end within 15 minutes on a busy machine |
 | The rack test with 400 volumes | Enabled. Of 120 seeds, 112 rebuild the rack. The other 8 never get there: the last slots below 90% are in two failure domains, so a creation gets a correct `no_space` |
+| A mount's 10 s across two outages | `test_call_on_a_mount_ends_within_10_s_across_two_outages` asserts the checker's earlier rule. It is expected to fail, and a known issue. No fix was tried: FUSE does not say which requests belong to one call |
+| An upgrade during the fleet's attaches | The fleet's plan is unchanged. `test_upgrade_during_a_burst_of_attaches_holds_no_election` has that overlap in CI, with 8 local nodes. With `--full-size`, 40 nodes passed 4 of 5 runs on 32 CPUs at a load of 70 to 115, and 3 of 4 without the upgrade. The elections on 100 machines remain unexplained |
 | The cache history | CI runs 10 s with lost layers. In 90 s each with those and with node faults, no volume or reservation leaked. The long history was not repeated with segments of 1 GiB |
 
 A run without faults reported one `FileExistsError`, in a job whose mount was killed 25 ms after the command's start. `os.makedirs` raises that if its `stat` fails, so the job now uses `mkdir`.
