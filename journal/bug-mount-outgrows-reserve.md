@@ -12,7 +12,7 @@ That needs root and a writable `/sys`, which most containers lack. There the res
 dirty page. Now it is refilled whenever the cgroup's `memory.stat` shows few dirty pages.
 
 A refill could itself cause an OOM kill. Its check for room omitted kernel memory, and was skipped while no file was open for reading and writing. Every refill now stops where an eighth of the limit would no longer
-be available. `test_refill_of_the_reserve_stays_within_the_limit[O_RDONLY]` was killed in `madvise` without that.
+be available. `test_refill_of_the_reserve_stays_within_the_limit[O_RDONLY]` was killed in `madvise` without that. A first version counted dirty pages as available, and `read-only-sysfs` was killed on Linux 6.1.
 
 **What remains.** Without that privilege, the mount can still outgrow its reserve while the cgroup stays full of dirty pages. [The journal](memory-cgroups.md#options) rejects the unprivileged options. Metadata that by itself exceeds the limit
 is still fatal.

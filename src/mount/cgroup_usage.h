@@ -15,7 +15,7 @@ class CgroupUsage {
   // The defaults stand for an unknown usage.
   struct Sample {
     bool has_few_dirty_pages = false;  // Includes those under write-back.
-    // What can be charged so that the dirty pages' share of the limit stays available.
+    // What can be charged so that the limit divided by kDirtyPageLimitDivisor stays free or clean.
     std::uint64_t spare_bytes = UINT64_MAX;
   };
 

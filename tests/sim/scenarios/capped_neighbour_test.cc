@@ -62,7 +62,7 @@ class CappedNeighbour : public testing::Test {
             }
           });
     };
-    writer.get_client().post_task(write, random.draw_duration(0ms, 1s));
+    writer.get_client().post_task(write, random.draw_duration(1ns, 1s));
   }
 
   const std::uint64_t seed = 1 + GTEST_FLAG_GET(random_seed);  // --gtest_random_seed=N varies it.
