@@ -8,4 +8,6 @@
 
 **Fix.** Such a voter counts as lacking the deletion, and stays on record until the others have it. Two removed voters still make the volume `lost`, and then do not count.
 
-**Test.** `Deletion.DoesNotSucceedWhileARemovedAndASilentNodeAcknowledgeWrites`.
+The same test suspected that a learner was ignored too, although the group may have promoted it. The simulator confirmed that, and learners now count.
+
+**Tests.** `Deletion.DoesNotSucceedWhileARemovedAndASilentNodeAcknowledgeWrites` and `CountsALearnerWhosePromotionWasNotReported`.

@@ -11,9 +11,11 @@
 namespace ramvol {
 namespace {
 
-// A daemon of an earlier release is not awaited for what it does not report.
+// A daemon of an earlier release is not awaited for what it does not report. A learner counts,
+// because the root may not have heard of its promotion.
 bool lacks_deletion_or_key(const Volume& volume, const PlacedReplica& replica, bool has_key) {
-  if (!replica.is_voter() || replica.is_destroyed() || replica.was_reported_absent) {
+  if ((!replica.member_flags && !replica.is_target()) || replica.is_destroyed() ||
+      replica.was_reported_absent) {
     return false;
   }
   const std::optional<Observation>& observation = replica.observation;

@@ -535,6 +535,33 @@ TEST_F(Deletion, DoesNotSucceedWhileARemovedAndASilentNodeAcknowledgeWrites) {
   EXPECT_OK(writer.write_bytes(0, "saved"));
 }
 
+TEST_F(Deletion, CountsALearnerWhosePromotionWasNotReported) {
+  const VolumeId volume_id = create_kept_volume();
+  const Attachment writer = cluster.attach_writer(volume_id).value();
+  const Nodes nodes = get_voters(volume_id);
+  const auto has_promotion = [&](const control::ReplicaReport& report) {
+    const Configuration configuration = decode_configuration(report.configuration());
+    const Member* successor = configuration.find_member(ReplicaId{4});
+    return VolumeId{report.volume_id()} == volume_id && successor != nullptr &&
+           successor->is_voter();
+  };
+  filter_control_messages(
+      [&](const Host&, const Host& destination, const control::Envelope& envelope) {
+        const bool is_dropped = std::ranges::any_of(envelope.report().replicas(), has_promotion) ||
+                                (envelope.command().has_delete_replica() &&
+                                 &destination != nodes[1] && &destination != nodes[2]);
+        return is_dropped ? FrameAction::kDrop : FrameAction::kDeliver;
+      });
+  ASSERT_OK(call_root(&RootClient::drain_node, nodes[2]->get_name(), true));
+  cluster.advance_time(1s);
+  ASSERT_EQ(std::ranges::count(get_voters(volume_id), nodes[2]), 0);
+
+  EXPECT_ERROR(call_root(&RootClient::delete_volume, "kept"), ErrorCode::kUnknownOutcome);
+
+  EXPECT_OK(writer.write_bytes(0, "saved"));
+  network.set_frame_filter({});
+}
+
 TEST_F(Deletion, ByATtlFreesTheNameAtOnce) {
   const VolumeId volume_id = create_kept_volume(1s);
   const SimulatedNode& leader = cluster.get_leader(volume_id);
