@@ -185,8 +185,10 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A mount of another user received a job's writes](bug-mount-inside-a-job.md)
 - [A mount took a job's writes and left unnoticed (partly open)](bug-mount-left-unnoticed.md)
 - [A mount that outgrew its memory reserve was killed (open without root)](bug-mount-outgrows-reserve.md)
+- [Open: a node that restarts with 0.2.0 refuses new tokens](bug-new-token-fails-with-old-leader.md)
 - [A full writer deleted an unlinked file that `O_PATH` held](bug-o-path-file-deleted.md)
 - [A writer of 0.1.0 with an old size left a journal that became corrupt](bug-old-writer-corrupted-the-journal.md)
+- [An outage counted toward a reader's limit on reloads](bug-outage-counted-as-reloads.md)
 - [An outage of 7 s ended an attachment](bug-outage-ends-attachment.md)
 - [An outage deleted a volume under its reader](bug-outage-ends-ttl.md)
 - [With `--write-back`, a change by path returned unsaved](bug-path-change-was-deferred.md)
@@ -230,6 +232,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Set-id bits survived a truncation through overlayfs](bug-set-id-bits-survived.md)
 - [A writer's listing omitted names, or returned removed ones](bug-shared-listing-cache.md)
 - [The loss of a volume with a short ttl raised no alert](bug-short-loss-raises-no-alert.md)
+- [A peer behind a broken path kept its node's whole budget](bug-silent-peer-keeps-budget.md)
 - [`fstat` returned a size that the writer's kernel lacked](bug-size-ahead-of-kernel.md)
 - [A slow follower lapsed attachments and stalled healthy volumes](bug-slow-follower.md)
 - [A reader on a slow link never answered](bug-slow-reader-never-answered.md)

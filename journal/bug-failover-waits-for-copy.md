@@ -7,7 +7,7 @@ although two voters ran.
 
 **Cause.** A copying follower stores no entries, so the new leader cannot commit the no-op that reads and writes wait for.
 
-**Fix.** None was attempted. A voter would have to store and acknowledge entries during a copy pass, whose end now replaces its
-log.
+**Fix.** None was built. A voter would have to store and acknowledge entries during a copy pass, whose end now replaces its
+log. That changes the protocol and the segment: after a rollback, an older daemon would end the pass by discarding acknowledged entries.
 
 **Test.** `SlowCopy.DISABLED_DoesNotDelayAFailover`, which is expected to fail.

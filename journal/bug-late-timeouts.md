@@ -24,7 +24,22 @@ last two connections, and only 10 of 95 in random runs had. That condition still
 4 of 60 further runs. So a call now needs 1.5 s, of which the previous connection counts half, in a queue that has moved in the last 3 s. This is checked
 once, at 9.5 s. In 420 variations of the late seeds, calls that were open after 9.6 s fell from 102 to 35. With 2 s they fell to 22, but `CappedLink` case 2 had timeouts.
 
-Not fixed: the rest wait in a real queue after their faults, because jitter of over 25 ms and a partition have shrunk the budgets.
+In seed 2934 the time since the leader's last answer still counted, because the client took the outage for its own saturation. It no longer does. That
+applied to 11 of the 19 calls that were deferred in those of seeds 0 to 99,999 whose latency can exceed 11 ms, and to none of 2,432 on capped links.
+
+**Open, after built attempts failed.** The rest wait in a real queue, as in seed 7861. Jitter of over 25 ms looks like a full buffer, and faults lose pings, so a
+budget falls to its minimum, at which a read of 1.5 MB takes over 10 s. These rules for counting a lost ping were built:
+
+| A lost ping lowers the floor | Seconds of false saturation, in seeds 0 to 15,000 with over 18 ms of latency | Failed runs of `CappedLink.*` |
+|---|---|---|
+| Always, as in the product | 973 | 4 of 360 |
+| Only beside a retransmitted ping | 286 | 5 of 264 |
+| Only if also no recent ping was in time | 71 | 0 of 120, but up to twice the dropped packets |
+| Unless a recent ping was in time and none was retransmitted | About 500 | 8 of 360 |
+| Always, but it is forgotten without a retransmission | 473 to 683 | Not run |
+
+None is kept: each that was run on capped links dropped more packets, and with the fourth, three other seeds had late calls. Failing such calls after a change of leader
+was not built, since it would also fail writes on a link that is really saturated.
 
 In seed 33674 a connection had answered a ping after a partition of 25 s. It then counted as silent only after as long again, and
 meanwhile held its node's whole budget. In seed 36099 only the path from a node to the root leader was broken. Each command that still

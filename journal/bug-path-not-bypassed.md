@@ -15,4 +15,4 @@ and for a copy the proxy of the link between its target and the leader.
 The simulator found an election when a link kept its proxy after a repair, and the path to that proxy broke. Such a link now probes
 the direct path after 0.5 s of silence. A saturated link keeps its proxy: in `CappedLink` case 2, the second reconnection made writes time out.
 
-**Test.** `PartialFault.APath*`, `RepairedPath.*` and `ProxySelection.*`.
+**Test.** `PartialFault.APath*`, `RepairedPath.*`, `GroupTest.KeepsTheProxyOfALinkWhileItIsSaturated` and `ProxySelection.*`.

@@ -102,3 +102,13 @@ The tests that those readers found weaker have been tightened:
 | `Fleet.RebuildsARackIntoTheLastReplicaSlots` | It could skip three of its four seeds | All four must rebuild. A set-up that gets `no_space` places its last volumes again, up to three times |
 | `harness/cache_job.py` | A directory that had become a file counted as `io_error` | That and the reverse are a mismatch |
 | `test_planning_an_update_takes_linear_time` | Its total had no fixed bound | It has its 2.5 s again, beside the later bounds. Five runs on a busy machine took 1.1 to 1.4 s |
+
+## The planted bugs, from `10dc204` to `ca9dd1b`
+
+A reader who wrote none of the three changes.
+
+| Patch | Verdict |
+|---|---|
+| `share_confirmation_between_calls`, deleted | Right: the code that it changed is gone, and every request is now confirmed |
+| `leak_truncated_pages` | As strict: the same change, and the same expected report of a leaked page. The new check forces a truncation, which the old one met only by timing |
+| `omit_layers_from_replica` | As strict: the same change. One case of the new check loses every root voter, so the layers can come only from the replicas. Like the old one, it accepts any failed assertion |

@@ -90,11 +90,11 @@ class CallClock {
  private:
   static constexpr Duration kMaxAnswerInterval = 3 * client_tuning::kMaxProbeInterval;
 
+  // The time since the leader's latest answer may be an outage, so it does not count.
   [[nodiscard]] bool is_in_queue(const CallTime& time, Duration now) const {
     const Duration target_start = std::max(time.queue_time, target_queue_time_);
     const Duration previous_start = std::max(time.queue_time, discarded_queue_time_);
-    const Duration queue_time =
-        queue_time_ + congested_time_ - target_start + (target_start - previous_start) / 2;
+    const Duration queue_time = queue_time_ - target_start + (target_start - previous_start) / 2;
     return queue_time > client_tuning::kMinQueueTime && now - moving_time_ < kMaxAnswerInterval;
   }
 

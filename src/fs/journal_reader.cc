@@ -17,9 +17,9 @@ constexpr std::size_t kMaxWindowBytes =
 constexpr std::size_t kWindowGrowthFactor = 16;
 constexpr std::size_t kMaxActiveReads = 8;
 // A load starts again whenever the writer completes a checkpoint. The waiting requests fail after
-// this many starts that also span this time, so one slow load or a pause fails none.
-constexpr std::size_t kMaxLoadCount = 3;
+// kReloadTimeout of such loads. Each counts for a part only, so one outage or pause fails none.
 constexpr Duration kReloadTimeout = 6s;
+constexpr Duration kMaxCountedLoadTime = kReloadTimeout / 3;
 
 }  // namespace
 
@@ -156,10 +156,9 @@ Result<bool> JournalReader::apply_metadata(const ActiveRead& read, const ReadRes
 
 Result<bool> JournalReader::restart_load(const Superblock& superblock) {
   const Time now = channel_.get_time();
-  if (load_count_++ == 0) {
-    first_load_time_ = now;
-  }
-  if (load_count_ > kMaxLoadCount && now - first_load_time_ >= kReloadTimeout) {
+  const Duration duration = std::min(now - std::exchange(load_time_, now), kMaxCountedLoadTime);
+  reload_duration_ = load_count_++ == 0 ? Duration::zero() : reload_duration_ + duration;
+  if (reload_duration_ >= kReloadTimeout) {
     return make_error(ErrorCode::kSystem,
                       "its writer changes the metadata faster than this mount can read it: "
                       "load_count={} loads of a checkpoint did not reach the journal's end",

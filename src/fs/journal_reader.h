@@ -85,7 +85,8 @@ class JournalReader {
   std::size_t window_bytes_ = 0;  // Of the journal tail in the next read.
   std::size_t active_read_count_ = 0;
   std::size_t load_count_ = 0;  // Since requests last completed or failed.
-  Time first_load_time_{};      // Of those loads.
+  Duration reload_duration_{};  // Of those loads, as far as it counts toward their timeout.
+  Time load_time_{};            // When the latest one began.
   bool is_current_ = false;     // The tree reflects the whole journal at state_.log_index.
   bool is_loading_ = true;      // The size of the last window says nothing about the next change.
   bool is_journal_retired_ = false;  // The volume is one epoch ahead of state_.

@@ -25,15 +25,9 @@ Time Budget::grant_bytes(std::uint64_t limit_bytes, Time now) {
   if (backlog_counts[static_cast<std::size_t>(TrafficClass::kOverdue)] > 0) {
     limit_bytes = std::max(limit_bytes, tuning_.overdue_budget_bytes);
   }
-  const auto get_open_bytes = [](const Share& share) {
-    return std::max(share.granted_bytes, share.sent_bytes) - share.arrived_bytes;
-  };
   std::uint64_t used_bytes = 0;
   for (const Share* share : shares_) {
-    const bool is_counted =
-        !share->is_silent && (share->granted_bytes > share->arrived_bytes ||
-                              share->backlog.traffic_class != TrafficClass::kNone);
-    used_bytes += is_counted ? get_open_bytes(*share) : 0;
+    used_bytes += share->get_used_bytes();
   }
   const auto is_available = [&] { return used_bytes < limit_bytes && now >= grant_time_; };
   do {
@@ -46,7 +40,7 @@ Time Budget::grant_bytes(std::uint64_t limit_bytes, Time now) {
           std::max(limit_bytes * get_weight(traffic_class) / total_weight /
                        backlog_counts[static_cast<std::size_t>(traffic_class)],
                    std::clamp(limit_bytes, kPageSize, tuning_.min_grant_bytes));
-      const std::uint64_t open_bytes = get_open_bytes(*share);
+      const std::uint64_t open_bytes = share->get_open_bytes();
       if (open_bytes > 2 * grant_bytes) {  // The limit has shrunk.
         share->granted_bytes = share->arrived_bytes + grant_bytes;
       } else if (open_bytes <= grant_bytes / 2 &&

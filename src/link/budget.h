@@ -3,6 +3,7 @@
 // A quarter is spread over all of them as standing credit. Those with a backlog get grants in turn.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "link/fair_queue.h"
@@ -21,6 +22,18 @@ class Budget {
     bool is_silent = false;  // Then its grant does not count.
 
     [[nodiscard]] std::uint64_t get_in_flight_bytes() const { return sent_bytes - arrived_bytes; }
+    [[nodiscard]] std::uint64_t get_open_bytes() const {
+      return std::max(granted_bytes, sent_bytes) - arrived_bytes;
+    }
+    [[nodiscard]] bool awaits_grant() const {
+      return backlog.traffic_class != TrafficClass::kNone && granted_bytes <= arrived_bytes;
+    }
+    // Returns the part of the budget that no other connection can get.
+    [[nodiscard]] std::uint64_t get_used_bytes() const {
+      const bool has_grant =
+          granted_bytes > arrived_bytes || backlog.traffic_class != TrafficClass::kNone;
+      return has_grant && !is_silent ? get_open_bytes() : 0;
+    }
   };
 
   explicit Budget(const FlowTuning& tuning) : tuning_(tuning) {}

@@ -314,6 +314,24 @@ void FlowController::check_ping(Peer& peer, Time now) {
   }
 }
 
+// Only an unanswered ping frees the grant of a silent peer, and its last one may have been
+// answered.
+void FlowController::ping_idle_grant_holders(Time now) {
+  for (Budget::Share Peer::* share : {&Peer::output, &Peer::input}) {
+    const auto awaits_grant = [&](const Peer* peer) { return (peer->*share).awaits_grant(); };
+    if (std::ranges::none_of(active_peers_, awaits_grant)) {
+      continue;
+    }
+    for (const Peer* peer : remote_peers_) {
+      if (peer->ping_time == kNever && peer->pong_time < grant_check_time_ &&
+          (peer->*share).get_used_bytes() > 0) {
+        send_ping(peer->connection_id);
+      }
+    }
+  }
+  grant_check_time_ = now;
+}
+
 // Pings the peer that was recently fastest, and a random one.
 void FlowController::start_survey(Time now) {
   if (limit_.is_congested(now)) {
@@ -335,6 +353,9 @@ Time FlowController::poll(Time now) {
   was_lossy_ = now - tuning_.loss_memory < lossy_time_;
   if (active_peers_.empty()) {
     return kNever;
+  }
+  if (std::chrono::abs(now - grant_check_time_) > tuning_.silence_timeout) {
+    ping_idle_grant_holders(now);
   }
   for (Peer* peer : active_peers_) {
     const TrafficClass waiting_class = peer->flows.finish_poll();

@@ -133,6 +133,7 @@ class FlowController {
   void handle_pong(Peer& peer);
   void record_lost_ping(const Peer& peer, Time now);
   void check_ping(Peer& peer, Time now);
+  void ping_idle_grant_holders(Time now);
   void start_survey(Time now);
 
   Runtime& runtime_;
@@ -151,6 +152,7 @@ class FlowController {
   bool is_lossy_ = false;
   bool was_lossy_ = false;
   Time lossy_time_ = Time::min();
+  Time grant_check_time_{};  // Of the latest ping_idle_grant_holders().
 };
 
 }  // namespace ramvol

@@ -224,9 +224,9 @@ void CacheWorkload::start_action() {
   const std::vector<std::string> keys = random_.draw_boolean(0.5)
                                             ? std::vector{kCacheKeys[0]}
                                             : std::vector{kCacheKeys[1], kCacheKeys[0]};
-  client.post_task([job = std::make_shared<Job>(*this, client, keys, /*is_final=*/false)] {
-    job->clone_cache();
-  });
+  const auto job = std::make_shared<Job>(*this, client, keys, /*is_final=*/false);
+  jobs_.push_back(job);
+  client.post_task([job] { job->clone_cache(); });
 }
 
 void CacheWorkload::delete_key(SimulatedClient& client, const std::string& key) {
@@ -274,6 +274,13 @@ void CacheWorkload::wait_for_collection() {
 }
 
 void CacheWorkload::check_final_state() {
+  // A job that still waits for its clone has no volume yet, but may publish one.
+  const auto has_ended = [](const std::weak_ptr<Job>& job) {
+    return job.expired() || job.lock()->is_finished();
+  };
+  require(cluster_.poll_until([&] { return std::ranges::all_of(jobs_, has_ended); }, 90s)
+              ? CheckFailure()
+              : "a job has not finished");
   wait_for_collection();
   SimulatedClient& client = cluster_.get_operator_client();
   const EventIndex invocation = model_.allocate_event_index();

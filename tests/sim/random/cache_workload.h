@@ -33,6 +33,7 @@ class CacheWorkload {
   const RunOptions& options_;
   Random random_;
   CacheModel model_;
+  std::vector<std::weak_ptr<Job>> jobs_;
 };
 
 }  // namespace ramvol::sim

@@ -1,4 +1,5 @@
 // The traces that a fault leaves must not extend the bounds of 10 s.
+#include "client/call_clock.h"
 #include "sim/scenarios/group_scenario.h"
 #include "wire/flow_messages.h"
 #include "wire/registration.h"
@@ -36,6 +37,20 @@ TEST_F(LateTimeout, IsNotCausedByAMomentOfSaturation) {
 
   EXPECT_ERROR(read.wait_for_result(start_time + 10s - cluster.get_time()), ErrorCode::kNoQuorum);
   network.set_packet_editor({});
+}
+
+// A client with few peers takes their outage for the saturation of its own link.
+TEST(LateTimeoutOfSaturatedClient, IsNotCausedByTheSilenceOfTheLeader) {
+  CallClock clock(8s);
+  clock.record_first_call(0s);
+  Call call{.request = {.type = RequestType::kRead}, .time = clock.get_time(0s)};
+  clock.record_new_target();
+  clock.record_leader_answer(7s, /*grace_time=*/8s);
+  clock.record_leader_answer(7100ms, /*grace_time=*/8s);
+
+  clock.record_tick(9500ms, /*is_link_congested=*/true);
+
+  EXPECT_TRUE(clock.check_timeout(call, 9500ms));
 }
 
 // The reply to the largest read arrives in small chunks, which takes over 20 s.
@@ -102,6 +117,30 @@ TEST(SilentPeer, HoldsNoBudgetAfterALongRoundTrip) {
 
   EXPECT_OK(other_writer.start_write(0, std::string(64 * kKiB, 'x')).wait_for_result(3s));
   client.resume_host();
+}
+
+// A ping can precede a chunk, so that its answer leaves that chunk unacknowledged.
+TEST(SilentPeer, HoldsNoBudgetAfterItHasAnsweredEveryPing) {
+  constexpr std::uint64_t kBudgetBytes = 48 * kKiB;
+  GroupScenario scenario({.tuning = {.flow = {.initial_budget_bytes = kBudgetBytes,
+                                              .max_budget_bytes = kBudgetBytes,
+                                              .max_floor_bytes = kBudgetBytes}}});
+  SimulatedCluster& cluster = scenario.cluster;
+  const Attachment other_writer = cluster.attach_writer(cluster.create_volume().value()).value();
+  const SimulatedClient& client = scenario.writer.get_client();
+  scenario.network.set_packet_editor([&](const Host& source, const Host&, Packet& packet) {
+    if (&source == &client && packet.frame_type == FrameType::kFlowStatus) {
+      auto status = load_record<FlowStatus>(to_bytes(packet.content));
+      status.received_bytes = 0;
+      packet.content = to_string_view(get_record_bytes(status));
+    }
+  });
+  scenario.writer.start_read(0, kMaxBatchBytes);
+  cluster.advance_time(20ms);
+  scenario.network.isolate_host(client);
+  scenario.network.set_packet_editor({});
+
+  EXPECT_OK(other_writer.start_read(0, 256 * kKiB).wait_for_result(1s));
 }
 
 // One system call on a mount can wait for readers, and then send another request.

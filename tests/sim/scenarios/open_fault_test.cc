@@ -1,5 +1,6 @@
 // Combinations of faults that must neither stop a group nor cause an election.
 #include "sim/scenarios/group_scenario.h"
+#include "wire/flow_messages.h"
 
 namespace ramvol::sim {
 namespace {
@@ -53,6 +54,37 @@ TEST(PartialLogs, OnAFullFollowerDoNotStopItsGroups) {
   for (const VolumeId volume_id : volume_ids) {
     ASSERT_OK(cluster.attach_writer(volume_id, 10s));
   }
+}
+
+// A return to the direct path would cost a slow reconnection, and the queued frames.
+TEST_F(GroupTest, KeepsTheProxyOfALinkWhileItIsSaturated) {
+  const SimulatedClient& client = writer.get_client();
+  network.partition_hosts(client, node_a);
+  ASSERT_TRUE(write_within_failover("proxied"));
+  bool is_saturated = true;
+  int direct_request_count = 0;
+  network.set_packet_editor([&](const Host& source, const Host& destination, Packet& packet) {
+    if (is_saturated && &destination == &client && packet.frame_type == FrameType::kFlowStatus) {
+      auto status = load_record<FlowStatus>(to_bytes(packet.content));
+      status.flags |= FlowStatus::kIsSaturated;
+      packet.content = to_string_view(get_record_bytes(status));
+    }
+    if (&source == &client && &destination == &node_a &&
+        packet.frame_type == FrameType::kClientRequest) {
+      ++direct_request_count;
+    }
+  });
+  cluster.advance_time(10s);
+  direct_request_count = 0;
+
+  network.heal_partitions();
+  cluster.advance_time(10s);
+
+  EXPECT_OK(writer.write_bytes(0, "proxied"));
+  EXPECT_EQ(direct_request_count, 0);
+  is_saturated = false;
+  EXPECT_TRUE(cluster.wait_until([&] { return direct_request_count > 0; }, 10s));
+  network.set_packet_editor({});
 }
 
 class RepairedPath : public testing::TestWithParam<std::uint64_t> {};

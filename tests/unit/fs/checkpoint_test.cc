@@ -99,6 +99,22 @@ TEST_F(CheckpointTest, FailsTheCallOfAReaderThatNeverCatchesUp) {
   EXPECT_TRUE(reader.look_up("new"));
 }
 
+TEST_F(CheckpointTest, FailsNoCallOfAReaderThatAnOutageHasDelayed) {
+  TestMount reader(volume, false);
+  ASSERT_TRUE(writer.create("new"));
+  std::optional<int> error;
+  reader.file_system.get_status({}, kRootInodeId,
+                                [&](const auto& status) { error = get_error(status); });
+  for (std::uint64_t step = 1; step < 100 && !error; ++step) {
+    const Superblock superblock =
+        make_superblock(kBaseFormatVersion, step < 20 ? 2 * step : 0, /*checkpoint_bytes=*/0);
+    volume.overwrite_bytes(kSuperblockStreamId, 0, get_record_bytes(superblock));
+    reader.advance_time(step == 5 ? 6s : 10ms);
+    volume.run_step();
+  }
+  EXPECT_EQ(error, 0);
+}
+
 TEST_F(CheckpointTest, IsSpreadOverTheWritesThatFillTheVolume) {
   TestMount reader(volume, false);
   for (int count = 0; count < 4000; ++count) {
