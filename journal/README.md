@@ -96,6 +96,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Leads about the connectors and `run`](leads-of-the-connectors.md)
 - [Leads of the mount](leads-of-the-mount.md)
 - [A second reader's verdicts on replaced tests](replaced-tests.md)
+- [Why three simulator bounds exceed 10 s](bounds-on-full-links.md)
 - [What became of the caveats of release 0.2.0](caveats-of-0.2.0.md)
 - [Scenarios as commands](scenarios.md)
 - [Simulating 1,000 nodes with full-size volumes](fleet-simulation.md)

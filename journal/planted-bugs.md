@@ -51,7 +51,7 @@ cores, nearly all of it compiling.
 | `read_before_no_op` | `CommitRules.ServeNoReadBeforeTheNoOpOfTheSuccessorCommits` (new) | 212 |
 | `skip_joint_configuration` | `Reconfiguration.CommitsNothingWithoutAMajorityOfTheOldVoters` (new) | none |
 | `vote_for_shorter_log` | `Elections.SucceedWhenOneSurvivorHasTheHigherTermAndTheOtherTheLongerLog` | 13 |
-| `ignore_copy_floor` | `PageState.IsNotWholeUntilTheLogIsReplayedOverTheCopy` (new) | none |
+| `ignore_copy_floor` | `PageState.IsNotCompleteUntilTheLogIsReplayedOverTheCopy` (new) | none |
 | `copy_without_source_term` | `CopyTarget.AdoptsTheTermOfItsSource` (new) | none |
 | `trust_group_time_alone` | `CommitRules.AdmitNoSuccessorEarlyAfterAJumpInGroupTime` (new) | none |
 | `expose_partly_applied_batch` | `InterruptedApply.IsCompletedByRecovery` (new) | none |

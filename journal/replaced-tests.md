@@ -112,3 +112,33 @@ A reader who wrote none of the three changes.
 | `share_confirmation_between_calls`, deleted | Right: the code that it changed is gone, and every request is now confirmed |
 | `leak_truncated_pages` | As strict: the same change, and the same expected report of a leaked page. The new check forces a truncation, which the old one met only by timing |
 | `omit_layers_from_replica` | As strict: the same change. One case of the new check loses every root voter, so the layers can come only from the replicas. Like the old one, it accepts any failed assertion |
+
+## After `ca9dd1b`
+
+These verdicts are by a model as second reader, which wrote none of the changes. It read every change to an existing file in `tests/`, and did not rerun the planted bugs.
+
+The three tightened tests:
+
+| Test | Verdict |
+|---|---|
+| `Fleet.RebuildsARackIntoTheLastReplicaSlots` | As strict as `0245c18`, whose case with 440 volumes is unchanged. Each of the four seeds has the same assertions. Only the set-up is retried, before the fault |
+| `harness/cache_job.py` | Stricter than `0245c18`. A directory that has become a file is a mismatch again, and now also the reverse |
+| `test_planning_an_update_takes_linear_time` | Stricter than its first version, which is later than `0245c18`: the same workload and 2.5 s, and two more bounds. Up to 4 s were once measured under load, so it may fail on a busy machine |
+
+The other changes:
+
+| Test | Verdict |
+|---|---|
+| `ReaderTableTest.NewLeaderWaitsForNoExpiredLease` | Changed with the product. Its second half, that an old digest causes no wait, asserted [the bug](bug-clock-jump-ends-reader-lease.md). Its successor is enabled, and bounds the wait on both sides |
+| `test_call_waits_for_deferred_changes` | Stricter: moved with the same timing, and two expected failures must now pass. So must `syncfs`, which is skipped before Linux 6.18 or without loop devices. `test_syncfs_waits_without_a_loop_device` keeps that expected failure |
+| `test_watchdog_drops_more_files_than_its_descriptor_limit` | Stricter: it must pass, and every mapping must fault, so it needs no overwrite |
+| `test_large_write_from_non_resident_pages_is_not_late` | Stricter: it must pass, with 48 MiB in place of 16, and also with `writev`. The limit is longer only under emulation |
+| `test_removed_directory_has_a_status`, deleted | Stricter: its successor must pass, and also lists the directory and reuses its space |
+| `test_direct_read_into_a_mapping_survives` | Stricter: `extend_with_lease` must pass. Its fix exposes stores beyond the old end, which is a new expected failure and a known issue |
+| `test_file_killed_writer.py`, `test_file_reader_privileges.py`, `test_second_faults.py` | Stricter: the old cases must now pass. Only added cases are expected to fail |
+| `test_run_isolation.py`, `test_run_processes.py`, `root_backlog_test.cc` | As strict: the old cases are unchanged. Only added cases are expected to fail |
+| `test_mapping_of_a_killed_reader_has_no_old_data` | As strict, and still expected to fail. It pauses the mount first, which would now notice its watchdog's death |
+| `ServeNoReadThatARemovedVoterWitnesses`, `IsRestoredAheadOfTheInventoriesOfOtherNodes` | Stricter: the same assertions, with set-ups that reach their rules again |
+| `omit_layers_from_replica.patch`, `refuse_repeated_publication.patch` | The same bugs. The check of the first is now a test that asserts the layers |
+| `capped_neighbour_test.cc` | As strict: the same seed and bounds. The shortest delay is 1 ns, because 0 was undefined behaviour. That changes the random sequence |
+| `test_file_history.py`, `test_file_store_order.py`, `test_guest_memory_cgroup.py`, `front_ends.py` | No assertion changed |

@@ -31,7 +31,7 @@ The code was also read against what prctl(2), memfd seals, TLS 1.3, the NBD prot
 |---|---|---|
 | The kernel clears the parent-death signal when credentials change, as with `setcap cap_ipc_lock` on `ramvold` or a wrapper that changes the user | The daemon outlived its anchor, and kept its sockets. Reproduced with `setpriv --pdeathsig clear` | The daemon sets the signal again before it reports `loaded`. `test_daemon_dies_with_its_anchor_after_a_wrapper_...` |
 | `ramvol run` set that signal without checking that its parent still ran | A command could start after its mounts had died | It compares `getppid()`. The race has no test |
-| TLS 1.3 allows 2^24.5 records under one AES-GCM key, and OpenSSL 3.0 leaves the count to its caller | A connection between nodes exceeded the limit after at most 389 GB | A KeyUpdate every 65,536 records. `TlsChannelTest.UpdatesItsKeyAfterTheRecordLimit` |
+| TLS 1.3 allows 2^24.5 records under one AES-GCM key, and OpenSSL 3.0 leaves the count to its caller | A connection between nodes exceeded the limit after at most 389 GB | A KeyUpdate every 65,536 records. `TlsProtocolTest.UpdatesItsKeyAfterTheRecordLimit` |
 
 ## Known and not fixed
 

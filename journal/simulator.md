@@ -45,7 +45,7 @@ group or ended an attachment without need.
 | 6 | A healthy root, and with it a volume, was reported as `lost` | After a partition, a client with an old view heard first from two replaced anchors. The fix of 3 had made this verdict earlier. | 1 of 12,000 seeds | Only its seed |
 | 7 | Copies on a full node never finished | Copying replicas kept their old logs, which held the pages that the copies needed. | 1 of about 60 seeds with full segments | `Overload.AReplicaFreesItsOldLogBeforeItCopies` |
 | 8 | Two groups on full nodes stopped for good | After an election nothing commits until a follower holds the whole log. Each leader's own log left no room for the other's. | 1 of 1,200 seeds with full segments | `Overload.TwoLeadersOnFullNodesLeaveSpaceForEachOthersEntries` |
-| 9 | A corrupt replica was never replaced | The root looked only at other nodes, and the root group may occupy all of them. | 11 of 1,500 seeds with a root | `RootRebuild.ReplacesACorruptReplicaEvenIfOnlyItsOwnNodeHasRoom` |
+| 9 | A corrupt replica was never replaced | The root looked only at other nodes, and the root group may occupy all of them. | 11 of 1,500 seeds with a root | `RootRebuild.ReplacesACorruptReplicaEvenIfOnlyItsOwnNodeHasSpace` |
 | 10 | Writes timed out after a warm restart | A node that replaces a corrupt replica has two members. The client compared link events only with the first, and so did not resend. | 1 of 37,000 seeds | `WarmRestart.ResendsToALeaderThatSharesItsNodeWithAFormerMember` |
 | 11 | The root group kept two voters for good | The fix of 9 did not apply to a corrupt learner while other learners waited, and a leader promotes its learners together. | 1 of 100,000 seeds | `RootRebuild.ReplacesACorruptLearnerOnItsOwnNodeWhileAnotherLearnerWaits` |
 | 12 | A leader overflowed its connection to a peer | Each rejection sent the rest of the log again, and entries without a payload had no queue limit. It needs frames to be lost or reordered. | 1 of 100,000 seeds | Only its seed |
