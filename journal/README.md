@@ -194,6 +194,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An outage deleted a volume under its reader](bug-outage-ends-ttl.md)
 - [With `--write-back`, a change by path returned unsaved](bug-path-change-was-deferred.md)
 - [Three kinds of broken path were not bypassed](bug-path-not-bypassed.md)
+- [A probe raises inotify events on a watched file (open)](bug-probe-raises-inotify-events.md)
 - [Readahead kept space, and can exhaust a memory cgroup (partly open)](bug-readahead-kept-space-and-memory.md)
 - [A file lease, or many directory moves, stopped a reader](bug-reader-blocked-by-lease-or-moves.md)
 - [A wait for readers preceded a whole timeout](bug-reader-wait-precedes-timeout.md)

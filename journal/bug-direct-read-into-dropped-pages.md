@@ -20,6 +20,8 @@ An independent, model-run test broke the first version twice:
 
 - A truncation to a smaller size. No notification lowers the size, and during the call the kernel discards every other reply (`FUSE_I_SIZE_UNSTABLE`). A later reply that lowers it drops the pages too,
   except with `FUSE_EXPLICIT_INVAL_DATA`. That excludes `FUSE_AUTO_INVAL_DATA`, without which a `read` would not check the attachment.
+  A built attempt lowered the size just before the truncation, with a short reply to a probe's read. It kept 8,192 of 9,216 bytes instead of none, since that read needs the last page dropped. It was rejected for a worse loss:
+  if the truncating process is killed in between, the kernel keeps the lower size, and another's append overwrote acknowledged data. A refusal is no option, since nothing shows which pages are pinned.
 - A killed append still drops pages if no probe can map the last one. So does an extension that finds bytes beyond the old end, or follows a killed call that has not been repaired.
 - Any other extension keeps the pages, also if no probe can map the file or the caller may not be traced. It then exposes what a process has stored beyond the old end, as Linux 6.1 always does. Zeroing after the size is raised was the first version above.
 - Linux 6.1 and 6.12 read the page of a killed write again, which overwrites the bytes that arrive during that request.

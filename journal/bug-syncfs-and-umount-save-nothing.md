@@ -17,7 +17,8 @@ With `fuseblk`, the thread that drops the last mount waits uninterruptibly for t
 `umount -l`, or when its exit ends the mount namespace. So the writer keeps a second mount, and a helper thread drops it.
 
 An independent, model-run test found that the first version never ended beside many dirty pages. The `WriteBackBarrier` held the `syncfs` of a probe, and waited for that probe to close its directory.
-It now counts only its own opens (`test_writer_ends_beside_many_dirty_pages`).
+It now counts only its own opens (`test_writer_ends_beside_many_dirty_pages`). The same test found that a moved mount was not kept busy.
+A stress run found that after `umount -l`, the barrier's probe waited for the superblock's lock behind a held `syncfs` (1 of 54 ends; no test forces it). These kernels need no barrier, so a `fuseblk` mount has none.
 
 **Cost.** `cp && fusermount3 -u` can fail with `--async`. The machine's `sync` waits for a paused `fuseblk` mount.
 

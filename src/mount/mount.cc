@@ -187,7 +187,11 @@ Result<void> Mount::create_writer_components() {
   }
   state_.write_back_barrier = std::make_unique<WriteBackBarrier>(
       *state_.session, state_.kernel_inodes, *state_.file_probes);
-  state_.session->set_request_filter(*state_.write_back_barrier);
+  // The kernels with a BlockMount wait for write-backs in munmap(). There, a held request could
+  // keep syncfs from releasing the lock of the superblock, which the barrier's probe can need.
+  if (state_.session->get_block_mount() == nullptr) {
+    state_.session->set_request_filter(*state_.write_back_barrier);
+  }
   if (InodeLockBarrier::is_kernel_affected()) {
     state_.inode_lock_barrier = std::make_unique<InodeLockBarrier>(loop_, state_);
     state_.session->set_request_filter(*state_.inode_lock_barrier);

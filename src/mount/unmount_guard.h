@@ -24,6 +24,7 @@ class UnmountGuard {
   FileDescriptor parent_directory_;
   std::string entry_name_;
   dev_t device_;
+  bool is_busy_ = false;
   FileDescriptor root_directory_;
 };
 

@@ -14,7 +14,7 @@ from harness.mappings import kill_write, pause_direct_read
 from harness.system_calls import LIBC, close_on_exit
 
 READ_BYTES, FILE_BYTES = 9216, 10000
-IN_CLOSE_WRITE = 8
+IN_CLOSE_WRITE, IN_OPEN = 8, 32
 
 
 @pytest.mark.parametrize("call_name, expected_tail", [
@@ -114,5 +114,27 @@ def test_hole_reports_no_close_of_its_file(writer):
         with close_on_exit(LIBC.inotify_init1(os.O_NONBLOCK)) as events:
             assert LIBC.inotify_add_watch(events, os.fsencode(file.name), IN_CLOSE_WRITE) > 0
             assert punch_hole(file.fileno(), 50, offset=100) == 0
+            with pytest.raises(BlockingIOError):
+                os.read(events, 4096)
+
+
+def test_append_after_a_gap_exposes_no_store_beyond_the_previous_end(writer, reader):
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.truncate(100)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            file.truncate(4)
+            mapping[:] = b"S" * 100
+            mapping.flush()
+            os.pwrite(file.fileno(), b"W", 8)
+            assert os.pread(file.fileno(), 9, 0) == (reader.path / "file").read_bytes()
+
+
+@mark_known_issue("a probe raises IN_OPEN and IN_CLOSE_NOWRITE on a watched file")
+def test_unaligned_append_reports_no_open_of_its_file(writer):
+    with open(writer.path / "file", "wb", buffering=0) as file:
+        file.write(b"x" * 100)
+        with close_on_exit(LIBC.inotify_init1(os.O_NONBLOCK)) as events:
+            assert LIBC.inotify_add_watch(events, os.fsencode(file.name), IN_OPEN) > 0
+            file.write(b"x" * FILE_BYTES)
             with pytest.raises(BlockingIOError):
                 os.read(events, 4096)

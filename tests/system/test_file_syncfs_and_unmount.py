@@ -68,7 +68,9 @@ def spawn_in_mount_namespace(cluster, directory, script="true"):
     process, _ = view.spawn("mount", "files", directory, "--async")
     mount_table = Path(f"/proc/{process.pid}/mountinfo")
     wait_until(lambda: f" {directory} " in mount_table.read_text(), "it was mounted", 60)
-    return process, Path(f"/proc/{process.pid}/root{directory}")
+    path = Path(f"/proc/{process.pid}/root{directory}")
+    path.stat()  # Returns once the writer has started.
+    return process, path
 
 
 @asynchronous
@@ -79,6 +81,21 @@ def spawn_in_mount_namespace(cluster, directory, script="true"):
 ])
 def test_call_waits_for_deferred_changes(cluster, writer, call_name):
     assert_call_does_not_succeed_unsaved(cluster, writer.path, call_name)
+
+
+def test_unmount_of_a_moved_mount_is_refused(cluster, tmp_path):
+    source, target = tmp_path / "source", tmp_path / "moved mount"
+    source.mkdir()
+    target.mkdir()
+    process, path = spawn_in_mount_namespace(cluster, source)
+    prefix = ("nsenter", "-m", "-t", process.pid)
+    try:
+        run_command(*prefix, "mount", "--move", source, target)
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            (path.with_name(target.name) / "file").write_bytes(b"data")
+            assert b"busy" in run_command(*prefix, "umount", "-c", target, check=False).stderr
+    finally:
+        process.kill()
 
 
 @mark_known_issue("without a loop device, syncfs succeeds without saving")
