@@ -6,6 +6,6 @@
 
 **Cause.** It did not tell a timeout from an incomplete or replaced replica. The route of a lost volume also turned each timeout during the copy into `lost`.
 
-**Fix.** Both give `no_quorum`, unless each silent member's address has a new anchor.
+**Fix.** Both give `no_quorum`, unless each silent member's address has a new anchor. A test of this fix found that removed nodes counted as silent, so the command now also asks the root.
 
-**Test.** `Salvages.ReportASilentSurvivorAsUnavailableUntilItIsReplaced`.
+**Tests.** `Salvages.ReportASilentSurvivorAsUnavailableUntilItIsReplaced`, `test_salvage_reports_a_loss_once_every_node_is_removed`.

@@ -174,6 +174,16 @@ Result<void> check_inherited_metadata(ClusterClient& client, const VolumeRoute& 
   return {};
 }
 
+// Only the root knows which silent nodes the operator has removed.
+bool is_every_replica_gone(ClusterClient& client, const VolumeRoute& source) {
+  const auto volume =
+      client.call_root<control::VolumeSummary>(&RootClient::get_volume_info, source.name);
+  return volume && VolumeId{volume->volume_id()} == source.volume_id &&
+         std::ranges::all_of(volume->replicas(), [](const control::ReplicaSummary& replica) {
+           return replica.condition() == "gone" || replica.condition() == "corrupt";
+         });
+}
+
 // The copy of a layer is sealed, and only a replica that has applied the seal has all its pages.
 Result<LogIndex> copy_replica(ClusterClient& client, InterruptibleWait& wait,
                               const VolumeRoute& source, const VolumeRoute& target, bool is_layer,
@@ -186,6 +196,12 @@ Result<LogIndex> copy_replica(ClusterClient& client, InterruptibleWait& wait,
         source, /*needs_seal=*/is_layer || source.has_dropped_layers, *attachment,
         std::move(callback));
   });
+  if (!salvage && salvage.error().code == ErrorCode::kNoQuorum &&
+      is_every_replica_gone(client, source)) {
+    salvage = make_error(
+        ErrorCode::kLost,
+        "every replica of volume={} is gone or corrupt, so nothing can be salvaged", source.name);
+  }
   auto log_index = salvage.and_then([&](SalvageResult& result) -> Result<LogIndex> {
     RAMVOL_RETURN_IF_ERROR(salvage_metadata(client, source, is_layer, **attachment, result));
     if (!is_layer && !zeroed_pages.empty()) {

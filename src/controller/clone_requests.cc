@@ -35,6 +35,10 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
       return publish_cache(origin, request.publish_cache(), timeout);
     case control::Request::kDeleteCache: {
       const auto version_ids = list_version_ids(state_, request.delete_cache().key());
+      if (version_ids.empty() && request.attempt().number() == 1) {  // It ended after the lookup.
+        return context_.respond(
+            origin, encode_error(find_cache(state_, request.delete_cache().key()).error()));
+      }
       delete_cache(state_, request.delete_cache());
       return respond_after_replicas(origin, version_ids, /*is_deletion=*/true,
                                     /*is_cache_retry=*/version_ids.empty());

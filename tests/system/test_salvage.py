@@ -150,3 +150,20 @@ def test_corrupt_journal_of_a_layer_fails_only_a_clone_that_needs_it(start_clust
     else:
         assert "corrupt page in its metadata" in assert_error(result, "lost")
         assert not has_volume(cluster, "copy")
+
+
+@pytest.mark.long_fault
+def test_salvage_reports_a_loss_once_every_node_is_removed(start_cluster):
+    cluster = start_cluster(9, "64MiB")
+    root_voters = set(cluster.get_root_voters())
+    near_node = min(cluster.anchors.keys() - root_voters)
+    cluster.run("volume", "create", "v", "--size", "1MiB", "--near", near_node)
+    names = cluster.get_replica_nodes("v")
+    cluster.kill_anchors(*names)
+    for name in names:
+        wait_until(
+            lambda: cluster.run("node", "remove", name, check=False).returncode == 0,
+            f"{name} was removed",
+        )
+
+    assert_error(cluster.run("volume", "salvage", "v", "copy", check=False), "lost")

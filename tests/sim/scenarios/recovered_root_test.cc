@@ -562,6 +562,23 @@ TEST_F(Deletion, CountsALearnerWhosePromotionWasNotReported) {
   network.set_frame_filter({});
 }
 
+TEST_F(Deletion, OfAKeyThatAnotherClientHasJustDeletedIsNoRetry) {
+  publish_placed_version();
+  SimulatedClient& client = cluster.add_client();
+  filter_control_messages([&](const Host& source, const Host&, const control::Envelope& envelope) {
+    return &source == &client && envelope.request().has_delete_cache() ? FrameAction::kHold
+                                                                       : FrameAction::kDeliver;
+  });
+  const auto deletion = client.call_root(&RootClient::delete_cache, "key");
+  cluster.advance_time(50ms);
+  ASSERT_OK(call_root(&RootClient::delete_cache, "key"));
+
+  network.set_frame_filter({});
+  network.release_held_frames();
+
+  EXPECT_ERROR(deletion.wait_for_result(), ErrorCode::kNotFound);
+}
+
 TEST_F(Deletion, ByATtlFreesTheNameAtOnce) {
   const VolumeId volume_id = create_kept_volume(1s);
   const SimulatedNode& leader = cluster.get_leader(volume_id);
