@@ -9,6 +9,9 @@
 **Fix.** The mount updates the nearest ancestor that has a name. The kernel then forgets the unused directories below, and the request succeeds if none is left.
 A reclaimed directory keeps its last known status, and has no entries.
 
+An independent, model-run test of that fix found that `..` led to the old parent if the directory had moved before its removal. The tree now records the last parent,
+and the request fails unless the kernel has that one (`test_removed_directory_has_no_earlier_parent`). A checkpoint does not store it, so a first request also fails after the reader has loaded one.
+
 **Test.** `test_removed_directory_has_a_status_and_no_entries` in `tests/system/test_file_unlinked_inodes.py`.
 
 **Open.** This fix fails while a former subdirectory is in use, because the kernel keeps its name (the second case of that test). It also does not apply after one has moved:

@@ -17,7 +17,7 @@ Reading the code showed two more ways to lose such a file.
 
 | Cause | Fix |
 |---|---|
-| A report has 512 ranges, and widened ranges kept no file | The reader sends 511, which keep every file, and covers the gaps with the fewest pages of orphans. It sends 512 only if those cover orphans and it has none open |
+| A report has 512 ranges, and widened ranges kept no file | They keep every file, and the reader covers the gaps with the fewest pages of orphans. At first they did so only once the reader knew of an open orphan, and an independent, model-run test lost one in a pause of 0.2 s |
 | An orphan that one list had found unused was never checked again, although a slow `open` could register it later | A change that needs space uses no list that is more than 50 ms older than its call |
 
 **Open.** Each but the slow `open` has a test that is expected to fail, in `test_file_unlinked_inodes.py` or `test_file_reader_limits.py`.
@@ -27,6 +27,6 @@ Reading the code showed two more ways to lose such a file.
 | A reader with a read-only token, or one that is silent for 1.75 s, on a full volume | No fix is possible: the space serves either that reader or the writer's change, and neither a token nor a dead reader may cause `ENOSPC` |
 | An `O_PATH` descriptor | No fix is possible: the kernel sends no `OPEN`, and its reference looks like that of any cached name |
 | An `open` that takes over 50 ms, and registers between the list and the deletion | The writer would have to announce a deletion in the journal before its last list, which is a new format |
-| A reader with an open orphan, and closed ones in more than 510 gaps, keeps some of them, so one large change can get `ENOSPC` | A report has no room for more ranges. Consecutive writes succeed, since each report frees further gaps |
+| A reader with closed orphans in more than 511 gaps keeps some of them, so one large change can get `ENOSPC` | A report has no room for more ranges. Consecutive writes succeed, since each report frees further gaps |
 
 **Tests.** `tests/system/test_file_unlinked_inodes.py`, and `FileSystemTest.DeletesNoOrphanForAChangeThatCannotFit`.

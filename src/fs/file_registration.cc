@@ -22,10 +22,9 @@ std::uint64_t count_orphan_pages(const FileTree& tree, InodeId after_id, InodeId
   return page_count;
 }
 
-// The writer keeps each orphan in a range, so this covers the gaps where that costs least. If it
-// still covers one, and no open file needs to be kept, kMaxReportRangeCount ranges pin nothing.
-StreamRanges limit_ranges(const FileTree& tree, const StreamRanges& ranges, bool has_open_orphan) {
-  if (ranges.size() < kMaxReportRangeCount) {
+// The writer keeps each orphan in a range, so this covers the gaps where that costs least.
+StreamRanges limit_ranges(const FileTree& tree, const StreamRanges& ranges) {
+  if (ranges.size() <= kMaxReportRangeCount) {
     return ranges;
   }
   std::vector<std::tuple<std::uint64_t, std::uint64_t, InodeId>> gaps;
@@ -36,9 +35,7 @@ StreamRanges limit_ranges(const FileTree& tree, const StreamRanges& ranges, bool
                       after_id);
   }
   std::ranges::sort(gaps);
-  const std::size_t excess_count = ranges.size() - kMaxReportRangeCount;
-  const bool pins_files = has_open_orphan || std::get<0>(gaps[excess_count]) == 0;
-  gaps.resize(excess_count + (pins_files ? 1 : 0));
+  gaps.resize(ranges.size() - kMaxReportRangeCount);
   std::vector<StreamRange> result = ranges;
   for (const auto& [page_count, distance, after_id] : gaps) {
     result.push_back({after_id, after_id + distance});
@@ -123,12 +120,9 @@ Time FileRegistration::poll() {
 void FileRegistration::send_report() {
   absl::erase_if(files_, [](const auto& entry) { return entry.second.open_count == 0; });
   std::vector<StreamRange> ranges;
-  const FileTree& tree = file_system_.get_tree();
-  bool has_open_orphan = false;
   if (!is_stopped_) {
     for (const auto& [inode_id, file] : files_) {
       ranges.push_back({inode_id, inode_id});
-      has_open_orphan |= tree.get_orphan_ids().contains(inode_id);
     }
   }
   is_reporting_ = true;
@@ -159,7 +153,7 @@ void FileRegistration::send_report() {
     });
   };
   channel_.get_volume().get_registration_io()->report_files(
-      limit_ranges(tree, merge_ranges(std::move(ranges), SIZE_MAX), has_open_orphan),
+      limit_ranges(file_system_.get_tree(), merge_ranges(std::move(ranges), SIZE_MAX)),
       current_index_, renews_lease,
       channel_.guard_callback<std::optional<LogIndex>>(std::move(handle_result)));
 }

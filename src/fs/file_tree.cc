@@ -257,14 +257,15 @@ bool FileTree::delete_inode(InodeId inode_id) {
   if (deleted_statuses_.size() == kMaxDeletedStatusCount) {
     deleted_statuses_.pop_front();
   }
-  deleted_statuses_.push_back(inode->get_status());
+  deleted_statuses_.push_back(
+      {inode->get_status(), inode->directory ? inode->directory->last_parent_id : 0});
   orphan_size_.subtract_inode(*inode);
   orphan_ids_.erase(inode_id);
   inodes_.erase(inode_id);
   return true;
 }
 
-const FileStatus* FileTree::find_deleted_status(InodeId inode_id) const {
+const DeletedInode* FileTree::find_deleted_status(InodeId inode_id) const {
   const auto status = std::ranges::find(deleted_statuses_, inode_id, &FileStatus::inode_id);
   return status == deleted_statuses_.end() ? nullptr : &*status;
 }
@@ -315,6 +316,7 @@ bool FileTree::remove_entry(InodeId parent_id, std::string_view name, std::uint6
   directory.names_by_cookie.erase(iterator->second.cookie);
   directory.entries.erase(iterator);
   if (inode.directory) {
+    inode.directory->last_parent_id = parent_id;
     --directory.subdirectory_count;
     directory.subdirectory_version = subdirectory_version_ = version;
   }

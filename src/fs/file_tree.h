@@ -40,6 +40,7 @@ struct Directory {
   std::uint64_t next_cookie = kFirstEntryCookie;
   std::uint64_t subdirectory_count = 0;
   std::uint64_t subdirectory_version = 0;  // Of the last record that added or removed one.
+  InodeId last_parent_id = 0;              // Of an orphan. A checkpoint does not have it.
 };
 
 struct Inode {
@@ -77,6 +78,10 @@ struct TreeSize {
   std::uint64_t split_bytes = 0;
 };
 
+struct DeletedInode : FileStatus {
+  InodeId last_parent_id = 0;  // See Directory.
+};
+
 struct RecordOrigin {
   std::uint64_t version = 0;     // For the inodes that the records change.
   LayerDepth depth = kOwnDepth;  // Of the volume whose journal has the records.
@@ -101,7 +106,7 @@ class FileTree {
   [[nodiscard]] const Inode* find_inode(InodeId inode_id) const;
   [[nodiscard]] const Inode& get_inode(InodeId inode_id) const;
   // Returns the last status of one of the inodes that the latest records have deleted, or null.
-  [[nodiscard]] const FileStatus* find_deleted_status(InodeId inode_id) const;
+  [[nodiscard]] const DeletedInode* find_deleted_status(InodeId inode_id) const;
   // Returns whether `directory` is the directory `ancestor_id` or is below it.
   [[nodiscard]] bool is_within(const Inode& directory, InodeId ancestor_id) const;
 
@@ -157,7 +162,7 @@ class FileTree {
   std::uint64_t subdirectory_version_ = 0;
   TreeSize named_size_;
   TreeSize orphan_size_;
-  std::deque<FileStatus> deleted_statuses_;  // Oldest first.
+  std::deque<DeletedInode> deleted_statuses_;  // Oldest first.
 };
 
 // Returns whether `name` can be the name of a directory entry.

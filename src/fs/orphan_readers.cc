@@ -90,16 +90,19 @@ void OrphanReaders::remove_unchecked_orphans(Time max_store_time) {
 }
 
 Time OrphanReaders::get_request_time() const {
-  const bool needs_list =
-      stored_count_ > 0 || !uses_.empty() ||
-      (!callbacks_.empty() && (unchecked_orphans_.empty() || is_list_outdated(kNever)));
-  if (has_request_ || !needs_list) {
+  if (has_request_) {
     return kNever;
   }
   const Time time =
       last_request_time_ + (callbacks_.empty() ? kBackgroundListInterval : kReportDelay);
-  return stored_count_ == 0 ? time
-                            : std::max(time, unchecked_orphans_.front().store_time + kReportDelay);
+  if (!callbacks_.empty() && (unchecked_orphans_.empty() || is_list_outdated(kNever))) {
+    return time;  // The orphans that have been checked may be enough.
+  }
+  if (stored_count_ > 0) {
+    const Time check_time = unchecked_orphans_.front().store_time + kReportDelay;
+    return callbacks_.empty() ? std::max(time, check_time) : check_time;
+  }
+  return uses_.empty() ? kNever : time;
 }
 
 void OrphanReaders::handle_list(const Result<RegisteredStreams>& streams) {

@@ -91,6 +91,10 @@ void InodeUpdater::synchronize_inode(InodeId inode_id, bool has_confirmed,
 // also follows any probe that has changed a mode.
 void InodeUpdater::synchronize_removed_directory(const FileTree& tree, const FileStatus& status,
                                                  const FileCallback<FileStatus>& callback) {
+  if (!view_.confirm_last_parent(tree, status.inode_id)) {
+    callback(tl::unexpected(ENOENT));
+    return;
+  }
   if (!view_.has_stale_entries(status.inode_id) && !probes_.is_granting_search()) {
     callback(status);
     return;

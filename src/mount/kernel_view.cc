@@ -72,6 +72,20 @@ bool KernelView::has_stale_entries(InodeId inode_id) const {
           !record.subdirectories.empty() || !record.displaced_subdirectories.empty());
 }
 
+bool KernelView::confirm_last_parent(const FileTree& tree, InodeId inode_id) {
+  InodeId parent_id = 0;
+  if (const Inode* inode = tree.find_inode(inode_id)) {
+    parent_id = inode->directory->last_parent_id;
+  } else if (const DeletedInode* deleted = tree.find_deleted_status(inode_id)) {
+    parent_id = deleted->last_parent_id;
+  }
+  Record& record = records_.at(inode_id);
+  const auto is_in_parent = [=](const EntryName& entry) { return entry.parent_id == parent_id; };
+  record.has_last_parent |=
+      record.certainty == Certainty::kKnown && std::ranges::all_of(record.entries, is_in_parent);
+  return record.has_last_parent;
+}
+
 // Stale entries can form a cycle.
 InodeId KernelView::find_named_ancestor(const FileTree& tree, InodeId inode_id) const {
   for (std::size_t depth = 0; find_removed_directory(tree, inode_id); ++depth) {

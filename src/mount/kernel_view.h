@@ -49,8 +49,10 @@ class KernelView {
   // Returns whether the kernel has ever known a subdirectory of the inode.
   [[nodiscard]] bool has_had_subdirectories(InodeId inode_id) const;
   // For a removed directory, which no update can reach. Returns whether the kernel may follow one
-  // of its former names without a lookup, or has it below another parent than its last.
+  // of its former names without a lookup, or has had it at a private name.
   [[nodiscard]] bool has_stale_entries(InodeId inode_id) const;
+  // Returns whether the kernel's ".." of a removed directory is known to be right.
+  bool confirm_last_parent(const FileTree& tree, InodeId inode_id);
   // Returns the nearest directory of `tree` below which the kernel has the removed directory.
   [[nodiscard]] InodeId find_named_ancestor(const FileTree& tree, InodeId inode_id) const;
   // Returns nothing unless the kernel has the inode as a directory, and `tree` has removed it.
@@ -115,6 +117,7 @@ class KernelView {
     Certainty certainty = Certainty::kKnown;
     bool has_had_subdirectories = false;
     bool has_had_private_name = false;  // Of a directory.
+    bool has_last_parent = false;       // See confirm_last_parent().
     bool is_deleted = false;
     bool is_expired = false;
     // Then no last page is cached, and `status` must get the present size before any reply.

@@ -142,9 +142,7 @@ RegisteredStreams ReaderTable::list_streams(Duration now) const {
   }
   for (const auto& [reader_id, reader] : readers_) {
     const Duration age = now - (reader.expiry_time - kRegistrationDuration);
-    add_reader(reader.ranges,
-               age < kReaderLeaseDuration && reader.ranges.size() < kMaxReportRangeCount &&
-                   !reader.sender.has_read_only_token,
+    add_reader(reader.ranges, age < kReaderLeaseDuration && !reader.sender.has_read_only_token,
                age);
   }
   for (StreamRanges* ranges : {&streams.all_ranges, &streams.pinned_ranges}) {

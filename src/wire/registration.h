@@ -73,8 +73,7 @@ struct StreamListHeader {
 struct RegisteredStreams {
   StreamRanges all_ranges;
   // Their files stay even if that causes ENOSPC. This omits the readers with a read-only token, and
-  // those that have been silent for kReaderLeaseDuration or have reported kMaxReportRangeCount
-  // ranges.
+  // those that have been silent for kReaderLeaseDuration.
   StreamRanges pinned_ranges;
   Duration max_report_age{};   // Of the other readers.
   bool is_incomplete = false;  // A silent reader has registered only with an earlier leader.

@@ -253,6 +253,23 @@ def test_removed_directory_has_a_status_and_no_entries(writer, reader, is_child_
             reuse_space(writer.path)
 
 
+@pytest.mark.parametrize("is_reclaimed", [False, True])
+def test_removed_directory_has_no_earlier_parent(writer, reader, is_reclaimed):
+    for name in ("old/moved", "old/unmoved", "new"):
+        (writer.path / name).mkdir(parents=True)
+    with (
+        close_on_exit(os.open(reader.path / "old/moved", os.O_RDONLY)) as moved,
+        close_on_exit(os.open(reader.path / "old/unmoved", os.O_RDONLY)) as unmoved,
+    ):
+        (writer.path / "old/moved").rename(writer.path / "new/moved").rmdir()
+        (writer.path / "old/unmoved").rmdir()
+        if is_reclaimed:
+            reuse_space(writer.path)
+        assert os.stat("..", dir_fd=unmoved).st_ino == (writer.path / "old").stat().st_ino
+        with contextlib.suppress(FileNotFoundError):
+            assert os.stat("..", dir_fd=moved).st_ino == (writer.path / "new").stat().st_ino
+
+
 @contextlib.contextmanager
 def open_every_second_file(writer, reader, contents):
     """Their ids need more ranges than a report has. Yields all paths, and the open files."""
@@ -275,11 +292,30 @@ def test_reader_with_many_open_files_keeps_those_and_no_others(writer, reader):
         assert (writer.path / "filler").stat().st_size > VOLUME_BYTES - 1000 * 8192 - 2 * MIB
 
 
-@mark_known_issue("a reader with an unlinked file among over 511 can keep the space of closed ones")
+def test_reader_with_many_open_files_keeps_one_before_it_learns_of_the_unlink(writer, reader):
+    allocate_file(writer.path / "large")
+    with (
+        open(reader.path / "large", "rb") as file,
+        open_every_second_file(writer, reader, b"") as (paths, _),
+        ThreadPoolExecutor(1) as executor,
+    ):
+        for path in paths[1::2]:
+            path.unlink()
+        time.sleep(0.5)  # The reader reports every 0.4 s.
+        with pause_processes([reader.process]):
+            (writer.path / "large").unlink()
+            future = executor.submit(allocate_file, writer.path / "large")
+            time.sleep(0.2)
+        with assert_errno(errno.ENOSPC):
+            future.result()
+        assert file.read(4) == b"data"
+
+
+@mark_known_issue("a reader with over 512 open files can keep the space of closed ones")
 def test_reader_with_many_open_files_causes_no_enospc(writer, reader):
     with open_every_second_file(writer, reader, bytes(8192)) as (paths, _):
         free_bytes = os.statvfs(writer.path).f_bavail * 4096
-        for path in [paths[0], *paths[1::2]]:
+        for path in paths[1::2]:
             path.unlink()
         with open(writer.path / "new", "wb") as file:
             os.posix_fallocate(file.fileno(), 0, free_bytes + 650 * 8192)

@@ -96,15 +96,6 @@ TEST_F(ReaderTableTest, DISABLED_TokenClientDelaysOnlyOneWrite) {
   }
 }
 
-TEST_F(ReaderTableTest, WidenedRangesPinNoFile) {
-  std::vector<StreamRange> ranges(2 * kMaxReportRangeCount);
-  for (std::uint64_t index = 0; index < ranges.size(); ++index) {
-    ranges[index] = {2 * index, 2 * index};
-  }
-  table_.record_report({}, {.reader_id = 7}, merge_ranges(ranges, kMaxReportRangeCount), 0s);
-  EXPECT_FALSE(contains_stream(table_.list_streams(0s).pinned_ranges, 1));
-}
-
 TEST_F(ReaderTableTest, ManyReadersPinEveryOpenFile) {
   for (std::uint64_t reader_id = 1; reader_id <= 10; ++reader_id) {
     StreamRanges ranges(500);
