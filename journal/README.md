@@ -227,6 +227,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A data race in the monitor, and other reports of the sanitizers](bug-sanitizer-reports.md)
 - [A volume that was sealed after the loss of a node kept its full reservation](bug-sealed-volume-keeps-reservation.md)
 - [`volume clone` said "is not sealed" after the seal had returned](bug-sealed-volume-reported-unsealed.md)
+- [A second change of the leader ended a reader's lease early](bug-second-failover-ends-reader-lease.md)
 - [A second recovery took deletions from the root before the previous one](bug-second-recovery-frees-a-live-layer.md)
 - [A second recovery of the root undid a rename](bug-second-recovery-undoes-rename.md)
 - [The root started a second upgrade before the first could be rolled back](bug-second-upgrade-within-probation.md)

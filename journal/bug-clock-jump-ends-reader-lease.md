@@ -10,4 +10,4 @@
 
 **Cost.** The first writes after a long outage can wait 1.75 s for a reader that has died meanwhile. So do those under a rebuilt leader that has yet to see a digest, if the volume ever had a reader.
 
-**Tests.** `ReaderLease.*` and `ReaderTableTest.NewLeaderWaitsHoweverOldTheDigestSeems`.
+**Tests.** `ReaderLease.IsNotShortenedByAClockJump` and `ReaderTableTest.NewLeaderWaitsHoweverOldTheDigestSeems`.

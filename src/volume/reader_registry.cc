@@ -37,7 +37,7 @@ bool ReaderRegistry::check_leadership() {
     leadership_ = std::make_unique<Leadership>(Leadership{
         leader->get_leadership_id(),
         ReaderTable(digest, state.store.get_applied_index(), context_.raft.get_running_time()),
-        digest.id_sum});
+        {digest.id_sum, digest.missing_id_sum}});
   }
   return leadership_ != nullptr;
 }
@@ -169,7 +169,7 @@ void ReaderRegistry::add_digest(EntryHeader& header) {
   header.argument = digest.id_sum;
   header.attachment_id = std::bit_cast<AttachmentId>(
       std::array{digest.missing_id_sum, std::bit_cast<std::uint64_t>(digest.missing_expiry_time)});
-  leadership_->appended_id_sum = digest.id_sum;
+  leadership_->appended_id_sums = leadership_->table.get_id_sums();
   leadership_->digest_index = raft_.get_state().store.log.get_last_index() + 1;
   leadership_->digest_expiry_time =
       group_time + (digest.missing_id_sum != 0 ? kMissingDigestInterval : kRenewalInterval);
@@ -180,7 +180,7 @@ bool ReaderRegistry::append_digest() {
   if (!check_leadership()) {
     return false;
   }
-  if (leadership_->table.get_id_sum() != leadership_->appended_id_sum ||
+  if (leadership_->table.get_id_sums() != leadership_->appended_id_sums ||
       ((!leadership_->reports.empty() || leadership_->table.has_missing_readers()) &&
        raft_.get_state().get_group_time() >= leadership_->digest_expiry_time)) {
     if (!raft_.get_leader()->can_append(0)) {

@@ -53,7 +53,7 @@ class ReaderRegistry {
   struct Leadership {
     std::uint64_t leadership_id = 0;
     ReaderTable table;
-    std::uint64_t appended_id_sum = 0;
+    ReaderTable::IdSums appended_id_sums;
     std::uint64_t table_id = 0;      // Is chosen at the first report.
     LogIndex digest_index = 0;       // Of the last entry with a digest.
     GroupTime digest_expiry_time{};  // Unlike running time, this counts a pause of the daemon.

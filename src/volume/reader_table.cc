@@ -111,7 +111,7 @@ ReaderDigest ReaderTable::get_digest(Duration now, GroupTime group_time) const {
   const Duration expiry_time = missing_id_sum_ == start_digest_.missing_id_sum
                                    ? inherited_expiry_time_
                                    : missing_expiry_time_;
-  return {get_id_sum(), missing_id_sum_, group_time + (expiry_time - now),
+  return {get_id_sums().first, missing_id_sum_, group_time + (expiry_time - now),
           group_time + kDigestDuration};
 }
 

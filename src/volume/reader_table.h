@@ -20,6 +20,8 @@ class ReaderTable {
   // From the stamp of a digest to its expiry_time.
   static constexpr Duration kDigestDuration = kRenewalInterval + kReaderLeaseDuration;
 
+  using IdSums = std::pair<std::uint64_t, std::uint64_t>;  // The first two of a ReaderDigest.
+
   struct Sender {
     ConnectionId connection_id{};
     bool has_read_only_token = false;
@@ -34,7 +36,7 @@ class ReaderTable {
                      Duration now);
   void expire_readers(Duration now);
 
-  [[nodiscard]] std::uint64_t get_id_sum() const { return id_sum_ + missing_id_sum_; }
+  [[nodiscard]] IdSums get_id_sums() const { return {id_sum_ + missing_id_sum_, missing_id_sum_}; }
   [[nodiscard]] ReaderDigest get_digest(Duration now, GroupTime group_time) const;
   [[nodiscard]] bool has_missing_readers() const { return missing_id_sum_ != 0; }
   [[nodiscard]] bool is_empty() const { return readers_.empty() && !has_missing_readers(); }

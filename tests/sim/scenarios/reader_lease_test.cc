@@ -9,15 +9,15 @@ class ReaderLease : public testing::TestWithParam<std::size_t>, protected GroupS
  protected:
   static constexpr std::uint64_t kStreamId = 7;
 
-  ReaderLease() {
-    const Attachment reader = cluster.attach_reader(volume_id).value();
+  ReaderLease() { renew_lease(); }
+
+  void renew_lease() {
     EXPECT_OK(reader.get_client()
                   .start_operation<std::optional<LogIndex>>([&](const auto& callback) {
                     get_io(reader).report_files({{kStreamId, kStreamId}}, /*current_index=*/0,
                                                 /*renews_lease=*/true, callback);
                   })
                   .wait_for_result());
-    network.isolate_host(reader.get_client());
   }
 
   static RegistrationIo& get_io(const Attachment& attachment) {
@@ -28,6 +28,8 @@ class ReaderLease : public testing::TestWithParam<std::size_t>, protected GroupS
     const LogIndex log_index = writer.write_bytes(0, "data").value().log_index;
     return get_io(writer).get_flagged_writes().has_missing_readers == log_index;
   }
+
+  const Attachment reader = cluster.attach_reader(volume_id).value();
 };
 
 // The parameter is the index of the faulty node. Node 0 leads.
@@ -42,6 +44,17 @@ TEST_P(ReaderLease, IsNotShortenedByAClockJump) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Nodes, ReaderLease, testing::Values(0, 2));
+
+TEST_F(ReaderLease, IsNotShortenedBecauseItsReaderWasMissing) {
+  node_a.crash_daemon();
+  ASSERT_TRUE(must_next_write_wait());
+  cluster.advance_time(1400ms);
+  renew_lease();
+  node_a.crash_daemon();
+  cluster.advance_time(1200ms);
+
+  EXPECT_TRUE(must_next_write_wait());
+}
 
 TEST_F(ReaderLease, IsNotRenewedByRestarts) {
   for (int restart_count = 0; restart_count < 6; ++restart_count) {
