@@ -6,6 +6,8 @@
 
 **Fix.** Before its first such notification, a writer starts a shell that aborts the connection through fusectl when a pipe closes (`mount/abort_watchdog.cc`).
 
-**Still open.** If that shell is killed too, as with the whole cgroup, no process is left to abort. It is also absent at the process limit, without `/bin/sh`, and without root unless fusectl is mounted.
+An independent, model-run test deadlocked the first version with `/bin/sh` in the volume itself. A helper thread now starts it (`test_extension_returns_if_the_shell_is_in_the_volume`).
+
+**Still open.** If that shell is killed too, as with the whole cgroup, no process is left to abort. It is also absent until it has started, at the process limit, without `/bin/sh`, and without root unless fusectl is mounted.
 
 **Test.** `test_file_killed_writer.py`. Its case `with_watchdog` is expected to fail.

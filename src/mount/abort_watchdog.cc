@@ -15,7 +15,7 @@
 namespace ramvol {
 namespace {
 
-// Returns 0 after a failure. A fork would make each page of the MemoryReserve fault again.
+// Returns -1 after a failure. A fork would make each page of the MemoryReserve fault again.
 pid_t spawn_abort_shell(int input, int abort_file) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
@@ -34,7 +34,7 @@ pid_t spawn_abort_shell(int input, int abort_file) {
                                 environment.data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
-  return error == 0 ? child_id : 0;
+  return error == 0 ? child_id : -1;
 }
 
 }  // namespace
@@ -58,12 +58,24 @@ std::unique_ptr<AbortWatchdog> AbortWatchdog::start(EventLoop& loop,
   const FileDescriptor read_end(ends[0]);
   const FileDescriptor write_end(ends[1]);
   std::unique_ptr<AbortWatchdog> self(new AbortWatchdog);
-  self->pipe_thread_ = HelperThread::start(loop, {write_end.get()}).value_or(nullptr);
-  self->child_id_ = self->pipe_thread_ ? spawn_abort_shell(read_end.get(), abort_file.get()) : 0;
-  return self->child_id_ > 0 ? std::move(self) : nullptr;
+  self->pipe_thread_ =
+      HelperThread::start(loop, {read_end.get(), write_end.get(), abort_file.get()})
+          .value_or(nullptr);
+  if (!self->pipe_thread_) {
+    return nullptr;
+  }
+  // The shell's files can be on a mount that the present thread serves.
+  self->pipe_thread_->submit_task(
+      [&child_id = self->child_id_, input = read_end.get(), output = abort_file.get()] {
+        child_id = spawn_abort_shell(input, output);
+        return 0;
+      },
+      [](int /*error*/) {});
+  return self;
 }
 
 AbortWatchdog::~AbortWatchdog() {
+  pipe_thread_.reset();
   if (child_id_ > 0 && waitpid(child_id_, nullptr, WNOHANG) == 0) {
     kill(child_id_, SIGKILL);
     TEMP_FAILURE_RETRY(waitpid(child_id_, nullptr, 0));

@@ -6,6 +6,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <memory>
 
 #include "base/file_descriptor.h"
@@ -17,14 +18,16 @@ class AbortWatchdog {
  public:
   // Without root, this needs fusectl on /sys/fs/fuse/connections.
   static FileDescriptor open_abort_file(dev_t device);
-  // Returns null at the process limit.
+  // Does not wait for the child. Returns null at the process limit.
   static std::unique_ptr<AbortWatchdog> start(EventLoop& loop, const FileDescriptor& abort_file);
   ~AbortWatchdog();
+
+  [[nodiscard]] bool has_spawn_failed() const { return child_id_ < 0; }
 
  private:
   AbortWatchdog() = default;
 
-  pid_t child_id_ = 0;
+  std::atomic<pid_t> child_id_ = 0;
   // Its table has the only write end of the child's input, so no blocked thread keeps that open.
   std::unique_ptr<HelperThread> pipe_thread_;
 };

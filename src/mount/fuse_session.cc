@@ -218,7 +218,7 @@ bool FuseSession::is_connected() const {
 
 // Once the connection has ended, its number can be that of another.
 void FuseSession::start_abort_watchdog(EventLoop& loop) {
-  if (abort_watchdog_) {
+  if (abort_watchdog_ && !abort_watchdog_->has_spawn_failed()) {
     return;
   }
   const FileDescriptor abort_file = AbortWatchdog::open_abort_file(mount_point_->get_device());

@@ -17,7 +17,7 @@ from harness.mappings import (
     kill_write, map_without_descriptor, pause_direct_read, wait_until_blocked_in,
 )
 from harness.processes import pause_processes
-from harness.system_calls import LIBC, check_result, close_on_exit
+from harness.system_calls import KERNEL_VERSION, LIBC, check_result, close_on_exit
 
 SIZE = 64 << 10
 REQUEST_WAIT = "request_wait_answer"
@@ -168,9 +168,7 @@ def test_unrelated_kill_keeps_no_space_of_a_closed_file(cluster):
                 os.posix_fallocate(descriptor, 0, MIB)
 
 
-@pytest.mark.xfail(
-    os.uname().release.startswith("6.1."), reason="before Linux 6.5, mincore visits every page"
-)
+@pytest.mark.xfail(KERNEL_VERSION < [6, 5], reason="before Linux 6.5, mincore visits every page")
 def test_unrelated_kill_does_not_stall_a_sparse_file(writer):
     path = writer.path / "file"
     path.touch()

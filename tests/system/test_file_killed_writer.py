@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import os
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from harness.forked_calls import fork_call, wait_for_exit_code
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes
 from harness.programs import run_command
+from harness.waiting import wait_until
 
 FILE_BYTES = 20000
 
@@ -49,6 +51,7 @@ def test_writer_exits_if_killed_while_a_notification_awaits_a_page(writer, kills
             stack.callback(wait_for_exit_code, pid)
         stack.callback(run_command, "umount", "--force", "-c", writer.path, check=False)
         try:
+            wait_until(writer.process.children, "the watchdog had started")
             for _ in range(500):
                 writer.process.suspend()
                 time.sleep(0.003)
@@ -64,3 +67,20 @@ def test_writer_exits_if_killed_while_a_notification_awaits_a_page(writer, kills
 
         _, surviving_processes = psutil.wait_procs([writer.process], timeout=3)
         assert not surviving_processes
+
+
+@requires_root
+def test_extension_returns_if_the_shell_is_in_the_volume(cluster, tmp_path):
+    (tmp_path / "layer").mkdir()
+    (tmp_path / "layer/sh").symlink_to(tmp_path / "volume/sh")
+    script = f'mount -t overlay -o lowerdir={tmp_path}/layer:/bin overlay /bin && exec "$@"'
+    view = cluster.use_config(cluster.config_path)
+    view.command_prefix = ["unshare", "-m", "sh", "-c", script, "sh"]
+    job = f"open('{tmp_path}/volume/file', 'w+').truncate(100)"
+    process, _ = view.spawn(
+        "run", "--volume", f"files:{tmp_path}/volume", "--size", "8MiB", "--",
+        sys.executable, "-c", job,
+    )
+    if psutil.wait_procs([process], timeout=30)[1]:
+        run_command("nsenter", "-m", "-t", process.pid, "umount", "-cfl", tmp_path / "volume")
+    assert process.wait(30) == 0

@@ -2,7 +2,6 @@
 
 import mmap
 import os
-import re
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -15,13 +14,10 @@ from harness.forked_calls import fork_call, wait_for_exit_code
 from harness.known_issues import mark_known_issue
 from harness.processes import is_alive, kill_processes
 from harness.programs import run_command
-from harness.system_calls import LIBC, check_result
+from harness.system_calls import KERNEL_VERSION, LIBC, check_result
 from harness.waiting import wait_until
 
-HAS_BLOCK_MOUNTS = (
-    [int(part) for part in re.findall(r"\d+", os.uname().release)] >= [6, 18]
-    and os.access("/dev/loop-control", os.W_OK)
-)
+HAS_BLOCK_MOUNTS = KERNEL_VERSION >= [6, 18] and os.access("/dev/loop-control", os.W_OK)
 MNT_DETACH = 2
 
 pytestmark = requires_root

@@ -8,6 +8,7 @@ import errno
 import fcntl
 import mmap
 import os
+import re
 import random
 import socket
 import stat
@@ -18,6 +19,7 @@ from typing import TypeVar
 
 from harness.files import describe_status
 
+KERNEL_VERSION = [int(part) for part in re.findall(r"\d+", os.uname().release)[:3]]
 LIBC = ctypes.CDLL(None, use_errno=True)
 LIBC.mmap.restype = ctypes.c_long
 AT_FDCWD = -100
