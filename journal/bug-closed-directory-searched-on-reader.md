@@ -9,6 +9,8 @@ while the writer moved an open directory into it and out again. With moves elsew
 that got its reply earlier, and resumes only now, is checked against that mode.
 
 **Fix.** Without root, a reader's `FUSE_LOOKUP` repeats the permission check with the real mode (`may_search_directory`). It reads `/proc` only for a directory that lacks a search bit.
+An independent, model-run test of the reader found that this denied a lookup by a rootless overlayfs. A caller in another user namespace that maps the directory's ids now passes
+(`test_overlayfs_without_root_searches_with_the_capabilities_of_its_mounter`).
 
 **Open.** The kernel keeps the names of directories, so a subdirectory that it has looked up before is reached without a request. Expiring those names was not tried.
 

@@ -9,6 +9,7 @@
 #include <sys/statfs.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -199,13 +200,21 @@ Result<void> remove_dead_mount(const fs::path& path) {
 bool SymbolicLink::is_replaced() const {
   std::error_code error;
   const fs::path current_target = fs::read_symlink(path, error);
-  return error ? error == std::errc::invalid_argument : current_target != target;
+  // A ".." may follow another link, so its normal form could be another directory.
+  const auto normalize_target = [this](const fs::path& text) {
+    const fs::path result = path.parent_path() / text / "";
+    return std::ranges::count(text, "..") > 0 ? result : result.lexically_normal();
+  };
+  return error ? error == std::errc::invalid_argument
+               : normalize_target(current_target) != normalize_target(target);
 }
 
 std::vector<SymbolicLink> list_followed_links(const fs::path& path) {
   std::error_code error;
   std::vector<SymbolicLink> links;
   resolve_links_outside_jobs(MountTable(), fs::absolute(path, error), links);
+  // Its target depends on the thread that reads it.
+  std::erase_if(links, [](const SymbolicLink& link) { return link.path == "/proc/thread-self"; });
   return links;
 }
 

@@ -53,10 +53,13 @@ bool is_id_mapped(pid_t thread_id, std::string_view map_name, std::uint64_t id) 
   return !map;
 }
 
-bool has_capability_for_file(pid_t thread_id, int capability, const FileStatus& status) {
-  return has_effective_capability(thread_id, capability) &&
-         is_id_mapped(thread_id, "uid_map", status.uid) &&
+bool are_file_ids_mapped(pid_t thread_id, const FileStatus& status) {
+  return is_id_mapped(thread_id, "uid_map", status.uid) &&
          is_id_mapped(thread_id, "gid_map", status.gid);
+}
+
+bool has_capability_for_file(pid_t thread_id, int capability, const FileStatus& status) {
+  return has_effective_capability(thread_id, capability) && are_file_ids_mapped(thread_id, status);
 }
 
 bool is_group_member(pid_t thread_id, std::uint64_t gid) {
@@ -87,9 +90,14 @@ bool may_search_directory(const FuseRequest& request, InodeId inode_id) {
     search_bit =
         caller.gid == status->gid || is_group_member(thread_id, status->gid) ? S_IXGRP : S_IXOTH;
   }
-  return (status->mode & search_bit) != 0 || !uses_own_credentials(request) ||
-         has_capability_for_file(thread_id, CAP_DAC_READ_SEARCH, *status) ||
-         has_capability_for_file(thread_id, CAP_DAC_OVERRIDE, *status);
+  if ((status->mode & search_bit) != 0 || !uses_own_credentials(request)) {
+    return true;
+  }
+  // In another user namespace, overlayfs may act with its mounter's capabilities and the same uid.
+  return are_file_ids_mapped(thread_id, *status) &&
+         (read_foreign_id_map(thread_id, "uid_map") ||
+          has_effective_capability(thread_id, CAP_DAC_READ_SEARCH) ||
+          has_effective_capability(thread_id, CAP_DAC_OVERRIDE));
 }
 
 // overlayfs lists with its mounter's credentials, and would not copy up an omitted attribute.

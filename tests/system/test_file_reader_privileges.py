@@ -66,6 +66,24 @@ def test_directory_without_search_permission_is_never_searched(cluster, writer, 
         assert len(run_python_as_owner(reader, f"name = {name!r}" + SEARCH_SOURCE)) == 0
 
 
+OVERLAY_SOURCE = """
+import os, subprocess, sys
+script = '''mount -t tmpfs none container; cd container; mkdir upper work merged
+mount -t overlay -o userxattr,lowerdir=../mount,upperdir=upper,workdir=work overlay merged
+chmod 755 merged/directory; setpriv --bounding-set=-all --inh-caps=-all cat merged/directory/file'''
+subprocess.run(["unshare", "-rm", "sh", "-ec", script], cwd=os.path.dirname(sys.argv[1]))
+"""
+
+
+def test_overlayfs_without_root_searches_with_the_capabilities_of_its_mounter(cluster, writer):
+    (writer.path / "directory").mkdir(mode=0o600)
+    (writer.path / "directory/file").write_text("data")
+    for name in (".", "directory", "directory/file"):
+        os.chown(writer.path / name, NOBODY, NOBODY)
+    with mount_privately(cluster, NOBODY, "--read-only") as reader:
+        assert run_python_as_owner(reader, OVERLAY_SOURCE) == b"data"
+
+
 def refuse_fanotify_groups():
     """Give this thread and its children the error of a user at fs.fanotify.max_user_groups."""
     instructions = [

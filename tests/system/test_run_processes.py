@@ -133,13 +133,16 @@ def test_root_removes_the_dead_mount_of_a_user(home):
 @requires_root
 @pytest.mark.parametrize("change, expected_code", [
     ("ln -sfn first link", 0),
+    ("ln -sfn $PWD/./first/ link", 0),
     ("ln -sfn second link", 1),
     ("rm link; mkdir link", 1),
     ("ln -sfn second link; sleep 2; ln -sfn first link", 1),
     pytest.param("ln -sfn second link; ln -sfn first link", 1, marks=mark_known_issue(
         "a link that is replaced and restored within 100 ms is not noticed"
     )),
-], ids=["same-target", "other-target", "directory", "restored", "restored-immediately"])
+], ids=[
+    "same-target", "other-spelling", "other-target", "directory", "restored", "restored-immediately"
+])
 def test_job_fails_if_a_link_in_its_path_was_replaced(home, change, expected_code):
     script = f"""
     {AS_NOBODY} mkdir first second; ln -s first link
@@ -148,6 +151,13 @@ def test_job_fails_if_a_link_in_its_path_was_replaced(home, change, expected_cod
     result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home, check=False)
     assert result.returncode == expected_code, result.stderr
     assert (b"was replaced" in result.stderr) == bool(expected_code)
+
+
+@requires_root
+def test_directory_may_be_below_the_link_of_the_thread(home):
+    volume = "job:/proc/thread-self/cwd/work"
+    script = f"{AS_NOBODY} ./ramvol run --config config --volume {volume} -- sleep 0.2"
+    run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home)
 
 
 @pytest.mark.long_fault
