@@ -233,6 +233,35 @@ def test_file_that_is_opened_long_after_its_lookup_is_kept(writer, reader):
             assert file.read(4) == b"data"
 
 
+@mark_known_issue("a late open does not keep a file whose space is needed within 50 ms")
+def test_file_that_is_opened_just_after_a_list_is_kept(writer, reader):
+    for name in ("closed", "file"):
+        (writer.path / name).write_bytes(b"x" * MIB)
+    fill_volume(writer.path / "filler")
+    with close_on_exit(os.open(reader.path / "file", os.O_PATH)) as descriptor:
+        for name in ("closed", "file"):
+            (writer.path / name).unlink()
+        time.sleep(1)
+        (writer.path / "first").write_bytes(bytes(MIB // 2))  # Lists the open files.
+        with open(f"/proc/self/fd/{descriptor}", "rb") as file:
+            with contextlib.suppress(OSError):
+                (writer.path / "second").write_bytes(bytes(MIB))
+            assert file.read(1) == b"x"
+
+
+@mark_known_issue("on a reader, a removed directory gives ENOENT after a subdirectory has moved")
+def test_removed_directory_has_a_status_after_a_subdirectory_has_moved(writer, reader):
+    (writer.path / "parent/child").mkdir(parents=True)
+    with (
+        close_on_exit(os.open(reader.path / "parent", os.O_RDONLY)) as parent,
+        close_on_exit(os.open(reader.path / "parent/child", os.O_RDONLY)) as child,
+    ):
+        (writer.path / "parent/child").rename(writer.path / "child")
+        (writer.path / "parent").rmdir()
+        os.fstat(child)
+        assert os.fstat(parent).st_nlink == 0
+
+
 @pytest.mark.parametrize("is_child_open", [False, pytest.param(True, marks=mark_known_issue(
     "on a reader, a removed directory gives ENOENT while a former subdirectory is in use"
 ))])
