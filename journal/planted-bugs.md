@@ -116,4 +116,5 @@ Of the 73 bugs whose check is a named test, 69 were caught. `leak_truncated_page
 The original check of the second had begun to learn the layers from a surviving root voter, so it has a variant without one.
 `witness_in_old_configuration` and `skip_unreported_version` survived, because their tests no longer reached the rule. Every reader now renews, and so learned the new
 configuration; the test now pauses it. Nodes without a replica need no inventory page; the test now gives them replicas. Both bugs are caught again.
-The seven bugs that need seeds 0 to 2,999 were not run, because seed 2934 fails without a bug.
+The seven bugs that need seeds 0 to 2,999 are caught, since seed 2934 passes without a bug. The patch of `send_journal_before_data` named only a line number, and
+no longer compiled. Every patch now replaces a line.
