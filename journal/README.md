@@ -152,6 +152,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [At the end of a ttl, a name was `not_found` and then `already_exists`](bug-expired-name-already-exists.md)
 - [An NBD export is killed when its device fills their memory cgroup (open)](bug-export-killed-in-full-cgroup.md)
 - [A drain whose new replica failed dropped the live voter](bug-failed-drain-drops-voter.md)
+- [A rebuild whose new replica failed dropped the silent voter](bug-failed-rebuild-drops-silent-voter.md)
 - [Open: a failover waits for a copy](bug-failover-waits-for-copy.md)
 - [A reader reported a false end of file](bug-false-end-of-file-on-reader.md)
 - [`lost` can be false after the root and a volume have left the same three nodes (open)](bug-false-lost.md)

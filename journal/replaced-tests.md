@@ -142,3 +142,6 @@ The other changes:
 | `omit_layers_from_replica.patch`, `refuse_repeated_publication.patch` | The same bugs. The check of the first is now a test that asserts the layers |
 | `capped_neighbour_test.cc` | As strict: the same seed and bounds. The shortest delay is 1 ns, because 0 was undefined behaviour. That changes the random sequence |
 | `test_file_history.py`, `test_file_store_order.py`, `test_guest_memory_cgroup.py`, `front_ends.py` | No assertion changed |
+
+The simulated fleet required every deletion to succeed, which failed `pause-5-percent` once [deletions waited for a majority](bug-deleted-volume-accepts-writes.md). A deletion must now give
+`unknown_outcome` while its majority is paused, and succeed otherwise.

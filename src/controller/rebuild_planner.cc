@@ -291,6 +291,13 @@ tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& con
   targets.kept.insert(targets.kept.end(), targets.draining.begin(), targets.draining.end());
   if (!plan && plan.error() == PlanFailure::kNoSpace &&
       can_replace_in_place(volume, *leader, targets.kept, targets.failed)) {
+    // A voter on a dead node may return, so it stays until a new successor is promoted.
+    for (const PlacedReplica& replica : volume.replicas) {
+      if (targets.kept.size() < voter_count && replica.is_voter() && !replica.is_destroyed() &&
+          replica.node->is_dead_or_gone()) {
+        targets.kept.push_back(&replica);
+      }
+    }
     return make_plan(targets.kept);
   }
   return plan;

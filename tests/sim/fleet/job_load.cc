@@ -228,12 +228,30 @@ void JobLoad::start_write_and_read(Job& job) {
 }
 
 // The creation counts as open until its deletion has started.
+// A deletion must give unknown_outcome if a majority is paused throughout, and succeed if none is.
+void JobLoad::delete_temporary_volume(const VolumeRoute& route) {
+  const auto has_paused_majority = [this, configuration = route.configuration] {
+    return configuration.has_quorum([&](const Member& member) {
+      const SimulatedNode* node = cluster_.find_node(member);
+      return node != nullptr && node->is_paused();
+    });
+  };
+  creating_client_.get_root_client().delete_volume(
+      route.name, [=, was_paused = has_paused_majority(),
+                   callback = open_operation(root_results)](Result<void> result) {
+        if (has_paused_majority() && result && was_paused) {
+          result = make_error(ErrorCode::kSystem, "a deletion succeeded with a paused majority");
+        } else if (has_paused_majority() && !result &&
+                   result.error().code == ErrorCode::kUnknownOutcome) {
+          result = {};
+        }
+        callback(result);
+      });
+  --open_operation_count_;
+}
+
 void JobLoad::start_temporary_volume() {
   const std::string name = fmt::format("temporary-{}", ++temporary_volume_count_);
-  const auto delete_volume = [this, name] {
-    creating_client_.get_root_client().delete_volume(name, open_operation(root_results));
-    --open_operation_count_;
-  };
   creating_client_.post_task([=, this, callback = open_operation(root_results)] {
     creating_client_.get_root_client().create_volume(
         {name, parameters_}, [=, this](const Result<VolumeRoute>& route) {
@@ -242,7 +260,8 @@ void JobLoad::start_temporary_volume() {
           callback(is_refused ? Result<void>() : discard_value(route));
           if (route) {
             ++open_operation_count_;
-            creating_client_.post_task(delete_volume, kTemporaryVolumeLifetime);
+            creating_client_.post_task([this, route = *route] { delete_temporary_volume(route); },
+                                       kTemporaryVolumeLifetime);
           }
         });
   });

@@ -89,6 +89,7 @@ class JobLoad {
   void start_write(const Attachment& writer, std::function<void(const Result<void>&)> callback);
   void start_write_and_read(Job& job);
   void start_temporary_volume();
+  void delete_temporary_volume(const VolumeRoute& route);
 
   SimulatedCluster& cluster_;
   Random random_;

@@ -249,6 +249,27 @@ TEST(RootRebuild, ResumesADrainWhoseOnlySuccessorIsCorrupt) {
   EXPECT_TRUE(scenario.check_load());
 }
 
+TEST(RootRebuild, KeepsASilentVoterWhoseOnlySuccessorIsCorrupt) {
+  RootScenario scenario({.node_count = 4});
+  scenario.start_load(1);
+  const VolumeId volume_id = scenario.volumes[0].volume_id;
+  SimulatedNode& silent_node = *scenario.get_voters(volume_id)[1];
+  silent_node.stop_daemon();
+  SimulatedNode& successor = wait_for_learner(scenario.cluster, volume_id);
+
+  const std::size_t replica_count = successor.get_data_plane()->list_volumes().size();
+  successor.stop_daemon();
+  mark_slots_corrupt(successor, replica_count);
+  successor.start_daemon();
+
+  EXPECT_FALSE(scenario.cluster.wait_until([&] {
+    return std::ranges::count_if(scenario.cluster.get_configuration(volume_id).get_members(),
+                                 &Member::is_voter) < 3;
+  }));
+  EXPECT_FALSE(is_member(scenario.cluster, volume_id, silent_node));
+  EXPECT_TRUE(scenario.check_load());
+}
+
 TEST(RootRebuild, RebuildsThatLostTheirQuorumDoNotBlockOthers) {
   RootScenario scenario({.node_count = 7,
                          .control_tuning = {.max_copies_per_node = 1},
