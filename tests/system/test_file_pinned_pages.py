@@ -11,7 +11,7 @@ from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_c
 from harness.guest import scale_count
 from harness.known_issues import mark_known_issue
 from harness.mappings import kill_write, pause_direct_read
-from harness.system_calls import LIBC, close_on_exit
+from harness.system_calls import KERNEL_VERSION, LIBC, close_on_exit
 
 READ_BYTES, FILE_BYTES = 9216, 10000
 IN_CLOSE_WRITE, IN_OPEN = 8, 32
@@ -118,6 +118,7 @@ def test_hole_reports_no_close_of_its_file(writer):
                 os.read(events, 4096)
 
 
+@pytest.mark.xfail(KERNEL_VERSION < [7, 3], reason="that kernel does not zero the cached gap")
 def test_append_after_a_gap_exposes_no_store_beyond_the_previous_end(writer, reader):
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.truncate(100)

@@ -11,6 +11,7 @@ import pytest
 
 from harness.files import MIB, requires_root
 from harness.forked_calls import fork_call, wait_for_exit_code
+from harness.guest import KERNEL_PARAMETERS
 from harness.known_issues import mark_known_issue
 from harness.processes import is_alive, kill_processes
 from harness.programs import run_command
@@ -79,6 +80,10 @@ def test_call_waits_for_deferred_changes(cluster, writer, call_name):
     assert_call_does_not_succeed_unsaved(cluster, writer.path, call_name)
 
 
+@pytest.mark.xfail(
+    "ramvol.guest" in KERNEL_PARAMETERS,
+    reason="a moved mount is not kept busy below a file system that has no cached lookups",
+)
 def test_unmount_of_a_moved_mount_is_refused(cluster, tmp_path):
     source, target = tmp_path / "source", tmp_path / "moved mount"
     source.mkdir()
