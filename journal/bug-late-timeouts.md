@@ -39,7 +39,7 @@ budget falls to its minimum, at which a read of 1.5 MB takes over 10 s. These ru
 | Always, but it is forgotten without a retransmission | 473 to 683 | Not run |
 
 None is kept: each that was run on capped links dropped more packets, and with the fourth, three other seeds had late calls. Failing such calls after a change of leader
-was not built, since it would also fail writes on a link that is really saturated.
+was not built, since it would also fail writes on a link that is really saturated. Seed 51775 would need that: without jitter, its write waits over 1.5 s in a queue, and the leader then steps down.
 
 In seed 33674 a connection had answered a ping after a partition of 25 s. It then counted as silent only after as long again, and
 meanwhile held its node's whole budget. In seed 36099 only the path from a node to the root leader was broken. Each command that still

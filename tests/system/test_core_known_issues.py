@@ -29,6 +29,17 @@ def test_sudden_cap_on_further_seeds():
         )
 
 
+@pytest.mark.long_fault
+@pytest.mark.parametrize(("case", "seed"), [(3, 5), (5, 106)], ids=["cap", "upgrade"])
+@mark_known_issue("a sudden cap of a link, or an upgrade beside one, causes elections and lapses")
+def test_capped_link_on_a_failing_seed(case, seed):
+    run_command(
+        BUILD_DIRECTORY / "tests" / "sim_test",
+        f"--gtest_filter=Roles/CappedLink.*/{case}",
+        f"--gtest_random_seed={seed}",
+    )
+
+
 @mark_known_issue("a copy waits for the repair of a page whose only intact replica is down")
 def test_copy_from_a_corrupt_leader():
     run_disabled_test("sim_test", "CorruptLeader.DISABLED_CommitsWithAFollowerThatNeedsACopy")
