@@ -20,7 +20,7 @@ Reading the code showed two more ways to lose such a file.
 | A report has 512 ranges, and widened ranges kept no file | They keep every file, and the reader covers the gaps with the fewest pages of orphans. At first they did so only once the reader knew of an open orphan, and an independent, model-run test lost one in a pause of 0.2 s |
 | An orphan that one list had found unused was never checked again, although a slow `open` could register it later | A change that needs space uses no list that is more than 50 ms older than its call |
 
-**Open.** Each but the slow `open` has a test that is expected to fail, in `test_file_unlinked_inodes.py` or `test_file_reader_limits.py`.
+**Open.** Each has a test that is expected to fail, in `test_file_unlinked_inodes.py` or `test_file_reader_limits.py`.
 
 | Case | Why it stays |
 |---|---|

@@ -145,3 +145,16 @@ The other changes:
 
 The simulated fleet required every deletion to succeed, which failed `pause-5-percent` once [deletions waited for a majority](bug-deleted-volume-accepts-writes.md). A deletion must now give
 `unknown_outcome` while its majority is paused, and succeed otherwise.
+
+The second reader's verdicts on that change, and on the later ones:
+
+| Test | Verdict |
+|---|---|
+| `job_load.cc` | Changed with the product. It accepts `unknown_outcome` only while a majority is paused, and now refuses a success then |
+| `cache_workload.cc` | **Weaker.** A job with a clone had 60 s to end and be collected. It now has 90 s to end, and then those 60 s |
+| `ReaderTableTest.WidenedRangesPinNoFile`, deleted | **Weaker, with the product.** That rule lost open files. The `ENOSPC` that it prevented is now an expected failure and a known issue |
+| `test_writer_exits_if_killed_while_a_notification_awaits_a_page` | **Weaker in its timing.** It waits for the watchdog's start, so it omits an earlier kill, which [can still hang](bug-killed-writer-never-exited.md) |
+| `test_unrelated_kill_does_not_stall_a_sparse_file` | **Weaker.** Emulated guests skip it, so its expected failure needs a kernel before 6.5 at native speed |
+| `seeds.txt`, `late_seeds.txt` | Stricter: 19 late seeds must now pass, and none was dropped. The four new late seeds were in neither list |
+| `read_lost_layer_as_zeros`, `read_under_lapsed_attachment`, `send_journal_before_data` | The same planted bugs and checks, anchored to their lines |
+| `reader_lease_test.cc` | As strict. Its reader is no longer isolated, but reports only when the test calls it |
