@@ -11,6 +11,8 @@ A reclaimed directory keeps its last known status, and has no entries.
 
 An independent, model-run test of that fix found that `..` led to the old parent if the directory had moved before its removal. The tree now records the last parent,
 and the request fails unless the kernel has that one (`test_removed_directory_has_no_earlier_parent`). A checkpoint does not store it, so a first request also fails after the reader has loaded one.
+A second such test found that this failed `stat` of a name whose directory was exchanged and removed meanwhile, in 81 of 15,850 calls. That was worse, so the check was undone for an orphan
+that has had no subdirectory. Its `..` stays wrong, as in 0.2.0 (one case of that test, expected to fail).
 
 **Test.** `test_removed_directory_has_a_status_and_no_entries` in `tests/system/test_file_unlinked_inodes.py`.
 

@@ -91,8 +91,11 @@ void InodeUpdater::synchronize_inode(InodeId inode_id, bool has_confirmed,
 // also follows any probe that has changed a mode.
 void InodeUpdater::synchronize_removed_directory(const FileTree& tree, const FileStatus& status,
                                                  const FileCallback<FileStatus>& callback) {
-  if (!view_.confirm_last_parent(tree, status.inode_id)) {
-    callback(tl::unexpected(ENOENT));
+  // A path must not fail because its directory was exchanged and removed after the lookup.
+  const bool is_reclaimed = tree.find_inode(status.inode_id) == nullptr;
+  if (!view_.confirm_last_parent(tree, status.inode_id) &&
+      (is_reclaimed || view_.has_had_subdirectories(status.inode_id))) {
+    callback(tl::unexpected(is_reclaimed ? ESTALE : ENOENT));
     return;
   }
   if (!view_.has_stale_entries(status.inode_id) && !probes_.is_granting_search()) {

@@ -233,6 +233,14 @@ def test_file_that_is_opened_long_after_its_lookup_is_kept(writer, reader):
             assert file.read(4) == b"data"
 
 
+def test_directory_that_is_moved_and_removed_after_its_lookup_has_a_status(writer, reader):
+    for name in ("current", "staging"):
+        (writer.path / name).mkdir()
+    with close_on_exit(os.open(reader.path / "current", os.O_PATH)) as directory:
+        (writer.path / "current").rename(writer.path / "staging/previous").rmdir()
+        assert os.fstat(directory).st_nlink == 0
+
+
 @mark_known_issue("a late open does not keep a file whose space is needed within 50 ms")
 def test_file_that_is_opened_just_after_a_list_is_kept(writer, reader):
     for name in ("closed", "file"):
@@ -244,8 +252,7 @@ def test_file_that_is_opened_just_after_a_list_is_kept(writer, reader):
         time.sleep(1)
         (writer.path / "first").write_bytes(bytes(MIB // 2))  # Lists the open files.
         with open(f"/proc/self/fd/{descriptor}", "rb") as file:
-            with contextlib.suppress(OSError):
-                (writer.path / "second").write_bytes(bytes(MIB))
+            fill_volume(writer.path / "second")
             assert file.read(1) == b"x"
 
 
@@ -282,7 +289,9 @@ def test_removed_directory_has_a_status_and_no_entries(writer, reader, is_child_
             reuse_space(writer.path)
 
 
-@pytest.mark.parametrize("is_reclaimed", [False, True])
+@pytest.mark.parametrize("is_reclaimed", [True, pytest.param(False, marks=mark_known_issue(
+    "on a reader, `..` of a moved and then removed directory can be its earlier parent"
+))])
 def test_removed_directory_has_no_earlier_parent(writer, reader, is_reclaimed):
     for name in ("old/moved", "old/unmoved", "new"):
         (writer.path / name).mkdir(parents=True)
@@ -295,7 +304,7 @@ def test_removed_directory_has_no_earlier_parent(writer, reader, is_reclaimed):
         if is_reclaimed:
             reuse_space(writer.path)
         assert os.stat("..", dir_fd=unmoved).st_ino == (writer.path / "old").stat().st_ino
-        with contextlib.suppress(FileNotFoundError):
+        with contextlib.suppress(OSError):
             assert os.stat("..", dir_fd=moved).st_ino == (writer.path / "new").stat().st_ino
 
 
