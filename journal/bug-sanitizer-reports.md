@@ -11,3 +11,7 @@
 
 **Not fixed.** LSan once reported 128 bytes of libfuse at the exit of `ramvol run`, probably another process's request that was unanswered when the mount ended.
 Under TSan, which adds shadow memory, two tests of `test_limits.py` exceed their bounds on memory. `test_program_passes[fork]` fails too, because TSan supports no thread after a fork.
+
+**Second run.** TSan and ASan reported nothing, and six fuzzers nothing in 240 s each. The simulator's scenarios and seeds did not finish under TSan within 40 minutes.
+UBSan found a shift by -1 in `CappedNeighbour`, which drew a log-uniform delay from 0. It now draws from 1 ns.
+On an overloaded machine, three more system tests failed by timeouts under TSan, and two under ASan. In `test_history.py` under ASan, a writer's first read of all 64 slots met several faults, and outlasted the 30 s for its exit; no operation of it took over 8 s.
