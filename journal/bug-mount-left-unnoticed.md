@@ -10,7 +10,7 @@ In each case the command's writes went elsewhere, and `run` exited with 0 and pu
 | A foreign mount inside the directory left before the exit | The table does not say who made a mount, so it counted as the command's own | Its `umount` walks a path through the job's mount. That request names the thread, and `run` fails unless it is a descendant |
 | The directory was unmounted while a bind mount of the volume remained | One check looked for the device anywhere, and the other ignored a missing mount | A missing mount counts as hidden |
 | An ancestor was renamed, and the next job took the old path | The check followed the mount to its new path | `run` fails after any move, and checks for one every 100 ms |
-| That rename was undone between two checks, or while `run` was paused | A check sees only the present path | inotify records `IN_MOVE_SELF` of each ancestor and link |
+| That rename was undone between two checks, or while `run` was paused | A check sees only the present path | inotify records `IN_MOVE_SELF` of each ancestor |
 
 The fourth fix first allowed a move unless the old path was a directory again. A second independent, model-run test got past that with a symbolic link, and by moving the replacement away.
 It then gave another target to a link in the `DIR` of a job without root, so those links are checked too (`test_job_fails_if_a_link_in_its_path_was_replaced`).
@@ -27,6 +27,8 @@ While a writable mount is inside the directory, a `stat` through it takes 26 µs
 - An inner one that is removed with no path walk by a visible thread: through `/proc/self/fd`, or from an outer PID namespace.
 - A link that gets another target and then the old one between two checks. Its inode's events are those of `ln -sfn` with the same target, which must not fail a job. To count the events of its directory was not tried.
 - An undone rename of an ancestor that inotify does not watch. That needs read permission, and one of a user's instances, by default 128. So `run` takes none beside over 63 other mounts of volumes.
+- Jobs in separate mount namespaces do not count each other, so they can take all of those instances. An independent, model-run test of the mount found this regression, which is kept because a loss is worse. No fix was tried.
+  It also found that watching links failed a job after `ln --backup`, so they are only polled again.
 
 **Why detection cannot be complete.** `poll` on the table reports only that something has changed, and merges changes. `FAN_MNT_ATTACH` needs Linux 6.15 and `CAP_SYS_ADMIN`, and gives only an id, which `statmount` no
 longer resolves once the mount has left. A mount on the directory or above it sends no FUSE request. To fail after each unexplained change would fail every job beside any short mount.

@@ -12,8 +12,8 @@ namespace ramvol {
 
 class RenameWatcher {
  public:
-  // Each of `paths` is a directory or a symbolic link. It omits those that inotify refuses, as
-  // without read permission or at the user's limits.
+  // Each of `paths` is a directory. It omits those that inotify refuses, as without read permission
+  // or at the user's limits.
   void watch_paths(const std::vector<std::filesystem::path>& paths);
 
   // Returns a watched path whose inode has been renamed since then.

@@ -9,6 +9,7 @@ import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
@@ -123,6 +124,27 @@ def test_change_through_overlayfs_clears_setgid_without_group_execute(
         run_command("umount", merged)
     modes = [stat.S_IMODE((writer.path / "upper" / name).stat().st_mode) for name in changes]
     assert modes == [expected_mode] * 3 + [0o2666] * 2
+
+
+@requires_root
+@mark_known_issue("on a mount without root, a write through overlayfs keeps setgid")
+def test_write_through_overlayfs_clears_setgid_in_a_user_namespace(cluster):
+    script = """cd $0; mkdir lower upper work merged; touch upper/file; chmod 2666 upper/file
+    mount -t overlay -o userxattr,lowerdir=lower,upperdir=upper,workdir=work overlay merged
+    setpriv --reuid=61234 --regid=61234 --clear-groups sh -c 'echo >> merged/file'
+    umount merged; stat -c mode=%a upper/file
+    """
+    client = cluster.use_config(cluster.config_path)
+    client.command_prefix = ["unshare", "--user", "--mount", "sh", "-c", 'read _; exec "$@"', "sh"]
+    directory = cluster.make_path("job")
+    job, log_path = client.spawn("run", "--size", "1MiB", "--volume", f"job:{directory}", "--",
+                                 "sh", "-ec", script, directory, stdin=subprocess.PIPE)
+    map_paths = [Path(f"/proc/{job.pid}/{name}") for name in ("uid_map", "gid_map")]
+    wait_until(lambda: not map_paths[0].read_text(), "it had a new user namespace")
+    for path in map_paths:
+        path.write_text("0 0 65536")
+    job.communicate(b"\n", timeout=30)
+    assert log_path.read_text() == "mode=666\n"
 
 
 @requires_root

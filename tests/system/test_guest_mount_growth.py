@@ -79,3 +79,9 @@ def test_refill_of_the_reserve_stays_within_the_limit(limited_cluster, open_flag
         "run", "--volume", f"v:{directory}", "--", sys.executable, "-c", LARGE_JOB, directory,
         open_flags, timeout=400,
     )
+
+
+@mark_known_issue("a mount's reserve can leave too little of the memory limit for its job")
+def test_job_may_use_the_memory_of_an_unused_reserve(limited_cluster):  # noqa: F811
+    volume = f"v:{limited_cluster.make_path('job')}"
+    limited_cluster.run("run", "--volume", volume, "--", sys.executable, "-c", "b'x' * (68 << 20)")

@@ -267,27 +267,45 @@ def test_job_fails_if_its_directory_was_replaced(cluster, tmp_path, script):
     assert cluster.run_json("cache", "list") == []
 
 
-@pytest.mark.parametrize("other_volume_count", [0, pytest.param(64, marks=[
-    requires_root,
-    mark_known_issue("beside 64 other mounts, a rename that is undone at once is not noticed"),
-])])
-def test_job_fails_after_an_undone_rename_while_run_was_paused(
-    cluster, tmp_path, other_volume_count
-):
-    prefix = []
-    if other_volume_count:
-        script = f"""for index in $(seq {other_volume_count}); do mount -m --bind $0 $0-$index; done
-        exec "$@"
-        """
-        prefix = [
-            "unshare", "--mount", RAMVOL, *make_arguments("other", tmp_path / "bound", script)
-        ]
+def limit_inotify_instances(count):
+    """Return a prefix that runs a command in a user namespace with that limit."""
+    script = f'echo {count} > /proc/sys/user/max_inotify_instances; exec "$@"'
+    return ["unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh"]
+
+
+UNWATCHED_RENAME_MARKS = [
+    requires_root, mark_known_issue("without inotify, a rename that is undone is not noticed")
+]
+BIND_SCRIPT = 'for index in $(seq 64); do mount --mkdir --bind $0 $0-$index; done; exec "$@"'
+UNREADABLE_ANCESTOR_PREFIX = [
+    "setpriv", "--bounding-set=-dac_override,-dac_read_search",
+    "sh", "-ec", 'mkdir --mode=300 old; exec "$@"', "sh",
+]
+
+
+@pytest.mark.parametrize("prefix", [
+    pytest.param([], id="watched"),
+    pytest.param(["unshare", "--mount", RAMVOL, *make_arguments("other", "bound", BIND_SCRIPT)],
+                 id="64-other-mounts", marks=UNWATCHED_RENAME_MARKS),
+    pytest.param(UNREADABLE_ANCESTOR_PREFIX, id="unreadable", marks=UNWATCHED_RENAME_MARKS),
+    pytest.param(limit_inotify_instances(0), id="inotify-limit", marks=UNWATCHED_RENAME_MARKS),
+])
+def test_job_fails_after_an_undone_rename_while_run_was_paused(cluster, tmp_path, prefix):
     script = f"""cd {tmp_path}; run_pid=$(cut -d ' ' -f 4 /proc/$PPID/stat); kill -STOP $run_pid
-    mv old new; mkdir -p $0; touch $0/late; mv old other; mv new old; kill -CONT $run_pid
+    sleep 0.3; mv old new; mkdir -p $0; touch $0/late; mv old other; mv new old; kill -CONT $run_pid
     """
     arguments = make_arguments("job", tmp_path / "old/job", script, "--config", cluster.config_path)
-    result = run_command(*prefix, RAMVOL, *arguments, env=cluster.environment, check=False)
+    result = run_command(*prefix, RAMVOL, *arguments, env=cluster.environment, check=False,
+                         cwd=tmp_path)
     assert result.returncode == 1 and b"moved" in result.stderr
+
+
+@requires_root
+@mark_known_issue("`run` can take the last inotify instance of its user")
+def test_job_leaves_the_last_inotify_instance(cluster, tmp_path):
+    script = "/usr/bin/python3 -c 'import ctypes; print(ctypes.CDLL(None).inotify_init() >= 0)'"
+    command = (*limit_inotify_instances(1), RAMVOL, *make_arguments("job", tmp_path, script))
+    assert run_command(*command, env=cluster.environment).stdout == b"True\n"
 
 
 @requires_root

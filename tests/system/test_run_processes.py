@@ -134,6 +134,7 @@ def test_root_removes_the_dead_mount_of_a_user(home):
 @pytest.mark.parametrize("change, expected_code", [
     ("ln -sfn first link", 0),
     ("ln -sfn $PWD/./first/ link", 0),
+    ("ln -sfn --backup first link", 0),
     ("ln -sfn second link", 1),
     ("rm link; mkdir link", 1),
     ("ln -sfn second link; sleep 2; ln -sfn first link", 1),
@@ -141,7 +142,8 @@ def test_root_removes_the_dead_mount_of_a_user(home):
         "a link that is replaced and restored within 100 ms is not noticed"
     )),
 ], ids=[
-    "same-target", "other-spelling", "other-target", "directory", "restored", "restored-immediately"
+    "same-target", "other-spelling", "backup", "other-target", "directory", "restored",
+    "restored-immediately",
 ])
 def test_job_fails_if_a_link_in_its_path_was_replaced(home, change, expected_code):
     script = f"""
