@@ -291,7 +291,11 @@ UNREADABLE_ANCESTOR_PREFIX = [
     pytest.param(limit_inotify_instances(0), id="inotify-limit", marks=UNWATCHED_RENAME_MARKS),
 ])
 def test_job_fails_after_an_undone_rename_while_run_was_paused(cluster, tmp_path, prefix):
-    script = f"""cd {tmp_path}; run_pid=$(cut -d ' ' -f 4 /proc/$PPID/stat); kill -STOP $run_pid
+    script = f"""cd {tmp_path}; run_pid=$PPID
+    until grep -qx ramvol /proc/$run_pid/comm; do
+        run_pid=$(cut -d ' ' -f 4 /proc/$run_pid/stat)
+    done
+    kill -STOP $run_pid
     sleep 0.3; mv old new; mkdir -p $0; touch $0/late; mv old other; mv new old; kill -CONT $run_pid
     """
     arguments = make_arguments("job", tmp_path / "old/job", script, "--config", cluster.config_path)
