@@ -3,7 +3,7 @@
 **Found by** an independent, model-run test of the connectors.
 
 **Symptom.** On Linux 6.12, `ramvol nbd` and a `dd` to the kernel's NBD device shared a cgroup of 96 MiB. The OOM killer ended the export, and `dd` got `EIO` or hung. No write was falsely acknowledged.
-It did not occur with the export outside the cgroup, or in three runs on Linux 6.1.
+It did not occur with the export outside the cgroup. The test below also fails on Linux 6.1.
 
 **Cause.** The device's dirty pages fill the cgroup, and the export needs memory to save them.
 

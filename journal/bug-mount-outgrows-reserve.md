@@ -25,3 +25,5 @@ Before the last fix, the other three cases passed 9 of 9 runs on Linux 6.1, but 
 
 - Eight failures were lapses or timeouts. In the two that were sampled, the cgroup was not seen full, and in one of them the daemons outside it had stalled too. None occurred in the six runs with a raised priority of QEMU.
 - One run of `root-burst` was OOM-killed with no dirty page: 77 MiB of heap, 9 MiB of rings and 10 MiB of kernel memory filled the limit. A refill no longer grows the heap that far.
+
+With that fix, those cases passed 6 of 6 runs on Linux 6.1, and 3 of 3 each on 6.12 and on 7.3 with cgroup v2.
