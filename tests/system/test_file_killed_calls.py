@@ -12,7 +12,7 @@ import pytest
 from harness.files import MIB
 from harness.forked_calls import fork_call, wait_for_exit_code
 from harness.front_ends import mount_volume
-from harness.guest import requires_native_speed
+from harness.guest import scale_count
 from harness.known_issues import mark_known_issue
 from harness.mappings import (
     kill_write, map_without_descriptor, pause_direct_read, wait_until_blocked_in,
@@ -169,12 +169,11 @@ def test_unrelated_kill_keeps_no_space_of_a_closed_file(cluster):
                 os.posix_fallocate(descriptor, 0, MIB)
 
 
-@requires_native_speed
 @pytest.mark.xfail(KERNEL_VERSION < [6, 5], reason="before Linux 6.5, mincore visits every page")
 def test_unrelated_kill_does_not_stall_a_sparse_file(writer):
     path = writer.path / "file"
     path.touch()
-    os.truncate(path, 8 << 40)
+    os.truncate(path, scale_count(8192) << 30)
     with map_without_descriptor(path, SIZE), open(path, "rb", buffering=0) as file:
         start_seconds = sum(writer.process.cpu_times()[:4])
         withdraw_request(writer)
