@@ -25,7 +25,7 @@ An independent, model-run test broke the first version twice:
 - A killed append still drops pages if no probe can map the last one. So does an extension that finds bytes beyond the old end, or follows a killed call that has not been repaired.
 - Any other extension keeps the pages, also if no probe can map the file or the caller may not be traced. It then exposes what a process has stored beyond the old end, as Linux 6.1 always does. Zeroing after the size is raised was the first version above.
 - Linux 6.1 and 6.12 read the page of a killed write again, which overwrites the bytes that arrive during that request.
-- On Linux 6.1, a `write` after a gap leaves stores beyond the old end in the writer's page, and readers see zeros. Linux 7.3 zeroes them. No fix was attempted (`test_append_after_a_gap_exposes_no_store_beyond_the_previous_end`).
+- On Linux 6.1, a `write` after a gap leaves stores beyond the old end in the writer's page, and readers see zeros. Linux 6.12 and 7.3 zero them. No fix was attempted (`test_append_after_a_gap_exposes_no_store_beyond_the_previous_end`).
 - The fix added [a hang](bug-killed-writer-never-exited.md).
 
 **Tests.** `tests/system/test_file_pinned_pages.py`. Its case `shrink` and `test_extension_under_a_lease_exposes_no_store_beyond_the_previous_end` are expected to fail.

@@ -118,7 +118,7 @@ def test_hole_reports_no_close_of_its_file(writer):
                 os.read(events, 4096)
 
 
-@pytest.mark.xfail(KERNEL_VERSION < [7, 3], reason="that kernel does not zero the cached gap")
+@pytest.mark.xfail(KERNEL_VERSION < [6, 12], reason="that kernel does not zero the cached gap")
 def test_append_after_a_gap_exposes_no_store_beyond_the_previous_end(writer, reader):
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.truncate(100)
