@@ -154,7 +154,10 @@ The second reader's verdicts on that change, and on the later ones:
 | `cache_workload.cc` | **Weaker.** A job with a clone had 60 s to end and be collected. It now has 90 s to end, and then those 60 s |
 | `ReaderTableTest.WidenedRangesPinNoFile`, deleted | **Weaker, with the product.** That rule lost open files. The `ENOSPC` that it prevented is now an expected failure and a known issue |
 | `test_writer_exits_if_killed_while_a_notification_awaits_a_page` | **Weaker in its timing.** It waits for the watchdog's start, so it omits an earlier kill, which [can still hang](bug-killed-writer-never-exited.md) |
-| `test_unrelated_kill_does_not_stall_a_sparse_file` | **Weaker.** Emulated guests skip it, so its expected failure needs a kernel before 6.5 at native speed |
+| `test_unrelated_kill_does_not_stall_a_sparse_file`, `test_large_reads_on_a_slow_link_expire_no_page` | As strict at native speed. Emulated guests run the first with a tenth of the size, and skip the second |
 | `seeds.txt`, `late_seeds.txt` | Stricter: 19 late seeds must now pass, and none was dropped. The four new late seeds were in neither list |
 | `read_lost_layer_as_zeros`, `read_under_lapsed_attachment`, `send_journal_before_data` | The same planted bugs and checks, anchored to their lines |
 | `reader_lease_test.cc` | As strict. Its reader is no longer isolated, but reports only when the test calls it |
+| `test_removed_directory_has_no_earlier_parent` | **Weaker.** One case is now expected to fail, and a known issue. Both accept any error for the moved directory, not only `ENOENT` |
+| `test_job_fails_after_an_undone_rename_while_run_was_paused` | Stricter: it pauses `run` itself. Two added cases are expected to fail |
+| `test_append_after_a_gap_exposes_no_store_beyond_the_previous_end`, `test_file_that_is_opened_just_after_a_list_is_kept` | Stricter: the first must also pass on Linux 6.12, and the second fills the volume |
