@@ -26,7 +26,7 @@ Reading the code showed two more ways to lose such a file.
 |---|---|
 | A reader with a read-only token, or one that is silent for 1.75 s, on a full volume | No fix is possible: the space serves either that reader or the writer's change, and neither a token nor a dead reader may cause `ENOSPC` |
 | An `O_PATH` descriptor | No fix is possible: the kernel sends no `OPEN`, and its reference looks like that of any cached name |
-| An `open` that takes over 50 ms, and registers between the list and the deletion | The writer would have to announce a deletion in the journal before its last list, which is a new format |
-| A reader with closed orphans in more than 511 gaps keeps some of them, so one large change can get `ENOSPC` | A report has no room for more ranges. Consecutive writes succeed, since each report frees further gaps |
+| An `open` that takes over 50 ms, and registers between the list and the deletion | The writer would have to announce a deletion in the journal before its last list, which is a new format. The writer also skips the list until the response to one of its writes has shown a reader |
+| A reader with closed orphans in more than 511 gaps keeps some of them, so one large change can get `ENOSPC` | A report has no room for more ranges. Consecutive writes succeed, since each report frees further gaps. Beyond 4,096 ranges of all readers they fail too, because the leader always covers the same gaps (no test) |
 
 **Tests.** `tests/system/test_file_unlinked_inodes.py`, and `FileSystemTest.DeletesNoOrphanForAChangeThatCannotFit`.

@@ -1,6 +1,7 @@
 """Unlinked inodes on a volume whose space is reused."""
 
 import contextlib
+import ctypes
 import errno
 import os
 import shutil
@@ -17,7 +18,7 @@ from harness.guest import scale_count
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes
 from harness.system_calls import close_on_exit
-from harness.waiting import repeat_in_background
+from harness.waiting import repeat_in_background, wait_until
 
 VOLUME_BYTES = 16 * MIB
 
@@ -241,19 +242,40 @@ def test_directory_that_is_moved_and_removed_after_its_lookup_has_a_status(write
         assert os.fstat(directory).st_nlink == 0
 
 
+@mark_known_issue("on a reader, a path can give ENOENT while its directory is replaced")
+@pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
+def test_exchanged_directory_always_exists(writer, reader):
+    def replace_directory():
+        paths = [bytes(writer.path / name) for name in ("next", "current")]
+        (writer.path / "next/child").mkdir(parents=True)
+        at_fdcwd, rename_exchange = -100, 2
+        ctypes.CDLL(None).renameat2(at_fdcwd, paths[0], at_fdcwd, paths[1], rename_exchange)
+        shutil.rmtree(writer.path / "next")
+
+    (writer.path / "current/child").mkdir(parents=True)
+    wait_until((reader.path / "current").exists, "the directory was stored")
+    deadline = time.monotonic() + 3
+    with repeat_in_background(replace_directory, interval=0):
+        while time.monotonic() < deadline:
+            with contextlib.ExitStack() as exit_stack:
+                with contextlib.suppress(FileNotFoundError):
+                    exit_stack.callback(os.close, os.open(reader.path / "current/child", os.O_PATH))
+                (reader.path / "current").stat()
+
+
 @mark_known_issue("a late open does not keep a file whose space is needed within 50 ms")
 def test_file_that_is_opened_just_after_a_list_is_kept(writer, reader):
-    for name in ("closed", "file"):
-        (writer.path / name).write_bytes(b"x" * MIB)
-    fill_volume(writer.path / "filler")
+    allocate_file(writer.path / "file")
+    open(reader.path / "file", "rb").close()  # The leader then knows of the reader.
     with close_on_exit(os.open(reader.path / "file", os.O_PATH)) as descriptor:
-        for name in ("closed", "file"):
-            (writer.path / name).unlink()
+        (writer.path / "file").unlink()
         time.sleep(1)
-        (writer.path / "first").write_bytes(bytes(MIB // 2))  # Lists the open files.
+        with open(writer.path / "new", "wb") as output, assert_errno(errno.ENOSPC):
+            os.posix_fallocate(output.fileno(), 0, VOLUME_BYTES)  # Lists the open files.
         with open(f"/proc/self/fd/{descriptor}", "rb") as file:
-            fill_volume(writer.path / "second")
-            assert file.read(1) == b"x"
+            with contextlib.suppress(OSError):
+                allocate_file(writer.path / "new")
+            assert file.read(4) == b"data"
 
 
 @mark_known_issue("on a reader, a removed directory gives ENOENT after a subdirectory has moved")
