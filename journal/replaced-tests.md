@@ -161,3 +161,6 @@ The second reader's verdicts on that change, and on the later ones:
 | `test_removed_directory_has_no_earlier_parent` | **Weaker.** One case is now expected to fail, and a known issue. Both accept any error for the moved directory, not only `ENOENT` |
 | `test_job_fails_after_an_undone_rename_while_run_was_paused` | Stricter: it pauses `run` itself. Two added cases are expected to fail |
 | `test_append_after_a_gap_exposes_no_store_beyond_the_previous_end`, `test_file_that_is_opened_just_after_a_list_is_kept` | Stricter: the first must also pass on Linux 6.12, and the second fills the volume |
+
+Two of these have since been tightened. `cache_workload.cc` keeps its first 60 s before the new wait, and `test_removed_directory_has_no_earlier_parent`
+accepts only `ENOENT` and `ESTALE`.

@@ -326,8 +326,10 @@ def test_removed_directory_has_no_earlier_parent(writer, reader, is_reclaimed):
         if is_reclaimed:
             reuse_space(writer.path)
         assert os.stat("..", dir_fd=unmoved).st_ino == (writer.path / "old").stat().st_ino
-        with contextlib.suppress(OSError):
+        try:
             assert os.stat("..", dir_fd=moved).st_ino == (writer.path / "new").stat().st_ino
+        except OSError as error:
+            assert error.errno in (errno.ENOENT, errno.ESTALE)
 
 
 @contextlib.contextmanager

@@ -274,6 +274,7 @@ void CacheWorkload::wait_for_collection() {
 }
 
 void CacheWorkload::check_final_state() {
+  wait_for_collection();
   // A job that still waits for its clone has no volume yet, but may publish one.
   const auto has_ended = [](const std::weak_ptr<Job>& job) {
     return job.expired() || job.lock()->is_finished();
