@@ -15,3 +15,4 @@ Under TSan, which adds shadow memory, two tests of `test_limits.py` exceed their
 **Second run.** TSan and ASan reported nothing, and six fuzzers nothing in 240 s each. The simulator's scenarios and seeds did not finish under TSan within 40 minutes.
 UBSan found a shift by -1 in `CappedNeighbour`, which drew a log-uniform delay from 0. It now draws from 1 ns.
 On an overloaded machine, three more system tests failed by timeouts under TSan, and two under ASan. In `test_history.py` under ASan, a writer's first read of all 64 slots met several faults, and outlasted the 30 s for its exit; no operation of it took over 8 s.
+A third ASan run, of about three quarters of the system tests, reported only those 128 bytes of libfuse again, in `test_extension_returns_if_the_shell_is_in_the_volume`.

@@ -62,6 +62,7 @@ void MountTableWatcher::watch_renames() {
     return;
   }
   std::vector<std::filesystem::path> paths;
+  std::ranges::transform(links_, std::back_inserter(paths), &SymbolicLink::path);
   for (const MountEntry& mount : mounts_) {
     for (auto path = mount.directory; path.has_relative_path(); path = path.parent_path()) {
       paths.push_back(path);

@@ -48,7 +48,9 @@ CgroupUsage::Sample CgroupUsage::read_sample() const {
     return {};
   }
   const std::uint64_t max_dirty_bytes = limit_bytes_ / kDirtyPageLimitDivisor;
-  const std::uint64_t needed_bytes = anonymous_bytes + kernel_bytes + dirty_bytes + max_dirty_bytes;
+  // Beyond that share, kernel memory is mostly dentries and inodes, which a reclaim frees.
+  const std::uint64_t needed_bytes =
+      anonymous_bytes + std::min(kernel_bytes, max_dirty_bytes) + dirty_bytes + max_dirty_bytes;
   return {dirty_bytes <= max_dirty_bytes, limit_bytes_ - std::min(needed_bytes, limit_bytes_)};
 }
 

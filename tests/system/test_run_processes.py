@@ -156,6 +156,17 @@ def test_job_fails_if_a_link_in_its_path_was_replaced(home, change, expected_cod
 
 
 @requires_root
+def test_job_fails_after_an_undone_rename_of_a_link(home):
+    change = "mv link saved; mkdir -p link/work; touch link/work/file; mv link other; mv saved link"
+    script = f"""
+    {AS_NOBODY} mkdir first; ln -s first link
+    {AS_NOBODY} ./ramvol run --config config --volume job:link/work -- sh -ec 'sleep 0.15; {change}'
+    """
+    result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home, check=False)
+    assert result.returncode == 1 and b"did not reach the volume" in result.stderr
+
+
+@requires_root
 def test_directory_may_be_below_the_link_of_the_thread(home):
     volume = "job:/proc/thread-self/cwd/work"
     script = f"{AS_NOBODY} ./ramvol run --config config --volume {volume} -- sleep 0.2"
