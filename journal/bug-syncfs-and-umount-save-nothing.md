@@ -20,7 +20,7 @@ An independent, model-run test found that the first version never ended beside m
 It now counts only its own opens (`test_writer_ends_beside_many_dirty_pages`). The same test found that a moved mount was not kept busy.
 A stress run found that after `umount -l`, the barrier's probe waited for the superblock's lock behind a held `syncfs` (1 of 54 ends; no test forces it). These kernels need no barrier, so a `fuseblk` mount has none.
 
-**Cost.** `cp && fusermount3 -u` can fail with `--async`. The machine's `sync` waits for a paused `fuseblk` mount.
+**Cost.** `cp && fusermount3 -u` can fail with `--async`. The machine's `sync` waits for a paused `fuseblk` mount, by the kernel's source; that was not run.
 
 ## Still open
 
