@@ -61,3 +61,6 @@ Each of these has a test that is expected to fail, in `test_file_reader_limits.p
 | One large write takes over 10 s beside a reader that is paused for 1 s at a time | No fix was tried. The wait is bounded for each FUSE request, not for the call |
 | A modified client with a read-only token renews its lease and reports no write, which delays each by 1.75 s | No fix was tried. Shown only on `ReaderTable` |
 | A fault in a mapping breaks a write lease | No fix was tried. The mount opens the file for its watchdog |
+
+An independent, model-run check of recorded requests also saw old mappings while a node's clock ran 2 to 10 times too fast. The leader then ends a silent reader's lease before that reader
+does. A lease needs clocks of similar rate, and without one a dead reader would block the writer for good. No test of the project shows this.

@@ -21,7 +21,10 @@ shared AMD EPYC virtual machine.
 
 ## Result
 
-At `2eaa9b6`, seeds 0 to 99,999 pass: 148 million operations in 800 simulated hours, in 1,195 s with 18 jobs on a busy
+At `8135dc4`, 9 of seeds 0 to 99,999 fail, in 226 million operations. Eight exceed a bound on time, and are in `tests/sim/late_seeds.txt`. In seed 19295, a cache's key names
+a replaced version after a recovery of the root. Both kinds are [known issues](../README.md#known-issues).
+
+At `2eaa9b6`, all of those seeds passed: 148 million operations in 800 simulated hours, in 1,195 s with 18 jobs on a busy
 machine. They reach 71 of the product's 75 marked rare branches. Scenarios reach the other four: `root.supersede_node_by_name`,
 and in `FullFollower.*` `raft.follower_full`, `volume.copy_target_full` and `volume.apply_waits`. The
 last needs entries without a payload, such as long lists of discards, because every other append leaves room
