@@ -41,6 +41,17 @@ budget falls to its minimum, at which a read of 1.5 MB takes over 10 s. These ru
 None is kept: each that was run on capped links dropped more packets, and with the fourth, three other seeds had late calls. Failing such calls after a change of leader
 was not built, since it would also fail writes on a link that is really saturated. Seed 51775 would need that: without jitter, its write waits over 1.5 s in a queue, and the leader then steps down.
 
+Three further seeds show that a series of faults suffices, without jitter. A ping that is lost to one node while another answers counts as a drop on the client's own link,
+and two of those within 8 s as its saturation. A read then seems to have waited in a queue for over 1.5 s, so its timeout is deferred at 9.5 s:
+
+| Seed | Longest latency | Faults | The client's budget falls to | Time in the queue at 9.5 s | The read takes |
+|---|---|---|---|---|---|
+| 27235 | 0.4 ms | Pauses of nodes, and cuts of the client's paths | 1 KiB, its minimum | 4.6 to 4.8 s | 11.6 s |
+| 65427 | 0.6 ms | Overlapping pauses of four nodes, and two cuts | 16 KiB | 2.6 s, which is two gaps between the answers of a paused leader | 9.96 s, and over 10 s on the client's fast clock |
+| 94764 | 5 ms | Pauses and isolations of nodes, and delayed frames | 1 KiB | 3.4 s; no leader answers for the next 3.6 s | 12.9 s |
+
+They need one of the rules above, so no further fix was built.
+
 In seed 33674 a connection had answered a ping after a partition of 25 s. It then counted as silent only after as long again, and
 meanwhile held its node's whole budget. In seed 36099 only the path from a node to the root leader was broken. Each command that still
 arrived restarted the node's timeout, so it never looked for a proxy. Now only the answer to a report does (`RootOneWayPath.*`).

@@ -9,6 +9,7 @@
 **Fix.** The waiting calls fail with `EIO` when a load starts for at least the fourth time and the first began 6 s ago. The mount prints the cause, and the next call tries
 again. No right answer is possible while the metadata changes faster than the link carries it, since every mount holds the whole tree.
 
-**Still open.** The four loads have no bound on their time. In an independent, model-run test behind a link of 150 kB/s, one `stat` took 40 to 92 s. No fix was attempted, and no test shows it.
+**Still open.** The four loads have no bound on their time. In an independent, model-run test behind a link of 150 kB/s, one `stat` took 40 to 92 s. No fix was attempted: a long load must count only in part, or
+[an outage would fail the call](bug-outage-counted-as-reloads.md). `CheckpointTest.DISABLED_FailsTheCallOfAReaderOnASlowLinkInTime` shows it: with a checkpoint of 1 MiB, `EIO` takes 21 s.
 
 **Test.** `CheckpointTest.FailsTheCallOfAReaderThatNeverCatchesUp`.

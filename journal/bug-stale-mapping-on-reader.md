@@ -63,4 +63,5 @@ Each of these has a test that is expected to fail, in `test_file_reader_limits.p
 | A fault in a mapping breaks a write lease | No fix was tried. The mount opens the file for its watchdog |
 
 An independent, model-run check of recorded requests also saw old mappings while a node's clock ran 2 to 10 times too fast. The leader then ends a silent reader's lease before that reader
-does. A lease needs clocks of similar rate, and without one a dead reader would block the writer for good. No test of the project shows this.
+does. A lease needs clocks of similar rate, and without one a dead reader would block the writer for good. The limit is the ratio of the lease to the reader's timeout, 1.75 s to 1.3 s.
+`ReaderLease.DISABLED_OutlastsThePagesDespiteADoubledClockRate` shows it: the lease ends after 0.99 s.

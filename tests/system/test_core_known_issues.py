@@ -18,6 +18,16 @@ def test_failover_while_a_follower_copies():
     run_disabled_test("sim_test", "SlowCopy.DISABLED_DoesNotDelayAFailover")
 
 
+@mark_known_issue("a leader whose clock is too fast ends a lease before its reader drops the pages")
+def test_reader_lease_with_a_doubled_clock_rate():
+    run_disabled_test("sim_test", "ReaderLease.DISABLED_OutlastsThePagesDespiteADoubledClockRate")
+
+
+@mark_known_issue("on a slow link, a reader that checkpoints overtake gets EIO after over 10 s")
+def test_overtaken_reader_on_a_slow_link():
+    run_disabled_test("fs_test", "CheckpointTest.DISABLED_FailsTheCallOfAReaderOnASlowLinkInTime")
+
+
 @pytest.mark.long_fault
 @mark_known_issue("a sudden cap of a link can cause an election")
 def test_sudden_cap_on_further_seeds():

@@ -29,6 +29,24 @@ class ReaderLease : public testing::TestWithParam<std::size_t>, protected GroupS
     return get_io(writer).get_flagged_writes().has_missing_readers == log_index;
   }
 
+  // Returns the time from a renewal until the leader lets a write pass the silent reader.
+  Duration measure_lease_duration(double leader_clock_rate) {
+    node_a.get_clock().set_rate(leader_clock_rate);
+    const SimulatedTime start_time = cluster.get_time();
+    renew_lease();
+    const ReaderQuery query{kStreamId, writer.write_bytes(0, "data").value().log_index};
+    const auto send_query = [&](const auto& callback) {
+      get_io(writer).await_readers(query, callback);
+    };
+    for (int query_count = 0; query_count < 3; ++query_count) {
+      if (writer.get_client().start_operation<bool>(send_query).wait_for_result().value()) {
+        return cluster.get_time() - start_time;
+      }
+    }
+    ADD_FAILURE() << "the lease has not expired: leader_clock_rate=" << leader_clock_rate;
+    return {};
+  }
+
   const Attachment reader = cluster.attach_reader(volume_id).value();
 };
 
@@ -63,6 +81,14 @@ TEST_F(ReaderLease, IsNotRenewedByRestarts) {
   }
 
   EXPECT_FALSE(must_next_write_wait());
+}
+
+TEST_F(ReaderLease, OutlastsThePagesDespiteAModeratelyFastClock) {
+  EXPECT_GT(to_seconds(measure_lease_duration(1.25)), to_seconds(kReaderPageTimeout));
+}
+
+TEST_F(ReaderLease, DISABLED_OutlastsThePagesDespiteADoubledClockRate) {
+  EXPECT_GT(to_seconds(measure_lease_duration(2)), to_seconds(kReaderPageTimeout));
 }
 
 }  // namespace

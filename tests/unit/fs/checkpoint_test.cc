@@ -99,6 +99,28 @@ TEST_F(CheckpointTest, FailsTheCallOfAReaderThatNeverCatchesUp) {
   EXPECT_TRUE(reader.look_up("new"));
 }
 
+// One load takes 7.5 s, and the writer completes two checkpoints during each.
+TEST_F(CheckpointTest, DISABLED_FailsTheCallOfAReaderOnASlowLinkInTime) {
+  constexpr std::int64_t kLinkBytesPerSecond = 150'000;
+  TestMount reader(volume, false);
+  ASSERT_TRUE(writer.create("new"));
+  std::optional<int> error;
+  reader.file_system.get_status({}, kRootInodeId,
+                                [&](const auto& status) { error = get_error(status); });
+  const Time start_time = reader.now;
+  volume.read_bytes = 0;
+  for (std::uint64_t step = 1; step < 1000 && !error; ++step) {
+    const Superblock superblock =
+        make_superblock(kBaseFormatVersion, 2 * step, /*checkpoint_bytes=*/kMiB);
+    volume.overwrite_bytes(kSuperblockStreamId, 0, get_record_bytes(superblock));
+    volume.run_step();
+    const auto byte_count = static_cast<std::int64_t>(std::exchange(volume.read_bytes, 0));
+    reader.advance_time(Duration(1s) * byte_count / kLinkBytesPerSecond);
+  }
+  EXPECT_EQ(error, EIO);
+  EXPECT_LT(to_seconds(reader.now - start_time), 10);
+}
+
 TEST_F(CheckpointTest, FailsNoCallOfAReaderThatAnOutageHasDelayed) {
   TestMount reader(volume, false);
   ASSERT_TRUE(writer.create("new"));
