@@ -28,7 +28,9 @@ While a writable mount is inside the directory, a `stat` through it takes 26 µs
 - A link that gets another target and then the old one between two checks. Its inode's events are those of `ln -sfn` with the same target, which must not fail a job. To count the events of its directory was not tried.
 - An undone rename of an ancestor that inotify does not watch. That needs read permission, and one of a user's instances, by default 128. So `run` takes none beside over 63 other mounts of volumes.
 - Jobs in separate mount namespaces do not count each other, so they can take all of those instances. An independent, model-run test of the mount found this regression, which is kept because a loss is worse. No fix was tried.
-  It also found that watching links failed a job after `ln --backup`, so only an inode that is back at its path counts (`test_job_fails_after_an_undone_rename_of_a_link`). Renaming another hard link of a symbolic link still fails the job.
+  It also found that watching links failed a job after `ln --backup`, so only an inode that is back at its path counts (`test_job_fails_after_an_undone_rename_of_a_link`).
+- Renaming another hard link of a symbolic link fails the job, although its writes reach the volume (`test_job_succeeds_after_a_rename_of_another_hard_link_of_a_link`, expected to fail). `IN_MOVE_SELF` belongs to the inode, and does not say which name moved.
+  This regression is kept, and no fix was built. To ignore an inode with several links would hide an undone rename again, which loses writes. `IN_MOVED_FROM` of the parent has the name, but a busy parent would overflow the queue.
 
 **Why detection cannot be complete.** `poll` on the table reports only that something has changed, and merges changes. `FAN_MNT_ATTACH` needs Linux 6.15 and `CAP_SYS_ADMIN`, and gives only an id, which `statmount` no
 longer resolves once the mount has left. A mount on the directory or above it sends no FUSE request. To fail after each unexplained change would fail every job beside any short mount.

@@ -27,4 +27,4 @@ Before the last fix, the other three cases passed 9 of 9 runs on Linux 6.1, but 
 - One run of `root-burst` was OOM-killed with no dirty page: 77 MiB of heap, 9 MiB of rings and 10 MiB of kernel memory filled the limit. A refill no longer grows the heap that far.
 
 With that fix, those cases passed 6 of 6 runs on Linux 6.1, and 3 of 3 each on 6.12 and on 7.3 with cgroup v2.
-An independent, model-run test of the mount then found that reclaimable dentries kept a mount from taking any reserve. Kernel memory now counts only up to an eighth of the limit. That change has no test, and ran in no guest.
+An independent, model-run test of the mount then found that reclaimable dentries kept a mount from taking any reserve. Kernel memory now counts only up to an eighth of the limit. `CgroupFiles.KernelMemoryCountsUpToAnEighthOfTheLimit` fails without that change.

@@ -14,8 +14,8 @@
 namespace ramvol {
 
 // The first read allocates the file's buffer in the kernel.
-CgroupUsage::CgroupUsage() {
-  const HostSettings settings = read_host_settings();
+CgroupUsage::CgroupUsage(const std::filesystem::path& root) {
+  const HostSettings settings = read_host_settings(root);
   statistics_.reset(open(settings.memory_statistics_path.c_str(), O_RDONLY | O_CLOEXEC));
   const auto directory = settings.memory_statistics_path.parent_path();
   kernel_usage_.reset(

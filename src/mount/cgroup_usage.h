@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 
 #include "base/file_descriptor.h"
 
@@ -19,7 +20,8 @@ class CgroupUsage {
     std::uint64_t spare_bytes = UINT64_MAX;
   };
 
-  CgroupUsage();
+  // `root` is the directory that contains proc and sys.
+  explicit CgroupUsage(const std::filesystem::path& root = "/");
 
   // Charges no memory to the cgroup.
   [[nodiscard]] Sample read_sample() const;

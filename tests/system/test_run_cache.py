@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.guest import EMULATION_FACTOR
 from harness.processes import kill_processes, pause_processes
 from harness.programs import EXIT_CODES, assert_error, run_command
 from harness.waiting import wait_until
@@ -191,7 +192,11 @@ def test_concurrent_ccache_builds_hit_while_daemons_and_a_node_are_killed(
     with ThreadPoolExecutor(job_count) as executor:
         miss_counts = executor.map(build, range(1, job_count + 1))
         try:
-            wait_until(lambda: len([*tmp_path.glob("*/started")]) > job_count, "all jobs started")
+            wait_until(
+                lambda: len([*tmp_path.glob("*/started")]) > job_count,
+                "all jobs started",
+                timeout=30 * EMULATION_FACTOR,
+            )
         finally:
             (tmp_path / "hold").unlink()
         cluster.kill_anchors(replica_nodes[0])

@@ -148,7 +148,8 @@ def test_root_removes_the_dead_mount_of_a_user(home):
 def test_job_fails_if_a_link_in_its_path_was_replaced(home, change, expected_code):
     script = f"""
     {AS_NOBODY} mkdir first second; ln -s first link
-    {AS_NOBODY} ./ramvol run --config config --volume job:link/work -- sh -ec 'sleep 0.2; {change}'
+    {AS_NOBODY} ./ramvol run --config config --volume job:link/mount_point -- \\
+        sh -ec 'sleep 0.2; {change}'
     """
     result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home, check=False)
     assert result.returncode == expected_code, result.stderr
@@ -157,13 +158,27 @@ def test_job_fails_if_a_link_in_its_path_was_replaced(home, change, expected_cod
 
 @requires_root
 def test_job_fails_after_an_undone_rename_of_a_link(home):
-    change = "mv link saved; mkdir -p link/work; touch link/work/file; mv link other; mv saved link"
+    change = """
+    mv link saved; mkdir -p link/mount_point; touch link/mount_point/file
+    mv link other; mv saved link
+    """.strip()
     script = f"""
     {AS_NOBODY} mkdir first; ln -s first link
-    {AS_NOBODY} ./ramvol run --config config --volume job:link/work -- sh -ec 'sleep 0.15; {change}'
+    {AS_NOBODY} ./ramvol run --config config --volume job:link/mount_point -- \\
+        sh -ec 'sleep 0.15; {change}'
     """
     result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home, check=False)
     assert result.returncode == 1 and b"did not reach the volume" in result.stderr
+
+
+@requires_root
+@mark_known_issue("a rename of another hard link of a symbolic link in a job's path fails the job")
+def test_job_succeeds_after_a_rename_of_another_hard_link_of_a_link(home):
+    script = f"""
+    {AS_NOBODY} mkdir first; ln -s first link; ln -P link hard_link
+    {AS_NOBODY} ./ramvol run --config config --volume job:link/mount_point -- mv hard_link renamed
+    """
+    run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home)
 
 
 @requires_root

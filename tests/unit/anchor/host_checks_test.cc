@@ -2,11 +2,9 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <unistd.h>
-
-#include <fstream>
 
 #include "base/bytes.h"
+#include "unit/anchor/host_files.h"
 
 namespace ramvol {
 namespace {
@@ -14,18 +12,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-class HostFiles : public testing::Test {
- protected:
-  ~HostFiles() override { std::filesystem::remove_all(root_); }
-
-  void write_file(const std::string& name, std::string_view text) const {
-    std::filesystem::create_directories((root_ / name).parent_path());
-    std::ofstream(root_ / name) << text << '\n';
-  }
-
-  const std::filesystem::path root_ = testing::TempDir() + "host-" + std::to_string(getpid());
-};
 
 TEST_F(HostFiles, TakesTheLowestLimitOfACgroupAndItsAncestors) {
   write_file("proc/self/cgroup", "0::/system.slice/ramvol.service");
