@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness.files import requires_root
+from harness.files import HIDE_OTHER_VOLUMES, requires_root
 from harness.front_ends import is_mounted, mount_volume
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes
@@ -284,7 +284,7 @@ UNREADABLE_ANCESTOR_PREFIX = [
 
 
 @pytest.mark.parametrize("prefix", [
-    pytest.param([], id="watched"),
+    pytest.param(HIDE_OTHER_VOLUMES, id="watched"),
     pytest.param(["unshare", "--mount", RAMVOL, *make_arguments("other", "bound", BIND_SCRIPT)],
                  id="64-other-mounts", marks=UNWATCHED_RENAME_MARKS),
     pytest.param(UNREADABLE_ANCESTOR_PREFIX, id="unreadable", marks=UNWATCHED_RENAME_MARKS),

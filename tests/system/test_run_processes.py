@@ -15,7 +15,7 @@ import time
 import psutil
 import pytest
 
-from harness.files import MIB, PROVIDE_FUSE, requires_root
+from harness.files import HIDE_OTHER_VOLUMES, MIB, PROVIDE_FUSE, requires_root
 from harness.front_ends import is_mounted, mount_volume
 from harness.known_issues import mark_known_issue
 from harness.processes import is_alive, kill_processes, pause_processes, send_signal, wait_for_exit
@@ -26,6 +26,8 @@ from test_renewal import block_thread
 from test_run_cleanup import DESCENDANTS_SCRIPT, start_job
 
 AS_NOBODY = "setpriv --reuid nobody --regid nogroup --clear-groups"
+# Beside over 63 other mounts of volumes, `run` does not watch renames.
+WATCHED_PREFIX = (*HIDE_OTHER_VOLUMES, *PROVIDE_FUSE)
 
 
 @pytest.fixture
@@ -167,7 +169,7 @@ def test_job_fails_after_an_undone_rename_of_a_link(home):
     {AS_NOBODY} ./ramvol run --config config --volume job:link/mount_point -- \\
         sh -ec 'sleep 0.15; {change}'
     """
-    result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home, check=False)
+    result = run_command(*WATCHED_PREFIX, "sh", "-ec", script, cwd=home, check=False)
     assert result.returncode == 1 and b"did not reach the volume" in result.stderr
 
 
@@ -178,7 +180,7 @@ def test_job_succeeds_after_a_rename_of_another_hard_link_of_a_link(home):
     {AS_NOBODY} mkdir first; ln -s first link; ln -P link hard_link
     {AS_NOBODY} ./ramvol run --config config --volume job:link/mount_point -- mv hard_link renamed
     """
-    run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home)
+    run_command(*WATCHED_PREFIX, "sh", "-ec", script, cwd=home)
 
 
 @requires_root
