@@ -164,3 +164,13 @@ The second reader's verdicts on that change, and on the later ones:
 
 Two of these have since been tightened. `cache_workload.cc` keeps its first 60 s before the new wait, and `test_removed_directory_has_no_earlier_parent`
 accepts only `ENOENT` and `ESTALE`.
+
+## After `b46536d`
+
+These verdicts are by a model as second reader, which wrote none of the changes that it judged.
+
+| Test | Verdict |
+|---|---|
+| `cache_workload.cc` | Stricter than `ca9dd1b`. Its collection within 60 s comes first, unchanged. Every job must then end, and a second collection follows |
+| `test_removed_directory_has_no_earlier_parent` | Stricter than the version that accepted any error, but **weaker than its first**, with the product: it also accepts `ESTALE`, and one case is still expected to fail |
+| `test_file_that_is_opened_just_after_a_list_is_kept` | As strict, and still expected to fail. A refused allocation now forces the list. It failed at its last read, with `ESTALE`, in 5 of 5 runs |
