@@ -218,6 +218,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Removed nodes blocked rebuilds and joins, and a drain hung](bug-removed-nodes-block-operations.md)
 - [After an unrelated kill, a repair caused `ENOSPC` or a stall](bug-repair-of-unrelated-files.md)
 - [A replacement anchor joined as `draining`](bug-replacement-joined-as-draining.md)
+- [A reader's report waited behind its large reads](bug-report-behind-large-reads.md)
 - [A retried deletion of a cache key was acknowledged before any replica had it](bug-retried-cache-change-answered-early.md)
 - [One refusal made a client repeat every open call](bug-retry-storm.md)
 - [A job inherited the TTL of another job's `--rm`](bug-rm-ttl-deletes-successor-data.md)

@@ -40,10 +40,11 @@ struct Call {
 
   // The rest is set by the channel.
   CallTime time;
-  std::uint64_t attempt = 0;   // Of the latest copy that was sent to the target.
-  bool has_waited = false;     // A read that was submitted while the window of reads was full.
-  std::uint64_t batch_id = 0;  // Of the ReadBatch that a read is in, or 0.
-  int unanswered_count = 0;    // Of the copies sent to targets. Each may still be applied.
+  std::uint64_t attempt = 0;     // Of the latest copy that was sent to the target.
+  bool has_waited = false;       // A read that was submitted while the window of reads was full.
+  std::uint64_t batch_id = 0;    // Of the ReadBatch that a read is in, or 0.
+  int unanswered_count = 0;      // Of the copies sent to targets. Each may still be applied.
+  Time duplicate_time = kNever;  // When to send a report on the control connection too.
 };
 
 // Returns the bytes that a write sends, or a read asks for.

@@ -105,7 +105,25 @@ bool Channel::send_to_target(ConnectionId connection_id, const Member& target,
   calls_.record_send(*call, now);
   call->attempt = calls_.get_attempt();
   ++call->unanswered_count;
+  if (call->request.type == RequestType::kReportFiles) {
+    // The reads of the reported file could fill the link, and delay a later handshake.
+    dispatcher_.get_links().acquire_control_connection(target.incarnation);
+    call->duplicate_time = now + client_tuning::kTickInterval;
+  }
   return true;
+}
+
+// A reader has one report in flight, and the data connection can stall for longer than its lease.
+void Channel::duplicate_late_report() {
+  Call& call = *calls_.find_call(calls_.get_first_id());
+  if (dispatcher_.get_runtime().get_time() < call.duplicate_time) {
+    return;
+  }
+  if (const Member* target = target_.find_usable_target()) {
+    call.duplicate_time = kNever;
+    sender_.send_call(dispatcher_.get_links().acquire_control_connection(target->incarnation),
+                      *target, calls_.get_first_id(), call.attempt, call);
+  }
 }
 
 void Channel::handle_response(Reply reply) {
@@ -382,6 +400,7 @@ void Channel::tick() {
       return;
     }
   }
+  duplicate_late_report();
   target_.check_probe_timer(now);
   reads_.check_timeouts(now);
   if (target_.start_route_lookup(now)) {

@@ -37,8 +37,7 @@ void RequestSender::send_call(ConnectionId connection_id, const Member& member,
   runtime.send(connection_id, FrameType::kClientRequest, body, {});
   // The late copy of a refused grant could be accepted, and keep other writers out.
   if (request.type == RequestType::kProbe || request.type == RequestType::kRenew ||
-      request.type == RequestType::kRenewReader || request.type == RequestType::kRelease ||
-      request.type == RequestType::kReportFiles) {
+      request.type == RequestType::kRenewReader || request.type == RequestType::kRelease) {
     runtime.send(dispatcher_.get_links().find_bypass_connection(member.incarnation),
                  FrameType::kClientRequest, body, {});
   }

@@ -68,6 +68,19 @@ ConnectionId LinkTable::find_bypass_connection(Incarnation node) {
   return link->control_id;
 }
 
+ConnectionId LinkTable::acquire_control_connection(Incarnation node) {
+  Link* link = find_link(node);
+  if (link == nullptr) {
+    return kNoConnection;
+  }
+  if (std::exchange(link->control_time, Time::min()) != Time::min() &&
+      link->control_id == kNoConnection) {
+    start_control_connection(*link);
+  }
+  link->has_used_control = true;
+  return link->control_id;
+}
+
 bool LinkTable::is_ordered(Incarnation node) const {
   const Link* link = find_link(node);
   return link != nullptr && !is_late(*link) && !flow_.has_queued_frames(link->connection_id);
@@ -281,16 +294,19 @@ bool LinkTable::check_silence(Link& link) {
 }
 
 // A client on the node's machine needs none: its data connection has no queue that it could pass.
+void LinkTable::start_control_connection(Link& link) {
+  if (control_role_ && link.is_open && !link.is_inbound &&
+      runtime_.get_time() >= link.control_time && flow_.get_state(link.connection_id).has_credits &&
+      (own_hello_.role != Hello::Role::kClient ||
+       !runtime_.is_local_address(link.path.node_address))) {
+    link.control_id = start_connection(link, /*is_control=*/true);
+    flow_.add_connection(link.control_id, get_flow_options(link, /*is_control=*/true));
+  }
+}
+
 void LinkTable::scan_control_connection(Link& link) {
   if (link.control_id == kNoConnection) {
-    const Time now = runtime_.get_time();
-    if (control_role_ && link.is_open && !link.is_inbound && now >= link.control_time &&
-        flow_.get_state(link.connection_id).has_credits &&
-        (own_hello_.role != Hello::Role::kClient ||
-         !runtime_.is_local_address(link.path.node_address))) {
-      link.control_id = start_connection(link, /*is_control=*/true);
-      flow_.add_connection(link.control_id, get_flow_options(link, /*is_control=*/true));
-    }
+    start_control_connection(link);
   } else if (std::exchange(link.has_used_control, false)) {
     if (flow_.get_state(link.control_id).ping_age >
         link_tuning::kMaxSilentScans * link_tuning::kScanInterval) {

@@ -58,6 +58,9 @@ class LinkTable final : public ConnectionHandler {
   // congested, and otherwise kNoConnection. Send a copy of each control message on it: either may
   // be waiting for a retransmission.
   ConnectionId find_bypass_connection(Incarnation node);
+  // Returns the control connection to send on, or kNoConnection. The first call for an open link
+  // starts it, without kControlDelay.
+  ConnectionId acquire_control_connection(Incarnation node);
   // Returns whether a control message would arrive promptly, and after all earlier frames.
   [[nodiscard]] bool is_ordered(Incarnation node) const;
   // Returns the control connection, whatever its state.
@@ -137,6 +140,7 @@ class LinkTable final : public ConnectionHandler {
   void report_refusal(Link& link);
   void handle_hello(Link& link, const Frame& frame);
   bool check_silence(Link& link);
+  void start_control_connection(Link& link);
   void scan_control_connection(Link& link);
   void scan_links();
   [[nodiscard]] bool has_other_path(const Link& link, const Address& proxy_address) const;

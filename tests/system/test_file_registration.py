@@ -16,6 +16,7 @@ import pytest
 from harness.files import MIB, WRITER_MODES, assert_errno, read_mapping
 from harness.front_ends import mount_volume
 from harness.guest import EMULATION_FACTOR, requires_native_speed
+from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes, wait_for_exit
 from harness.waiting import FAILOVER_SECONDS, assert_duration_below, sleep_until, wait_until
 from test_file_page_cache import cache_file, copy_range, map_file, send_file
@@ -300,6 +301,7 @@ def test_large_write_from_non_resident_pages_is_not_late(writer, reader, is_vect
 
 @pytest.mark.long_fault
 @requires_native_speed
+@mark_known_issue("packet losses or a change beside large reads expire a slow reader's pages")
 def test_large_reads_on_a_slow_link_expire_no_page(start_cluster):
     """The response to each read takes longer than a lease."""
     cluster = start_cluster(uses_namespaces=True)

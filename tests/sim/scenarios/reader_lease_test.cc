@@ -1,4 +1,5 @@
 // A new leader waits for the lease of a reader that cannot report to it, whatever the clocks do.
+// A stalled data connection does not delay the renewal of a lease.
 #include "sim/scenarios/group_scenario.h"
 #include "wire/registration.h"
 
@@ -89,6 +90,55 @@ TEST_F(ReaderLease, OutlastsThePagesDespiteAModeratelyFastClock) {
 
 TEST_F(ReaderLease, DISABLED_OutlastsThePagesDespiteADoubledClockRate) {
   EXPECT_GT(to_seconds(measure_lease_duration(2)), to_seconds(kReaderPageTimeout));
+}
+
+class StalledDataConnection : public ReaderLease {
+ protected:
+  static constexpr std::size_t kDataBytes = 16 * kKiB;
+  static constexpr Duration kMaxRenewalTime = 100ms;
+
+  StalledDataConnection() { EXPECT_OK(writer.write_bytes(0, std::string(kDataBytes, 'a'))); }
+
+  // The report follows the reads before the client can detect the stall.
+  Duration measure_renewal_time() {
+    for (const SimulatedNode* node : {&node_a, &node_b, &node_c}) {
+      network.block_large_packets(*node, reader.get_client());
+    }
+    std::vector reads{reader.start_read(0, kDataBytes)};
+    while (reads.size() < 10) {  // Enough to reach every replica.
+      cluster.advance_time(1ms);
+      reads.push_back(reader.start_read(0, kDataBytes));
+    }
+    const auto start_time = cluster.get_time();
+    renew_lease();
+    const Duration renewal_time = cluster.get_time() - start_time;
+    EXPECT_FALSE(reads.front().is_ready());
+    network.heal_partitions();
+    for (const auto& read : reads) {
+      EXPECT_OK(read.wait_for_result());
+    }
+    return renewal_time;
+  }
+};
+
+TEST_F(StalledDataConnection, DoesNotDelayAReport) {
+  for (int report_count = 0; report_count < 3; ++report_count) {
+    cluster.advance_time(kReaderReportInterval);
+    renew_lease();
+  }
+
+  EXPECT_LT(measure_renewal_time(), kMaxRenewalTime);
+}
+
+TEST_F(StalledDataConnection, NeedsNoHandshakeAfterTheFirstReport) {
+  cluster.advance_time(10ms);
+  filter_frames(FrameAction::kHold, [](const Host&, const Host&, const Frame& frame) {
+    return frame.type == FrameType::kHello;
+  });
+
+  EXPECT_LT(measure_renewal_time(), kMaxRenewalTime);
+  clear_frame_filter();
+  network.release_held_frames();
 }
 
 }  // namespace
