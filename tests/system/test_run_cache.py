@@ -181,6 +181,7 @@ def test_concurrent_ccache_builds_hit_while_daemons_and_a_node_are_killed(
         result = cluster.run(
             "run", "--cache", "main:cache", "--size", "32MiB", "--", "sh", "-ec", script,
             cwd=directory, env={**os.environ, **cluster.environment, **environment},
+            timeout=120 * EMULATION_FACTOR,
         )
         total, miss_count = map(int, result.stdout.split())
         assert total == job_index + sum(range(source_count))
