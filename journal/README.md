@@ -253,6 +253,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A stuck mount or job never ended](bug-stuck-mount.md)
 - [A capped link let attachments lapse, also on other machines](bug-sudden-cap.md)
 - [`syncfs` and `umount` succeeded without saving (partly open)](bug-syncfs-and-umount-save-nothing.md)
+- [Tests that unmount could wait for a concurrent test](bug-tests-copy-mounts.md)
 - [Tests of undone renames failed beside many mounts](bug-tests-share-mount-table.md)
 - [A token holder could give another holder forged data](bug-token-holder-poses-as-node.md)
 - [One token pinned gigabytes of a daemon's memory](bug-token-pins-memory.md)

@@ -312,7 +312,7 @@ def test_replies_are_intact_while_callers_move_and_mount_pauses(writer, reader):
 def test_unmount_releases_attachment(cluster, writer, tmp_path):
     assert_error(cluster.run("mount", "files", tmp_path, check=False), "busy")
     run_command("fusermount3", "-u", writer.path)
-    assert writer.process.wait(30) == 0
+    assert writer.wait_after_unmount() == 0
     with mount_volume(cluster, "files") as successor:
         (successor.path / "open").mkdir()
         descriptor = os.open(successor.path / "open", os.O_RDONLY)

@@ -246,7 +246,7 @@ def test_reader_can_be_unmounted_right_after_an_update(writer, reader):
     (writer.path / "file").write_text("data")
     assert (reader.path / "file").stat().st_size == 4
     run_command("fusermount3", "-u", reader.path)
-    assert reader.process.wait(30) == 0
+    assert reader.wait_after_unmount() == 0
 
 
 def test_reader_is_updated_after_it_is_detached(writer, reader):

@@ -52,11 +52,6 @@ def assert_call_does_not_succeed_unsaved(cluster, path, call_name):
             assert not wait([future], timeout=1).done or future.exception()
 
 
-def wait_for_unmounted_writer(writer):
-    writer.path.rmdir()  # Removes the copies of the mount in the namespaces of concurrent tests.
-    return writer.process.wait(30)
-
-
 def spawn_in_mount_namespace(cluster, directory, script="true"):
     """Return the process of a writer that is alone in its namespace, and a path to its root."""
     cluster.create_volume("files")
@@ -130,7 +125,7 @@ def test_unmount_succeeds_right_after_fsync(writer):
         file.write(b"data")
         os.fsync(file.fileno())
     SAVING_CALLS["umount"](writer.path)
-    assert wait_for_unmounted_writer(writer) == 0
+    assert writer.wait_after_unmount() == 0
 
 
 @asynchronous
@@ -160,7 +155,7 @@ def test_lazily_unmounted_writer_saves_and_exits(cluster, writer, reader):
         (writer.path / "file").write_bytes(b"data")
         SAVING_CALLS["lazy_umount"](writer.path)
         time.sleep(0.5)
-    assert wait_for_unmounted_writer(writer) == 0
+    assert writer.wait_after_unmount() == 0
     assert (reader.path / "file").read_bytes() == b"data"
 
 

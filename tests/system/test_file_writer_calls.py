@@ -195,4 +195,4 @@ def test_exit_code_is_0_after_umount_with_a_queued_release(writer):
             time.sleep(0.3)
             pause_stack.enter_context(pause_processes([writer.process]))
         assert LIBC.umount(bytes(writer.path)) == 0
-    assert writer.process.wait(20) == 0
+    assert writer.wait_after_unmount(timeout=20) == 0

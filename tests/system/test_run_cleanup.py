@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from harness.files import requires_root
-from harness.front_ends import is_mounted, mount_volume
+from harness.front_ends import FrontEnd, is_mounted, mount_volume
 from harness.processes import is_alive, kill_processes, pause_processes, wait_for_exit
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
 from harness.system_calls import LIBC
@@ -86,7 +86,7 @@ def test_descendant_may_finish_its_output(cluster, tmp_path):
 def test_job_fails_if_its_volume_is_unmounted(cluster, tmp_path):
     process, log_path = start_job(cluster, tmp_path, "echo started; read line")
     run_command("fusermount3", "-u", tmp_path)
-    assert process.wait(10) == 1
+    assert FrontEnd(tmp_path, process, log_path).wait_after_unmount(timeout=10) == 1
     assert "was unmounted" in log_path.read_text()
 
 

@@ -42,6 +42,11 @@ class FrontEnd:
         connection.connect_unix(str(self.path))
         return connection
 
+    def wait_after_unmount(self, timeout: int = 30) -> int:
+        """Return the exit code of a mount that another program has unmounted."""
+        self.path.rmdir()  # Removes the copies of the mount in the namespaces of concurrent tests.
+        return int(self.process.wait(timeout))
+
     def stop(self) -> int:
         """Send SIGTERM, which releases the attachment, and return the exit code."""
         processes = self.get_processes()
