@@ -41,7 +41,7 @@ budget falls to its minimum, at which a read of 1.5 MB takes over 10 s. These ru
 None is kept: each that was run on capped links dropped more packets, and with the fourth, three other seeds had late calls. Failing such calls after a change of leader
 was not built, since it would also fail writes on a link that is really saturated. Seed 51775 would need that: without jitter, its write waits over 1.5 s in a queue, and the leader then steps down.
 
-Three further seeds show that a series of faults suffices, without jitter. A ping that is lost to one node while another answers counts as a drop on the client's own link,
+Three further seeds, at `aeee853`, show that a series of faults suffices, without jitter. A ping that is lost to one node while another answers counts as a drop on the client's own link,
 and two of those within 8 s as its saturation. A read then seems to have waited in a queue for over 1.5 s, so its timeout is deferred at 9.5 s:
 
 | Seed | Longest latency | Faults | The client's budget falls to | Time in the queue at 9.5 s | The read takes |

@@ -174,3 +174,6 @@ These verdicts are by a model as second reader, which wrote none of the changes 
 | `cache_workload.cc` | Stricter than `ca9dd1b`. Its collection within 60 s comes first, unchanged. Every job must then end, and a second collection follows |
 | `test_removed_directory_has_no_earlier_parent` | Stricter than the version that accepted any error, but **weaker than its first**, with the product: it also accepts `ESTALE`, and one case is still expected to fail |
 | `test_file_that_is_opened_just_after_a_list_is_kept` | As strict, and still expected to fail. A refused allocation now forces the list. It failed at its last read, with `ESTALE`, in 5 of 5 runs |
+
+`test_voter_that_fails_during_a_drain_is_replaced` raced with a copy of 0.4 s. Once, on a busy machine, the drain ended before the fault, and the cluster then had no node for a third voter.
+The spare node's link is now limited until the fault. The limit and the assertions are unchanged, and both cases fail at `f988d36`, before their fixes.

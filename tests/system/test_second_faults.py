@@ -31,7 +31,7 @@ def test_voter_that_fails_during_a_drain_is_replaced(start_cluster, fault):
         roles = [replica["role"] for replica in info["replicas"]]
         return len(roles) if info["state"] == "healthy" and "learner" not in roles else 0
 
-    cluster = start_cluster(4, "512MiB")
+    cluster = start_cluster(4, "512MiB", uses_namespaces=True)
     data = os.urandom(250 << 20)
     cluster.write_volume(cluster.create_volume("v", kind="block", size="256MiB"), data)
     cluster.wait_until_settled()
@@ -40,6 +40,7 @@ def test_voter_that_fails_during_a_drain_is_replaced(start_cluster, fault):
     (spare_node,) = cluster.anchors.keys() - nodes
     drained_node, failed_node = nodes - {cluster.get_leader("v")}
 
+    cluster.limit_rate(spare_node, 5 * 10**6)  # The copy cannot end before the fault.
     cluster.spawn("node", "drain", drained_node)
     wait_until(lambda: spare_node in cluster.get_replica_nodes("v"), "a copy began", interval=0)
     with cluster.pause_daemons(spare_node):
@@ -47,6 +48,7 @@ def test_voter_that_fails_during_a_drain_is_replaced(start_cluster, fault):
             corrupt_replica_identity(cluster, failed_node, int(info["volume_id"]))
         else:
             cluster.kill_anchors(failed_node)
+        cluster.remove_rate_limit(spare_node)
         time.sleep(0.5)
     time.sleep(3)  # The root has then noticed the fault.
 
