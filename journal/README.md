@@ -217,6 +217,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [On a reader, a removed directory had no status](bug-removed-directory-had-no-status.md)
 - [Removed nodes blocked rebuilds and joins, and a drain hung](bug-removed-nodes-block-operations.md)
 - [After an unrelated kill, a repair caused `ENOSPC` or a stall](bug-repair-of-unrelated-files.md)
+- [On a reader, a path through a replaced directory gave ENOENT](bug-replaced-directory-gave-enoent.md)
 - [A replacement anchor joined as `draining`](bug-replacement-joined-as-draining.md)
 - [A reader's report waited behind its large reads](bug-report-behind-large-reads.md)
 - [A retried deletion of a cache key was acknowledged before any replica had it](bug-retried-cache-change-answered-early.md)

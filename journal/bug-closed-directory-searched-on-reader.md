@@ -12,6 +12,8 @@ that got its reply earlier, and resumes only now, is checked against that mode.
 An independent, model-run test of the reader found that this denied a lookup by a rootless overlayfs. A caller in another user namespace that maps the directory's ids now passes
 (`test_overlayfs_without_root_searches_with_the_capabilities_of_its_mounter`).
 
-**Open.** The kernel keeps the names of directories, so a subdirectory that it has looked up before is reached without a request. Expiring those names was not tried.
+**Open.** The kernel keeps the names of directories, so a subdirectory that it has looked up before is reached without a request.
+An attempt failed. The mount's own lookup gave the name no timeout while the mode was changed. In three runs of 5 s, the moved directory was still reached 0 to 2 times, instead of 96 to 98.
+A sibling that had been cached before the `chmod` was reached 24 to 84 times, instead of 77 to 147.
 
 **Test.** `test_directory_without_search_permission_is_never_searched` in `tests/system/test_file_reader_privileges.py`. Its case `moved` is expected to fail.

@@ -12,4 +12,8 @@
 
 **Open.** Until the acknowledgement, a cached page can be older than a page that a fault has just read, or than a read on another mount
 (`test_mapping_is_not_older_than_a_read_on_another_mount`, expected to fail). No fix is possible for a load on the writer: its kernel copies a `write`
-into the mapped page before it sends the request. For the other cases, each read and fault would have to wait for all readers. That was not tried.
+into the mapped page before it sends the request. For the other cases, each read and fault would have to wait for all readers.
+
+An attempt worked only in part, and was undone. Each `read` on a reader first waited for the other readers, with the writer's `kAwaitReaders`. That test then passed 3 of 3 times.
+But one paused reader delayed the reads of another by 1.74 to 1.85 s, instead of at most 0.03 s, and the daemon refuses that request from a read-only token.
+A fault on one reader still got newer data than the mapping of another. A fault cannot wait in the same way: it holds the lock of its page, for which the update of its own mount waits.

@@ -18,4 +18,4 @@ that has had no subdirectory. Its `..` stays wrong, as in 0.2.0 (one case of tha
 
 **Open.** This fix fails while a former subdirectory is in use, because the kernel keeps its name (the second case of that test). It also does not apply after one has moved:
 that update gives the removed directory a private name in the root, so `..` would be wrong.
-The same `ENOENT` can end the walk of a path whose directory is replaced meanwhile (`test_exchanged_directory_always_exists`, expected to fail). No fix was tried. `ESTALE` would make the kernel retry once.
+The same `ENOENT` [ended path walks](bug-replaced-directory-gave-enoent.md).

@@ -53,7 +53,7 @@ Each of these has a test that is expected to fail, in `test_file_reader_limits.p
 | Symptom | State |
 |---|---|
 | A mapping keeps its data if the mount and its watchdog are killed or paused together | [No fix is possible](bug-watchdog-missed-files.md) |
-| The same with the mount alone, if the watchdog could not open the file, or for the pages behind one on which a fault waits during a pause | No fix was tried. Without user namespaces, its descriptor would make an unmount fail, and a refusal would prevent every `execve` |
+| The same with the mount alone, if the watchdog could not open the file, or for the pages behind one on which a fault waits during a pause | An attempt failed. It refused the page reads of a file that the watchdog could not open. Without root, another user's program of mode 0711 then ended with `SIGSEGV` on a healthy mount, 3 of 3 times. A temporary mode would [expose the file](bug-closed-directory-searched-on-reader.md) to the mount's user. Without user namespaces, the watchdog's descriptor would make an unmount fail, and a refusal would prevent every `execve`. No fix was tried for the pause |
 | With about 100 GB of mappings, the drop outlasts the lease | No fix is possible for every size. A drop visits each page table entry, and the mount cannot bound their number: neither `mmap` nor a fault on a cached page sends a request. The writer's wait must be bounded. A longer lease would raise the limit, and break the 10 s of a failover |
 | `FIONREAD` gives the old size on a reader that is cut off, paused or killed | No fix is possible. `do_vfs_ioctl` answers from `i_size` and cannot fail, and such a reader cannot learn the new size |
 | On a killed or paused mount, `sendfile` and `copy_file_range` can end at the old size | A prototype failed. A second process held `/dev/fuse`, and raised the size as an expiry does. The call still returned 0 once the mount continued. A notification after the mount had continued made `sendfile` return 4,096 bytes of a file of 6. After a kill, callers hung for as long as that process held the device |

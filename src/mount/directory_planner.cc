@@ -68,6 +68,7 @@ void DirectoryPlanner::add_directory(const Inode& directory) {
     step.entry = {directory.parent_ids.front(), find_name(directory)};
     vacate_entry(step.entry, inode_id);
     take_old_entries(inode_id);
+    view_.record_entry_id(tree_, step.entry, inode_id);
   } else if (inode_id != kRootInodeId) {
     step.entry = record.entries.front();
   }

@@ -216,7 +216,7 @@ void InodeUpdater::look_up_entry(const EntryName& entry, const FileCallback<File
     if (certainty != Certainty::kKnown) {
       session_.invalidate_attributes(status.inode_id);
     }
-    callback(view_.record_lookup(entry, status));
+    callback(view_.record_lookup(**tree, entry, status));
   });
 }
 

@@ -13,10 +13,12 @@ bool has_entry(const Inode& parent, std::string_view name, InodeId child_id) {
   return entry != nullptr && entry->inode_id == child_id;
 }
 
-const FileStatus& KernelView::record_lookup(const EntryName& entry, const FileStatus& status) {
+const FileStatus& KernelView::record_lookup(const FileTree& tree, const EntryName& entry,
+                                            const FileStatus& status) {
   records_.try_emplace(status.inode_id, Record{status});
   if (S_ISDIR(status.mode) && !is_handle_lookup(entry.name)) {
     record_entry(entry, status.inode_id);
+    record_entry_id(tree, entry, status.inode_id);
   }
   return add_reference(status.inode_id);
 }
@@ -31,6 +33,21 @@ void KernelView::record_entry(const EntryName& entry, InodeId inode_id) {
     parent->second.subdirectories[entry.name] = inode_id;
     parent->second.has_had_subdirectories = true;
   }
+}
+
+bool KernelView::EntryId::is_in_tree(const FileTree& tree) const {
+  const Inode* parent = tree.find_inode(parent_id);
+  return parent != nullptr && parent->directory &&
+         parent->directory->names_by_cookie.contains(cookie);
+}
+
+// `tree` must have `entry`.
+void KernelView::record_entry_id(const FileTree& tree, const EntryName& entry, InodeId inode_id) {
+  const Directory& parent = *tree.get_inode(entry.parent_id).directory;
+  const EntryId new_id{entry.parent_id, parent.find_entry(entry.name)->cookie};
+  std::vector<EntryId>& entry_ids = records_.at(inode_id).entry_ids;
+  std::erase_if(entry_ids, [&](const EntryId& id) { return id == new_id || !id.is_in_tree(tree); });
+  entry_ids.push_back(new_id);
 }
 
 void KernelView::restore_entry(const EntryName& entry, InodeId inode_id) {
@@ -114,6 +131,32 @@ std::optional<FileStatus> KernelView::find_removed_directory(const FileTree& tre
   return status;
 }
 
+// Visits only removed directories, whose stale entries can form a cycle.
+bool KernelView::is_in_replaced_tree(const FileTree& tree, InodeId inode_id) const {
+  for (std::size_t depth = 0; depth < records_.size() && find_removed_directory(tree, inode_id);
+       ++depth) {
+    const Record& record = records_.at(inode_id);
+    if (std::ranges::any_of(record.entry_ids,
+                            [&](const EntryId& id) { return id.is_in_tree(tree); })) {
+      return true;
+    }
+    inode_id = record.entries.empty() ? kRootInodeId : record.entries.back().parent_id;
+  }
+  return false;
+}
+
+bool KernelView::request_walk_retry(const FileTree& tree, InodeId inode_id, pid_t thread_id) {
+  return is_in_replaced_tree(tree, inode_id) &&
+         !walk_retries_[inode_id].try_emplace(thread_id, false).first->second;
+}
+
+void KernelView::record_walk(InodeId inode_id, pid_t thread_id) {
+  if (const auto retries = walk_retries_.find(inode_id);
+      retries != walk_retries_.end() && retries->second.contains(thread_id)) {
+    retries->second[thread_id] = true;
+  }
+}
+
 const FileStatus& KernelView::add_reference(InodeId inode_id) {
   Record& record = records_.at(inode_id);
   ++record.reference_count;
@@ -131,6 +174,7 @@ void KernelView::remove_references(InodeId inode_id, std::uint64_t count) {
       erase_subdirectory(entry, inode_id);
     }
     records_.erase(inode_id);
+    walk_retries_.erase(inode_id);
   }
 }
 

@@ -38,7 +38,8 @@ class KernelView {
   enum class Certainty : std::uint8_t { kKnown, kUpdating, kUnknown };
 
   // Each reply to a lookup adds a reference, and must carry the returned status.
-  const FileStatus& record_lookup(const EntryName& entry, const FileStatus& status);
+  const FileStatus& record_lookup(const FileTree& tree, const EntryName& entry,
+                                  const FileStatus& status);
   // For an inode that has a record, and keeps its names.
   const FileStatus& add_reference(InodeId inode_id);
   void remove_references(InodeId inode_id, std::uint64_t count);
@@ -58,6 +59,11 @@ class KernelView {
   // Returns nothing unless the kernel has the inode as a directory, and `tree` has removed it.
   [[nodiscard]] std::optional<FileStatus> find_removed_directory(const FileTree& tree,
                                                                  InodeId inode_id) const;
+  // Returns whether a path walk of `thread_id` may have reached a removed directory through a name
+  // that a rename has replaced. The retry gets that name's new inode, so it returns to `inode_id`
+  // only from a descriptor or a working directory. After record_walk() the result then stays false.
+  [[nodiscard]] bool request_walk_retry(const FileTree& tree, InodeId inode_id, pid_t thread_id);
+  void record_walk(InodeId inode_id, pid_t thread_id);
 
   void record_open(InodeId inode_id) { ++open_files_[inode_id].open_count; }
   void record_release(InodeId inode_id);
@@ -101,10 +107,20 @@ class KernelView {
  private:
   friend class DirectoryPlanner;
 
+  // Identifies a name until it is removed. A rename that replaces its inode keeps the cookie.
+  struct EntryId {
+    [[nodiscard]] bool is_in_tree(const FileTree& tree) const;
+    bool operator==(const EntryId&) const = default;
+
+    InodeId parent_id = 0;
+    std::uint64_t cookie = 0;
+  };
+
   struct Record {
     FileStatus status;
     // Of a directory: each name that a reply has given it since its last update.
     std::vector<EntryName> entries;
+    std::vector<EntryId> entry_ids;  // Also of earlier names, unless they have been removed.
     // Each subdirectory that a reply has given it, until an update has found that name stale.
     absl::flat_hash_map<std::string, InodeId> subdirectories;
     // What the kernel may have at such a name instead, after a failed update.
@@ -133,9 +149,11 @@ class KernelView {
   [[nodiscard]] bool has_location(const FileTree& tree, const Inode& directory) const;
   [[nodiscard]] bool has_path(const FileTree& tree, const Inode& directory);
   [[nodiscard]] bool has_stale_subdirectories(const Inode& directory);
+  [[nodiscard]] bool is_in_replaced_tree(const FileTree& tree, InodeId inode_id) const;
   [[nodiscard]] bool has_stale_pages(const Inode& inode) const;
   [[nodiscard]] bool is_current(const FileTree& tree, const Inode& inode);
   void record_entry(const EntryName& entry, InodeId inode_id);
+  void record_entry_id(const FileTree& tree, const EntryName& entry, InodeId inode_id);
   void restore_entry(const EntryName& entry, InodeId inode_id);
   void erase_subdirectory(const EntryName& entry, InodeId inode_id);
   Record& add_update_reference(const FileStatus& status, InodeUpdate& update);
@@ -144,6 +162,8 @@ class KernelView {
 
   absl::node_hash_map<InodeId, Record> records_;
   absl::flat_hash_map<InodeId, OpenFile> open_files_;
+  // For each removed directory and thread with a retry, whether that has returned to the directory.
+  absl::flat_hash_map<InodeId, absl::flat_hash_map<pid_t, bool>> walk_retries_;
   std::size_t override_count_ = 0;
   // Increases whenever a directory may have moved, on the volume or in the kernel.
   std::uint64_t location_generation_ = 1;

@@ -28,11 +28,20 @@ bool is_from_interceptor(const FuseRequest& request) {
   return interceptor != nullptr && request.is_from_thread(interceptor->get_thread_id());
 }
 
+// After ESTALE the kernel repeats the path walk, and so reaches the successor of a replaced
+// directory.
+void reply_walk_error(const FuseRequest& request, InodeId inode_id, int error) {
+  const bool needs_retry =
+      error == ENOENT && get_view(request).request_walk_retry(request.get_file_system().get_tree(),
+                                                              inode_id, request.get_thread_id());
+  request.reply_error(needs_retry ? ESTALE : error);
+}
+
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
   const bool is_probe = request.get_mount().probes->find_probe(request.get_thread_id()) != nullptr;
-  if (!is_probe && !is_handle_lookup(name) && geteuid() != 0 &&
-      !may_search_directory(request, parent_id)) {
+  const bool is_path_walk = !is_probe && !is_handle_lookup(name);
+  if (is_path_walk && geteuid() != 0 && !may_search_directory(request, parent_id)) {
     request.reply_error(EACCES);
     return;
   }
@@ -43,7 +52,8 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
       // A directory that has been reclaimed has no entries. The probe would retry after ESTALE.
       const bool is_reclaimed =
           is_probe || request.get_file_system().get_tree().find_inode(parent_id) == nullptr;
-      request.reply_error(status.error() == ESTALE && is_reclaimed ? ENOENT : status.error());
+      const int error = status.error() == ESTALE && is_reclaimed ? ENOENT : status.error();
+      is_path_walk ? reply_walk_error(request, parent_id, error) : request.reply_error(error);
     }
   };
   const EntryName entry{parent_id, name};
@@ -66,9 +76,13 @@ void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) 
 
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
+  const auto reply = [=](const FileResult<FileStatus>& status) {
+    status ? request.reply_status(*status) : reply_walk_error(request, inode_id, status.error());
+  };
+  get_view(request).record_walk(inode_id, request.get_thread_id());
   // Setting the interceptor's mark must not fail because the volume is unavailable at that moment.
   get_updater(request).synchronize_inode(inode_id, /*has_confirmed=*/is_from_interceptor(request),
-                                         request.make_callback(&FuseRequest::reply_status));
+                                         reply);
 }
 
 // io_uring polls a file before it compares the offset of a read with the size.

@@ -15,7 +15,7 @@ from harness.files import MIB, WRITER_MODES, assert_errno
 from harness.forked_calls import repeat_in_processes
 from harness.front_ends import mount_volume
 from harness.guest import scale_count
-from harness.known_issues import mark_known_issue
+from harness.known_issues import mark_known_issue, run_disabled_test
 from harness.processes import kill_processes, pause_processes
 from harness.system_calls import close_on_exit
 from harness.waiting import repeat_in_background, wait_until
@@ -242,7 +242,7 @@ def test_directory_that_is_moved_and_removed_after_its_lookup_has_a_status(write
         assert os.fstat(directory).st_nlink == 0
 
 
-@mark_known_issue("on a reader, a path can give ENOENT while its directory is replaced")
+@mark_known_issue("on a reader, a path gives ESTALE if its directory is replaced twice in a call")
 @pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
 def test_exchanged_directory_always_exists(writer, reader):
     def replace_directory():
@@ -381,6 +381,11 @@ def test_reader_with_many_open_files_causes_no_enospc(writer, reader):
             path.unlink()
         with open(writer.path / "new", "wb") as file:
             os.posix_fallocate(file.fileno(), 0, free_bytes + 650 * 8192)
+
+
+@mark_known_issue("readers with over 4,096 open files together can keep the space of closed ones")
+def test_many_readers_pin_no_closed_file():
+    run_disabled_test("volume_test", "ReaderTableTest.DISABLED_ManyReadersPinNoOtherStream")
 
 
 @mark_known_issue("on a full volume, a replaced file gives ESTALE to a reader that was silent")

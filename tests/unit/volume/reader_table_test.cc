@@ -25,6 +25,17 @@ class ReaderTableTest : public testing::Test {
     table_ = ReaderTable(table_.get_digest(time, GroupTime{} + time), /*start_index=*/10, now);
   }
 
+  // Ten readers have the 5,000 even ids from 1,000 on.
+  void register_even_streams() {
+    for (std::uint64_t reader_id = 1; reader_id <= 10; ++reader_id) {
+      StreamRanges ranges(500);
+      for (std::uint64_t index = 0; index < ranges.size(); ++index) {
+        ranges[index] = {1000 * reader_id + 2 * index, 1000 * reader_id + 2 * index};
+      }
+      table_.record_report({}, {.reader_id = reader_id}, ranges, 0s);
+    }
+  }
+
   ReaderTable table_{{}, /*start_index=*/1, 0s};
 };
 
@@ -97,14 +108,17 @@ TEST_F(ReaderTableTest, DISABLED_TokenClientDelaysOnlyOneWrite) {
 }
 
 TEST_F(ReaderTableTest, ManyReadersPinEveryOpenFile) {
-  for (std::uint64_t reader_id = 1; reader_id <= 10; ++reader_id) {
-    StreamRanges ranges(500);
-    for (std::uint64_t index = 0; index < ranges.size(); ++index) {
-      ranges[index] = {1000 * reader_id + 2 * index, 1000 * reader_id + 2 * index};
-    }
-    table_.record_report({}, {.reader_id = reader_id}, ranges, 0s);
-  }
+  register_even_streams();
   EXPECT_TRUE(contains_stream(table_.list_streams(0s).pinned_ranges, 1000));
+}
+
+// A known issue: the list has at most kMaxListedRangeCount ranges.
+TEST_F(ReaderTableTest, DISABLED_ManyReadersPinNoOtherStream) {
+  register_even_streams();
+  const StreamRanges ranges = table_.list_streams(0s).pinned_ranges;
+  for (std::uint64_t stream_id = 1001; stream_id < 11'000; stream_id += 2) {
+    ASSERT_FALSE(contains_stream(ranges, stream_id)) << "stream_id=" << stream_id;
+  }
 }
 
 TEST_F(ReaderTableTest, OneConnectionCannotFillTheTable) {

@@ -1,0 +1,102 @@
+"""A reader's path walks through a directory that the writer replaces and then removes."""
+
+import errno
+import os
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+from harness.call_generator import RENAME_EXCHANGE
+from harness.files import assert_errno
+from harness.known_issues import mark_known_issue
+from harness.processes import pause_processes
+from harness.system_calls import AT_FDCWD, LIBC, close_on_exit
+from harness.waiting import wait_until
+
+# Each of these components sends one request for the directory that the walk has reached.
+SLOW_COMPONENTS = "/." * 1000
+
+
+def open_path(path, dir_fd=None):
+    os.close(os.open(path, os.O_RDONLY, dir_fd=dir_fd))
+
+
+parametrize_path_call = pytest.mark.parametrize("call", [os.stat, open_path])
+
+
+def create_tree(path):
+    (path / "child").mkdir(parents=True)
+    (path / "file").touch()
+    (path / "child/file").touch()
+
+
+def exchange_directory(writer):
+    """Replace "current", and return the new path of its previous directory."""
+    source = writer.path / "staging/next"
+    create_tree(source)
+    target = writer.path / "current"
+    assert LIBC.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(target), RENAME_EXCHANGE) == 0
+    return source
+
+
+def replace_during_walk(writer, reader, call, directory_name, name, remove=shutil.rmtree):
+    """Replace "current" while `call` is in `directory_name`, and has yet to resolve `name`."""
+    with ThreadPoolExecutor(1) as executor:
+        thread = psutil.Process(executor.submit(threading.get_native_id).result())
+        future = executor.submit(call, f"{reader.path / directory_name}{SLOW_COMPONENTS}/{name}")
+        wait_until(lambda: future.done() or sum(thread.num_ctx_switches()) > 50,
+                   "the walk reached the directory", interval=0.001)
+        with pause_processes([reader.process]):
+            if sum(thread.num_ctx_switches()) > 900:  # Its last request could see a partial tree.
+                pytest.skip("the mount was paused too late")
+            remove(exchange_directory(writer))
+        future.result()
+
+
+@pytest.fixture(autouse=True)
+def create_first_tree(writer):
+    create_tree(writer.path / "current")
+
+
+@parametrize_path_call
+@pytest.mark.parametrize("cached_name, directory_name, name", [
+    ("child", "current", "."),
+    ("child", "current", "child"),
+    (".", "current", "file"),
+    ("file", "current", "file"),
+    (".", "current/child", "file"),
+])
+def test_walk_in_a_replaced_and_removed_directory_succeeds(
+    writer, reader, call, cached_name, directory_name, name
+):
+    for _ in range(2):
+        (reader.path / "current" / cached_name).stat()
+        replace_during_walk(writer, reader, call, directory_name, name)
+
+
+@parametrize_path_call
+def test_repeated_walk_to_a_missing_name_gives_enoent(writer, reader, call):
+    with assert_errno(errno.ENOENT):
+        replace_during_walk(writer, reader, call, "current", "missing")
+
+
+@parametrize_path_call
+@pytest.mark.parametrize("cached_name", ["child", "file"])
+def test_call_relative_to_a_removed_directory_gives_enoent(writer, reader, call, cached_name):
+    (reader.path / "current" / cached_name).stat()
+    with close_on_exit(os.open(reader.path / "current", os.O_RDONLY)) as directory:
+        shutil.rmtree(exchange_directory(writer))
+        for path in ("child", "file", "missing", f"/proc/self/fd/{directory}/child"):
+            with ThreadPoolExecutor(1) as executor:  # The mount treats each thread separately.
+                for _ in range(2):
+                    with assert_errno(errno.ENOENT):
+                        executor.submit(call, path, dir_fd=directory).result()
+
+
+@mark_known_issue("a path gives ENOENT if its directory is replaced and emptied during the call")
+def test_walk_in_a_replaced_and_emptied_directory_succeeds(writer, reader):
+    replace_during_walk(writer, reader, os.stat, "current", "file",
+                        remove=lambda path: (path / "file").unlink())
