@@ -274,6 +274,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A voter that was lost during a drain was not replaced](bug-voter-lost-during-drain.md)
 - [A swap of voters lost a volume with two live voters](bug-voter-swap.md)
 - [`--wait` failed without a fault](bug-wait-fails-without-fault.md)
+- [A client's exit caused a false warning](bug-warning-for-an-exited-client.md)
 - [A reader cached pages that its watchdog could not drop](bug-watchdog-missed-files.md)
 - [A write from a new buffer to a reader's open file took 1 s per MiB](bug-write-from-new-buffer-was-slow.md)
 - [A killed write stayed readable if no exiting process closed its file](bug-write-killed-without-close.md)

@@ -113,7 +113,7 @@ Result<void> send_with_descriptor(int socket, Bytes message, const FileDescripto
   setrlimit(RLIMIT_NOFILE, &lower_limit);
   const bool is_sent = sendmsg(socket, &header.message, MSG_NOSIGNAL) > 0;
   setrlimit(RLIMIT_NOFILE, &limit);
-  if (is_sent) {
+  if (is_sent || errno == EPIPE || errno == ECONNRESET) {
     return {};
   }
   if (errno == ETOOMANYREFS) {

@@ -21,7 +21,8 @@ std::vector<Address> list_interface_addresses();
 
 // Sends a short `message` over a Unix socket. Fails if the receivers of all processes of this user
 // have more than `max_in_flight_count` descriptors to read, unless the user is root. Lowers
-// RLIMIT_NOFILE meanwhile, so no other thread should be opening a file.
+// RLIMIT_NOFILE meanwhile, so no other thread should be opening a file. A closed peer is no error:
+// the next read reports it, as if it had closed just after this call.
 Result<void> send_with_descriptor(int socket, Bytes message, const FileDescriptor& descriptor,
                                   std::size_t max_in_flight_count);
 

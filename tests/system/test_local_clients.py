@@ -92,6 +92,15 @@ def test_client_gets_no_descriptor_before_its_proof(target):
     assert (len(challenge), descriptors) == (72, [])
 
 
+def test_client_that_closes_after_its_proof_causes_no_warning(target):
+    handshake = target.start_handshake()
+    challenge = handshake.connection.recv(72)
+    with target.cluster.pause_daemons("node-0"), handshake.connection:
+        handshake.send_proof(challenge, RING_PROOF)
+    target.assert_daemon_responds()  # Its two round trips follow the handling of that proof.
+    assert "no shared memory" not in (target.cluster.directory / "node-0.log").read_text()
+
+
 def test_client_of_the_first_release_continues_on_the_socket(target):
     volume = target.cluster.get_volume_info("v")
     replica = next(replica for replica in volume["replicas"] if replica["node"] == "node-0")
