@@ -129,6 +129,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Concurrent verifications reported silent voters](bug-concurrent-verify.md)
 - [A BPF filter lets a later call reuse a confirmation](bug-confirmation-reused-under-bpf-filter.md)
 - [The connectors hid, delayed or invented errors](bug-connector-errors.md)
+- [Two waits in a row can exceed 10 s](bug-consecutive-waits.md)
 - [A copy spread one corrupt page to all three replicas](bug-copy-spreads-corrupt-page.md)
 - [Corrupt pages stopped a salvage, a copy or a repair](bug-corrupt-pages.md)
 - [A crashed mount never exited](bug-crashed-mount-never-exits.md)

@@ -1,15 +1,19 @@
-"""Two overlaps that the fleet's default plan avoids, or that the history checker permits."""
+"""Overlaps that the fleet's default plan avoids, or that a recorded history rarely shows."""
 
 import os
 import re
+import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import nbd
 import pytest
 
+from harness.front_ends import export_volume, mount_volume
 from harness.known_issues import mark_known_issue
+from harness.processes import pause_processes
 from harness.programs import RAMVOLD
-from harness.waiting import wait_until
+from harness.waiting import FAILOVER_SECONDS, wait_until
 
 pytestmark = pytest.mark.long_fault
 
@@ -55,3 +59,40 @@ def test_call_on_a_mount_ends_within_10_s_across_two_outages(cluster, writer, re
         with cluster.pause_daemons(*followers):
             time.sleep(5.1)
             assert call.done()
+
+
+@mark_known_issue("a request in an export's socket can wait for each of two outages in a row")
+def test_queued_nbd_read_ends_within_10_s_across_two_outages(cluster):
+    cluster.create_volume("v", kind="block", size="8MiB")
+    followers = set(cluster.get_replica_nodes("v")) - {cluster.get_leader("v")}
+    with export_volume(cluster, "v", "--read-only") as export:
+        connection = export.connect_nbd()
+        with cluster.pause_daemons(*followers):
+            start_time = time.monotonic()
+            connection.aio_pread(nbd.Buffer(8 << 20), 0)
+            connection.aio_pread(nbd.Buffer(1), 0)
+            time.sleep(5)
+        # The export starts the second read only after it has sent most of the first reply.
+        assert select.select([connection.aio_get_fd()], [], [], 30)[0]
+        with cluster.pause_daemons(*followers):
+            while connection.aio_in_flight() > 0:
+                assert connection.poll(30_000)
+            duration = time.monotonic() - start_time
+
+    assert duration < FAILOVER_SECONDS
+
+
+@mark_known_issue("a successor's first write can wait for both its predecessor and a paused reader")
+def test_takeover_beside_a_paused_reader_ends_within_10_s(cluster, writer, reader):
+    (writer.path / "file").write_bytes(b"old")
+    with (reader.path / "file").open("rb") as file, pause_processes(writer.get_processes()):
+        start_time = time.monotonic()
+        assert file.read() == b"old"
+        with (
+            mount_volume(cluster, "files", "--wait", "20s") as successor,
+            pause_processes(reader.get_processes()),
+        ):
+            (successor.path / "file").write_bytes(b"new")
+            duration = time.monotonic() - start_time
+
+    assert duration < FAILOVER_SECONDS
