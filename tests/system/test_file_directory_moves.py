@@ -5,8 +5,10 @@ import os
 import resource
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 
+from harness.front_ends import mount_volume
 from harness.guest import scale_count
 from harness.system_calls import close_on_exit
 from harness.waiting import wait_until
@@ -15,6 +17,19 @@ from harness.waiting import wait_until
 @pytest.fixture
 def mount_options():
     return ("--async",)
+
+
+@pytest.fixture
+def pinned_reader(cluster, writer):
+    """A reader on one CPU. Across two, its requests to itself take about 3 times the user time."""
+    cpus = os.sched_getaffinity(0)
+    with contextlib.ExitStack() as exit_stack:
+        os.sched_setaffinity(0, {psutil.Process().cpu_num()})
+        try:
+            mount = exit_stack.enter_context(mount_volume(cluster, "files", "--read-only"))
+        finally:
+            os.sched_setaffinity(0, cpus)
+        yield mount
 
 
 def move_directories(writer, reader, directory_count, target_count):
@@ -43,10 +58,10 @@ def test_update_needs_few_descriptors(writer, reader):
 
 
 @pytest.mark.long_fault
-def test_planning_an_update_takes_linear_time(writer, reader):
+def test_planning_an_update_takes_linear_time(writer, pinned_reader):
     """A scan for each name takes 8 s. The helper thread starts once the plan is complete."""
-    path = move_directories(writer, reader, scale_count(40_000), target_count=1)
-    process = reader.process
+    path = move_directories(writer, pinned_reader, scale_count(40_000), target_count=1)
+    process = pinned_reader.process
     start_times, thread_ids = process.cpu_times(), {thread.id for thread in process.threads()}
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(path.is_dir)
