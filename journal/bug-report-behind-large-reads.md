@@ -15,7 +15,7 @@
 
 **Tests.** `StalledDataConnection.*` in `tests/sim/scenarios/reader_lease_test.cc`. Each fails without its fix.
 
-**Open.** With both fixes the original test failed in 5 of 480 runs, at a load of 100 to 200 on 32 CPUs. It is unchanged, and now expected to fail.
+**Open.** With both fixes the original test failed in 5 of 880 runs, at a load of 100 to 200 on 32 CPUs. Its load and limit are unchanged. Missing that limit is now an expected failure, but an error or a wrong byte is not.
 
 | Case | Why it stays |
 |---|---|

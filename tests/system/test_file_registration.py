@@ -16,7 +16,6 @@ import pytest
 from harness.files import MIB, WRITER_MODES, assert_errno, read_mapping
 from harness.front_ends import mount_volume
 from harness.guest import EMULATION_FACTOR, requires_native_speed
-from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes, wait_for_exit
 from harness.waiting import FAILOVER_SECONDS, assert_duration_below, sleep_until, wait_until
 from test_file_page_cache import cache_file, copy_range, map_file, send_file
@@ -301,7 +300,6 @@ def test_large_write_from_non_resident_pages_is_not_late(writer, reader, is_vect
 
 @pytest.mark.long_fault
 @requires_native_speed
-@mark_known_issue("packet losses or a change beside large reads expire a slow reader's pages")
 def test_large_reads_on_a_slow_link_expire_no_page(start_cluster):
     """The response to each read takes longer than a lease."""
     cluster = start_cluster(uses_namespaces=True)
@@ -319,8 +317,12 @@ def test_large_reads_on_a_slow_link_expire_no_page(start_cluster):
             assert read_mapping(mapping) == contents
             cluster.limit_rate(reader_node, 500_000)
             future = executor.submit((reader.path / "large").read_bytes)
+            max_duration = 0.0
             while not future.done():
-                with assert_duration_below(NO_WAIT_SECONDS, "reading the cached pages"):
-                    assert read_mapping(mapping) == contents
+                start_time = time.monotonic()
+                assert read_mapping(mapping) == contents
+                max_duration = max(max_duration, time.monotonic() - start_time)
                 time.sleep(0.1)
             future.result()
+    if max_duration >= NO_WAIT_SECONDS:  # A known issue. An error or a wrong byte is not.
+        pytest.xfail(f"a slow reader's pages expired, and reading them took {max_duration:.2f} s")
