@@ -69,10 +69,28 @@ bool is_group_member(pid_t thread_id, std::uint64_t gid) {
 }
 
 // overlayfs passes on its caller's change with its mounter's credentials, and /proc still shows the
-// caller's. A copy-up must keep the mode.
-bool is_change_through_overlay(pid_t thread_id) {
-  return has_stack_frame(thread_id, "] ovl_setattr").value_or(false) &&
-         !has_stack_frame(thread_id, "] ovl_copy_up").value_or(true);
+// caller's. A copy-up must keep the mode. Returns nothing without root.
+std::optional<bool> is_change_through_overlay(pid_t thread_id) {
+  const std::optional<bool> is_change = has_stack_frame(thread_id, "] ovl_setattr");
+  if (!is_change.value_or(false)) {
+    return is_change;
+  }
+  return !has_stack_frame(thread_id, "] ovl_copy_up").value_or(true);
+}
+
+// A write sends this change first, but only if it must remove setgid or capabilities.
+bool is_empty_change(const AttributeChange& change) {
+  return !change.mode && !change.uid && !change.gid && !change.size &&
+         change.access_time.kind == TimeChange::Kind::kKeep &&
+         change.modification_time.kind == TimeChange::Kind::kKeep;
+}
+
+// For a sender that /proc does not show. chown(-1, -1) sends the same request, so this is false for
+// a caller that could not clear setgid with a write or chmod.
+bool may_be_write_of_non_member(const Caller& caller, const FileStatus& status,
+                                const AttributeChange& change) {
+  return is_empty_change(change) && caller.uid != 0 && caller.gid != status.gid &&
+         (caller.uid == status.uid || (status.mode & S_IWOTH) != 0);
 }
 
 }  // namespace
@@ -119,14 +137,21 @@ FileResult<AttributeChange> apply_setgid_rule(const FuseRequest& request, InodeI
       !change.size && (change.access_time.kind != TimeChange::Kind::kKeep ||
                        change.modification_time.kind != TimeChange::Kind::kKeep);
   const pid_t thread_id = request.get_thread_id();
-  if (S_ISDIR(status.mode) || (mode & (S_ISGID | S_IXGRP)) != S_ISGID || sets_only_times ||
-      is_group_member(thread_id, status.gid) ||
+  if (S_ISDIR(status.mode) || (mode & (S_ISGID | S_IXGRP)) != S_ISGID || sets_only_times) {
+    return change;
+  }
+  if (may_be_write_of_non_member(request.get_caller(), status, change) &&
+      !read_status_field(thread_id, "Gid:")) {
+    change.mode = mode & ~S_ISGID;
+    return change;
+  }
+  if (is_group_member(thread_id, status.gid) ||
       has_capability_for_file(thread_id, CAP_FSETID, status)) {
     return change;
   }
   if (request.get_caller().gid == status.gid || !uses_own_credentials(request) ||
       has_stack_frame(thread_id, "] ovl_").value_or(false)) {
-    if (!is_change_through_overlay(thread_id)) {
+    if (!is_change_through_overlay(thread_id).value_or(is_empty_change(change))) {
       return change;
     }
   } else if (request.get_caller().uid != status.uid &&

@@ -1,6 +1,6 @@
 // The permission rules that the kernel leaves to the mount, although a request lacks the groups
 // and capabilities that they need. Those come from /proc. A sender that it does not show, or that
-// acts with other credentials than its own, counts as privileged.
+// acts with other credentials than its own, counts as privileged, except in a write.
 #pragma once
 
 #include "mount/fuse_request.h"

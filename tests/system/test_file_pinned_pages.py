@@ -1,16 +1,18 @@
 """A direct read goes on to fill the pages that it has pinned, so no other call may drop them."""
 
+import ctypes
 import fcntl
 import mmap
 import os
 
 import pytest
 
-from harness.files import punch_hole
+from harness.files import punch_hole, requires_root
 from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
 from harness.guest import scale_count
 from harness.known_issues import mark_known_issue
 from harness.mappings import kill_write, pause_direct_read
+from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.system_calls import KERNEL_VERSION, LIBC, close_on_exit
 
 READ_BYTES, FILE_BYTES = 9216, 10000
@@ -26,6 +28,9 @@ IN_CLOSE_WRITE, IN_OPEN = 8, 32
     pytest.param("shrink", b"x" * 783, marks=mark_known_issue(
         "a truncation that shrinks a file loses a concurrent direct read into its mapping"
     )),
+    pytest.param("extend_after_store", b"x" * 784 + bytes(FILE_BYTES), marks=mark_known_issue(
+        "an extension after a store beyond the end loses a concurrent direct read into the mapping"
+    )),
 ], ids=lambda value: value if isinstance(value, str) else "")
 def test_direct_read_into_a_mapping_survives(cluster, writer, reader, call_name, expected_tail):
     def kill_append():
@@ -37,7 +42,12 @@ def test_direct_read_into_a_mapping_survives(cluster, writer, reader, call_name,
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         file.truncate(2 * FILE_BYTES)
 
+    def extend_after_store():
+        ctypes.memset(ctypes.addressof(ctypes.c_char.from_buffer(mapping)) + FILE_BYTES, 1, 1)
+        file.truncate(2 * FILE_BYTES)
+
     calls = {
+        "extend_after_store": extend_after_store,
         "extend_with_lease": extend_with_lease,
         "link": lambda: os.link(file.name, writer.path / "link"),
         "extend": lambda: file.truncate(2 * FILE_BYTES),
@@ -82,6 +92,28 @@ def test_extension_under_a_lease_exposes_no_store_beyond_the_previous_end(writer
             fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
             file.truncate(100)
             assert mapping[:5] == b"SSSS\0"
+
+
+UNTRACEABLE_EXTENSION_SOURCE = """
+import ctypes, mmap, sys
+PR_SET_DUMPABLE = 4
+with open(sys.argv[1] + "/file", "w+b", buffering=0) as file:
+    file.truncate(100)
+    with mmap.mmap(file.fileno(), 0) as mapping:
+        file.truncate(4)
+        mapping[:] = b"S" * 100
+        assert ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, ctypes.c_ulong(0)) == 0
+        file.truncate(100)
+        sys.stdout.buffer.write(mapping[:5])
+"""
+
+
+@requires_root
+@mark_known_issue("the extension of an untraceable caller exposes stores beyond the old end")
+def test_untraceable_extension_exposes_no_store_beyond_the_previous_end(cluster):
+    cluster.create_volume("files")
+    with mount_privately(cluster, NOBODY) as mount:
+        assert run_python_as_owner(mount, UNTRACEABLE_EXTENSION_SOURCE) == b"SSSS\0"
 
 
 @pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)

@@ -11,6 +11,7 @@ import pytest
 
 from harness.files import MIB, requires_root
 from harness.forked_calls import fork_call, wait_for_exit_code
+from harness.front_ends import mount_volume
 from harness.guest import KERNEL_PARAMETERS
 from harness.known_issues import mark_known_issue
 from harness.processes import is_alive, kill_processes
@@ -157,6 +158,47 @@ def test_lazily_unmounted_writer_saves_and_exits(cluster, writer, reader):
         time.sleep(0.5)
     assert writer.wait_after_unmount() == 0
     assert (reader.path / "file").read_bytes() == b"data"
+
+
+@requires_block_mounts
+def test_syncfs_after_a_lazy_unmount_waits_for_no_probe(cluster):
+    """The unaligned write occupies the only probe that has a mount of the connection. Any other
+    probe needs the superblock's lock, which syncfs holds until its reply."""
+
+    def is_probe_reading():
+        paths = Path(f"/proc/{writer.process.pid}/task").glob("*/wchan")
+        return any("folio_wait" in path.read_text() for path in paths)
+
+    def store_and_call_syncfs():
+        with mmap.mmap(mapped_file.fileno(), 0) as mapping:
+            mapping[::8192] = b"x" * 256
+            check_result(LIBC.syncfs(mapped_file.fileno()))
+
+    def have_calls_returned():
+        return all(os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) for pid in pids)
+
+    cluster.create_volume("files")
+    with mount_volume(cluster, "files") as writer:
+        (writer.path / "uncached").write_bytes(b"x" * 100)
+    with (
+        mount_volume(cluster, "files", "--async") as writer,
+        open(writer.path / "uncached", "ab", buffering=0) as uncached_file,
+        open(writer.path / "mapped", "w+b", buffering=0) as mapped_file,
+    ):
+        mapped_file.truncate(2 * MIB)
+        SAVING_CALLS["lazy_umount"](writer.path)
+        try:
+            with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+                pids = [fork_call(lambda: uncached_file.write(bytes(8192)))]
+                wait_until(is_probe_reading, "a probe was reading the first page of the write")
+                pids.append(fork_call(store_and_call_syncfs))
+                stack_path = Path(f"/proc/{pids[-1]}/stack")
+                wait_until(lambda: "fuse_sync_fs" in stack_path.read_text(), "FUSE_SYNCFS was sent")
+            wait_until(have_calls_returned, "write and syncfs had returned")
+        except BaseException:
+            kill_processes(writer.get_processes())
+            raise
+        assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
 
 
 @requires_block_mounts

@@ -17,6 +17,7 @@ from harness.files import WRITER_MODES, assert_errno, requires_root
 from harness.forked_calls import fork_call, wait_for_exit_code
 from harness.known_issues import mark_known_issue
 from harness.mappings import map_without_descriptor
+from harness.private_mounts import NOBODY, mount_privately
 from harness.processes import pause_processes
 from harness.programs import run_command
 from harness.waiting import wait_until
@@ -25,6 +26,10 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 IN_ALL_EVENTS = 0xFFF
 INOTIFY_EVENT = struct.Struct("iIII")
 NAME_MAX = 255
+NON_MEMBER = "--reuid=61234 --regid=61234 --clear-groups"
+ROOT_GROUP_MEMBER = "--reuid=61234 --regid=61234 --groups=0"
+WRITE_SOURCE = "os.write(os.open('file', os.O_WRONLY), b'x')"
+PRINT_MODE = "; print(oct(os.stat('file').st_mode))"
 PATH_CHANGES = {
     "truncate": lambda path: os.truncate(path, 0),
     "open": lambda path: os.close(os.open(path, os.O_RDONLY | os.O_TRUNC)),
@@ -127,6 +132,40 @@ def test_change_through_overlayfs_clears_setgid_without_group_execute(
 
 
 @requires_root
+@pytest.mark.parametrize("groups, source, expected_output", [
+    ("--clear-groups", WRITE_SOURCE, b"0o100666\n"),
+    (f"--groups={NOBODY}", WRITE_SOURCE, b"0o102666\n"),
+    ("--clear-groups", "os.open('file', os.O_WRONLY)", b"0o102666\n"),
+    pytest.param("--clear-groups", "os.truncate('file', 1)", b"0o100666\n", marks=mark_known_issue(
+        "without root, a truncation through overlayfs keeps setgid"
+    )),
+], ids=["write", "member", "copy-up", "truncate"])
+def test_setgid_through_overlayfs_without_root(cluster, groups, source, expected_output):
+    capabilities = "+sys_admin,+dac_override,+fowner,+fsetid,+chown"
+    script = """
+        cd "$0"; mkdir lower merged mount/upper mount/work
+        echo data >lower/file; chmod 2666 lower/file
+        python3 -c 'if True:
+            import ctypes
+            options = b"lowerdir=lower,upperdir=mount/upper,workdir=mount/work"
+            exit(ctypes.CDLL(None).mount(b"overlay", b"merged", b"overlay", None, options))'
+    """
+    cluster.create_volume("files")
+    with mount_privately(cluster, NOBODY) as mount:
+        prefix = ("nsenter", "--mount", "--target", mount.process.pid, "setpriv")
+        run_command(
+            *prefix, f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups", "--reset-env",
+            f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}",
+            "sh", "-ec", script, mount.path.parent,
+        )
+        assert run_command(
+            *prefix, "--reuid=61234", "--regid=61234", groups, "env", "-C",
+            mount.path.with_name("merged"), "/usr/bin/python3", "-c",
+            f"import os; {source}{PRINT_MODE}",
+        ).stdout == expected_output
+
+
+@requires_root
 @mark_known_issue("on a mount without root, a write through overlayfs keeps setgid")
 def test_write_through_overlayfs_clears_setgid_in_a_user_namespace(cluster):
     script = """cd $0; mkdir lower upper work merged; touch upper/file; chmod 2666 upper/file
@@ -148,13 +187,16 @@ def test_write_through_overlayfs_clears_setgid_in_a_user_namespace(cluster):
 
 
 @requires_root
-@mark_known_issue("a caller outside the mount's PID namespace counts as privileged")
 @pytest.mark.parametrize("credentials, source, expected_output", [
-    ("--reuid=61234 --regid=61234 --clear-groups",
-     "os.write(os.open('file', os.O_WRONLY), b'x'); print(oct(os.stat('file').st_mode))",
-     b"0o100666\n"),
-    ("--bounding-set=-sys_admin", "print(os.listxattr('file'))", b"[]\n"),
-], ids=["setgid", "trusted"])
+    (NON_MEMBER, WRITE_SOURCE + PRINT_MODE, b"0o100666\n"),
+    (ROOT_GROUP_MEMBER, WRITE_SOURCE + PRINT_MODE, b"0o102666\n"),
+    pytest.param(NON_MEMBER, "os.truncate('file', 1)" + PRINT_MODE, b"0o100666\n",
+                 marks=mark_known_issue("a truncation from an outer PID namespace keeps setgid")),
+    pytest.param(ROOT_GROUP_MEMBER, "os.chown('file', -1, -1)" + PRINT_MODE, b"0o102666\n",
+                 marks=mark_known_issue("chown(-1, -1) from an outer PID namespace clears setgid")),
+    pytest.param("--bounding-set=-sys_admin", "print(os.listxattr('file'))", b"[]\n",
+                 marks=mark_known_issue("any uid 0 of an outer PID namespace lists trusted.*")),
+], ids=["setgid", "member", "truncate", "chown", "trusted"])
 def test_caller_of_an_outer_pid_namespace_has_no_privileges(
     cluster, credentials, source, expected_output
 ):
