@@ -43,9 +43,10 @@ FileDescriptor create_loop_device(int directory, const std::string& name, dev_t&
     if (mknodat(directory, name.c_str(), S_IFBLK | S_IRUSR | S_IWUSR, device_number) != 0) {
       break;
     }
-    FileDescriptor device(openat(directory, name.c_str(), O_RDWR | O_CLOEXEC));
+    const FileDescriptor device(openat(directory, name.c_str(), O_RDWR | O_CLOEXEC));
     if (device.is_valid() && ioctl(device.get(), LOOP_CONFIGURE, &config) == 0) {
-      return device;
+      // Without CONFIG_BLK_DEV_WRITE_MOUNTED, a device that is open for writing cannot be mounted.
+      return FileDescriptor(openat(directory, name.c_str(), O_RDONLY | O_CLOEXEC));
     }
     if (errno != EBUSY && errno != ENXIO) {
       break;
