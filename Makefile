@@ -67,7 +67,8 @@ test-kernels: all
 	$(run_in_guests) $(guest_pytest) $(or $(PYTEST_OPTIONS),$(mount_tests))
 ifeq ($(PYTEST_OPTIONS)$(GUEST_OPTIONS),)
 	$(run_in_guests) --kernel latest --cgroup-version 1 $(guest_pytest) $(cgroup_tests)
-	$(run_in_guests) --kernel latest --cgroup-version 2 $(guest_pytest) $(cgroup_tests)
+	$(run_in_guests) --kernel latest --cgroup-version 2 $(guest_pytest) $(cgroup_tests) \
+	  tests/system/test_file_syncfs_and_unmount.py
 endif
 
 release_commit_0.1.0 := 049eba2

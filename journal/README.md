@@ -158,6 +158,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A reader reported a false end of file](bug-false-end-of-file-on-reader.md)
 - [`lost` can be false after the root and a volume have left the same three nodes (open)](bug-false-lost.md)
 - [`umount` right after `close` ended the mount with `unknown_outcome`](bug-false-unknown-outcome-after-umount.md)
+- [`syncfs` saved nothing on a kernel without `CONFIG_BLK_DEV_WRITE_MOUNTED`](bug-fuseblk-refused-beside-writer.md)
 - [The history checker excused more than is promised](bug-history-checker-exemptions.md)
 - [Punching a hole failed with `EINTR`, or never returned](bug-hole-punch-failed-or-hung.md)
 - [A stalled handshake made an idle root leader report an overload](bug-idle-handshake-reports-overload.md)
@@ -254,6 +255,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Mapped stores kept an old modification time](bug-store-kept-old-mtime.md)
 - [A stuck mount or job never ended](bug-stuck-mount.md)
 - [A capped link let attachments lapse, also on other machines](bug-sudden-cap.md)
+- [A `sync` during the start of a mount deadlocked both](bug-sync-deadlocks-mount-start.md)
 - [`syncfs` and `umount` succeeded without saving (partly open)](bug-syncfs-and-umount-save-nothing.md)
 - [Tests that unmount could wait for a concurrent test](bug-tests-copy-mounts.md)
 - [Tests of undone renames failed beside many mounts](bug-tests-share-mount-table.md)
@@ -266,6 +268,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [overlayfs with `index=on` lost a change to a hard-linked file](bug-undecodable-file-handles.md)
 - [A clone whose layer was lost with the root stayed `unavailable`](bug-unknown-layer-stays-unavailable.md)
 - [Unlinked inodes were deleted too early, or kept their space](bug-unlinked-inodes-deleted-early.md)
+- [Before Linux 6.16, an unmount could lose unmapped stores](bug-unmount-lost-queued-write-backs.md)
 - [A cache version with an unreadable older layer was not skipped](bug-unreadable-layer-not-skipped.md)
 - [A resize gave a false `no_space` after `recover-root`](bug-unreported-node-taken-for-full.md)
 - [`volume update --ttl` made the partial copy of a salvage readable](bug-update-unmarks-partial-copy.md)

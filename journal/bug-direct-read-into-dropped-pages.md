@@ -24,8 +24,11 @@ An independent, model-run test broke the first version twice:
   if the truncating process is killed in between, the kernel keeps the lower size, and another's append overwrote acknowledged data. A refusal is no option, since nothing shows which pages are pinned.
 - A killed append still drops pages if no probe can map the last one. So does an extension that finds bytes beyond the old end, or follows a killed call that has not been repaired.
 - Any other extension keeps the pages, also if no probe can map the file or the caller may not be traced. It then exposes what a process has stored beyond the old end, as Linux 6.1 always does. Zeroing after the size is raised was the first version above.
+  Mapping [the caller's descriptor](bug-writer-probe-fails.md) worked only in part.
 - Linux 6.1 and 6.12 read the page of a killed write again, which overwrites the bytes that arrive during that request.
-- On Linux 6.1, a `write` after a gap leaves stores beyond the old end in the writer's page, and readers see zeros. Linux 6.12 and 7.3 zero them. No fix was attempted (`test_append_after_a_gap_exposes_no_store_beyond_the_previous_end`).
+- On Linux 6.1, a `write` after a gap leaves stores beyond the old end in the writer's page, and readers see zeros. Linux 6.12 and 7.3 zero them. The test is `test_append_after_a_gap_exposes_no_store_beyond_the_previous_end`.
+  A built attempt had a probe zero them during the write's query of capabilities. That test passed, but overlayfs sends the query without the inode's lock: beside it, 286 of 501 acknowledged bytes became zeros.
+  Each such write also took 25 ms instead of 5.6 ms (one run, emulated). Zeroing during `FUSE_WRITE`, which can hold the lock of that page, or only for callers outside overlayfs, was not built.
 - The fix added [a hang](bug-killed-writer-never-exited.md).
 
-**Tests.** `tests/system/test_file_pinned_pages.py`. Its case `shrink` and `test_extension_under_a_lease_exposes_no_store_beyond_the_previous_end` are expected to fail.
+**Tests.** `tests/system/test_file_pinned_pages.py`. Its cases `shrink` and `extend_after_store`, `test_untraceable_extension_exposes_no_store_beyond_the_previous_end` and `test_extension_under_a_lease_exposes_no_store_beyond_the_previous_end` are expected to fail.

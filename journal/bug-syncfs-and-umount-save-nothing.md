@@ -9,7 +9,7 @@
 ## Fixes
 
 - **`syncfs`.** A deferring writer mounts as `fuseblk` on an empty loop device where it can (`mount/block_mount.cc`). The device's node has the name of the volume, so the mount table keeps its source.
-  The threshold of Linux 6.18 was not tested: no kernel between 6.12 and 7.3 was run.
+  The kernel's change is d3906d8f3cee, "fuse: enable FUSE_SYNCFS for all fuseblk servers", in the FUSE pull request for 6.18. The tests ran on 7.3.0 and 7.3.11, but not on 6.18.
 - **Unmounting.** `FUSE_DESTROY` cannot fail an unmount, and is not sent beside a probe's mount. So `ramvol mount` holds a descriptor of its root from before the reply to a deferred change
   until that is saved (`mount/unmount_guard.cc`), which gives `EBUSY`. `umount /ABSOLUTE/PATH` waits in its `statfs` instead. `run` needs neither, since an unmount fails the job.
 
@@ -18,7 +18,7 @@ With `fuseblk`, the thread that drops the last mount waits uninterruptibly for t
 
 An independent, model-run test found that the first version never ended beside many dirty pages. The `WriteBackBarrier` held the `syncfs` of a probe, and waited for that probe to close its directory.
 It now counts only its own opens (`test_writer_ends_beside_many_dirty_pages`). The same test found that a moved mount was not kept busy.
-A stress run found that after `umount -l`, the barrier's probe waited for the superblock's lock behind a held `syncfs` (1 of 54 ends; no test forces it). These kernels need no barrier, so a `fuseblk` mount has none.
+A stress run found that after `umount -l`, the barrier's probe waited for the superblock's lock behind a held `syncfs` (1 of 54 ends; `test_syncfs_after_a_lazy_unmount_waits_for_no_probe` forces it in a guest). These kernels need no barrier, so a `fuseblk` mount has none.
 
 **Cost.** `cp && fusermount3 -u` can fail with `--async`. The machine's `sync` waits for a paused `fuseblk` mount, by the kernel's source; that was not run.
 

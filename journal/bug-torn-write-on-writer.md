@@ -14,7 +14,7 @@ page (`mount/first_page_loader.cc`). The kernel then sends one request. The orig
 
 | Case | Reason |
 |---|---|
-| The first page is beyond the end of the file | No read fills it, and a notification that does would also raise the size |
+| The first page is beyond the end of the file | No read fills it. A built attempt filled it with a notification, and the case `beyond_end` passed. But that raises the kernel's size: after a write had failed with `EFAULT`, the next append to a file of 100 bytes made it 8,194 bytes long |
 | The write touches 257 pages | A request has at most 256 |
 | io_uring, AIO, `sendfile`, or a caller that the mount may not trace | /proc does not show the offset |
 | A lease, or without root an unreadable file | The probe cannot open the file |

@@ -13,5 +13,8 @@ Found by an independent, model-run test of the mount. Each probe needed a new th
 
 The last two rows still need `mincore` there. A retrieval of 6.1 also returns a page that is not up to date, and one of 6.12.124 omits a killed write's pages although they are mapped.
 
+A built attempt used a copy of the caller's descriptor (`pidfd_getfd`), which breaks no lease. On Linux 7.3.0, an `ftruncate` under a lease then exposed no store beyond the old end.
+It was not kept. In a `write` on 6.1 it deadlocked: closing the copy flushes, which needs the inode's lock that the caller holds. It also cannot help at the process limit, after a kill, or with `truncate` by path.
+
 Tests: `test_lapsed_writer_drops_its_pages_once_it_can_start_a_thread`, `test_size_does_not_exceed_the_readable_data_at_the_process_limit`, `test_futimens_breaks_no_write_lease`,
 `test_unrelated_kill_breaks_no_write_lease`, `test_killed_write_under_a_write_lease_leaves_one_view` and `test_refused_write_fails_only_that_call_if_no_probe_can_map_the_file`.

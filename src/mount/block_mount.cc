@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -55,17 +56,32 @@ FileDescriptor create_loop_device(int directory, const std::string& name, dev_t&
   return {};
 }
 
+// A new mount would wait for the superblock's lock, which a sync() holds until this thread replies.
+// So it is made only if another process has already moved or covered `directory`.
+FileResult<ThreadDescriptor> clone_block_mount(const std::string& directory, int device,
+                                               dev_t device_number) {
+  FileResult<ThreadDescriptor> root = ThreadDescriptor::adopt(
+      open_tree(AT_FDCWD, directory.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  mount_attr attributes{.propagation = MS_PRIVATE};
+  if (!root || read_device(root->get(), "") != device_number ||
+      mount_setattr(root->get(), "", AT_EMPTY_PATH, &attributes, sizeof(attributes)) != 0) {
+    return mount_connection(device);
+  }
+  return root;
+}
+
 }  // namespace
 
 std::unique_ptr<BlockMount> BlockMount::create(EventLoop& loop, fuse_session* session,
                                                const std::string& source,
-                                               const std::string& mount_target) {
+                                               const std::string& mount_target,
+                                               const std::string& directory) {
   std::unique_ptr<BlockMount> self(new BlockMount(loop));
   if (geteuid() != 0 || get_kernel_version() < KernelVersion{6, 18} ||
       !self->mount_session(session, source, mount_target)) {
     return nullptr;
   }
-  if (!self->keep_superblock()) {
+  if (!self->keep_superblock(directory)) {
     fuse_session_unmount(session);
     return nullptr;
   }
@@ -94,8 +110,8 @@ bool BlockMount::mount_session(fuse_session* session, const std::string& source,
   return device_.is_valid() && HelperThread::start_with_task(loop_, mount_device).has_value();
 }
 
-bool BlockMount::keep_superblock() {
-  FileResult<ThreadDescriptor> root = mount_connection(device_.get());
+bool BlockMount::keep_superblock(const std::string& directory) {
+  FileResult<ThreadDescriptor> root = clone_block_mount(directory, device_.get(), device_number_);
   if (!root) {
     return false;
   }

@@ -23,7 +23,8 @@ class BlockMount {
   // without root, a loop device or a kernel that would send FUSE_SYNCFS.
   static std::unique_ptr<BlockMount> create(EventLoop& loop, fuse_session* session,
                                             const std::string& source,
-                                            const std::string& mount_target);
+                                            const std::string& mount_target,
+                                            const std::string& directory);
   // /dev/fuse must be closed first.
   ~BlockMount();
 
@@ -41,7 +42,7 @@ class BlockMount {
 
   bool mount_session(fuse_session* session, const std::string& source,
                      const std::string& mount_target);
-  bool keep_superblock();
+  bool keep_superblock(const std::string& directory);
   void release_if_detached();
 
   EventLoop& loop_;

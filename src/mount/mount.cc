@@ -25,6 +25,12 @@ KernelCache select_kernel_cache(const FileSystem& file_system) {
   return KernelCache::kEntries;
 }
 
+// Before Linux 6.16, munmap() only queues its write-backs. FUSE_RELEASE follows them.
+bool queues_write_backs(const MountState& state) {
+  static const bool is_kernel_affected = InodeLockBarrier::is_kernel_affected();
+  return is_kernel_affected && state.file_system->is_writer();
+}
+
 }  // namespace
 
 Mount::Mount(EventLoop& loop, CallerAffinity& affinity, std::shared_ptr<VolumeIo> volume,
@@ -118,7 +124,7 @@ Result<void> Mount::start() {
       operations, &state_, affinity_);
   RAMVOL_RETURN_IF_ERROR(session);
   state_.session = std::move(*session);
-  if (defers_changes && state_.options.may_be_unmounted) {
+  if ((defers_changes || queues_write_backs(state_)) && state_.options.may_be_unmounted) {
     unmount_guard_.emplace(state_.options.directory, get_device());
     state_.session->set_reply_observer([this] { update_unmount_guard(); });
     if (BlockMount* block_mount = state_.session->get_block_mount()) {
@@ -230,7 +236,9 @@ void Mount::poll_memory_reserve() {
 
 void Mount::update_unmount_guard() {
   if (unmount_guard_) {
-    unmount_guard_->set_busy(state_.file_system->has_deferred_changes());
+    unmount_guard_->set_busy(state_.file_system->has_deferred_changes() ||
+                             (state_.kernel_inodes.get_mapped_inode_count() > 0 &&
+                              queues_write_backs(state_) && state_.file_system->check_failure()));
   }
 }
 

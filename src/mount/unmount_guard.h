@@ -1,4 +1,4 @@
-// Makes an unmount fail with EBUSY while deferred changes are unsaved.
+// Makes an unmount fail with EBUSY while deferred changes or queued write-backs are unsaved.
 //
 // No request precedes an unmount, and none can fail it. So this holds a descriptor of the mount.
 #pragma once

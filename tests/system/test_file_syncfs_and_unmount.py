@@ -1,5 +1,7 @@
 """syncfs and an unmount must not succeed while deferred changes are unsaved."""
 
+import contextlib
+import errno
 import mmap
 import os
 import signal
@@ -9,11 +11,12 @@ from pathlib import Path
 
 import pytest
 
-from harness.files import MIB, requires_root
+from harness.files import MIB, assert_errno, requires_root
 from harness.forked_calls import fork_call, wait_for_exit_code
-from harness.front_ends import mount_volume
-from harness.guest import KERNEL_PARAMETERS
+from harness.front_ends import is_mounted, mount_volume
+from harness.guest import KERNEL_PARAMETERS, requires_guest
 from harness.known_issues import mark_known_issue
+from harness.mappings import map_without_descriptor
 from harness.processes import is_alive, kill_processes
 from harness.programs import run_command
 from harness.system_calls import KERNEL_VERSION, LIBC, check_result
@@ -21,6 +24,7 @@ from harness.waiting import wait_until
 
 HAS_BLOCK_MOUNTS = KERNEL_VERSION >= [6, 18] and os.access("/dev/loop-control", os.W_OK)
 MNT_DETACH = 2
+PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
 
 pytestmark = requires_root
 requires_block_mounts = pytest.mark.skipif(
@@ -51,6 +55,15 @@ def assert_call_does_not_succeed_unsaved(cluster, path, call_name):
             time.sleep(0.2)
             future = executor.submit(SAVING_CALLS[call_name], path)
             assert not wait([future], timeout=1).done or future.exception()
+
+
+def has_exited(pid):
+    return os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
+
+
+def wait_for_syncfs_request(pid):
+    stack_path = Path(f"/proc/{pid}/stack")
+    wait_until(lambda: "fuse_sync_fs" in stack_path.read_text(), f"pid={pid} was in fuse_sync_fs")
 
 
 def spawn_in_mount_namespace(cluster, directory, script="true"):
@@ -160,45 +173,79 @@ def test_lazily_unmounted_writer_saves_and_exits(cluster, writer, reader):
     assert (reader.path / "file").read_bytes() == b"data"
 
 
+@requires_guest
 @requires_block_mounts
 def test_syncfs_after_a_lazy_unmount_waits_for_no_probe(cluster):
-    """The unaligned write occupies the only probe that has a mount of the connection. Any other
-    probe needs the superblock's lock, which syncfs holds until its reply."""
+    """Unaligned writes occupy every probe that has a mount of the connection. Another probe needs
+    the superblock's lock, which syncfs holds until its reply."""
 
-    def is_probe_reading():
-        paths = Path(f"/proc/{writer.process.pid}/task").glob("*/wchan")
-        return any("folio_wait" in path.read_text() for path in paths)
+    def count_reading_probes():
+        paths = Path(f"/proc/{writer.process.pid}/task").glob("*/stack")
+        return sum("filemap_read" in path.read_text() for path in paths)
 
     def store_and_call_syncfs():
         with mmap.mmap(mapped_file.fileno(), 0) as mapping:
             mapping[::8192] = b"x" * 256
             check_result(LIBC.syncfs(mapped_file.fileno()))
 
-    def have_calls_returned():
-        return all(os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) for pid in pids)
-
+    names = [f"uncached-{index}" for index in range(8)]
     cluster.create_volume("files")
     with mount_volume(cluster, "files") as writer:
-        (writer.path / "uncached").write_bytes(b"x" * 100)
-    with (
-        mount_volume(cluster, "files", "--async") as writer,
-        open(writer.path / "uncached", "ab", buffering=0) as uncached_file,
-        open(writer.path / "mapped", "w+b", buffering=0) as mapped_file,
-    ):
-        mapped_file.truncate(2 * MIB)
+        for name in names:
+            (writer.path / name).write_bytes(b"x" * 5000)
+    with mount_volume(cluster, "files", "--async") as writer, contextlib.ExitStack() as exit_stack:
+        files = [exit_stack.enter_context(open(writer.path / name, "ab", 0)) for name in names]
+        mapped_file = exit_stack.enter_context(open(writer.path / "mapped", "w+b", 0))
+        mapped_file.write(b"m" * 2 * MIB)
         SAVING_CALLS["lazy_umount"](writer.path)
         try:
             with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
-                pids = [fork_call(lambda: uncached_file.write(bytes(8192)))]
-                wait_until(is_probe_reading, "a probe was reading the first page of the write")
+                pids = [fork_call(lambda: file.write(bytes(8192))) for file in files]
+                wait_until(lambda: count_reading_probes() == len(files), "each write had a probe")
+                time.sleep(0.5)  # An idle probe keeps its mount for 100 ms.
                 pids.append(fork_call(store_and_call_syncfs))
-                stack_path = Path(f"/proc/{pids[-1]}/stack")
-                wait_until(lambda: "fuse_sync_fs" in stack_path.read_text(), "FUSE_SYNCFS was sent")
-            wait_until(have_calls_returned, "write and syncfs had returned")
+                wait_for_syncfs_request(pids[-1])
+            wait_until(lambda: all(map(has_exited, pids)), "write and syncfs had returned")
         except BaseException:
             kill_processes(writer.get_processes())
             raise
-        assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
+        assert {wait_for_exit_code(pid) for pid in pids} == {0}
+
+
+@requires_guest
+@requires_block_mounts
+def test_sync_during_the_start_of_a_mount_returns(cluster, tmp_path):
+    cluster.create_volume("files")
+    with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+        process, _ = cluster.spawn("mount", "files", tmp_path, "--async")
+        for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
+            check_result(LIBC.ptrace(request, process.pid, None, None))
+    while os.waitpid(process.pid, 0) and not is_mounted(tmp_path):
+        check_result(LIBC.ptrace(PTRACE_SYSCALL, process.pid, None, None))
+    pid = fork_call(os.sync)
+    try:
+        wait_for_syncfs_request(pid)
+        check_result(LIBC.ptrace(PTRACE_DETACH, process.pid, None, None))
+        wait_until(lambda: has_exited(pid), "sync had returned")
+    finally:
+        os.kill(pid, signal.SIGKILL)
+        wait_for_exit_code(pid)
+    process.terminate()
+    assert process.wait(30) == 0
+
+
+@pytest.mark.skipif(KERNEL_VERSION >= [6, 16], reason="munmap waits for its write-backs")
+def test_unmount_is_refused_until_unmapped_stores_are_saved(cluster, writer, reader):
+    (writer.path / "file").write_bytes(bytes(MIB))
+    with contextlib.ExitStack() as exit_stack:
+        with map_without_descriptor(writer.path / "file", MIB) as mapping:
+            mapping[:] = b"x" * MIB
+            exit_stack.enter_context(cluster.pause_daemons(*cluster.get_replica_nodes("files")))
+        with assert_errno(errno.EBUSY):
+            SAVING_CALLS["umount"](writer.path)
+    wait_until(lambda: LIBC.umount(bytes(writer.path)) == 0, "umount had succeeded")
+    kill_processes(writer.get_processes())
+    assert (reader.path / "file").read_bytes() == b"x" * MIB
 
 
 @requires_block_mounts
