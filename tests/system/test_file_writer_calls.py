@@ -166,7 +166,6 @@ def test_setgid_through_overlayfs_without_root(cluster, groups, source, expected
 
 
 @requires_root
-@mark_known_issue("on a mount without root, a write through overlayfs keeps setgid")
 def test_write_through_overlayfs_clears_setgid_in_a_user_namespace(cluster):
     script = """cd $0; mkdir lower upper work merged; touch upper/file; chmod 2666 upper/file
     mount -t overlay -o userxattr,lowerdir=lower,upperdir=upper,workdir=work overlay merged
