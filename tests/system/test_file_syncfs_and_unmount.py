@@ -205,6 +205,7 @@ def test_syncfs_after_a_lazy_unmount_waits_for_no_probe(cluster):
                 time.sleep(0.5)  # An idle probe keeps its mount for 100 ms.
                 pids.append(fork_call(store_and_call_syncfs))
                 wait_for_syncfs_request(pids[-1])
+                time.sleep(0.5)  # The mount reads the request while those probes are busy.
             wait_until(lambda: all(map(has_exited, pids)), "each call had returned", timeout=10)
         except BaseException:
             kill_processes(writer.get_processes())
