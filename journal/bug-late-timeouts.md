@@ -27,6 +27,9 @@ once, at 9.5 s. In 420 variations of the late seeds, calls that were open after 
 In seed 2934 the time since the leader's last answer still counted, because the client took the outage for its own saturation. It no longer does. That
 applied to 11 of the 19 calls that were deferred in those of seeds 0 to 99,999 whose latency can exceed 11 ms, and to none of 2,432 on capped links.
 
+Seed 50910 failed again when [another fix](bug-report-behind-large-reads.md) changed its execution. Its read spent 7 s on nine reconnections, and then 2.6 s in a queue. A call is no longer deferred
+after more than five. None of 6,052 deferred calls on capped links had more than two.
+
 **Open, after built attempts failed.** The rest wait in a real queue, as in seed 7861. Jitter of over 25 ms looks like a full buffer, and faults lose pings, so a
 budget falls to its minimum, at which a read of 1.5 MB takes over 10 s. These rules for counting a lost ping were built:
 

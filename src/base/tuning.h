@@ -172,6 +172,9 @@ inline constexpr Duration kLookupInterval = 500ms;
 inline constexpr Duration kMaxTimeoutGrace = 1500ms;
 // Only a call that has waited for longer in a queue may exceed that bound.
 inline constexpr Duration kMinQueueTime = 1500ms;
+// And only if its channel has had at most this many new targets or reconnections meanwhile. Silence
+// replaces a connection every 2 s at most, so more come from faults.
+inline constexpr std::uint64_t kMaxDeferredTargetCount = 5;
 // An error blames the group for a longer stall, as one election takes.
 inline constexpr Duration kMinOutageTime = 1s;
 // Between attempts to attach a busy volume. Each costs a log entry, and delays a takeover.

@@ -19,8 +19,9 @@ struct Reply {
 // In running time.
 struct CallTime {
   Duration start_time{};
-  Duration queue_time{};     // A reading of the total in CallClock.
-  bool is_deferred = false;  // The call has passed the failover bound in a queue.
+  Duration queue_time{};           // A reading of the total in CallClock.
+  std::uint64_t target_count = 0;  // A reading of the total in CallClock.
+  bool is_deferred = false;        // The call has passed the failover bound in a queue.
 };
 
 struct Call {

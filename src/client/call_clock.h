@@ -42,6 +42,7 @@ class CallClock {
   void record_new_target() {
     discarded_queue_time_ = std::exchange(target_queue_time_, queue_time_);
     has_new_target_ = true;
+    ++target_count_;
   }
   // With a moving queue, no call times out within `grace_time`. Otherwise there is none.
   void record_leader_answer(Duration now, std::optional<Duration> grace_time) {
@@ -59,7 +60,7 @@ class CallClock {
     grace_time_ = *grace_time;
   }
 
-  [[nodiscard]] CallTime get_time(Duration now) const { return {now, queue_time_}; }
+  [[nodiscard]] CallTime get_time(Duration now) const { return {now, queue_time_, target_count_}; }
   // A call that is refused again and again does not wait for any queue.
   void record_refusal(Call& call) const { call.time = get_time(call.time.start_time); }
   [[nodiscard]] bool is_past_deadline(const Call& call, Duration now) const {
@@ -95,7 +96,8 @@ class CallClock {
     const Duration target_start = std::max(time.queue_time, target_queue_time_);
     const Duration previous_start = std::max(time.queue_time, discarded_queue_time_);
     const Duration queue_time = queue_time_ - target_start + (target_start - previous_start) / 2;
-    return queue_time > client_tuning::kMinQueueTime && now - moving_time_ < kMaxAnswerInterval;
+    return queue_time > client_tuning::kMinQueueTime && now - moving_time_ < kMaxAnswerInterval &&
+           target_count_ - time.target_count <= client_tuning::kMaxDeferredTargetCount;
   }
 
   [[nodiscard]] CallTime& get_start_time(Call& call) {
@@ -110,6 +112,7 @@ class CallClock {
   Duration moving_time_ = -timeout_;  // Of the latest such answer.
   Duration target_queue_time_{};      // The total at the latest record_new_target().
   Duration discarded_queue_time_{};   // At the one before.
+  std::uint64_t target_count_ = 0;    // The calls of record_new_target().
   bool has_new_target_ = false;
   Duration grace_time_{};
   Duration tick_time_{};

@@ -53,6 +53,22 @@ TEST(LateTimeoutOfSaturatedClient, IsNotCausedByTheSilenceOfTheLeader) {
   EXPECT_TRUE(clock.check_timeout(call, 9500ms));
 }
 
+TEST(LateTimeoutOfSaturatedClient, IsNotCausedByAQueueAfterManyReconnections) {
+  for (const int target_count : {5, 6}) {
+    CallClock clock(8s);
+    clock.record_new_target();  // It precedes the call, so it does not count.
+    clock.record_first_call(0s);
+    Call call{.request = {.type = RequestType::kRead}, .time = clock.get_time(0s)};
+    for (int count = 0; count < target_count; ++count) {
+      clock.record_new_target();
+    }
+    clock.record_leader_answer(7s, /*grace_time=*/8s);
+    clock.record_leader_answer(9400ms, /*grace_time=*/8s);
+
+    EXPECT_EQ(clock.check_timeout(call, 9500ms), target_count == 6);
+  }
+}
+
 // The reply to the largest read arrives in small chunks, which takes over 20 s.
 class LateTimeoutOfSlowRead : public testing::Test, protected GroupScenario {
  protected:
