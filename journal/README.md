@@ -257,6 +257,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A capped link let attachments lapse, also on other machines](bug-sudden-cap.md)
 - [A `sync` during the start of a mount deadlocked both](bug-sync-deadlocks-mount-start.md)
 - [`syncfs` and `umount` succeeded without saving (partly open)](bug-syncfs-and-umount-save-nothing.md)
+- [`sync` and `syncfs` could skip mapped stores (partly open)](bug-syncfs-skipped-stores.md)
 - [Tests that unmount could wait for a concurrent test](bug-tests-copy-mounts.md)
 - [Tests of undone renames failed beside many mounts](bug-tests-share-mount-table.md)
 - [A token holder could give another holder forged data](bug-token-holder-poses-as-node.md)
@@ -271,6 +272,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Before Linux 6.16, an unmount could lose unmapped stores](bug-unmount-lost-queued-write-backs.md)
 - [A cache version with an unreadable older layer was not skipped](bug-unreadable-layer-not-skipped.md)
 - [A resize gave a false `no_space` after `recover-root`](bug-unreported-node-taken-for-full.md)
+- [The CPU time of a reader's update depended on the scheduler](bug-update-cpu-time-depends-on-placement.md)
 - [`volume update --ttl` made the partial copy of a salvage readable](bug-update-unmarks-partial-copy.md)
 - [An upgrade lost its rate and its missing nodes with the root leader](bug-upgrade-forgets-its-progress.md)
 - [`volume verify` reported a replica that it had just repaired](bug-verify-reports-repaired-replica.md)

@@ -18,7 +18,7 @@ With `fuseblk`, the thread that drops the last mount waits uninterruptibly for t
 
 An independent, model-run test found that the first version never ended beside many dirty pages. The `WriteBackBarrier` held the `syncfs` of a probe, and waited for that probe to close its directory.
 It now counts only its own opens (`test_writer_ends_beside_many_dirty_pages`). The same test found that a moved mount was not kept busy.
-A stress run found that after `umount -l`, the barrier's probe waited for the superblock's lock behind a held `syncfs` (1 of 54 ends; `test_syncfs_after_a_lazy_unmount_waits_for_no_probe` forces it in a guest). These kernels need no barrier, so a `fuseblk` mount has none.
+A stress run found that after `umount -l`, the barrier's probe waited for the superblock's lock behind a held `syncfs` (1 of 54 ends; `test_syncfs_after_a_lazy_unmount_waits_for_no_probe` failed 3 of 5 guest runs without the fix). These kernels need no barrier, so a `fuseblk` mount has none.
 
 **Cost.** `cp && fusermount3 -u` can fail with `--async`. The machine's `sync` waits for a paused `fuseblk` mount, by the kernel's source; that was not run.
 

@@ -261,7 +261,8 @@ ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size
   if (length > 0 && header->opcode == FUSE_SYNCFS) {
     header->opcode = FUSE_FSYNCDIR;
     length = header->len = sizeof(*header) + sizeof(fuse_fsync_in);
-    std::memset(header + 1, 0, sizeof(fuse_fsync_in));
+    const fuse_fsync_in body{.fh = kSyncfsFileHandle};
+    std::memcpy(header + 1, &body, sizeof(body));
   }
   if (length > 0 && header->opcode == FUSE_INIT) {
     auto& self = *static_cast<FuseSession*>(session);

@@ -27,6 +27,9 @@ namespace ramvol {
 // The name that the operation `create` gets for O_TMPFILE.
 inline constexpr std::string_view kUnnamedFileName = "/";
 
+// Marks the FUSE_FSYNCDIR that stands for a FUSE_SYNCFS.
+inline constexpr std::uint64_t kSyncfsFileHandle = UINT64_MAX;
+
 class FuseSession {
  public:
   // Called before a request that a path walk can cause, while its thread waits for the reply.

@@ -237,13 +237,16 @@ int InodeProbe::check_write_lease(InodeId inode_id) {
 }
 
 int InodeProbe::write_back_file(InodeId inode_id) {
+  return write_back_unleased_file(inode_id) == 0 ? 0 : write_back_pages();
+}
+
+int InodeProbe::write_back_unleased_file(InodeId inode_id) {
   const auto write_back = [](int descriptor) {
     const int error = write_dirty_pages(descriptor, /*offset=*/0, kMaxFileBytes);
     return error == 0 ? refresh_status(descriptor) : error;
   };
-  return check_write_lease(inode_id) == 0 && use_open_file(inode_id, write_back) == 0
-             ? 0
-             : write_back_pages();
+  const int error = check_write_lease(inode_id);
+  return error != 0 ? error : use_open_file(inode_id, write_back);
 }
 
 int InodeProbe::write_back_range(const Extent& range, std::atomic<pid_t>& thread_id) {

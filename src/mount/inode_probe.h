@@ -66,6 +66,8 @@ class InodeProbe {
   // The same for one file. Unless that cannot be opened, it takes no lock of the superblock, which
   // a new probe thread needs.
   int write_back_file(InodeId inode_id);
+  // Never takes that lock, and fails instead.
+  int write_back_unleased_file(InodeId inode_id);
   // Like drop_pages(), with as many attempts as it takes. The mount has then received every
   // write-back of the dropped pages.
   int drop_writer_pages(InodeId inode_id);

@@ -44,4 +44,25 @@ Result<void> write_back_pages(EventLoop& loop, MountState& mount) {
   return *error == 0 ? Result<void>() : make_system_error("syncfs of the mount");
 }
 
+void write_back_mapped_files(MountState& mount, const HelperThread::Completion& completion) {
+  const BlockMount* block_mount = mount.session->get_block_mount();
+  if (mount.kernel_inodes.get_mapped_inode_count() == 0 || block_mount == nullptr ||
+      block_mount->get_detached_root() < 0) {
+    completion(0);
+    return;
+  }
+  std::vector<InodeId> inode_ids = mount.kernel_inodes.list_inode_ids();
+  std::erase_if(inode_ids,
+                [&](InodeId id) { return !mount.kernel_inodes.get_inode(id).is_mapped(); });
+  mount.file_probes->submit_task(
+      [inode_ids](InodeProbe& probe) {
+        // A file can be closed and deleted by now. A failed write-back fails the mount.
+        for (const InodeId inode_id : inode_ids) {
+          probe.write_back_unleased_file(inode_id);
+        }
+        return 0;
+      },
+      completion);
+}
+
 }  // namespace ramvol

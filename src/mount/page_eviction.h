@@ -1,5 +1,5 @@
 // Empties the page cache of a writer whose attachment ends, because the kernel serves a mapping and
-// sendfile from it without a request. Both functions need `mount.probes`.
+// sendfile from it without a request. These functions need `mount.probes`.
 #pragma once
 
 #include "mount/fuse_request.h"
@@ -14,5 +14,10 @@ void evict_open_files(MountState& mount);
 // Runs `loop`, which must serve the mount, until the kernel has queued a FUSE_WRITE for each page
 // that was dirty.
 Result<void> write_back_pages(EventLoop& loop, MountState& mount);
+
+// For a FUSE_SYNCFS, before which the kernel may only have started the write-backs. Its sender
+// holds the superblock's lock, so this skips what would need that lock: a file with a write lease,
+// and a detached mount. `completion` gets 0 or an errno value.
+void write_back_mapped_files(MountState& mount, const HelperThread::Completion& completion);
 
 }  // namespace ramvol

@@ -12,6 +12,7 @@
 #include "mount/buffer_populator.h"
 #include "mount/caller_privileges.h"
 #include "mount/fuse_request.h"
+#include "mount/page_eviction.h"
 
 namespace ramvol {
 namespace {
@@ -209,9 +210,14 @@ void acknowledge_changes(const FuseRequest& request) {
 }
 
 void handle_fsync(fuse_req_t handle, fuse_ino_t inode_id, int /*is_data_only*/,
-                  fuse_file_info* /*file_info*/) {
+                  fuse_file_info* file_info) {
   const FuseRequest request(handle);
   const auto reply = [request] { acknowledge_changes(request); };
+  if (file_info->fh == kSyncfsFileHandle) {
+    write_back_mapped_files(request.get_mount(),
+                            [=](int error) { error == 0 ? reply() : request.reply_error(EIO); });
+    return;
+  }
   KilledWrites* killed_writes = request.get_mount().killed_writes.get();
   killed_writes != nullptr ? killed_writes->repair_locked_file(inode_id, reply) : reply();
 }

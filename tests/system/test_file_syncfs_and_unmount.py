@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import fcntl
 import mmap
 import os
 import signal
@@ -17,7 +18,7 @@ from harness.front_ends import is_mounted, mount_volume
 from harness.guest import KERNEL_PARAMETERS, requires_guest
 from harness.known_issues import mark_known_issue
 from harness.mappings import map_without_descriptor
-from harness.processes import is_alive, kill_processes
+from harness.processes import is_alive, kill_processes, pause_processes
 from harness.programs import run_command
 from harness.system_calls import KERNEL_VERSION, LIBC, check_result
 from harness.waiting import wait_until
@@ -131,6 +132,27 @@ def test_syncfs_saves_writes_and_stores(writer, reader):
                 assert (reader.path / "file").read_bytes() == b"store".ljust(10 * MIB, b"x")
             finally:
                 writer.process.resume()
+
+
+@requires_guest
+@requires_block_mounts
+@asynchronous
+@pytest.mark.parametrize("call_name, has_lease", [("sync", False), ("syncfs", False), pytest.param(
+    "syncfs", True, marks=mark_known_issue("syncfs can skip the stores to a leased file")
+)])
+def test_call_saves_stores_on_a_congested_connection(writer, reader, call_name, has_lease):
+    device = writer.path.stat().st_dev
+    connection_id = os.major(device) << 20 | os.minor(device)
+    Path(f"/sys/fs/fuse/connections/{connection_id}/congestion_threshold").write_text("0")
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.truncate(5)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"store"
+            if has_lease:
+                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            os.sync() if call_name == "sync" else check_result(LIBC.syncfs(file.fileno()))
+            with pause_processes([writer.process]):
+                assert (reader.path / "file").read_bytes() == b"store"
 
 
 @asynchronous

@@ -1,0 +1,11 @@
+# `sync` and `syncfs` could skip mapped stores (partly open)
+
+**Found by** an independent, model-run test of the mount on Linux 7.3.11. After `sync` and SIGKILL of a `fuseblk` mount, 5 of 8 runs had lost stores. `syncfs` lost them only on a congested connection.
+
+**Cause.** FUSE has `SB_I_NO_DATA_INTEGRITY`, so `sync` only wakes the flusher before it sends `FUSE_SYNCFS`. `syncfs` also makes one pass, which `fuse_writepages` skips during congestion.
+
+**Fix.** Before its reply, the mount has a probe write back each mapped file. Like any probe, that can raise inotify events on the file.
+
+**Still open.** A file with a write lease, which an open would break, and a detached mount, whose probe could wait for the superblock's lock that the caller holds. Nothing was built for them.
+
+**Test.** `test_call_saves_stores_on_a_congested_connection`, in a guest. Its case with a lease is expected to fail.
