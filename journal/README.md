@@ -197,6 +197,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An outage deleted a volume under its reader](bug-outage-ends-ttl.md)
 - [With `--write-back`, a change by path returned unsaved](bug-path-change-was-deferred.md)
 - [Three kinds of broken path were not bypassed](bug-path-not-bypassed.md)
+- [A partitioned root gave away the names of its successor](bug-previous-root-gives-names-away.md)
 - [A probe raises inotify events on a watched file (open)](bug-probe-raises-inotify-events.md)
 - [Readahead kept space, and can exhaust a memory cgroup (partly open)](bug-readahead-kept-space-and-memory.md)
 - [A file lease, or many directory moves, stopped a reader](bug-reader-blocked-by-lease-or-moves.md)
@@ -260,6 +261,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`sync` and `syncfs` could skip mapped stores (partly open)](bug-syncfs-skipped-stores.md)
 - [Tests that unmount could wait for a concurrent test](bug-tests-copy-mounts.md)
 - [Tests of undone renames failed beside many mounts](bug-tests-share-mount-table.md)
+- [Open: a token fails after all three replicas have moved](bug-token-after-three-drains.md)
 - [A token holder could give another holder forged data](bug-token-holder-poses-as-node.md)
 - [One token pinned gigabytes of a daemon's memory](bug-token-pins-memory.md)
 - [A reader's read of 1 MiB mixed two writes](bug-torn-read-on-reader.md)

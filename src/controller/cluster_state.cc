@@ -282,6 +282,8 @@ void ClusterState::account_node(Node& node, int sign) {
   add_if(node.is_eligible(), node_counts_.eligible_count, sign);
   add_if(node.liveness == Liveness::kReconnecting, node_counts_.reconnecting_count, sign);
   add_if(node.is_connected(), node_counts_.connected_count, sign);
+  add_if(node.liveness == Liveness::kSuspect, node_counts_.suspect_count, sign);
+  add_if(node.liveness == Liveness::kDead && node.is_separated, node_counts_.separated_count, sign);
   add_if(node.liveness >= Liveness::kSuspect, node_counts_.silent_count, sign);
   if (node.is_available()) {
     std::size_t& domain_size = node_counts_.available_by_domain[node.get_domain()];

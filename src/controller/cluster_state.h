@@ -23,8 +23,12 @@ struct NodeCounts {
   std::size_t eligible_count = 0;  // See Node::is_eligible().
   std::size_t reconnecting_count = 0;
   std::size_t connected_count = 0;
+  std::size_t suspect_count = 0;
+  std::size_t separated_count = 0;                         // See Node::is_separated.
   std::size_t silent_count = 0;                            // Suspect or dead.
   std::map<std::string, std::size_t> available_by_domain;  // See Node::is_available(). No zeros.
+
+  [[nodiscard]] std::size_t get_live_count() const { return total_count - silent_count; }
 };
 
 // Clients wait for the creations and deletions. A failover makes every other volume dirty.
@@ -58,6 +62,10 @@ class ClusterState {
   [[nodiscard]] bool serves_names() const { return epoch_ == 1 || get_recovery().serves_names(); }
   [[nodiscard]] bool has_complete_inventory() const {
     return epoch_ == 1 || get_recovery().is_complete();
+  }
+  // Returns whether the other side of a partition could have run `recover-root` without --force.
+  [[nodiscard]] bool may_have_successor() const {
+    return has_complete_inventory() && node_counts_.separated_count > node_counts_.get_live_count();
   }
   [[nodiscard]] bool frees_unknown_names() const {
     return has_complete_inventory() || get_recovery().frees_unknown_names();

@@ -172,7 +172,13 @@ void Membership::set_liveness(Node& node, Liveness liveness) {
   } else if (node.liveness >= Liveness::kSuspect) {
     spdlog::info("node={} is up again", node.get_name());
   }
-  state_.update_node(node, [&] { node.liveness = liveness; });
+  const NodeCounts& counts = state_.get_node_counts();
+  const bool is_separated = liveness == Liveness::kDead &&
+                            counts.suspect_count + counts.separated_count > counts.get_live_count();
+  state_.update_node(node, [&] {
+    node.liveness = liveness;
+    node.is_separated = is_separated;
+  });
 }
 
 }  // namespace ramvol

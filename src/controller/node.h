@@ -24,6 +24,9 @@ enum class Liveness : std::uint8_t {
 struct Node {
   control::NodeRecord record;
   RecordLocation location;
+  // This leader declared it dead while most nodes had become silent together. Nodes that die one
+  // after another, and are never removed, must not add up to such a majority.
+  bool is_separated = false;
   Incarnation incarnation;
   Address address;
   Liveness liveness = Liveness::kReconnecting;

@@ -122,6 +122,13 @@ void RecoveryTracker::describe_recovery(control::ClusterStatus& status) const {
 
 tl::unexpected<Error> make_unknown_volume_error(const ClusterState& state,
                                                 const std::string& name) {
+  if (state.may_have_successor()) {
+    return make_error(ErrorCode::kNoQuorum,
+                      "volume={} may exist in a recovered root group, because {} of {} nodes are "
+                      "silent; bring them back, or run `ramvol node remove` for each",
+                      name, state.get_node_counts().silent_count,
+                      state.get_node_counts().total_count);
+  }
   if (state.frees_unknown_names()) {
     return make_error(ErrorCode::kNotFound, "volume={} does not exist; see `ramvol volume list`",
                       name);

@@ -810,5 +810,51 @@ TEST_P(InheritedRecords, RestoreNothingThatWasDeletedAfterTheirLastChange) {
 INSTANTIATE_TEST_SUITE_P(OfTwoVoters, InheritedRecords, testing::Values(true));
 INSTANTIATE_TEST_SUITE_P(OfNoVoter, InheritedRecords, testing::Values(false));
 
+// Node 0 to 4 are the root voters. The root cannot tell stopped nodes from partitioned ones.
+class SilentNodeMajority : public testing::Test, protected CloneScenario {
+ protected:
+  static constexpr std::size_t kNodeCount = 11;
+
+  SilentNodeMajority() : CloneScenario({.node_count = kNodeCount}) {}
+
+  void stop_non_voters(Duration interval) {
+    for (std::size_t index = 5; index < kNodeCount; ++index) {
+      cluster.get_node(index).stop_daemon();
+      cluster.advance_time(interval);
+    }
+    cluster.advance_time(25s);
+  }
+};
+
+TEST_F(SilentNodeMajority, KeepsUnknownNamesUntilANodeReturns) {
+  ASSERT_OK(create_files_volume({"known", {kMiB}}));
+  stop_non_voters(0s);
+
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "new"), ErrorCode::kNoQuorum);
+  EXPECT_ERROR(create_files_volume({"new", {kMiB}}), ErrorCode::kNoQuorum);
+  EXPECT_OK(call_root(&RootClient::find_volume, "known"));
+
+  cluster.get_node(5).start_daemon();
+  cluster.advance_time(2s);
+  EXPECT_OK(create_files_volume({"new", {kMiB}}));
+}
+
+TEST_F(SilentNodeMajority, EndsWithARemoval) {
+  stop_non_voters(0s);
+  ASSERT_OK(call_root(&RootClient::remove_node, cluster.get_node(5).get_name()));
+  EXPECT_OK(create_files_volume({"new", {kMiB}}));
+}
+
+TEST_F(SilentNodeMajority, OmitsNodesThatDiedOneAfterAnother) {
+  stop_non_voters(25s);
+  EXPECT_OK(create_files_volume({"new", {kMiB}}));
+}
+
+TEST_F(SilentNodeMajority, DISABLED_KeepsNamesAfterALeaderRestart) {
+  stop_non_voters(0s);
+  cluster.get_leader(get_root_id()).crash_daemon();
+  EXPECT_ERROR(create_files_volume({"new", {kMiB}}), ErrorCode::kNoQuorum);
+}
+
 }  // namespace
 }  // namespace ramvol::sim
