@@ -259,6 +259,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A `sync` during the start of a mount deadlocked both](bug-sync-deadlocks-mount-start.md)
 - [`syncfs` and `umount` succeeded without saving (partly open)](bug-syncfs-and-umount-save-nothing.md)
 - [`sync` and `syncfs` could skip mapped stores (partly open)](bug-syncfs-skipped-stores.md)
+- [The test of a brief cover raced with the kernel's mount lock](bug-test-cover-races-with-lock.md)
 - [Tests that unmount could wait for a concurrent test](bug-tests-copy-mounts.md)
 - [Tests of undone renames failed beside many mounts](bug-tests-share-mount-table.md)
 - [Open: a token fails after all three replicas have moved](bug-token-after-three-drains.md)

@@ -226,13 +226,21 @@ def test_job_fails_after_a_brief_cover_in_a_large_mount_table(cluster, tmp_path)
     script = f"""
     cd {tmp_path}; mkdir other; mount -t tmpfs none other
     for index in $(seq 12); do mkdir other/$index; mount --rbind other other/$index; done
-    exec "$@"
+    RUN_PID=$$ exec "$@"
     """
-    job_script = "sleep 0.1; mount -t tmpfs none $0; touch $0/file; sleep 0.5; umount $0"
+    # The cover lasts 0.5 s. It stays while the watcher waits for a CPU or for the kernel's lock of
+    # all mount tables, but not while that sleeps, or once it has used 0.5 s of CPU time.
+    job_script = """
+    sleep 0.1; mount -t tmpfs none $0; touch $0/file; sleep 0.5
+    stat_path=$(grep -ls ramvol-mounts /proc/$RUN_PID/task/*/stat | grep .)
+    while awk '{ exit $3 == "S" || $14 + $15 >= 50 }' $stat_path; do sleep 0.01; done
+    umount $0; echo unmounted
+    """
     arguments = make_arguments("key", tmp_path / "job", job_script, source_option="--cache")
     command = ("unshare", "--mount", "sh", "-ec", script, "sh", RAMVOL, *arguments)
     result = run_command(*command, env=cluster.environment, check=False)
     assert result.returncode == 1 and b"covered by another mount" in result.stderr
+    assert result.stdout == b"unmounted\n"
     assert cluster.run_json("cache", "list") == []
 
 

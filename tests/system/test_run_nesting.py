@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -65,7 +66,7 @@ def test_user_of_a_job_cannot_mount_inside_it_from_outside(cluster, user_id):
         assert "only its command may mount there" in assert_error(result, "busy")
     finally:
         assert finish_job(job) == 0
-    os.unlink(f"/tmp/ramvol-mounts-{user_id}.lock")
+    Path(f"/tmp/ramvol-mounts-{user_id}.lock").unlink(missing_ok=True)
 
 
 @requires_root
