@@ -1,4 +1,4 @@
-# A second reader's verdicts on replaced tests
+#A second reader's verdicts on replaced tests
 
 A reader who wrote none of them read each change that removed or replaced lines of an existing test, from `0245c18` to `6bf13f4`. Of the planted bugs, only the one below was read.
 
@@ -93,37 +93,55 @@ A run without faults reported one `FileExistsError`, in a job whose mount was ki
 
 `test_tar_git_and_ccache_succeed_and_reader_sees_identical_tree` repeated its build until two kills had met it. A repetition had only cache hits and took 40 ms, between
 comparisons of 3 s, so the test could time out. Each repetition now builds with misses and then with hits. A model-run second reader found that the objects of the misses were no
-longer compared, which is restored. A kill meets the hits less often than before; neither version requires that.
+longer compared, which is restored. A kill meets the hits less often than before;
+neither version
+  requires that
+    .
 
-The tests that those readers found weaker have been tightened:
+    The tests that those readers found weaker have been tightened :
 
-| Test | Finding | Now |
-|---|---|---|
-| `Fleet.RebuildsARackIntoTheLastReplicaSlots` | It could skip three of its four seeds | All four must rebuild. A set-up that gets `no_space` places its last volumes again, up to three times |
-| `harness/cache_job.py` | A directory that had become a file counted as `io_error` | That and the reverse are a mismatch |
-| `test_planning_an_update_takes_linear_time` | Its total had no fixed bound | It has its 2.5 s again, beside the later bounds. Five runs on a busy machine took 1.1 to 1.4 s |
+    |
+    Test | Finding | Now | | -- -| -- -| -- -| | `Fleet.RebuildsARackIntoTheLastReplicaSlots` |
+    It could skip three of its four seeds |
+    All four must rebuild.A set - up that gets `no_space` places its last volumes again,
+    up to three times | | `harness / cache_job.py` |
+        A directory that had become a file counted as `io_error` |
+        That and the reverse are a mismatch | | `test_planning_an_update_takes_linear_time` |
+        Its total had no fixed bound | It has its 2.5 s again,
+    beside the later bounds.Five runs on a busy machine took 1.1 to 1.4 s |
 
-## The planted bugs, from `10dc204` to `ca9dd1b`
+        ##The planted bugs,
+    from `10dc204` to `ca9dd1b`
 
-A reader who wrote none of the three changes.
+        A reader who wrote none of the three changes.
 
-| Patch | Verdict |
-|---|---|
-| `share_confirmation_between_calls`, deleted | Right: the code that it changed is gone, and every request is now confirmed |
-| `leak_truncated_pages` | As strict: the same change, and the same expected report of a leaked page. The new check forces a truncation, which the old one met only by timing |
-| `omit_layers_from_replica` | As strict: the same change. One case of the new check loses every root voter, so the layers can come only from the replicas. Like the old one, it accepts any failed assertion |
+        | Patch | Verdict | | -- -| -- -| | `share_confirmation_between_calls`,
+    deleted | Right : the code that it changed is gone,
+    and every request is now confirmed | | `leak_truncated_pages` | As strict : the same change,
+    and the same expected report of a leaked page.The new check forces a truncation,
+    which the old one met only by timing | | `omit_layers_from_replica` |
+        As strict : the same change.One case of the new check loses every root voter,
+    so the layers can come only from the replicas.Like the old one,
+    it accepts any failed assertion |
 
-## After `ca9dd1b`
+        ##After `ca9dd1b`
 
-These verdicts are by a model as second reader, which wrote none of the changes. It read every change to an existing file in `tests/`, and did not rerun the planted bugs.
+        These verdicts are by a model as second reader,
+    which wrote none of the changes.It read every change to an existing file in `tests /`,
+    and did not rerun the planted bugs.
 
-The three tightened tests:
+        The three tightened tests:
 
-| Test | Verdict |
-|---|---|
-| `Fleet.RebuildsARackIntoTheLastReplicaSlots` | As strict as `0245c18`, whose case with 440 volumes is unchanged. Each of the four seeds has the same assertions. Only the set-up is retried, before the fault |
-| `harness/cache_job.py` | Stricter than `0245c18`. A directory that has become a file is a mismatch again, and now also the reverse |
-| `test_planning_an_update_takes_linear_time` | Stricter than its first version, which is later than `0245c18`: the same workload and 2.5 s, and two more bounds. Up to 4 s were once measured under load, so it may fail on a busy machine |
+| Test | Verdict | | -- -| -- -| | `Fleet.RebuildsARackIntoTheLastReplicaSlots` |
+    As strict as `0245c18`,
+    whose case with 440 volumes is unchanged.Each of the four seeds has the same assertions.Only the
+            set -
+        up is retried,
+    before the fault | | `harness / cache_job.py` |
+        Stricter than `0245c18`.A directory that has become a file is a mismatch again,
+    and now also the reverse | | `test_planning_an_update_takes_linear_time` |
+        Stricter than its first version,
+    which is later than `0245c18`: the same workload and 2.5 s, and two more bounds. Up to 4 s were once measured under load, so it may fail on a busy machine |
 
 The other changes:
 
@@ -178,12 +196,17 @@ These verdicts are by a model as second reader, which wrote none of the changes 
 `test_voter_that_fails_during_a_drain_is_replaced` raced with a copy of 0.4 s. Once, on a busy machine, the drain ended before the fault, and the cluster then had no node for a third voter.
 The spare node's link is now limited until the fault. The limit and the assertions are unchanged, and both cases fail at `f988d36`, before their fixes.
 | `test_large_reads_on_a_slow_link_expire_no_page` | **Weaker.** A miss of its unchanged time bound is now an expected failure. An error or a wrong byte still fails CI. [Two causes are fixed and two are open](bug-report-behind-large-reads.md). `StalledDataConnection.*` guards the two fixes in the client library, without a mount |
-| `test_job_fails_after_an_undone_rename_while_run_was_paused`, `test_job_fails_after_an_undone_rename_of_a_link` | As strict: the same changes and assertions. Only the mounts of concurrent tests are hidden. The case with 64 other mounts stays an expected failure |
+| `test_job_fails_after_an_undone_rename_while_run_was_paused`, `test_job_fails_after_an_undone_rename_of_a_link` | As strict:
+the same changes and assertions. Only the mounts of concurrent tests are hidden. The case with 64 other mounts stays an expected failure |
 | `test_concurrent_ccache_builds_hit_while_daemons_and_a_node_are_killed` | As strict at native speed. Only the timeouts of its set-up and jobs are longer under emulation |
 | `host_checks_test.cc`, `late_seeds.txt` | No assertion or seed changed |
-| `test_planning_an_update_takes_linear_time` | The same workload and bounds, but **an easier set-up**: on one CPU the reader's requests take about a third of the user time. A quadratic scan costs the same there, so it is still caught |
+| `test_planning_an_update_takes_linear_time` | The same workload and bounds, but **an easier set-up**:
+on one CPU the reader's requests take about a third of the user time. A quadratic scan costs the same there, so it is still caught |
 | `test_voter_that_fails_during_a_drain_is_replaced` | Stricter: a rate limit forces the fault into the copy, and ends before the unchanged waits. It now needs root |
 | The tests that call `wait_after_unmount` | As strict: the same timeouts and exit codes. Its `rmdir` fails if the directory is still mounted in the test's namespace |
 | `test_file_writer_calls.py`, `test_file_pinned_pages.py` | Stricter: two expected failures with setgid must now pass. No case that had to pass is marked |
 | `test_syncfs_after_a_lazy_unmount_waits_for_no_probe` | Stricter than its first version, with eight probes and 10 s. It now runs only in guests, so CI omits it |
 | `reader_table_test.cc`, `test_exchanged_directory_always_exists` | No assertion changed |
+
+
+`test_history.py` failed once in 68 runs because psutil raised `FileNotFoundError` for a process that was being reaped. The harness now treats that as the process's exit. No test changed otherwise.

@@ -18,7 +18,9 @@ import pytest
 from harness.files import HIDE_OTHER_VOLUMES, MIB, PROVIDE_FUSE, requires_root
 from harness.front_ends import is_mounted, mount_volume
 from harness.known_issues import mark_known_issue
-from harness.processes import is_alive, kill_processes, pause_processes, send_signal, wait_for_exit
+from harness.processes import (
+    EXITED_PROCESS_ERRORS, is_alive, kill_processes, pause_processes, send_signal, wait_for_exit
+)
 from harness.programs import EXIT_CODES, RAMVOL, run_command
 from harness.waiting import wait_until
 from test_file_kernel_state import copy_with_sendfile, repeat_in_threads
@@ -53,7 +55,7 @@ def test_killed_helper_lets_no_descendant_write_beneath_the_mount(cluster, tmp_p
     writers = [psutil.Process(int(pid)) for pid in re.findall(r"pid (\d+)", log_path.read_text())]
     processes = {"ramvol-run": process}
     for child in process.children(recursive=True):
-        with contextlib.suppress(psutil.NoSuchProcess):  # The writers start short-lived commands.
+        with contextlib.suppress(*EXITED_PROCESS_ERRORS):  # The writers start short-lived commands.
             processes[child.name()] = child
     victims = [processes[f"ramvol-{name}"] for name in names.split()]
     try:

@@ -14,6 +14,7 @@ from harness.cache_checker import CacheChecker, load_cache_records, load_events
 from harness.cache_job import read_clock
 from harness.cluster import Cluster, JsonObject
 from harness.front_ends import FrontEnd, export_volume, is_mounted, mount_volume, run_front_end
+from harness.processes import EXITED_PROCESS_ERRORS
 from harness.programs import (
     EXIT_CODES, HISTORY_CHECKER, HISTORY_RECORDER, format_result, run_command
 )
@@ -49,7 +50,7 @@ class RecordedClient:
 
 
 def is_recorder(process: psutil.Process) -> bool:
-    with contextlib.suppress(psutil.NoSuchProcess):
+    with contextlib.suppress(*EXITED_PROCESS_ERRORS):
         return bool(process.name().startswith("ramvol-record"))
     return True
 

@@ -12,12 +12,14 @@ import psutil
 from harness.waiting import wait_until
 
 AUXILIARY_PROCESS_NAMES = ("ramvol-populate", "ramvol-unmap")
+# psutil 5.9 raises FileNotFoundError if /proc/PID still exists after /proc/PID/stat has gone.
+EXITED_PROCESS_ERRORS = (psutil.NoSuchProcess, FileNotFoundError)
 
 
 def is_alive(process: psutil.Process) -> bool:
     try:
         return bool(process.is_running() and process.status() != psutil.STATUS_ZOMBIE)
-    except psutil.NoSuchProcess:
+    except EXITED_PROCESS_ERRORS:
         return False
 
 
@@ -25,7 +27,7 @@ def is_alive_and_not_auxiliary(process: psutil.Process) -> bool:
     """A daemon's auxiliary processes have its command line, and briefly outlive it."""
     try:
         return is_alive(process) and process.name() not in AUXILIARY_PROCESS_NAMES
-    except psutil.NoSuchProcess:
+    except EXITED_PROCESS_ERRORS:
         return False
 
 
@@ -35,7 +37,7 @@ def list_children(process: psutil.Process) -> list[psutil.Process]:
     for path in glob.glob(f"/proc/{process.pid}/task/*/children"):
         with contextlib.suppress(OSError):
             for pid in Path(path).read_text().split():
-                with contextlib.suppress(psutil.NoSuchProcess):
+                with contextlib.suppress(*EXITED_PROCESS_ERRORS):
                     children.append(psutil.Process(int(pid)))
     return children
 
@@ -47,7 +49,7 @@ def list_process_tree(process: psutil.Process) -> list[psutil.Process]:
 
 def send_signal(processes: Iterable[psutil.Process], signal_number: signal.Signals) -> None:
     for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
+        with contextlib.suppress(*EXITED_PROCESS_ERRORS):
             process.send_signal(signal_number)
 
 
