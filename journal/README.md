@@ -250,6 +250,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`sendfile` is stale on a reader that gets no fanotify group](bug-stale-sendfile-without-fanotify-group.md)
 - [A replica with an old size refused valid requests](bug-stale-size.md)
 - [`used_bytes` omitted the files of a writer of 0.1.0](bug-stale-usage-record.md)
+- [A stalled leader that reached only one follower was not replaced](bug-stalled-leader-with-one-follower.md)
 - [No failover from a leader that could not commit](bug-stalled-leader.md)
 - [A client bypassed a stalled connection to the root leader only by chance](bug-stalled-root-connection.md)
 - [A replaced writer whose clock has stopped reads its old data (open)](bug-stopped-clock-reads-old-data.md)

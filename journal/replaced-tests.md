@@ -208,5 +208,4 @@ on one CPU the reader's requests take about a third of the user time. A quadrati
 | `test_syncfs_after_a_lazy_unmount_waits_for_no_probe` | Stricter than its first version, with eight probes and 10 s. It now runs only in guests, so CI omits it |
 | `reader_table_test.cc`, `test_exchanged_directory_always_exists` | No assertion changed |
 
-
 `test_history.py` failed once in 68 runs because psutil raised `FileNotFoundError` for a process that was being reaped. The harness now treats that as the process's exit. No test changed otherwise.

@@ -10,7 +10,7 @@ constexpr Duration kSettleTime = 3s;
 
 }  // namespace
 
-LeadershipTransfer::LeadershipTransfer(const RaftState& state, const ReplicatorSet& replicators)
+LeadershipTransfer::LeadershipTransfer(RaftState& state, const ReplicatorSet& replicators)
     : state_(state),
       replicators_(replicators),
       settle_time_(state.context.generation > 1 ? kSettleTime : Duration::zero()) {}
@@ -64,12 +64,18 @@ void LeadershipTransfer::resign_leadership() {
     }
     return true;
   });
-  if (can_elect && state_.context.get_running_time() >= state_.min_resignation_time) {
+  const Duration now = state_.context.get_running_time();
+  // A voter that is silent here may still reach `best`. If it is down, the campaign can fail.
+  const bool may_elect =
+      can_elect || (best != nullptr && now >= state_.min_uncertain_resignation_time);
+  if (may_elect && now >= state_.min_resignation_time) {
     mark_rare_branch("raft.resign_leadership");
 
     RaftMessage request = state_.create_message(RaftMessageType::kTimeoutNow, best->member);
     request.flags = RaftMessage::kIsResignation;
-    state_.send_message(best->member, request);
+    if (state_.send_message(best->member, request) && !can_elect) {
+      state_.min_uncertain_resignation_time = now + RaftState::kMinResignationInterval;
+    }
   }
 }
 

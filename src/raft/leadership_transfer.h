@@ -8,7 +8,7 @@ namespace ramvol {
 
 class LeadershipTransfer {
  public:
-  LeadershipTransfer(const RaftState& state, const ReplicatorSet& replicators);
+  LeadershipTransfer(RaftState& state, const ReplicatorSet& replicators);
 
   [[nodiscard]] bool is_running() const { return successor_id_ != kNoReplica; }
 
@@ -21,8 +21,9 @@ class LeadershipTransfer {
   void follow_writer(ReplicaId successor_id);
 
   // For a leader that cannot deliver its log: asks the voter with the most of it to campaign now.
-  // Does nothing unless the other voters are a quorum, or soon after the previous leader has
-  // resigned, since the fault is then not that of one node.
+  // Does nothing soon after the previous leader has resigned, since the fault is then not that of
+  // one node. Unless the responsive followers are a quorum, it asks once in
+  // kMinResignationInterval.
   void resign_leadership();
 
   void record_restart();
@@ -30,7 +31,7 @@ class LeadershipTransfer {
   void send_messages();
 
  private:
-  const RaftState& state_;
+  RaftState& state_;
   const ReplicatorSet& replicators_;
   ReplicaId successor_id_{};
   bool has_sent_timeout_now_ = false;

@@ -11,7 +11,6 @@ namespace ramvol {
 namespace {
 
 constexpr int kMaxFastCampaigns = 8;
-constexpr Duration kMinResignationInterval = 30s;
 constexpr Duration kCampaignStagger = 10ms;  // Between the voters that got the same hint.
 
 }  // namespace
@@ -303,7 +302,8 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
                  state_.store.identity->volume_id, state_.get_own_id(),
                  get_next(state_.get_term()));
     if (message.has_flag(RaftMessage::kIsResignation)) {
-      state_.min_resignation_time = state_.context.get_running_time() + kMinResignationInterval;
+      state_.min_resignation_time =
+          state_.context.get_running_time() + RaftState::kMinResignationInterval;
     }
     start_campaign(Candidacy::kVote, RaftMessage::kIsTransfer);
   }

@@ -64,10 +64,13 @@ class RaftState {
   // while the link to `receiver` is not open.
   bool send_message(const Member& receiver, const RaftMessage& message, Bytes trailer = {}) const;
 
+  static constexpr Duration kMinResignationInterval = 30s;
+
   RaftContext& context;
   ReplicaStore& store;
   ReadRounds read_rounds;
-  Duration min_resignation_time{};  // In running time. See LeadershipTransfer.
+  Duration min_resignation_time{};            // In running time. See LeadershipTransfer.
+  Duration min_uncertain_resignation_time{};  // If the responsive followers are no quorum.
 
  private:
   void reload_configuration();

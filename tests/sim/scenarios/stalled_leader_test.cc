@@ -68,6 +68,32 @@ TEST_F(PartialFault, ALeaderThatCannotReceiveLargePacketsIsReplacedBesideOtherGr
   write_and_read(kPageSize, 5s);
 }
 
+// The heartbeats of many groups can form a large packet, and then never reach one follower.
+TEST_F(PartialFault, ALeaderWhoseSmallPacketsReachOnlyOneFollowerIsReplaced) {
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    network.block_large_packets(node_a, node);
+  }
+  filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
+    const auto message = parse_raft_message(frame);
+    return message && message->sender_id == ReplicaId{1} && message->receiver_id == ReplicaId{3};
+  });
+
+  write_and_read(kPageSize, 5s);
+}
+
+// Its only follower lacks the write, so it cannot win.
+TEST_F(PartialFault, ALeaderWithoutASuccessorResignsOnlyOnce) {
+  network.isolate_host(node_c);
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    network.block_large_packets(node_a, node);
+  }
+
+  writer.start_write(0, std::string(kPageSize, 'x'));
+  cluster.advance_time(25s);
+
+  EXPECT_LE(cluster.get_raft_term(volume_id), RaftTerm{3});
+}
+
 TEST_F(PartialFault, ALeaderThatRestartsBeforeAWriteHasArrivedIsReplaced) {
   network.set_link_rate(writer.get_client(), node_a, 2e6);
   restart_repeatedly(node_a, 400ms);
