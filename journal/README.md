@@ -219,6 +219,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [The tombstones of removed nodes displaced those of deleted volumes](bug-removals-displace-deletions.md)
 - [On a reader, a removed directory had no status](bug-removed-directory-had-no-status.md)
 - [Removed nodes blocked rebuilds and joins, and a drain hung](bug-removed-nodes-block-operations.md)
+- [An undone rename of a link's parent took a job's writes](bug-renamed-parent-of-link.md)
 - [After an unrelated kill, a repair caused `ENOSPC` or a stall](bug-repair-of-unrelated-files.md)
 - [On a reader, a path through a replaced directory gave ENOENT](bug-replaced-directory-gave-enoent.md)
 - [A replacement anchor joined as `draining`](bug-replacement-joined-as-draining.md)

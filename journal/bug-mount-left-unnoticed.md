@@ -15,6 +15,7 @@ In each case the command's writes went elsewhere, and `run` exited with 0 and pu
 The fourth fix first allowed a move unless the old path was a directory again. A second independent, model-run test got past that with a symbolic link, and by moving the replacement away.
 It then gave another target to a link in the `DIR` of a job without root, so those links are checked too (`test_job_fails_if_a_link_in_its_path_was_replaced`).
 A third such test found that this failed a job after a link got another spelling of its target, or below `/proc/thread-self`. Targets without `..` are now normalized, and that link is exempt.
+[The ancestors of those links](bug-renamed-parent-of-link.md) are watched too.
 
 On Linux 6.1 the second fix first failed: the mount preempts its caller, and `sched_yield` did not let that go to sleep, so `/proc` showed no system call. The mount now sleeps after 100 yields.
 

@@ -62,12 +62,13 @@ void MountTableWatcher::watch_renames() {
     return;
   }
   std::vector<std::filesystem::path> paths;
-  std::ranges::transform(links_, std::back_inserter(paths), &SymbolicLink::path);
-  for (const MountEntry& mount : mounts_) {
-    for (auto path = mount.directory; path.has_relative_path(); path = path.parent_path()) {
+  const auto add_path_and_ancestors = [&paths](std::filesystem::path path) {
+    for (; path.has_relative_path(); path = path.parent_path()) {
       paths.push_back(path);
     }
-  }
+  };
+  std::ranges::for_each(links_, add_path_and_ancestors, &SymbolicLink::path);
+  std::ranges::for_each(mounts_, add_path_and_ancestors, &MountEntry::directory);
   for (const MountEntry& mount : mounts_) {
     std::erase_if(paths,
                   [&](const auto& path) { return is_within_directory(path, mount.directory); });

@@ -176,6 +176,21 @@ def test_job_fails_after_an_undone_rename_of_a_link(home):
 
 
 @requires_root
+def test_job_fails_after_an_undone_rename_of_the_parent_of_a_link(home):
+    change = """
+    mv outer saved; mkdir -p outer/link/mount_point; touch outer/link/mount_point/file
+    mv outer other; mv saved outer
+    """.strip()
+    script = f"""
+    {AS_NOBODY} mkdir first outer; ln -s ../first outer/link
+    {AS_NOBODY} ./ramvol run --config config --volume job:outer/link/mount_point -- \\
+        sh -ec 'sleep 0.13; {change}'
+    """
+    result = run_command(*WATCHED_PREFIX, "sh", "-ec", script, cwd=home, check=False)
+    assert result.returncode == 1 and b"did not reach the volume" in result.stderr
+
+
+@requires_root
 @mark_known_issue("a rename of another hard link of a symbolic link in a job's path fails the job")
 def test_job_succeeds_after_a_rename_of_another_hard_link_of_a_link(home):
     script = f"""
