@@ -28,3 +28,5 @@ Before the last fix, the other three cases passed 9 of 9 runs on Linux 6.1, but 
 
 With that fix, those cases passed 6 of 6 runs on Linux 6.1, and 3 of 3 each on 6.12 and on 7.3 with cgroup v2.
 An independent, model-run test of the mount then found that reclaimable dentries kept a mount from taking any reserve. Kernel memory now counts only up to an eighth of the limit. `CgroupFiles.KernelMemoryCountsUpToAnEighthOfTheLimit` fails without that change.
+Another such test found that a refill then got the mount killed if its job held 44 MiB of pipe buffers. With cgroup v2, all kernel memory except `slab_reclaimable` now counts in full
+(`CgroupFiles.UnreclaimableKernelMemoryCountsInFullWithVersion2`). Version 1 has no such figure, so that case stays open there.

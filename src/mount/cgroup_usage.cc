@@ -44,13 +44,18 @@ CgroupUsage::Sample CgroupUsage::read_sample() const {
       read_field("anon", "total_rss") + read_field("shmem", "total_shmem");
   const std::uint64_t kernel_bytes =
       is_version_1 ? std::strtoull(kernel_text.data(), nullptr, 10) : read_field("kernel", "");
+  // Version 1 does not tell pipe buffers and page tables from dentries and inodes.
+  const std::uint64_t unreclaimable_kernel_bytes =
+      is_version_1 ? 0 : kernel_bytes - std::min(read_field("slab_reclaimable", ""), kernel_bytes);
   if (!has_all_fields) {
     return {};
   }
   const std::uint64_t max_dirty_bytes = limit_bytes_ / kDirtyPageLimitDivisor;
-  // Beyond that share, kernel memory is mostly dentries and inodes, which a reclaim frees.
+  // A reclaim frees the dentries and inodes beyond that share.
+  const std::uint64_t needed_kernel_bytes =
+      std::max(std::min(kernel_bytes, max_dirty_bytes), unreclaimable_kernel_bytes);
   const std::uint64_t needed_bytes =
-      anonymous_bytes + std::min(kernel_bytes, max_dirty_bytes) + dirty_bytes + max_dirty_bytes;
+      anonymous_bytes + needed_kernel_bytes + dirty_bytes + max_dirty_bytes;
   return {dirty_bytes <= max_dirty_bytes, limit_bytes_ - std::min(needed_bytes, limit_bytes_)};
 }
 

@@ -13,7 +13,8 @@ namespace {
 class CgroupFiles : public HostFiles, public testing::WithParamInterface<int> {
  protected:
   // The cgroup has a limit of 160 MiB, 6 MiB of anonymous memory and 2 MiB of dirty pages.
-  [[nodiscard]] std::uint64_t read_spare_bytes(std::uint64_t kernel_bytes) const {
+  [[nodiscard]] std::uint64_t read_spare_bytes(std::uint64_t kernel_bytes,
+                                               std::uint64_t unreclaimable_bytes = 0) const {
     const std::string limit_text = std::to_string(160 * kMiB);
     if (GetParam() == 1) {
       const std::string prefix = "sys/fs/cgroup/memory/job/memory.";
@@ -28,8 +29,9 @@ class CgroupFiles : public HostFiles, public testing::WithParamInterface<int> {
       write_file("proc/self/cgroup", "0::/job");
       write_file(prefix + "max", limit_text);
       write_file(prefix + "stat",
-                 fmt::format("anon {}\nkernel {}\nshmem 0\nfile_dirty {}\nfile_writeback 0",
-                             6 * kMiB, kernel_bytes, 2 * kMiB));
+                 fmt::format("anon {}\nkernel {}\nshmem 0\nfile_dirty {}\nfile_writeback 0\n"
+                             "slab_reclaimable {}",
+                             6 * kMiB, kernel_bytes, 2 * kMiB, kernel_bytes - unreclaimable_bytes));
     }
     return CgroupUsage(root_).read_sample().spare_bytes;
   }
@@ -39,6 +41,10 @@ TEST_P(CgroupFiles, KernelMemoryCountsUpToAnEighthOfTheLimit) {
   EXPECT_EQ(read_spare_bytes(0), 132 * kMiB);
   EXPECT_EQ(read_spare_bytes(10 * kMiB), 122 * kMiB);
   EXPECT_EQ(read_spare_bytes(140 * kMiB), 112 * kMiB);
+}
+
+TEST_P(CgroupFiles, UnreclaimableKernelMemoryCountsInFullWithVersion2) {
+  EXPECT_EQ(read_spare_bytes(140 * kMiB, 80 * kMiB), (GetParam() == 2 ? 52 : 112) * kMiB);
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, CgroupFiles, testing::Values(1, 2));
