@@ -231,21 +231,26 @@ int InodeProbe::use_open_file(InodeId inode_id, absl::FunctionRef<int(int descri
   return file ? action(file->get()) : file.error();
 }
 
-int InodeProbe::check_write_lease(InodeId inode_id) {
+int InodeProbe::check_write_lease(InodeId inode_id, const std::string* lock_table) {
   const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_PATH);
-  return !file ? file.error() : has_write_lease(file->get()) ? EAGAIN : 0;
+  if (!file) {
+    return file.error();
+  }
+  return has_write_lease(file->get(), lock_table != nullptr ? *lock_table : read_lock_table())
+             ? EAGAIN
+             : 0;
 }
 
 int InodeProbe::write_back_file(InodeId inode_id) {
-  return write_back_unleased_file(inode_id) == 0 ? 0 : write_back_pages();
+  return write_back_unleased_file(inode_id, read_lock_table()) == 0 ? 0 : write_back_pages();
 }
 
-int InodeProbe::write_back_unleased_file(InodeId inode_id) {
+int InodeProbe::write_back_unleased_file(InodeId inode_id, const std::string& lock_table) {
   const auto write_back = [](int descriptor) {
     const int error = write_dirty_pages(descriptor, /*offset=*/0, kMaxFileBytes);
     return error == 0 ? refresh_status(descriptor) : error;
   };
-  const int error = check_write_lease(inode_id);
+  const int error = check_write_lease(inode_id, &lock_table);
   return error != 0 ? error : use_open_file(inode_id, write_back);
 }
 

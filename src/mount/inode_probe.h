@@ -20,6 +20,7 @@
 #include "fs/file_types.h"
 #include "fs/page_set.h"
 #include "mount/mount_access.h"
+#include "mount/write_lease.h"
 
 namespace ramvol {
 
@@ -67,7 +68,7 @@ class InodeProbe {
   // a new probe thread needs.
   int write_back_file(InodeId inode_id);
   // Never takes that lock, and fails instead.
-  int write_back_unleased_file(InodeId inode_id);
+  int write_back_unleased_file(InodeId inode_id, const std::string& lock_table);
   // Like drop_pages(), with as many attempts as it takes. The mount has then received every
   // write-back of the dropped pages.
   int drop_writer_pages(InodeId inode_id);
@@ -81,8 +82,9 @@ class InodeProbe {
   // See list_resident_pages() and check_page_tail().
   int list_cached_pages(const Extent& range, PageSet& pages);
   int check_last_page(InodeId inode_id, std::uint64_t file_size, bool& has_data);
-  // Fails with EAGAIN if the other methods would break a write lease.
-  int check_write_lease(InodeId inode_id);
+  // Fails with EAGAIN if the other methods would break a write lease. Without `lock_table`, it
+  // reads the current one.
+  int check_write_lease(InodeId inode_id, const std::string* lock_table = nullptr);
   // Fills `output` through the page cache.
   int read_pages(InodeId inode_id, std::uint64_t offset, MutableBytes output);
   // See zero_mapped_bytes(). The mount has then received every earlier write-back of the page.

@@ -9,6 +9,8 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kEvictionRetryInterval = 5ms;
+// A probe breaks a write lease that is newer than its copy of the lock table.
+constexpr Duration kMaxLockTableAge = 10ms;
 
 }  // namespace
 
@@ -56,9 +58,15 @@ void write_back_mapped_files(MountState& mount, const HelperThread::Completion& 
                 [&](InodeId id) { return !mount.kernel_inodes.get_inode(id).is_mapped(); });
   mount.file_probes->submit_task(
       [inode_ids](InodeProbe& probe) {
+        std::string lock_table;
+        std::chrono::steady_clock::time_point expiry_time;
         // A file can be closed and deleted by now. A failed write-back fails the mount.
         for (const InodeId inode_id : inode_ids) {
-          probe.write_back_unleased_file(inode_id);
+          if (std::chrono::steady_clock::now() >= expiry_time) {
+            lock_table = read_lock_table();
+            expiry_time = std::chrono::steady_clock::now() + kMaxLockTableAge;
+          }
+          probe.write_back_unleased_file(inode_id, lock_table);
         }
         return 0;
       },

@@ -12,11 +12,7 @@
 
 namespace ramvol {
 
-bool has_write_lease(int descriptor) {
-  struct statx status{};
-  statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
-  const std::string file_id =
-      fmt::format(" {:02x}:{:02x}:{} ", status.stx_dev_major, status.stx_dev_minor, status.stx_ino);
+std::string read_lock_table() {
   const FileResult<ThreadDescriptor> file =
       ThreadDescriptor::adopt(syscall(SYS_openat, AT_FDCWD, "/proc/locks", O_RDONLY));
   std::stringstream text;
@@ -28,6 +24,18 @@ bool has_write_lease(int descriptor) {
     }
     text.write(buffer.data(), length);
   }
+  return text.str();
+}
+
+bool has_write_lease(int descriptor, const std::string& lock_table) {
+  struct statx status{};
+  statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
+  const std::string file_id =
+      fmt::format(" {:02x}:{:02x}:{} ", status.stx_dev_major, status.stx_dev_minor, status.stx_ino);
+  if (lock_table.find(" LEASE ") == lock_table.npos) {
+    return false;
+  }
+  std::istringstream text(lock_table);
   for (std::string line; std::getline(text, line);) {
     if (line.find(file_id) != line.npos && line.find(" LEASE ") != line.npos &&
         line.find(" WRITE ") != line.npos) {

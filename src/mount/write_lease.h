@@ -1,10 +1,15 @@
 // Opening a file breaks its write lease (F_SETLEASE), and the resulting SIGIO can kill the holder.
 #pragma once
 
+#include <string>
+
 namespace ramvol {
 
-// Returns whether /proc/locks shows one for the file of `descriptor`, which may have O_PATH. Takes
-// milliseconds, and may run on a HelperThread.
-bool has_write_lease(int descriptor);
+// Returns the text of /proc/locks, which takes milliseconds.
+std::string read_lock_table();
+
+// Returns whether `lock_table` shows one for the file of `descriptor`, which may have O_PATH. Both
+// functions may run on a HelperThread.
+bool has_write_lease(int descriptor, const std::string& lock_table);
 
 }  // namespace ramvol

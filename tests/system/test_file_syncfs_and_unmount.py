@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness.files import MIB, assert_errno, requires_root
-from harness.forked_calls import fork_call, wait_for_exit_code
+from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
 from harness.front_ends import is_mounted, mount_volume
 from harness.guest import KERNEL_PARAMETERS, requires_guest
 from harness.known_issues import mark_known_issue
@@ -153,6 +153,23 @@ def test_call_saves_stores_on_a_congested_connection(writer, reader, call_name, 
             os.sync() if call_name == "sync" else check_result(LIBC.syncfs(file.fileno()))
             with pause_processes([writer.process]):
                 assert (reader.path / "file").read_bytes() == b"store"
+
+
+@requires_guest
+@requires_block_mounts
+@asynchronous
+@mark_known_issue("syncfs can break or refuse a write lease that is taken during the call")
+def test_syncfs_breaks_no_write_lease(writer):
+    def take_leases():  # SIGIO ends this process.
+        with open(writer.path / "leased", "w+b") as file:
+            for _ in range(1000):
+                for lease_type in (fcntl.F_WRLCK, fcntl.F_UNLCK):
+                    fcntl.fcntl(file, fcntl.F_SETLEASE, lease_type)
+                    time.sleep(0.001)
+
+    (writer.path / "file").touch()
+    with repeat_in_processes(lambda: call_syncfs(writer.path), 1):
+        assert wait_for_exit_code(fork_call(take_leases)) == 0
 
 
 @asynchronous
