@@ -11,6 +11,7 @@
 - `syncfs` took 11.8 s instead of 0.07 s beside 1,000 open SQLite databases, because the probe read /proc/locks for each file. It now reuses its copy for 10 ms, and the call takes 1.3 s (one run; no test).
 - The probe's open refuses or breaks a write lease that is taken during the call, or that /proc omits. That is open: `test_syncfs_breaks_no_write_lease` is expected to fail.
 
-**Still open.** A file with a write lease, which an open would break, and a detached mount, whose probe could wait for the superblock's lock that the caller holds. Nothing was built for them.
+**Still open.** A file with a write lease, which an open would break, and a detached mount, whose probe could wait for the superblock's lock that the caller holds. So is a file that root without `CAP_DAC_OVERRIDE` may not read. Nothing was built for them:
+an error would also fail every `syncfs` without congestion, which does save those files.
 
 **Test.** `test_call_saves_stores_on_a_congested_connection`, in a guest. Its case with a lease is expected to fail.

@@ -20,11 +20,13 @@ from harness.mappings import map_without_descriptor
 from harness.private_mounts import NOBODY, mount_privately
 from harness.processes import pause_processes
 from harness.programs import run_command
+from harness.system_calls import KERNEL_VERSION
 from harness.waiting import wait_until
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 IN_ALL_EVENTS = 0xFFF
 INOTIFY_EVENT = struct.Struct("iIII")
+MNT_DETACH = 2
 NAME_MAX = 255
 NON_MEMBER = "--reuid=61234 --regid=61234 --clear-groups"
 ROOT_GROUP_MEMBER = "--reuid=61234 --regid=61234 --groups=0"
@@ -235,5 +237,9 @@ def test_exit_code_is_0_after_umount_with_a_queued_release(writer):
         with map_without_descriptor(writer.path / "file", 4):
             time.sleep(0.3)
             pause_stack.enter_context(pause_processes([writer.process]))
-        assert LIBC.umount(bytes(writer.path)) == 0
+        if KERNEL_VERSION >= [6, 16]:
+            assert LIBC.umount(bytes(writer.path)) == 0
+        else:  # Write-backs can be queued ahead of FUSE_RELEASE, so the mount is busy.
+            assert (LIBC.umount(bytes(writer.path)), ctypes.get_errno()) == (-1, errno.EBUSY)
+            assert LIBC.umount2(bytes(writer.path), MNT_DETACH) == 0
     assert writer.wait_after_unmount(timeout=20) == 0
