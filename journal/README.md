@@ -177,6 +177,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Timeouts came late after faults](bug-late-timeouts.md)
 - [A late record of the previous root deleted a volume during its salvage](bug-late-tombstone-deletes-salvage-source.md)
 - [A layer above a lost layer was never rebuilt](bug-layer-above-lost-layer-not-rebuilt.md)
+- [A dead reader caused ENOSPC after a short stall of the leader](bug-leader-stall-gave-enospc.md)
 - [The library crashed at exit and after `fork`](bug-library-at-exit.md)
 - [`link` of an existing file failed with `ENOENT` beside `stat`](bug-link-failed-beside-stat.md)
 - [A reader's listing returned a name that the next writer had added](bug-listing-returned-added-name.md)

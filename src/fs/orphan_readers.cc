@@ -115,6 +115,10 @@ void OrphanReaders::handle_list(const Result<RegisteredStreams>& streams) {
   remove_unchecked_orphans(last_request_time_ - kReportDelay);
   list_time_ = last_request_time_;
   confirmation_time_ = last_request_time_ - streams->max_report_age - kReportDelay;
+  // The leader's clock omits its stalls. So an age that has grown can be too low for a dead reader.
+  if (std::exchange(max_report_age_, streams->max_report_age) < streams->max_report_age) {
+    confirmation_time_ -= kReaderLeaseDuration;
+  }
   uses_.clear();
   const absl::btree_set<InodeId>& orphan_ids = tree_.get_orphan_ids();
   if (streams->is_incomplete) {

@@ -68,7 +68,8 @@ class OrphanReaders {
   absl::btree_map<InodeId, ReaderUse> uses_;
   std::vector<Callback<void>> callbacks_;
   Time last_request_time_{};
-  Time list_time_{};  // Of the last request that has succeeded.
+  Time list_time_{};           // Of the last request that has succeeded.
+  Duration max_report_age_{};  // Of the last list.
   Time confirmation_time_{};
   bool has_request_ = false;
 };

@@ -183,6 +183,18 @@ def test_dead_reader_causes_no_enospc(writer, reader):
         allocate_file(writer.path / "file")
 
 
+def test_dead_reader_causes_no_enospc_after_a_stall_of_the_leader(cluster, writer, reader):
+    allocate_file(writer.path / "file")
+    with open(reader.path / "file", "rb"), ThreadPoolExecutor(1) as executor:
+        kill_processes(reader.get_processes())
+        (writer.path / "file").unlink()
+        future = executor.submit(allocate_file, writer.path / "file")
+        time.sleep(0.3)  # The call then waits for the reader's next report.
+        with cluster.pause_daemons(*cluster.anchors):
+            time.sleep(0.6)
+        future.result()
+
+
 def test_file_of_a_read_only_token_is_deleted_only_to_avoid_enospc(cluster, writer):
     allocate_file(writer.path / "file")
     with (
