@@ -9,9 +9,10 @@
 **Fix.** Such a request fails with `ESTALE`, and the kernel repeats the walk (`KernelView::request_walk_retry`). Two conditions keep `ENOENT` where it is right:
 
 - A name by which the kernel knew the directory, or a removed ancestor, must have existed ever since. A replaced name keeps its cookie, and one that is created again does not.
-- Each thread gets one retry for each directory. A call relative to a removed working directory or descriptor returns to it, and then gets `ENOENT`.
+- Each thread gets one retry for each removed tree. A call relative to a removed working directory or descriptor returns to it, and then gets `ENOENT`.
+  A first version counted for each directory. An independent, model-run test of it got `ESTALE` from a relative `open` that failed in two of them.
 
-Two runs of 6 s each, in which the writer never pauses:
+Two runs of 6 s each with the first version, in which the writer never pauses:
 
 | Writer | Version | Calls | `ENOENT` | `ESTALE` |
 |---|---|---|---|---|
@@ -20,7 +21,7 @@ Two runs of 6 s each, in which the writer never pauses:
 | `--async` | Before | 38,066 | 735 | 0 |
 | `--async` | After | 27,278 | 0 | 9 |
 
-**Cost.** The kernel does not repeat `fstat`, so where that [gave `ENOENT`](bug-removed-directory-had-no-status.md) for a replaced directory, a thread's first one gives `ESTALE`.
+**Cost.** The kernel does not repeat `fstat` or `fchdir`, so where that [gave `ENOENT`](bug-removed-directory-had-no-status.md) for a replaced directory, a thread's first one gives `ESTALE`.
 
 **Tests.** `tests/system/test_file_replaced_directories.py`.
 
@@ -30,5 +31,7 @@ Two runs of 6 s each, in which the writer never pauses:
 |---|---|---|
 | `ESTALE` if the retry meets another replacement, also for a missing name | The kernel repeats an `open` only once | `test_exchanged_directory_always_exists` |
 | `ENOENT` if the name has been removed from the old directory, which still exists | An attempt failed. It also retried below each replaced directory that still has a name. That test passed, but while two complete trees were exchanged in a loop, 97 of 402 calls for a missing name gave `ESTALE`, instead of none of 780 | `test_walk_in_a_replaced_and_emptied_directory_succeeds` |
+| `ENOENT` if a symbolic link to the tree was replaced | No fix was tried. Found by that test, as is the next row | `test_walk_through_a_replaced_link_succeeds` |
+| `ENOENT` if the directory had been renamed away and back before, or the walk is in a subdirectory that left the tree before its removal | No fix was tried. Shown only with a slowed walk | None |
 
 The writer's own mount has the second race too: 10 of 17,574 calls for `current/bin`. No fix was tried there. On tmpfs, none of 1.7 million calls failed.

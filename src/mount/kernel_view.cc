@@ -131,30 +131,30 @@ std::optional<FileStatus> KernelView::find_removed_directory(const FileTree& tre
   return status;
 }
 
-// Visits only removed directories, whose stale entries can form a cycle.
-bool KernelView::is_in_replaced_tree(const FileTree& tree, InodeId inode_id) const {
-  for (std::size_t depth = 0; depth < records_.size() && find_removed_directory(tree, inode_id);
-       ++depth) {
-    const Record& record = records_.at(inode_id);
-    if (std::ranges::any_of(record.entry_ids,
-                            [&](const EntryId& id) { return id.is_in_tree(tree); })) {
-      return true;
+// Returns the highest removed directory at or above `inode_id`, or 0 unless a rename has replaced
+// one of those. Their stale entries can form a cycle.
+InodeId KernelView::find_replaced_tree(const FileTree& tree, InodeId inode_id) const {
+  InodeId top_id = 0;
+  bool is_replaced = false;
+  for (std::size_t depth = 0; find_removed_directory(tree, inode_id); ++depth) {
+    if (depth == records_.size()) {
+      return 0;
     }
+    const Record& record = records_.at(inode_id);
+    is_replaced |= std::ranges::any_of(record.entry_ids,
+                                       [&](const EntryId& id) { return id.is_in_tree(tree); });
+    top_id = inode_id;
     inode_id = record.entries.empty() ? kRootInodeId : record.entries.back().parent_id;
   }
-  return false;
+  return is_replaced ? top_id : 0;
 }
 
 bool KernelView::request_walk_retry(const FileTree& tree, InodeId inode_id, pid_t thread_id) {
-  return is_in_replaced_tree(tree, inode_id) &&
-         !walk_retries_[inode_id].try_emplace(thread_id, false).first->second;
-}
-
-void KernelView::record_walk(InodeId inode_id, pid_t thread_id) {
-  if (const auto retries = walk_retries_.find(inode_id);
-      retries != walk_retries_.end() && retries->second.contains(thread_id)) {
-    retries->second[thread_id] = true;
+  const InodeId top_id = find_replaced_tree(tree, inode_id);
+  if (top_id != 0 && walk_retries_[top_id].insert(thread_id).second) {
+    retrying_thread_ids_.insert(thread_id);
   }
+  return top_id != 0 && retrying_thread_ids_.contains(thread_id);
 }
 
 const FileStatus& KernelView::add_reference(InodeId inode_id) {

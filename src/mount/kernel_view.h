@@ -7,6 +7,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <optional>
@@ -60,10 +61,10 @@ class KernelView {
   [[nodiscard]] std::optional<FileStatus> find_removed_directory(const FileTree& tree,
                                                                  InodeId inode_id) const;
   // Returns whether a path walk of `thread_id` may have reached a removed directory through a name
-  // that a rename has replaced. The retry gets that name's new inode, so it returns to `inode_id`
-  // only from a descriptor or a working directory. After record_walk() the result then stays false.
+  // that a rename has replaced. The retry gets that name's new inode, so it returns to the old tree
+  // only from a descriptor or a working directory. After record_walk() the result is false there.
   [[nodiscard]] bool request_walk_retry(const FileTree& tree, InodeId inode_id, pid_t thread_id);
-  void record_walk(InodeId inode_id, pid_t thread_id);
+  void record_walk(pid_t thread_id) { retrying_thread_ids_.erase(thread_id); }
 
   void record_open(InodeId inode_id) { ++open_files_[inode_id].open_count; }
   void record_release(InodeId inode_id);
@@ -149,7 +150,7 @@ class KernelView {
   [[nodiscard]] bool has_location(const FileTree& tree, const Inode& directory) const;
   [[nodiscard]] bool has_path(const FileTree& tree, const Inode& directory);
   [[nodiscard]] bool has_stale_subdirectories(const Inode& directory);
-  [[nodiscard]] bool is_in_replaced_tree(const FileTree& tree, InodeId inode_id) const;
+  [[nodiscard]] InodeId find_replaced_tree(const FileTree& tree, InodeId inode_id) const;
   [[nodiscard]] bool has_stale_pages(const Inode& inode) const;
   [[nodiscard]] bool is_current(const FileTree& tree, const Inode& inode);
   void record_entry(const EntryName& entry, InodeId inode_id);
@@ -162,8 +163,9 @@ class KernelView {
 
   absl::node_hash_map<InodeId, Record> records_;
   absl::flat_hash_map<InodeId, OpenFile> open_files_;
-  // For each removed directory and thread with a retry, whether that has returned to the directory.
-  absl::flat_hash_map<InodeId, absl::flat_hash_map<pid_t, bool>> walk_retries_;
+  // For the top of each replaced tree, the threads that have been given a retry.
+  absl::flat_hash_map<InodeId, absl::flat_hash_set<pid_t>> walk_retries_;
+  absl::flat_hash_set<pid_t> retrying_thread_ids_;  // Their retry has not begun.
   std::size_t override_count_ = 0;
   // Increases whenever a directory may have moved, on the volume or in the kernel.
   std::uint64_t location_generation_ = 1;

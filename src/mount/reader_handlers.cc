@@ -79,7 +79,7 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*fi
   const auto reply = [=](const FileResult<FileStatus>& status) {
     status ? request.reply_status(*status) : reply_walk_error(request, inode_id, status.error());
   };
-  get_view(request).record_walk(inode_id, request.get_thread_id());
+  get_view(request).record_walk(request.get_thread_id());
   // Setting the interceptor's mark must not fail because the volume is unavailable at that moment.
   get_updater(request).synchronize_inode(inode_id, /*has_confirmed=*/is_from_interceptor(request),
                                          reply);

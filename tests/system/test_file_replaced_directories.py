@@ -84,6 +84,18 @@ def test_repeated_walk_to_a_missing_name_gives_enoent(writer, reader, call):
 
 
 @parametrize_path_call
+def test_repeated_walk_from_the_removed_directory_gives_enoent(writer, reader, call):
+    def call_relative(path):
+        call(path.removeprefix(f"{reader.path}/current/"), dir_fd=directory)
+
+    with (
+        close_on_exit(os.open(reader.path / "current", os.O_RDONLY)) as directory,
+        assert_errno(errno.ENOENT),
+    ):
+        replace_during_walk(writer, reader, call_relative, "current/child", "missing")
+
+
+@parametrize_path_call
 @pytest.mark.parametrize("cached_name", ["child", "file"])
 def test_call_relative_to_a_removed_directory_gives_enoent(writer, reader, call, cached_name):
     (reader.path / "current" / cached_name).stat()
@@ -100,3 +112,11 @@ def test_call_relative_to_a_removed_directory_gives_enoent(writer, reader, call,
 def test_walk_in_a_replaced_and_emptied_directory_succeeds(writer, reader):
     replace_during_walk(writer, reader, os.stat, "current", "file",
                         remove=lambda path: (path / "file").unlink())
+
+
+@mark_known_issue("a path gives ENOENT if its link is replaced and its target removed in the call")
+def test_walk_through_a_replaced_link_succeeds(writer, reader):
+    old_tree = (writer.path / "current").rename(writer.path / "old")
+    (writer.path / "current").symlink_to("old")
+    replace_during_walk(writer, reader, os.stat, "current", "file",
+                        remove=lambda _: shutil.rmtree(old_tree))
