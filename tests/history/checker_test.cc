@@ -286,6 +286,30 @@ TEST_F(CheckerTest, RejectsLateTakeoverUnlessNodeFailedMeanwhile) {
   EXPECT_THAT(get_violated_rules(), IsEmpty());
 }
 
+TEST_F(CheckerTest, AttributesLateTakeoverOnlyToAMountReaderThatHasJustStopped) {
+  add_event(EventKind::kKill, 5, 5, "first");
+  add_attach("second", 5, 14);
+  add_write("second", 14, 16, {{0, 14}});
+  add_read(40, 41, {{0, 14}});
+  add_record("mount.reader", OperationKind::kRead, 5, 6, {{0, 3}});
+  add_event(EventKind::kPause, 14, 20, "reader");
+  add_event(EventKind::kPause, 13, 20, "mount.reader");
+  EXPECT_THAT(get_violated_rules(), ElementsAre("late_takeover"));
+  events_.back().start_time = 14 * kSecond;
+  EXPECT_THAT(get_violated_rules(), ElementsAre("takeover_behind_reader"));
+}
+
+TEST_F(CheckerTest, AttributesSlowNbdReadToItsQueueOnlyAcrossTwoOutages) {
+  add_record("nbd.reader", OperationKind::kRead, 5, 11, {{0, 3}});
+  add_record("nbd.reader", OperationKind::kRead, 6, 19, {{0, 3}});
+  add_event(EventKind::kOutage, 5, 10);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+  add_event(EventKind::kOutage, 11, 18);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("queued_across_outages"));
+  clients_["nbd.reader"][0].completion_time = 6 * kSecond;
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+}
+
 TEST(SlotContent, DetectsEveryChangedByteAndWrongSlot) {
   std::vector<std::byte> content(512);
   EXPECT_EQ(decode_slot(3, content), kZeroTag);

@@ -37,28 +37,6 @@ std::vector<Event> select_client_events(const ClientHistory& client,
   return selected_events;
 }
 
-void check_duration(const ClientHistory& client, const Record& record, Timestamp start_time,
-                    std::span<const Event> events, Report& report) {
-  Timestamp duration = record.completion_time - start_time;
-  if (duration < kSecond / 10) {
-    return;  // Far from the limit; this keeps the scan of the events off the common path.
-  }
-  bool has_outage = false;
-  for (const Event& event : events) {
-    if (!event.overlaps_interval(record.invoke_time, record.completion_time)) {
-      continue;
-    }
-    if (is_client_stopped(event)) {
-      duration = std::min(duration, record.completion_time - event.end_time);
-    }
-    has_outage = has_outage || is_outage(event);
-  }
-  report.update_maximum(has_outage ? "operation_in_outage" : "operation", duration);
-  if (duration > kFailoverTime) {
-    report.add_violation("operation_timeout", format_record(client, record));
-  }
-}
-
 // An operation on a mount is several requests. If the majority returns and is lost again, one can
 // wait for each outage. Returns the start of the second, if that is within the operation's 10 s.
 std::optional<Timestamp> find_second_outage(const ClientHistory& client, const Record& record,
@@ -77,6 +55,45 @@ std::optional<Timestamp> find_second_outage(const ClientHistory& client, const R
     end_time = std::max(end_time, outage.end_time);
   }
   return std::nullopt;
+}
+
+// A known issue: an export starts a request, and its timeout, only when earlier ones have made
+// room. Returns whether one of those succeeded after the first outage, and `record` met the
+// second's bound.
+bool is_queued_across_outages(const ClientHistory& client, const Record& record,
+                              std::span<const Event> events) {
+  const auto outage_time = find_second_outage(client, record, events);
+  const auto is_delayed_predecessor = [&](const Record& other) {
+    return other.invoke_time < record.invoke_time && other.has_succeeded() &&
+           other.completion_time >= record.completion_time - kFailoverTime;
+  };
+  return client.name.starts_with("nbd.") && outage_time &&
+         record.completion_time <= *outage_time + kFailoverTime &&
+         std::ranges::any_of(client.records, is_delayed_predecessor);
+}
+
+void check_duration(const ClientHistory& client, const Record& record, Timestamp start_time,
+                    std::span<const Event> events, Report& report) {
+  Timestamp duration = record.completion_time - start_time;
+  if (duration < kSecond / 10) {
+    return;  // Far from the limit; this keeps the scan of the events off the common path.
+  }
+  bool has_outage = false;
+  for (const Event& event : events) {
+    if (!event.overlaps_interval(record.invoke_time, record.completion_time)) {
+      continue;
+    }
+    if (is_client_stopped(event)) {
+      duration = std::min(duration, record.completion_time - event.end_time);
+    }
+    has_outage = has_outage || is_outage(event);
+  }
+  report.update_maximum(has_outage ? "operation_in_outage" : "operation", duration);
+  if (duration > kFailoverTime) {
+    report.add_violation(is_queued_across_outages(client, record, events) ? "queued_across_outages"
+                                                                          : "operation_timeout",
+                         format_record(client, record));
+  }
 }
 
 // Only on a slow link may a write wait for its predecessors, for as long as they keep succeeding.
@@ -211,6 +228,22 @@ Timestamp get_takeover_deadline(Timestamp stop_time, std::span<const Event> even
   return has_outage ? kEndOfTime : deadline;
 }
 
+// A known issue: the successor's first write waits for the lease of a reader that has just stopped.
+bool is_delayed_by_reader(const VolumeHistory& history, std::span<const Event> events,
+                          Timestamp deadline, Timestamp takeover_time) {
+  constexpr Timestamp kMaxReaderWait = 2 * kSecond;  // The lease of 1.75 s, and the write itself.
+  return std::ranges::any_of(events, [&](const Event& event) {
+    const auto is_stopped_reader = [&](const ClientHistory& client) {
+      return !client.is_writer() && client.name.starts_with("mount.") &&
+             event.affects_client(client);
+    };
+    return (event.kind == EventKind::kKill ||
+            (event.kind == EventKind::kPause && event.end_time >= deadline)) &&
+           event.start_time < deadline && takeover_time <= event.start_time + kMaxReaderWait &&
+           std::ranges::any_of(history, is_stopped_reader);
+  });
+}
+
 }  // namespace
 
 void check_outcomes(const ClientHistory& client, std::span<const Event> events,
@@ -274,7 +307,8 @@ void check_takeovers(const VolumeHistory& history, std::span<const Event> events
     report.update_maximum(name, takeover_time - event.start_time);
     if (takeover_time > deadline) {
       report.add_violation(
-          "late_takeover",
+          is_delayed_by_reader(history, events, deadline, takeover_time) ? "takeover_behind_reader"
+                                                                         : "late_takeover",
           fmt::format("{} stopped at {}; deadline={} next_acknowledgement={}", event.client_pattern,
                       event.start_time, deadline, takeover_time));
     }

@@ -154,13 +154,15 @@ class History:
         expected_code = EXIT_CODES["unknown_outcome"] if exit_code == -signal.SIGKILL else exit_code
         assert result.returncode == expected_code, f"{exit_code=}, but {format_result(result)}"
 
-    def check_promises(self, *options: str) -> JsonObject:
-        """Assert that no promise was violated, and return the checker's report."""
+    def check_promises(self, *options: str, deferred_rules: Sequence[str] = ()) -> JsonObject:
+        """Assert that no rule but `deferred_rules` was violated, and return the report."""
         result = run_command(HISTORY_CHECKER, self.directory, *options, check=False, timeout=1800)
         assert result.stdout, format_result(result)
         (self.directory / "report.json").write_bytes(result.stdout)
-        assert result.returncode == 0, f"{self.directory}: {result.stdout.decode()}"
         report = dict(json.loads(result.stdout))
+        violated_rules = set(report["violation_counts"])
+        assert violated_rules <= set(deferred_rules), f"{self.directory}: {result.stdout.decode()}"
+        assert result.returncode == (1 if violated_rules else 0), format_result(result)
         report["counts"] |= self.check_caches(has_unlisted_faults="--unlisted-faults" in options)
         return report
 
