@@ -7,6 +7,7 @@ import sys
 import time
 from pathlib import Path
 
+from harness.processes import pause_processes
 from harness.programs import run_command
 from harness.waiting import wait_until
 
@@ -34,11 +35,14 @@ def test_merged_history_orders_the_clients_of_two_machines(cluster):
         arguments = (*MODULE_OPTIONS, "check", "--output", cluster.make_path("all"), *options)
         return run_command(sys.executable, *arguments, check=False, cwd=WORKING_DIRECTORY)
 
-    _, reference_log = start("reference", cluster.make_path("reference"))
+    reference_process, reference_log = start("reference", cluster.make_path("reference"))
     wait_until(lambda: "serving" in reference_log.read_text(), "the volumes were created")
     directories = [cluster.make_path("machine"), cluster.make_path("machine")]
     start_seconds = time.time()
-    recorders = [start("record", directory, "--cache-jobs", 1) for directory in directories]
+    with pause_processes([reference_process]):  # Both loads begin with its first answer.
+        recorders = [start("record", directory, "--cache-jobs", 1) for directory in directories]
+        for directory in directories:
+            wait_until((directory / "clock.txt").exists, f"{directory.name} had started")
     for process, log_path in recorders:
         assert process.wait(60) == 0, log_path.read_text()
 

@@ -19,6 +19,7 @@ from harness.clock_offset import Address, ClockOffset, record_samples, serve_clo
 from harness.clone_workload import CloneWorkload
 from harness.cluster import Cluster
 from harness.history import WRITE_KIND, History
+from harness.waiting import wait_until
 from harness.workload import Workload
 
 # The invoke_time, completion_time, version, four tags and the rest of a history::Record.
@@ -44,8 +45,11 @@ def run_reference(arguments: argparse.Namespace) -> None:
 def record_history(arguments: argparse.Namespace) -> None:
     cluster, history, workload = open_workload(arguments)
     (cluster.directory / "start.txt").write_text(f"{read_clock()} {time.time_ns()}\n")
-    sampler_arguments = (arguments.reference, cluster.directory / "clock.txt")
+    clock_path = cluster.directory / "clock.txt"
+    clock_path.touch()
+    sampler_arguments = (arguments.reference, clock_path)
     threading.Thread(target=record_samples, args=sampler_arguments, daemon=True).start()
+    wait_until(clock_path.read_text, f"reference={arguments.reference} answered")
     with workload.run_clients(pair_count=1), contextlib.ExitStack() as exit_stack:
         if arguments.cache_jobs > 0:
             hosts = {cluster.directory.name: cluster}
