@@ -228,6 +228,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A retried deletion of a cache key was acknowledged before any replica had it](bug-retried-cache-change-answered-early.md)
 - [One refusal made a client repeat every open call](bug-retry-storm.md)
 - [A job inherited the TTL of another job's `--rm`](bug-rm-ttl-deletes-successor-data.md)
+- [Open: a node's root session keeps its proxy](bug-root-session-keeps-its-proxy.md)
 - [A majority of the root voters stayed in one failure domain](bug-root-voters-in-one-domain.md)
 - [A salvage reported `lost` while the last replica was only silent](bug-salvage-takes-silence-for-loss.md)
 - [A salvage replaced corrupt metadata by zeros, and exited with 0](bug-salvage-zeroes-metadata.md)
@@ -243,6 +244,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Set-id bits survived a truncation through overlayfs](bug-set-id-bits-survived.md)
 - [A writer's listing omitted names, or returned removed ones](bug-shared-listing-cache.md)
 - [The loss of a volume with a short ttl raised no alert](bug-short-loss-raises-no-alert.md)
+- [A volume with a majority was `unavailable`](bug-silent-leader-was-not-counted.md)
 - [A peer behind a broken path kept its node's whole budget](bug-silent-peer-keeps-budget.md)
 - [`fstat` returned a size that the writer's kernel lacked](bug-size-ahead-of-kernel.md)
 - [A slow follower lapsed attachments and stalled healthy volumes](bug-slow-follower.md)

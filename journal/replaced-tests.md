@@ -192,21 +192,23 @@ These verdicts are by a model as second reader, which wrote none of the changes 
 | `cache_workload.cc` | Stricter than `ca9dd1b`. Its collection within 60 s comes first, unchanged. Every job must then end, and a second collection follows |
 | `test_removed_directory_has_no_earlier_parent` | Stricter than the version that accepted any error, but **weaker than its first**, with the product: it also accepts `ESTALE`, and one case is still expected to fail |
 | `test_file_that_is_opened_just_after_a_list_is_kept` | As strict, and still expected to fail. A refused allocation now forces the list. It failed at its last read, with `ESTALE`, in 5 of 5 runs |
-
-`test_voter_that_fails_during_a_drain_is_replaced` raced with a copy of 0.4 s. Once, on a busy machine, the drain ended before the fault, and the cluster then had no node for a third voter.
-The spare node's link is now limited until the fault. The limit and the assertions are unchanged, and both cases fail at `f988d36`, before their fixes.
 | `test_large_reads_on_a_slow_link_expire_no_page` | **Weaker.** A miss of its unchanged time bound is now an expected failure. An error or a wrong byte still fails CI. [Two causes are fixed and two are open](bug-report-behind-large-reads.md). `StalledDataConnection.*` guards the two fixes in the client library, without a mount |
-| `test_job_fails_after_an_undone_rename_while_run_was_paused`, `test_job_fails_after_an_undone_rename_of_a_link` | As strict:
-the same changes and assertions. Only the mounts of concurrent tests are hidden. The case with 64 other mounts stays an expected failure |
+| `test_job_fails_after_an_undone_rename_while_run_was_paused`, `test_job_fails_after_an_undone_rename_of_a_link` | As strict: the same changes and assertions. Only the mounts of concurrent tests are hidden. The case with 64 other mounts stays an expected failure |
 | `test_concurrent_ccache_builds_hit_while_daemons_and_a_node_are_killed` | As strict at native speed. Only the timeouts of its set-up and jobs are longer under emulation |
 | `host_checks_test.cc`, `late_seeds.txt` | No assertion or seed changed |
-| `test_planning_an_update_takes_linear_time` | The same workload and bounds, but **an easier set-up**:
-on one CPU the reader's requests take about a third of the user time. A quadratic scan costs the same there, so it is still caught |
+| `test_planning_an_update_takes_linear_time` | The same workload and bounds, but **an easier set-up**: on one CPU the reader's requests take about a third of the user time. A quadratic scan costs the same there, so it is still caught |
 | `test_voter_that_fails_during_a_drain_is_replaced` | Stricter: a rate limit forces the fault into the copy, and ends before the unchanged waits. It now needs root |
 | The tests that call `wait_after_unmount` | As strict: the same timeouts and exit codes. Its `rmdir` fails if the directory is still mounted in the test's namespace |
 | `test_file_writer_calls.py`, `test_file_pinned_pages.py` | Stricter: two expected failures with setgid must now pass. No case that had to pass is marked |
 | `test_syncfs_after_a_lazy_unmount_waits_for_no_probe` | Stricter than its first version, with eight probes and 10 s. It now runs only in guests, so CI omits it |
 | `reader_table_test.cc`, `test_exchanged_directory_always_exists` | No assertion changed |
+| `test_job_fails_after_a_brief_cover_in_a_large_mount_table` | **Weaker in its timing.** The cover outlasts 0.5 s while the watcher runs or waits in the kernel. A watcher that sleeps still fails it. The cause of its one failure is [probable, not measured](bug-test-cover-races-with-lock.md) |
+| `harness/processes.py`, `harness/history.py`, `test_run_nesting.py` | As strict: only the detection of an exit and a cleanup changed |
+
+The authors' notes on these changes:
+
+`test_voter_that_fails_during_a_drain_is_replaced` raced with a copy of 0.4 s. Once, on a busy machine, the drain ended before the fault, and the cluster then had no node for a third voter.
+The spare node's link is now limited until the fault. The limit and the assertions are unchanged, and both cases fail at `f988d36`, before their fixes.
 
 `test_history.py` failed once in 68 runs because psutil raised `FileNotFoundError` for a process that was being reaped. The harness now treats that as the process's exit. No test changed otherwise.
 

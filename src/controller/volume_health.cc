@@ -18,11 +18,15 @@ std::size_t count_voters(const Volume& volume) {
   return std::ranges::count_if(volume.replicas, &PlacedReplica::is_voter);
 }
 
-// The root may be cut off from a leader that a majority still follows.
-bool has_unreachable_leader(const Volume& volume) {
+// The root may be cut off from a leader that a majority still follows. The leader itself counts
+// after the grace period, by which its followers would have reported its death.
+bool has_unreachable_leader(const Volume& volume, Time now) {
   const PlacedReplica* leader = volume.find_replica(volume.leader_hint);
   return leader != nullptr && !leader->node->is_connected() && !leader->is_destroyed() &&
          volume.has_quorum([&](const PlacedReplica& replica) {
+           if (&replica == leader) {
+             return is_grace_period_over(volume, now);
+           }
            return replica.is_reachable() && replica.observation->leader_id == leader->replica_id;
          });
 }
@@ -80,8 +84,8 @@ control::VolumeState assess_volume(const Volume& volume, Time now) {
   if (leader == nullptr) {
     const bool is_electing = volume.has_quorum(std::mem_fn(&PlacedReplica::is_reachable)) &&
                              !is_grace_period_over(volume, now);
-    return is_electing || has_unreachable_leader(volume) ? control::VOLUME_DEGRADED
-                                                         : control::VOLUME_UNAVAILABLE;
+    return is_electing || has_unreachable_leader(volume, now) ? control::VOLUME_DEGRADED
+                                                              : control::VOLUME_UNAVAILABLE;
   }
   const bool is_healthy = std::ranges::all_of(volume.replicas, [&](const PlacedReplica& replica) {
     return !replica.is_voter() || (replica.is_reachable() && is_current(*leader, replica));

@@ -30,3 +30,8 @@ def test_token_works_after_its_three_nodes_were_drained_and_stopped(start_cluste
         cluster.kill_anchors(node_name)
 
     job.write_volume("v", b"data")
+
+
+@mark_known_issue("a node's root session keeps its proxy after the direct path is repaired")
+def test_root_session_after_the_repair_of_its_path():
+    run_disabled_test("sim_test", "RootSessionPath.DISABLED_LeavesItsProxyAfterARepair")

@@ -31,6 +31,43 @@ TEST_F(RootTest, SilenceMakesAVolumeUnavailableAndNeverLost) {
   EXPECT_EQ(cluster.attach_reader(volume_id)->read_bytes(0, 5).value(), "saved");
 }
 
+TEST_F(RootTest, ASilentLeaderWithOneFollowerHasAMajority) {
+  ASSERT_OK(cluster.create_volume({.name = "volume", .node_indexes = {6}}));
+  SimulatedNode& leader = cluster.get_node(6);
+  std::vector<SimulatedNode*> followers = get_voters(VolumeId{get_volume("volume").volume_id()});
+  std::erase(followers, &leader);
+  std::erase(followers, &cluster.get_leader(get_root_id()));
+  followers.front()->pause_host();
+  filter_control_messages([&](const Host& source, const Host&, const control::Envelope&) {
+    return &source == &leader ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  cluster.advance_time(15s);
+  EXPECT_EQ(get_volume("volume").state(), control::VOLUME_DEGRADED);
+
+  leader.pause_host();
+  cluster.advance_time(8s);
+  EXPECT_EQ(get_volume("volume").state(), control::VOLUME_UNAVAILABLE);
+}
+
+// A known issue: a session keeps its proxy until it breaks.
+TEST(RootSessionPath, DISABLED_LeavesItsProxyAfterARepair) {
+  RootScenario scenario({.node_count = 3});
+  auto& cluster = scenario.cluster;
+  std::vector<SimulatedNode*> followers = scenario.get_voters(scenario.get_root_id());
+  SimulatedNode& leader = cluster.get_leader(scenario.get_root_id());
+  std::erase(followers, &leader);
+  scenario.network.partition_hosts(leader, *followers[0]);
+  cluster.advance_time(6s);
+  scenario.network.heal_partitions();
+  cluster.advance_time(15s);
+
+  followers[1]->pause_host();
+  cluster.add_client().call_root(&RootClient::create_volume, CreateVolumeOptions{"new", {kMiB}});
+
+  EXPECT_FALSE(cluster.poll_until([&] { return scenario.get_status().suspect_node_count() > 1; },
+                                  5s, 100ms));
+}
+
 TEST_F(RootTest, AVolumeWhoseLeaderOnlyTheRootCannotReachIsNotUnavailable) {
   ASSERT_OK(cluster.create_volume({.name = "volume", .node_indexes = {6}}));
   SimulatedNode& leader = cluster.get_node(6);
