@@ -32,6 +32,6 @@ Two runs of 6 s each with the first version, in which the writer never pauses:
 | `ESTALE` if the retry meets another replacement, also for a missing name | The kernel repeats an `open` only once | `test_exchanged_directory_always_exists` |
 | `ENOENT` if the name has been removed from the old directory, which still exists | An attempt failed. It also retried below each replaced directory that still has a name. That test passed, but while two complete trees were exchanged in a loop, 97 of 402 calls for a missing name gave `ESTALE`, instead of none of 780 | `test_walk_in_a_replaced_and_emptied_directory_succeeds` |
 | `ENOENT` if a symbolic link to the tree was replaced | No fix was tried. Found by that test, as is the next row | `test_walk_through_a_replaced_link_succeeds` |
-| `ENOENT` if the directory had been renamed away and back before, or the walk is in a subdirectory that left the tree before its removal | No fix was tried. Shown only with a slowed walk | None |
+| `ENOENT` if the directory had been renamed away and back before, or the walk is in a subdirectory that left the tree before its removal | No fix was tried. Shown only with a slowed walk | `test_walk_succeeds_after_an_undone_rename`, for the first |
 
 The writer's own mount has the second race too: 10 of 17,574 calls for `current/bin`. No fix was tried there. On tmpfs, none of 1.7 million calls failed.

@@ -99,7 +99,8 @@ size of every open file, every 250 ms. The data of such a read is always current
 
 - `getcwd` sends no request. Any call that uses the directory updates all its ancestors.
 - One `sendfile` is a loop of reads, and can continue in a later version. So it does on tmpfs (51,590 of 59,270 copies).
-- From the source, not observed: a lookup that overlaps a move of a directory below its former child can fail with `ELOOP`.
+- From the source, a lookup that overlaps a move of a directory below its former child can fail with `ELOOP`.
+  Beside random moves, one of 1.25 million opens gave that error. It was not traced, and no test shows it.
 
 ## Cost, and reading a tree faster
 

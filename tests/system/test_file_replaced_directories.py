@@ -120,3 +120,10 @@ def test_walk_through_a_replaced_link_succeeds(writer, reader):
     (writer.path / "current").symlink_to("old")
     replace_during_walk(writer, reader, os.stat, "current", "file",
                         remove=lambda _: shutil.rmtree(old_tree))
+
+
+@mark_known_issue("a walk is not repeated in a directory that had been renamed away and back")
+def test_walk_succeeds_after_an_undone_rename(writer, reader):
+    (reader.path / "current").stat()
+    (writer.path / "current").rename(writer.path / "moved").rename(writer.path / "current")
+    replace_during_walk(writer, reader, os.stat, "current", "file")
