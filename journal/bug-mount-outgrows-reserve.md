@@ -30,3 +30,4 @@ With that fix, those cases passed 6 of 6 runs on Linux 6.1, and 3 of 3 each on 6
 An independent, model-run test of the mount then found that reclaimable dentries kept a mount from taking any reserve. Kernel memory now counts only up to an eighth of the limit. `CgroupFiles.KernelMemoryCountsUpToAnEighthOfTheLimit` fails without that change.
 Another such test found that a refill then got the mount killed if its job held 44 MiB of pipe buffers. With cgroup v2, all kernel memory except `slab_reclaimable` now counts in full
 (`CgroupFiles.UnreclaimableKernelMemoryCountsInFullWithVersion2`). Version 1 has no such figure, so that case stays open there.
+A refill also overlooks socket buffers (`sock`): with 44 MiB of them the mount was killed in 2 of 2 runs. No fix was attempted, and no test covers it.
