@@ -292,4 +292,5 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A reader cached pages that its watchdog could not drop](bug-watchdog-missed-files.md)
 - [A write from a new buffer to a reader's open file took 1 s per MiB](bug-write-from-new-buffer-was-slow.md)
 - [A killed write stayed readable if no exiting process closed its file](bug-write-killed-without-close.md)
+- [A write has no timeout if only small packets reach the last follower](bug-write-without-timeout-behind-black-hole.md)
 - [The writer's probes could fail](bug-writer-probe-fails.md)
