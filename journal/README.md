@@ -222,6 +222,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Removed nodes blocked rebuilds and joins, and a drain hung](bug-removed-nodes-block-operations.md)
 - [An undone rename of a link's parent took a job's writes](bug-renamed-parent-of-link.md)
 - [After an unrelated kill, a repair caused `ENOSPC` or a stall](bug-repair-of-unrelated-files.md)
+- [Open: a link in place of a directory before `..` takes a job's writes](bug-replaced-directory-before-dot-dot.md)
 - [On a reader, a path through a replaced directory gave ENOENT](bug-replaced-directory-gave-enoent.md)
 - [A replacement anchor joined as `draining`](bug-replacement-joined-as-draining.md)
 - [A reader's report waited behind its large reads](bug-report-behind-large-reads.md)
@@ -265,6 +266,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`syncfs` and `umount` succeeded without saving (partly open)](bug-syncfs-and-umount-save-nothing.md)
 - [`sync` and `syncfs` could skip mapped stores (partly open)](bug-syncfs-skipped-stores.md)
 - [The test of a brief cover raced with the kernel's mount lock](bug-test-cover-races-with-lock.md)
+- [The anchor's tests parsed a partly written line](bug-test-reads-partial-line.md)
 - [Tests that unmount could wait for a concurrent test](bug-tests-copy-mounts.md)
 - [Tests of undone renames failed beside many mounts](bug-tests-share-mount-table.md)
 - [Open: a token fails after all three replicas have moved](bug-token-after-three-drains.md)

@@ -59,7 +59,9 @@ class Node:
 
     def get_starts(self):
         path = self.directory / "starts.jsonl"
-        return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
+        # A concurrent append that crosses a page boundary can be visible in part.
+        complete_lines = path.read_text().split("\n")[:-1] if path.exists() else []
+        return [json.loads(line) for line in complete_lines]
 
     def wait_for_start(self, start_count, timeout=30):
         def find_start():

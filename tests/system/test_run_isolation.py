@@ -275,6 +275,14 @@ def test_job_fails_if_its_directory_was_replaced(cluster, tmp_path, script):
     assert cluster.run_json("cache", "list") == []
 
 
+@mark_known_issue('the replacement of a directory that a path leaves through ".." is not noticed')
+def test_job_fails_if_a_directory_before_dot_dot_was_replaced(cluster, tmp_path):
+    (tmp_path / "outer").mkdir()
+    (tmp_path / "archive/job").mkdir(parents=True)
+    script = "mv outer archive; ln -s archive/outer outer; touch $0/file"
+    assert run_job(cluster, "job", "outer/../job", script, cwd=tmp_path).returncode == 1
+
+
 def limit_inotify_instances(count):
     """Return a prefix that runs a command in a user namespace with that limit."""
     script = f'echo {count} > /proc/sys/user/max_inotify_instances; exec "$@"'
