@@ -11,3 +11,6 @@ The leader measures it without its own stalls, so a dead reader's last report ap
 By the code, a true `ENOSPC` can therefore come up to 1.75 s later if round trips are slow.
 
 **Test.** `test_dead_reader_causes_no_enospc_after_a_stall_of_the_leader` in `tests/system/test_file_unlinked_inodes.py`.
+
+**Open.** An independent, model-run test of this fix found that the age also falls when the lease of one of two dead readers ends, so those still cause `ENOSPC`.
+No fix was tried (`test_two_dead_readers_cause_no_enospc_after_a_stall_of_the_leader`, expected to fail).

@@ -11,6 +11,7 @@
 - A name by which the kernel knew the directory, or a removed ancestor, must have existed ever since. A replaced name keeps its cookie, and one that is created again does not.
 - Each thread gets one retry for each removed tree. A call relative to a removed working directory or descriptor returns to it, and then gets `ENOENT`.
   A first version counted for each directory. An independent, model-run test of it got `ESTALE` from a relative `open` that failed in two of them.
+  Another such test found that a second version counted again once the parent of the old tree was removed.
 
 Two runs of 6 s each with the first version, in which the writer never pauses:
 

@@ -131,22 +131,22 @@ std::optional<FileStatus> KernelView::find_removed_directory(const FileTree& tre
   return status;
 }
 
-// Returns the highest removed directory at or above `inode_id`, or 0 unless a rename has replaced
-// one of those. Their stale entries can form a cycle.
+// Returns the highest removed directory at or above `inode_id` that a rename has replaced, or 0.
+// Stale entries can form a cycle.
 InodeId KernelView::find_replaced_tree(const FileTree& tree, InodeId inode_id) const {
   InodeId top_id = 0;
-  bool is_replaced = false;
   for (std::size_t depth = 0; find_removed_directory(tree, inode_id); ++depth) {
     if (depth == records_.size()) {
       return 0;
     }
     const Record& record = records_.at(inode_id);
-    is_replaced |= std::ranges::any_of(record.entry_ids,
-                                       [&](const EntryId& id) { return id.is_in_tree(tree); });
-    top_id = inode_id;
+    if (std::ranges::any_of(record.entry_ids,
+                            [&](const EntryId& id) { return id.is_in_tree(tree); })) {
+      top_id = inode_id;
+    }
     inode_id = record.entries.empty() ? kRootInodeId : record.entries.back().parent_id;
   }
-  return is_replaced ? top_id : 0;
+  return top_id;
 }
 
 bool KernelView::request_walk_retry(const FileTree& tree, InodeId inode_id, pid_t thread_id) {

@@ -108,6 +108,22 @@ def test_call_relative_to_a_removed_directory_gives_enoent(writer, reader, call,
                         executor.submit(call, path, dir_fd=directory).result()
 
 
+def test_removal_of_the_parent_causes_no_second_retry(writer, reader):
+    """The kernel does not repeat fstat, so that call shows each request for a retry."""
+    with (
+        close_on_exit(os.open(reader.path / "current", os.O_RDONLY)) as directory,
+        close_on_exit(os.open(reader.path / "current/child", os.O_RDONLY)),
+    ):
+        old_tree = exchange_directory(writer)
+        os.fstat(directory)
+        shutil.rmtree(old_tree)
+        with assert_errno(errno.ESTALE):
+            os.fstat(directory)
+        old_tree.parent.rmdir()
+        with assert_errno(errno.ENOENT):
+            os.fstat(directory)
+
+
 @mark_known_issue("a path gives ENOENT if its directory is replaced and emptied during the call")
 def test_walk_in_a_replaced_and_emptied_directory_succeeds(writer, reader):
     replace_during_walk(writer, reader, os.stat, "current", "file",

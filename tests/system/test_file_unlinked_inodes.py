@@ -195,6 +195,18 @@ def test_dead_reader_causes_no_enospc_after_a_stall_of_the_leader(cluster, write
         future.result()
 
 
+@mark_known_issue("two dead readers can cause ENOSPC after a stall of the leader")
+def test_two_dead_readers_cause_no_enospc_after_a_stall_of_the_leader(cluster, writer, reader):
+    (writer.path / "other").touch()
+    with (
+        mount_volume(cluster, "files", "--read-only") as other_reader,
+        open(other_reader.path / "other", "rb"),
+    ):
+        kill_processes(other_reader.get_processes())
+        time.sleep(0.2)
+        test_dead_reader_causes_no_enospc_after_a_stall_of_the_leader(cluster, writer, reader)
+
+
 def test_file_of_a_read_only_token_is_deleted_only_to_avoid_enospc(cluster, writer):
     allocate_file(writer.path / "file")
     with (
