@@ -8,4 +8,4 @@
 
 **Open.** No fix was attempted.
 
-**No test shows it.** The same faults pass in the simulator. A system test was dropped because its repeated runs gave no result within their timeout.
+**Test.** `test_write_ends_within_10_s_if_the_last_follower_drops_large_packets` is expected to fail, and did in 10 of 24 runs. The same faults pass in the simulator.

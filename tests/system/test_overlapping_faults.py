@@ -5,6 +5,7 @@ import re
 import select
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import nbd
 import pytest
@@ -96,3 +97,22 @@ def test_takeover_beside_a_paused_reader_ends_within_10_s(cluster, writer, reade
             duration = time.monotonic() - start_time
 
     assert duration < FAILOVER_SECONDS
+
+
+@mark_known_issue("a write blocks while its last follower drops large packets")
+def test_write_ends_within_10_s_if_the_last_follower_drops_large_packets(start_cluster):
+    cluster = start_cluster(3, uses_namespaces=True)
+    cluster.create_volume("files")
+    leader = cluster.get_leader("files")
+    lost_follower, last_follower = sorted(set(cluster.hosts) - {leader})
+    with mount_volume(cluster.hosts[leader], "files") as writer:
+        cluster.kill_anchors(lost_follower)
+        time.sleep(4)
+        with cluster.drop_packets([(leader, last_follower)], min_length=1400):
+            process, _ = cluster.spawn(
+                "if=/dev/urandom", f"of={writer.path}/file", "bs=16k", "count=1", program=Path("dd")
+            )
+            time.sleep(FAILOVER_SECONDS + 2)
+            has_ended = process.poll() is not None
+        process.wait(2 * FAILOVER_SECONDS)
+    assert has_ended
