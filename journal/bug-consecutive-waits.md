@@ -13,3 +13,5 @@ Both waits of the takeover prevent stale reads. Only a shorter attachment leaves
 
 That loop also had two takeovers of 10.4 and 10.5 s, at a load of 115 on 32 CPUs. In one, a further process of the recorder started 0.55 s late. In the other, the first write took 1.4 s while all links
 lost 2% of their packets. Neither came again in about 90 further runs, and both would still fail the test.
+
+Two of 114 histories had takeovers of 10.4 and 10.5 s without a stopped reader, both at a load of 115 on 32 CPUs. Their cause is unknown, and the test does not excuse them.

@@ -9,6 +9,7 @@
 **Cost.** An independent, model-run test of the fix found two regressions. The fix stays, since the loss was worse.
 
 - `syncfs` took 11.8 s instead of 0.07 s beside 1,000 open SQLite databases, because the probe read /proc/locks for each file. It now reuses its copy for 10 ms, and the call takes 1.3 s (one run; no test).
+  A later test measured 5 s for 2,000 databases, against 0.13 s before the fix. That is open; one read of the table probably outlasts the 10 ms.
 - The probe's open refuses or breaks a write lease that is taken during the call, or that /proc omits. That is open: `test_syncfs_breaks_no_write_lease` is expected to fail.
 
 **Still open.** A file with a write lease, which an open would break, and a detached mount, whose probe could wait for the superblock's lock that the caller holds. So is a file that root without `CAP_DAC_OVERRIDE` may not read. Nothing was built for them:

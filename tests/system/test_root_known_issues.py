@@ -10,6 +10,11 @@ def test_deletion_of_a_layer_with_silent_nodes():
     run_disabled_test("sim_test", "*.DISABLED_KeepsTheDeletionOfALayerWithSilentNodes/*")
 
 
+@mark_known_issue("a partitioned root gives names away while its own recovery lists lost nodes")
+def test_partitioned_root_with_an_incomplete_inventory():
+    run_disabled_test("sim_test", "IncompleteInventory.DISABLED_KeepsUnknownNamesWithoutMostNodes")
+
+
 @mark_known_issue("a partitioned root forgets the silent majority when its leader restarts")
 def test_partitioned_root_after_a_restart():
     run_disabled_test("sim_test", "SilentNodeMajority.DISABLED_KeepsNamesAfterALeaderRestart")

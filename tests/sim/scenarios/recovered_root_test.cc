@@ -850,6 +850,27 @@ TEST_F(SilentNodeMajority, OmitsNodesThatDiedOneAfterAnother) {
   EXPECT_OK(create_files_volume({"new", {kMiB}}));
 }
 
+// The nodes of the first root stay listed, so its successor's inventory is incomplete.
+class IncompleteInventory : public RecoveredRoot {};
+
+TEST_F(IncompleteInventory, DISABLED_KeepsUnknownNamesWithoutMostNodes) {
+  cluster.advance_time(2s);
+  for (std::size_t index = 0; index < 3; ++index) {
+    cluster.get_node(index).stop_daemon();
+  }
+  root_epoch = call_root(&RootClient::recover_root).value();
+  cluster.advance_time(60s);
+  ASSERT_OK(create_files_volume({"known", {kMiB}}));
+  const Nodes voters = get_voters(get_root_id());
+  for (std::size_t index = 3; index < 14; ++index) {
+    if (SimulatedNode& node = cluster.get_node(index); std::ranges::count(voters, &node) == 0) {
+      node.stop_daemon();
+    }
+  }
+  cluster.advance_time(25s);
+  EXPECT_ERROR(create_files_volume({"new", {kMiB}}), ErrorCode::kNoQuorum);
+}
+
 TEST_F(SilentNodeMajority, DISABLED_KeepsNamesAfterALeaderRestart) {
   stop_non_voters(0s);
   cluster.get_leader(get_root_id()).crash_daemon();
