@@ -45,7 +45,13 @@ class LibraryTest : public ::testing::Test {
 };
 
 TEST_F(LibraryTest, DescribesVolume) {
-  const VolumeInfo info = client_->get_volume_info(name_).value();
+  // The attach needed only two replicas, so the third may still be behind.
+  const auto deadline = std::chrono::steady_clock::now() + 10s;
+  VolumeInfo info = client_->get_volume_info(name_).value();
+  while (info.state == VolumeHealth::kDegraded && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(10ms);
+    info = client_->get_volume_info(name_).value();
+  }
   EXPECT_EQ(info.state, VolumeHealth::kHealthy);
   EXPECT_EQ(info.replicas.size(), 3);
   EXPECT_EQ(info.writer_term, writer_->get_info().writer_term);
