@@ -267,6 +267,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`sync` and `syncfs` could skip mapped stores (partly open)](bug-syncfs-skipped-stores.md)
 - [The test of a brief cover raced with the kernel's mount lock](bug-test-cover-races-with-lock.md)
 - [The anchor's tests parsed a partly written line](bug-test-reads-partial-line.md)
+- [The recorder took a short listing for an empty directory](bug-test-recorder-short-listing.md)
 - [Tests that unmount could wait for a concurrent test](bug-tests-copy-mounts.md)
 - [Tests of undone renames failed beside many mounts](bug-tests-share-mount-table.md)
 - [Open: a token fails after all three replicas have moved](bug-token-after-three-drains.md)

@@ -36,7 +36,11 @@ def test_no_write_is_lost_beside_mappings(cluster, is_full_size, mode, space):
                 time.sleep(2 * EMULATION_FACTOR)
                 if has_full_volume:
                     log_path = writer.recorder.log_path
-                    wait_until(lambda: "No space" in log_path.read_text(), "the volume was full")
+                    wait_until(
+                        lambda: "No space" in log_path.read_text(),
+                        "the volume was full",
+                        timeout=30 * EMULATION_FACTOR,
+                    )
             assert writer.holder.process.wait() == 0 or space == "full"
     counts = history.check_promises()["counts"]
     print(json.dumps(counts, indent=2))

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstring>
 #include <filesystem>
 #include <future>
@@ -48,6 +49,17 @@ ErrorCode to_error_code(int error_number) {
     return ErrorCode::kNoSpace;
   }
   return error_number == ESTALE ? ErrorCode::kExpired : kIoError;
+}
+
+// With a pending signal, such as the recorder's SIGTERM, getdents64 returns only its first entry.
+ssize_t read_entries_without_signals(int directory, std::span<char> buffer) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
+  const ssize_t length = getdents64(directory, buffer.data(), buffer.size());
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return check_call(length);
 }
 
 class MountTarget : public Target {
@@ -450,7 +462,7 @@ class MountTarget : public Target {
       check_call(getdents64(directory.get(), buffer.data(), kDotEntryBytes));
       std::ignore = std::ranges::distance(std::filesystem::directory_iterator(path));
     }
-    const ssize_t length = check_call(getdents64(directory.get(), buffer.data(), buffer.size()));
+    const ssize_t length = read_entries_without_signals(directory.get(), buffer);
     std::optional<Timestamp> name;
     for (ssize_t offset = 0; offset < length;) {
       const auto* entry = reinterpret_cast<const dirent64*>(&buffer.at(offset));
