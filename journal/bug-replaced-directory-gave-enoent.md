@@ -36,3 +36,5 @@ Two runs of 6 s each with the first version, in which the writer never pauses:
 | `ENOENT` if the directory had been renamed away and back before, or the walk is in a subdirectory that left the tree before its removal | No fix was tried. Shown only with a slowed walk | `test_walk_succeeds_after_an_undone_rename`, for the first |
 
 The writer's own mount has the second race too: 10 of 17,574 calls for `current/bin`. No fix was tried there. On tmpfs, none of 1.7 million calls failed.
+
+**Unexplained.** On emulated Linux 6.1, `test_removal_of_the_parent_causes_no_second_retry` failed in 2 of 2 runs: the first `fstat` of the removed directory gave `ENOENT`, not `ESTALE`. It passes on 6.12 and 7.3.

@@ -227,3 +227,9 @@ Another model as second reader, which ran nothing, judged the last changes:
 | `test_anchor.py` | As strict: it ignores only an unterminated last line |
 | `KernelMemoryCountsUpToAnEighthOfTheLimit` | As strict: the same expected values. Its fixture now marks that memory as reclaimable, and a new case covers unreclaimable memory |
 | `late_seeds.txt` | More seeds are expected to fail. None was removed from `seeds.txt` |
+| `LibraryTest.DescribesVolume` | As strict on what is promised. It failed once beside stalled daemons, probably because an attach needs only two replicas. It now waits up to 10 s for the third |
+| The recorder's listing | As strict: still one `getdents64`, and [the same checker](bug-test-recorder-short-listing.md) |
+| `test_no_write_is_lost_beside_mappings` | As strict at native speed. Its wait for a full volume is ten times longer under emulation |
+
+`test_marker_follows_the_stores_to_a_file_that_another_thread_synchronizes` hung in 4 of 4 guests after a certain sequence of tests: its store waited for a write-back to the mount that it had paused.
+It now sets the mount's `min_ratio`, and passed that sequence on 6.1 and 6.12. That change had no second reader.

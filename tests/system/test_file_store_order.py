@@ -149,6 +149,11 @@ def test_marker_follows_the_stores_to_a_file_that_another_thread_synchronizes(wr
         while time.monotonic() < deadline:
             pass
 
+    # A throttled store would wait for its own page's write-back, and so for the paused mount.
+    device = writer.path.stat().st_dev
+    name = f"{os.major(device)}:{os.minor(device)}" + ("-fuseblk" if os.major(device) else "")
+    with open(f"/sys/class/bdi/{name}/min_ratio", "w") as file:
+        file.write("1")
     path = writer.path / "data"
     path.write_bytes(bytes(2 * PAGE_SIZE))
     with (
