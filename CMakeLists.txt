@@ -39,9 +39,9 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 
 include_directories(include src)
 
-# Builds every .cc file of the current directory, except *main.cc, as the library ramvol_<name>.
+# Builds every .cc file below the current directory, except *main.cc, as the library ramvol_<name>.
 function(ramvol_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "[/_]main\\.cc$")
   add_library(ramvol_${name} STATIC ${sources})
   target_link_libraries(ramvol_${name} PUBLIC ${ARGN})

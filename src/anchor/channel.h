@@ -12,16 +12,12 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
-#include <optional>
-#include <span>
 #include <string>
-#include <vector>
 
-#include "base/file_descriptor.h"
 #include "base/node_info.h"
 #include "base/secret_file.h"
 #include "base/time.h"
+#include "os/message_channel.h"
 
 namespace ramvol {
 
@@ -45,15 +41,7 @@ enum StartDescriptor : std::uint8_t {
   kUnixListener,
   kStartDescriptorCount
 };
-
-struct ChannelMessage {
-  std::string type;
-  std::map<std::string, std::string> fields;  // A value ends at its first zero byte.
-
-  // Return an empty string and 0 for a field that is absent or malformed.
-  [[nodiscard]] std::string get_text(const std::string& name) const;
-  [[nodiscard]] std::uint64_t get_number(const std::string& name) const;
-};
+static_assert(kStartDescriptorCount <= kMaxMessageDescriptorCount);
 
 struct StartParameters {
   NodeInfo node;
@@ -63,16 +51,5 @@ struct StartParameters {
 
 ChannelMessage encode_start_message(const StartParameters& parameters);
 Result<StartParameters> decode_start_message(const ChannelMessage& message);
-
-// Never blocks. Fails if the socket is full or closed.
-Result<void> send_message(int channel, const ChannelMessage& message,
-                          std::span<const int> descriptors = {});
-
-struct ReceivedMessage : ChannelMessage {
-  std::vector<FileDescriptor> descriptors;
-};
-
-// `flags` are those of recvmsg(). Returns nothing if no message is queued, or at end of stream.
-std::optional<ReceivedMessage> receive_message(int channel, int flags);
 
 }  // namespace ramvol

@@ -8,7 +8,7 @@
 #include <iterator>
 #include <vector>
 
-#include "base/process_stat.h"
+#include "os/process_stat.h"
 
 namespace ramvol {
 namespace {

@@ -4,9 +4,9 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/strip.h>
 
+#include "auth/node_proof.h"
 #include "base/error.h"
 #include "control/reader_ttl.h"
-#include "net/node_proof.h"
 
 namespace ramvol {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "net/credential.h"
+#include "auth/credential.h"
 #include "wire/volume_route.h"
 
 namespace ramvol {

@@ -1,4 +1,4 @@
-// The priority of the threads that a job's calls wait for (journal/scheduling.md).
+// The priority of the threads that a job's calls wait for (journal/design/scheduling.md).
 #pragma once
 
 namespace ramvol {

@@ -17,7 +17,7 @@ struct WindowTuning {
   Duration target_latency;
 };
 
-// Flow control, on nodes and clients alike. journal/flow-control.md has the measurements.
+// Flow control, on nodes and clients alike. journal/design/flow-control.md has the measurements.
 struct FlowTuning {
   // The budgets keep round trips this short: half the buffer of a typical shaper.
   Duration target_delay = 25ms;

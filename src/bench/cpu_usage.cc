@@ -9,7 +9,7 @@
 #include <map>
 #include <string>
 
-#include "base/process_stat.h"
+#include "os/process_stat.h"
 
 namespace ramvol::bench {
 namespace {

@@ -1,5 +1,5 @@
 // Combines small, independent writes of a block volume into batches. A batch costs the group about
-// as much as a single small write does (journal/nbd-export.md). Not thread-safe.
+// as much as a single small write does (journal/design/nbd-export.md). Not thread-safe.
 #pragma once
 
 #include <vector>

@@ -6,7 +6,7 @@ ramvol_add_library(cli
   ramvol_base
   ramvol_api
   ramvol_block
-  ramvol_mount
+  ramvol_job
   ramvol_nbd
   ramvol_root_client
   CLI11::CLI11

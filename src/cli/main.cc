@@ -16,7 +16,7 @@ int main(int argument_count, char** arguments) {
   ramvol::add_mount_commands(command_line);
   ramvol::add_run_command(command_line);
   ramvol::add_nbd_command(command_line);
-  // Jobs do not load these. The HTTP libraries alone would add 2 ms (journal/monitoring.md).
+  // Jobs do not load these. The HTTP libraries alone would add 2 ms (journal/design/monitoring.md).
   command_line.add_external_command("monitor", "Serve Prometheus metrics and a status page",
                                     "ramvol-monitor");
   command_line.add_external_command("bench", "Measure block volumes under a checked load",

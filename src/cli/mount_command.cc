@@ -7,10 +7,11 @@
 #include "base/error.h"
 #include "base/socket_pair.h"
 #include "cli/commands.h"
-#include "cli/job_process.h"
-#include "cli/mounted_volumes.h"
-#include "cli/unmount_socket.h"
-#include "mount/helper_thread.h"
+#include "cli/mount_options.h"
+#include "fuse/helper_thread.h"
+#include "job/job_process.h"
+#include "job/mounted_volumes.h"
+#include "job/unmount_socket.h"
 
 namespace ramvol {
 namespace {
@@ -29,8 +30,8 @@ Result<void> serve_mount(const CommandContext& context, MountRequest request,
   RAMVOL_RETURN_IF_ERROR(request.resolve_directory(request.options.directory));
   request.options.may_be_unmounted = true;
   bool is_stop_requested = false;
-  const auto created_volumes =
-      MountedVolumes::create(context, [&](const signalfd_siginfo&) { is_stop_requested = true; });
+  const auto created_volumes = MountedVolumes::create(
+      context.config_path, [&](const signalfd_siginfo&) { is_stop_requested = true; });
   RAMVOL_RETURN_IF_ERROR(created_volumes);
   MountedVolumes& volumes = **created_volumes;
 

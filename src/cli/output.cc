@@ -11,33 +11,10 @@
 #include "base/units.h"
 
 namespace ramvol {
-namespace {
-
-std::string escape_control_characters(std::string_view text) {
-  std::string escaped;
-  for (const char character : text) {
-    if (absl::ascii_iscntrl(character)) {
-      escaped += fmt::format("\\x{:02x}", character);
-    } else {
-      escaped += character;
-    }
-  }
-  return escaped;
-}
-
-}  // namespace
-
-std::string format_json(const Json& value) {
-  return value.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
-}
 
 void print_json(const Json& value) { std::fputs(format_json(value).c_str(), stdout); }
 
 void print_line(std::string_view text) { std::puts(escape_control_characters(text).c_str()); }
-
-void print_warning(std::string_view text) {
-  std::fprintf(stderr, "warning: %s\n", escape_control_characters(text).c_str());
-}
 
 void print_result(const CommandContext& context, const Json& value, std::string_view text) {
   if (context.is_json) {

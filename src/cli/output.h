@@ -3,28 +3,23 @@
 
 #include <chrono>
 #include <cstddef>
-#include <nlohmann/json.hpp>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/json.h"
+#include "base/terminal_text.h"
 #include "cli/command_context.h"
 
 namespace ramvol {
 
-using Json = nlohmann::ordered_json;
 using TableRow = std::vector<std::string>;
 
-// Invalid UTF-8 in a string becomes U+FFFD.
-std::string format_json(const Json& value);
 void print_json(const Json& value);
 
 // Prints `text` and a newline. Control characters are escaped, because names and reasons come from
 // other machines. A write error is reported when the command returns.
 void print_line(std::string_view text);
-
-// Prints "warning: `text`" to stderr, escaped in the same way. A closed stderr is not an error.
-void print_warning(std::string_view text);
 
 // Prints `value` if --json was given, and else the line `text`.
 void print_result(const CommandContext& context, const Json& value, std::string_view text);

@@ -10,8 +10,8 @@
 #include "cli/interruptible_wait.h"
 #include "cli/output.h"
 #include "control/limits.h"
-#include "fs/format.h"
-#include "fs/inherited_tree_loader.h"
+#include "fs/format/format.h"
+#include "fs/layers/inherited_tree_loader.h"
 #include "wire/clocked_volume_io.h"
 #include "wire/salvage_marker.h"
 

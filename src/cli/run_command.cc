@@ -9,12 +9,13 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "cli/commands.h"
-#include "cli/job_identity.h"
-#include "cli/mounted_volumes.h"
+#include "cli/mount_options.h"
 #include "cli/output.h"
 #include "cli/run_options.h"
-#include "mount/mount_point.h"
-#include "mount/mount_users.h"
+#include "fuse/mount_point.h"
+#include "job/job_identity.h"
+#include "job/mounted_volumes.h"
+#include "os/mount_users.h"
 
 namespace ramvol {
 namespace {
@@ -156,7 +157,7 @@ Result<void> execute_job(CommandContext& context, const RunOptions& options,
   RAMVOL_RETURN_IF_ERROR(process);
   JobRun job(std::move(*process));
   const auto volumes = MountedVolumes::create(
-      context, [&](const signalfd_siginfo& signal) { job.handle_signal(signal); });
+      context.config_path, [&](const signalfd_siginfo& signal) { job.handle_signal(signal); });
   RAMVOL_RETURN_IF_ERROR(volumes);
   const Result<void> run_result = job.mount_and_execute(*requests, options, **volumes);
   context.exit_code = job.get_exit_code();

@@ -6,9 +6,9 @@
 
 #include "api/temporary_volume.h"
 #include "base/error.h"
-#include "cli/job_identity.h"
-#include "cli/mount_table.h"
 #include "control/limits.h"
+#include "job/job_identity.h"
+#include "os/mount_table.h"
 
 namespace ramvol {
 namespace {

@@ -1,8 +1,9 @@
 // The options of `ramvol run`, and the mounts that they ask for.
 #pragma once
 
-#include "cli/job_process.h"
-#include "cli/mount_request.h"
+#include "cli/command_line.h"
+#include "job/job_process.h"
+#include "job/mount_request.h"
 
 namespace ramvol {
 

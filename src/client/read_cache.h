@@ -2,7 +2,7 @@
 //
 // A copy never answers a read by itself, so nothing has to invalidate it. The read is sent and
 // confirmed like any other, with the log index of the copies. If no page of the read was written
-// after that index, the replica omits the data (journal/read-path.md).
+// after that index, the replica omits the data (journal/design/read-path.md).
 #pragma once
 
 #include <memory>

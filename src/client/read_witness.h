@@ -1,4 +1,4 @@
-// Confirms a read in one round trip instead of two (journal/read-path.md).
+// Confirms a read in one round trip instead of two (journal/design/read-path.md).
 //
 // The client sends the read to one voter, the server, which answers at once. At the same time it
 // probes another, the witness. The server agrees only if the client's configuration is its own

@@ -2,7 +2,7 @@
 //
 // The leader applies a write first, so a watch goes to it alone. While no leader answers, a watch
 // goes to every member, and completes after kMaxWatchDelay at the latest. That also covers daemons
-// that refuse the request. See journal/pushed-changes.md.
+// that refuse the request. See journal/design/pushed-changes.md.
 #pragma once
 
 #include <functional>

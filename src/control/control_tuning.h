@@ -31,7 +31,7 @@ struct ControlTuning {
 
   // A new root leader connects to the nodes, and pulls their inventories, at its own rate. These
   // bound its work in one iteration of the event loop to about 10 ms, and the inventories in flight
-  // to 256 KiB (journal/root-failover.md).
+  // to 256 KiB (journal/design/root-failover.md).
   std::uint32_t max_active_invitations = 32;
   std::uint32_t max_active_inventory_pages = 16;
   std::uint32_t inventory_page_replicas = 64;
@@ -101,7 +101,7 @@ struct ControlTuning {
   static constexpr Duration kBootstrapRetryDelay = 20ms;
   static constexpr Duration kRecoverySurveyTimeout = 1s;
 
-  // The leader's event loop (journal/root-overload.md)
+  // The leader's event loop (journal/design/root-overload.md)
 
   // These bound the commands, reports and log entries that are on their way. The minimum suits a
   // slow link, and the maximum 2,500 requests per second at a round trip of 50 ms.

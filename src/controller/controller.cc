@@ -10,10 +10,10 @@
 #include "control/control_tuning.h"
 #include "control/limits.h"
 #include "control/reader_ttl.h"
-#include "controller/cache_publisher.h"
-#include "controller/replica_reports.h"
-#include "controller/volume_lifetime.h"
-#include "controller/volume_refresh.h"
+#include "controller/catalog/cache_publisher.h"
+#include "controller/catalog/volume_lifetime.h"
+#include "controller/membership/replica_reports.h"
+#include "controller/membership/volume_refresh.h"
 
 namespace ramvol {
 namespace {

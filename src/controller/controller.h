@@ -4,12 +4,12 @@
 
 #include <optional>
 
+#include "controller/membership/refresher.h"
 #include "controller/pending_answers.h"
-#include "controller/recovery_tracker.h"
-#include "controller/refresher.h"
+#include "controller/recovery/recovery_tracker.h"
+#include "controller/recovery/tombstone_sender.h"
 #include "controller/request_queue.h"
 #include "controller/summarizer.h"
-#include "controller/tombstone_sender.h"
 
 namespace ramvol {
 

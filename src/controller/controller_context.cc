@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/error.h"
-#include "controller/layer_health.h"
-#include "controller/volume_health.h"
+#include "controller/state/layer_health.h"
+#include "controller/state/volume_health.h"
 #include "wire/layers.h"
 
 namespace ramvol {

@@ -7,8 +7,8 @@
 #include "control/control_tuning.h"
 #include "control/encoding.h"
 #include "controller/attempt_fence.h"
-#include "controller/cluster_state.h"
 #include "controller/overload_detector.h"
+#include "controller/state/cluster_state.h"
 
 namespace ramvol {
 

@@ -5,8 +5,8 @@
 
 #include "base/error.h"
 #include "control/limits.h"
+#include "controller/catalog/volume_lifetime.h"
 #include "controller/controller.h"
-#include "controller/volume_lifetime.h"
 
 namespace ramvol {
 namespace {

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "control/control_tuning.h"
-#include "controller/layer_health.h"
-#include "controller/volume_health.h"
+#include "controller/state/layer_health.h"
+#include "controller/state/volume_health.h"
 
 namespace ramvol {
 namespace {

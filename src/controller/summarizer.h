@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "controller/reconciler.h"
-#include "controller/upgrader.h"
+#include "controller/placement/reconciler.h"
+#include "controller/upgrade/upgrader.h"
 
 namespace ramvol {
 

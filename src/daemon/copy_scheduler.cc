@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
-#include "volume/copy_source.h"
+#include "volume/copy/copy_source.h"
 
 namespace ramvol {
 namespace {

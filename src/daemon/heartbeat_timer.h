@@ -1,4 +1,4 @@
-// Decides when a node sends its heartbeats (journal/fleet-cpu.md).
+// Decides when a node sends its heartbeats (journal/measurements/fleet-cpu.md).
 //
 // With independent timers, the heartbeat of each of a node's 32 peers costs it a wake-up. So a node
 // adopts the phase of its reference: the peer with the lowest incarnation below its own. A cell

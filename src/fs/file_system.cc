@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "fs/layer_reads.h"
+#include "fs/layers/layer_reads.h"
 
 namespace ramvol {
 namespace {
@@ -593,7 +593,7 @@ bool FileSystem::commit_write(const Caller& caller, InodeId inode_id, std::uint6
   }
   complete_change(caller, commit, std::move(callback));
   // A small file is closed next, so this starts the round trip for which close would wait. After a
-  // larger file's first write, the daemons are awake for its close (journal/write-back.md).
+  // larger file's first write, the daemons are awake for its close (journal/design/write-back.md).
   if (old_size == 0 && writer_ && options_.mode != WriterMode::kAsync) {
     writer_->send_changes();
   }

@@ -12,12 +12,12 @@
 #include <optional>
 #include <vector>
 
-#include "fs/change_queue.h"
 #include "fs/file_system_options.h"
-#include "fs/flattener.h"
-#include "fs/journal_reader.h"
-#include "fs/journal_writer.h"
-#include "fs/planner.h"
+#include "fs/layers/flattener.h"
+#include "fs/reader/journal_reader.h"
+#include "fs/writer/change_queue.h"
+#include "fs/writer/journal_writer.h"
+#include "fs/writer/planner.h"
 
 namespace ramvol {
 

@@ -10,7 +10,7 @@
 namespace ramvol {
 
 // What a writer's calls wait for. Each mode gives up one thing more than the mode before it, and
-// saves those round trips (journal/writer-modes.md). The default gives up nothing.
+// saves those round trips (journal/design/writer-modes.md). The default gives up nothing.
 enum class WriterMode : std::uint8_t {
   kStrict,
   // Answers queries from memory while the attachment's local deadline holds. Assumes a clock that

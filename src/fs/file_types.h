@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/file_result.h"
 #include "ramvol/volume_io.h"
 
 namespace ramvol {
@@ -30,10 +31,6 @@ inline constexpr std::size_t kMaxExtendedAttributeValueBytes = 16 * kKiB;
 inline constexpr std::size_t kMaxExtendedAttributeBytes = 64 * kKiB;
 inline constexpr std::size_t kMaxTransferBytes = 1 * kMiB;  // Of one read or write.
 inline constexpr std::uint64_t kMaxFileBytes = kMaxStreamBytes;
-
-// The error is an errno value.
-template <typename T>
-using FileResult = tl::expected<T, int>;
 
 template <typename T>
 using FileCallback = std::function<void(FileResult<T>)>;

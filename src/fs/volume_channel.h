@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/read_backoff.h"
-#include "fs/page_set.h"
+#include "fs/tree/page_set.h"
 #include "wire/clocked_volume_io.h"
 
 namespace ramvol {

@@ -1,4 +1,4 @@
-// Schedules the payloads of all connections of one process (journal/flow-control.md).
+// Schedules the payloads of all connections of one process (journal/design/flow-control.md).
 //
 // A payload needs credit from its receiver, a grant of this process's own budget, and space in the
 // window of its connection. Until then it waits with its owner, who asks again in every poll. A

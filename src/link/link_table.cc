@@ -467,7 +467,8 @@ Time LinkTable::poll(Time now) {
   }
   if (now >= connect_time_) {
     // The peers of a restarted daemon have already connected to it, but are named only after their
-    // handshakes. Connecting meanwhile would double the handshakes (journal/restart-handshakes.md).
+    // handshakes. Connecting meanwhile would double the handshakes
+    // (journal/design/restart-handshakes.md).
     if (const Time deadline = runtime_.get_backlog_deadline(); now < deadline) {
       return std::min(scan_time_, deadline);
     }

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "mount/writer_pages.h"
+#include "mount/writer/writer_pages.h"
 
 namespace ramvol {
 namespace {

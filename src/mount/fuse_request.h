@@ -1,5 +1,5 @@
 // What the handlers of FUSE requests share: the state of the mount, what the kernel may cache, and
-// the encoding of replies. journal/kernel-caches.md has the argument for the cache rules.
+// the encoding of replies. journal/design/kernel-caches.md has the argument for the cache rules.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -9,22 +9,22 @@
 #include <memory>
 
 #include "fs/file_system.h"
-#include "fs/prefetcher.h"
-#include "mount/active_reads.h"
-#include "mount/append_guard.h"
-#include "mount/dirty_page_guard.h"
-#include "mount/file_clock.h"
-#include "mount/file_extender.h"
-#include "mount/fuse_session.h"
-#include "mount/hole_puncher.h"
-#include "mount/inode_lock_barrier.h"
-#include "mount/inode_updater.h"
-#include "mount/kernel_inodes.h"
-#include "mount/killed_writes.h"
-#include "mount/memory_reserve.h"
-#include "mount/refused_writes.h"
-#include "mount/size_limiter.h"
-#include "mount/write_back_barrier.h"
+#include "fs/prefetch/prefetcher.h"
+#include "fuse/fuse_session.h"
+#include "mount/kernel_workarounds/append_guard.h"
+#include "mount/kernel_workarounds/dirty_page_guard.h"
+#include "mount/kernel_workarounds/file_extender.h"
+#include "mount/kernel_workarounds/inode_lock_barrier.h"
+#include "mount/kernel_workarounds/killed_writes.h"
+#include "mount/kernel_workarounds/refused_writes.h"
+#include "mount/kernel_workarounds/size_limiter.h"
+#include "mount/kernel_workarounds/write_back_barrier.h"
+#include "mount/reader/inode_updater.h"
+#include "mount/writer/active_reads.h"
+#include "mount/writer/file_clock.h"
+#include "mount/writer/hole_puncher.h"
+#include "mount/writer/kernel_inodes.h"
+#include "mount/writer/memory_reserve.h"
 
 namespace ramvol {
 

@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
-#include "mount/page_eviction.h"
+#include "mount/writer/page_eviction.h"
 
 namespace ramvol {
 namespace {

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "mount/fuse_request.h"
-#include "mount/unmount_guard.h"
+#include "mount/writer/unmount_guard.h"
 #include "net/event_loop.h"
 
 namespace ramvol {

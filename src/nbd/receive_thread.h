@@ -1,5 +1,5 @@
 // Receives from one socket on a second thread. For a busy connection, the kernel's copy and its
-// socket buffers cost more than all the rest of a write (journal/nbd-export.md).
+// socket buffers cost more than all the rest of a write (journal/design/nbd-export.md).
 #pragma once
 
 #include <atomic>

@@ -1,1 +1,1 @@
-ramvol_add_library(net ramvol_wire OpenSSL::SSL OpenSSL::Crypto)
+ramvol_add_library(net ramvol_auth ramvol_os OpenSSL::SSL)

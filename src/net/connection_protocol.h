@@ -4,8 +4,8 @@
 
 #include <memory>
 
-#include "net/handshake.h"
-#include "net/node_proof.h"
+#include "auth/handshake.h"
+#include "auth/node_proof.h"
 #include "net/tls_session.h"
 
 namespace ramvol::net {

@@ -1,7 +1,8 @@
 // Ends the waits of an event loop. A timeout argument would start and cancel a kernel timer in each
-// wait, and in a VM each of the two can cost more than a FUSE request (journal/scheduling.md). This
-// timer stays set across frequent waits, so it can also expire before the current deadline. That
-// costs a wake-up, so it is postponed if only a few waits would share it (journal/fleet-cpu.md).
+// wait, and in a VM each of the two can cost more than a FUSE request
+// (journal/design/scheduling.md). This timer stays set across frequent waits, so it can also expire
+// before the current deadline. That costs a wake-up, so it is postponed if only a few waits would
+// share it (journal/measurements/fleet-cpu.md).
 #pragma once
 
 #include <sys/timerfd.h>

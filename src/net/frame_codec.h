@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/buffer_pool.h"
 #include "base/runtime.h"
-#include "net/buffer_pool.h"
 
 namespace ramvol::net {
 

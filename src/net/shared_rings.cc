@@ -9,8 +9,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/byte_queue.h"
 #include "base/error.h"
-#include "net/byte_queue.h"
 
 namespace ramvol::net {
 

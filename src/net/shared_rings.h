@@ -1,5 +1,5 @@
 // Two byte rings in shared memory, which replace a Unix socket's buffers
-// (journal/shared-memory.md).
+// (journal/design/shared-memory.md).
 //
 // The socket stays open. It reports the other side's death, and carries one signal byte when that
 // side has asked to be woken. While both sides poll, no system call is made.

@@ -68,7 +68,7 @@ void configure_socket(int descriptor, int family, bool is_peer_local) {
   // With few packets in flight, a few losses in a row would otherwise exceed an election timeout.
   set_socket_option(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   if (is_peer_local) {
-    // There is no network to protect, and pacing by BBR is slow (journal/transport.md).
+    // There is no network to protect, and pacing by BBR is slow (journal/design/transport.md).
     constexpr std::string_view kAlgorithm = "reno";  // Every user may select this one.
     setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
   }

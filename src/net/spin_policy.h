@@ -1,4 +1,4 @@
-// Decides whether the event loop polls for its next event or sleeps (journal/polling.md).
+// Decides whether the event loop polls for its next event or sleeps (journal/design/polling.md).
 //
 // Waking a sleeping core costs more than a whole small write, but polling spends the CPU time of
 // the node's jobs. So the loop polls only when the lengths of its recent waits predict a short one.
@@ -19,7 +19,7 @@ namespace ramvol::net {
 enum class PollingMode : std::uint8_t {
   kYielding,  // A poll lets other threads of its core run.
   // A poll keeps its core. So a blocked thread that is still in the core's run queue stays there,
-  // and is later woken without an interrupt (journal/scheduling.md).
+  // and is later woken without an interrupt (journal/design/scheduling.md).
   kExclusive,
   kDisabled,
 };

@@ -7,7 +7,7 @@
 
 #include <memory>
 
-#include "net/handshake.h"
+#include "auth/handshake.h"
 
 namespace ramvol::net {
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "net/credential.h"
+#include "auth/credential.h"
 #include "net/ring_reclaimer.h"
 
 namespace ramvol {
@@ -13,7 +13,8 @@ enum class TlsPolicy : std::uint8_t {
   kBetweenHosts,  // TLS unless the peer is on this host. Plaintext from another host is refused.
   kAlways,        // TLS on every TCP connection, and plaintext TCP is refused.
   // Connects in plaintext, and accepts both. Saves the cost of encryption
-  // (journal/transport-security.md), but exposes data to the network: only for a trusted one.
+  // (journal/design/transport-security.md), but exposes data to the network: only for a trusted
+  // one.
   kNever,
 };
 
@@ -26,7 +27,7 @@ struct TransportOptions {
   // Reach a node on this host through its Unix socket. Clients set it; daemons do not.
   bool prefers_unix_socket = false;
   // Pass the frames of a Unix socket through shared memory, which cuts the latency of small calls
-  // by a quarter, for up to 4 MiB per connection (journal/shared-memory.md).
+  // by a quarter, for up to 4 MiB per connection (journal/design/shared-memory.md).
   bool uses_shared_memory = true;
   // Must outlive the loop. Without it, the rings of accepted connections are only unmapped.
   net::RingReclaimer* ring_reclaimer = nullptr;
@@ -36,7 +37,8 @@ struct TransportOptions {
   TlsPolicy tls_policy = TlsPolicy::kBetweenHosts;
 
   // The loop polls for an event that it expects within this time, instead of sleeping. It must span
-  // the wake-ups of all other processes on a write's path. Zero disables it (journal/polling.md).
+  // the wake-ups of all other processes on a write's path. Zero disables it
+  // (journal/design/polling.md).
   Duration max_spin = 200us;
 
   std::size_t max_queued_bytes = 64 * kMiB;       // A connection whose output exceeds it is closed.

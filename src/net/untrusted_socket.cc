@@ -11,7 +11,7 @@
 #include <cerrno>
 #include <csignal>
 
-#include "base/clone_process.h"
+#include "os/clone_process.h"
 
 namespace ramvol::net {
 namespace {

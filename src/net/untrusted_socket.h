@@ -3,7 +3,7 @@
 // Reading or closing a socket drops the descriptors in its queue, and the last reference to a file
 // runs its release in the calling thread. That blocks for as long as the client chooses, for
 // example with SO_LINGER. Accepting a descriptor is no better: close() then waits for a FUSE
-// server. See journal/untrusted-local-clients.md.
+// server. See journal/design/untrusted-local-clients.md.
 #pragma once
 
 #include <vector>

@@ -12,7 +12,7 @@
 #include "base/feature_level.h"
 #include "control/control_tuning.h"
 #include "control/encoding.h"
-#include "controller/record_page.h"
+#include "controller/state/record_page.h"
 
 namespace ramvol {
 namespace {

@@ -1,4 +1,4 @@
-// Keeps one member within its leader's log (journal/log-retention.md). While the throttle is
+// Keeps one member within its leader's log (journal/design/log-retention.md). While the throttle is
 // active, the leader may append one page for every two that the member stores. So the member gains
 // on the writer without ever stopping it.
 #pragma once

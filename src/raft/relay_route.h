@@ -1,4 +1,4 @@
-// Whether a follower relays entries to one standby (journal/write-throughput.md).
+// Whether a follower relays entries to one standby (journal/measurements/write-throughput.md).
 //
 // Sending is most of a leader's work for a large write, and its one thread and its link bound the
 // volume. So it sends a large backlog only to the follower in its quorum, which passes it on from

@@ -1,4 +1,4 @@
-// Which followers a leader leaves on standby (journal/standby-follower.md).
+// Which followers a leader leaves on standby (journal/design/standby-follower.md).
 //
 // A commit or a read round needs only a quorum, and at a low rate each message costs its receiver a
 // wake-up. So the voters that a quorum does not need get small entries with the next heartbeat, and

@@ -11,9 +11,9 @@
 #include <atomic>
 #include <csignal>
 
-#include "base/clone_process.h"
 #include "base/error.h"
 #include "base/socket_pair.h"
+#include "os/clone_process.h"
 
 namespace ramvol {
 namespace {

@@ -1,9 +1,10 @@
 // A process that shares the daemon's address space, and frees memory for it.
 //
 // It takes the teardown of the daemon's page tables off the path of a restart
-// (journal/huge-pages.md). The last process that uses an address space frees it, before its sockets
-// close and before it can be reaped. That takes 0.5 ms per mapped GiB of huge pages, and 100 ms per
-// GiB of small ones. It also frees the rings of closed connections, and at last all others.
+// (journal/design/huge-pages.md). The last process that uses an address space frees it, before its
+// sockets close and before it can be reaped. That takes 0.5 ms per mapped GiB of huge pages, and
+// 100 ms per GiB of small ones. It also frees the rings of closed connections, and at last all
+// others.
 #pragma once
 
 #include "base/file_descriptor.h"

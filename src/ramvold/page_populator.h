@@ -1,5 +1,5 @@
 // Background threads that put huge pages ahead of the allocator, so that the event loop takes one
-// cheap fault per chunk (journal/huge-pages.md). They sleep while nothing is allocated.
+// cheap fault per chunk (journal/design/huge-pages.md). They sleep while nothing is allocated.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// Recovery from an uncorrectable memory error in the segment (journal/poisoned-pages.md).
+// Recovery from an uncorrectable memory error in the segment (journal/design/poisoned-pages.md).
 //
 // The kernel keeps a poisoned page in the memfd, and raises SIGBUS at each access by any daemon.
 // The handler replaces it with zeros and ends the daemon, so the next one sees a corrupt page that

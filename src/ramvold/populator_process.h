@@ -1,6 +1,6 @@
 // Runs the PagePopulator in a child process, with a read-only mapping of its own. MADV_COLLAPSE
 // holds the lock of its address space while it waits for every CPU, so in a thread of the daemon
-// it would block each mmap() and brk() of the event loop (journal/huge-pages.md).
+// it would block each mmap() and brk() of the event loop (journal/design/huge-pages.md).
 #pragma once
 
 #include <optional>

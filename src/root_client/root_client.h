@@ -85,7 +85,7 @@ class RootClient : public VolumeLocator {
   // The same, with cells of about `cell_size` nodes; 0 is the default. kMaxNodeCount gives random
   // placement, which rebuilds a node a third sooner and loses fewer volumes to a second
   // failure. It is off because a node then has four times the connections, and six times as many
-  // pairs of failures lose a volume. Choose it if links are slow (journal/placement.md).
+  // pairs of failures lose a volume. Choose it if links are slow (journal/design/placement.md).
   void init_cluster_with_cell_size(std::uint32_t cell_size, Callback<ClusterId> callback);
 
   // Replaces a root group that has lost its majority by a new one, which rebuilds its records from

@@ -1,5 +1,5 @@
 // The payload of one large write, verified and stored in its final pages while the rest of it is
-// still arriving (journal/write-throughput.md).
+// still arriving (journal/measurements/write-throughput.md).
 //
 // The log adopts the pages if it appends that very payload. Staging is only an optimization: the
 // sender's bytes stay available, so the pages may be released at any time. The segment lists them,

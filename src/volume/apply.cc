@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/coverage.h"
-#include "volume/attachment.h"
-#include "volume/reader_registry.h"
+#include "volume/fencing/attachment.h"
+#include "volume/readers/reader_registry.h"
 
 namespace ramvol {
 namespace {

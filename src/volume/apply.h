@@ -2,7 +2,7 @@
 #pragma once
 
 #include "segment/replica_store.h"
-#include "volume/page_guard.h"
+#include "volume/repair/page_guard.h"
 #include "wire/client_messages.h"
 
 namespace ramvol {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
-#include "volume/attachment.h"
+#include "volume/fencing/attachment.h"
 #include "volume/quota.h"
 
 namespace ramvol {

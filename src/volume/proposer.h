@@ -10,8 +10,8 @@
 #include <memory>
 #include <utility>
 
-#include "volume/page_guard.h"
-#include "volume/reader_registry.h"
+#include "volume/readers/reader_registry.h"
+#include "volume/repair/page_guard.h"
 #include "volume/responder.h"
 
 namespace ramvol {

@@ -4,7 +4,7 @@
 
 #include "base/coverage.h"
 #include "volume/apply.h"
-#include "volume/copy_source.h"
+#include "volume/copy/copy_source.h"
 #include "wire/salvage_marker.h"
 
 namespace ramvol {

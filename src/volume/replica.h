@@ -4,13 +4,13 @@
 // batch of them. The destructor stores nothing.
 #pragma once
 
-#include "volume/copy_target.h"
-#include "volume/delayed_call_filter.h"
-#include "volume/page_guard.h"
+#include "volume/copy/copy_target.h"
+#include "volume/fencing/delayed_call_filter.h"
 #include "volume/proposer.h"
-#include "volume/read_queue.h"
+#include "volume/readers/read_queue.h"
+#include "volume/readers/watch_list.h"
+#include "volume/repair/page_guard.h"
 #include "volume/replica_host.h"
-#include "volume/watch_list.h"
 
 namespace ramvol {
 

@@ -40,7 +40,7 @@ struct UsageRecord {
 };
 inline constexpr std::uint64_t kUsageRecordOffset = 256;
 
-// The first bytes of stream 0 of a new clone: a superblock (fs/format.h) with a version that
+// The first bytes of stream 0 of a new clone: a superblock (fs/format/format.h) with a version that
 // release 0.1.0 refuses. It means that the tree is that of the last layer.
 std::array<std::byte, 32> get_clone_superblock();
 

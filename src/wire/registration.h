@@ -1,6 +1,6 @@
 // The registration of the files that a reader has open. Its kernel uses their pages and sizes
 // without a request, so the writer acknowledges a change to one only after that reader has reported
-// the change, or its lease has expired. See journal/bug-stale-mapping-on-reader.md.
+// the change, or its lease has expired. See journal/bugs/stale-mapping-on-reader.md.
 #pragma once
 
 #include <vector>

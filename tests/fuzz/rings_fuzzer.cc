@@ -5,9 +5,9 @@
 
 #include <vector>
 
+#include "base/byte_queue.h"
 #include "base/check.h"
 #include "fuzz/fuzz_input.h"
-#include "net/byte_queue.h"
 #include "net/shared_rings.h"
 
 namespace ramvol::net {

@@ -23,7 +23,7 @@ from kernel_image import (
 
 # tests/system/harness/guest.py reads the parameters ramvol.*.
 KERNEL_COMMAND_LINE = "console=ttyS0 panic=-1 mitigations=off ramvol.guest"
-# Any failed FUSE_WRITE to a mapped page causes the excepted warning (journal/kernel-guests.md).
+# Any failed FUSE_WRITE to a mapped page causes the excepted warning (journal/design/kernel-guests.md).
 KERNEL_FAILURE_PATTERN = (
     r"\] (BUG: |Oops|WARNING: (?!.*__folio_mark_dirty).*\+0x|kernel BUG|Kernel panic).*"
 )
@@ -56,7 +56,7 @@ def parse_arguments() -> argparse.Namespace:
         help="in total, and at least one for each kernel; those of a kernel divide pytest's tests",
     )
     # With several emulated CPUs, QEMU 7.2 can panic a kernel that patches its own code, and takes
-    # more CPU time for the same work (journal/kernel-guests.md).
+    # more CPU time for the same work (journal/design/kernel-guests.md).
     parser.add_argument(
         "--cpus", type=int, default=2 if can_use_kvm() else 1, help="of each guest"
     )

@@ -1,7 +1,7 @@
 # The linker silently merges two classes, inline functions or constants that have the same name, and
 # takes a function from only one of two static libraries. This program fails to build instead: it
 # includes every header and links every object.
-file(GLOB headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*/*.h
+file(GLOB_RECURSE headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.h
      ${PROJECT_SOURCE_DIR}/include/*/*.h)
 list(TRANSFORM headers REPLACE ".+" "#include \"\\0\"\n")
 string(JOIN "" includes ${headers})

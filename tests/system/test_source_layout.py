@@ -9,7 +9,7 @@ PAGE = (REPOSITORY_DIRECTORY / "docs" / "architecture.md").read_text()
 
 
 def list_dependencies(name):
-    paths = [*(SOURCE_DIRECTORY / name).glob("*.h"), *(SOURCE_DIRECTORY / name).glob("*.cc")]
+    paths = [*(SOURCE_DIRECTORY / name).rglob("*.h"), *(SOURCE_DIRECTORY / name).rglob("*.cc")]
     text = "".join(path.read_text() for path in paths)
     included_names = set(re.findall(r'^#include "(\w+)/', text, re.MULTILINE))
     return {other for other in included_names - {name} if (SOURCE_DIRECTORY / other).is_dir()}
@@ -21,11 +21,11 @@ def test_each_directory_includes_only_those_listed_before_it():
     assert sorted(names) == sorted(path.name for path in SOURCE_DIRECTORY.iterdir())
     for index, name in enumerate(names):
         assert list_dependencies(name) <= set(names[:index]), name
-    assert list_dependencies("anchor") == {"base"}
+    assert list_dependencies("anchor") == {"base", "os"}
 
 
 def test_each_function_of_the_write_path_is_in_its_file():
-    references = re.findall(r"`(\w+/\w+\.cc)`\** `(\w+)`", PAGE)
+    references = re.findall(r"`([\w/]+\.cc)`\** `(\w+)`", PAGE)
     assert references
     for path, function_name in references:
         assert f"{function_name}(" in (SOURCE_DIRECTORY / path).read_text(), path

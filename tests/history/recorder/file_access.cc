@@ -12,8 +12,8 @@
 #include <thread>
 #include <vector>
 
-#include "base/clone_process.h"
 #include "base/file_descriptor.h"
+#include "os/clone_process.h"
 #include "recorder/system_call.h"
 
 namespace ramvol::history {

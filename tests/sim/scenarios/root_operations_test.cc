@@ -138,7 +138,7 @@ TEST_F(RootOperations, ANodeWithReplicasIsNotRemovedWhileItSendsItsInventory) {
   EXPECT_ERROR(call_root(&RootClient::remove_node, "node-6"), ErrorCode::kBusy);
 }
 
-// The client cannot tell this from the loss of two of three nodes (journal/bug-false-lost.md).
+// The client cannot tell this from the loss of two of three nodes (journal/bugs/false-lost.md).
 TEST(FalseLoss, DISABLED_IsNotReportedAfterBothGroupsHaveLeftTheFirstNodes) {
   RootScenario scenario({.node_count = 3});
   SimulatedCluster& cluster = scenario.cluster;

@@ -1,11 +1,11 @@
-#include "controller/cluster_state.h"
+#include "controller/state/cluster_state.h"
 
 #include <gmock/gmock.h>
 
 #include "control/control_tuning.h"
 #include "control/encoding.h"
-#include "controller/replica_reports.h"
-#include "controller/volume_health.h"
+#include "controller/membership/replica_reports.h"
+#include "controller/state/volume_health.h"
 #include "unit/controller/fake_replica_host.h"
 
 namespace ramvol {

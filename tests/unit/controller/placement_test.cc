@@ -1,4 +1,4 @@
-#include "controller/placement.h"
+#include "controller/placement/placement.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 #include <random>
 #include <set>
 
-#include "controller/cells.h"
+#include "controller/placement/cells.h"
 
 namespace ramvol {
 namespace {

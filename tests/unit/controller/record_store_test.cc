@@ -1,4 +1,4 @@
-#include "controller/record_store.h"
+#include "controller/state/record_store.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "fs/checkpoint_encoder.h"
+#include "fs/format/checkpoint_encoder.h"
 #include "unit/fs/test_mount.h"
 
 namespace ramvol {

@@ -1,8 +1,8 @@
-#include "fs/format.h"
+#include "fs/format/format.h"
 
 #include <gmock/gmock.h>
 
-#include "fs/checkpoint_encoder.h"
+#include "fs/format/checkpoint_encoder.h"
 #include "unit/fs/test_mount.h"
 
 namespace ramvol {

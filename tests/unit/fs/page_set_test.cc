@@ -1,4 +1,4 @@
-#include "fs/page_set.h"
+#include "fs/tree/page_set.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fs/prefetcher.h"
+#include "fs/prefetch/prefetcher.h"
 
 #include <algorithm>
 #include <random>

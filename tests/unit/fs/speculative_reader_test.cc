@@ -1,4 +1,4 @@
-#include "fs/speculative_reader.h"
+#include "fs/reader/speculative_reader.h"
 
 #include "unit/fs/test_mount.h"
 

@@ -9,8 +9,8 @@
 #include <set>
 #include <thread>
 
+#include "auth/hello.h"
 #include "net/frame_codec.h"
-#include "net/hello.h"
 #include "unit/net/loop_fixture.h"
 
 namespace ramvol::net {

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "net/byte_queue.h"
+#include "base/byte_queue.h"
 #include "unit/net/loop_fixture.h"
 
 namespace ramvol::net {

@@ -1,4 +1,4 @@
-#include "net/node_proof.h"
+#include "auth/node_proof.h"
 
 #include <gtest/gtest.h>
 

@@ -12,7 +12,7 @@
 #include <thread>
 #include <vector>
 
-#include "net/byte_queue.h"
+#include "base/byte_queue.h"
 
 namespace ramvol::net {
 namespace {

@@ -1,4 +1,4 @@
-#include "volume/attachment.h"
+#include "volume/fencing/attachment.h"
 
 #include <gtest/gtest.h>
 

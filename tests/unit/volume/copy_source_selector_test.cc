@@ -1,4 +1,4 @@
-#include "volume/copy_source_selector.h"
+#include "volume/copy/copy_source_selector.h"
 
 #include <gtest/gtest.h>
 

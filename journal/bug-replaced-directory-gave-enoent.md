@@ -1,40 +1,0 @@
-# On a reader, a path through a replaced directory gave ENOENT
-
-**Found by** an independent, model-run test of the reader.
-
-**Symptom.** The writer exchanged `current` for a new tree and removed the old one, in a loop. `stat` and `open` of `current` and `current/bin` sometimes gave `ENOENT`, although both always existed.
-
-**Cause.** A path walk takes a round trip for each component. One that had reached the old tree continued there, after its removal.
-
-**Fix.** Such a request fails with `ESTALE`, and the kernel repeats the walk (`KernelView::request_walk_retry`). Two conditions keep `ENOENT` where it is right:
-
-- A name by which the kernel knew the directory, or a removed ancestor, must have existed ever since. A replaced name keeps its cookie, and one that is created again does not.
-- Each thread gets one retry for each removed tree. A call relative to a removed working directory or descriptor returns to it, and then gets `ENOENT`.
-  A first version counted for each directory. An independent, model-run test of it got `ESTALE` from a relative `open` that failed in two of them.
-  Another such test found that a second version counted again once the parent of the old tree was removed.
-
-Two runs of 6 s each with the first version, in which the writer never pauses:
-
-| Writer | Version | Calls | `ENOENT` | `ESTALE` |
-|---|---|---|---|---|
-| Default | Before | 23,206 | 83 | 0 |
-| Default | After | 25,612 | 2 | 1 |
-| `--async` | Before | 38,066 | 735 | 0 |
-| `--async` | After | 27,278 | 0 | 9 |
-
-**Cost.** The kernel does not repeat `fstat` or `fchdir`, so where that [gave `ENOENT`](bug-removed-directory-had-no-status.md) for a replaced directory, a thread's first one gives `ESTALE`.
-
-**Tests.** `tests/system/test_file_replaced_directories.py`.
-
-## Open
-
-| Symptom | State | Test that is expected to fail |
-|---|---|---|
-| `ESTALE` if the retry meets another replacement, also for a missing name | The kernel repeats an `open` only once | `test_exchanged_directory_always_exists` |
-| `ENOENT` if the name has been removed from the old directory, which still exists | An attempt failed. It also retried below each replaced directory that still has a name. That test passed, but while two complete trees were exchanged in a loop, 97 of 402 calls for a missing name gave `ESTALE`, instead of none of 780 | `test_walk_in_a_replaced_and_emptied_directory_succeeds` |
-| `ENOENT` if a symbolic link to the tree was replaced | No fix was tried. Found by that test, as is the next row | `test_walk_through_a_replaced_link_succeeds` |
-| `ENOENT` if the directory had been renamed away and back before, or the walk is in a subdirectory that left the tree before its removal | No fix was tried. Shown only with a slowed walk | `test_walk_succeeds_after_an_undone_rename`, for the first |
-
-The writer's own mount has the second race too: 10 of 17,574 calls for `current/bin`. No fix was tried there. On tmpfs, none of 1.7 million calls failed.
-
-**Unexplained.** On emulated Linux 6.1, `test_removal_of_the_parent_causes_no_second_retry` failed in 2 of 2 runs: the first `fstat` of the removed directory gave `ENOENT`, not `ESTALE`. It passes on 6.12 and 7.3.

@@ -1,0 +1,22 @@
+# On Linux 7.3.11 an append became zeros
+
+Found in a model-run review of the design. If a mapped store has dirtied the last page of a file, and that page is written back during an append, the appended bytes in it are lost.
+
+`fuse_perform_write` copies the bytes, unlocks the page, and raises the size only after the reply. `iomap_writeback_handle_eof` meanwhile zeroes the page beyond the old size.
+Linux 6.1, 6.12 and 7.3.0 do not.
+
+`mount/kernel_workarounds/append_guard.cc` handles appends into the last page of a mapped file, on kernels newer than 7.3.0. Kernels between 6.12 and 7.3.0 were not measured.
+
+| The write-back starts | Effect | Fix |
+|---|---|---|
+| After the mount has read the append | The volume is right until the next write-back of that page | Before the reply, `FUSE_NOTIFY_STORE` of those bytes from another thread. It raises the size first, so nothing zeroes them again |
+| Before | The request refers to the page, so the only copy is gone | If the bytes end with a zero and a write-back has ended inside a page, the append fails with `EINTR` |
+| After the reply, in a page that was not cached, or in a file that is mapped only then | The same as in the first row | That page's `FUSE_READ`, and an `O_RDWR` open, wait until a probe finds the new size in the kernel, for at most 12 s |
+
+Each such append costs two notifications. After SIGKILL of the mount, one that waits for a page's lock is never woken.
+
+Tests, with `--kernel latest`: `test_appends_survive_stores_to_earlier_records`, `test_append_survives_a_write_back_between_its_requests` and `test_append_survives_a_write_back_before_the_mount_reads_it`.
+
+## Still open: `EINTR`
+
+No reply makes the kernel copy the bytes again: a short write ends the call, and it rejects `ERESTARTSYS`. The case of the last test that does not retry is expected to fail.

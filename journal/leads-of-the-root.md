@@ -1,17 +1,0 @@
-# Leads on the operator's commands and caches
-
-From independent, model-run tests of 0.2.0.
-
-| Lead | Result |
-|---|---|
-| One corrupt page fails a salvage; `verify` exits 1 for repairable pages | [Fixed](bug-corrupt-pages.md) |
-| An anchor of 0.1.0 vanishes after finalizing | [Fixed](bug-anchor-that-cannot-join-vanishes.md) |
-| A second recovery undoes a rename | [Fixed](bug-second-recovery-undoes-rename.md) |
-| `recover-root` waits 17 s | [Fixed](bug-recovered-root-reuses-a-name.md) |
-| Keys `a,b,a`; a layer that is lost during a clone's creation | [Fixed](bug-cache-fallback-skipped.md) |
-| A timeout of `--finalize` says that nothing changed | By reading: it gives `unknown_outcome` once a node may be marked |
-| `node remove` accepts a reconnecting node | By reading: it refuses until the node is `suspect` |
-| `volume list` takes 10 to 17 s under root faults | Not run. Each page of 200 volumes has its own timeout of 8.5 s |
-| A sealed volume grows after a root failover | [Fixed](bug-ttl-update-confirmed-too-early.md) |
-| Exit code 0 without a publication | By reading: as [documented](../docs/caches.md), with a warning |
-| A second upgrade within 10 s of finalizing | Not reproduced in eight runs with anchors of 0.1.0: to 0.1.0 during and after finalizing, to 0.2.0, and to daemons that fail or crash |

@@ -1,0 +1,1 @@
+ramvol_add_library(auth ramvol_wire OpenSSL::Crypto)

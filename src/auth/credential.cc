@@ -1,0 +1,38 @@
+#include "auth/credential.h"
+
+#include <openssl/hmac.h>
+
+#include <string>
+
+#include "base/check.h"
+
+namespace ramvol {
+
+Key compute_hmac(const Key& key, std::string_view label, std::initializer_list<Bytes> parts) {
+  std::string message(label);
+  message.push_back('\0');
+  for (const Bytes part : parts) {
+    message.append(to_string_view(part));
+  }
+  Key digest;
+  RAMVOL_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+                    reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+                    reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr);
+  return digest;
+}
+
+Credential derive_credential(const Key& secret, const Principal& principal) {
+  if (principal.has_cluster_secret()) {
+    return {.key = secret};
+  }
+  return {principal,
+          compute_hmac(secret, principal.is_read_only ? "read-only token" : "read-write token",
+                       {get_record_bytes(*principal.token_volume_id)})};
+}
+
+LayerKey derive_layer_key(const Key& secret, VolumeId clone_id, VolumeId layer_id) {
+  return load_record<LayerKey>(
+      compute_hmac(secret, "layer", {get_record_bytes(clone_id), get_record_bytes(layer_id)}));
+}
+
+}  // namespace ramvol

@@ -1,0 +1,20 @@
+#include "cli/mount_options.h"
+
+namespace ramvol {
+
+void add_mount_options(CLI::App& command, MountRequest& request) {
+  add_wait_option(command, request.busy_timeout);
+  const auto add_mode_flag = [&](const char* name, WriterMode mode, const char* description) {
+    command.add_flag_callback(
+        name, [&request, mode] { request.options.mode = std::max(request.options.mode, mode); },
+        description);
+  };
+  add_mode_flag("--lease-reads", WriterMode::kLeaseReads,
+                "Answer the writer's own reads from its caches until the attachment's deadline");
+  add_mode_flag("--write-back", WriterMode::kWriteBack,
+                "Also acknowledge changes through a descriptor only at close or fsync");
+  add_mode_flag("--async", WriterMode::kAsync,
+                "Also acknowledge all changes only at an fsync or with exit code 0");
+}
+
+}  // namespace ramvol

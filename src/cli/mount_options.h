@@ -1,0 +1,11 @@
+// The options that `ramvol mount` and `ramvol run` share.
+#pragma once
+
+#include "cli/command_line.h"
+#include "job/mount_request.h"
+
+namespace ramvol {
+
+void add_mount_options(CLI::App& command, MountRequest& request);
+
+}  // namespace ramvol

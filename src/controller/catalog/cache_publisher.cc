@@ -1,0 +1,143 @@
+#include "controller/catalog/cache_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+#include "base/error.h"
+#include "control/control_tuning.h"
+#include "control/limits.h"
+#include "controller/catalog/volume_lifetime.h"
+
+namespace ramvol {
+namespace {
+
+// The mark must be stored before the key's record changes. Else a failover between the two could
+// leave a version that has neither a key nor a ttl.
+void release_version(ClusterState& state, const std::string& key) {
+  if (const control::CacheRecord* record = state.get_caches().find_record(key)) {
+    Volume& version = *state.find_volume(VolumeId{record->volume_id()});
+    mark_published(state, version);
+    state.mark_dirty(version);
+  }
+}
+
+void erase_cache(ClusterState& state, const std::string& key) {
+  release_version(state, key);
+  state.get_caches().erase_key(key);
+}
+
+}  // namespace
+
+bool was_published(ClusterState& state, VolumeId volume_id) {
+  const Volume* volume = state.find_volume(volume_id);
+  return volume != nullptr &&
+         (volume->lineage.is_published() || state.get_caches().find_key(volume_id) != nullptr);
+}
+
+Result<void> publish_version(ClusterState& state, const control::PublishCacheRequest& request) {
+  if (was_published(state, VolumeId{request.volume_id()})) {
+    mark_rare_branch("root.repeated_publication");
+    return Result<void>();
+  }
+  Volume* volume = state.find_volume(VolumeId{request.volume_id()});
+  if (volume == nullptr || volume->phase != control::PHASE_ACTIVE ||
+      volume->parameters.is_deleted != 0) {
+    return make_error(ErrorCode::kNotFound,
+                      "volume_id={} was deleted, so it cannot become the version of cache key={}",
+                      request.volume_id(), request.key());
+  }
+  if (volume->parameters.kind != VolumeKind::kFiles || !volume->is_sealed) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume={} cannot become the version of cache key={}: no replica has "
+                      "reported that it is a sealed files volume",
+                      volume->get_name(), request.key());
+  }
+  release_version(state, request.key());
+  control::CacheRecord record;
+  record.set_key(request.key());
+  record.set_volume_id(request.volume_id());
+  record.set_publication_id(state.allocate_sequence());
+  record.set_ttl_ns(request.ttl_ns());
+  state.get_caches().put_record(std::move(record));
+  mark_published(state, *volume);
+  return Result<void>();
+}
+
+Result<const control::CacheRecord*> find_cache(ClusterState& state, const std::string& key) {
+  RAMVOL_RETURN_IF_ERROR(validate_cache_key(key));
+  if (const control::CacheRecord* record = state.get_caches().find_record(key)) {
+    return record;
+  }
+  return make_error(ErrorCode::kNotFound, "cache key={} does not exist; see `ramvol cache list`",
+                    key);
+}
+
+void delete_cache(ClusterState& state, const control::DeleteCacheRequest& request) {
+  const control::CacheRecord* record = state.get_caches().find_record(request.key());
+  if (record != nullptr && record->publication_id() <= request.max_publication_id()) {
+    erase_cache(state, request.key());
+  }
+}
+
+std::string encode_version_label(const Volume& version, const control::CacheRecord& record) {
+  control::VolumeLabel label = version.label;
+  label.set_cache_key(record.key());
+  label.set_publication_id(record.publication_id());
+  label.set_cache_ttl_ns(record.ttl_ns());
+  return encode_replica_label(std::move(label), version.request_key, version.lineage);
+}
+
+void restore_key(ClusterState& state, const control::CacheRecord& record) {
+  CacheTable& caches = state.get_caches();
+  Volume* version = state.find_volume(VolumeId{record.volume_id()});
+  if (version == nullptr || version->phase != control::PHASE_ACTIVE ||
+      !version->parameters.may_have_key() || version->lineage.is_published() ||
+      caches.find_key(version->volume_id) != nullptr) {
+    return;
+  }
+  // Once names are served, a missing key may have ended in this epoch.
+  const control::CacheRecord* known_record = caches.find_record(record.key());
+  if (known_record != nullptr ? known_record->publication_id() < record.publication_id()
+                              : !state.serves_names()) {
+    release_version(state, record.key());
+    caches.put_record(record);
+  }
+  mark_published(state, *version);
+}
+
+bool is_inherited_key(ClusterState& state, const std::string& key) {
+  return state.get_caches().find_record(key)->publication_id() < get_epoch_base(state.get_epoch());
+}
+
+void erase_inherited_key(ClusterState& state, VolumeId volume_id) {
+  const std::string* key = state.get_caches().find_key(volume_id);
+  if (key != nullptr && is_inherited_key(state, *key)) {
+    erase_cache(state, std::string(*key));
+  }
+}
+
+void restore_key_from_label(ClusterState& state, VolumeId volume_id,
+                            const control::VolumeLabel& label) {
+  if (!label.cache_key().empty()) {
+    control::CacheRecord record;
+    record.set_key(label.cache_key());
+    record.set_volume_id(get_value(volume_id));
+    record.set_publication_id(label.publication_id());
+    record.set_ttl_ns(label.cache_ttl_ns());
+    restore_key(state, record);
+  }
+}
+
+void delete_expired_caches(ClusterState& state) {
+  for (int count = 0; count < ControlTuning::kMaxExpiriesPerStep; ++count) {
+    const std::string* key = state.get_caches().find_expired_key();
+    if (key == nullptr) {
+      return;
+    }
+    mark_rare_branch("root.cache_expired");
+    spdlog::info("cache key={} is deleted: its ttl has ended", *key);
+    erase_cache(state, std::string(*key));
+  }
+}
+
+}  // namespace ramvol

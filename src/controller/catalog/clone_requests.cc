@@ -1,0 +1,149 @@
+// The Controller's handling of the requests that need kCloneFeatureLevel.
+#include "base/error.h"
+#include "base/feature_level.h"
+#include "control/limits.h"
+#include "controller/catalog/cache_publisher.h"
+#include "controller/catalog/clone_source.h"
+#include "controller/catalog/volume_parameters.h"
+#include "controller/controller.h"
+#include "controller/state/volume_health.h"
+
+namespace ramvol {
+namespace {
+
+// Returns the id of the key's version, if it has one.
+std::vector<VolumeId> list_version_ids(ClusterState& state, const std::string& key) {
+  const control::CacheRecord* record = state.get_caches().find_record(key);
+  return record == nullptr ? std::vector<VolumeId>() : std::vector{VolumeId{record->volume_id()}};
+}
+
+}  // namespace
+
+void Controller::start_clone_request(const RequestOrigin& origin, const control::Request& request,
+                                     Duration timeout) {
+  if (state_.get_feature_level() < kCloneFeatureLevel &&
+      !is_salvage_update(state_, request.update_volume())) {
+    return context_.respond_done(origin,
+                                 make_feature_level_error("this request", kCloneFeatureLevel));
+  }
+  switch (request.body_case()) {
+    case control::Request::kCloneVolume:
+      return clone_volume(origin, request.clone_volume(), timeout);
+    case control::Request::kUpdateVolume:
+      return update_volume(origin, request.update_volume(), timeout);
+    case control::Request::kPublishCache:
+      return publish_cache(origin, request.publish_cache(), timeout);
+    case control::Request::kDeleteCache: {
+      const auto version_ids = list_version_ids(state_, request.delete_cache().key());
+      if (version_ids.empty() && request.attempt().number() == 1) {  // It ended after the lookup.
+        return context_.respond(
+            origin, encode_error(find_cache(state_, request.delete_cache().key()).error()));
+      }
+      delete_cache(state_, request.delete_cache());
+      return respond_after_replicas(origin, version_ids, /*is_deletion=*/true,
+                                    /*is_cache_retry=*/version_ids.empty());
+    }
+    case control::Request::kFindCacheKey: {
+      const auto record = find_cache(state_, request.find_cache_key());
+      control::Response response;
+      response.set_publication_id(record ? (*record)->publication_id() : 0);
+      return context_.respond(origin, record ? response : encode_error(record.error()));
+    }
+    default:
+      return respond_after_refresh(
+          origin, {}, [this, key = request.list_caches_after()](auto& out) {
+            *out.mutable_cache_page() = parts_->summarizer.list_caches_after(key);
+          });
+  }
+}
+
+// The report of a seal can be later than the answer to the client that made it.
+void Controller::run_with_known_seals(const RequestOrigin& origin, std::vector<VolumeId> volume_ids,
+                                      Duration timeout,
+                                      const std::function<void(Duration)>& function) {
+  const Time deadline = context_.runtime.get_time() + timeout;
+  std::vector<VolumeRefresh> refreshes(volume_ids.size(), VolumeRefresh(parts_->membership));
+  pending_answers_.add_step(timeout, [=, this](bool is_overdue) mutable {
+    const Volume* unknown_volume = nullptr;
+    for (std::size_t index = 0; index < volume_ids.size(); ++index) {
+      const Volume* volume = find_active_volume(volume_ids[index]).value_or(nullptr);
+      if (volume != nullptr && !volume->is_sealed &&
+          assess_volume(*volume, context_.runtime.get_time()) != control::VOLUME_LOST) {
+        refreshes[index].request_reports(*volume);
+        unknown_volume = refreshes[index].has_committed_state(*volume) ? unknown_volume : volume;
+      }
+    }
+    if (unknown_volume == nullptr) {
+      function(std::max(deadline - context_.runtime.get_time(), Duration::zero()));
+    } else if (is_overdue) {
+      context_.respond_done(
+          origin, make_error(ErrorCode::kNoQuorum,
+                             "no leader of volume={0} has reported whether it is sealed; see "
+                             "`ramvol volume info {0}`",
+                             unknown_volume->get_name()));
+    }
+    return unknown_volume == nullptr || is_overdue;
+  });
+}
+
+void Controller::clone_volume(const RequestOrigin& origin,
+                              const control::CreateVolumeRequest& request, Duration timeout) {
+  std::vector<VolumeId> source_ids = decode_volume_ids(request.source().layer_ids());
+  if (const Volume* parent = state_.find_volume_by_name(request.source().parent_name())) {
+    source_ids.push_back(parent->volume_id);
+  }
+  run_with_known_seals(origin, std::move(source_ids), timeout, [=, this](Duration time_left) {
+    create_volume(origin, request, time_left);
+  });
+}
+
+void Controller::update_volume(const RequestOrigin& origin,
+                               const control::UpdateVolumeRequest& request, Duration timeout) {
+  const VolumeId volume_id{request.volume_id()};
+  const Volume* volume = state_.find_volume(volume_id);
+  if (volume == nullptr || request.size_bytes() <= volume->parameters.size_bytes) {
+    return store_update(origin, request, timeout);
+  }
+  run_with_known_seals(origin, {volume_id}, timeout,
+                       [=, this](Duration time_left) { store_update(origin, request, time_left); });
+}
+
+void Controller::store_update(const RequestOrigin& origin,
+                              const control::UpdateVolumeRequest& request, Duration timeout) {
+  const VolumeId volume_id{request.volume_id()};
+  const Result<void> start = find_active_volume(volume_id).and_then(
+      [&](Volume* volume) { return start_update(state_, *volume, request); });
+  if (!start) {
+    return context_.respond_done(origin, start);
+  }
+  pending_answers_.add_request(origin, timeout,
+                               [this, volume_id, refresh = VolumeRefresh(parts_->membership)](
+                                   bool is_overdue) mutable -> std::optional<Result<void>> {
+                                 const Result<Volume*> volume = find_active_volume(volume_id);
+                                 if (!volume) {
+                                   return tl::unexpected(volume.error());
+                                 }
+                                 refresh.request_reports(**volume);
+                                 return check_update(**volume, refresh, context_.runtime.get_time(),
+                                                     is_overdue);
+                               });
+}
+
+void Controller::publish_cache(const RequestOrigin& origin,
+                               const control::PublishCacheRequest& request, Duration timeout) {
+  if (const Result<void> validation = validate_publish_request(request); !validation) {
+    return context_.respond_done(origin, validation);
+  }
+  run_with_known_seals(
+      origin, {VolumeId{request.volume_id()}}, timeout, [=, this](Duration /*time_left*/) {
+        std::vector<VolumeId> version_ids = list_version_ids(state_, request.key());
+        version_ids.push_back(VolumeId{request.volume_id()});
+        const bool is_cache_retry = was_published(state_, version_ids.back());
+        if (const Result<void> publication = publish_version(state_, request); !publication) {
+          return context_.respond_done(origin, publication);
+        }
+        respond_after_replicas(origin, version_ids, /*is_deletion=*/false, is_cache_retry);
+      });
+}
+
+}  // namespace ramvol

@@ -1,0 +1,365 @@
+#include "controller/catalog/volume_creator.h"
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+#include <utility>
+
+#include "base/coverage.h"
+#include "base/error.h"
+#include "base/units.h"
+#include "control/control_tuning.h"
+#include "control/limits.h"
+#include "control/state_names.h"
+#include "controller/catalog/clone_source.h"
+#include "controller/catalog/volume_lifetime.h"
+#include "controller/recovery/recovery_tracker.h"
+#include "controller/state/volume_health.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kPlanTime =
+    1500ms;  // What a clone keeps of its time while it waits for a parent.
+
+bool has_observation(const PlacedReplica& replica) { return replica.observation.has_value(); }
+
+bool has_failed_node(const PlacedReplica& replica) {
+  return !replica.observation && !replica.node->is_available();
+}
+
+// That holds for the clone of a cache.
+bool has_random_name(const control::CreateVolumeRequest& request) {
+  return request.has_source() && request.source().parent_name().empty() &&
+         request.source().layer_ids().empty();
+}
+
+// The root volume grows after its voters' capacity has been reserved. A small excess comes out of
+// their log pools.
+const Node* find_full_root_voter(ClusterState& state) {
+  constexpr std::uint64_t kMaxExcessBytes = 2 * kMiB;
+  for (const PlacedReplica& replica : state.get_root_volume().replicas) {
+    const Node& node = *replica.node;
+    if (node.is_connected() && node.reserved_bytes + state.get_root_bytes() >
+                                   node.record.capacity_bytes() + kMaxExcessBytes) {
+      return &node;
+    }
+  }
+  return nullptr;
+}
+
+// Of several nodes on the client's machine, returns the least reserved.
+Node* find_near_node(ClusterState& state, const control::CreateVolumeRequest& request) {
+  if (!request.near_node().empty()) {
+    return state.find_node_by_name(request.near_node());
+  }
+  Node* near_node = nullptr;
+  for (const std::string& encoded_address : request.near_addresses()) {
+    const auto address = decode_record<Address>(encoded_address);
+    for (Node* node : state.get_topology().nodes) {
+      if (node->address.ip == address.ip && node->is_available() &&
+          (near_node == nullptr || node->reserved_bytes < near_node->reserved_bytes)) {
+        near_node = node;
+      }
+    }
+  }
+  return near_node;
+}
+
+// A recovered root also adopts a volume whose creation has reached only some of its nodes.
+Result<void> check_inherited_creation(const ControllerContext& context, const Volume& volume) {
+  if (!context.state.is_from_earlier_epoch(volume.volume_id) || volume.lineage.has_served()) {
+    return {};
+  }
+  const control::VolumeState state = assess_volume(volume, context.runtime.get_time());
+  if (state < control::VOLUME_UNAVAILABLE) {
+    return {};
+  }
+  return make_error(state == control::VOLUME_LOST ? ErrorCode::kLost : ErrorCode::kUnknownOutcome,
+                    "the root group was lost during the creation of volume={}, which is {}; delete "
+                    "it, and create it again",
+                    volume.get_name(), get_state_name(state));
+}
+
+}  // namespace
+
+void VolumeCreator::create_volume(const RequestOrigin& origin,
+                                  const control::CreateVolumeRequest& request, Duration timeout) {
+  if (const Result<void> validation = validate_create_request(request); !validation) {
+    context_.respond_done(origin, validation);
+    return;
+  }
+  if (const Volume* volume =
+          state_.find_deleted_volume(request.request_key(), request.label().name())) {
+    mark_rare_branch("root.answer_for_deleted_volume");
+    control::Route route = context_.make_route(*volume);
+    route.set_is_created(true);
+    context_.respond_with_route(origin, std::move(route));
+    return;
+  }
+  const Time now = context_.runtime.get_time();
+  const Duration time_limit =
+      std::min(std::max(timeout - ControlTuning::kResponseMargin, timeout / 2),
+               ControlTuning::kMaxCreationTime);
+  const std::string& name = request.label().name();
+  Creation& creation = creations_.try_emplace(name, Creation{.plan_time = now}).first->second;
+  creation.waiters.push_back({origin, request, now + time_limit});
+  advance_creation(name);
+}
+
+void VolumeCreator::advance_creation(const std::string& name) {
+  const auto entry =
+      creations_.try_emplace(name, Creation{.plan_time = context_.runtime.get_time()}).first;
+  Creation& creation = entry->second;
+  const auto find_volume = [&] { return state_.find_volume_by_name(entry->first); };
+
+  if (Volume* volume = find_volume(); volume && volume->phase == control::PHASE_CREATING) {
+    check_plan(creation, *volume);
+  }
+  if (const Volume* volume = find_volume(); volume && volume->phase == control::PHASE_ACTIVE) {
+    answer_waiters(creation, *volume);
+  }
+  while (find_volume() == nullptr && !creation.waiters.empty() && start_plan(creation)) {
+  }
+  expire_waiters(creation, entry->first);
+
+  const Volume* volume = find_volume();
+  if (creation.waiters.empty() && (volume == nullptr || volume->phase == control::PHASE_ACTIVE)) {
+    creations_.erase(entry);
+  } else if (!context_.timers.is_pending(retry_timer_)) {
+    retry_timer_ = context_.timers.schedule(kRetryInterval, [this] { advance_all_creations(); });
+  }
+}
+
+void VolumeCreator::advance_all_creations() {
+  for (auto entry = creations_.begin(); entry != creations_.end();) {
+    advance_creation(std::string((entry++)->first));
+  }
+}
+
+void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
+  if (std::ranges::all_of(volume.replicas, has_observation) &&
+      std::ranges::none_of(volume.replicas, &PlacedReplica::is_destroyed)) {
+    state_.update_volume(volume, [&] { volume.phase = control::PHASE_ACTIVE; });
+    return;
+  }
+  const Time now = context_.runtime.get_time();
+  clock_.advance(now);
+  // Until one node has answered, the delay is more likely here than there. And where the first
+  // answer is slow, so are the others.
+  if (!creation.report_deadline && std::ranges::any_of(volume.replicas, has_observation)) {
+    creation.report_deadline =
+        clock_.get_elapsed() + context_.tuning.create_timeout + 2 * (now - creation.plan_time);
+  }
+  const bool is_overdue =
+      creation.report_deadline && clock_.get_elapsed() >= creation.report_deadline;
+  for (const PlacedReplica& replica : volume.replicas) {
+    if (!replica.observation && is_overdue) {
+      replica.node->slow_end_time = now + context_.tuning.slow_node_duration;
+      membership_.mark_suspect(*replica.node);
+    }
+  }
+  // Without an alternative, the plan waits for its node.
+  const bool should_replace = std::ranges::any_of(volume.replicas, has_failed_node) &&
+                              !creation.waiters.empty() &&
+                              !choose_initial_nodes(creation.waiters.front().request).nodes.empty();
+  if (should_replace || std::ranges::any_of(volume.replicas, &PlacedReplica::is_destroyed) ||
+      (creation.waiters.empty() && now - creation.plan_time >= ControlTuning::kMaxCreationTime)) {
+    mark_rare_branch("root.abort_creation");
+    delete_volume(state_, volume);
+  }
+}
+
+Placement VolumeCreator::choose_initial_nodes(const control::CreateVolumeRequest& request) {
+  PlacementRequest placement =
+      context_.make_placement_request(decode_record<VolumeParameters>(request.parameters()));
+  placement.node_count = kReplicaCount;
+  if (Node* node = find_near_node(state_, request);
+      node && placement.now >= node->backlog_end_time) {
+    placement.near_node = node;
+  }
+  return choose_nodes(state_.get_topology(), placement);
+}
+
+bool VolumeCreator::start_plan(Creation& creation) {
+  Waiter& waiter = creation.waiters.front();
+  const std::string& near_name = waiter.request.near_node();
+  const Time now = context_.runtime.get_time();
+  const auto lineage = resolve_clone_source(state_, waiter.request,
+                                            {.now = now,
+                                             .is_warming_up = membership_.is_warming_up(),
+                                             .may_wait = now + kPlanTime < waiter.deadline});
+  Result<void> refusal;
+  if (!lineage) {
+    refusal = tl::unexpected(lineage.error());
+  } else if (!*lineage) {
+    // A new leader of a large fleet gets the inventories over seconds.
+    for (Node* node : find_nodes_of_sources(state_, waiter.request.source())) {
+      if (node->liveness == Liveness::kReconnecting) {
+        membership_.expedite_inventory(*node);
+      }
+    }
+    context_.unplaced_requests.insert(waiter.origin);
+    return false;
+  } else if ((!state_.frees_unknown_names() || state_.may_have_successor()) &&
+             !has_random_name(waiter.request)) {
+    refusal = make_unknown_volume_error(state_, waiter.request.label().name());
+  } else if (!near_name.empty() && state_.find_node_by_name(near_name) == nullptr) {
+    refusal = make_unknown_node_error(near_name);
+  } else if (state_.get_volumes_by_name().size() >= kMaxVolumeCount) {
+    refusal = make_error(ErrorCode::kNoSpace, "the cluster has its maximum of {} volumes",
+                         kMaxVolumeCount);
+  } else if (const Node* voter = find_full_root_voter(state_)) {
+    refusal = make_error(ErrorCode::kNoSpace,
+                         "root voter node={} has no space for more volume records; delete volumes, "
+                         "or drain it",
+                         voter->get_name());
+  } else if (const Placement placement = choose_initial_nodes(waiter.request);
+             !placement.nodes.empty()) {
+    add_plan(creation, placement.nodes, **lineage);
+    return false;
+  } else {
+    const NodeCounts& counts = state_.get_node_counts();
+    const bool may_nodes_return =
+        counts.connected_count < kReplicaCount && counts.eligible_count >= kReplicaCount;
+    if (placement.should_wait || may_nodes_return || membership_.is_warming_up()) {
+      for (const Waiter& blocked_waiter : creation.waiters) {
+        context_.unplaced_requests.insert(blocked_waiter.origin);
+      }
+      return false;
+    }
+    refusal = tl::unexpected(describe_placement_failure(waiter.request));
+  }
+  context_.respond_done(waiter.origin, refusal);
+  creation.waiters.erase(creation.waiters.begin());
+  return true;
+}
+
+void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes,
+                             const control::Lineage& lineage) {
+  const control::CreateVolumeRequest& request = creation.waiters.front().request;
+  const std::uint64_t sequence = state_.allocate_sequence();
+  Volume volume{.volume_id = VolumeId{sequence},
+                .parameters = decode_record<VolumeParameters>(request.parameters()),
+                .request_key = request.request_key().substr(0, sizeof(std::uint64_t)),
+                .phase = control::PHASE_CREATING,
+                .intent_id = sequence,
+                .configuration_version = 1,
+                .configuration_intent_id = sequence,
+                .lineage = lineage};
+  volume.label.set_name(request.label().name());
+  volume.label.set_possibly_incomplete(request.label().possibly_incomplete());
+
+  // The first replica leads term 1.
+  std::vector<Node*> ordered_nodes = nodes;
+  const Node* near_node = find_near_node(state_, request);
+  const Time now = context_.runtime.get_time();
+  std::ranges::sort(ordered_nodes, {}, [&](const Node* node) {
+    return std::tuple(now < node->backlog_end_time, node != near_node, node->leader_count);
+  });
+  for (Node* node : ordered_nodes) {
+    volume.replicas.push_back({.node = node,
+                               .replica_id = ReplicaId{volume.next_replica_id++},
+                               .command_sequence = sequence,
+                               .member_flags = Member::kVoter | Member::kTarget});
+  }
+  volume.leader_hint = volume.replicas.front().replica_id;
+
+  const Volume& added = state_.add_volume(std::move(volume));
+  for (const PlacedReplica& replica : added.replicas | std::views::reverse) {
+    context_.send_creation(added, replica);
+  }
+  creation.plan_time = now;
+  creation.report_deadline.reset();
+}
+
+void VolumeCreator::answer_waiters(Creation& creation, const Volume& volume) {
+  for (const Waiter& waiter : std::exchange(creation.waiters, {})) {
+    const bool is_created = waiter.request.request_key() == volume.request_key;
+    if (const Result<void> check =
+            is_created ? check_inherited_creation(context_, volume) : Result<void>();
+        !check) {
+      context_.respond_done(waiter.origin, check);
+    } else if (is_created || waiter.request.accepts_existing()) {
+      control::Route route = context_.make_route(volume);
+      route.set_is_created(is_created);
+      describe_restoration(state_, waiter.request.source(), volume, context_.runtime.get_time(),
+                           route);
+      context_.respond_with_route(waiter.origin, std::move(route));
+    } else {
+      context_.respond_done(waiter.origin,
+                            make_error(ErrorCode::kAlreadyExists,
+                                       "volume={} exists; choose another name, or delete it first",
+                                       volume.get_name()));
+    }
+  }
+}
+
+void VolumeCreator::expire_waiters(Creation& creation, const std::string& name) {
+  const Time now = context_.runtime.get_time();
+  std::erase_if(creation.waiters, [&](const Waiter& waiter) {
+    if (now < waiter.deadline) {
+      return false;
+    }
+    Volume* volume = state_.find_volume_by_name(name);
+    if (volume != nullptr && std::ranges::none_of(volume->replicas, has_failed_node) &&
+        now < waiter.deadline + ControlTuning::kMaxSlowCreationTime) {
+      return false;
+    }
+    if (volume == nullptr) {
+      context_.respond(waiter.origin, encode_error(describe_placement_failure(waiter.request)));
+      return true;
+    }
+    std::vector<std::string> node_names;
+    for (const PlacedReplica& replica : volume->replicas) {
+      if (!replica.observation) {
+        node_names.push_back(replica.node->get_name());
+      }
+    }
+    if (volume->request_key == waiter.request.request_key()) {
+      delete_volume(state_, *volume);
+    }
+    context_.respond_done(waiter.origin,
+                          make_error(ErrorCode::kNoQuorum,
+                                     "volume={} was not created, because {} did not answer and no "
+                                     "other node can take its place; see `ramvol node list`",
+                                     name, fmt::join(node_names, ", ")));
+    return true;
+  });
+}
+
+Error VolumeCreator::describe_placement_failure(const control::CreateVolumeRequest& request) {
+  const auto parameters = decode_record<VolumeParameters>(request.parameters());
+  std::size_t usable_count = 0;
+  std::map<std::string, std::uint64_t> free_bytes_by_domain;
+  for (const Node* node : state_.get_topology().nodes) {
+    if (node->is_connected() && node->is_eligible()) {
+      ++usable_count;
+      const std::uint64_t limit_bytes = get_limit_bytes(*node, SpaceLimit::kNewVolume);
+      std::uint64_t& free_bytes = free_bytes_by_domain[node->get_domain()];
+      free_bytes = std::max(free_bytes, limit_bytes - std::min(limit_bytes, node->reserved_bytes));
+    }
+  }
+  if (usable_count < kReplicaCount) {
+    return {ErrorCode::kNoQuorum,
+            fmt::format("volume={} needs {} nodes that are up and not draining, but there are {}; "
+                        "see `ramvol node list`",
+                        request.label().name(), kReplicaCount, usable_count)};
+  }
+  const auto values = std::views::values(free_bytes_by_domain);
+  std::vector<std::uint64_t> free_bytes(values.begin(), values.end());
+  std::ranges::sort(free_bytes, std::greater());
+  free_bytes.resize(std::min(free_bytes.size(), kReplicaCount));
+  std::vector<std::string> free_sizes;
+  std::ranges::transform(free_bytes, std::back_inserter(free_sizes), format_size);
+  return {
+      ErrorCode::kNoSpace,
+      fmt::format("volume={} size={} needs a free replica slot and {} on {} nodes in {} failure "
+                  "domains, and the emptiest nodes of different domains have {} left below 90% "
+                  "of their segments; use a smaller --size, delete volumes or add nodes",
+                  request.label().name(), format_size(parameters.size_bytes),
+                  format_size(get_reservation_bytes(parameters.size_bytes)), kReplicaCount,
+                  state_.get_required_domain_count(), fmt::join(free_sizes, ", "))};
+}
+
+}  // namespace ramvol

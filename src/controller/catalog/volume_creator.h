@@ -1,0 +1,66 @@
+// Creates volumes. A creation succeeds once all three replicas exist. The initial members of a
+// group are immutable, so if a node fails meanwhile, the plan is deleted and a new one takes a new
+// volume id. Not thread-safe.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/controller_context.h"
+#include "controller/membership/membership.h"
+
+namespace ramvol {
+
+class VolumeCreator {
+ public:
+  VolumeCreator(ControllerContext& context, Membership& membership)
+      : context_(context), state_(context.state), membership_(membership) {}
+
+  // Responds before `timeout`, unless the plan's nodes are up and only slow. An error response
+  // means that this request created nothing.
+  void create_volume(const RequestOrigin& origin, const control::CreateVolumeRequest& request,
+                     Duration timeout);
+
+  // Continues the creation of the volume `name`, which an earlier leader may have begun.
+  void advance_creation(const std::string& name);
+
+ private:
+  static constexpr Duration kRetryInterval = 25ms;
+
+  struct Waiter {
+    RequestOrigin origin;
+    control::CreateVolumeRequest request;
+    Time deadline;
+  };
+
+  // Everything that concerns one name. The first waiter decides the parameters of a new plan.
+  struct Creation {
+    std::vector<Waiter> waiters;
+    Time plan_time;
+    // On clock_. A node of the plan that has not reported its replica by then is suspect.
+    std::optional<Duration> report_deadline;
+  };
+
+  void check_plan(Creation& creation, Volume& volume);
+  // Returns whether the next waiter should be tried.
+  bool start_plan(Creation& creation);
+  [[nodiscard]] Placement choose_initial_nodes(const control::CreateVolumeRequest& request);
+  void add_plan(Creation& creation, const std::vector<Node*>& nodes,
+                const control::Lineage& lineage);
+  void answer_waiters(Creation& creation, const Volume& volume);
+  void expire_waiters(Creation& creation, const std::string& name);
+  [[nodiscard]] Error describe_placement_failure(const control::CreateVolumeRequest& request);
+  void advance_all_creations();
+
+  ControllerContext& context_;
+  ClusterState& state_;
+  Membership& membership_;
+  std::map<std::string, Creation> creations_;
+  TimerId retry_timer_;
+  // A slow leader has unread reports, so its own delays must not count against a node.
+  RunningClock clock_{2 * kRetryInterval};
+};
+
+}  // namespace ramvol

@@ -1,0 +1,109 @@
+#include "controller/catalog/volume_lifetime.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+#include "base/feature_level.h"
+#include "control/encoding.h"
+
+namespace ramvol {
+namespace {
+
+// After `cluster recover-root`, a clone may exist whose nodes have not reported.
+bool may_have_unknown_clone(const ClusterState& state, const Volume& volume) {
+  const bool is_unsealed_for_good =
+      volume.is_retired && !volume.is_sealed && volume.parameters.is_deleted == 0;
+  const bool may_be_layer = volume.parameters.kind == VolumeKind::kFiles &&
+                            !volume.lineage.was_unsealed() && !is_unsealed_for_good;
+  return may_be_layer && state.get_feature_level() >= kCloneFeatureLevel &&
+         state.is_from_earlier_epoch(volume.volume_id) &&
+         !(volume.lineage.is_deleted_on_request() && state.has_complete_inventory());
+}
+
+bool may_have_reference(ClusterState& state, const Volume& volume) {
+  return !state.get_clone_ids(volume.volume_id).empty() ||
+         state.get_caches().find_key(volume.volume_id) != nullptr ||
+         may_have_unknown_clone(state, volume);
+}
+
+void retain_as_layer(ClusterState& state, Volume& volume) {
+  const bool has_key = state.get_caches().find_key(volume.volume_id) != nullptr;
+  std::uint16_t deletion_bits = volume.parameters.is_deleted;
+  // Otherwise a recovered root may have yet to restore the key.
+  if (deletion_bits == 0 || volume.lineage.is_published()) {
+    deletion_bits |=
+        has_key ? VolumeParameters::kDeletedWithKey : VolumeParameters::kDeletedWithoutKey;
+  }
+  std::string name = fmt::format("layer.{:x}", get_value(volume.volume_id));
+  if (volume.parameters.is_deleted != 0 && volume.get_name().starts_with(name)) {
+    if (volume.parameters.is_deleted != deletion_bits) {
+      state.update_volume(volume, [&] { volume.parameters.is_deleted = deletion_bits; });
+    }
+    return;
+  }
+  mark_rare_branch("root.retain_layer");
+  const std::string prefix = name;
+  for (int suffix = 2; state.find_volume_by_name(name) != nullptr; ++suffix) {
+    name = fmt::format("{}.{}", prefix, suffix);
+  }
+  state.update_volume(volume, [&] {
+    volume.label.set_name(name);
+    volume.answers_retries = !volume.request_key.empty();
+    volume.parameters.is_deleted = deletion_bits;
+    volume.parameters.ttl = {};
+  });
+}
+
+}  // namespace
+
+void delete_volume(ClusterState& state, Volume& volume) {
+  if (volume.phase == control::PHASE_ACTIVE && may_have_reference(state, volume)) {
+    retain_as_layer(state, volume);
+  } else {
+    state.update_volume(volume, [&] {
+      volume.answers_retries |=
+          volume.phase == control::PHASE_ACTIVE && !volume.request_key.empty();
+      volume.phase = control::PHASE_DELETED;
+    });
+  }
+}
+
+void delete_expired_volume(ClusterState& state, Volume& volume) {
+  spdlog::info("volume={} is deleted: its ttl has ended", volume.get_name());
+  delete_volume(state, volume);
+}
+
+void delete_volume_on_request(ClusterState& state, Volume& volume) {
+  if (state.get_feature_level() >= kCloneFeatureLevel &&
+      state.is_from_earlier_epoch(volume.volume_id)) {
+    state.update_volume(volume, [&] { volume.lineage.set_is_deleted_on_request(true); });
+  }
+  delete_volume(state, volume);
+}
+
+void mark_looked_up(ClusterState& state, Volume& volume) {
+  if (state.is_from_earlier_epoch(volume.volume_id) && !volume.lineage.was_looked_up()) {
+    state.update_volume(volume, [&] { volume.lineage.set_was_looked_up(true); });
+  }
+}
+
+void mark_published(ClusterState& state, Volume& volume) {
+  if (!volume.lineage.is_published()) {
+    state.update_volume(volume, [&] {
+      volume.lineage.set_is_published(true);
+      volume.parameters.ttl = {};
+    });
+  }
+}
+
+void collect_garbage(ClusterState& state, Volume& volume) {
+  const bool has_key = state.get_caches().find_key(volume.volume_id) != nullptr;
+  if (has_key) {
+    mark_published(state, volume);  // The previous leader may have stored only the key.
+  }
+  if (volume.parameters.is_deleted != 0 || (volume.lineage.is_published() && !has_key)) {
+    delete_volume(state, volume);
+  }
+}
+
+}  // namespace ramvol

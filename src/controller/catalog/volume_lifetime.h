@@ -1,0 +1,28 @@
+// When a volume's data may be freed. Deletion always ends a volume's name and attachments, but the
+// volume stays active, under another name, for as long as a clone or a cache may need it. Every
+// decision follows from the root's records and from reports of committed entries, never from the
+// absence of a report.
+#pragma once
+
+#include "controller/state/cluster_state.h"
+
+namespace ramvol {
+
+// Idempotent. Unless the volume is needed, the reconciler then deletes its replicas.
+void delete_volume(ClusterState& state, Volume& volume);
+void delete_expired_volume(ClusterState& state, Volume& volume);
+
+// Also frees a sealed volume from before a recovery of the root, once every node has reported and
+// no clone needs it.
+void delete_volume_on_request(ClusterState& state, Volume& volume);
+
+// Idempotent. From now on no record of a previous root deletes the volume.
+void mark_looked_up(ClusterState& state, Volume& volume);
+
+// Idempotent. From now on the volume has no ttl, and lives as long as its key.
+void mark_published(ClusterState& state, Volume& volume);
+
+// Deletes an active volume that was deleted while it was needed, or has lost its key.
+void collect_garbage(ClusterState& state, Volume& volume);
+
+}  // namespace ramvol

@@ -1,0 +1,221 @@
+#include "controller/catalog/volume_parameters.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "base/error.h"
+#include "base/feature_level.h"
+#include "base/units.h"
+#include "control/limits.h"
+#include "controller/catalog/cache_publisher.h"
+#include "controller/state/volume_health.h"
+#include "wire/salvage_marker.h"
+
+namespace ramvol {
+namespace {
+
+Result<void> check_growth(const Volume& volume, const VolumeParameters& parameters) {
+  const std::string& name = volume.get_name();
+  if (parameters.size_bytes < volume.parameters.size_bytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "size_bytes={} is less than the {} of volume={}; a volume only grows",
+                      parameters.size_bytes, volume.parameters.size_bytes, name);
+  }
+  if (volume.is_sealed) {
+    return make_error(ErrorCode::kReadOnly,
+                      "volume={} is sealed, so it cannot grow; give its clone a larger --size",
+                      name);
+  }
+  const std::uint64_t added_bytes =
+      get_reservation_bytes(parameters) - get_reservation_bytes(volume.parameters);
+  for (const PlacedReplica& replica : volume.replicas) {
+    const Node& node = *replica.node;
+    if (node.is_gone() || volume.is_removed(replica)) {
+      continue;
+    }
+    if (!node.has_registered()) {
+      return make_error(
+          ErrorCode::kNoQuorum,
+          "volume={} cannot grow, because node={} has not reported its capacity since "
+          "the root group was recovered; try again once the volume is healthy",
+          name, node.get_name());
+    }
+    const std::uint64_t limit_bytes = get_limit_bytes(node, SpaceLimit::kNewVolume);
+    if (node.reserved_bytes + added_bytes > limit_bytes) {
+      return make_error(ErrorCode::kNoSpace,
+                        "volume={} needs another {} on node={}, which has {} left below 90% of its "
+                        "segment; use a smaller --size, or delete volumes",
+                        name, format_size(added_bytes), node.get_name(),
+                        format_size(limit_bytes - std::min(limit_bytes, node.reserved_bytes)));
+    }
+  }
+  return {};
+}
+
+VolumeParameters get_replica_parameters(const Volume& volume) {
+  VolumeParameters parameters = volume.parameters;
+  parameters.ttl += volume.is_ttl_suspended && parameters.ttl > 0s ? kTtlSuspension : 0s;
+  return parameters;
+}
+
+bool has_current_parameters(const Volume& volume, const PlacedReplica& replica) {
+  return replica.observation && replica.observation->parameters == get_replica_parameters(volume);
+}
+
+// A replica that has not applied the seal may need the full size to replay its log.
+// Meanwhile, a creation that needs the space waits for it.
+// One that is being replaced does not count, or the full size would block its own rebuild.
+void shrink_reservation(ClusterState& state, Volume& volume) {
+  const auto is_leaving = [&](const PlacedReplica& replica) {
+    return volume.is_removed(replica) || replica.is_destroyed() || replica.node->is_dead_or_gone();
+  };
+  const bool has_replica = !std::ranges::all_of(volume.replicas, is_leaving);
+  const bool is_imminent =
+      has_replica && std::ranges::all_of(volume.replicas, [&](const PlacedReplica& replica) {
+        return is_leaving(replica) || (replica.is_voter() && replica.is_reachable());
+      });
+  if (volume.is_shrinking != is_imminent) {
+    state.update_volume(volume, [&] { volume.is_shrinking = is_imminent; });
+  }
+  if (!has_replica) {
+    return;
+  }
+  std::uint64_t stored_bytes = kPageSize;
+  for (const PlacedReplica& replica : volume.replicas) {
+    if (is_leaving(replica)) {
+      continue;
+    }
+    const std::optional<Observation>& observation = replica.observation;
+    if (!observation || !observation->is_sealed || !observation->is_complete) {
+      return;
+    }
+    stored_bytes = std::max(stored_bytes, observation->used_bytes);
+  }
+  state.update_volume(volume, [&] {
+    volume.is_shrinking = false;
+    volume.parameters.sealed_page_count = static_cast<std::uint32_t>(stored_bytes / kPageSize);
+  });
+}
+
+}  // namespace
+
+bool is_salvage_update(ClusterState& state, const control::UpdateVolumeRequest& request) {
+  const Volume* volume = state.find_volume(VolumeId{request.volume_id()});
+  if (volume == nullptr || request.has_size_bytes() || !request.has_ttl_ns()) {
+    return false;
+  }
+  const Duration ttl(request.ttl_ns());
+  const bool is_removal = ttl == 0s && (volume->label.possibly_incomplete() ||
+                                        volume->own_state == control::VOLUME_LOST);
+  return (is_removal || (ttl == kPartialCopyTtl && ttl == volume->parameters.ttl)) &&
+         std::ranges::none_of(volume->replicas, [](const PlacedReplica& replica) {
+           return !replica.is_destroyed() && replica.observation &&
+                  !replica.observation->parameters;
+         });
+}
+
+Result<void> start_update(ClusterState& state, Volume& volume,
+                          const control::UpdateVolumeRequest& request) {
+  if (volume.parameters.is_deleted != 0 || volume.lineage.is_published()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "volume={} cannot be updated: it is a layer or the version of a cache, and is "
+        "deleted when nothing refers to it",
+        volume.get_name());
+  }
+  if (volume.parameters.ttl == kPartialCopyTtl && !request.is_salvage()) {
+    return make_error(ErrorCode::kBusy,
+                      "volume={} cannot be updated: it is the partial copy of a salvage",
+                      volume.get_name());
+  }
+  VolumeParameters parameters = volume.parameters;
+  parameters.size_bytes = request.has_size_bytes() ? request.size_bytes() : parameters.size_bytes;
+  parameters.ttl = request.has_ttl_ns() ? Duration(request.ttl_ns()) : parameters.ttl;
+  RAMVOL_RETURN_IF_ERROR(validate_volume_parameters(parameters));
+  if (parameters.size_bytes != volume.parameters.size_bytes) {
+    RAMVOL_RETURN_IF_ERROR(check_growth(volume, parameters));
+  }
+  if (request.has_ttl_ns()) {
+    volume.lost_time.reset();
+  }
+  state.update_volume(volume, [&] {
+    volume.parameters = parameters;
+    if (request.has_ttl_ns() && state.is_from_earlier_epoch(volume.volume_id)) {
+      volume.lineage.set_has_own_ttl(true);
+    }
+  });
+  return {};
+}
+
+// Any replica that may yet lead would retire the volume at its old ttl, or refuse writes beyond its
+// old size. That includes a member on a removed node, whose anchor may still run.
+std::optional<Result<void>> check_update(const Volume& volume, const VolumeRefresh& refresh,
+                                         Time now, bool is_overdue) {
+  if (volume.is_retired) {
+    return make_error(ErrorCode::kNotFound, "the ttl of volume={} has ended before the update",
+                      volume.get_name());
+  }
+  const bool is_lost = assess_volume(volume, now) == control::VOLUME_LOST;
+  std::vector<std::string> node_names;
+  for (const PlacedReplica& replica : volume.replicas) {
+    const control::NodeRecord& node = replica.node->record;
+    const bool may_run = !replica.is_destroyed() || (!is_lost && replica.node->is_only_removed());
+    if (!volume.is_removed(replica) && may_run &&
+        !(refresh.has_report(replica) && has_current_parameters(volume, replica))) {
+      node_names.push_back(node.name());
+    }
+  }
+  if (node_names.empty()) {
+    return Result<void>();
+  }
+  if (!is_overdue) {
+    return std::nullopt;
+  }
+  return make_error(
+      ErrorCode::kUnknownOutcome,
+      "the update of volume={} is stored, but has not reached {}, where the old values "
+      "apply until the node returns or is replaced; repeat the command to confirm it",
+      volume.get_name(), fmt::join(node_names, ", "));
+}
+
+void reconcile_parameters(ControllerContext& context, Volume& volume) {
+  if (volume.is_root()) {
+    return;
+  }
+  if (context.state.get_feature_level() >= kCloneFeatureLevel &&
+      (volume.is_shrinking || (volume.is_sealed && volume.parameters.sealed_page_count == 0))) {
+    shrink_reservation(context.state, volume);
+  }
+  const std::string* key = context.state.get_caches().find_key(volume.volume_id);
+  for (PlacedReplica& replica : volume.replicas) {
+    const Node& node = *replica.node;
+    if (!replica.is_reachable() || !replica.observation->parameters || volume.is_removed(replica) ||
+        !node.accepts_commands()) {
+      continue;
+    }
+    const bool needs_parameters =
+        !has_current_parameters(volume, replica) &&
+        std::exchange(replica.update_session_id, node.session_id) != node.session_id;
+    const bool needs_label =
+        (key != nullptr || volume.lineage.is_renamed()) &&
+        std::exchange(replica.label_session_id, node.session_id) != node.session_id;
+    if (!needs_parameters && !needs_label) {
+      continue;
+    }
+    mark_rare_branch("root.update_replica");
+    // The command waits for the commit of this change, so a deposed leader sends no old ttl.
+    context.state.allocate_sequence();
+    control::NodeCommand command;
+    command.mutable_update_replica()->set_volume_id(get_value(volume.volume_id));
+    command.mutable_update_replica()->set_parameters(encode_record(get_replica_parameters(volume)));
+    if (needs_label) {
+      command.mutable_update_replica()->set_label(
+          key != nullptr
+              ? encode_version_label(volume, *context.state.get_caches().find_record(*key))
+              : encode_replica_label(volume.label, volume.request_key, volume.lineage));
+    }
+    context.send_command(*replica.node, std::move(command));
+  }
+}
+
+}  // namespace ramvol

@@ -1,0 +1,32 @@
+// Changes to the parameters of a volume. The root's record is their authority, and each replica
+// gets them by a command that is repeated until its report agrees. Not thread-safe.
+#pragma once
+
+#include <optional>
+
+#include "control/limits.h"
+#include "controller/controller_context.h"
+#include "controller/membership/volume_refresh.h"
+
+namespace ramvol {
+
+// Added to the ttl on the replicas while it is suspended, so that a recovered root learns both.
+inline constexpr Duration kTtlSuspension = kMaxTtl;
+
+// Returns whether `request` keeps the lost source or the copy of a salvage, and no replica's daemon
+// is known to ignore it. Release 0.1.0 reads the resulting ttl, so this needs no feature level.
+bool is_salvage_update(ClusterState& state, const control::UpdateVolumeRequest& request);
+
+// Changes the record, or nothing at all. Idempotent.
+Result<void> start_update(ClusterState& state, Volume& volume,
+                          const control::UpdateVolumeRequest& request);
+
+// Returns nothing while a replica that may yet lead has not confirmed the update, unless
+// `is_overdue`. `refresh` must have started after start_update().
+std::optional<Result<void>> check_update(const Volume& volume, const VolumeRefresh& refresh,
+                                         Time now, bool is_overdue);
+
+// Gives back the reservation that a sealed volume does not use, and updates the replicas.
+void reconcile_parameters(ControllerContext& context, Volume& volume);
+
+}  // namespace ramvol

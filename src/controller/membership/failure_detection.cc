@@ -1,0 +1,184 @@
+// The part of Membership that follows the liveness of each node.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.h"
+#include "controller/membership/membership.h"
+#include "controller/membership/peer_survey.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kMinCheckDelay = 10ms;
+
+}  // namespace
+
+void Membership::watch_node(Node& node) {
+  node.last_report_time = clock_.get_elapsed();
+  schedule_check(node, 0s);
+}
+
+void Membership::schedule_check(Node& node, Duration delay) {
+  context_.timers.reschedule(node.check_timer, delay, [this, &node] { check_node(node); });
+}
+
+Duration Membership::get_silence(const Node& node) const {
+  return clock_.get_elapsed() - node.last_report_time;
+}
+
+void Membership::check_node(Node& node) {
+  advance_clock();
+  const ControlTuning& tuning = context_.tuning;
+  if (node.is_gone()) {
+    // A removed node may still be running, so its record stays, and rejects it. A new anchor at
+    // its address may have no other way to find the cluster than an invitation.
+    if (node.record.is_removed()) {
+      if (!node.record.is_replaced()) {
+        invitations_.enqueue_last(node);
+        schedule_check(node, tuning.suspect_timeout);
+      }
+      return;
+    }
+    if (node.volume_ids.empty() && !node.is_being_probed && state_.has_complete_inventory()) {
+      state_.erase_node(node);
+    } else {
+      schedule_check(node, tuning.heartbeat_interval);
+    }
+    return;
+  }
+  const Duration silence = get_silence(node);
+  const Duration reconnect_time_left =
+      node.reconnect_deadline ? *node.reconnect_deadline - clock_.get_elapsed() : Duration::max();
+  if (node.is_reporting() ? silence >= tuning.suspect_timeout : reconnect_time_left <= 0s) {
+    mark_suspect(node);
+  }
+  if (node.liveness == Liveness::kSuspect && confirm_death(node)) {
+    close_session(node);
+    set_liveness(node, Liveness::kDead);
+  }
+
+  Duration delay = tuning.heartbeat_interval;
+  if (node.is_reporting()) {
+    delay = tuning.suspect_timeout - silence;
+  } else if (node.liveness == Liveness::kReconnecting) {
+    invitations_.enqueue_first(node);
+    delay = std::min(delay, reconnect_time_left);
+  } else {
+    invitations_.enqueue_last(node);
+    delay = silence < tuning.dead_timeout ? std::min(delay, tuning.dead_timeout - silence) : delay;
+  }
+  schedule_check(node, std::max(delay, kMinCheckDelay));
+}
+
+bool Membership::confirm_death(Node& node) {
+  const Duration silence =
+      std::min(get_silence(node), clock_.get_elapsed() - node.last_peer_contact_time);
+  if (silence < context_.tuning.dead_timeout / 2) {
+    return false;
+  }
+  const bool has_survey =
+      start_peer_survey(context_, node, decode_record<Address>(view_.leader_address()));
+  return silence >= context_.tuning.dead_timeout &&
+         (!has_survey || node.failed_peer_probe_count >= kSurveyedPeerCount);
+}
+
+void Membership::record_peer_result(const control::PeerProbeResult& result) {
+  Node* node = state_.find_node(decode_record<Incarnation>(result.incarnation()));
+  if (node != nullptr && result.has_answered()) {
+    mark_rare_branch("root.peer_reaches_silent_node");
+    node->last_peer_contact_time = clock_.get_elapsed();
+    node->failed_peer_probe_count = 0;
+  } else if (node != nullptr) {
+    ++node->failed_peer_probe_count;
+  }
+}
+
+void Membership::expedite_session(Node& node) {
+  if (node.session_id == kNoConnection) {
+    invitations_.start_step(node);
+  }
+}
+
+bool Membership::invite_node(Node& node) {
+  if (node.is_reporting() || node.record.is_replaced() ||
+      std::exchange(node.is_being_probed, true)) {
+    return false;
+  }
+  if (!node.reconnect_deadline) {
+    node.reconnect_deadline = clock_.get_elapsed() + context_.tuning.first_session_timeout;
+    schedule_check(node, context_.tuning.first_session_timeout);
+  }
+  inviter_.invite_node(node, get_view());
+  return true;
+}
+
+void Membership::handle_probe_result(Node& node, const RpcResult& result) {
+  node.is_being_probed = false;
+  invitations_.finish_step(node);
+  if (node.record.is_replaced()) {
+    return;
+  }
+  node.is_refusing = !result && result.error() == RpcFailure::kRefused && !node.is_reporting();
+  if (node.is_refusing) {
+    mark_suspect(node);
+  }
+  if (!result || !result->has_probe()) {
+    return;
+  }
+  const control::ProbeResponse& probe = result->probe();
+  view_observer(probe.view());
+  // The node existed before the probe was sent, and another anchor held its address after that. A
+  // node that still reports shares its advertised address by mistake.
+  const auto incarnation = decode_record<Incarnation>(probe.incarnation());
+  if (incarnation != node.incarnation && !node.is_reporting() &&
+      probe.address() == node.record.address()) {
+    spdlog::warn("node={} incarnation={} is gone: incarnation={} has replaced it at address={}",
+                 node.get_name(), node.incarnation, incarnation, node.address);
+    state_.update_node(node, [&] {
+      node.record.set_is_replaced(true);
+      node.liveness = Liveness::kGone;
+    });
+    close_session(node);
+    if (!node.record.is_removed() && node.has_registered() && !state_.find_node(incarnation)) {
+      add_successor(node, incarnation);
+    }
+  }
+}
+
+// An anchor that cannot join, because its daemon crashes or is too old, shows as a silent node.
+void Membership::add_successor(const Node& node, const Incarnation& incarnation) {
+  Node& successor = state_.find_or_add_node(incarnation, node.address);
+  state_.update_node(successor, [&] {
+    successor.record.set_name(node.get_name());
+    successor.record.set_is_newcomer(true);
+  });
+}
+
+void Membership::mark_suspect(Node& node) {
+  if (node.liveness < Liveness::kSuspect) {
+    set_liveness(node, Liveness::kSuspect);
+  }
+}
+
+void Membership::set_liveness(Node& node, Liveness liveness) {
+  if (node.liveness == liveness) {
+    return;
+  }
+  if (liveness >= Liveness::kSuspect) {
+    spdlog::warn("node={} is {}: no report for {:.1f}s", node.get_name(),
+                 liveness == Liveness::kDead ? "dead" : "suspect", to_seconds(get_silence(node)));
+  } else if (node.liveness >= Liveness::kSuspect) {
+    spdlog::info("node={} is up again", node.get_name());
+  }
+  const NodeCounts& counts = state_.get_node_counts();
+  const bool is_separated = liveness == Liveness::kDead &&
+                            counts.suspect_count + counts.separated_count > counts.get_live_count();
+  state_.update_node(node, [&] {
+    node.liveness = liveness;
+    node.is_separated = is_separated;
+  });
+}
+
+}  // namespace ramvol

@@ -1,0 +1,57 @@
+#include "controller/membership/inviter.h"
+
+#include <utility>
+
+namespace ramvol {
+
+Inviter::~Inviter() {
+  for (const auto& [connection_id, connection] : connections_) {
+    context_.runtime.close(connection_id);
+  }
+}
+
+void Inviter::invite_node(Node& node, const control::ClusterView& view) {
+  const ConnectionId connection_id = context_.runtime.connect(node.address, *this);
+  connections_[connection_id] = {
+      &node, context_.timers.schedule(ControlTuning::kProbeTimeout, [this, connection_id] {
+        finish_invitation(connection_id, tl::unexpected(RpcFailure::kUnanswered));
+      })};
+  control::Envelope envelope;
+  control::ProbeRequest& probe = *envelope.mutable_request()->mutable_probe();
+  *probe.mutable_view() = view;
+  probe.set_is_invitation(true);
+  probe.set_offers_connection(true);
+  send_envelope(context_.runtime, connection_id, envelope);
+}
+
+void Inviter::handle_frame(ConnectionId connection_id, const Frame& frame) {
+  const std::optional<control::Envelope> envelope = parse_envelope(frame);
+  const bool has_result = connections_.at(connection_id).invited_node == nullptr;
+  if (envelope && envelope->has_response() && !has_result) {
+    finish_invitation(connection_id, envelope->response());
+  } else if (envelope && envelope->has_report() && has_result) {
+    handlers_.handle_report(connection_id, envelope->report());
+  }
+}
+
+void Inviter::handle_close(ConnectionId connection_id, CloseReason reason) {
+  if (connections_.at(connection_id).invited_node != nullptr) {
+    finish_invitation(connection_id, tl::unexpected(get_rpc_failure(reason)));
+  } else {
+    connections_.erase(connection_id);
+    handlers_.handle_close(connection_id);
+  }
+}
+
+void Inviter::finish_invitation(ConnectionId connection_id, const RpcResult& result) {
+  Connection& connection = connections_.at(connection_id);
+  Node& node = *std::exchange(connection.invited_node, nullptr);
+  context_.timers.cancel(connection.timeout_timer);
+  if (!result || !result->probe().takes_connection()) {
+    context_.runtime.close(connection_id);
+    connections_.erase(connection_id);
+  }
+  handlers_.handle_result(node, result);
+}
+
+}  // namespace ramvol

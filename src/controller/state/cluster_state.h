@@ -1,0 +1,205 @@
+// The controller's nodes and volumes, with their indexes and totals. Every change goes through
+// update_node() or update_volume(), which keep those and the stored records in step. Not
+// thread-safe.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+
+#include "controller/catalog/cache_table.h"
+#include "controller/placement/placement.h"
+#include "controller/state/record_store.h"
+#include "controller/state/volume.h"
+
+namespace ramvol {
+
+struct NodeCounts {
+  std::size_t total_count = 0;     // Not gone.
+  std::size_t eligible_count = 0;  // See Node::is_eligible().
+  std::size_t reconnecting_count = 0;
+  std::size_t connected_count = 0;
+  std::size_t suspect_count = 0;
+  std::size_t separated_count = 0;                         // See Node::is_separated.
+  std::size_t silent_count = 0;                            // Suspect or dead.
+  std::map<std::string, std::size_t> available_by_domain;  // See Node::is_available(). No zeros.
+
+  [[nodiscard]] std::size_t get_live_count() const { return total_count - silent_count; }
+};
+
+// Clients wait for the creations and deletions. A failover makes every other volume dirty.
+enum class WorkClass : std::uint8_t { kForeground, kBulk };
+
+class ClusterState {
+ public:
+  ClusterState(RecordStore& store, std::uint64_t epoch, std::size_t cell_size);
+
+  // See RecordStore::load_next_records(). Call nothing else until it has returned true.
+  bool load_next_records();
+
+  [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
+  [[nodiscard]] bool is_from_earlier_epoch(VolumeId volume_id) const {
+    return get_value(volume_id) >> kRootEpochShift < epoch_;
+  }
+
+  // Moves a sequence that is near the start of its epoch to a random position. Tokens, routes and
+  // read caches outlive a cluster, and must not match the ids of one with the same secret.
+  void randomize_sequence(std::uint64_t random_bits);
+
+  // Returns a number that this cluster has never used, and that exceeds all earlier ones.
+  std::uint64_t allocate_sequence();
+
+  [[nodiscard]] const control::UpgradeRecord& get_upgrade() const { return record_.upgrade(); }
+  void set_upgrade(control::UpgradeRecord upgrade);
+
+  [[nodiscard]] const control::RecoveryRecord& get_recovery() const { return record_.recovery(); }
+  // Marks every volume as dirty once the recovery is complete.
+  void set_recovery(const control::RecoveryRecord& recovery);
+  [[nodiscard]] bool serves_names() const { return epoch_ == 1 || get_recovery().serves_names(); }
+  [[nodiscard]] bool has_complete_inventory() const {
+    return epoch_ == 1 || get_recovery().is_complete();
+  }
+  // Returns whether the other side of a partition could have run `recover-root` without --force.
+  [[nodiscard]] bool may_have_successor() const {
+    return has_complete_inventory() && node_counts_.separated_count > node_counts_.get_live_count();
+  }
+  [[nodiscard]] bool frees_unknown_names() const {
+    return has_complete_inventory() || get_recovery().frees_unknown_names();
+  }
+  // Says whether the nodes that have not reported since a recovery suffice for a group's majority.
+  void set_may_hide_majority(bool may_hide_majority);
+
+  [[nodiscard]] std::uint32_t get_feature_level() const;
+  // Does nothing unless `feature_level` is higher.
+  void raise_feature_level(std::uint32_t feature_level);
+
+  // Nodes. list_nodes() and the lookups by name and address leave out the nodes that are gone.
+
+  std::map<Incarnation, Node>& get_nodes() { return nodes_; }
+  [[nodiscard]] const NodeCounts& get_node_counts() const { return node_counts_; }
+  std::vector<Node*> list_nodes();
+  Node* find_node(const Incarnation& incarnation);
+  Node* find_node_by_name(const std::string& name);
+  std::vector<Node*> find_nodes_by_address(const Address& address);
+
+  // A new node has a name made from its incarnation, until it registers.
+  Node& find_or_add_node(const Incarnation& incarnation, const Address& address);
+
+  // `change` may modify node.record and node.liveness. Marks the node's volumes as dirty.
+  void update_node(Node& node, const std::function<void()>& change);
+
+  // The node must be gone and have no replicas.
+  void erase_node(Node& node);
+
+  // Assigns cells first if nodes have joined or gone.
+  const Topology& get_topology();
+
+  // Returns how many failure domains a volume must span: 3, or as many as there are.
+  [[nodiscard]] std::size_t get_required_domain_count() const;
+
+  // Increases whenever a node joins or goes, or the root group's members or the feature level
+  // change.
+  [[nodiscard]] std::uint64_t get_view_version() const { return view_version_; }
+
+  // Called for each node that is added.
+  std::function<void(Node&)> node_observer = [](Node& /*node*/) {};
+
+  // Volumes. The name index has neither deleted volumes nor the root group.
+
+  [[nodiscard]] const std::map<std::string, Volume*>& get_volumes_by_name() const {
+    return volumes_by_name_;
+  }
+  Volume* find_volume(VolumeId volume_id);
+  Volume* find_volume_by_name(const std::string& name);
+  // Returns the deleted volume that the request with `request_key` has created, if it is on record.
+  Volume* find_deleted_volume(const std::string& request_key, const std::string& name);
+  const Volume& get_root_volume();
+  Volume& add_volume(Volume volume);
+
+  // `change` may modify anything but the id. Stores the record if it differs, and marks the volume
+  // as dirty.
+  void update_volume(Volume& volume, const std::function<void()>& change);
+
+  // Returns the volumes that have `layer_id` in their list of layers.
+  [[nodiscard]] const std::set<VolumeId>& get_clone_ids(VolumeId layer_id) const;
+
+  // Returns the published volumes that no key names any more. It visits every volume.
+  [[nodiscard]] std::vector<VolumeId> list_released_version_ids() const;
+
+  // Call the first once the records are loaded, and the second in every poll.
+  void start_ttl_clock(Time now);
+  void advance_ttl_clock(Time now);
+  [[nodiscard]] Duration get_ttl_time() const { return ttl_clock_.get_time(); }
+
+  CacheTable& get_caches() { return caches_; }
+
+  // Counts each volume once.
+  void record_loss(Volume& volume);
+  [[nodiscard]] std::uint64_t get_loss_count() const { return record_.loss_count(); }
+
+  void set_leader_hint(Volume& volume, ReplicaId leader_hint);
+
+  // The volume must have no replicas.
+  void erase_volume(Volume& volume);
+
+  // A dirty volume is one that the reconciler has to look at.
+  void mark_dirty(Volume& volume);
+  void mark_volumes_dirty(const Node& node);
+  [[nodiscard]] bool has_dirty_volumes(WorkClass work_class) const {
+    return !dirty_volume_ids_[get_value(work_class)].empty();
+  }
+  [[nodiscard]] bool has_dirty_volumes() const {
+    return has_dirty_volumes(WorkClass::kForeground) || has_dirty_volumes(WorkClass::kBulk);
+  }
+  Volume* take_dirty_volume(WorkClass work_class);  // Returns null if there is none.
+
+  // Returns what a replica of the root group takes from its node's capacity.
+  [[nodiscard]] std::uint64_t get_root_bytes() const {
+    return get_reservation_bytes(store_.get_stored_bytes());
+  }
+
+ private:
+  // `sign` is 1 to add the node or volume to the indexes and totals, and -1 to take it out.
+  void account_node(Node& node, int sign);
+  void account_volume(Volume& volume, int sign);
+  void load_node(RecordLocation location, const control::NodeRecord& record);
+  void load_volume(RecordLocation location, const control::VolumeRecord& record);
+  void reassess_inherited_volumes();
+  void store_cluster_record();
+  void store_node(Node& node);
+  void store_volume(Volume& volume);
+
+  RecordStore& store_;
+  std::uint64_t epoch_;
+  std::size_t cell_size_;
+  control::ClusterRecord record_;
+  RecordLocation record_location_;
+  bool may_hide_majority_ = true;
+
+  std::map<Incarnation, Node> nodes_;
+  std::map<std::string, Node*> nodes_by_name_;
+  std::map<std::pair<Address, Incarnation>, Node*> nodes_by_address_;
+  NodeCounts node_counts_;
+  std::optional<Topology> topology_;
+  std::uint64_t view_version_ = 1;
+
+  std::map<VolumeId, Volume> volumes_;
+  std::map<std::string, Volume*> volumes_by_name_;
+  std::set<std::pair<std::string, VolumeId>> deleted_request_keys_;
+  std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;       // By WorkClass.
+  std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;  // Has no empty sets.
+  TtlClock ttl_clock_;
+  CacheTable caches_{store_, ttl_clock_};
+};
+
+// Returns "<name>.<the first half of the incarnation>".
+std::string make_unique_node_name(const std::string& name, const Incarnation& incarnation);
+
+// Returns whether another node has taken the name of the node with `record`, which is then drained.
+bool is_superseded(const control::NodeRecord& record);
+
+}  // namespace ramvol

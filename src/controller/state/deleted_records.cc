@@ -1,0 +1,32 @@
+#include "controller/state/deleted_records.h"
+
+#include <utility>
+
+namespace ramvol {
+
+void DeletedRecords::release_record(Volume& volume) {
+  if (!volume.answers_retries) {
+    context_.state.erase_volume(volume);
+  } else if (!std::exchange(volume.is_retained, true)) {
+    deadlines_.emplace_back(context_.runtime.get_time() + context_.tuning.deleted_record_retention,
+                            volume.volume_id);
+    erase_expired_records();
+  }
+}
+
+// The reconciler then releases the record again.
+void DeletedRecords::erase_expired_records() {
+  const Time now = context_.runtime.get_time();
+  for (; !deadlines_.empty() && (deadlines_.front().first <= now ||
+                                 deadlines_.size() > context_.tuning.max_deleted_record_count);
+       deadlines_.pop_front()) {
+    Volume& volume = *context_.state.find_volume(deadlines_.front().second);
+    context_.state.update_volume(volume, [&] { volume.answers_retries = false; });
+  }
+  if (!deadlines_.empty()) {
+    context_.timers.reschedule(erase_timer_, deadlines_.front().first - now,
+                               [this] { erase_expired_records(); });
+  }
+}
+
+}  // namespace ramvol

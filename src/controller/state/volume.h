@@ -1,0 +1,163 @@
+// One volume, as the controller knows it: the root's intent, the group's last committed
+// configuration, and the replicas' latest reports. The group's log is the only authority on its
+// members; nothing here changes a configuration except a report of a newer one.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/timer_queue.h"
+#include "controller/state/node.h"
+
+namespace ramvol {
+
+// What a replica last reported about itself.
+struct Observation {
+  RaftTerm raft_term{};
+  ReplicaId leader_id{};
+  bool is_serving = false;
+  bool is_complete = false;
+  bool is_corrupt = false;
+  bool is_sealed = false;
+  std::optional<VolumeParameters> parameters;  // Release 0.1.0 does not report them.
+  std::optional<bool> has_cache_key;           // Nor does 0.2.0 report this.
+  std::uint64_t used_bytes = 0;
+  std::uint64_t joint_version = 0;
+  absl::InlinedVector<std::uint32_t, 4> responsive_ids;  // These two only on a leader.
+  absl::InlinedVector<std::uint32_t, 4> current_ids;
+};
+
+// A replica that exists, or may yet be created. Its node keeps a reservation for it.
+struct PlacedReplica {
+  Node* node = nullptr;
+  ReplicaId replica_id{};
+  std::uint64_t command_sequence = 0;         // Of its creation. 0 if this root did not create it.
+  std::optional<std::uint16_t> member_flags;  // Empty if it is not in the configuration.
+  std::uint64_t dropped_intent_id = 0;  // The first intent without it. 0 while it is a target.
+
+  // Not stored.
+  std::optional<Observation> observation;
+  bool was_reported_absent = false;    // Unlike is_absent(), this needs no inventory.
+  ConnectionId deletion_session_id{};  // The session on which its deletion was last sent.
+  ConnectionId update_session_id{};    // The same for the current parameters.
+  ConnectionId label_session_id{};     // The same for a label with a key or a new name.
+
+  [[nodiscard]] bool is_target() const { return dropped_intent_id == 0; }
+  [[nodiscard]] bool is_voter() const {
+    return (member_flags.value_or(0) & (Member::kVoter | Member::kOutgoingVoter)) != 0;
+  }
+
+  // It does not exist, and its node's incarnation or watermark proves that it never will.
+  [[nodiscard]] bool is_absent() const {
+    return node->is_gone() ||
+           (!observation && node->has_inventory && command_sequence <= node->command_watermark);
+  }
+
+  // It will never take part in its group again.
+  [[nodiscard]] bool is_destroyed() const {
+    return is_absent() || (observation && observation->is_corrupt);
+  }
+
+  [[nodiscard]] bool is_reachable() const {
+    return node->is_connected() && observation && !observation->is_corrupt;
+  }
+};
+
+struct Volume {
+  VolumeId volume_id{};
+  control::VolumeLabel label;
+  VolumeParameters parameters;
+  std::string request_key;
+  control::VolumePhase phase = control::PHASE_ACTIVE;
+  std::uint64_t intent_id = 0;  // The target replicas are its content.
+  std::uint64_t configuration_version = 0;
+  std::uint64_t configuration_intent_id = 0;
+  std::uint32_t next_replica_id = 1;
+  std::vector<PlacedReplica> replicas;
+  control::Lineage lineage;
+  bool answers_retries = false;  // See DeletedRecords.
+
+  // Not stored.
+  RecordLocation location;
+  ReplicaId leader_hint{};
+  RaftTerm raft_term{};  // The highest for which a replica has reported a leader.
+  WriterTerm writer_term{};
+  bool is_attached = false;
+  bool is_sealed = false;
+  bool is_retired = false;
+  bool is_nearly_full = false;
+  bool is_ttl_suspended = false;   // On its replicas, during the retention after a layer's loss.
+  bool may_hide_majority = false;  // It is from an earlier epoch, and see ClusterState.
+  bool is_shrinking = false;       // Sealed, and about to give back most of its reservation.
+  std::optional<std::uint64_t> live_bytes;  // See VolumeSummary::used_bytes.
+  std::optional<Time> use_time;
+  std::optional<control::VolumeState> own_state;  // Without its layers'.
+  bool is_stalled = false;   // Has had no leader for a while, so its copies make no progress.
+  bool is_dirty = false;     // Queued for reconciliation.
+  bool is_retained = false;  // By DeletedRecords.
+  std::optional<control::VolumeState> counted_state;
+  control::VolumeState logged_state = control::VOLUME_HEALTHY;
+  std::optional<Time> leaderless_time;     // Since when no replica is known to serve.
+  std::optional<Time> learner_stall_time;  // Since when a learner does not answer its leader.
+  std::optional<Duration>
+      lost_time;  // On the TtlClock: since when this controller knows of the loss.
+  TimerId retention_timer;
+  Time last_command_time{};
+
+  [[nodiscard]] const std::string& get_name() const { return label.name(); }
+  [[nodiscard]] bool is_root() const { return is_root_volume(volume_id); }
+
+  // A recovered root may know it only from a replica that was replaced long ago.
+  [[nodiscard]] bool may_have_later_configuration() const {
+    return may_hide_majority && !lineage.has_served();
+  }
+
+  // Returns the layers to which it refers: none once it is deleted.
+  [[nodiscard]] std::vector<VolumeId> get_layer_ids() const;
+
+  // Returns null if no replica has `replica_id`.
+  [[nodiscard]] const PlacedReplica* find_replica(ReplicaId replica_id) const;
+  PlacedReplica* find_replica(ReplicaId replica_id);
+
+  // Returns the reachable replica that serves in the highest reported term, or null.
+  [[nodiscard]] const PlacedReplica* find_leader() const;
+
+  // As of the latest report of the leader, or without one of any reachable replica.
+  [[nodiscard]] std::uint64_t get_used_bytes() const;
+
+  [[nodiscard]] Configuration get_configuration() const;
+
+  // Returns the intent, as a configuration in which each target is a voter.
+  [[nodiscard]] Configuration get_target() const;
+
+  // Returns whether the group has yet to reach the intent.
+  [[nodiscard]] bool has_pending_intent() const;
+
+  // Returns whether committed state proves that `replica` will never again be a member: the volume
+  // is deleted, or the group has committed a configuration without it under an intent that, like
+  // all later ones, leaves it out.
+  [[nodiscard]] bool is_removed(const PlacedReplica& replica) const;
+
+  // Returns whether the voters that satisfy `predicate` are a quorum of the configuration.
+  template <typename Predicate>
+  [[nodiscard]] bool has_quorum(const Predicate& predicate) const {
+    return get_configuration().has_quorum(
+        [&](const Member& member) { return predicate(*find_replica(member.replica_id)); });
+  }
+};
+
+// Returns the label for a replica of the volume with these fields.
+std::string encode_replica_label(control::VolumeLabel label, const std::string& request_key,
+                                 const control::Lineage& lineage);
+// Sets those fields of `volume`. Leaves its name empty if `bytes` is malformed.
+void decode_replica_label(const std::string& bytes, Volume& volume);
+
+// Returns whether `leader` has reported that `member` answers it, or is up to date.
+bool is_responsive(const PlacedReplica& leader, const PlacedReplica& member);
+bool is_current(const PlacedReplica& leader, const PlacedReplica& member);
+
+}  // namespace ramvol

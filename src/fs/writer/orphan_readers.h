@@ -1,0 +1,77 @@
+// Finds out which orphans a reader has open (wire/registration.h), so that the writer keeps them.
+//
+// A new orphan is unchecked until its unlink is stored. If the volume has readers, it stays so
+// until the leader has listed their files, a little later: an open can follow a lookup from before
+// the unlink.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "fs/tree/file_tree.h"
+#include "fs/writer/batch_pipeline.h"
+
+namespace ramvol {
+
+enum class ReaderUse : std::uint8_t {
+  kUnused,
+  kUnknown,    // The list was incomplete.
+  kRevocable,  // Open only on readers that must not cause ENOSPC. See RegisteredStreams.
+  kOpen,
+  kUnchecked,
+};
+
+class OrphanReaders {
+ public:
+  // Without `may_have_readers`, every orphan is unused.
+  OrphanReaders(VolumeChannel& channel, BatchPipeline& pipeline, const FileTree& tree,
+                bool may_have_readers);
+
+  // For an inode that the last batch unlinks, or that has no name before the first batch.
+  void add_orphan(InodeId inode_id);
+  [[nodiscard]] ReaderUse get_use(InodeId inode_id) const;
+  [[nodiscard]] bool has_unchecked_orphans() const { return !unchecked_orphans_.empty(); }
+  // Returns the orphans that were not kUnused in the last list.
+  [[nodiscard]] const absl::btree_map<InodeId, ReaderUse>& get_uses() const { return uses_; }
+  // Returns a time at which each orphan with kOpen was still open on a running reader.
+  [[nodiscard]] Time get_confirmation_time() const { return confirmation_time_; }
+  // Returns whether a slow open may have registered an unused orphan before `call_time`.
+  [[nodiscard]] bool is_list_outdated(Time call_time) const;
+
+  // Calls `callback` once the uses may have changed, and never inside this call.
+  void await_check(Callback<void> callback);
+  // Returns when to call again.
+  Time poll();
+
+ private:
+  struct UncheckedOrphan {
+    InodeId inode_id = 0;
+    std::uint64_t sequence = 0;
+    Time store_time = kNever;
+  };
+
+  void record_stored_orphans(Time now);
+  void remove_unchecked_orphans(Time max_store_time);
+  [[nodiscard]] Time get_request_time() const;
+  void handle_list(const Result<RegisteredStreams>& streams);
+  void run_callbacks(const Result<void>& result);
+
+  VolumeChannel& channel_;
+  BatchPipeline& pipeline_;
+  const FileTree& tree_;
+  RegistrationIo* registration_io_;
+  std::deque<UncheckedOrphan> unchecked_orphans_;  // Oldest first.
+  absl::flat_hash_set<InodeId> unchecked_ids_;
+  std::size_t stored_count_ = 0;  // Of the unchecked orphans.
+  absl::btree_map<InodeId, ReaderUse> uses_;
+  std::vector<Callback<void>> callbacks_;
+  Time last_request_time_{};
+  Time list_time_{};           // Of the last request that has succeeded.
+  Duration max_report_age_{};  // Of the last list.
+  Time confirmation_time_{};
+  bool has_request_ = false;
+};
+
+}  // namespace ramvol

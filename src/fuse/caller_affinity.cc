@@ -1,0 +1,131 @@
+#include "fuse/caller_affinity.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+
+#include "net/spin_policy.h"
+#include "os/mount_users.h"
+#include "os/process_stat.h"
+
+namespace ramvol {
+namespace {
+
+const cpu_set_t& get_initial_cpus() {
+  static const cpu_set_t initial_cpus = [] {
+    cpu_set_t cpus{};
+    sched_getaffinity(0, sizeof(cpus), &cpus);
+    return cpus;
+  }();
+  return initial_cpus;
+}
+
+// Reading /proc/TID/stat waits for a lock that execve() holds while it closes files, so it could
+// wait for a reply of this thread. These requests block their sender, which keeps the other
+// threads of its process from taking the lock, and are never sent under it.
+bool is_sent_outside_exec(const fuse_in_header& header) {
+  switch (header.opcode) {
+    case FUSE_LOOKUP:
+    case FUSE_GETATTR:
+    case FUSE_OPEN:
+    case FUSE_CREATE:
+    case FUSE_MKDIR:
+    case FUSE_UNLINK:
+    case FUSE_RMDIR:
+    case FUSE_RENAME:
+    case FUSE_READDIR:
+    case FUSE_READDIRPLUS:
+      return true;
+    case FUSE_WRITE: {
+      const auto& write = *reinterpret_cast<const fuse_write_in*>(&header + 1);
+      return (write.write_flags & FUSE_WRITE_CACHE) == 0 && (write.flags & O_DIRECT) == 0;
+    }
+    default:
+      return false;
+  }
+}
+
+bool is_awaited(const fuse_in_header& header) {
+  return header.opcode != FUSE_FORGET && header.opcode != FUSE_BATCH_FORGET &&
+         header.opcode != FUSE_RELEASE && header.opcode != FUSE_RELEASEDIR &&
+         header.opcode != FUSE_INTERRUPT;
+}
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
+
+CallerAffinity::CallerAffinity(EventLoop& loop)
+    : loop_(loop), is_enabled_(CPU_COUNT(&get_initial_cpus()) > 1 && is_proc_of_own_namespace()) {}
+
+void CallerAffinity::record_request(const fuse_in_header& header) {
+  const auto thread_id = static_cast<pid_t>(header.pid);
+  awaited_request_id_ = is_awaited(header) ? header.unique : awaited_request_id_;
+  if (is_enabled_ && std::ranges::count(companion_ids_, thread_id) == 0 &&
+      policy_.record_request(thread_id, thread_id != 0 && is_sent_outside_exec(header))) {
+    policy_.record_sample({.caller_cpu = read_caller_cpu(thread_id),
+                           .cpu_time = read_thread_cpu_time() - loop_.get_polling_time()});
+  }
+}
+
+void CallerAffinity::record_reply(std::uint64_t request_id) {
+  if (request_id == awaited_request_id_) {
+    awaited_request_id_ = 0;
+    update_polling_mode();
+  }
+}
+
+void CallerAffinity::update_affinity() {
+  if (std::exchange(pinned_cpu_, policy_.get_cpu()) != policy_.get_cpu()) {
+    for (const pid_t thread_id : companion_ids_) {
+      apply_affinity(thread_id);
+    }
+    apply_affinity(0);
+  }
+  update_polling_mode();
+}
+
+void CallerAffinity::add_companion(pid_t thread_id) {
+  companion_ids_.push_back(thread_id);
+  apply_affinity(thread_id);
+}
+
+void CallerAffinity::apply_affinity(pid_t thread_id) const {
+  cpu_set_t cpus = get_initial_cpus();
+  if (pinned_cpu_) {
+    CPU_ZERO(&cpus);
+    CPU_SET(*pinned_cpu_, &cpus);
+  }
+  sched_setaffinity(thread_id, sizeof(cpus), &cpus);
+}
+
+// A pinned thread may poll only while its caller is blocked.
+void CallerAffinity::update_polling_mode() {
+  using net::PollingMode;
+  loop_.set_polling_mode(!pinned_cpu_               ? PollingMode::kYielding
+                         : awaited_request_id_ != 0 ? PollingMode::kExclusive
+                                                    : PollingMode::kDisabled);
+}
+
+std::optional<int> CallerAffinity::read_caller_cpu(pid_t thread_id) {
+  if (std::exchange(stat_thread_id_, thread_id) != thread_id) {
+    stat_file_ = FileDescriptor(
+        open(fmt::format("/proc/{0}/task/{0}/stat", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  }
+  std::array<char, 1024> buffer{};
+  const ssize_t length = pread(stat_file_.get(), buffer.data(), buffer.size(), 0);
+  const std::string_view text(buffer.data(), std::max<ssize_t>(length, 0));
+  const auto cpu = static_cast<int>(parse_stat_field(text, StatField::kCpu).value_or(-1));
+  return cpu >= 0 && CPU_ISSET(cpu, &get_initial_cpus()) ? std::optional(cpu) : std::nullopt;
+}
+
+}  // namespace ramvol

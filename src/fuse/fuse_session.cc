@@ -1,0 +1,299 @@
+#include "fuse/fuse_session.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace ramvol {
+namespace {
+
+// FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of the field flags2.
+constexpr std::uint32_t kDirectIoAllowMmap = 1U << 4;
+// FUSE_REQUEST_TIMEOUT likewise, and the offset of its value in fuse_init_out.
+constexpr std::uint32_t kRequestTimeoutFlag = 1U << 10;
+constexpr std::size_t kRequestTimeoutOffset = 40;
+// fuse_dev_do_read lets this many later requests overtake a FUSE_FORGET.
+constexpr int kMaxRequestsBeforeForget = 8;
+
+fuse_session* create_session(const FuseSession::Options& options,
+                             const fuse_lowlevel_ops& operations, void* user_data,
+                             bool has_block_device) {
+  char* mount_options = nullptr;
+  fuse_opt_add_opt(&mount_options, "subtype=ramvol,noatime,default_permissions");
+  fuse_opt_add_opt_escaped(&mount_options,
+                           ("fsname=" + options.volume_name + options.source_suffix).c_str());
+  fuse_opt_add_opt(&mount_options, options.is_read_only ? "ro" : "rw");
+  if (has_block_device) {
+    fuse_opt_add_opt(&mount_options, fmt::format("blkdev,blksize={}", getpagesize()).c_str());
+  }
+  if (geteuid() == 0) {
+    fuse_opt_add_opt(&mount_options, "allow_other");
+  }
+  fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
+  fuse_opt_add_arg(&arguments, "ramvol");
+  fuse_opt_add_arg(&arguments, "-o");
+  fuse_opt_add_arg(&arguments, mount_options);
+  fuse_session* session = fuse_session_new(&arguments, &operations, sizeof(operations), user_data);
+  fuse_opt_free_args(&arguments);
+  std::free(mount_options);
+  return session;
+}
+
+// libfuse unmounts whatever is on its path, unless its descriptor reports POLLERR. This replaces
+// the connection with a pipe that has no reader.
+void close_without_unmount(int descriptor) {
+  if (std::array<int, 2> ends{}; pipe2(ends.data(), O_CLOEXEC) == 0) {
+    dup3(ends[1], descriptor, O_CLOEXEC);
+    close(ends[0]);
+    close(ends[1]);
+  }
+}
+
+int send_store(int descriptor, fuse_ino_t inode_id, std::uint64_t offset, const iovec& data) {
+  fuse_notify_store_out body{
+      .nodeid = inode_id, .offset = offset, .size = static_cast<std::uint32_t>(data.iov_len)};
+  fuse_out_header header{.error = FUSE_NOTIFY_STORE};
+  header.len = sizeof(header) + sizeof(body) + body.size;
+  const std::array<iovec, 3> parts = {{{&header, sizeof(header)}, {&body, sizeof(body)}, data}};
+  return writev(descriptor, parts.data(), parts.size()) < 0 ? errno : 0;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FuseSession>> FuseSession::mount(EventLoop& loop, const Options& options,
+                                                        const fuse_lowlevel_ops& operations,
+                                                        void* context, CallerAffinity& affinity) {
+  std::unique_ptr<FuseSession> self(new FuseSession(context, affinity));
+  self->request_timeout_ = options.request_timeout;
+  self->path_walk_observer_ = options.path_walk_observer;
+  self->session_ = create_session(options, operations, self.get(), options.needs_syncfs);
+  if (self->session_ != nullptr && options.needs_syncfs) {
+    self->block_mount_ =
+        BlockMount::create(loop, self->session_, options.volume_name + options.source_suffix,
+                           options.mount_target, options.directory);
+    if (!self->block_mount_) {
+      fuse_session_destroy(self->session_);
+      self->session_ = create_session(options, operations, self.get(), /*has_block_device=*/false);
+    }
+  }
+  if (self->session_ == nullptr ||
+      (!self->block_mount_ &&
+       fuse_session_mount(self->session_, options.mount_target.c_str()) != 0)) {
+    return make_error(ErrorCode::kSystem,
+                      "cannot mount volume {} on directory={}; this needs access to /dev/fuse, and "
+                      "either root or fusermount3 and write permission on the directory",
+                      options.volume_name, options.directory);
+  }
+  self->mount_point_.emplace(options.directory, options.mount_target);
+  const fuse_custom_io io{.writev = write_reply, .read = read_request};
+  if (fuse_session_custom_io(self->session_, &io, self->get_descriptor()) != 0 ||
+      fcntl(self->get_descriptor(), F_SETFL, O_NONBLOCK) != 0) {
+    return make_system_error("configure /dev/fuse");
+  }
+  return self;
+}
+
+FuseSession::~FuseSession() {
+  if (session_ != nullptr) {
+    if (mount_point_ && !mount_point_->is_topmost_mount()) {
+      close_without_unmount(get_descriptor());
+    }
+    fuse_session_unmount(session_);
+    fuse_session_destroy(session_);
+  }
+  std::free(buffer_.mem);
+  std::free(forget_buffer_.mem);
+}
+
+MutableBytes FuseSession::receive_request(fuse_buf& buffer) {
+  if (fuse_session_receive_buf(session_, &buffer) <= 0) {
+    return {};
+  }
+  const auto& header = *static_cast<const fuse_in_header*>(buffer.mem);
+  withdrawals_.record_request(header.opcode, header.unique);
+  return {static_cast<std::byte*>(buffer.mem), header.len};
+}
+
+bool FuseSession::handle_request() {
+  std::vector<std::byte> postponed;
+  if (!postponed_requests_.empty()) {
+    postponed = std::move(postponed_requests_.front());
+    postponed_requests_.pop_front();
+  }
+  const MutableBytes request = postponed.empty() ? receive_request(buffer_) : postponed;
+  if (request.empty()) {
+    return false;
+  }
+  const auto& header = *reinterpret_cast<const fuse_in_header*>(request.data());
+  if (header.opcode != FUSE_NOTIFY_REPLY) {
+    affinity_.record_request(header);
+  }
+  if (path_walk_observer_ && (header.opcode == FUSE_GETATTR || header.opcode == FUSE_LOOKUP)) {
+    path_walk_observer_(static_cast<pid_t>(header.pid));
+  }
+  if (filter_ == nullptr || !filter_->hold_request(request)) {
+    handle_held_request(request);
+  }
+  affinity_.update_affinity();
+  return true;
+}
+
+void FuseSession::handle_queued_forgets() {
+  for (int count = 0; count <= kMaxRequestsBeforeForget;) {
+    const MutableBytes request = receive_request(forget_buffer_);
+    if (request.empty()) {
+      break;
+    }
+    const std::uint32_t opcode = load_record<fuse_in_header>(request).opcode;
+    if (opcode == FUSE_FORGET || opcode == FUSE_BATCH_FORGET) {
+      handle_held_request(request);
+      count = 0;
+    } else {
+      postponed_requests_.emplace_back(request.begin(), request.end());
+      count += opcode == FUSE_INTERRUPT ? 0 : 1;
+    }
+  }
+}
+
+Time FuseSession::poll() {
+  if (is_unmounted()) {
+    failed_retrievals_.splice(failed_retrievals_.end(), retrievals_);
+  }
+  const std::list<RetrievalCallback> callbacks = std::exchange(failed_retrievals_, {});
+  for (const RetrievalCallback& callback : callbacks) {
+    callback({});
+  }
+  return (!postponed_requests_.empty() && handle_request()) || !callbacks.empty() ? Time() : kNever;
+}
+
+void FuseSession::handle_held_request(MutableBytes request) {
+  const fuse_buf buffer{.size = request.size(), .mem = request.data()};
+  fuse_session_process_buf(session_, &buffer);
+}
+
+// Fails only if the kernel has already dropped the inode or the mount.
+void FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
+  fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/-1, /*len=*/0);
+}
+
+// After a failure the kernel reads the remaining pages itself.
+void FuseSession::store_pages(fuse_ino_t inode_id, Bytes contents) {
+  fuse_bufvec buffers{
+      .count = 1,
+      .buf = {{.size = contents.size(), .mem = const_cast<std::byte*>(contents.data())}}};
+  fuse_lowlevel_notify_store(session_, inode_id, /*offset=*/0, &buffers, FUSE_BUF_NO_SPLICE);
+}
+
+void FuseSession::retrieve_bytes(const Extent& range, RetrievalCallback callback) {
+  retrievals_.push_front(std::move(callback));
+  if (fuse_lowlevel_notify_retrieve(session_, range.stream_id, range.length,
+                                    static_cast<off_t>(range.offset), &retrievals_.front()) != 0) {
+    failed_retrievals_.splice(failed_retrievals_.end(), retrievals_, retrievals_.begin());
+  }
+}
+
+void FuseSession::handle_retrieved_byte(fuse_req_t handle, void* cookie, fuse_ino_t /*inode_id*/,
+                                        off_t /*offset*/, fuse_bufvec* data) {
+  const RetrievalCallback callback = std::move(*static_cast<RetrievalCallback*>(cookie));
+  static_cast<FuseSession*>(fuse_req_userdata(handle))
+      ->retrievals_.remove_if(
+          [cookie](const RetrievalCallback& entry) { return &entry == cookie; });
+  const Bytes bytes(static_cast<const std::byte*>(data->buf[0].mem), data->buf[0].size);
+  fuse_reply_none(handle);
+  callback(bytes);
+}
+
+bool FuseSession::is_connected() const {
+  pollfd descriptor{.fd = get_descriptor()};
+  return ::poll(&descriptor, 1, /*timeout=*/0) == 0;
+}
+
+// Once the connection has ended, its number can be that of another.
+void FuseSession::start_abort_watchdog(EventLoop& loop) {
+  if (abort_watchdog_ && !abort_watchdog_->has_spawn_failed()) {
+    return;
+  }
+  const FileDescriptor abort_file = AbortWatchdog::open_abort_file(mount_point_->get_device());
+  if (abort_file.is_valid() && is_connected()) {
+    abort_watchdog_ = AbortWatchdog::start(loop, abort_file);
+  }
+}
+
+int FuseSession::store_bytes(fuse_ino_t inode_id, std::uint64_t offset, Bytes data) const {
+  return send_store(get_descriptor(), inode_id, offset,
+                    {const_cast<std::byte*>(data.data()), data.size()});
+}
+
+// The kernel ignores the size of an empty store. This one fails to copy its byte.
+void FuseSession::raise_size(fuse_ino_t inode_id, std::uint64_t size) const {
+  send_store(get_descriptor(), inode_id, size - 1, {nullptr, 1});
+}
+
+// libfuse would call write_reply(), which is only for the serving thread.
+int FuseSession::invalidate_pages(const Extent& range) const {
+  const struct {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out body;
+  } message = {{.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_INODE},
+               {.ino = range.stream_id,
+                .off = static_cast<std::int64_t>(range.offset),
+                .len = static_cast<std::int64_t>(range.length)}};
+  return write(get_descriptor(), &message, sizeof(message)) < 0 ? errno : 0;
+}
+
+// libfuse 3.14 cannot request two capabilities, so these hooks add them to its FUSE_INIT reply.
+// Nor does it know FUSE_TMPFILE, which is a FUSE_CREATE of kUnnamedFileName, or FUSE_SYNCFS.
+ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size, void* session) {
+  ssize_t length = read(descriptor, buffer, size);
+  auto* header = static_cast<fuse_in_header*>(buffer);
+  if (length > 0 && header->opcode == FUSE_TMPFILE) {
+    header->opcode = FUSE_CREATE;
+  }
+  if (length > 0 && header->opcode == FUSE_SYNCFS) {
+    header->opcode = FUSE_FSYNCDIR;
+    length = header->len = sizeof(*header) + sizeof(fuse_fsync_in);
+    const fuse_fsync_in body{.fh = kSyncfsFileHandle};
+    std::memcpy(header + 1, &body, sizeof(body));
+  }
+  if (length > 0 && header->opcode == FUSE_INIT) {
+    auto& self = *static_cast<FuseSession*>(session);
+    const auto* request = reinterpret_cast<const fuse_init_in*>(header + 1);
+    self.is_init_pending_ = true;
+    self.can_map_direct_files_ =
+        (request->flags & FUSE_INIT_EXT) != 0 && (request->flags2 & kDirectIoAllowMmap) != 0;
+  }
+  return length;
+}
+
+ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, void* session) {
+  auto& self = *static_cast<FuseSession*>(session);
+  if (self.is_init_pending_ && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
+    self.is_init_pending_ = false;
+    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply.flags |= FUSE_INIT_EXT;
+    reply.flags2 |= kRequestTimeoutFlag | (self.can_map_direct_files_ ? kDirectIoAllowMmap : 0);
+    const auto seconds = static_cast<std::uint16_t>(self.request_timeout_.count());
+    std::memcpy(static_cast<char*>(parts[1].iov_base) + kRequestTimeoutOffset, &seconds,
+                sizeof(seconds));
+  }
+  const std::uint64_t request_id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
+  self.affinity_.record_reply(request_id);
+  if (self.filter_ != nullptr) {
+    self.filter_->record_reply(request_id);
+  }
+  if (self.reply_observer_) {
+    self.reply_observer_();
+  }
+  return writev(descriptor, parts, part_count);
+}
+
+}  // namespace ramvol

@@ -1,0 +1,155 @@
+// A kernel FUSE mount whose requests are handled by the thread of an event loop.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "fuse/abort_watchdog.h"
+#include "fuse/block_mount.h"
+#include "fuse/caller_affinity.h"
+#include "fuse/mount_point.h"
+#include "fuse/withdrawal_counter.h"
+#include "os/kernel_version.h"
+#include "ramvol/error.h"
+#include "ramvol/volume_io.h"
+
+namespace ramvol {
+
+// The name that the operation `create` gets for O_TMPFILE.
+inline constexpr std::string_view kUnnamedFileName = "/";
+
+// Marks the FUSE_FSYNCDIR that stands for a FUSE_SYNCFS.
+inline constexpr std::uint64_t kSyncfsFileHandle = UINT64_MAX;
+
+class FuseSession {
+ public:
+  // Called before a request that a path walk can cause, while its thread waits for the reply.
+  using PathWalkObserver = std::function<void(pid_t thread_id)>;
+
+  struct Options {
+    std::string directory;
+    std::string mount_target;
+    std::string volume_name;
+    std::string source_suffix;
+    PathWalkObserver path_walk_observer;
+    bool is_read_only = false;
+    // Where a BlockMount is possible, syncfs then arrives as `fsyncdir` of the root directory.
+    bool needs_syncfs = false;
+    // The kernel aborts the mount when a request is older (Linux 6.15). Zero is no limit.
+    std::chrono::seconds request_timeout{};
+  };
+
+  class RequestFilter {
+   public:
+    virtual ~RequestFilter() = default;
+
+    // Returns true if it has copied `request`, and will pass it to handle_held_request().
+    virtual bool hold_request(Bytes request) = 0;
+    virtual void record_reply(std::uint64_t request_id) = 0;
+  };
+
+  // `operations` receive `context` from get_context().
+  static Result<std::unique_ptr<FuseSession>> mount(EventLoop& loop, const Options& options,
+                                                    const fuse_lowlevel_ops& operations,
+                                                    void* context, CallerAffinity& affinity);
+  // Unmounts, unless another mount is on top. Processes that still use the mount get ENOTCONN.
+  ~FuseSession();
+
+  // `user_data` is that of a request, or the first argument of the operation `init`.
+  template <typename Context>
+  static Context& get_context(void* user_data) {
+    return *static_cast<Context*>(static_cast<FuseSession*>(user_data)->context_);
+  }
+
+  // Passes one request to the operations. Returns false if none is queued.
+  bool handle_request();
+  void set_request_filter(RequestFilter& filter) { filter_ = &filter; }
+  // `observer` is called before each reply.
+  void set_reply_observer(std::function<void()> observer) { reply_observer_ = std::move(observer); }
+  void handle_held_request(MutableBytes request);
+  // Handles each FUSE_FORGET that the kernel has queued, also inside an operation. The other
+  // requests that it must read for that are left to handle_request() and poll().
+  void handle_queued_forgets();
+  // Returns when to call again.
+  Time poll();
+
+  // Makes the kernel ask for the attributes of `inode_id` again, and discard those in the
+  // replies to its earlier requests. Does not wait.
+  void invalidate_attributes(fuse_ino_t inode_id);
+
+  // Copies the whole contents of a file into the kernel's page cache. Waits for the pages' locks.
+  void store_pages(fuse_ino_t inode_id, Bytes contents);
+
+  // Linux 6.1 also returns a page that is not up to date, whose contents are undefined.
+  static bool retrieves_only_current_pages() { return get_kernel_version() >= KernelVersion{7, 3}; }
+  // Asks for bytes of the page cache. They end at the kernel's size, or before an absent page. Does
+  // not wait. After a failure or an unmount, `callback` gets none.
+  using RetrievalCallback = std::function<void(Bytes data)>;
+  void retrieve_bytes(const Extent& range, RetrievalCallback callback);
+  // The operation `retrieve_reply`.
+  static void handle_retrieved_byte(fuse_req_t handle, void* cookie, fuse_ino_t inode_id,
+                                    off_t offset, fuse_bufvec* data);
+
+  // Must precede each of the next three. See AbortWatchdog.
+  void start_abort_watchdog(EventLoop& loop);
+
+  // Raises the kernel's size to the end of `data`, copies that into the page cache, and returns 0
+  // or an errno value. Waits for the pages' locks, so it is for another thread.
+  [[nodiscard]] int store_bytes(fuse_ino_t inode_id, std::uint64_t offset, Bytes data) const;
+
+  // Only raises the size, and waits for the lock of the last page after that.
+  void raise_size(fuse_ino_t inode_id, std::uint64_t size) const;
+
+  // Writes back and drops the pages that `range` touches, and returns 0 or an errno value. Waits
+  // for their locks and write-backs, so it is for another thread.
+  [[nodiscard]] int invalidate_pages(const Extent& range) const;
+
+  // See WithdrawalCounter.
+  [[nodiscard]] std::uint64_t get_withdrawal_count() const { return withdrawals_.get_count(); }
+
+  // Readable while a request is queued, or after an unmount.
+  [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }
+  // Asks the kernel whether the file system still exists, and so holds its device number.
+  [[nodiscard]] bool is_connected() const;
+  [[nodiscard]] bool is_unmounted() const { return fuse_session_exited(session_) != 0; }
+  [[nodiscard]] const MountPoint& get_mount_point() const { return *mount_point_; }
+  [[nodiscard]] BlockMount* get_block_mount() const { return block_mount_.get(); }
+
+ private:
+  FuseSession(void* context, CallerAffinity& affinity) : context_(context), affinity_(affinity) {}
+
+  // Returns nothing if no request is queued.
+  MutableBytes receive_request(fuse_buf& buffer);
+  static ssize_t read_request(int descriptor, void* buffer, std::size_t size, void* session);
+  static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* session);
+
+  void* context_;
+  CallerAffinity& affinity_;
+  fuse_session* session_ = nullptr;
+  fuse_buf buffer_{};
+  fuse_buf forget_buffer_{};
+  std::deque<std::vector<std::byte>> postponed_requests_;
+  std::list<RetrievalCallback> retrievals_;
+  std::list<RetrievalCallback> failed_retrievals_;
+  WithdrawalCounter withdrawals_;
+  RequestFilter* filter_ = nullptr;
+  PathWalkObserver path_walk_observer_;
+  std::function<void()> reply_observer_;
+  std::unique_ptr<BlockMount> block_mount_;
+  std::unique_ptr<AbortWatchdog> abort_watchdog_;
+  std::optional<MountPoint> mount_point_;
+  std::chrono::seconds request_timeout_{};
+  bool is_init_pending_ = false;
+  bool can_map_direct_files_ = false;  // With MAP_SHARED, since Linux 6.6.
+};
+
+}  // namespace ramvol

@@ -1,0 +1,70 @@
+#include "job/job_descendants.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <deque>
+#include <filesystem>
+#include <fstream>
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "os/process_stat.h"
+
+namespace ramvol {
+namespace {
+
+struct ChildLink {
+  pid_t id = 0;
+  pid_t parent_id = 0;
+};
+
+void append_children(pid_t parent_id, std::deque<ChildLink>& links) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", parent_id), error);
+       !error && thread != std::filesystem::directory_iterator(); thread.increment(error)) {
+    std::ifstream file(thread->path() / "children");
+    for (pid_t id = 0; file >> id;) {
+      links.push_back({id, parent_id});
+    }
+  }
+}
+
+std::optional<std::int64_t> read_parent_id(const FileDescriptor& process) {
+  const FileDescriptor file(openat(process.get(), "stat", O_RDONLY | O_CLOEXEC));
+  std::array<char, 256> text{};
+  return read(file.get(), text.data(), text.size() - 1) > 0
+             ? parse_stat_field(text.data(), StatField::kParentId)
+             : std::nullopt;
+}
+
+}  // namespace
+
+bool Descendant::send_signal(int signal_number) const {
+  return syscall(SYS_pidfd_send_signal, descriptor, signal_number, nullptr, 0) == 0 ||
+         errno != EPERM;
+}
+
+// An id may have been reused since it was listed, unless its parent is still the same or has exited
+// and left it to this process. Nothing else can reap a child of this process.
+void visit_descendants(const std::function<void(const Descendant&)>& visit) {
+  std::error_code error;
+  const std::string own_name = std::filesystem::read_symlink("/proc/self", error);
+  pid_t own_id = 0;
+  std::from_chars(own_name.data(), own_name.data() + own_name.size(), own_id);
+  std::deque<ChildLink> links;
+  for (append_children(own_id, links); !links.empty(); links.pop_front()) {
+    const auto [id, parent_id] = links.front();
+    const FileDescriptor process(open(fmt::format("/proc/{}", id).c_str(), O_DIRECTORY));
+    const std::int64_t current_parent_id =
+        parent_id == own_id ? own_id : read_parent_id(process).value_or(0);
+    if (current_parent_id == parent_id || current_parent_id == own_id) {
+      append_children(id, links);
+      visit({id, current_parent_id == own_id, process.get()});
+    }
+  }
+}
+
+}  // namespace ramvol

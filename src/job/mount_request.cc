@@ -1,0 +1,30 @@
+#include "job/mount_request.h"
+
+#include "base/error.h"
+
+namespace ramvol {
+
+Result<void> MountRequest::resolve_directory(const std::filesystem::path& path) {
+  return MountDirectory::resolve_path(path, is_job).map([&](const auto& canonical_path) {
+    options.directory = canonical_path;
+    if (is_job) {
+      links = list_followed_links(path);
+    }
+  });
+}
+
+// Only options.directory has been locked and checked.
+Result<void> MountRequest::open_directory() {
+  Result<MountDirectory> opened_directory = MountDirectory::open(options.directory, is_job);
+  RAMVOL_RETURN_IF_ERROR(opened_directory);
+  if (opened_directory->get_canonical_path() != options.directory) {
+    return make_error(ErrorCode::kBusy,
+                      "directory={} changed before it was mounted, and now leads to {}",
+                      options.directory, opened_directory->get_canonical_path().string());
+  }
+  options.mount_target = opened_directory->get_mount_target();
+  directory = std::make_shared<MountDirectory>(std::move(*opened_directory));
+  return {};
+}
+
+}  // namespace ramvol

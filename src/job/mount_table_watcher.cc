@@ -1,0 +1,152 @@
+#include "job/mount_table_watcher.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+
+#include "base/error.h"
+#include "base/socket_pair.h"
+#include "base/thread.h"
+#include "base/thread_priority.h"
+#include "fuse/thread_state.h"
+#include "job/job_identity.h"
+
+namespace ramvol {
+namespace {
+
+// A `ramvol` unmounts through a descriptor, after a statx of the path. Release 0.2.0 does not
+// refuse a directory inside a job's.
+bool is_unmounting(pid_t thread_id) {
+  const long call_number = read_system_call(thread_id).value_or(SystemCall()).number;
+  std::string thread_name;
+  if (call_number == SYS_statx) {
+    std::getline(std::ifstream(fmt::format("/proc/{}/comm", thread_id)), thread_name);
+  }
+  return call_number == SYS_umount2 || thread_name == "ramvol";
+}
+
+}  // namespace
+
+Result<void> MountTableWatcher::start_watching(std::vector<MountEntry> mounts,
+                                               Directories directories,
+                                               std::vector<SymbolicLink> links) {
+  mounts_ = std::move(mounts);
+  directories_ = std::move(directories);
+  links_ = std::move(links);
+  for (const MountEntry& mount : mounts_) {  // To read a covered link would send a request.
+    std::erase_if(links_, [&](const SymbolicLink& link) {
+      return is_within_directory(link.path, mount.directory);
+    });
+  }
+  watch_renames();
+  mount_table_.reset(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+  if (!mount_table_.is_valid()) {
+    return make_system_error("open /proc/self/mountinfo");
+  }
+  auto sockets = create_socket_pair();
+  RAMVOL_RETURN_IF_ERROR(sockets);
+  std::tie(stop_receiver_, stop_sender_) = std::move(*sockets);
+  return start_thread("ramvol-mounts", [this] { watch_mount_table(); })
+      .map([this](std::jthread thread) { thread_ = std::move(thread); });
+}
+
+// By default a user has 128 inotify instances, of which other programs must keep a part. A path in
+// one of mounts_ would send a request to this thread.
+void MountTableWatcher::watch_renames() {
+  constexpr std::size_t kMaxVolumeCount = 64;
+  if (MountTable().list_volumes().size() > kMaxVolumeCount) {
+    return;
+  }
+  std::vector<std::filesystem::path> paths;
+  const auto add_path_and_ancestors = [&paths](std::filesystem::path path) {
+    for (; path.has_relative_path(); path = path.parent_path()) {
+      paths.push_back(path);
+    }
+  };
+  std::ranges::for_each(links_, add_path_and_ancestors, &SymbolicLink::path);
+  std::ranges::for_each(mounts_, add_path_and_ancestors, &MountEntry::directory);
+  for (const MountEntry& mount : mounts_) {
+    std::erase_if(paths,
+                  [&](const auto& path) { return is_within_directory(path, mount.directory); });
+  }
+  rename_watcher_.watch_paths(paths);
+}
+
+void MountTableWatcher::check_path_walk(pid_t thread_id) {
+  const MountEntry* mount = outer_mount_;
+  if (mount != nullptr && is_unmounting(thread_id) && !is_ancestor_process(getpid(), thread_id)) {
+    path_walk_result_ =
+        make_error(ErrorCode::kSystem,
+                   "pid={}, which the command did not start, unmounted another file system inside "
+                   "directory={}, so writes there did not reach the volume",
+                   thread_id, mount->directory.string());
+  }
+}
+
+Result<void> MountTableWatcher::stop_watching() {
+  stop_sender_.reset();
+  thread_.join();
+  const MountTable table;
+  check_mount_table(table);
+  RAMVOL_RETURN_IF_ERROR(table_result_);
+  if (const auto path = rename_watcher_.find_renamed_path()) {
+    return make_error(
+        ErrorCode::kSystem,
+        "path={} was moved while the command ran, so writes meanwhile did not reach the volume",
+        path->string());
+  }
+  if (const MountEntry* mount = outer_mount_) {
+    return make_error(ErrorCode::kSystem,
+                      "another file system was mounted on {} when the command exited, so writes "
+                      "there did not reach the volume of directory={}",
+                      table.find_inner_mount(mount->mount_id)->directory.string(),
+                      mount->directory.string());
+  }
+  return path_walk_result_;
+}
+
+void MountTableWatcher::check_mount_table(const MountTable& table) {
+  const MountEntry* outer_mount = nullptr;
+  for (const MountEntry& mount : mounts_) {
+    if (table.is_hidden(mount)) {
+      table_result_ =
+          make_error(ErrorCode::kSystem,
+                     "directory={} was covered by another mount, moved or unmounted while the "
+                     "command ran, so later writes did not reach the volume",
+                     mount.directory.string());
+    } else if (table.find_inner_mount(mount.mount_id) != nullptr) {
+      outer_mount = &mount;
+    }
+  }
+  outer_mount_ = outer_mount;
+  if (const auto link = std::ranges::find_if(links_, &SymbolicLink::is_replaced);
+      link != links_.end()) {
+    table_result_ = make_error(
+        ErrorCode::kSystem,
+        "link={} was replaced while the command ran, so later writes did not reach the volume",
+        link->path.string());
+  }
+}
+
+// The kernel keeps no record of a mount that has left, so nothing may delay a read of the table.
+// A rename does not wake poll(), and rename_watcher_ omits some paths.
+void MountTableWatcher::watch_mount_table() {
+  constexpr int kRenameCheckIntervalMs = 100;
+  raise_thread_priority();
+  std::array<pollfd, 2> descriptors{
+      {{stop_receiver_.get(), POLLIN}, {mount_table_.get(), POLLPRI}}};
+  while (descriptors[0].revents == 0) {
+    check_mount_table(MountTable());
+    while (poll(descriptors.data(), descriptors.size(),
+                table_result_ ? kRenameCheckIntervalMs : -1) == 0 &&
+           std::ranges::none_of(directories_, &MountDirectory::has_moved) &&
+           std::ranges::none_of(links_, &SymbolicLink::is_replaced)) {
+    }
+  }
+}
+
+}  // namespace ramvol

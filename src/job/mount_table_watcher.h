@@ -1,0 +1,54 @@
+// Detects that the writes to a job's directory may have gone elsewhere: its path has stopped
+// leading to the mount of this process, or a mount inside it is not the command's own.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "job/mount_directory.h"
+#include "job/rename_watcher.h"
+#include "os/mount_table.h"
+#include "ramvol/error.h"
+
+namespace ramvol {
+
+class MountTableWatcher {
+ public:
+  using Directories = std::vector<std::shared_ptr<const MountDirectory>>;
+
+  // `directories` are those beneath `mounts`, and `links` lead to them.
+  Result<void> start_watching(std::vector<MountEntry> mounts, Directories directories,
+                              std::vector<SymbolicLink> links);
+
+  // The table does not say whose an inner mount is. But its removal walks a path through the outer
+  // one, and that request names the thread. Call it while `thread_id` waits for the reply.
+  void check_path_walk(pid_t thread_id);
+
+  // Returns kSystem if a mount is hidden or was seen hidden, or if a writable mount inside it
+  // remains or was removed by a process that does not descend from this one.
+  Result<void> stop_watching();
+
+ private:
+  void check_mount_table(const MountTable& table);
+  void watch_mount_table();
+  void watch_renames();
+
+  std::vector<MountEntry> mounts_;
+  Directories directories_;
+  std::vector<SymbolicLink> links_;
+  RenameWatcher rename_watcher_;
+  std::atomic<const MountEntry*> outer_mount_ = nullptr;  // One that has a writable inner mount.
+  Result<void> table_result_;                             // Belongs to thread_ while that runs.
+  Result<void> path_walk_result_;
+  FileDescriptor mount_table_;
+  FileDescriptor stop_receiver_;
+  std::jthread thread_;
+  FileDescriptor stop_sender_;  // Closing it ends thread_.
+};
+
+}  // namespace ramvol

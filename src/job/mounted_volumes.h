@@ -1,0 +1,101 @@
+// The volumes that one `ramvol mount` or `ramvol run` has attached and mounted.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "api/client_stack.h"
+#include "api/renewal_thread.h"
+#include "base/signals.h"
+#include "job/directory_guard.h"
+#include "job/mount_request.h"
+#include "job/mount_table_watcher.h"
+#include "job/result_file.h"
+
+namespace ramvol {
+
+class MountedVolumes {
+ public:
+  using SignalHandler = std::function<void(const signalfd_siginfo&)>;
+
+  // From now on the signals that ask for termination are blocked, and go to
+  // `signal_handler` while the event loop runs.
+  static Result<std::unique_ptr<MountedVolumes>> create(const std::string& config_path,
+                                                        SignalHandler signal_handler);
+
+  // Reserves the directories, and then attaches and mounts the volumes in order. The requests have
+  // one busy_timeout. May return early once is_cancelled() is true.
+  Result<void> mount_volumes(const std::vector<MountRequest>& requests,
+                             const std::function<bool()>& is_cancelled);
+
+  // Serves all mounts until `condition` holds.
+  void serve_until(const std::function<bool()>& condition);
+
+  // Unmounts and releases every volume, and returns the combined result. Seals and publishes only
+  // if `has_job_succeeded` and every volume has saved its changes. Must be called before the object
+  // is destroyed.
+  Result<void> unmount_all(bool has_job_succeeded = false);
+
+  [[nodiscard]] std::vector<JobVolume> list_volumes() const;
+  // One for each request of a cache that has got a clone.
+  [[nodiscard]] std::vector<CacheResult> list_caches() const;
+  [[nodiscard]] dev_t get_first_device() const { return volumes_.front().mount->get_device(); }
+  [[nodiscard]] bool is_connected() const {
+    return std::ranges::all_of(volumes_, &Mount::is_connected, &Volume::mount);
+  }
+  // Returns the request of a mount that another process has unmounted, or null.
+  [[nodiscard]] const MountRequest* find_unmounted_request() const;
+  // Slower, but also finds a mount that is still in use.
+  [[nodiscard]] const MountRequest* find_detached_request() const;
+  // Returns the combined causes of the operations that failed because of a volume.
+  [[nodiscard]] Result<void> check_operations() const;
+  // Must precede check_visibility().
+  Result<void> watch_mounts();
+  // Fails if another file system has covered a mount, or is mounted inside one, and so may have
+  // received the writes to its paths.
+  Result<void> check_visibility() { return mount_table_watcher_.stop_watching(); }
+  EventLoop& get_loop() { return stack_->get_loop(); }
+
+ private:
+  struct Volume {
+    MountRequest request;
+    VolumeRoute route;
+    std::shared_ptr<VolumeIo> attachment;
+    std::unique_ptr<Mount> mount;
+    std::optional<JobCache> cache;
+    MountEntry mount_entry;
+  };
+
+  Result<void> receive_signals(SignalHandler signal_handler);
+  // Returns nothing if is_cancelled() becomes true first.
+  template <typename T, typename Start>
+  std::optional<Result<T>> wait_for_root(const Start& start,
+                                         const std::function<bool()>& is_cancelled);
+  void serve_for(Duration duration, const std::function<bool()>& is_cancelled);
+  Result<void> wait_for_directories(const std::vector<MountRequest>& requests,
+                                    const std::function<bool()>& is_cancelled);
+  // Sets the route and the attachment. Leaves the latter null if it is cancelled.
+  Result<void> attach_volume(Volume& volume, const std::function<bool()>& is_cancelled);
+  // Appends `volume` to volumes_ once it is attached. Sets `is_volume_at_fault` if the error is
+  // that its contents cannot be read.
+  Result<void> attach_and_mount(Volume volume, const std::function<bool()>& is_cancelled,
+                                bool& is_volume_at_fault);
+  Result<void> mount_volume(const MountRequest& request, const std::function<bool()>& is_cancelled);
+  Result<void> mount_cache(const MountRequest& request, const std::function<bool()>& is_cancelled);
+  static Result<void> stop_mount(Volume& volume, bool may_publish);
+  Result<void> release_volume(const Volume& volume, bool may_seal);
+  void find_route(Volume& volume, Callback<VolumeRoute> callback);
+
+  FileDescriptor signal_descriptor_;
+  std::unique_ptr<ClientStack> stack_;
+  std::unique_ptr<RenewalThread> renewal_thread_;
+  std::optional<CallerAffinity> affinity_;
+  DirectoryGuard directory_guard_;
+  MountTableWatcher mount_table_watcher_;
+  std::vector<Volume> volumes_;
+};
+
+}  // namespace ramvol

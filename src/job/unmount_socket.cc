@@ -1,0 +1,183 @@
+#include "job/unmount_socket.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <optional>
+#include <random>
+
+#include "base/error.h"
+#include "base/listener.h"
+#include "job/mount_directory.h"
+#include "os/mount_table.h"
+#include "os/mount_users.h"
+
+namespace ramvol {
+namespace {
+
+// A result is one message: the ErrorCode or 0, and then the error's text.
+constexpr std::size_t kMaxUnmountResultBytes = 4096;
+
+Result<dev_t> find_mount_device(const std::filesystem::path& directory) {
+  const std::optional<struct statx> status = read_cached_status(AT_FDCWD, directory.c_str());
+  if (!status) {
+    return make_error(errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kInvalidArgument,
+                      "directory={}: {}", directory.string(),
+                      std::generic_category().message(errno));
+  }
+  if ((status->stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
+    return make_error(ErrorCode::kNotFound, "nothing is mounted on directory={}",
+                      directory.string());
+  }
+  return makedev(status->stx_dev_major, status->stx_dev_minor);
+}
+
+std::string get_socket_name_prefix(dev_t device) {
+  return fmt::format("ramvol-mount/{}/", format_device(device));
+}
+
+uid_t get_peer_uid(const FileDescriptor& socket) {
+  ucred credentials{.uid = static_cast<uid_t>(-1)};
+  socklen_t length = sizeof(credentials);
+  getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &length);
+  return credentials.uid;
+}
+
+// Returns the options of the ramvol file system with that device number.
+std::optional<std::vector<std::string>> find_mount_options(dev_t device) {
+  const std::optional<std::string> line = find_mount_table_line("/proc/self", device);
+  if (!line || !find_volume_source(*line)) {
+    return std::nullopt;
+  }
+  return absl::StrSplit(line->substr(line->rfind(' ') + 1), ',');
+}
+
+bool has_mount_option(const std::vector<std::string>& options, const std::string& option) {
+  return std::ranges::find(options, option) != options.end();
+}
+
+// Any user can bind a name with the prefix, so only the mount's owner counts.
+std::vector<FileDescriptor> connect_to_listeners(dev_t device,
+                                                 const std::vector<std::string>& options) {
+  std::vector<FileDescriptor> sockets;
+  std::ifstream file("/proc/net/unix");
+  const std::string marker = " @" + get_socket_name_prefix(device);
+  for (std::string line; std::getline(file, line);) {
+    const std::size_t position = line.find(marker);
+    if (position == std::string::npos) {
+      continue;
+    }
+    const SocketAddress address = to_abstract_socket_address(line.substr(position + 2));
+    FileDescriptor socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (connect(socket.get(), address.get(), address.length) == 0 &&
+        has_mount_option(options, fmt::format("user_id={}", get_peer_uid(socket)))) {
+      sockets.push_back(std::move(socket));
+    }
+  }
+  return sockets;
+}
+
+// Returns nothing if every socket is closed without a result.
+std::optional<Result<void>> receive_result(const std::vector<FileDescriptor>& sockets) {
+  std::vector<pollfd> descriptors;
+  descriptors.reserve(sockets.size());
+  for (const FileDescriptor& socket : sockets) {
+    descriptors.push_back({.fd = socket.get(), .events = POLLIN});
+  }
+  while (!descriptors.empty()) {
+    poll(descriptors.data(), descriptors.size(), /*timeout=*/-1);
+    const auto ready = std::ranges::find_if(descriptors, &pollfd::revents);
+    if (ready == descriptors.end()) {
+      continue;
+    }
+    std::array<char, kMaxUnmountResultBytes> message{};
+    if (const ssize_t length = recv(ready->fd, message.data(), message.size(), 0); length > 0) {
+      return message[0] == 0 ? Result<void>()
+                             : make_error(static_cast<ErrorCode>(message[0]), "{}",
+                                          std::string_view(&message[1], length - 1));
+    }
+    descriptors.erase(ready);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<UnmountListener> UnmountListener::create(dev_t device) {
+  std::random_device random;
+  const SocketAddress address = to_abstract_socket_address(
+      fmt::format("{}{:08x}{:08x}", get_socket_name_prefix(device), random(), random()));
+  UnmountListener self;
+  self.listener_.reset(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (bind(self.listener_.get(), address.get(), address.length) != 0 ||
+      listen(self.listener_.get(), SOMAXCONN) != 0) {
+    return make_system_error("listen for `ramvol unmount`");
+  }
+  return self;
+}
+
+bool UnmountListener::accept_request(bool is_mount_connected) {
+  FileDescriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  if (const uid_t uid = get_peer_uid(connection);
+      !is_mount_connected || (uid != 0 && uid != geteuid())) {
+    return false;
+  }
+  connections_.push_back(std::move(connection));
+  return true;
+}
+
+void UnmountListener::send_result(const Result<void>& result) {
+  const std::string message =
+      result ? std::string(1, 0) : static_cast<char>(result.error().code) + result.error().message;
+  for (const FileDescriptor& connection : connections_) {
+    send(connection.get(), message.data(), message.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  }
+}
+
+Result<void> request_unmount(const std::filesystem::path& directory) {
+  // Keeps the kernel from giving the device number to a later mount meanwhile.
+  const FileDescriptor reference(open(directory.c_str(), O_PATH | O_CLOEXEC));
+  const Result<dev_t> device = find_mount_device(directory);
+  RAMVOL_RETURN_IF_ERROR(device);
+  const std::optional<std::vector<std::string>> options = find_mount_options(*device);
+  if (!options) {
+    return make_error(ErrorCode::kInvalidArgument, "directory={} is not a mount of a volume",
+                      directory.string());
+  }
+  if (geteuid() != 0 && !has_mount_option(*options, fmt::format("user_id={}", geteuid()))) {
+    return make_error(ErrorCode::kPermissionDenied, "another user has mounted directory={}",
+                      directory.string());
+  }
+  // A mount listens before it answers its first request.
+  if (!is_dead_mount(directory)) {
+    if (std::optional<Result<void>> result =
+            receive_result(connect_to_listeners(*device, *options))) {
+      return std::move(*result);
+    }
+    if (!is_dead_mount(directory)) {
+      RAMVOL_RETURN_IF_ERROR(find_mount_device(directory));  // It may have ended by itself.
+      return make_error(ErrorCode::kInvalidArgument,
+                        "directory={} belongs to `ramvol run`, to a mount of release 0.1.0 or to "
+                        "one in another network namespace; send SIGTERM to that process",
+                        directory.string());
+    }
+  }
+  RAMVOL_RETURN_IF_ERROR(MountDirectory::open(directory, /*creates_missing=*/false));
+  if (has_mount_option(*options, "ro")) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnknownOutcome,
+                    "the process of the mount on directory={} has died, so changes that it had not "
+                    "acknowledged may be missing; the mount was removed",
+                    directory.string());
+}
+
+}  // namespace ramvol

@@ -1,0 +1,162 @@
+#include "mount/kernel_workarounds/append_guard.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <thread>
+#include <utility>
+
+#include "os/kernel_version.h"
+
+namespace ramvol {
+namespace {
+
+// The append can wait for a failover, or for the withheld page if its buffer maps that.
+constexpr Duration kAppendTimeout = 12s;
+constexpr Duration kAppendPollInterval = 200us;
+
+}  // namespace
+
+// The newest kernel on which the fault was measured to be absent is 7.3.0.
+bool AppendGuard::is_kernel_affected() { return get_kernel_version() > KernelVersion{7, 3, 0}; }
+
+// The retrieval tells whether the write keeps the page locked, and follows earlier write-backs.
+void AppendGuard::write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset,
+                             Bytes data, const FileSystem::ChangeCallback& callback) {
+  const std::uint64_t page_bytes = getpagesize();
+  const FileResult<FileStatus> status = file_system_.get_known_status(inode_id);
+  const std::uint64_t size = status ? status->size : 0;
+  const std::uint64_t tail_offset = std::max(offset, size);
+  const std::uint64_t tail_end =
+      std::min(offset + data.size(), divide_rounding_up(size, page_bytes) * page_bytes);
+  if (tail_offset < tail_end) {
+    kernel_inodes_.get_inode(inode_id).appended_tail_end = tail_end;
+  }
+  // The last mapping can have ended between the copy and this request.
+  const bool was_mapped =
+      caller.is_file_mapped || kernel_inodes_.get_inode(inode_id).has_last_page_write_back;
+  if (!was_mapped || tail_offset >= tail_end) {
+    file_system_.write_file(caller, inode_id, offset, data, callback);
+    return;
+  }
+  Append& append = appends_[inode_id] = {.caller = caller,
+                                         .offset = offset,
+                                         .data = {data.begin(), data.end()},
+                                         .callback = callback,
+                                         .tail_offset = tail_offset};
+  append.tail = Bytes(append.data).subspan(tail_offset - offset, tail_end - tail_offset);
+  session_.retrieve_bytes({inode_id, size - 1, 1}, [this, inode_id](Bytes last_byte) {
+    commit_append(inode_id, !last_byte.empty());
+  });
+}
+
+// The kernel zeroes up to the end of the page, so intact data that ends with a zero is refused too.
+void AppendGuard::commit_append(InodeId inode_id, bool is_page_current) {
+  Append& append = appends_.at(inode_id);
+  if (session_.is_unmounted()) {
+    complete_append(inode_id, tl::unexpected(ENOTCONN));
+    return;
+  }
+  if (is_page_current && append.tail.back() == std::byte{0} &&
+      kernel_inodes_.get_inode(inode_id).has_last_page_write_back) {
+    complete_append(inode_id, tl::unexpected(EINTR));
+    return;
+  }
+  file_system_.write_file(
+      append.caller, inode_id, append.offset, append.data,
+      [=, this, &append](const FileResult<FileStatus>& result) {
+        if (!result || !is_page_current || result->size < append.tail_offset + append.tail.size()) {
+          complete_append(inode_id, result);
+          return;
+        }
+        append.status = *result;
+        kernel_inodes_.get_inode(inode_id).size_limit = append.tail_offset;
+        accepted_ids_.push_back(inode_id);
+        loop_.request_poll();
+      });
+}
+
+void AppendGuard::complete_append(InodeId inode_id, const FileResult<FileStatus>& result) {
+  kernel_inodes_.get_inode(inode_id).size_limit = kMaxFileBytes;
+  const FileSystem::ChangeCallback callback = std::move(appends_.at(inode_id).callback);
+  appends_.erase(inode_id);
+  callback(result);
+}
+
+Bytes AppendGuard::apply_append(InodeId inode_id, std::uint64_t offset, Bytes data) {
+  const std::uint64_t end = offset + data.size();
+  kernel_inodes_.get_inode(inode_id).has_last_page_write_back |= end % getpagesize() != 0;
+  const auto entry = appends_.find(inode_id);
+  if (entry == appends_.end() || !entry->second.status || entry->second.tail_offset < offset ||
+      entry->second.tail_offset >= end) {
+    return data;
+  }
+  const Append& append = entry->second;
+  buffer_.assign(data.begin(), data.end());
+  copy_bytes(append.tail.first(std::min(append.tail.size(), end - append.tail_offset)),
+             buffer_.data() + (append.tail_offset - offset));
+  return buffer_;
+}
+
+void AppendGuard::schedule_read(const Extent& range, pid_t thread_id,
+                                const std::function<void()>& handler) {
+  const KernelInode& inode = kernel_inodes_.get_inode(range.stream_id);
+  if (inode.extended_size != 0 && (thread_id == 0 || thread_id != inode.extending_thread_id) &&
+      inode.is_mapped() && range.offset < inode.appended_tail_end &&
+      inode.appended_tail_end <= range.offset + range.length) {
+    await_kernel_size(range.stream_id, loop_.get_time() + kAppendTimeout, handler);
+  } else {
+    handler();
+  }
+}
+
+void AppendGuard::schedule_open(InodeId inode_id, const std::function<void()>& handler) {
+  const KernelInode& inode = kernel_inodes_.get_inode(inode_id);
+  if (inode.extended_size != 0 && inode.appended_tail_end != 0) {
+    await_kernel_size(inode_id, loop_.get_time() + kAppendTimeout, handler);
+  } else {
+    handler();
+  }
+}
+
+// After a refusal or a truncation, the kernel reaches only the size of the volume's file.
+void AppendGuard::await_kernel_size(InodeId inode_id, Time deadline,
+                                    const std::function<void()>& handler) {
+  const std::uint64_t size =
+      std::min(kernel_inodes_.get_inode(inode_id).appended_tail_end,
+               file_system_.get_known_status(inode_id).value_or(FileStatus()).size);
+  probes_.submit_task(
+      [=](InodeProbe& probe) {
+        if (probe.read_kernel_size(inode_id).value_or(size) >= size) {
+          return 0;
+        }
+        std::this_thread::sleep_for(kAppendPollInterval);
+        return EINPROGRESS;
+      },
+      [=, this](int error) {
+        error == EINPROGRESS&& loop_.get_time() < deadline
+            ? await_kernel_size(inode_id, deadline, handler)
+            : handler();
+      },
+      FileProbes::Dependency::kNothing);
+}
+
+void AppendGuard::poll() {
+  thread_->poll();
+  while (!accepted_ids_.empty() && thread_->is_idle()) {
+    const InodeId inode_id = accepted_ids_.front();
+    accepted_ids_.pop_front();
+    const Append& append = appends_.at(inode_id);
+    session_.start_abort_watchdog(loop_);
+    thread_->submit_task(
+        [this, inode_id, &append] {
+          return session_.store_bytes(inode_id, append.tail_offset, append.tail);
+        },
+        [this, inode_id, status = *append.status](int /*error*/) {
+          complete_append(inode_id, status);
+        });
+  }
+}
+
+}  // namespace ramvol

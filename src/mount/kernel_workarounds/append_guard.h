@@ -1,0 +1,80 @@
+// Protects an append to a mapped file from a kernel that zeroes the last page beyond its size at
+// each write-back, and raises that size only at the end of the write().
+//
+// If that happens after the mount has read the append, the mount restores the bytes before its
+// reply, with a notification that also raises the size. If it happens before, the only copy is
+// gone, and the write fails. A page that was not cached is not read until the kernel has the size.
+// See journal/bugs/append-becomes-zeros.md.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "fs/file_system.h"
+#include "fuse/fuse_session.h"
+#include "fuse/helper_thread.h"
+#include "mount/kernel_workarounds/file_probes.h"
+#include "mount/writer/kernel_inodes.h"
+
+namespace ramvol {
+
+class AppendGuard {
+ public:
+  static bool is_kernel_affected();
+
+  AppendGuard(EventLoop& loop, FuseSession& session, FileSystem& file_system,
+              KernelInodes& kernel_inodes, FileProbes& probes, std::unique_ptr<HelperThread> thread)
+      : loop_(loop),
+        session_(session),
+        file_system_(file_system),
+        kernel_inodes_(kernel_inodes),
+        probes_(probes),
+        thread_(std::move(thread)) {}
+
+  // Like FileSystem::write_file(), for a write(). Fails with EINTR and appends nothing if the
+  // kernel may have zeroed a part of `data`.
+  void write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
+                  const FileSystem::ChangeCallback& callback);
+  // Returns `data` of a write-back, or a copy with the append that is valid until the next call.
+  Bytes apply_append(InodeId inode_id, std::uint64_t offset, Bytes data);
+  // Calls `handler` once the kernel would not zero any append in the pages of a FUSE_READ.
+  void schedule_read(const Extent& range, pid_t thread_id, const std::function<void()>& handler);
+  // The same for a FUSE_OPEN that has made the file mapped, since no earlier append is protected.
+  void schedule_open(InodeId inode_id, const std::function<void()>& handler);
+
+  void poll();
+  // Requests must be handled until this returns true; only then may the object be destroyed.
+  [[nodiscard]] bool is_idle() const { return appends_.empty(); }
+
+ private:
+  struct Append {
+    Caller caller;
+    std::uint64_t offset = 0;
+    std::vector<std::byte> data;
+    FileSystem::ChangeCallback callback;
+    // The part of `data` that is beyond the previous size, in the page of that size.
+    std::uint64_t tail_offset = 0;
+    Bytes tail;
+    std::optional<FileStatus> status;  // Once it is accepted.
+  };
+
+  void await_kernel_size(InodeId inode_id, Time deadline, const std::function<void()>& handler);
+  void commit_append(InodeId inode_id, bool is_page_current);
+  void complete_append(InodeId inode_id, const FileResult<FileStatus>& result);
+
+  EventLoop& loop_;
+  FuseSession& session_;
+  FileSystem& file_system_;
+  KernelInodes& kernel_inodes_;
+  FileProbes& probes_;
+  absl::node_hash_map<InodeId, Append> appends_;
+  std::deque<InodeId> accepted_ids_;  // They wait for the thread.
+  std::unique_ptr<HelperThread> thread_;
+  std::vector<std::byte> buffer_;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,75 @@
+#include "mount/kernel_workarounds/buffer_populator.h"
+
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <climits>
+
+#include "fuse/thread_state.h"
+
+namespace ramvol {
+namespace {
+
+constexpr std::uint32_t kMaxShortWriteCount = 8;
+
+// Reads one byte of each page, up to the first that fails.
+int read_remote_pages(pid_t thread_id, std::uint64_t address, std::uint64_t end_address) {
+  std::array<std::byte, UIO_MAXIOV> bytes{};
+  while (address < end_address) {
+    std::vector<iovec> sources;
+    for (; address < end_address && sources.size() < bytes.size(); address += kPageSize) {
+      sources.push_back({std::bit_cast<void*>(address), 1});
+    }
+    const iovec destination{bytes.data(), bytes.size()};
+    if (process_vm_readv(thread_id, &destination, 1, sources.data(), sources.size(), 0) !=
+        std::ssize(sources)) {
+      return EFAULT;
+    }
+  }
+  return 0;
+}
+
+int read_remote_buffers(pid_t thread_id, const SystemCall& call) {
+  const iovec argument{std::bit_cast<void*>(call.arguments[1]), call.arguments[2]};
+  std::vector<iovec> buffers;
+  if (call.number == SYS_write || call.number == SYS_pwrite64) {
+    buffers = {argument};
+  } else if (call.number == SYS_writev || call.number == SYS_pwritev ||
+             call.number == SYS_pwritev2) {
+    buffers.resize(std::min<std::size_t>(argument.iov_len, UIO_MAXIOV));
+    const iovec destination{buffers.data(), buffers.size() * sizeof(iovec)};
+    const iovec source{argument.iov_base, destination.iov_len};
+    process_vm_readv(thread_id, &destination, 1, &source, 1, 0);  // Else they stay empty.
+  }
+  for (const auto& [base, length] : buffers) {
+    const auto address = std::bit_cast<std::uint64_t>(base);
+    const std::size_t written_length = std::min<std::size_t>(length, INT_MAX);
+    if (const int error = read_remote_pages(thread_id, address, address + written_length);
+        error != 0) {
+      return error;
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+void populate_write_buffer(const FuseRequest& request, const Extent& range) {
+  MountState& mount = request.get_mount();
+  if (range.length > kPageSize ||
+      ++mount.kernel_inodes.get_inode(range.stream_id).short_write_count != kMaxShortWriteCount) {
+    return;
+  }
+  const RegistrationIo* io = mount.file_system->get_channel().get_volume().get_registration_io();
+  if (io == nullptr || io->get_flagged_writes().has_registered_stream == 0) {
+    return;
+  }
+  const pid_t thread_id = request.get_thread_id();
+  if (const std::optional<SystemCall> call = read_system_call(thread_id)) {
+    mount.file_probes->submit_task(
+        [=](InodeProbe& /*probe*/) { return read_remote_buffers(thread_id, *call); },
+        [](int /*error*/) {});
+  }
+}
+
+}  // namespace ramvol

@@ -1,0 +1,14 @@
+// Faults in the buffer of a large write() that the kernel sends page by page.
+//
+// The kernel ends a FUSE_WRITE at each page of an unaligned buffer that is not resident, and each
+// request waits for the file's readers. See journal/bugs/write-from-new-buffer-was-slow.md.
+#pragma once
+
+#include "mount/fuse_request.h"
+
+namespace ramvol {
+
+// Call it for each FUSE_WRITE of a write(). Does not wait.
+void populate_write_buffer(const FuseRequest& request, const Extent& range);
+
+}  // namespace ramvol

@@ -1,0 +1,108 @@
+#include "mount/kernel_workarounds/file_extender.h"
+
+#include <unistd.h>
+
+#include "mount/fuse_request.h"
+#include "os/thread_status.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kNotificationPollInterval = 2ms;
+
+}  // namespace
+
+bool FileExtender::has_cached_tail(InodeId inode_id, std::uint64_t size) const {
+  return size % getpagesize() != 0 &&
+         mount_.kernel_inodes.get_inode(inode_id).filled_pages.contains(size / kPageSize);
+}
+
+// A later store is concurrent with the truncation, so it may count as one within the new size.
+void FileExtender::check_tail(InodeId inode_id, pid_t thread_id,
+                              const std::function<void()>& handler) {
+  const std::uint64_t size =
+      mount_.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
+  const auto complete = [=, this, count = mount_.session->get_withdrawal_count()](int error) {
+    tail_checks_.erase(thread_id);
+    if (error == 0 || error == EEXIST) {
+      tail_checks_[thread_id] = {.withdrawal_count = count, .has_data = error == EEXIST};
+    }
+    handler();
+  };
+  if (!has_cached_tail(inode_id, size)) {
+    complete(0);
+    return;
+  }
+  mount_.file_probes->submit_task(
+      [=](InodeProbe& probe) {
+        bool has_data = false;
+        int error = probe.check_write_lease(inode_id);
+        error = error != 0 ? error : probe.check_last_page(inode_id, size, has_data);
+        return has_data ? EEXIST : error;
+      },
+      complete);
+}
+
+// A read can keep the last page locked for a whole failover.
+void FileExtender::extend_file(const Extent& range, pid_t thread_id,
+                               const std::function<void()>& handler) {
+  const auto check = tail_checks_.extract(thread_id);
+  const bool needs_zeroing =
+      check ? check.mapped().has_data ||
+                  check.mapped().withdrawal_count != mount_.session->get_withdrawal_count()
+            : mount_.killed_writes->needs_repair(range.stream_id);
+  if (range.length == 0 || !mount_.kernel_inodes.get_inode(range.stream_id).is_mapped() ||
+      (needs_zeroing && has_cached_tail(range.stream_id, range.offset))) {
+    handler();
+    return;
+  }
+  const std::uint64_t page_bytes = getpagesize();
+  const bool keeps_last_page = (range.offset + range.length - 1) % page_bytes >= range.length;
+  mount_.active_reads.await_reads(
+      [&](InodeId inode_id) { return keeps_last_page && inode_id == range.stream_id; },
+      [=, this] {
+        is_stopped_ ? handler() : extensions_.push_back({range, handler});
+        loop_.request_poll();
+      });
+}
+
+// The holder of the last page's lock can be waiting for a write-back, which waits for the reply.
+// The size is raised by the time that the thread blocks.
+Time FileExtender::poll() {
+  thread_->poll();
+  if (is_raising_size_ && thread_->is_idle()) {
+    complete_extension();
+  } else if (is_raising_size_ && loop_.get_time() >= next_check_time_) {
+    next_check_time_ = loop_.get_time() + kNotificationPollInterval;
+    if (is_notifying_ && is_thread_blocked(thread_->get_thread_id())) {
+      complete_extension();
+    }
+  }
+  if (!extensions_.empty() && thread_->is_idle()) {
+    is_raising_size_ = true;
+    next_check_time_ = loop_.get_time() + kNotificationPollInterval;
+    is_notifying_ = false;
+    mount_.session->start_abort_watchdog(loop_);
+    thread_->submit_task(
+        [this, range = extensions_.front().range] {
+          is_notifying_ = true;
+          mount_.session->raise_size(range.stream_id, range.offset + range.length);
+          return 0;
+        },
+        [](int /*error*/) {});
+  }
+  return is_raising_size_ ? next_check_time_ : kNever;
+}
+
+void FileExtender::complete_extension() {
+  is_raising_size_ = false;
+  extensions_.front().handler();
+  extensions_.pop_front();
+}
+
+bool FileExtender::stop() {
+  is_stopped_ = true;
+  return thread_->is_idle() && extensions_.empty();
+}
+
+}  // namespace ramvol

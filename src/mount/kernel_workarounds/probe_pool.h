@@ -1,0 +1,79 @@
+// Runs each task with an InodeProbe on a thread of its own, so that a task can end the wait of
+// another. Threads are started on demand. An idle one soon ends, because it keeps the mount alive.
+// A reserved one only closes its descriptors of the mount.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "fuse/caller_affinity.h"
+#include "mount/kernel_workarounds/inode_probe.h"
+
+namespace ramvol {
+
+class ProbePool {
+ public:
+  // Returns 0 or an errno value.
+  using Task = std::function<int(InodeProbe&)>;
+
+  // The threads are companions in `affinity`.
+  ProbePool(EventLoop& loop, CallerAffinity& affinity, std::unique_ptr<MountAccess> access)
+      : loop_(loop), affinity_(affinity), access_(std::move(access)) {}
+  ~ProbePool();
+
+  // Gives each later thread a copy of `descriptor`.
+  void share_descriptor(int descriptor) { shared_descriptor_ = descriptor; }
+  // Starts threads that stay. A task for which no further one can be started then waits for them.
+  FileResult<void> reserve_threads(std::size_t thread_count);
+  // `completion` is called by poll(), or inside this call if there is no thread to wait for. The
+  // task leaves `spare_count` idle threads for the tasks that it can depend on.
+  void submit_task(Task task, HelperThread::Completion completion, std::size_t spare_count = 0);
+  // While `is_needed`, one thread stays and keeps the private directory in the kernel's cache.
+  void keep_private_directory(bool is_needed);
+  // Returns whether that thread has yet to look the directory up, which needs the root's lock.
+  [[nodiscard]] bool is_private_directory_pending() const;
+  // Returns when to call again.
+  Time poll();
+
+  // Returns null for any other thread. The requests of a probe must not wait for a task.
+  [[nodiscard]] InodeProbe* find_probe(pid_t thread_id) const;
+  // Returns whether the kernel may have a mode that InodeProbe::adjust_status() has changed.
+  [[nodiscard]] bool is_granting_search() const;
+  [[nodiscard]] bool is_dropping_pages(InodeId inode_id) const;
+  // Requests must be handled until this returns true; only then may the object be destroyed.
+  [[nodiscard]] bool is_idle() const;
+  [[nodiscard]] const MountAccess& get_access() const { return *access_; }
+
+ private:
+  struct Worker {
+    FileDescriptor socket;  // Passes MountAccess::get_descriptor() to the thread.
+    std::unique_ptr<InodeProbe> probe;
+    std::unique_ptr<HelperThread> thread;
+    Time exit_time = kNever;
+    bool has_descriptor = false;
+  };
+
+  struct QueuedTask {
+    Task task;
+    HelperThread::Completion completion;
+    std::size_t spare_count = 0;
+  };
+
+  FileResult<void> start_worker();
+  [[nodiscard]] std::size_t count_idle_workers() const;
+  // Leaves `task` as it is after a failure.
+  FileResult<void> start_task(QueuedTask& task);
+  void end_idle_threads(Time now);
+
+  EventLoop& loop_;
+  CallerAffinity& affinity_;
+  std::unique_ptr<MountAccess> access_;
+  std::vector<Worker> workers_;
+  int shared_descriptor_ = -1;
+  std::size_t reserved_count_ = 0;
+  std::list<QueuedTask> queued_tasks_;
+  bool needs_private_directory_ = false;
+};
+
+}  // namespace ramvol

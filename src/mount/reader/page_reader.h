@@ -1,0 +1,95 @@
+// Answers the reads that fill a reader's page cache, for mappings and for sendfile, and empties
+// that cache before the lease of its FileRegistration expires.
+//
+// The kernel pads a short read with zeros up to its own size. So after a truncation the reply waits
+// until a probe has lowered that size. That probe then waits for the page that the read has locked,
+// so a second one reports the new size.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "fs/prefetch/prefetcher.h"
+#include "fs/reader/file_registration.h"
+#include "mount/reader/kernel_view.h"
+#include "mount/reader/page_invalidator.h"
+#include "mount/reader/page_watchdog.h"
+
+namespace ramvol {
+
+class PageReader {
+ public:
+  // `request_update` is called with each file that has been truncated.
+  PageReader(FileSystem& file_system, FileRegistration& registration, Prefetcher& prefetcher,
+             FuseSession& session, KernelView& view, ProbePool& probes,
+             PageInvalidator& invalidator, PageWatchdog& watchdog,
+             std::function<void(InodeId)> request_update)
+      : file_system_(file_system),
+        registration_(registration),
+        prefetcher_(prefetcher),
+        session_(session),
+        view_(view),
+        probes_(probes),
+        invalidator_(invalidator),
+        watchdog_(watchdog),
+        request_update_(std::move(request_update)) {}
+
+  void read_pages(const Extent& range, FileCallback<Bytes> callback);
+
+  // Call it whenever the kernel gets the size or a page of an open file from the present tree.
+  void schedule_expiry();
+  // For when no file is open.
+  void cancel_expiry() { expiry_time_ = kNever; }
+
+  // Returns when to call again.
+  Time poll();
+
+  // Fails the reads that wait and all later ones, and expires the files unless they are sealed.
+  void disable_cache();
+  // Also starts no further expiry.
+  void stop();
+  // Requests must be handled until this returns true; only then may the object be destroyed.
+  [[nodiscard]] bool is_idle() const { return invalidator_.is_idle() && expiring_ids_.empty(); }
+
+ private:
+  struct Read {
+    Extent range;
+    FileCallback<Bytes> callback;
+    Time retry_deadline = kNever;
+    std::optional<std::uint64_t> file_size;  // Is set while the read waits for a truncation.
+    std::vector<std::byte> data;
+  };
+
+  [[nodiscard]] Time get_time() const { return file_system_.get_channel().get_time(); }
+  void fetch_data(std::uint64_t read_id);
+  void handle_data(std::uint64_t read_id, const FileResult<Bytes>& data);
+  void await_lease(std::uint64_t read_id, Bytes data);
+  void truncate_file(std::uint64_t read_id, InodeId inode_id, std::uint64_t size);
+  void complete_truncated_reads(InodeId inode_id, std::uint64_t kernel_size);
+  void complete_read(std::uint64_t read_id, const FileResult<Bytes>& data);
+  void send_reply(const Read& read, const FileResult<Bytes>& data);
+  void expire_files();
+  void fail_blocking_reads();
+
+  FileSystem& file_system_;
+  FileRegistration& registration_;
+  Prefetcher& prefetcher_;
+  FuseSession& session_;
+  KernelView& view_;
+  ProbePool& probes_;
+  PageInvalidator& invalidator_;
+  PageWatchdog& watchdog_;
+  std::function<void(InodeId)> request_update_;
+  absl::btree_map<std::uint64_t, Read> reads_;
+  std::uint64_t next_read_id_ = 0;
+  Time expiry_time_ = kNever;
+  std::vector<InodeId> expiring_ids_;  // Their sizes are raised once the pages are dropped.
+  Time raise_time_{};
+  Time block_check_time_ = kNever;
+  std::uint64_t checked_batch_count_ = 0;
+  bool refuses_reads_ = false;
+  bool is_stopping_ = false;
+};
+
+}  // namespace ramvol

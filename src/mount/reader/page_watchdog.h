@@ -1,0 +1,56 @@
+// A child process that drops a reader's cached pages if its mount is killed, or paused beyond the
+// expiry of its lease.
+//
+// It holds a descriptor of each file that has pages. A private mmap() of a file with direct_io
+// drops them without a request. A notification would need /dev/fuse, and a process that waits for a
+// page while it holds that device can never be killed. A child whose descriptor table is full
+// passes further files to a child of its own.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "mount/kernel_workarounds/probe_pool.h"
+
+namespace ramvol {
+
+class PageWatchdog {
+ public:
+  struct SharedState;
+  using Completion = std::function<void(bool may_cache)>;
+
+  // Forks, so call it before the tree is loaded.
+  static Result<std::unique_ptr<PageWatchdog>> start();
+  // Waits for the child, so /dev/fuse must have been closed.
+  ~PageWatchdog();
+
+  // The threads of the probes need a copy of it.
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+
+  // Calls `callback` once the child has the file, or cannot get it. That can be inside this call.
+  // The file's pages must not be cached if the child has not accepted its descriptor.
+  void add_file(ProbePool& probes, InodeId inode_id, Completion callback);
+  void remove_file(InodeId inode_id);
+  // `time` is when the mount itself starts to drop the pages, or kNever if none needs that.
+  void set_expiry_time(Time time);
+  // Returns when to call again.
+  Time poll();
+
+ private:
+  struct File {
+    std::vector<Completion> callbacks;  // Not empty while a probe opens the file.
+    bool is_sent = false;
+    bool is_removed = false;
+  };
+
+  PageWatchdog() = default;
+
+  SharedState* shared_state_ = nullptr;
+  FileDescriptor socket_;
+  pid_t child_id_ = -1;
+  absl::flat_hash_map<InodeId, File> files_;
+  std::deque<InodeId> unsent_removals_;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,179 @@
+// The FUSE requests that differ on a reader of a volume that is not sealed.
+//
+// The kernel checks permissions itself, with attributes that it never caches. So it sends
+// FUSE_GETATTR for a directory before it follows any name in it, ".." included, and for an inode
+// before it opens it. That request confirms the tree, and
+// is answered only once the subdirectories that the kernel knows are current. So it may keep those.
+#include <fcntl.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "mount/fuse_request.h"
+#include "mount/kernel_workarounds/caller_privileges.h"
+
+namespace ramvol {
+namespace {
+
+// Of the files of the PageWatchdog, which do not count as open.
+constexpr std::uint64_t kWatchdogFileHandle = 1;
+
+InodeUpdater& get_updater(const FuseRequest& request) { return *request.get_mount().inode_updater; }
+
+KernelView& get_view(const FuseRequest& request) { return get_updater(request).get_view(); }
+
+bool is_from_interceptor(const FuseRequest& request) {
+  const ReadInterceptor* interceptor = get_updater(request).get_interceptor();
+  return interceptor != nullptr && request.is_from_thread(interceptor->get_thread_id());
+}
+
+// After ESTALE the kernel repeats the path walk, and so reaches the successor of a replaced
+// directory.
+void reply_walk_error(const FuseRequest& request, InodeId inode_id, int error) {
+  const bool needs_retry =
+      error == ENOENT && get_view(request).request_walk_retry(request.get_file_system().get_tree(),
+                                                              inode_id, request.get_thread_id());
+  request.reply_error(needs_retry ? ESTALE : error);
+}
+
+void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
+  const FuseRequest request(handle);
+  const bool is_probe = request.get_mount().probes->find_probe(request.get_thread_id()) != nullptr;
+  const bool is_path_walk = !is_probe && !is_handle_lookup(name);
+  if (is_path_walk && geteuid() != 0 && !may_search_directory(request, parent_id)) {
+    request.reply_error(EACCES);
+    return;
+  }
+  const auto reply = [=](const FileResult<FileStatus>& status) {
+    if (status) {
+      request.send_entry(*status, /*keeps_name=*/S_ISDIR(status->mode));
+    } else {
+      // A directory that has been reclaimed has no entries. The probe would retry after ESTALE.
+      const bool is_reclaimed =
+          is_probe || request.get_file_system().get_tree().find_inode(parent_id) == nullptr;
+      const int error = status.error() == ESTALE && is_reclaimed ? ENOENT : status.error();
+      is_path_walk ? reply_walk_error(request, parent_id, error) : request.reply_error(error);
+    }
+  };
+  const EntryName entry{parent_id, name};
+  if (!is_handle_lookup(name)) {
+    get_updater(request).look_up_entry(entry, reply, /*may_wait=*/!is_probe);
+    return;
+  }
+  // No FUSE_GETATTR precedes the decoding of a file handle.
+  request.get_file_system().confirm_tree(request.make_callback([=](FuseRequest, const FileTree*) {
+    get_updater(request).look_up_entry(entry, reply, /*may_wait=*/true);
+  }));
+}
+
+void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {
+  if (inode_id != kPrivateDirectoryId) {
+    get_view(FuseRequest(handle)).remove_references(inode_id, count);
+  }
+  fuse_reply_none(handle);
+}
+
+void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
+  const FuseRequest request(handle);
+  const auto reply = [=](const FileResult<FileStatus>& status) {
+    status ? request.reply_status(*status) : reply_walk_error(request, inode_id, status.error());
+  };
+  get_view(request).record_walk(request.get_thread_id());
+  // Setting the interceptor's mark must not fail because the volume is unavailable at that moment.
+  get_updater(request).synchronize_inode(inode_id, /*has_confirmed=*/is_from_interceptor(request),
+                                         reply);
+}
+
+// io_uring polls a file before it compares the offset of a read with the size.
+void handle_poll(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/,
+                 fuse_pollhandle* poll_handle) {
+  const FuseRequest request(handle);
+  fuse_pollhandle_destroy(poll_handle);
+  get_updater(request).synchronize_inode(
+      inode_id, /*has_confirmed=*/false,
+      request.make_callback([](FuseRequest request, const FileStatus& /*status*/) {
+        fuse_reply_poll(request.get_handle(), POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM);
+      }));
+}
+
+void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  if ((file_info->flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) {  // After `mount -o remount,rw`.
+    request.reply_error(EROFS);
+    return;
+  }
+  // With direct_io each read sends a request.
+  fuse_file_info reply{};
+  reply.direct_io = reply.noflush = 1;
+  if (request.get_mount().probes->find_probe(request.get_thread_id()) != nullptr) {
+    reply.keep_cache = 1;
+    reply.fh = kWatchdogFileHandle;
+    fuse_reply_open(handle, &reply);
+    return;
+  }
+  // After ESTALE the kernel looks the path up again.
+  if (!is_from_interceptor(request) &&
+      request.get_file_system().get_tree().find_deleted_status(inode_id) != nullptr) {
+    request.reply_error(ESTALE);
+    return;
+  }
+  SpeculativeReader& reader = get_updater(request).get_speculative_reader();
+  if (is_from_interceptor(request)) {
+    reply.keep_cache = 1;
+    get_updater(request).get_interceptor()->set_event_value(reader.start_speculation(inode_id));
+    get_updater(request).reopen_file(inode_id);
+    fuse_reply_open(handle, &reply);
+    return;
+  }
+  reader.record_open(inode_id);
+  get_updater(request).open_file(inode_id, [=](int error) {
+    if (error == 0) {
+      fuse_reply_open(handle, &reply);
+    } else {
+      request.reply_error(error);
+    }
+  });
+}
+
+void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  if (file_info->fh != kWatchdogFileHandle) {
+    get_updater(request).release_file(inode_id);
+  }
+  request.reply_error(0);
+}
+
+void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off_t offset,
+                 fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  const auto reply = request.make_callback(&FuseRequest::reply_data);
+  const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
+  if (file_info->lock_owner == 0) {  // Only a direct read has an owner.
+    get_updater(request).get_page_reader().read_pages(range, reply);
+  } else {
+    ReadInterceptor* interceptor = get_updater(request).get_interceptor();
+    const pid_t thread_id = request.get_thread_id();
+    get_updater(request).get_direct_reader().read_file(
+        thread_id, interceptor == nullptr ? std::nullopt : interceptor->record_request(thread_id),
+        range, [=](const FileResult<Bytes>& data) {
+          get_updater(request).complete_read(inode_id, data, reply);
+        });
+  }
+}
+
+}  // namespace
+
+void add_reader_handlers(fuse_lowlevel_ops& operations) {
+  operations.lookup = handle_lookup;
+  operations.forget = handle_forget;
+  operations.getattr = handle_getattr;
+  operations.poll = handle_poll;
+  operations.open = handle_open;
+  operations.release = handle_release;
+  operations.read = handle_read;
+  operations.opendir = nullptr;  // libfuse then answers with success.
+  operations.releasedir = nullptr;
+}
+
+}  // namespace ramvol

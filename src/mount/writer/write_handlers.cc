@@ -1,0 +1,252 @@
+// The FUSE requests that change the attributes or data of one inode, or acknowledge such changes.
+//
+// The kernel's page cache is the only copy of a file on the writer. A write() is copied into it and
+// sent at once; mapped stores arrive at any later time. journal/design/one-copy.md has the kernel's
+// rules.
+#include <fcntl.h>
+
+#include <cerrno>
+#include <functional>
+#include <utility>
+
+#include "base/error.h"
+#include "mount/fuse_request.h"
+#include "mount/kernel_workarounds/buffer_populator.h"
+#include "mount/kernel_workarounds/caller_privileges.h"
+#include "mount/writer/page_eviction.h"
+
+namespace ramvol {
+namespace {
+
+AttributeChange decode_attribute_change(const struct stat& values, int fields) {
+  const auto decode_field = [&](int field, auto value) {
+    return (fields & field) != 0 ? std::optional(value) : std::nullopt;
+  };
+  const auto decode_time = [&](int field, int now_field, const timespec& value) -> TimeChange {
+    using Kind = TimeChange::Kind;
+    const Kind kind = (fields & now_field) != 0 ? Kind::kNow : Kind::kExplicit;
+    return {(fields & field) != 0 ? kind : Kind::kKeep, {value.tv_sec, value.tv_nsec}};
+  };
+  return {.mode = decode_field(FUSE_SET_ATTR_MODE, values.st_mode),
+          .uid = decode_field(FUSE_SET_ATTR_UID, values.st_uid),
+          .gid = decode_field(FUSE_SET_ATTR_GID, values.st_gid),
+          .size = decode_field(FUSE_SET_ATTR_SIZE, static_cast<std::uint64_t>(values.st_size)),
+          .access_time = decode_time(FUSE_SET_ATTR_ATIME, FUSE_SET_ATTR_ATIME_NOW, values.st_atim),
+          .modification_time =
+              decode_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim)};
+}
+
+// The request may extend the file to `end`.
+void record_modification(const FuseRequest& request, InodeId inode_id, std::uint64_t end = 0,
+                         bool is_by_path = false) {
+  MountState& mount = request.get_mount();
+  KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+  inode.has_pages = false;
+  if (const Inode* stored = mount.file_system->get_tree().find_inode(inode_id);
+      stored != nullptr && end > stored->attributes.size) {
+    inode.extended_size = end;
+    ++inode.extension_count;
+    inode.extending_thread_id = request.get_thread_id();
+    inode.is_extended_by_path = is_by_path;
+  }
+}
+
+// The change of a thread follows its query of the file's capabilities. It holds the inode's lock,
+// so the kernel has dropped the pages that an earlier change had left.
+Caller begin_change(const FuseRequest& request, InodeId inode_id, bool defers_acknowledgement) {
+  request.get_mount().kernel_inodes.get_inode(inode_id).punched_pages = {};
+  request.get_mount().capability_query_thread_ids.erase(request.get_thread_id());
+  return request.get_caller(defers_acknowledgement);
+}
+
+// Only ftruncate names its descriptor. Any other call may have used a path, so it is not deferred.
+void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values, int fields,
+                    fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  MountState& mount = request.get_mount();
+  const Caller caller =
+      begin_change(request, inode_id, /*defers_acknowledgement=*/file_info != nullptr);
+  const FileResult<AttributeChange> checked_change =
+      apply_setgid_rule(request, inode_id, decode_attribute_change(*values, fields));
+  if (!checked_change) {
+    request.reply_error(checked_change.error());
+    return;
+  }
+  const AttributeChange change = *checked_change;
+  const bool sets_time = change.modification_time.kind != TimeChange::Kind::kKeep;
+  if (change.size || sets_time) {
+    record_modification(request, inode_id, change.size.value_or(0), file_info == nullptr);
+  }
+  const std::uint64_t old_size =
+      mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
+  const auto reply = [=, &mount](const FileResult<FileStatus>& status) {
+    const auto send_status = [=] {
+      request.make_callback (&FuseRequest::reply_changed_status)(status);
+    };
+    if (change.size && mount.file_extender) {
+      const std::uint64_t size = std::max(old_size, status.value_or(FileStatus()).size);
+      mount.file_extender->extend_file({inode_id, old_size, size - old_size},
+                                       request.get_thread_id(), send_status);
+    } else {
+      send_status();
+    }
+  };
+  const auto apply_change = [=](int /*error*/) {
+    request.get_file_system().change_attributes(caller, inode_id, change, reply);
+  };
+  // Each write-back sets the time, so those of earlier stores must come first. The kernel sends
+  // none during a truncation.
+  if (sets_time && !change.size && mount.kernel_inodes.get_inode(inode_id).is_mapped()) {
+    mount.file_probes->submit_task(
+        [inode_id](InodeProbe& probe) { return probe.write_back_file(inode_id); }, apply_change);
+  } else {
+    apply_change(0);
+  }
+}
+
+// Replies to a write(), once the kernel's pages have only the accepted part of `range`.
+void complete_write(const FuseRequest& request, const Caller& caller, const Extent& range,
+                    const FileResult<FileStatus>& status) {
+  MountState& mount = request.get_mount();
+  drop_refused_pages(mount, range, status, [=, &mount](std::uint64_t accepted_bytes) {
+    if (status && caller.is_synchronous) {
+      mount.synchronous_writer_ids.insert(request.get_thread_id());
+    }
+    status ? request.reply_written_length(accepted_bytes) : request.reply_error(status.error());
+  });
+}
+
+void handle_write_back(const FuseRequest& request, const Extent& range, Bytes data) {
+  MountState& mount = request.get_mount();  // A reply frees the request.
+  const InodeId inode_id = range.stream_id;
+  record_modification(request, inode_id);
+  KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+  for (PageSet* pages : {&inode.filled_pages, &inode.written_back_pages}) {
+    pages->add_range(get_touched_pages(range.offset, range.length));
+  }
+  if (mount.append_guard) {
+    data = mount.append_guard->apply_append(inode_id, range.offset, data);
+  }
+  mount.file_system->write_file({.is_page_write_back = true}, inode_id, range.offset,
+                                mount.hole_puncher->apply_hole(inode_id, range.offset, data),
+                                request.make_callback([range](FuseRequest request, const auto&) {
+                                  request.reply_written_length(range.length);
+                                }));
+  if (mount.memory_reserve) {
+    mount.memory_reserve->record_write_back(range.length);
+  }
+}
+
+void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std::size_t length,
+                  off_t offset, fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
+  const Bytes bytes = to_bytes({data, length});
+  MountState& mount = request.get_mount();
+  if (PageReconciler* reconciler = mount.killed_writes->find_reconciler(inode_id)) {
+    reconciler->record_write(range.offset, bytes);
+  }
+  if (file_info->writepage != 0) {
+    handle_write_back(request, range, bytes);
+    return;
+  }
+  KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+  inode.add_filled_pages({count_pages(range.offset), (range.offset + length) / kPageSize});
+  if (!mount.killed_writes->needs_repair(inode_id)) {
+    inode.written_back_pages = {};
+  }
+  Caller caller = begin_change(request, inode_id, /*defers_acknowledgement=*/true);
+  caller.is_file_mapped = inode.is_mapped();
+  caller.has_cached_data = true;
+  caller.is_synchronous = (file_info->flags & O_DSYNC) != 0;
+  const auto complete = std::bind_front(complete_write, request, caller, range);
+  if (mount.refuses_reads) {  // Its pages would outlive the mount.
+    complete(tl::unexpected(ENOTCONN));
+    return;
+  }
+  record_modification(request, inode_id, range.offset + length);
+  populate_write_buffer(request, range);
+  mount.append_guard ? mount.append_guard->write_file(caller, inode_id, offset, bytes, complete)
+                     : mount.file_system->write_file(caller, inode_id, offset, bytes, complete);
+}
+
+void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t offset, off_t length,
+                      fuse_file_info* /*file_info*/) {
+  const FuseRequest request(handle);
+  if ((flags & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE)) != 0) {
+    request.reply_error(EOPNOTSUPP);
+    return;
+  }
+  const bool keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0;
+  record_modification(request, inode_id, keeps_size ? 0 : offset + length);
+  MountState& mount = request.get_mount();
+  const Caller caller = begin_change(request, inode_id, /*defers_acknowledgement=*/true);
+  const auto reply = request.make_callback(&FuseRequest::reply_success);
+  if ((flags & FALLOC_FL_PUNCH_HOLE) == 0) {
+    mount.file_system->allocate_range(
+        caller, inode_id, offset, length,
+        keeps_size ? AllocateMode::kKeepSize : AllocateMode::kExtendSize, reply);
+  } else {
+    mount.hole_puncher->punch_hole(caller, inode_id, offset, length, reply);
+  }
+}
+
+Callback<void> make_acknowledgement_callback(FuseRequest request) {
+  return request.get_file_system().add_reader_wait(
+      /*inode_id=*/0, [request](const Result<void>& result) {
+        request.reply_error(result ? 0 : get_file_errno(result.error()));
+      });
+}
+
+// The kernel follows a write under O_SYNC or O_DSYNC with this request, whose error becomes that of
+// the write. The write is applied by then, so no errno may say that nothing was changed.
+void acknowledge_changes(const FuseRequest& request) {
+  if (request.get_mount().synchronous_writer_ids.erase(request.get_thread_id()) > 0) {
+    request.get_file_system().await_accepted_changes(request.get_file_system().add_reader_wait(
+        /*inode_id=*/0,
+        [request](const Result<void>& result) { request.reply_error(result ? 0 : EIO); }));
+    return;
+  }
+  request.get_file_system().await_changes(make_acknowledgement_callback(request));
+}
+
+void handle_fsync(fuse_req_t handle, fuse_ino_t inode_id, int /*is_data_only*/,
+                  fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  const auto reply = [request] { acknowledge_changes(request); };
+  if (file_info->fh == kSyncfsFileHandle) {
+    write_back_mapped_files(request.get_mount(),
+                            [=](int error) { error == 0 ? reply() : request.reply_error(EIO); });
+    return;
+  }
+  KilledWrites* killed_writes = request.get_mount().killed_writes.get();
+  killed_writes != nullptr ? killed_writes->repair_locked_file(inode_id, reply) : reply();
+}
+
+// The kernel reports a failed write-back only to the first process that closes the file. This
+// reports it to every one.
+void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
+  const FuseRequest request(handle);
+  MountState& mount = request.get_mount();
+  mount.kernel_inodes.get_inode(inode_id).end_extension(request.get_thread_id());
+  mount.killed_writes->repair_all_files(inode_id, [=, &mount] {
+    mount.options.mode == WriterMode::kAsync
+        ? request.reply_error(0)
+        : mount.file_system->await_inode(inode_id, make_acknowledgement_callback(request));
+  });
+}
+
+}  // namespace
+
+void add_write_handlers(fuse_lowlevel_ops& operations, const MountState& mount) {
+  operations.setattr = handle_setattr;
+  operations.fsync = operations.fsyncdir = handle_fsync;
+  if (mount.file_system->is_writer()) {
+    operations.write = handle_write;
+    operations.fallocate = handle_fallocate;
+    operations.flush = handle_flush;
+    operations.retrieve_reply = FuseSession::handle_retrieved_byte;
+  }
+}
+
+}  // namespace ramvol

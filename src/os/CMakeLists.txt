@@ -1,0 +1,1 @@
+ramvol_add_library(os ramvol_base Threads::Threads)

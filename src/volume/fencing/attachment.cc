@@ -1,0 +1,199 @@
+#include "volume/fencing/attachment.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace ramvol {
+namespace {
+
+bool is_same_attachment(const WriterRecord& writer, WriterTerm term, AttachmentId attachment_id) {
+  return writer.term == term && writer.attachment_id == attachment_id;
+}
+
+bool was_refused(const WriterRecord& writer, std::uint64_t sequence) {
+  const std::uint64_t bit = sequence % kVerdictWindow;
+  return (writer.refusal_bits[bit / 64] >> (bit % 64) & 1) != 0;
+}
+
+// An attachment that was not released ends for others only when both clocks agree: group time has
+// passed its expiry, and the leader's unadjusted clock has run for the full duration.
+bool is_writer_absent(const VolumeState& state, const EntryHeader& header) {
+  return state.renewal_index == 0 ||
+         (header.stamp >= state.expiry_time && header.argument == state.renewal_index);
+}
+
+bool is_live(const VolumeState& state, const EntryHeader& header) {
+  return is_attachment_live(state, header.writer_term, header.attachment_id, header.stamp);
+}
+
+Verdict apply_grant(VolumeState& state, LogIndex index, const EntryHeader& header, Bytes holder) {
+  if (header.attachment_id == state.writer.attachment_id) {
+    mark_rare_branch("volume.repeated_grant");
+    return state.renewal_index != 0 && header.stamp < state.expiry_time ? Verdict::kOk
+                                                                        : Verdict::kExpired;
+  }
+  if (header.attachment_id == state.previous_writer.attachment_id) {
+    return Verdict::kExpired;
+  }
+  if (state.is_sealed != 0) {
+    return Verdict::kSealed;
+  }
+  if (!is_writer_absent(state, header)) {
+    return Verdict::kBusy;
+  }
+  state.previous_writer = state.writer;
+  state.writer = {.term = get_next(state.writer.term), .attachment_id = header.attachment_id};
+  state.expiry_time = header.stamp + kAttachmentDuration;
+  state.renewal_index = index;
+  state.attachment_age = {};
+  state.holder_name = {};
+  std::ranges::copy(to_string_view(holder), state.holder_name.begin());
+  return Verdict::kOk;
+}
+
+// Counting from the client's estimate keeps a delayed renewal from extending the attachment.
+Verdict apply_renewal(VolumeState& state, LogIndex index, const EntryHeader& header,
+                      Duration attachment_age) {
+  if (!is_live(state, header)) {
+    return Verdict::kExpired;
+  }
+  const GroupTime send_time(Duration(static_cast<std::int64_t>(header.argument)));
+  const GroupTime expiry_time = std::min(send_time, header.stamp) + kAttachmentDuration;
+  if (attachment_age > state.attachment_age) {
+    state.expiry_time = std::max(state.expiry_time, expiry_time);
+    state.attachment_age = attachment_age;
+    state.renewal_index = index;
+  }
+  return Verdict::kOk;
+}
+
+void end_attachment(VolumeState& state, GroupTime time) {
+  state.expiry_time = std::min(state.expiry_time, time);
+  state.renewal_index = 0;
+}
+
+// A repeated seal succeeds. So does one that finds the holder's own writes sealed by an operator.
+Verdict apply_holder_action(VolumeState& state, const EntryHeader& header) {
+  const bool is_seal = header.kind == EntryKind::kSealByHolder;
+  if (is_live(state, header)) {
+    mark_rare_branch("volume.holder_action");
+    end_attachment(state, header.stamp);
+    if (is_seal) {
+      state.is_sealed = 1;
+      state.has_dropped_layers = header.argument != 0 ? 1 : 0;
+    } else {
+      state.is_retired = 1;
+    }
+    return Verdict::kOk;
+  }
+  return is_seal && state.is_sealed != 0 &&
+                 is_same_attachment(state.writer, header.writer_term, header.attachment_id)
+             ? Verdict::kOk
+             : Verdict::kExpired;
+}
+
+}  // namespace
+
+bool is_attachment_live(const VolumeState& state, WriterTerm writer_term,
+                        AttachmentId attachment_id, GroupTime time) {
+  return is_same_attachment(state.writer, writer_term, attachment_id) && state.renewal_index != 0 &&
+         time < state.expiry_time;
+}
+
+bool is_ttl_over(const VolumeState& state, Duration ttl, GroupTime time) {
+  return ttl > Duration::zero() &&
+         time - std::max(state.expiry_time, state.reader_expiry_time) >= ttl;
+}
+
+Time bound_renewal_time(Time previous_time, Duration client_interval, Time estimated_time,
+                        Time arrival_time) {
+  const Duration interval = std::min(client_interval, arrival_time - previous_time);
+  const Time client_time = previous_time + interval + interval / kClockRateTolerance;
+  return std::min(arrival_time, std::max(client_time, estimated_time));
+}
+
+WriteDecision decide_write(const VolumeState& state, const EntryHeader& header) {
+  if ((header.flags & EntryHeader::kIsUnfenced) != 0) {
+    return {Verdict::kOk, true};
+  }
+  const WriterRecord& writer =
+      header.writer_term == state.previous_writer.term ? state.previous_writer : state.writer;
+  const std::uint64_t sequence = header.argument;
+  if (!is_same_attachment(writer, header.writer_term, header.attachment_id)) {
+    // The verdicts of older attachments are forgotten, so this may repeat an applied write.
+    const bool is_forgotten = header.writer_term < state.previous_writer.term;
+    return {is_forgotten ? Verdict::kUnknownOutcome : Verdict::kExpired, false};
+  }
+  if (sequence <= writer.last_sequence) {
+    mark_rare_branch("volume.duplicate_write");
+    if (writer.last_sequence - sequence >= kVerdictWindow) {
+      return {Verdict::kUnknownOutcome, false};
+    }
+    return {was_refused(writer, sequence) ? Verdict::kNoSpace : Verdict::kOk, false};
+  }
+  if (!is_live(state, header)) {
+    mark_rare_branch("volume.expired_write");
+    return {Verdict::kExpired, false};
+  }
+  if (sequence > writer.last_sequence + 1) {
+    mark_rare_branch("volume.sequence_gap");
+    return {Verdict::kRetry, false};
+  }
+  const bool is_refused =
+      (header.flags & EntryHeader::kExceedsQuota) != 0 ||
+      ((header.flags & EntryHeader::kDependsOnPrevious) != 0 && was_refused(writer, sequence - 1));
+  return {is_refused ? Verdict::kNoSpace : Verdict::kOk, true};
+}
+
+void record_write(VolumeState& state, LogIndex index, const EntryHeader& header, Verdict verdict) {
+  const std::uint64_t bit = ++state.writer.last_sequence % kVerdictWindow;
+  const std::uint64_t mask = std::uint64_t{1} << (bit % 64);
+  std::uint64_t& bits = state.writer.refusal_bits[bit / 64];
+  bits = verdict == Verdict::kOk ? bits & ~mask : bits | mask;
+  if (verdict == Verdict::kOk && header.operation_count > 0) {
+    state.last_write_index = index;
+  }
+}
+
+Verdict apply_attachment_entry(VolumeState& state, LogIndex index, const EntryHeader& header,
+                               Bytes body) {
+  // A retired volume can remain as a layer.
+  if (state.is_retired != 0 && header.kind != EntryKind::kVerify) {
+    return Verdict::kRetired;
+  }
+  switch (header.kind) {
+    case EntryKind::kGrant:
+      return apply_grant(state, index, header, body);
+    case EntryKind::kRenewal:
+      return apply_renewal(state, index, header, load_record<Duration>(body));
+    case EntryKind::kRelease:
+      if (is_same_attachment(state.writer, header.writer_term, header.attachment_id)) {
+        end_attachment(state, header.stamp);
+      }
+      return Verdict::kOk;
+    case EntryKind::kSeal:
+      if (!is_writer_absent(state, header)) {
+        return Verdict::kBusy;
+      }
+      end_attachment(state, header.stamp);
+      state.is_sealed = 1;
+      return Verdict::kOk;
+    case EntryKind::kSealByHolder:
+    case EntryKind::kRetireByHolder:
+      return apply_holder_action(state, header);
+    case EntryKind::kReaderRenewal:
+      state.reader_expiry_time = header.stamp + kAttachmentDuration;
+      return Verdict::kOk;
+    case EntryKind::kRetire:
+      if (is_writer_absent(state, header)) {
+        end_attachment(state, header.stamp);
+        state.is_retired = 1;
+      }
+      return Verdict::kOk;
+    default:
+      return Verdict::kOk;
+  }
+}
+
+}  // namespace ramvol
