@@ -1,7 +1,7 @@
 # What became of the caveats of release 0.2.0
 
 The documentation of 0.2.0 promised less than the project's goals in these places. "Open" means a line in the README's
-[known issues](../../README.md#known-issues), and "limit" one in its [limits](../../README.md#limits).
+[known issues](../../docs/known-issues.md), and "limit" one in its [limits](../../README.md#limits).
 
 | Caveat | Now |
 |---|---|

@@ -22,7 +22,7 @@ shared AMD EPYC virtual machine.
 ## Result
 
 At `90bfee5`, 8 of seeds 0 to 99,999 fail, in 226 million operations. Seven exceed a bound on time: four of `tests/sim/late_seeds.txt`, and 7660, 15218 and 59891, which were not analyzed. In seed 97227, a cache's key names
-a replaced version after a recovery of the root. Both kinds are [known issues](../../README.md#known-issues).
+a replaced version after a recovery of the root. Both kinds are [known issues](../../docs/known-issues.md).
 
 At `2eaa9b6`, all of those seeds passed: 148 million operations in 800 simulated hours, in 1,195 s with 18 jobs on a busy
 machine. They reach 71 of the product's 75 marked rare branches. Scenarios reach the other four: `root.supersede_node_by_name`,

@@ -1,4 +1,4 @@
-"""Marks the tests of the open bugs that the README lists under "Known issues"."""
+"""Marks the tests of the open bugs that docs/known-issues.md lists."""
 
 import pytest
 
