@@ -13,6 +13,14 @@ inline constexpr std::uint32_t kInitialFeatureLevel = 1;
 inline constexpr std::uint32_t kHolderActionFeatureLevel = 2;
 // Clones, caches, and changes to the parameters of a volume.
 inline constexpr std::uint32_t kCloneFeatureLevel = 2;
-inline constexpr std::uint32_t kMaxFeatureLevel = kHolderActionFeatureLevel;
+// Renewals that are quorum rounds, and followers that acknowledge entries while they copy.
+inline constexpr std::uint32_t kRenewalRoundFeatureLevel = 3;
+// Readers whose sessions start and end in the volume's log.
+inline constexpr std::uint32_t kReaderSessionFeatureLevel = 3;
+// Tenants, credentials with claims, revocations and the key ring.
+inline constexpr std::uint32_t kTenantFeatureLevel = 3;
+// The root's lease on its names, and the fence with which a recovery ends it.
+inline constexpr std::uint32_t kRootLeaseFeatureLevel = 3;
+inline constexpr std::uint32_t kMaxFeatureLevel = 3;
 
 }  // namespace ramvol
