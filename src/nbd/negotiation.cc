@@ -28,6 +28,7 @@ constexpr std::uint32_t kServerReply = 2;
 constexpr std::uint32_t kInfoReply = 3;
 constexpr std::uint32_t kUnsupportedReply = 0x80000001;
 constexpr std::uint32_t kInvalidReply = 0x80000003;
+constexpr std::uint32_t kUnknownExportReply = 0x80000006;
 
 constexpr std::uint16_t kExportInfoType = 0;
 constexpr std::uint16_t kBlockSizeInfoType = 3;
@@ -42,23 +43,26 @@ constexpr std::uint16_t kCanMultiConn = 1 << 8;
 constexpr std::uint16_t kCanFastZero = 1 << 11;
 
 // The data is an export name and a list of information types, each with its length in front.
-bool is_valid_info_request(Bytes data) {
+// Returns the export name, or nothing if `data` is malformed.
+std::optional<Bytes> parse_info_request(Bytes data) {
   if (data.size() < sizeof(std::uint32_t)) {
-    return false;
+    return std::nullopt;
   }
   const std::size_t name_bytes = consume_integer<std::uint32_t>(data);
   if (data.size() < name_bytes + sizeof(std::uint16_t)) {
-    return false;
+    return std::nullopt;
   }
+  const Bytes export_name = data.first(name_bytes);
   data = data.subspan(name_bytes);
   const std::size_t type_count = consume_integer<std::uint16_t>(data);
-  return data.size() == type_count * sizeof(std::uint16_t);
+  return data.size() == type_count * sizeof(std::uint16_t) ? std::optional(export_name)
+                                                           : std::nullopt;
 }
 
 }  // namespace
 
-Negotiation::Negotiation(const ExportInfo& info, std::vector<std::byte>& output)
-    : info_(info), output_(output) {
+Negotiation::Negotiation(ExportInfo info, std::vector<std::byte>& output)
+    : info_(std::move(info)), output_(output) {
   append_integers(output_, kGreetingMagic, kOptionMagic, kHandshakeFlags);
 }
 
@@ -84,9 +88,8 @@ Result<std::size_t> Negotiation::get_message_bytes(Bytes input) const {
 Result<void> Negotiation::handle_message(Bytes message) {
   if (state_ == State::kOptions) {
     Bytes option_field = message.subspan(sizeof(kOptionMagic));
-    handle_option(consume_integer<std::uint32_t>(option_field),
-                  message.subspan(kOptionHeaderBytes));
-    return {};
+    return handle_option(consume_integer<std::uint32_t>(option_field),
+                         message.subspan(kOptionHeaderBytes));
   }
   const auto flags = consume_integer<std::uint32_t>(message);
   if ((flags & ~std::uint32_t{kHandshakeFlags}) != 0) {
@@ -98,34 +101,58 @@ Result<void> Negotiation::handle_message(Bytes message) {
   return {};
 }
 
-void Negotiation::handle_option(std::uint32_t option, Bytes data) {
+Result<void> Negotiation::handle_option(std::uint32_t option, Bytes data) {
   switch (option) {
     case kExportNameOption:
+      // This option has no error reply, so the protocol refuses a name by disconnecting.
+      RAMVOL_RETURN_IF_ERROR(check_export_name(data));
       append_export_info();
       output_.resize(output_.size() + (omits_padding_ ? 0 : kExportPaddingBytes));
       state_ = State::kComplete;
-      return;
+      break;
     case kAbortOption:
       state_ = State::kAborted;
-      return append_reply_header(option, kAckReply);
+      append_reply_header(option, kAckReply);
+      break;
     case kListOption:
       if (!data.empty()) {
-        return append_reply_header(option, kInvalidReply);
+        append_reply_header(option, kInvalidReply);
+        break;
       }
       append_reply_header(option, kServerReply, sizeof(std::uint32_t));
       append_integers(output_, std::uint32_t{0});  // The length of the default export's name.
-      return append_reply_header(option, kAckReply);
+      append_reply_header(option, kAckReply);
+      break;
     case kInfoOption:
     case kGoOption:
-      return handle_info_option(option, data);
+      handle_info_option(option, data);
+      break;
     default:
-      return append_reply_header(option, kUnsupportedReply);
+      append_reply_header(option, kUnsupportedReply);
   }
+  return {};
+}
+
+Result<void> Negotiation::check_export_name(Bytes export_name) const {
+  if (!is_export_name_valid(to_string_view(export_name), info_.volume_name)) {
+    return make_error(ErrorCode::kNotFound,
+                      "the NBD client asked for another export than volume={}; use that export "
+                      "name, or an empty one",
+                      info_.volume_name);
+  }
+  return {};
 }
 
 void Negotiation::handle_info_option(std::uint32_t option, Bytes data) {
-  if (!is_valid_info_request(data)) {
+  const std::optional<Bytes> export_name = parse_info_request(data);
+  if (!export_name) {
     append_reply_header(option, kInvalidReply);
+    return;
+  }
+  if (const Result<void> result = check_export_name(*export_name); !result) {
+    const Bytes message = to_bytes(result.error().message);
+    append_reply_header(option, kUnknownExportReply, static_cast<std::uint32_t>(message.size()));
+    output_.insert(output_.end(), message.begin(), message.end());
     return;
   }
   append_reply_header(option, kInfoReply, /*length=*/12);

@@ -1,5 +1,4 @@
-// The start of an NBD connection, up to its first request. Every export name selects the volume.
-// Performs no I/O.
+// The start of an NBD connection, up to its first request. Performs no I/O.
 #pragma once
 
 #include "nbd/protocol.h"
@@ -12,7 +11,7 @@ class Negotiation {
   enum class State : std::uint8_t { kClientFlags, kOptions, kComplete, kAborted };
 
   // Appends the greeting, and later every reply, to `output`.
-  Negotiation(const ExportInfo& info, std::vector<std::byte>& output);
+  Negotiation(ExportInfo info, std::vector<std::byte>& output);
 
   [[nodiscard]] State get_state() const { return state_; }
 
@@ -24,8 +23,9 @@ class Negotiation {
   Result<void> handle_message(Bytes message);
 
  private:
-  void handle_option(std::uint32_t option, Bytes data);
+  Result<void> handle_option(std::uint32_t option, Bytes data);
   void handle_info_option(std::uint32_t option, Bytes data);
+  [[nodiscard]] Result<void> check_export_name(Bytes export_name) const;
   void append_export_info();
   void append_reply_header(std::uint32_t option, std::uint32_t type, std::uint32_t length = 0);
 

@@ -4,6 +4,8 @@
 
 #include <concepts>
 #include <cstdint>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/bytes.h"
@@ -41,9 +43,15 @@ struct Request {
 };
 
 struct ExportInfo {
+  std::string volume_name;
   std::uint64_t size_bytes = 0;
   bool is_read_only = false;
 };
+
+// A client selects the volume by its name, or as the default export, whose name is empty.
+inline bool is_export_name_valid(std::string_view export_name, std::string_view volume_name) {
+  return export_name.empty() || export_name == volume_name;
+}
 
 // Removes one integer from the front of `input`, which must contain it.
 template <std::unsigned_integral T>

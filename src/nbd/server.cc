@@ -16,7 +16,8 @@ constexpr Duration kAcceptRetryDelay = 1s;
 Server::Server(EventLoop& loop, VolumeIo& volume, FileDescriptor listener)
     : export_{loop,
               volume,
-              {volume.get_info().size_bytes, volume.get_info().writer_term == 0},
+              {volume.get_info().volume_name, volume.get_info().size_bytes,
+               volume.get_info().writer_term == 0},
               WriteCombiner(volume),
               ErrorReporter(report_error)},
       listener_(std::move(listener)) {

@@ -151,6 +151,14 @@ void* open_connection(int /*is_read_only*/) {
     print_error(*nbd_export.attach_error);
     return nullptr;
   }
+  const char* export_name = nbdkit_export_name();
+  if (export_name == nullptr || !nbd::is_export_name_valid(export_name, nbd_export.volume_name)) {
+    nbdkit_error(
+        "not_found: the client asked for another export than volume=%s; use that export name, or "
+        "an empty one",
+        nbd_export.volume_name.c_str());
+    return nullptr;
+  }
   return NBDKIT_HANDLE_NOT_NEEDED;
 }
 

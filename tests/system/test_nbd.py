@@ -164,6 +164,24 @@ def test_invalid_requests_change_nothing(cluster):
         assert writer_connection.pread(MIB, 0) == bytes(MIB)
 
 
+@with_both_servers
+@pytest.mark.parametrize("handshake_flags", [0, nbd.HANDSHAKE_FLAG_MASK])
+def test_export_name_must_be_empty_or_the_volume_name(cluster, start_export, handshake_flags):
+    def read_export_size(export_name):
+        connection = nbd.NBD()
+        # Without the flags, libnbd sends NBD_OPT_EXPORT_NAME instead of NBD_OPT_GO.
+        connection.set_handshake_flags(handshake_flags)
+        connection.set_export_name(export_name)
+        connection.connect_unix(str(export.path))
+        return connection.get_size()
+
+    cluster.create_volume("disk", kind="block", size=MIB)
+    with start_export(cluster, "disk") as export:
+        with pytest.raises(nbd.Error):
+            read_export_size("other")
+        assert read_export_size("disk") == read_export_size("") == MIB
+
+
 def test_negotiation_lists_and_describes_the_export(cluster):
     cluster.create_volume("v", kind="block", size=MIB)
     with export_volume(cluster, "v") as export:
