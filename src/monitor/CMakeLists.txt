@@ -1,4 +1,6 @@
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+# http_server.cc overrides Stream and calls Server::process_request, whose signatures differ from
+# version 0.18 on. Version 0.11 has no public interface that limits the size and time of a request.
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib>=0.11.4 cpp-httplib<0.18)
 
 ramvol_add_library(monitor ramvol_root_client PkgConfig::httplib Threads::Threads)
 
