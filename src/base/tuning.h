@@ -218,9 +218,13 @@ inline constexpr std::size_t kMaxScannedEntries = 8192;
 // With its metadata, such a chunk fits into one segmentation offload packet of 64 KiB.
 inline constexpr std::uint32_t kMinChunkPages = 14;
 inline constexpr std::size_t kMaxCorruptKeys = 4096;  // The scrub finds any others again.
-// These two bound the time of a poll.
+// These three bound the time of a poll to about that of a copy's chunk.
 inline constexpr std::size_t kMaxRepairsPerTick = 64;
-inline constexpr std::uint64_t kVerifiedPagesPerStep = 512;
+inline constexpr std::uint64_t kVerifiedPagesPerStep = 64;
+inline constexpr std::size_t kDigestedPagesPerStep = 1024;
+// Each queued scan of a replica keeps up to 40 bytes for each page that is displaced before it
+// ends.
+inline constexpr std::size_t kMaxDigestScans = 64;
 // Partial writes to a corrupt page wait for three heartbeats, in which a standby applies and
 // answers.
 inline constexpr Duration kMaxRepairWait = 1s;

@@ -176,6 +176,9 @@ void PageIndex::put_page(PageKey key, PageId page_id, LogIndex write_index,
                          std::uint32_t page_checksum) {
   const IndexEntry entry = create_entry(key, page_id, write_index, page_checksum);
   if (const IndexEntry* displaced_entry = locate_key(key); displaced_entry != nullptr) {
+    if (displacement_observer_ && displaced_entry->write_index != write_index) [[unlikely]] {
+      displacement_observer_(*displaced_entry);
+    }
     pages_.remove_reference(displaced_entry->page_id);
     pages_.get_segment().modify(*displaced_entry) = entry;
     return;
@@ -251,6 +254,9 @@ PageKey PageIndex::erase_prefix(PageKey first_key, PageKey end_key) {
   for (const IndexEntry& entry : leaf.get_entries().subspan(position)) {
     if (verify_entry(entry).get_key() >= end_key) {
       break;
+    }
+    if (displacement_observer_) [[unlikely]] {
+      displacement_observer_(entry);
     }
     pages_.remove_reference(entry.page_id);
     ++erased_count;

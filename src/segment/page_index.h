@@ -11,6 +11,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 
 #include "segment/checked_value.h"
 #include "wire/batch.h"
@@ -64,6 +65,12 @@ class PageIndex {
   // must not change the index.
   void scan_entries(PageKey first_key, absl::FunctionRef<bool(const IndexEntry&)> visitor);
 
+  // `observer`, unless null, gets each entry that is about to be erased, or replaced by one with
+  // another write_index. It must not use the index.
+  void set_displacement_observer(std::function<void(const IndexEntry&)> observer) {
+    displacement_observer_ = std::move(observer);
+  }
+
   // Visits every page that the index refers to, its own nodes included.
   void visit_references(absl::FunctionRef<void(PageId)> visitor) const;
 
@@ -109,6 +116,8 @@ class PageIndex {
   std::array<Step, kMaxHeight> path_{};
   PageKey leaf_first_key_;
   PageKey leaf_end_key_;
+
+  std::function<void(const IndexEntry&)> displacement_observer_;
 };
 
 }  // namespace ramvol

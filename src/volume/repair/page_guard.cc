@@ -1,6 +1,5 @@
 #include "volume/repair/page_guard.h"
 
-#include <isa-l/crc64.h>
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.h"
@@ -170,19 +169,43 @@ bool PageGuard::is_repair_advancing() const {
 }
 
 void PageGuard::start_verification() {
+  if (digest_scanner_.get_scan_count() >= volume_tuning::kMaxDigestScans) {
+    return;  // The report is kMissed, so the client tries again.
+  }
   const Duration now = context_.raft.get_running_time();
   repair_progress_time_ = now;
   std::erase_if(verifications_, [&](const Verification& verification) {
     return now - verification.start_time > client_tuning::kVerifyReportTimeout;
   });
-  verifications_.push_back(
-      {.index = store_.get_applied_index(),
-       .report = {.digest = compute_digest(store_), .page_count = store_.index.get_page_count()},
-       .end_position = {verify_position_.first + 1, verify_position_.second},
-       .start_time = now});
+  verifications_.push_back({.index = store_.get_applied_index(),
+                            .report = {.page_count = store_.index.get_page_count()},
+                            .end_position = {verify_position_.first + 1, verify_position_.second},
+                            .start_time = now});
+  digest_scanner_.start_scan();
+}
+
+void PageGuard::advance_digest() {
+  // A copy replaces pages without their log entries, so the report becomes kMissed.
+  if (!store_.is_complete()) {
+    digest_scanner_.cancel_scans();
+    std::erase_if(verifications_, std::not_fn(&Verification::has_digest));
+    return;
+  }
+  const auto result = digest_scanner_.advance_scan(volume_tuning::kDigestedPagesPerStep);
+  const auto verification =
+      result ? std::ranges::find(verifications_, result->index, &Verification::index)
+             : verifications_.end();
+  if (verification != verifications_.end()) {
+    verification->report.digest = result->digest;
+    verification->has_digest = true;
+  }
 }
 
 bool PageGuard::advance_verification() {
+  if (digest_scanner_.get_scan_count() > 0) {
+    advance_digest();
+    return true;
+  }
   std::uint64_t page_budget = volume_tuning::kVerifiedPagesPerStep;
   if (verifications_.empty() || verifications_.back().is_scanned ||
       (repairs_.size() + page_budget > volume_tuning::kMaxCorruptKeys && is_repair_advancing())) {
@@ -208,22 +231,10 @@ VerifyReport PageGuard::get_verify_report(LogIndex index) const {
   }
   VerifyReport report = verification->report;
   report.corrupt_page_count += repairs_.size();
-  if (verification->is_scanned && !is_repair_advancing()) {
+  if (verification->has_digest && verification->is_scanned && !is_repair_advancing()) {
     report.state = VerifyReport::State::kComplete;
   }
   return report;
-}
-
-std::uint64_t compute_digest(ReplicaStore& store) {
-  std::uint64_t digest = compute_crc32c(get_record_bytes(store.get_volume_state()),
-                                        compute_crc32c(get_record_bytes(*store.configuration)));
-  store.index.scan_entries(kFirstPageKey, [&](const IndexEntry& entry) {
-    const PageVersion version{entry.get_key(), entry.write_index, entry.page_checksum};
-    digest =
-        crc64_ecma_refl(digest, reinterpret_cast<const unsigned char*>(&version), sizeof(version));
-    return true;
-  });
-  return digest;
 }
 
 }  // namespace ramvol

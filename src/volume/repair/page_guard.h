@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "raft/raft_state.h"
+#include "volume/repair/digest_scanner.h"
 #include "volume/volume_context.h"
 
 namespace ramvol {
@@ -15,7 +16,10 @@ namespace ramvol {
 class PageGuard {
  public:
   PageGuard(VolumeContext& context, const RaftState& raft_state)
-      : context_(context), raft_state_(raft_state), store_(raft_state.store) {}
+      : context_(context),
+        raft_state_(raft_state),
+        store_(raft_state.store),
+        digest_scanner_(store_) {}
 
   // Returns the page if it matches its checksum. Otherwise starts a repair.
   std::optional<Bytes> load_page(const IndexEntry& entry);
@@ -38,9 +42,10 @@ class PageGuard {
   // volume, and then starts over.
   bool scrub_pages(std::uint64_t& page_budget);
 
-  // Takes the digest of the applied state, and starts checking every page.
+  // Starts computing the digest of the applied state, and checking every page.
   void start_verification();
-  // Returns whether more pages can be checked now. The scan waits while many are under repair.
+  // Does one bounded slice of that work, and returns whether another can follow at once. The check
+  // of the pages waits while many are under repair.
   bool advance_verification();
   [[nodiscard]] VerifyReport get_verify_report(LogIndex index) const;
 
@@ -54,6 +59,7 @@ class PageGuard {
     VerifyReport report;
     ScanPosition end_position;
     Duration start_time;  // In running time.
+    bool has_digest = false;
     bool is_scanned = false;
   };
 
@@ -65,6 +71,7 @@ class PageGuard {
   };
 
   void install_page(const IndexEntry& entry, const PageVersion& version, Bytes page);
+  void advance_digest();
   void request_next_repairs(std::size_t max_count);
   // Adds the corrupt pages that exceed kMaxCorruptKeys to `untracked_count`.
   bool check_pages(PageKey& next_key, std::uint64_t& page_budget, std::uint64_t& untracked_count);
@@ -80,10 +87,7 @@ class PageGuard {
   PageKey scrub_key_;
   std::vector<Verification> verifications_;  // By index.
   ScanPosition verify_position_;
+  DigestScanner digest_scanner_;
 };
-
-// Returns a digest of the replicated state, with the checksums of the pages in place of their
-// bytes.
-std::uint64_t compute_digest(ReplicaStore& store);
 
 }  // namespace ramvol

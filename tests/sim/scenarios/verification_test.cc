@@ -24,5 +24,24 @@ TEST(Verification, EveryVoterAnswersEachOfSeveralConcurrentCalls) {
   }
 }
 
+// The digest takes several polls, and each replica applies the later writes at another point of it.
+TEST(Verification, DigestsAreThoseOfItsIndexBesideLaterWrites) {
+  constexpr std::uint64_t kStoredBytes = 16 * kMiB;
+  GroupScenario scenario({.segment_bytes = 128 * kMiB}, {.size_bytes = 2 * kStoredBytes});
+  for (std::uint64_t offset = 0; offset < kStoredBytes; offset += kMiB) {
+    ASSERT_OK(scenario.writer.write_bytes(offset, std::string(kMiB, 'x')));
+  }
+  const auto verification = scenario.cluster.add_client().start_verify(scenario.volume_id);
+  for (std::uint64_t offset = kStoredBytes; !verification.is_ready(); offset -= kPageSize) {
+    ASSERT_OK(scenario.writer.write_bytes(offset, "changed"));
+  }
+
+  const VerifyResult result = verification.wait_for_result().value();
+  for (const ReplicaDigest& replica : result.replicas) {
+    EXPECT_TRUE(replica.has_answered);
+    EXPECT_EQ(replica.digest, result.replicas.front().digest);
+  }
+}
+
 }  // namespace
 }  // namespace ramvol::sim
