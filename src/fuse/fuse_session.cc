@@ -74,7 +74,7 @@ Result<std::unique_ptr<FuseSession>> FuseSession::mount(EventLoop& loop, const O
                                                         void* context, CallerAffinity& affinity) {
   std::unique_ptr<FuseSession> self(new FuseSession(context, affinity));
   self->request_timeout_ = options.request_timeout;
-  self->path_walk_observer_ = options.path_walk_observer;
+  self->request_observer_ = options.request_observer;
   self->session_ = create_session(options, operations, self.get(), options.needs_syncfs);
   if (self->session_ != nullptr && options.needs_syncfs) {
     self->block_mount_ =
@@ -137,8 +137,9 @@ bool FuseSession::handle_request() {
   if (header.opcode != FUSE_NOTIFY_REPLY) {
     affinity_.record_request(header);
   }
-  if (path_walk_observer_ && (header.opcode == FUSE_GETATTR || header.opcode == FUSE_LOOKUP)) {
-    path_walk_observer_(static_cast<pid_t>(header.pid));
+  if (request_observer_) {
+    request_observer_->record_request(
+        {header.unique, header.opcode, static_cast<pid_t>(header.pid)});
   }
   if (filter_ == nullptr || !filter_->hold_request(request)) {
     handle_held_request(request);
@@ -289,6 +290,9 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   self.affinity_.record_reply(request_id);
   if (self.filter_ != nullptr) {
     self.filter_->record_reply(request_id);
+  }
+  if (self.request_observer_) {
+    self.request_observer_->record_reply(request_id);
   }
   if (self.reply_observer_) {
     self.reply_observer_();

@@ -17,6 +17,7 @@
 #include "fuse/block_mount.h"
 #include "fuse/caller_affinity.h"
 #include "fuse/mount_point.h"
+#include "fuse/request_observer.h"
 #include "fuse/withdrawal_counter.h"
 #include "os/kernel_version.h"
 #include "ramvol/error.h"
@@ -32,15 +33,12 @@ inline constexpr std::uint64_t kSyncfsFileHandle = UINT64_MAX;
 
 class FuseSession {
  public:
-  // Called before a request that a path walk can cause, while its thread waits for the reply.
-  using PathWalkObserver = std::function<void(pid_t thread_id)>;
-
   struct Options {
     std::string directory;
     std::string mount_target;
     std::string volume_name;
     std::string source_suffix;
-    PathWalkObserver path_walk_observer;
+    std::shared_ptr<RequestObserver> request_observer;  // May be null.
     bool is_read_only = false;
     // Where a BlockMount is possible, syncfs then arrives as `fsyncdir` of the root directory.
     bool needs_syncfs = false;
@@ -142,7 +140,7 @@ class FuseSession {
   std::list<RetrievalCallback> failed_retrievals_;
   WithdrawalCounter withdrawals_;
   RequestFilter* filter_ = nullptr;
-  PathWalkObserver path_walk_observer_;
+  std::shared_ptr<RequestObserver> request_observer_;
   std::function<void()> reply_observer_;
   std::unique_ptr<BlockMount> block_mount_;
   std::unique_ptr<AbortWatchdog> abort_watchdog_;

@@ -7,6 +7,7 @@
 #include "base/thread_priority.h"
 #include "job/crash_handler.h"
 #include "job/dirty_page_limit.h"
+#include "job/mount_activity.h"
 #include "net/socket.h"
 #include "root_client/root_client.h"
 
@@ -181,9 +182,10 @@ Result<void> MountedVolumes::attach_and_mount(Volume volume,
   result = directory_guard_.check_directory(request.options.directory).and_then([&] {
     return request.open_directory();
   });
-  request.options.path_walk_observer = [this](pid_t thread_id) {
-    mount_table_watcher_.check_path_walk(thread_id);
-  };
+  if (request.is_job) {
+    request.options.request_observer = std::make_shared<MountActivity>(
+        [this](pid_t thread_id) { mount_table_watcher_.check_path_walk(thread_id); });
+  }
   added.mount = std::make_unique<Mount>(stack_->get_loop(), *affinity_, added.attachment,
                                         request.options, report_error);
   RAMVOL_RETURN_IF_ERROR(result);

@@ -38,7 +38,10 @@ struct MountOptions {
   WriterMode mode = WriterMode::kStrict;  // A reader ignores it.
   bool may_publish = false;               // See FileSystemOptions.
   bool may_be_unmounted = false;          // An unmount by another process is a regular end.
-  FuseSession::PathWalkObserver path_walk_observer;
+  std::shared_ptr<RequestObserver> request_observer;  // May be null.
+  // A live reader calls it with the boot clock's time after which its kernel can answer with an old
+  // size or page, unless the mount has called it again. kNever: the kernel has no such state.
+  std::function<void(Time)> lease_observer;
 };
 
 // What the kernel may answer without a request. It is fixed when the directory is mounted.

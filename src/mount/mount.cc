@@ -117,7 +117,7 @@ Result<void> Mount::start() {
        .mount_target = state_.options.mount_target,
        .volume_name = state_.volume->get_info().volume_name,
        .source_suffix = state_.options.source_suffix,
-       .path_walk_observer = state_.options.path_walk_observer,
+       .request_observer = state_.options.request_observer,
        .is_read_only = !state_.file_system->is_writer(),
        .needs_syncfs = defers_changes && !state_.options.may_publish,
        .request_timeout = state_.memory_reserve ? MemoryReserve::kRequestTimeout : 0s},

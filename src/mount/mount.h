@@ -36,6 +36,10 @@ class Mount : private Poller {
   // Call it before stop() if the volume is to be sealed.
   void delete_old_orphans() { state_.file_system->delete_old_orphans(); }
 
+  // Returns whether any process has a file open for writing, or a mapping of such a file.
+  [[nodiscard]] bool has_writable_files() const {
+    return state_.kernel_inodes.has_writable_files();
+  }
   // Returns whether another process has unmounted the directory.
   [[nodiscard]] bool is_unmounted() const { return state_.session->is_unmounted(); }
   [[nodiscard]] dev_t get_device() const { return state_.session->get_mount_point().get_device(); }

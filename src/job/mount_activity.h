@@ -1,0 +1,40 @@
+// What the requests of one mount show about the processes that use it. Unlike /proc, the requests
+// cover every user and every namespace.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+
+#include "base/time.h"
+#include "fuse/request_observer.h"
+
+namespace ramvol {
+
+class MountActivity : public RequestObserver {
+ public:
+  // Called before a request that a path walk can cause, while its thread waits for the reply.
+  using PathWalkHandler = std::function<void(pid_t thread_id)>;
+
+  explicit MountActivity(PathWalkHandler path_walk_handler)
+      : path_walk_handler_(std::move(path_walk_handler)) {}
+
+  void record_request(const ObservedRequest& request) override;
+  void record_reply(std::uint64_t request_id) override;
+
+  [[nodiscard]] bool has_pending_request() const { return !pending_request_ids_.empty(); }
+  // A change is a call of another process that modifies the volume. It counts until its reply.
+  // Returns the time of the boot clock, or Time() before the first change.
+  [[nodiscard]] Time get_last_change_time() const;
+  // Returns whether the thread of the last change exists, or is outside this PID namespace.
+  [[nodiscard]] bool may_last_writer_exist() const;
+
+ private:
+  PathWalkHandler path_walk_handler_;
+  absl::flat_hash_set<std::uint64_t> pending_request_ids_;
+  absl::flat_hash_set<std::uint64_t> pending_change_ids_;
+  Time last_change_time_;
+  pid_t last_writer_id_ = -1;
+};
+
+}  // namespace ramvol
