@@ -55,7 +55,7 @@ int read_remote_buffers(pid_t thread_id, const SystemCall& call) {
 }  // namespace
 
 void populate_write_buffer(const FuseRequest& request, const Extent& range) {
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   if (range.length > kPageSize ||
       ++mount.kernel_inodes.get_inode(range.stream_id).short_write_count != kMaxShortWriteCount) {
     return;

@@ -4,7 +4,7 @@
 // request waits for the file's readers. See journal/bugs/write-from-new-buffer-was-slow.md.
 #pragma once
 
-#include "mount/fuse_request.h"
+#include "mount/writer/writer_mount.h"
 
 namespace ramvol {
 

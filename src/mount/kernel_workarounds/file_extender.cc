@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "mount/fuse_request.h"
+#include "mount/writer/writer_mount.h"
 #include "os/thread_status.h"
 
 namespace ramvol {

@@ -19,12 +19,12 @@
 
 namespace ramvol {
 
-struct MountState;
+class WriterMount;
 
 class FileExtender {
  public:
   // `thread` has the descriptor of the session.
-  FileExtender(EventLoop& loop, MountState& mount, std::unique_ptr<HelperThread> thread)
+  FileExtender(EventLoop& loop, WriterMount& mount, std::unique_ptr<HelperThread> thread)
       : loop_(loop), mount_(mount), thread_(std::move(thread)) {}
 
   // For the query of capabilities with which `thread_id` begins a truncation. `handler` replies.
@@ -53,7 +53,7 @@ class FileExtender {
   void complete_extension();
 
   EventLoop& loop_;
-  MountState& mount_;
+  WriterMount& mount_;
   std::deque<Extension> extensions_;
   bool is_raising_size_ = false;            // For the first.
   std::map<pid_t, TailCheck> tail_checks_;  // By the thread of the truncation.

@@ -37,7 +37,7 @@ std::optional<std::uint64_t> find_split_write(pid_t thread_id, const SystemCall&
 
 }  // namespace
 
-void load_first_page(MountState& mount, InodeId inode_id, pid_t thread_id, const SystemCall& call,
+void load_first_page(WriterMount& mount, InodeId inode_id, pid_t thread_id, const SystemCall& call,
                      const std::function<void()>& handler) {
   const std::uint64_t size =
       mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;

@@ -8,12 +8,12 @@
 #include <functional>
 
 #include "fuse/thread_state.h"
-#include "mount/fuse_request.h"
+#include "mount/writer/writer_mount.h"
 
 namespace ramvol {
 
 // For that query of `thread_id`. Also calls `handler` if the page cannot be loaded.
-void load_first_page(MountState& mount, InodeId inode_id, pid_t thread_id, const SystemCall& call,
+void load_first_page(WriterMount& mount, InodeId inode_id, pid_t thread_id, const SystemCall& call,
                      const std::function<void()>& handler);
 
 }  // namespace ramvol

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "mount/fuse_request.h"
+#include "mount/writer/writer_mount.h"
 #include "os/kernel_version.h"
 
 namespace ramvol {

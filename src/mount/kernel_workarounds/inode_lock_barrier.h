@@ -18,13 +18,13 @@
 
 namespace ramvol {
 
-struct MountState;
+class WriterMount;
 
 class InodeLockBarrier final : public FuseSession::RequestFilter {
  public:
   static bool is_kernel_affected();
 
-  InodeLockBarrier(EventLoop& loop, MountState& mount) : loop_(loop), mount_(mount) {}
+  InodeLockBarrier(EventLoop& loop, WriterMount& mount) : loop_(loop), mount_(mount) {}
 
   bool hold_request(Bytes request) override;
   void record_reply(std::uint64_t request_id) override;
@@ -69,7 +69,7 @@ class InodeLockBarrier final : public FuseSession::RequestFilter {
   void submit_probe(InodeId inode_id);
 
   EventLoop& loop_;
-  MountState& mount_;
+  WriterMount& mount_;
   std::vector<CapabilityQuery> queries_;
   // An entry stays until its inode's lock has been taken after the last reply.
   absl::flat_hash_map<InodeId, Activity> activities_;

@@ -4,7 +4,7 @@
 #include <cerrno>
 #include <utility>
 
-#include "mount/fuse_request.h"
+#include "mount/writer/writer_mount.h"
 
 namespace ramvol {
 namespace {

@@ -23,7 +23,7 @@ class KilledWrites {
  public:
   using Handler = std::function<void()>;
 
-  KilledWrites(EventLoop& loop, MountState& mount) : loop_(loop), mount_(mount) {}
+  KilledWrites(EventLoop& loop, WriterMount& mount) : loop_(loop), mount_(mount) {}
 
   [[nodiscard]] bool needs_repair(InodeId inode_id) const;
   // See KernelInode::may_have_old_attributes. A repair also replaces those.
@@ -67,7 +67,7 @@ class KilledWrites {
   void complete_lock_waiters(InodeId inode_id, std::uint64_t withdrawal_count);
 
   EventLoop& loop_;
-  MountState& mount_;
+  WriterMount& mount_;
   // Has an entry for each probe that takes an inode's lock.
   absl::flat_hash_map<InodeId, std::vector<LockWaiter>> lock_waiters_;
   absl::flat_hash_map<InodeId, Repair> repairs_;

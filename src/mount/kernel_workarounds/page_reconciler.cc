@@ -7,7 +7,7 @@
 #include <cstring>
 #include <utility>
 
-#include "mount/fuse_request.h"
+#include "mount/writer/writer_mount.h"
 
 namespace ramvol {
 namespace {

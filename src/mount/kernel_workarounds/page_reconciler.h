@@ -18,12 +18,12 @@
 
 namespace ramvol {
 
-struct MountState;
+class WriterMount;
 
 class PageReconciler : public std::enable_shared_from_this<PageReconciler> {
  public:
   // The kernel must hold the inode's lock until `completion`, which gets 0 or an errno value.
-  PageReconciler(MountState& mount, InodeId inode_id, HelperThread::Completion completion)
+  PageReconciler(WriterMount& mount, InodeId inode_id, HelperThread::Completion completion)
       : mount_(mount), inode_id_(inode_id), completion_(std::move(completion)) {}
 
   void start_comparison();
@@ -52,7 +52,7 @@ class PageReconciler : public std::enable_shared_from_this<PageReconciler> {
   void zero_bytes_beyond_size();
   void drop_bytes_beyond_size();
 
-  MountState& mount_;
+  WriterMount& mount_;
   InodeId inode_id_;
   HelperThread::Completion completion_;
   std::uint64_t file_size_ = 0;

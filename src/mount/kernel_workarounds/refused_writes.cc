@@ -6,7 +6,7 @@
 #include <cerrno>
 #include <utility>
 
-#include "mount/fuse_request.h"
+#include "mount/writer/writer_mount.h"
 
 namespace ramvol {
 
@@ -87,7 +87,7 @@ void RefusedWrites::poll() {
   }
 }
 
-void drop_refused_pages(MountState& mount, const Extent& range,
+void drop_refused_pages(WriterMount& mount, const Extent& range,
                         const FileResult<FileStatus>& status,
                         const std::function<void(std::uint64_t accepted_bytes)>& callback) {
   const InodeId inode_id = range.stream_id;

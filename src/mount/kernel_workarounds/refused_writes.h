@@ -58,11 +58,11 @@ class RefusedWrites {
   bool is_stopped_ = false;
 };
 
-struct MountState;
+class WriterMount;
 
 // For the `status` of a write of `range` with Caller::has_cached_data. Calls `callback` once the
 // kernel's pages have only the accepted part.
-void drop_refused_pages(MountState& mount, const Extent& range,
+void drop_refused_pages(WriterMount& mount, const Extent& range,
                         const FileResult<FileStatus>& status,
                         const std::function<void(std::uint64_t accepted_bytes)>& callback);
 

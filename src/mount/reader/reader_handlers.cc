@@ -10,8 +10,9 @@
 
 #include <cerrno>
 
-#include "mount/fuse_request.h"
+#include "mount/common_handlers.h"
 #include "mount/kernel_workarounds/caller_privileges.h"
+#include "mount/reader/reader_mount.h"
 
 namespace ramvol {
 namespace {
@@ -19,7 +20,7 @@ namespace {
 // Of the files of the PageWatchdog, which do not count as open.
 constexpr std::uint64_t kWatchdogFileHandle = 1;
 
-InodeUpdater& get_updater(const FuseRequest& request) { return *request.get_mount().inode_updater; }
+InodeUpdater& get_updater(const FuseRequest& request) { return *get_reader(request).inode_updater; }
 
 KernelView& get_view(const FuseRequest& request) { return get_updater(request).get_view(); }
 
@@ -37,9 +38,13 @@ void reply_walk_error(const FuseRequest& request, InodeId inode_id, int error) {
   request.reply_error(needs_retry ? ESTALE : error);
 }
 
+void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
+  configure_connection(*connection, /*extra_capabilities=*/0, /*max_background_count=*/UINT16_MAX);
+}
+
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
-  const bool is_probe = request.get_mount().probes->find_probe(request.get_thread_id()) != nullptr;
+  const bool is_probe = get_reader(request).probes->find_probe(request.get_thread_id()) != nullptr;
   const bool is_path_walk = !is_probe && !is_handle_lookup(name);
   if (is_path_walk && geteuid() != 0 && !may_search_directory(request, parent_id)) {
     request.reply_error(EACCES);
@@ -106,7 +111,7 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   // With direct_io each read sends a request.
   fuse_file_info reply{};
   reply.direct_io = reply.noflush = 1;
-  if (request.get_mount().probes->find_probe(request.get_thread_id()) != nullptr) {
+  if (get_reader(request).probes->find_probe(request.get_thread_id()) != nullptr) {
     reply.keep_cache = 1;
     reply.fh = kWatchdogFileHandle;
     fuse_reply_open(handle, &reply);
@@ -165,6 +170,7 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
 }  // namespace
 
 void add_reader_handlers(fuse_lowlevel_ops& operations) {
+  operations.init = handle_init;
   operations.lookup = handle_lookup;
   operations.forget = handle_forget;
   operations.getattr = handle_getattr;
@@ -172,8 +178,6 @@ void add_reader_handlers(fuse_lowlevel_ops& operations) {
   operations.open = handle_open;
   operations.release = handle_release;
   operations.read = handle_read;
-  operations.opendir = nullptr;  // libfuse then answers with success.
-  operations.releasedir = nullptr;
 }
 
 }  // namespace ramvol

@@ -1,34 +1,18 @@
-// The FUSE requests that concern names and directories.
+// The FUSE requests that change the names of a writer.
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdio>
 
-#include "mount/fuse_request.h"
+#include "mount/writer/writer_mount.h"
 #include "mount/writer/writer_pages.h"
 
 namespace ramvol {
 namespace {
 
-// Within a path, the kernel checks the search permission on the parent first, which confirms the
-// attachment.
-void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
-  const FuseRequest request(handle);
-  const Caller caller{.has_confirmed = !is_handle_lookup(name)};
-  request.get_file_system().look_up_entry(caller, {parent_id, name},
-                                          [request](const FileResult<FileStatus>& status) {
-                                            if (status) {
-                                              request.reply_entry(*status);
-                                            } else if (status.error() == ENOENT) {
-                                              request.reply_missing_entry();
-                                            } else {
-                                              request.reply_error(status.error());
-                                            }
-                                          });
-}
-
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {
-  FuseRequest(handle).get_mount().kernel_inodes.remove_references(inode_id, count);
+  get_writer(FuseRequest(handle)).kernel_inodes.remove_references(inode_id, count);
   fuse_reply_none(handle);
 }
 
@@ -51,13 +35,24 @@ void handle_symlink(fuse_req_t handle, const char* target, fuse_ino_t parent_id,
   create_inode(handle, {parent_id, name}, {.mode = S_IFLNK | ACCESSPERMS, .link_target = target});
 }
 
+void reply_created_file(const FuseRequest& request, const FileStatus& status, int open_flags) {
+  WriterMount& mount = get_writer(request);
+  mount.kernel_inodes.add_reference(status);
+  mount.kernel_inodes.add_open_file(status.inode_id, open_flags,
+                                    mount.session->get_withdrawal_count());
+  mount.kernel_inodes.get_inode(status.inode_id).creating_thread_id = request.get_thread_id();
+  const fuse_entry_param entry = request.make_entry(status);
+  const fuse_file_info file_info = make_open_reply(request, open_flags | O_CREAT);
+  fuse_reply_create(request.get_handle(), &entry, &file_info);
+}
+
 void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode,
                    fuse_file_info* file_info) {
   const FuseRequest request(handle);
   const Caller caller = request.get_caller(/*defers_acknowledgement=*/true);
   const auto reply =
       request.make_callback([flags = file_info->flags](FuseRequest request, const auto& status) {
-        request.reply_created_file(status, flags);
+        reply_created_file(request, status, flags);
       });
   if (name == kUnnamedFileName) {
     request.get_file_system().create_unnamed_file(caller, parent_id, mode, reply);
@@ -68,9 +63,9 @@ void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mo
 
 // The kernel never discards these attributes, and would drop the file's pages for another time.
 void reply_to_link(FuseRequest request, FileStatus status) {
-  protect_pages(request.get_mount(), status);
+  protect_pages(get_writer(request), status);
   status.modification_time =
-      request.get_mount().kernel_inodes.get_inode(status.inode_id).modification_time;
+      get_writer(request).kernel_inodes.get_inode(status.inode_id).modification_time;
   request.reply_entry(status);
 }
 
@@ -85,12 +80,12 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
 void protect_link_count(const FuseRequest& request, const EntryName& entry) {
   const FileResult<const Inode*> inode = look_up_inode(request.get_file_system().get_tree(), entry);
   if (inode && !(*inode)->directory && (*inode)->get_status().link_count > 1) {
-    request.get_mount().kernel_inodes.get_inode((*inode)->get_id()).mark_modified();
+    get_writer(request).kernel_inodes.get_inode((*inode)->get_id()).mark_modified();
   }
 }
 
 void reply_to_removal(FuseRequest request, const FileStatus& /*status*/) {
-  request.get_mount().active_reads.await_orphan_reads(request.get_file_system().get_tree(),
+  get_writer(request).active_reads.await_orphan_reads(request.get_file_system().get_tree(),
                                                       [request] { request.reply_error(0); });
 }
 
@@ -120,59 +115,9 @@ void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* s
               mode, request.make_callback(reply_to_removal));
 }
 
-void handle_readlink(fuse_req_t handle, fuse_ino_t inode_id) {
-  const FuseRequest request(handle);
-  request.get_file_system().read_link(
-      request.get_caller(), inode_id,
-      request.make_callback([](FuseRequest request, const std::string& target) {
-        fuse_reply_readlink(request.get_handle(), target.c_str());
-      }));
-}
-
-template <bool kHasAttributes>
-void handle_readdir(fuse_req_t handle, fuse_ino_t inode_id, std::size_t capacity, off_t cookie,
-                    fuse_file_info* /*file_info*/) {
-  constexpr std::size_t kMinEntryBytes = kHasAttributes ? 160 : 32;
-  const FuseRequest request(handle);
-  request.get_file_system().list_directory(
-      inode_id, cookie, capacity / kMinEntryBytes,
-      request.make_callback([capacity](FuseRequest request, const auto& entries) {
-        request.reply_listing(entries, capacity, kHasAttributes);
-      }));
-}
-
-void reply_with_usage(const FuseRequest& request) {
-  request.get_file_system().get_usage(
-      request.make_callback([](FuseRequest request, const FileSystemUsage& usage) {
-        // An empty file with a short name is charged about 300 bytes.
-        constexpr std::uint64_t kInodesPerPage = 12;
-        struct statvfs result{};
-        result.f_bsize = result.f_frsize = kPageSize;
-        result.f_blocks = usage.total_pages;
-        result.f_bfree = usage.free_pages;
-        result.f_bavail = usage.free_data_pages;
-        result.f_ffree = result.f_favail = usage.free_pages * kInodesPerPage;
-        result.f_files = usage.inode_count + result.f_ffree;
-        result.f_namemax = kMaxNameBytes;
-        fuse_reply_statfs(request.get_handle(), &result);
-      }));
-}
-
-// This is the last request of umount(8), after which its caller may kill the mount.
-void handle_statfs(fuse_req_t handle, fuse_ino_t inode_id) {
-  const FuseRequest request(handle);
-  if (inode_id == kRootInodeId) {
-    request.get_file_system().await_changes(
-        [request](const Result<void>& /*result*/) { reply_with_usage(request); });
-  } else {
-    reply_with_usage(request);
-  }
-}
-
 }  // namespace
 
 void add_entry_handlers(fuse_lowlevel_ops& operations) {
-  operations.lookup = handle_lookup;
   operations.forget = handle_forget;
   operations.mknod = handle_mknod;
   operations.mkdir = handle_mkdir;
@@ -182,10 +127,6 @@ void add_entry_handlers(fuse_lowlevel_ops& operations) {
   operations.unlink = handle_remove<false>;
   operations.rmdir = handle_remove<true>;
   operations.rename = handle_rename;
-  operations.readlink = handle_readlink;
-  operations.readdir = handle_readdir<false>;
-  operations.readdirplus = handle_readdir<true>;
-  operations.statfs = handle_statfs;
 }
 
 }  // namespace ramvol

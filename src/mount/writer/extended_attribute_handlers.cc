@@ -6,70 +6,29 @@
 #include <cerrno>
 #include <string_view>
 
-#include "mount/fuse_request.h"
-#include "mount/kernel_workarounds/caller_privileges.h"
+#include "mount/common_handlers.h"
 #include "mount/kernel_workarounds/first_page_loader.h"
+#include "mount/writer/writer_mount.h"
 
 namespace ramvol {
 namespace {
-
-constexpr std::string_view kUserPrefix = "user.";
-constexpr std::string_view kTrustedPrefix = "trusted.";
-constexpr std::string_view kCapabilityName = "security.capability";
-
-// Returns 0 if the mount stores the attribute `name`. Nothing would enforce an ACL or a security
-// label. After EOPNOTSUPP, `ls` stops asking for them.
-int check_attribute_name(std::string_view name) {
-  if (name == kUserPrefix || name == kTrustedPrefix) {
-    return EINVAL;
-  }
-  return name.starts_with(kUserPrefix) || name.starts_with(kTrustedPrefix) ||
-                 name == kCapabilityName
-             ? 0
-             : EOPNOTSUPP;
-}
-
-// A `capacity` of 0 asks for the length.
-void reply_text(FuseRequest request, std::string_view text, std::size_t capacity) {
-  if (capacity == 0) {
-    fuse_reply_xattr(request.get_handle(), text.size());
-  } else if (text.size() > capacity) {
-    request.reply_error(ERANGE);
-  } else {
-    request.reply_data(to_bytes(text));
-  }
-}
-
-void reply_attribute(const FuseRequest& request, InodeId inode_id, const std::string& name,
-                     std::size_t capacity) {
-  // For a user attribute the kernel has just checked the read permission, which confirms.
-  const bool has_confirmed = name.starts_with(kUserPrefix);
-  request.get_file_system().get_extended_attributes(
-      {.has_confirmed = has_confirmed}, inode_id, name,
-      request.make_callback([capacity](FuseRequest request, const auto& values) {
-        if (values.empty()) {
-          request.reply_error(ENODATA);
-        } else {
-          reply_text(request, values.begin()->second, capacity);
-        }
-      }));
-}
 
 // The kernel asks for the length of the capabilities before it writes, truncates or chowns a file.
 // That change is fenced itself, so it needs no confirmation, and it ignores any error. getxattr()
 // starts with the same request, but after EOPNOTSUPP it sends another, which is then confirmed.
 void reply_capability_length(const FuseRequest& request, InodeId inode_id) {
   constexpr std::size_t kMaxThreadCount = 1 << 16;
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   const Inode* inode = mount.file_system->get_tree().find_inode(inode_id);
   mount.kernel_inodes.get_inode(inode_id).has_last_page_write_back = false;
   mount.kernel_inodes.get_inode(inode_id).short_write_count = 0;
   const bool is_strict = mount.options.mode == WriterMode::kStrict;
   const bool is_repeated = mount.capability_query_thread_ids.erase(request.get_thread_id()) > 0;
-  if (inode == nullptr || inode->extended_attributes.find_value(kCapabilityName) != nullptr ||
+  if (inode == nullptr ||
+      inode->extended_attributes.find_value(kCapabilityAttributeName) != nullptr ||
       !mount.file_system->check_failure() ||
       (is_strict && (is_repeated || request.get_thread_id() == 0))) {
-    reply_attribute(request, inode_id, std::string(kCapabilityName), /*capacity=*/0);
+    reply_attribute(request, inode_id, std::string(kCapabilityAttributeName), /*capacity=*/0);
   } else if (is_strict) {
     if (mount.capability_query_thread_ids.size() == kMaxThreadCount) {
       mount.capability_query_thread_ids.clear();  // Of calls that failed before their change.
@@ -82,7 +41,7 @@ void reply_capability_length(const FuseRequest& request, InodeId inode_id) {
 }
 
 void prepare_change(const FuseRequest& request, InodeId inode_id) {
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   const pid_t thread_id = request.get_thread_id();
   const auto reply = [=] { reply_capability_length(request, inode_id); };
   const KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
@@ -108,10 +67,10 @@ void prepare_change(const FuseRequest& request, InodeId inode_id) {
 void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
                      std::size_t capacity) {
   const FuseRequest request(handle);
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   if (const int error = check_attribute_name(name); error != 0) {
     request.reply_error(error);
-  } else if (capacity == 0 && name == kCapabilityName && mount.file_probes) {
+  } else if (capacity == 0 && name == kCapabilityAttributeName) {
     mount.active_reads.await_orphan_reads(
         mount.file_system->get_tree(),
         [=, &mount] {
@@ -123,22 +82,6 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
     mount.capability_query_thread_ids.erase(request.get_thread_id());
     reply_attribute(request, inode_id, name, capacity);
   }
-}
-
-void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, std::size_t capacity) {
-  const FuseRequest request(handle);
-  request.get_file_system().get_extended_attributes(
-      Caller(), inode_id, std::nullopt,
-      request.make_callback([capacity](FuseRequest request, const auto& values) {
-        std::string names;
-        for (const auto& [name, value] : values) {
-          if (check_attribute_name(name) == 0 &&
-              (!name.starts_with(kTrustedPrefix) || may_list_trusted_attributes(request))) {
-            names.append(name).push_back('\0');
-          }
-        }
-        reply_text(request, names, capacity);
-      }));
 }
 
 void change_extended_attribute(fuse_req_t handle, InodeId inode_id,
@@ -169,7 +112,6 @@ void handle_removexattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name
 
 void add_extended_attribute_handlers(fuse_lowlevel_ops& operations) {
   operations.getxattr = handle_getxattr;
-  operations.listxattr = handle_listxattr;
   operations.setxattr = handle_setxattr;
   operations.removexattr = handle_removexattr;
 }

@@ -7,35 +7,23 @@
 #include <cstdint>
 #include <utility>
 
-#include "mount/fuse_request.h"
+#include "mount/common_handlers.h"
+#include "mount/writer/writer_mount.h"
 #include "mount/writer/writer_pages.h"
 
 namespace ramvol {
 namespace {
 
-// Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC is a FUSE_SETATTR that can clear the set-id bits. The
-// kernel gives out file handles, for example to overlayfs, even without FUSE_CAP_EXPORT_SUPPORT.
-void handle_init(void* user_data, fuse_conn_info* connection) {
-  const MountState& mount = FuseSession::get_context<MountState>(user_data);
-  unsigned int capabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA |
-                              FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_EXPORT_SUPPORT;
-  capabilities |= mount.cache == KernelCache::kAllForever ? FUSE_CAP_READDIRPLUS : 0;
-  // The target of a symbolic link never changes.
-  capabilities |= mount.cache != KernelCache::kNothing ? FUSE_CAP_CACHE_SYMLINKS : 0;
-  connection->want = connection->capable & capabilities;
-  connection->max_write = kMaxTransferBytes;
-  // FUSE_RELEASE and the write-back of a page are background requests. Below this limit they stay
-  // in order with later requests. The kernel may lower it: see WriteBackBarrier.
-  // A sealed volume needs no order, and there the limit bounds the pages that readahead locks.
-  constexpr unsigned int kMaxSealedReadCount = 64;
-  connection->max_background =
-      mount.cache == KernelCache::kAllForever ? kMaxSealedReadCount : UINT16_MAX;
+// FUSE_RELEASE and the write-back of a page are background requests. Below their limit they stay in
+// order with later requests. The kernel may lower it: see WriteBackBarrier.
+void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
+  configure_connection(*connection, FUSE_CAP_CACHE_SYMLINKS, /*max_background_count=*/UINT16_MAX);
 }
 
 // The kernel checks the permissions of a new file right after FUSE_CREATE, within the same call.
 // The file exists by then, so that check must not fail the call.
 void complete_creation(const FuseRequest& request, InodeId inode_id) {
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   mount.file_system->get_status(
       {.has_confirmed = true}, inode_id, [=, &mount](const FileResult<FileStatus>& status) {
         mount.kernel_inodes.get_inode(inode_id).creating_thread_id = 0;
@@ -49,18 +37,17 @@ void complete_creation(const FuseRequest& request, InodeId inode_id) {
 
 // Only a request without `file_info` can be that of stat().
 void reply_with_status(const FuseRequest& request, InodeId inode_id, bool has_file_info) {
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   const Caller caller = request.get_caller();
   const FileCallback<FileStatus> reply = request.make_callback(&FuseRequest::reply_status);
   mount.file_system->get_status(caller, inode_id, [=, &mount](const auto& status) {
-    status&& mount.size_limiter && !has_file_info ? mount.size_limiter->limit_size(*status, reply)
-                                                  : reply(status);
+    status && !has_file_info ? mount.size_limiter->limit_size(*status, reply) : reply(status);
   });
 }
 
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
   if (request.is_from_thread(inode.creating_thread_id)) {
     complete_creation(request, inode_id);
@@ -70,7 +57,7 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
   const auto reply = [=, has_file_info = file_info != nullptr] {
     reply_with_status(request, inode_id, has_file_info);
   };
-  if (!mount.file_probes || !mount.file_system->check_failure()) {
+  if (!mount.file_system->check_failure()) {
     reply();
     return;
   }
@@ -85,7 +72,7 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
 
 // Also opens directories. The kernel's permission check has just confirmed the attachment.
 void open_inode(const FuseRequest& request, InodeId inode_id, int open_flags) {
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   const Result<void> state = mount.file_system->check_failure();
   const FileResult<FileStatus> status = mount.file_system->get_known_status(inode_id);
   if (!state || !status) {
@@ -100,7 +87,7 @@ void open_inode(const FuseRequest& request, InodeId inode_id, int open_flags) {
     store_pages(mount, *status);
   }
   mount.kernel_inodes.add_open_file(inode_id, open_flags, mount.session->get_withdrawal_count());
-  const auto reply = [=] { request.reply_open_file(inode_id, open_flags); };
+  const auto reply = [=] { reply_open_file(request, open_flags); };
   if (mount.append_guard && (open_flags & O_ACCMODE) == O_RDWR) {
     mount.append_guard->schedule_open(inode_id, reply);
   } else {
@@ -111,13 +98,13 @@ void open_inode(const FuseRequest& request, InodeId inode_id, int open_flags) {
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   const auto reply = [=, flags = file_info->flags] { open_inode(request, inode_id, flags); };
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   KilledWrites* killed_writes = mount.killed_writes.get();
-  if (killed_writes != nullptr && mount.kernel_inodes.get_inode(inode_id).open_count == 0 &&
+  if (mount.kernel_inodes.get_inode(inode_id).open_count == 0 &&
       (killed_writes->needs_new_attributes(inode_id) || killed_writes->needs_repair(inode_id)) &&
       mount.probes->find_probe(request.get_thread_id()) == nullptr) {
     killed_writes->repair_released_file(inode_id, reply);
-  } else if (killed_writes != nullptr && (file_info->flags & O_ACCMODE) == O_RDWR) {
+  } else if ((file_info->flags & O_ACCMODE) == O_RDWR) {
     killed_writes->await_drop(inode_id, reply);
   } else {
     reply();
@@ -126,7 +113,7 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
 
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   mount.kernel_inodes.remove_open_file(inode_id, file_info->flags);
   if ((file_info->flags & O_ACCMODE) != O_RDONLY) {
     mount.killed_writes->record_release(inode_id);
@@ -135,7 +122,7 @@ void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
 }
 
 void reply_with_data(const FuseRequest& request, const Extent& range, std::uint64_t read_id) {
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   mount.prefetcher->read_file(range.stream_id, range.offset, range.length,
                               [=, &mount](const FileResult<Bytes>& data) {
                                 request.make_callback (&FuseRequest::reply_data)(data);
@@ -144,7 +131,7 @@ void reply_with_data(const FuseRequest& request, const Extent& range, std::uint6
 }
 
 void fill_writer_pages(const FuseRequest& request, const Extent& range, std::uint64_t read_id) {
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   const InodeId inode_id = range.stream_id;
   const auto reply = [=, &mount](bool is_dirty) {
     PageReconciler* reconciler = mount.killed_writes->find_reconciler(inode_id);
@@ -176,11 +163,11 @@ void fill_writer_pages(const FuseRequest& request, const Extent& range, std::uin
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off_t offset,
                  fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   mount.kernel_inodes.get_inode(inode_id).has_pages = true;
   const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
   const std::uint64_t read_id = mount.active_reads.begin_read(inode_id);
-  if (mount.killed_writes && file_info->lock_owner == 0) {
+  if (file_info->lock_owner == 0) {
     const auto fill_pages = [=] { fill_writer_pages(request, range, read_id); };
     mount.append_guard
         ? mount.append_guard->schedule_read(range, request.get_thread_id(), fill_pages)
@@ -190,22 +177,16 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
   }
 }
 
-// After ENOSYS the kernel opens without a request, and caches the contents. All listings of a
-// directory then share one cache, which is right only if the directory never changes.
-void decline_open(fuse_req_t handle, fuse_ino_t /*inode_id*/, fuse_file_info* /*file_info*/) {
-  FuseRequest(handle).reply_error(ENOSYS);
-}
-
 // The kernel sends only SEEK_HOLE and SEEK_DATA. It does not write mapped stores back first, so a
 // mapped inode has no holes.
 void handle_lseek(fuse_req_t handle, fuse_ino_t inode_id, off_t offset, int whence,
-                  fuse_file_info* /*file_info*/) {
+                  fuse_file_info* file_info) {
   const FuseRequest request(handle);
   const auto reply = request.make_callback([](FuseRequest request, std::uint64_t position) {
     fuse_reply_lseek(request.get_handle(), static_cast<off_t>(position));
   });
-  if (!request.get_mount().kernel_inodes.get_inode(inode_id).is_mapped()) {
-    request.get_file_system().seek_hole_or_data(inode_id, offset, whence == SEEK_HOLE, reply);
+  if (!get_writer(request).kernel_inodes.get_inode(inode_id).is_mapped()) {
+    handle_stored_lseek(handle, inode_id, offset, whence, file_info);
     return;
   }
   const auto find_position = [=](const FileStatus& status) -> FileResult<std::uint64_t> {
@@ -219,24 +200,30 @@ void handle_lseek(fuse_req_t handle, fuse_ino_t inode_id, off_t offset, int when
       [=](const FileResult<FileStatus>& status) { reply(status.and_then(find_position)); });
 }
 
-// ENOSYS would reach the caller, which expects ENOTTY from a file.
-void handle_ioctl(fuse_req_t handle, fuse_ino_t /*inode_id*/, unsigned int /*command*/,
-                  void* /*argument*/, fuse_file_info* /*file_info*/, unsigned /*flags*/,
-                  const void* /*input*/, std::size_t /*input_size*/, std::size_t /*output_size*/) {
-  FuseRequest(handle).reply_error(ENOTTY);
-}
-
 }  // namespace
 
-void add_file_handlers(fuse_lowlevel_ops& operations, const MountState& mount) {
+// Direct I/O would make a second copy of a page beside a mapping.
+fuse_file_info make_open_reply(const FuseRequest& request, int open_flags) {
+  fuse_file_info file_info{};
+  file_info.keep_cache = 1;
+  // Before Linux 6.16, a flush takes the inode's lock, whose holder waits for the probe.
+  file_info.noflush = ((open_flags & O_ACCMODE) == O_RDONLY && (open_flags & O_CREAT) == 0) ||
+                      get_writer(request).probes->find_probe(request.get_thread_id()) != nullptr;
+  return file_info;
+}
+
+void reply_open_file(const FuseRequest& request, int open_flags) {
+  const fuse_file_info file_info = make_open_reply(request, open_flags);
+  fuse_reply_open(request.get_handle(), &file_info);
+}
+
+void add_file_handlers(fuse_lowlevel_ops& operations) {
   operations.init = handle_init;
   operations.getattr = handle_getattr;
-  operations.open = operations.opendir =
-      mount.cache == KernelCache::kAllForever ? decline_open : handle_open;
+  operations.open = operations.opendir = handle_open;
   operations.release = operations.releasedir = handle_release;
   operations.read = handle_read;
   operations.lseek = handle_lseek;
-  operations.ioctl = handle_ioctl;
 }
 
 }  // namespace ramvol

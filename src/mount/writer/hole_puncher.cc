@@ -6,7 +6,7 @@
 #include <cerrno>
 #include <utility>
 
-#include "mount/fuse_request.h"
+#include "mount/writer/writer_mount.h"
 
 namespace ramvol {
 

@@ -16,11 +16,11 @@
 
 namespace ramvol {
 
-struct MountState;
+class WriterMount;
 
 class HolePuncher {
  public:
-  explicit HolePuncher(MountState& mount) : mount_(mount) {}
+  explicit HolePuncher(WriterMount& mount) : mount_(mount) {}
 
   // The kernel holds the inode's lock until `callback`, so it sends no write() and no other hole.
   void punch_hole(const Caller& caller, InodeId inode_id, std::uint64_t offset,
@@ -50,7 +50,7 @@ class HolePuncher {
   void complete_if_ready(InodeId inode_id);
   PageSet& get_punched_pages(InodeId inode_id);
 
-  MountState& mount_;
+  WriterMount& mount_;
   absl::node_hash_map<InodeId, Hole> holes_;
   std::vector<std::byte> buffer_;
 };

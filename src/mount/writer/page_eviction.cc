@@ -14,7 +14,7 @@ constexpr Duration kMaxLockTableAge = 10ms;
 
 }  // namespace
 
-void evict_open_files(MountState& mount) {
+void evict_open_files(WriterMount& mount) {
   std::vector<InodeId> inode_ids = mount.kernel_inodes.list_inode_ids();
   std::erase_if(inode_ids, [&](InodeId inode_id) {
     const FileResult<FileStatus> status = mount.file_system->get_known_status(inode_id);
@@ -36,7 +36,7 @@ void evict_open_files(MountState& mount) {
       [](int /*error*/) {});
 }
 
-Result<void> write_back_pages(EventLoop& loop, MountState& mount) {
+Result<void> write_back_pages(EventLoop& loop, WriterMount& mount) {
   std::optional<int> error;
   mount.probes->submit_task(&InodeProbe::write_back_pages, [&](int result) { error = result; });
   while (!error) {
@@ -46,7 +46,7 @@ Result<void> write_back_pages(EventLoop& loop, MountState& mount) {
   return *error == 0 ? Result<void>() : make_system_error("syncfs of the mount");
 }
 
-void write_back_mapped_files(MountState& mount, const HelperThread::Completion& completion) {
+void write_back_mapped_files(WriterMount& mount, const HelperThread::Completion& completion) {
   const BlockMount* block_mount = mount.session->get_block_mount();
   if (mount.kernel_inodes.get_mapped_inode_count() == 0 || block_mount == nullptr ||
       block_mount->get_detached_root() < 0) {

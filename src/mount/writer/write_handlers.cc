@@ -10,10 +10,11 @@
 #include <utility>
 
 #include "base/error.h"
-#include "mount/fuse_request.h"
 #include "mount/kernel_workarounds/buffer_populator.h"
 #include "mount/kernel_workarounds/caller_privileges.h"
 #include "mount/writer/page_eviction.h"
+#include "mount/writer/writer_mount.h"
+#include "mount/writer/writer_pages.h"
 
 namespace ramvol {
 namespace {
@@ -39,7 +40,7 @@ AttributeChange decode_attribute_change(const struct stat& values, int fields) {
 // The request may extend the file to `end`.
 void record_modification(const FuseRequest& request, InodeId inode_id, std::uint64_t end = 0,
                          bool is_by_path = false) {
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
   inode.has_pages = false;
   if (const Inode* stored = mount.file_system->get_tree().find_inode(inode_id);
@@ -54,16 +55,21 @@ void record_modification(const FuseRequest& request, InodeId inode_id, std::uint
 // The change of a thread follows its query of the file's capabilities. It holds the inode's lock,
 // so the kernel has dropped the pages that an earlier change had left.
 Caller begin_change(const FuseRequest& request, InodeId inode_id, bool defers_acknowledgement) {
-  request.get_mount().kernel_inodes.get_inode(inode_id).punched_pages = {};
-  request.get_mount().capability_query_thread_ids.erase(request.get_thread_id());
+  get_writer(request).kernel_inodes.get_inode(inode_id).punched_pages = {};
+  get_writer(request).capability_query_thread_ids.erase(request.get_thread_id());
   return request.get_caller(defers_acknowledgement);
+}
+
+void reply_changed_status(FuseRequest request, const FileStatus& status) {
+  record_applied_status(get_writer(request), status, request.get_thread_id());
+  request.send_status(status);
 }
 
 // Only ftruncate names its descriptor. Any other call may have used a path, so it is not deferred.
 void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values, int fields,
                     fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   const Caller caller =
       begin_change(request, inode_id, /*defers_acknowledgement=*/file_info != nullptr);
   const FileResult<AttributeChange> checked_change =
@@ -80,10 +86,8 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
   const std::uint64_t old_size =
       mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
   const auto reply = [=, &mount](const FileResult<FileStatus>& status) {
-    const auto send_status = [=] {
-      request.make_callback (&FuseRequest::reply_changed_status)(status);
-    };
-    if (change.size && mount.file_extender) {
+    const auto send_status = [=] { request.make_callback(reply_changed_status)(status); };
+    if (change.size) {
       const std::uint64_t size = std::max(old_size, status.value_or(FileStatus()).size);
       mount.file_extender->extend_file({inode_id, old_size, size - old_size},
                                        request.get_thread_id(), send_status);
@@ -107,7 +111,7 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
 // Replies to a write(), once the kernel's pages have only the accepted part of `range`.
 void complete_write(const FuseRequest& request, const Caller& caller, const Extent& range,
                     const FileResult<FileStatus>& status) {
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   drop_refused_pages(mount, range, status, [=, &mount](std::uint64_t accepted_bytes) {
     if (status && caller.is_synchronous) {
       mount.synchronous_writer_ids.insert(request.get_thread_id());
@@ -117,7 +121,7 @@ void complete_write(const FuseRequest& request, const Caller& caller, const Exte
 }
 
 void handle_write_back(const FuseRequest& request, const Extent& range, Bytes data) {
-  MountState& mount = request.get_mount();  // A reply frees the request.
+  WriterMount& mount = get_writer(request);  // A reply frees the request.
   const InodeId inode_id = range.stream_id;
   record_modification(request, inode_id);
   KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
@@ -142,7 +146,7 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
   const FuseRequest request(handle);
   const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
   const Bytes bytes = to_bytes({data, length});
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   if (PageReconciler* reconciler = mount.killed_writes->find_reconciler(inode_id)) {
     reconciler->record_write(range.offset, bytes);
   }
@@ -179,7 +183,7 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t o
   }
   const bool keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0;
   record_modification(request, inode_id, keeps_size ? 0 : offset + length);
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   const Caller caller = begin_change(request, inode_id, /*defers_acknowledgement=*/true);
   const auto reply = request.make_callback(&FuseRequest::reply_success);
   if ((flags & FALLOC_FL_PUNCH_HOLE) == 0) {
@@ -201,7 +205,7 @@ Callback<void> make_acknowledgement_callback(FuseRequest request) {
 // The kernel follows a write under O_SYNC or O_DSYNC with this request, whose error becomes that of
 // the write. The write is applied by then, so no errno may say that nothing was changed.
 void acknowledge_changes(const FuseRequest& request) {
-  if (request.get_mount().synchronous_writer_ids.erase(request.get_thread_id()) > 0) {
+  if (get_writer(request).synchronous_writer_ids.erase(request.get_thread_id()) > 0) {
     request.get_file_system().await_accepted_changes(request.get_file_system().add_reader_wait(
         /*inode_id=*/0,
         [request](const Result<void>& result) { request.reply_error(result ? 0 : EIO); }));
@@ -215,19 +219,18 @@ void handle_fsync(fuse_req_t handle, fuse_ino_t inode_id, int /*is_data_only*/,
   const FuseRequest request(handle);
   const auto reply = [request] { acknowledge_changes(request); };
   if (file_info->fh == kSyncfsFileHandle) {
-    write_back_mapped_files(request.get_mount(),
+    write_back_mapped_files(get_writer(request),
                             [=](int error) { error == 0 ? reply() : request.reply_error(EIO); });
     return;
   }
-  KilledWrites* killed_writes = request.get_mount().killed_writes.get();
-  killed_writes != nullptr ? killed_writes->repair_locked_file(inode_id, reply) : reply();
+  get_writer(request).killed_writes->repair_locked_file(inode_id, reply);
 }
 
 // The kernel reports a failed write-back only to the first process that closes the file. This
 // reports it to every one.
 void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
-  MountState& mount = request.get_mount();
+  WriterMount& mount = get_writer(request);
   mount.kernel_inodes.get_inode(inode_id).end_extension(request.get_thread_id());
   mount.killed_writes->repair_all_files(inode_id, [=, &mount] {
     mount.options.mode == WriterMode::kAsync
@@ -238,15 +241,13 @@ void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file
 
 }  // namespace
 
-void add_write_handlers(fuse_lowlevel_ops& operations, const MountState& mount) {
+void add_write_handlers(fuse_lowlevel_ops& operations) {
   operations.setattr = handle_setattr;
   operations.fsync = operations.fsyncdir = handle_fsync;
-  if (mount.file_system->is_writer()) {
-    operations.write = handle_write;
-    operations.fallocate = handle_fallocate;
-    operations.flush = handle_flush;
-    operations.retrieve_reply = FuseSession::handle_retrieved_byte;
-  }
+  operations.write = handle_write;
+  operations.fallocate = handle_fallocate;
+  operations.flush = handle_flush;
+  operations.retrieve_reply = FuseSession::handle_retrieved_byte;
 }
 
 }  // namespace ramvol

@@ -7,7 +7,7 @@ constexpr std::uint64_t kMaxStoredBytes = 128 * kKiB;
 
 }  // namespace
 
-void protect_pages(MountState& mount, const FileStatus& status) {
+void protect_pages(WriterMount& mount, const FileStatus& status) {
   KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
   if (S_ISDIR(status.mode) || inode.reference_count == 0) {
     return;
@@ -20,7 +20,7 @@ void protect_pages(MountState& mount, const FileStatus& status) {
   }
 }
 
-void record_applied_status(MountState& mount, const FileStatus& status, pid_t thread_id) {
+void record_applied_status(WriterMount& mount, const FileStatus& status, pid_t thread_id) {
   record_thread_progress(mount, thread_id);
   KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
   inode.is_modified |= !S_ISDIR(status.mode) && inode.modification_time != status.modification_time;
@@ -31,7 +31,7 @@ void record_applied_status(MountState& mount, const FileStatus& status, pid_t th
   }
 }
 
-void record_thread_progress(MountState& mount, pid_t thread_id) {
+void record_thread_progress(WriterMount& mount, pid_t thread_id) {
   InodeId& inode_id = mount.applied_statuses.get_inode_id(thread_id);
   if (inode_id == 0 || thread_id == 0) {
     return;
@@ -45,7 +45,7 @@ void record_thread_progress(MountState& mount, pid_t thread_id) {
 
 // Storing waits for the locks of the pages. So the file must not be open yet, or their holder could
 // be waiting for this thread.
-void store_pages(MountState& mount, const FileStatus& status) {
+void store_pages(WriterMount& mount, const FileStatus& status) {
   KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
   if (inode.open_count > 0 || inode.has_pages || !S_ISREG(status.mode) || status.size == 0 ||
       status.size > kMaxStoredBytes) {

@@ -1,0 +1,29 @@
+// How a volume is mounted.
+#pragma once
+
+#include <unistd.h>
+
+#include <string>
+
+#include "fs/file_system_options.h"
+#include "fuse/fuse_session.h"
+
+namespace ramvol {
+
+struct MountOptions {
+  std::string directory;
+  std::string mount_target;   // Names `directory` for the system calls that mount and unmount.
+  std::string source_suffix;  // Follows the volume's name in the mount table.
+  uid_t root_uid =
+      geteuid();  // The owner of the root directory of a volume that was never written.
+  gid_t root_gid = getegid();
+  WriterMode mode = WriterMode::kStrict;  // A reader ignores it.
+  bool may_publish = false;               // See FileSystemOptions.
+  bool may_be_unmounted = false;          // An unmount by another process is a regular end.
+  std::shared_ptr<RequestObserver> request_observer;  // May be null.
+  // A live reader calls it with the boot clock's time after which its kernel can answer with an old
+  // size or page, unless the mount has called it again. kNever: the kernel has no such state.
+  std::function<void(Time)> lease_observer;
+};
+
+}  // namespace ramvol

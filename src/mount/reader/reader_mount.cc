@@ -1,0 +1,113 @@
+#include "mount/reader/reader_mount.h"
+
+#include <utility>
+
+#include "base/error.h"
+#include "mount/common_handlers.h"
+#include "mount/sealed/sealed_mount.h"
+
+namespace ramvol {
+namespace {
+
+// After this, the registration of an ending reader is left to expire.
+constexpr Duration kDeregistrationTimeout = 500ms;
+
+}  // namespace
+
+Result<std::unique_ptr<MountBackend>> ReaderMount::create(const MountContext& context) {
+  Result<std::unique_ptr<PageWatchdog>> watchdog = PageWatchdog::start();
+  RAMVOL_RETURN_IF_ERROR(watchdog);
+  auto file_system = std::make_unique<FileSystem>(
+      context.volume,
+      FileSystemOptions{.get_time = [&loop = context.loop] { return loop.get_time(); }});
+  RAMVOL_RETURN_IF_ERROR(run_until_complete(context.loop, [&](Callback<void> callback) {
+    file_system->load_metadata(std::move(callback));
+  }));
+  if (file_system->is_sealed()) {
+    return std::make_unique<SealedMount>(context, std::move(file_system));
+  }
+  return std::unique_ptr<MountBackend>(
+      new ReaderMount(context, std::move(file_system), std::move(*watchdog)));
+}
+
+ReaderMount::ReaderMount(const MountContext& context,
+                         std::unique_ptr<FileSystem> loaded_file_system,
+                         std::unique_ptr<PageWatchdog> watchdog)
+    : MountBackend(context, CacheTimeouts()),
+      error_handler_(context.error_handler),
+      watchdog_(std::move(watchdog)) {
+  file_system = std::move(loaded_file_system);
+}
+
+// The watchdog outlives the session, so that no page outlives both.
+ReaderMount::~ReaderMount() {
+  file_system.reset();
+  if (inode_updater && inode_updater->get_interceptor() != nullptr) {
+    affinity.remove_companion(inode_updater->get_interceptor()->get_thread_id());
+  }
+  inode_updater.reset();
+  probes.reset();
+  unwatch_requests();
+  session.reset();
+  loop.unwatch_descriptor(watchdog_->get_descriptor());
+}
+
+Result<void> ReaderMount::start() {
+  fuse_lowlevel_ops operations = make_read_only_operations();
+  add_reader_handlers(operations);
+  add_probe_handlers(operations, *this);
+  RAMVOL_RETURN_IF_ERROR(mount_directory(operations));
+  Result<std::unique_ptr<MountAccess>> access = MountAccess::create(
+      loop, session->get_descriptor(), session->get_block_mount(), options.directory);
+  RAMVOL_RETURN_IF_ERROR(access);
+  probes = std::make_unique<ProbePool>(loop, affinity, std::move(*access));
+  RAMVOL_RETURN_IF_ERROR(watch_requests());
+  FileResult<std::unique_ptr<HelperThread>> thread = HelperThread::start_notifier(loop);
+  if (!thread) {
+    errno = thread.error();
+    return make_system_error("start the thread that drops a reader's pages");
+  }
+  probes->share_descriptor(watchdog_->get_descriptor());
+  inode_updater = std::make_unique<InodeUpdater>(loop, *file_system, *prefetcher, *session, *probes,
+                                                 *watchdog_, std::move(*thread));
+  RAMVOL_RETURN_IF_ERROR(
+      loop.watch_descriptor(watchdog_->get_descriptor(), [this] { handle_watchdog_exit(); }));
+  if (const ReadInterceptor* interceptor = inode_updater->get_interceptor()) {
+    affinity.add_companion(interceptor->get_thread_id());
+  }
+  return {};
+}
+
+// Nothing would drop the pages if the mount were killed or paused too.
+void ReaderMount::handle_watchdog_exit() {
+  loop.unwatch_descriptor(watchdog_->get_descriptor());
+  if (!file_system->is_sealed()) {
+    inode_updater->get_page_reader().disable_cache();
+    error_handler_(make_error(ErrorCode::kSystem,
+                              "the process ramvol-watchdog of directory={} has ended, so its "
+                              "mappings raise SIGBUS. Mount it again",
+                              options.directory)
+                       .value());
+  }
+}
+
+Time ReaderMount::poll() {
+  return std::min({probes->poll(), file_system->poll(), inode_updater->poll(), session->poll()});
+}
+
+Result<void> ReaderMount::stop() {
+  while (!inode_updater->stop()) {
+    loop.run_once(1ms);
+  }
+  refuses_reads = true;
+  while (!probes->is_idle()) {
+    loop.run_once();
+  }
+  for (const Time deadline = loop.get_time() + kDeregistrationTimeout;
+       !inode_updater->end_registration() && loop.get_time() < deadline;) {
+    loop.run_once(1ms);
+  }
+  return drain_requests();
+}
+
+}  // namespace ramvol

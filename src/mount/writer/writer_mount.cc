@@ -1,0 +1,238 @@
+#include "mount/writer/writer_mount.h"
+
+#include <utility>
+
+#include "base/error.h"
+#include "mount/common_handlers.h"
+#include "mount/writer/page_eviction.h"
+#include "mount/writer/writer_pages.h"
+
+namespace ramvol {
+namespace {
+
+// Before Linux 6.16, munmap() only queues its write-backs. FUSE_RELEASE follows them.
+bool queues_write_backs() {
+  static const bool is_kernel_affected = InodeLockBarrier::is_kernel_affected();
+  return is_kernel_affected;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<MountBackend>> WriterMount::create(const MountContext& context) {
+  Result<FileClock> clock = FileClock::create();
+  RAMVOL_RETURN_IF_ERROR(clock);
+  std::unique_ptr<MountBackend> mount(new WriterMount(context, std::move(*clock)));
+  RAMVOL_RETURN_IF_ERROR(run_until_complete(context.loop, [&](Callback<void> callback) {
+    mount->file_system->load_metadata(std::move(callback));
+  }));
+  return mount;
+}
+
+// A name needs no deadline: the kernel uses it only with valid attributes of its directory.
+WriterMount::WriterMount(const MountContext& context, FileClock clock)
+    : MountBackend(context, {.entry_timeout = kUnlimitedCacheTimeout}), clock_(std::move(clock)) {
+  FileSystemOptions file_system_options{
+      .get_time = [this] { return loop.get_time(); },
+      .get_wall_time = [this] { return clock_.get_time(); },
+      .mode = options.mode,
+      .get_inode_use = [this](InodeId id) { return kernel_inodes.get_use(id); },
+      .update_inode_uses =
+          [this] {
+            session->handle_queued_forgets();
+            loop.request_poll();
+          },
+      .root_uid = options.root_uid,
+      .root_gid = options.root_gid,
+      .may_publish = options.may_publish,
+  };
+  const std::optional<std::size_t> cache_bytes = MemoryReserve::select_cache_bytes();
+  if (cache_bytes) {
+    file_system_options.cache_bytes = *cache_bytes / 2;  // The prefetcher has the other half.
+    file_system_options.async_buffer_bytes = 4 * *cache_bytes;
+  }
+  file_system = std::make_unique<FileSystem>(context.volume, std::move(file_system_options));
+  if (cache_bytes) {
+    memory_reserve.emplace(*file_system, kernel_inodes, *cache_bytes);
+  }
+}
+
+WriterMount::~WriterMount() {
+  unmount_guard_.reset();
+  file_system.reset();
+  append_guard.reset();
+  file_extender.reset();
+  refused_writes.reset();
+  probes.reset();
+  unwatch_requests();
+  session.reset();
+}
+
+Result<void> WriterMount::start() {
+  fuse_lowlevel_ops operations = make_read_only_operations();
+  add_entry_handlers(operations);
+  add_extended_attribute_handlers(operations);
+  add_file_handlers(operations);
+  add_write_handlers(operations);
+  add_probe_handlers(operations, *this);
+  const bool defers_changes = options.mode >= WriterMode::kWriteBack;
+  RAMVOL_RETURN_IF_ERROR(mount_directory(
+      operations, {.needs_syncfs = defers_changes && !options.may_publish,
+                   .request_timeout = memory_reserve ? MemoryReserve::kRequestTimeout : 0s}));
+  if ((defers_changes || queues_write_backs()) && options.may_be_unmounted) {
+    unmount_guard_.emplace(options.directory, session->get_mount_point().get_device());
+    session->set_reply_observer([this] { update_unmount_guard(); });
+    if (BlockMount* block_mount = session->get_block_mount()) {
+      block_mount->set_detach_observer([this] { unmount_guard_.reset(); });
+    }
+  }
+  Result<std::unique_ptr<MountAccess>> access = MountAccess::create(
+      loop, session->get_descriptor(), session->get_block_mount(), options.directory);
+  RAMVOL_RETURN_IF_ERROR(access);
+  probes = std::make_unique<ProbePool>(loop, affinity, std::move(*access));
+  RAMVOL_RETURN_IF_ERROR(watch_requests());
+  return create_components();
+}
+
+// The threads start now, because the job may later reach the limit on processes that they share.
+Result<void> WriterMount::create_components() {
+  std::vector<std::unique_ptr<HelperThread>> threads(AppendGuard::is_kernel_affected() ? 3 : 2);
+  FileResult<void> result = probes->reserve_threads(FileProbes::kReservedThreadCount);
+  for (std::unique_ptr<HelperThread>& thread : threads) {
+    result = result.and_then([&] {
+      return HelperThread::start_notifier(loop).map(
+          [&](std::unique_ptr<HelperThread>&& started) { thread = std::move(started); });
+    });
+  }
+  if (!result) {
+    errno = result.error();
+    return make_system_error("start the helper threads of directory=" + options.directory);
+  }
+  file_probes = std::make_unique<FileProbes>(loop, *probes);
+  hole_puncher = std::make_unique<HolePuncher>(*this);
+  file_extender = std::make_unique<FileExtender>(loop, *this, std::move(threads[0]));
+  size_limiter = std::make_unique<SizeLimiter>(kernel_inodes, *file_probes);
+  refused_writes =
+      std::make_unique<RefusedWrites>(loop, *session, *file_probes, std::move(threads[1]));
+  killed_writes = std::make_unique<KilledWrites>(loop, *this);
+  dirty_page_guard = std::make_unique<DirtyPageGuard>(loop, *file_probes);
+  if (AppendGuard::is_kernel_affected()) {
+    append_guard = std::make_unique<AppendGuard>(loop, *session, *file_system, kernel_inodes,
+                                                 *file_probes, std::move(threads[2]));
+  }
+  write_back_barrier = std::make_unique<WriteBackBarrier>(*session, kernel_inodes, *file_probes);
+  // The kernels with a BlockMount wait for write-backs in munmap(). There, a held request could
+  // keep syncfs from releasing the lock of the superblock, which the barrier's probe can need.
+  if (session->get_block_mount() == nullptr) {
+    session->set_request_filter(*write_back_barrier);
+  }
+  if (InodeLockBarrier::is_kernel_affected()) {
+    inode_lock_barrier = std::make_unique<InodeLockBarrier>(loop, *this);
+    session->set_request_filter(*inode_lock_barrier);
+  }
+  return {};
+}
+
+void WriterMount::prepare_reply(const FileStatus& status, bool is_entry) {
+  if (is_entry) {
+    kernel_inodes.add_reference(status);
+  }
+  protect_pages(*this, status);
+}
+
+std::uint64_t WriterMount::count_reported_pages(const FileStatus& status) {
+  return kernel_inodes.get_inode(status.inode_id).is_mapped()
+             ? std::max(status.page_count, count_pages(status.size))
+             : status.page_count;
+}
+
+void WriterMount::handle_request() {
+  MountBackend::handle_request();
+  is_queue_paused_ = memory_reserve && memory_reserve->is_exhausted();
+  if (is_queue_paused_) {
+    unwatch_requests();
+  }
+}
+
+void WriterMount::poll_memory_reserve() {
+  memory_reserve->refill_reserve(loop);
+  if (is_queue_paused_ && !memory_reserve->is_exhausted()) {
+    is_queue_paused_ = !watch_requests();
+  }
+}
+
+void WriterMount::update_unmount_guard() {
+  if (unmount_guard_) {
+    unmount_guard_->set_busy(file_system->has_deferred_changes() ||
+                             (kernel_inodes.get_mapped_inode_count() > 0 && queues_write_backs() &&
+                              file_system->check_failure()));
+  }
+}
+
+Time WriterMount::poll() {
+  if (!file_system->check_failure() && !std::exchange(has_evicted_pages_, true)) {
+    evict_open_files(*this);
+  }
+  update_unmount_guard();
+  if (memory_reserve) {
+    poll_memory_reserve();
+  }
+  if (append_guard) {
+    append_guard->poll();
+  }
+  refused_writes->poll();
+  probes->keep_private_directory(kernel_inodes.has_writable_files() && !refuses_reads);
+  // The probes' completions and the handlers that they release start changes, so they come first.
+  return std::min({probes->poll(), killed_writes->poll(), dirty_page_guard->poll(),
+                   file_extender->poll(), file_probes->poll(),
+                   inode_lock_barrier ? inode_lock_barrier->poll() : kNever,
+                   write_back_barrier->poll(), file_system->poll(), session->poll()});
+}
+
+Result<void> WriterMount::save_mapped_stores() {
+  const std::size_t file_count = kernel_inodes.get_mapped_inode_count();
+  if (file_count == 0 || !file_system->check_failure()) {
+    return {};
+  }
+  const Result<void> result = session->is_unmounted()
+                                  ? make_error(ErrorCode::kSystem, "it was unmounted first")
+                                  : write_back_pages(loop, *this);
+  if (result) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnknownOutcome,
+      "volume {} may lack the mapped stores to file_count={} files that were open for "
+      "reading and writing in directory={}: {}",
+      file_system->get_channel().get_info().volume_name, file_count, options.directory,
+      result.error().message);
+}
+
+Result<void> WriterMount::stop() {
+  file_system->stop_copy();
+  const Result<void> mapping_result = save_mapped_stores();
+  while ((inode_lock_barrier && !inode_lock_barrier->stop()) || !file_extender->stop()) {
+    loop.run_once(1ms);
+  }
+  refuses_reads = true;
+  file_probes->stop();
+  write_back_barrier->stop();
+  while (append_guard && !append_guard->is_idle()) {
+    loop.run_once();
+  }
+  if (!session->is_unmounted() && !std::exchange(has_evicted_pages_, true)) {
+    evict_open_files(*this);
+  }
+  while (!probes->is_idle()) {
+    loop.run_once();
+  }
+  refused_writes->stop();
+  while (!refused_writes->is_idle()) {
+    loop.run_once();
+  }
+  is_queue_paused_ = false;
+  const Result<void> result = drain_requests();
+  // A failed write-back has its own cause, and a released file has no dirty page.
+  return !result || kernel_inodes.get_mapped_inode_count() == 0 ? result : mapping_result;
+}
+
+}  // namespace ramvol

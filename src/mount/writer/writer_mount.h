@@ -1,0 +1,101 @@
+// The mount of a write attachment.
+//
+// The kernel caches names and pages, since every change passes through it. It never caches
+// attributes, and asks for them to check a permission, so before it uses any name or page. That
+// request checks the attachment. A timeout could not, because it starts when the reply arrives.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+#include <optional>
+
+#include "mount/fuse_request.h"
+#include "mount/kernel_workarounds/append_guard.h"
+#include "mount/kernel_workarounds/dirty_page_guard.h"
+#include "mount/kernel_workarounds/file_extender.h"
+#include "mount/kernel_workarounds/inode_lock_barrier.h"
+#include "mount/kernel_workarounds/killed_writes.h"
+#include "mount/kernel_workarounds/refused_writes.h"
+#include "mount/kernel_workarounds/size_limiter.h"
+#include "mount/kernel_workarounds/write_back_barrier.h"
+#include "mount/writer/active_reads.h"
+#include "mount/writer/file_clock.h"
+#include "mount/writer/hole_puncher.h"
+#include "mount/writer/kernel_inodes.h"
+#include "mount/writer/memory_reserve.h"
+#include "mount/writer/unmount_guard.h"
+
+namespace ramvol {
+
+class WriterMount final : public MountBackend {
+ public:
+  // Reads the metadata, which runs the loop.
+  static Result<std::unique_ptr<MountBackend>> create(const MountContext& context);
+  ~WriterMount() override;
+
+  Result<void> start() override;
+  Result<void> stop() override;
+  Time poll() override;
+  [[nodiscard]] bool has_writable_files() const override {
+    return kernel_inodes.has_writable_files();
+  }
+  void prepare_reply(const FileStatus& status, bool is_entry) override;
+  [[nodiscard]] std::uint64_t count_reported_pages(const FileStatus& status) override;
+
+  KernelInodes kernel_inodes;
+  AppliedStatuses applied_statuses;
+  ActiveReads active_reads;
+  // Their write under O_SYNC or O_DSYNC is acknowledged, and its FUSE_FSYNC has not arrived yet.
+  absl::flat_hash_set<pid_t> synchronous_writer_ids;
+  // They got an unconfirmed answer about a file's capabilities, and have changed nothing since.
+  absl::flat_hash_set<pid_t> capability_query_thread_ids;
+  std::optional<MemoryReserve> memory_reserve;  // Only under the memory limit of a cgroup.
+  fuse_lowlevel_ops caller_operations{};        // For the requests of all threads but the probes.
+  bool refuses_reads = false;                   // The mount ends, so no page may be cached again.
+
+  // start() creates these.
+  std::unique_ptr<ProbePool> probes;
+  std::unique_ptr<FileProbes> file_probes;
+  std::unique_ptr<HolePuncher> hole_puncher;
+  std::unique_ptr<FileExtender> file_extender;
+  std::unique_ptr<SizeLimiter> size_limiter;
+  std::unique_ptr<RefusedWrites> refused_writes;
+  std::unique_ptr<KilledWrites> killed_writes;
+  std::unique_ptr<DirtyPageGuard> dirty_page_guard;
+  std::unique_ptr<AppendGuard> append_guard;  // Only if the kernel needs it.
+  std::unique_ptr<WriteBackBarrier> write_back_barrier;
+  std::unique_ptr<InodeLockBarrier> inode_lock_barrier;  // Only if the kernel needs it.
+
+ private:
+  WriterMount(const MountContext& context, FileClock clock);
+
+  Result<void> create_components();
+  void handle_request() override;
+  void poll_memory_reserve();
+  void update_unmount_guard();
+  // Makes the kernel queue its dirty pages.
+  Result<void> save_mapped_stores();
+
+  FileClock clock_;
+  std::optional<UnmountGuard> unmount_guard_;
+  bool has_evicted_pages_ = false;
+  bool is_queue_paused_ = false;  // By the MemoryReserve.
+};
+
+inline WriterMount& get_writer(const FuseRequest& request) {
+  return static_cast<WriterMount&>(request.get_backend());
+}
+
+// For FUSE_OPEN, FUSE_OPENDIR and FUSE_CREATE.
+fuse_file_info make_open_reply(const FuseRequest& request, int open_flags);
+void reply_open_file(const FuseRequest& request, int open_flags);
+
+// Each sets the handlers that one source file defines. The last wraps some of the others.
+void add_entry_handlers(fuse_lowlevel_ops& operations);
+void add_extended_attribute_handlers(fuse_lowlevel_ops& operations);
+void add_file_handlers(fuse_lowlevel_ops& operations);
+void add_write_handlers(fuse_lowlevel_ops& operations);
+void add_probe_handlers(fuse_lowlevel_ops& operations, WriterMount& mount);
+
+}  // namespace ramvol
