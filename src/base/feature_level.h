@@ -13,6 +13,9 @@ inline constexpr std::uint32_t kInitialFeatureLevel = 1;
 inline constexpr std::uint32_t kHolderActionFeatureLevel = 2;
 // Clones, caches, and changes to the parameters of a volume.
 inline constexpr std::uint32_t kCloneFeatureLevel = 2;
+// The first level that a group's log and replicated state record. See
+// docs/design/feature-levels.md.
+inline constexpr std::uint32_t kGroupFeatureLevel = 3;
 // Renewals that are quorum rounds, and followers that acknowledge entries while they copy.
 inline constexpr std::uint32_t kRenewalRoundFeatureLevel = 3;
 // Readers whose sessions start and end in the volume's log.

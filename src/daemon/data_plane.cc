@@ -100,6 +100,10 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     segment_->store_feature_level(feature_level);
   }
 
+  void set_cluster_feature_level(std::uint32_t feature_level) override {
+    context_.raft.cluster_feature_level = std::min(feature_level, kMaxFeatureLevel);
+  }
+
   [[nodiscard]] std::uint64_t get_command_watermark() const override {
     return segment_->get_header().command_watermark;
   }

@@ -192,10 +192,10 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
   const bool is_request_allowed = is_allowed(principal, *request);
   Replica* replica = is_request_allowed ? replicas_.activate_replica(request->volume_id) : nullptr;
   if (replica != nullptr && replica->get_store().identity->replica_id == request->replica_id) {
-    replica->handle_request(
-        {connection_id, request->tag, request->configuration_version,
-         (request->flags & ClientRequest::kAsksForParameters) != 0, principal.is_read_only},
-        *request, trailer, frame.payload);
+    replica->handle_request({connection_id, request->tag, request->configuration_version,
+                             (request->flags & ClientRequest::kAsksForParameters) != 0,
+                             principal.is_read_only, request->type == RequestType::kWrite},
+                            *request, trailer, frame.payload);
     return;
   }
   const ClientResponse response{

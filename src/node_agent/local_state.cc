@@ -51,6 +51,7 @@ std::vector<control::RootRecord> decode_tombstones(const control::TombstoneRecor
 
 LocalState::LocalState(ReplicaHost& host, const NodeInfo& node) : host_(host), node_(node) {
   RAMVOL_CHECK(record_.ParseFromString(host.load_node_record()));
+  host_.set_cluster_feature_level(record_.view().feature_level());
   create_initial_root_replica();  // The previous daemon may have died just before it did.
 }
 
@@ -87,6 +88,7 @@ bool LocalState::learn_view(const control::ClusterView& view) {
     record_.set_previous_configuration(std::move(previous_configuration));
   }
   store_record();
+  host_.set_cluster_feature_level(record_.view().feature_level());
   if (get_epoch() == previous_epoch) {
     return false;
   }

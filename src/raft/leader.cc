@@ -111,6 +111,17 @@ LogIndex Leader::append_entry(EntryHeader header, Bytes body, Bytes payload) {
   return state_.store.log.get_last_index();
 }
 
+bool Leader::is_feature_level_due() const {
+  const std::uint32_t feature_level = state_.context.cluster_feature_level;
+  return feature_level >= kGroupFeatureLevel && feature_level > state_.get_log_feature_level();
+}
+
+// As the no-op of a new group, this entry precedes every entry of a client.
+LogIndex Leader::append_feature_level() {
+  return append_entry(
+      {.argument = state_.context.cluster_feature_level, .kind = EntryKind::kFeatureLevel}, {}, {});
+}
+
 // No change starts before this leader's no-op and the previous change are committed.
 bool Leader::can_change_configuration() const {
   return is_serving() && state_.is_configuration_applied() && can_append(0);
@@ -292,7 +303,11 @@ void Leader::update_deferrals(bool is_memory_short) {
 
 bool Leader::send_messages(bool is_memory_short) {
   if (no_op_index_ == 0 && state_.store.log.has_space(0)) {
-    no_op_index_ = append_entry({.kind = EntryKind::kNoOp}, {}, {});
+    no_op_index_ = is_feature_level_due() ? append_feature_level()
+                                          : append_entry({.kind = EntryKind::kNoOp}, {}, {});
+  } else if (is_feature_level_due() && can_append(0)) {
+    mark_rare_branch("raft.raise_feature_level");
+    append_feature_level();
   }
   advance_membership();
   confirm_reads();

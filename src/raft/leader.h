@@ -94,6 +94,8 @@ class Leader {
   // Unlike in ReplicatorSet::has_quorum(), this replica counts only if `counts_self`.
   [[nodiscard]] bool has_responsive_quorum(
       bool counts_self, absl::FunctionRef<bool(const Progress&)> predicate) const;
+  [[nodiscard]] bool is_feature_level_due() const;
+  LogIndex append_feature_level();
   [[nodiscard]] bool can_change_configuration() const;
   void advance_membership();
   void check_payload(LogIndex index);

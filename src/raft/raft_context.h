@@ -20,6 +20,7 @@ struct RaftContext {
   const Tuning& tuning;
   std::uint64_t generation;
   RunningClock running_clock;
+  std::uint32_t cluster_feature_level = 0;  // See ReplicaHost::set_cluster_feature_level().
   std::uint64_t election_count = 0;
   std::uint64_t leadership_count = 0;
   HedgeDelay hedge_delay{tuning};

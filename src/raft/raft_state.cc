@@ -35,6 +35,19 @@ void RaftState::reload_position() {
     advance_commit_index(std::min(store.copy_state->floor_index, store.log.get_last_index()));
   }
   reload_configuration();
+  reload_feature_level();
+}
+
+void RaftState::reload_feature_level() {
+  log_feature_level_ = store.get_volume_state().feature_level;
+  const LogIndex end_index = std::max(store.get_applied_index(), store.log.get_base_index());
+  for (LogIndex index = store.log.get_last_index(); index > end_index; --index) {
+    if (const EntryHeader& header = store.log.get_entry(index).header;
+        header.kind == EntryKind::kFeatureLevel) {
+      log_feature_level_ = static_cast<std::uint32_t>(header.argument);
+      return;
+    }
+  }
 }
 
 void RaftState::reload_configuration() {
@@ -154,6 +167,12 @@ bool RaftState::has_unrenewed_reader() const {
 
 void RaftState::append_entry(const EntryHeader& header, Bytes body, Bytes payload,
                              Time local_time) {
+  if (header.kind == EntryKind::kFeatureLevel) {
+    // The root does not wait for the mark of a node that it has removed, which can still be a
+    // member.
+    log_feature_level_ = static_cast<std::uint32_t>(header.argument);
+    store.pages.get_segment().store_feature_level(log_feature_level_);
+  }
   if (store.staged_payload.holds_payload(payload)) {
     mark_rare_branch("raft.append_staged_payload");
     store.log.append_stored_entry(header, body, store.staged_payload.take_pages(), local_time);
@@ -174,6 +193,7 @@ void RaftState::truncate_after(LogIndex index) {
   if (configuration_index_ > index) {
     reload_configuration();
   }
+  reload_feature_level();
 }
 
 RaftMessage RaftState::create_message(RaftMessageType type, const Member& receiver) const {

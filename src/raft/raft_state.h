@@ -28,6 +28,10 @@ class RaftState {
     return configuration_index_ <= store.get_applied_index();
   }
 
+  // The level whose rules the next entry will follow: that of the latest kFeatureLevel entry in the
+  // log, committed or not. 0 below kGroupFeatureLevel. VolumeState has the applied level.
+  [[nodiscard]] std::uint32_t get_log_feature_level() const { return log_feature_level_; }
+
   void store_election_state(RaftTerm term, ReplicaId voted_for, ReplicaId leader_id);
   void record_contact();  // See HardState::last_contact_time.
   [[nodiscard]] Duration get_time_since_contact() const;
@@ -74,6 +78,7 @@ class RaftState {
 
  private:
   void reload_configuration();
+  void reload_feature_level();
   [[nodiscard]] bool is_contact_overdue() const;
   [[nodiscard]] bool is_after_renewals(std::optional<GroupTime> time) const;
   [[nodiscard]] GroupTime get_ttl_start_time() const;
@@ -86,6 +91,7 @@ class RaftState {
   LogIndex commit_index_ = 0;
   Configuration configuration_;
   LogIndex configuration_index_ = 0;
+  std::uint32_t log_feature_level_ = 0;
   std::optional<GroupTime> reader_time_;
   TtlCorrection ttl_correction_;
 };

@@ -46,7 +46,9 @@ RootBootstrap::RootBootstrap(Runtime& runtime, LeaderChannel& channel, Duration 
       callback_(std::move(callback)),
       timers_(runtime) {}
 
-void RootBootstrap::init_cluster(const std::vector<Address>& addresses, std::uint32_t cell_size) {
+void RootBootstrap::init_cluster(const std::vector<Address>& addresses, std::uint32_t cell_size,
+                                 std::uint32_t max_feature_level) {
+  plan_.mutable_view()->set_feature_level(max_feature_level);
   plan_.mutable_view()->set_cell_size(cell_size);
   probe_nodes(addresses, step_timeout_, &RootBootstrap::plan_first_root);
 }
@@ -144,7 +146,7 @@ void RootBootstrap::plan_first_root() {
                       "but the seeds name node_count={}",
                       kReplicaCount, kMaxNodeCount, nodes_.size())});
   } else {
-    std::uint32_t feature_level = kMaxFeatureLevel;
+    std::uint32_t feature_level = plan_.view().feature_level();
     for (const auto& [address, node] : nodes_) {
       feature_level = std::min(feature_level, node.max_feature_level());
     }

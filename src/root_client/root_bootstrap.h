@@ -22,7 +22,8 @@ class RootBootstrap {
   RootBootstrap(Runtime& runtime, LeaderChannel& channel, Duration step_timeout,
                 Callback<control::ClusterView> callback);
 
-  void init_cluster(const std::vector<Address>& addresses, std::uint32_t cell_size);
+  void init_cluster(const std::vector<Address>& addresses, std::uint32_t cell_size,
+                    std::uint32_t max_feature_level);
   // Unless `is_forced`, needs a majority of the nodes, so that no partition has two recoveries.
   void recover_root(bool is_forced);
 

@@ -250,7 +250,7 @@ void RootClient::init_cluster_with_cell_size(std::uint32_t cell_size,
           callback(result.map(
               [](const auto& view) { return decode_record<ClusterId>(view.cluster_id()); }));
         })
-        .init_cluster(*addresses, cell_size);
+        .init_cluster(*addresses, cell_size, implementation_->options.max_initial_feature_level);
   });
 }
 

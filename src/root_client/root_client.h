@@ -18,6 +18,7 @@
 #include <string>
 #include <vector>
 
+#include "base/feature_level.h"
 #include "base/runtime.h"
 #include "base/seed_addresses.h"
 #include "control/control.pb.h"
@@ -33,6 +34,8 @@ struct RootClientOptions {
   // The near_node of a creation that names none. It is dropped if the cluster has no such node.
   std::string default_near_node;
   bool refreshes_view = false;  // See ViewRefresher.
+  // The limit for the level of a new cluster. The simulator lowers it to model an upgraded one.
+  std::uint32_t max_initial_feature_level = kMaxFeatureLevel;
 };
 
 struct CreateVolumeOptions {

@@ -12,7 +12,7 @@ struct CheckedCell {
   T value;
   std::uint64_t checksum;
 
-  static CheckedCell create(const T& value) {
+  static CheckedCell create(const T& value = {}) {
     return {value, compute_crc32c(get_record_bytes(value))};
   }
 

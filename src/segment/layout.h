@@ -36,7 +36,7 @@ struct AllocatorState {
 
 struct SegmentHeader {
   std::uint64_t magic;  // Stored last when formatting. It and layout_version never move.
-  // The feature level with which the segment is marked. Levels 1 and 2 have the same layout.
+  // The feature level with which the segment is marked. Levels 1 to 3 have the same regions.
   std::uint64_t layout_version;
   Incarnation incarnation;
   std::uint64_t segment_bytes;
@@ -46,7 +46,7 @@ struct SegmentHeader {
   std::uint64_t node_record_bytes;
   std::uint64_t slot_count;  // The slots at and above this index were never used.
   AllocatorState allocator;
-  std::uint64_t level_2_start_count;  // The generations whose daemon supported that feature level.
+  std::uint64_t level_2_start_count;  // Only the daemons of releases 0.2.0 and 0.3.0 use it.
   // Releases before 0.3.0 do not maintain the checksums. Their recovery applies the marker, a
   // permanent first undo record that sets undo_checksum to 0. The next epoch then computes them
   // anew.
@@ -56,6 +56,7 @@ struct SegmentHeader {
   // second after it, so one of them always matches.
   std::uint64_t next_undo_checksum;
   std::uint64_t undo_checksum;
+  std::uint64_t level_3_start_count;  // The generations whose daemon supported that feature level.
 };
 
 inline constexpr std::size_t kUndoMarkerBytes = 16;
@@ -63,6 +64,9 @@ inline constexpr std::size_t kUndoMarkerBytes = 16;
 struct ReplicaSlot {
   static constexpr std::uint32_t kIsDeleted = 1;  // Its pages are being freed.
   static constexpr std::uint32_t kIsCorrupt = 2;
+  // ReplicaHeader::extended is initialized. A daemon of release 0.3.0 keeps this flag and those
+  // cells, and creates replicas without them.
+  static constexpr std::uint32_t kHasExtendedCells = 4;
 
   PageId header_page_id;  // None if the slot is free.
   std::uint32_t flags;

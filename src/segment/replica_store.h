@@ -57,6 +57,15 @@ struct TtlCorrection {
   Duration skipped_time{};  // What this replica has not seen pass on its own clock.
 };
 
+// The cells that kGroupFeatureLevel adds. SlotTable initializes them in every replica, also in one
+// that an older release has created. A daemon of release 0.3.0 ignores them, so they must keep
+// their default values until the segment is marked with that level.
+struct ExtendedCells {
+  CheckedCell<ExtendedVolumeState> applied_state = CheckedCell<ExtendedVolumeState>::create();
+  // Belongs to CopyState::pending_state.
+  CheckedCell<ExtendedVolumeState> pending_state = CheckedCell<ExtendedVolumeState>::create();
+};
+
 struct ReplicaHeader {
   CheckedCell<ReplicaIdentity> identity;
   CheckedCell<HardState> hard_state;
@@ -69,7 +78,9 @@ struct ReplicaHeader {
   CheckedCell<LayerIds> layer_ids;  // Never initialized by release 0.1.0, whose layer_count is 0.
   CheckedCell<TtlCorrection> ttl_correction;  // Never initialized by releases 0.1.0 and 0.2.0.
   CheckedCell<ReaderDigest> reader_digest;    // Never initialized by releases 0.1.0 and 0.2.0.
+  ExtendedCells extended;
 };
+static_assert(sizeof(ReplicaHeader) <= kPageSize);
 
 // Constructing it recovers the replica, in time proportional to its log.
 struct ReplicaStore {
@@ -82,6 +93,8 @@ struct ReplicaStore {
         apply_state(pages, header.apply_state),
         configuration(pages, header.configuration),
         copy_state(pages, header.copy_state),
+        extended_state(pages, header.extended.applied_state),
+        pending_extended_state(pages, header.extended.pending_state),
         index(pages, header.index_root),
         log(pages, header.log_bounds, node_log_pages),
         staged_payload(pages, header.staged_payload) {
@@ -120,6 +133,8 @@ struct ReplicaStore {
   CheckedValue<ApplyState> apply_state;
   CheckedValue<Configuration> configuration;
   CheckedValue<CopyState> copy_state;
+  CheckedValue<ExtendedVolumeState> extended_state;  // As of the applied index.
+  CheckedValue<ExtendedVolumeState> pending_extended_state;
   PageIndex index;
   LogStore log;
   StagedPayload staged_payload;

@@ -86,9 +86,12 @@ class Segment {
   // Rolls back, marks the slot as corrupt, and ends the daemon. Its successor recovers the others.
   [[noreturn]] void fail_replica(SlotIndex slot_index, std::string_view cause);
 
-  // One store without an undo record, because an older daemon checks it before it rolls back.
+  // Marks the segment, unless it has a higher level. This is one store without an undo record,
+  // because an older daemon checks it before it rolls back.
   void store_feature_level(std::uint32_t feature_level) {
-    publish_word(regions_->header.layout_version, feature_level);
+    if (feature_level > regions_->header.layout_version) {
+      publish_word(regions_->header.layout_version, feature_level);
+    }
   }
 
  private:

@@ -20,8 +20,21 @@ SlotTable::SlotTable(PageAllocator& allocator)
     if (slot.header_page_id != kNoPage && !load_identity(slot_index)) {
       delete_slot(slot_index);
     }
+    if ((slot.flags & (ReplicaSlot::kHasExtendedCells | ReplicaSlot::kIsCorrupt)) == 0 &&
+        allocator_.get_reference_count(slot.header_page_id, slot_index) > 0) {
+      extend_header(slot_index);
+    }
     ++slot_index;
   }
+}
+
+void SlotTable::extend_header(SlotIndex slot_index) {
+  const ReplicaSlot& slot = get_slots()[slot_index];
+  const auto& header =
+      ReplicaPages(allocator_, slot_index).get_page_as<ReplicaHeader>(slot.header_page_id);
+  segment_.modify(header.extended) = {};
+  segment_.modify(slot.flags) |= ReplicaSlot::kHasExtendedCells;
+  segment_.commit();
 }
 
 std::optional<ReplicaIdentity> SlotTable::load_identity(SlotIndex slot_index) const {
@@ -49,6 +62,7 @@ std::optional<SlotIndex> SlotTable::create_slot(const ReplicaIdentity& identity,
   ReplicaPages pages(allocator_, static_cast<SlotIndex>(slot_index));
   const PageId header_page_id = pages.allocate_page();
   segment_.modify(get_slots()[slot_index].header_page_id) = header_page_id;
+  segment_.modify(get_slots()[slot_index].flags) = ReplicaSlot::kHasExtendedCells;
 
   const LogIndex base_index = configuration.member_count > 0 ? 1 : 0;
   const RaftTerm base_term{base_index};
@@ -66,7 +80,8 @@ std::optional<SlotIndex> SlotTable::create_slot(const ReplicaIdentity& identity,
       CheckedCell<StagedPayload::Root>::create({}),
       CheckedCell<LayerIds>::create(layer_ids),
       CheckedCell<TtlCorrection>::create({}),
-      CheckedCell<ReaderDigest>::create({})};
+      CheckedCell<ReaderDigest>::create({}),
+      ExtendedCells{}};
   const auto& stored_header = pages.get_page_as<ReplicaHeader>(header_page_id);
   segment_.get_unpublished(stored_header) = header;
   if (!initial_page.empty()) {

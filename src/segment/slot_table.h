@@ -12,7 +12,8 @@ namespace ramvol {
 
 class SlotTable {
  public:
-  // Resumes the deletions that a previous daemon left unfinished.
+  // Resumes the deletions that a previous daemon left unfinished, and migrates the headers of
+  // replicas that an older release has created.
   explicit SlotTable(PageAllocator& allocator);
 
   [[nodiscard]] std::span<const ReplicaSlot> get_slots() const {
@@ -39,6 +40,8 @@ class SlotTable {
   [[nodiscard]] Result<void> check_references(const ReplicaStore& store) const;
 
  private:
+  // Initializes the cells that the older release which created the replica did not have.
+  void extend_header(SlotIndex slot_index);
   bool erase_store(SlotIndex slot_index);
   bool free_owned_pages(SlotIndex slot_index);
 

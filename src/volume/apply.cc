@@ -98,6 +98,15 @@ void apply_batch(ReplicaStore& store, PageGuard& page_guard, LogIndex index,
   }
 }
 
+// Joins the open transaction. State that the new rules derive from the old state starts here.
+void apply_feature_level(ReplicaStore& store, LogIndex index, const EntryHeader& header) {
+  store.apply_state.update([&](ApplyState& state) {
+    state.volume.feature_level = static_cast<std::uint16_t>(header.argument);
+  });
+  store.extended_state.update(
+      [&](ExtendedVolumeState& state) { state.feature_level_index = index; });
+}
+
 }  // namespace
 
 void erase_pages(ReplicaStore& store, PageKey first_key, PageKey end_key,
@@ -158,6 +167,8 @@ Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
     }
   } else if (header.kind == EntryKind::kConfiguration) {
     store.configuration.store(load_record<Configuration>(entry.body));
+  } else if (header.kind == EntryKind::kFeatureLevel) {
+    apply_feature_level(store, index, header);
   } else if ((header.flags & EntryHeader::kHasReaderDigest) != 0) {
     store.store_reader_digest(decode_reader_digest(header));
   }

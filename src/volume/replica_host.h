@@ -54,6 +54,7 @@ struct ReplicaStatus {
   bool is_nearly_full = false;  // Only on a leader.
   VolumeParameters parameters;
   bool is_retired = false;  // The group has committed the end of its ttl. Delete the volume.
+  std::uint32_t feature_level = 0;  // VolumeState::feature_level.
   WriterTerm writer_term{};
   bool is_attached = false;     // A write attachment is live.
   Configuration configuration;  // Committed, so it proves the removal of absent replicas.
@@ -100,6 +101,9 @@ class ReplicaHost {
 
   // Marks the segment for good.
   virtual void store_feature_level(std::uint32_t feature_level) = 0;
+  // Lets the groups that this node leads rise to `feature_level`, which every daemon of the cluster
+  // must support for good. It is not stored, so each new daemon needs this call.
+  virtual void set_cluster_feature_level(std::uint32_t feature_level) = 0;
 
   // An opaque record in the segment, replaced crash-atomically. Empty on a new segment.
   [[nodiscard]] virtual std::string load_node_record() const = 0;

@@ -24,6 +24,7 @@ struct Requester {
   std::uint64_t configuration_version = 0;
   bool asks_for_parameters = false;
   bool has_read_only_token = false;
+  bool is_write = false;
 };
 
 struct VolumeContext {

@@ -134,7 +134,10 @@ struct ClientResponse {
   ReplicaId replica_id{};
   Verdict verdict = Verdict::kOk;
   std::uint8_t flags = 0;
-  std::uint16_t reader_flags = 0;
+  std::uint8_t reader_flags = 0;
+  // VolumeState::feature_level at log_index. It is 0 in the response to a write, where a client of
+  // release 0.3.0 takes it for a part of reader_flags.
+  std::uint8_t feature_level = 0;
   LogIndex last_log_index = 0;  // No committed entry that the replica has ever stored is after it.
 
   [[nodiscard]] bool has_flag(std::uint8_t flag) const { return (flags & flag) != 0; }

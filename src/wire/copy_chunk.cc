@@ -10,6 +10,9 @@ BodyBuffer encode_copy_chunk(const CopyChunk& chunk) {
   append_bytes(body, get_record_bytes(response));
   if (chunk.has_content()) {
     append_bytes(body, get_record_bytes(chunk.snapshot));
+    if (chunk.snapshot.state.feature_level >= kGroupFeatureLevel) {
+      append_bytes(body, get_record_bytes(chunk.extended_state));
+    }
     append_bytes(body, std::as_bytes(std::span(chunk.runs)));
     append_bytes(body, std::as_bytes(std::span(chunk.versions)));
   }
@@ -26,13 +29,18 @@ std::optional<CopyChunk> decode_copy_chunk(Bytes body, Bytes payload) {
     return chunk;
   }
   const auto snapshot = consume_record<Snapshot>(body);
-  if (!snapshot || snapshot->configuration.member_count > kMaxMembers ||
+  const auto extended_state = snapshot && snapshot->state.feature_level >= kGroupFeatureLevel
+                                  ? consume_record<ExtendedVolumeState>(body)
+                                  : ExtendedVolumeState{};
+  if (!snapshot || !extended_state || snapshot->state.feature_level > kMaxFeatureLevel ||
+      snapshot->configuration.member_count > kMaxMembers ||
       body.size() !=
           response->run_count * sizeof(PageRun) + response->page_count * sizeof(PageVersion) ||
       payload.size() != response->page_count * kPageSize) {
     return std::nullopt;
   }
   chunk.snapshot = *snapshot;
+  chunk.extended_state = *extended_state;
   for (std::size_t index = 0; index < response->run_count; ++index) {
     chunk.runs.push_back(*consume_record<PageRun>(body));
   }

@@ -14,6 +14,8 @@ struct CopyChunk {
   Snapshot snapshot;  // The source's state when it built this chunk.
   std::vector<PageRun> runs;
   std::vector<PageVersion> versions;
+  // Belongs to the snapshot. It is sent only if that has kGroupFeatureLevel.
+  ExtendedVolumeState extended_state;
 
   [[nodiscard]] bool has_corrupt_pages() const {
     return response.is_refused == CopyResponse::kHasCorruptPages;

@@ -1,5 +1,6 @@
 #include "wire/entry.h"
 
+#include "base/feature_level.h"
 #include "wire/batch.h"
 #include "wire/configuration.h"
 
@@ -9,9 +10,12 @@ bool is_valid_entry(const EntryHeader& header, Bytes body, std::size_t payload_b
   if (header.kind == EntryKind::kWrite) {
     return BatchView::is_valid(body, header.operation_count, payload_bytes);
   }
-  if (header.kind > EntryKind::kRetireByHolder || header.operation_count != 0 ||
-      payload_bytes != 0) {
+  if (header.kind > EntryKind::kFeatureLevel || header.operation_count != 0 || payload_bytes != 0) {
     return false;
+  }
+  if (header.kind == EntryKind::kFeatureLevel) {
+    return body.empty() && header.argument >= kGroupFeatureLevel &&
+           header.argument <= kMaxFeatureLevel;
   }
   if (header.kind == EntryKind::kConfiguration) {
     return consume_configuration(body) && body.empty();

@@ -30,6 +30,8 @@ enum class EntryKind : std::uint8_t {
   // otherwise.
   kSealByHolder = 10,  // Argument: 1 to empty the list of layers.
   kRetireByHolder = 11,
+  // All later entries follow the rules of a higher feature level. Argument: that level.
+  kFeatureLevel = 12,
 };
 
 // The "aged renewal index" is the index of the last accepted grant or renewal if the leader has

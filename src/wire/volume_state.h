@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/feature_level.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "wire/configuration.h"
@@ -49,8 +50,18 @@ struct VolumeState {
   std::array<char, kMaxHolderNameBytes + 1> holder_name{};  // Zero-terminated.
   std::uint16_t is_sealed = 0;
   std::uint16_t has_dropped_layers = 0;  // With the seal.
-  std::uint32_t is_retired = 0;
+  std::uint16_t is_retired = 0;
+  // Of the last applied kFeatureLevel entry. 0 in a group below kGroupFeatureLevel.
+  std::uint16_t feature_level = 0;
 };
+
+// The replicated state that kGroupFeatureLevel adds, since the layout of VolumeState is fixed by
+// release 0.3.0. It has its default value until the group applies its kFeatureLevel entry. A copy
+// pass captures and installs it together with the VolumeState.
+struct ExtendedVolumeState {
+  LogIndex feature_level_index = 0;  // Of the entry that set VolumeState::feature_level.
+};
+static_assert(Record<ExtendedVolumeState>);
 
 // What a copy pass captures at its start and installs at its end.
 struct Snapshot {

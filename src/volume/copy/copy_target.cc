@@ -158,12 +158,14 @@ bool CopyTarget::store_chunk(const CopyChunk& chunk, Bytes payload) {
   const VolumeState& source_state = chunk.snapshot.state;
   // With the source's term, this replica follows only leaders that hold the entry at the new floor.
   raft_.observe_peer(chunk.response.term, chunk.response.group_time);
+  store_.pages.get_segment().store_feature_level(source_state.feature_level);
   store_.copy_state.update([&](CopyState& copy) {
     copy.floor_index = source_state.applied_index;
     if (copy.next_key == kFirstPageKey) {
       copy.pending_state = {source_state,
                             context_.raft.runtime.get_time() - chunk.snapshot.renewal_age};
       copy.pending_configuration = chunk.snapshot.configuration;
+      store_.pending_extended_state.store(chunk.extended_state);
     }
   });
   store_.commit();
@@ -235,6 +237,7 @@ void CopyTarget::finish_pass() {
   const VolumeState& state = copy.pending_state.volume;
   store_.log.reset(state.applied_index, state.applied_term);
   store_.apply_state.store(copy.pending_state);
+  store_.extended_state.store(*store_.pending_extended_state);
   store_.store_reader_digest(create_unknown_digest(state));
   store_.configuration.store(copy.pending_configuration);
   store_.copy_state.store({.floor_index = copy.floor_index});

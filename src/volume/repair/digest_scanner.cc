@@ -12,8 +12,13 @@ namespace ramvol {
 namespace {
 
 std::uint64_t compute_state_digest(const ReplicaStore& store) {
-  return compute_crc32c(get_record_bytes(store.get_volume_state()),
-                        compute_crc32c(get_record_bytes(*store.configuration)));
+  const std::uint32_t digest =
+      compute_crc32c(get_record_bytes(store.get_volume_state()),
+                     compute_crc32c(get_record_bytes(*store.configuration)));
+  // A replica of release 0.3.0 must get the same digest.
+  return store.get_volume_state().feature_level < kGroupFeatureLevel
+             ? digest
+             : compute_crc32c(get_record_bytes(*store.extended_state), digest);
 }
 
 PageVersion get_page_version(const IndexEntry& entry) {

@@ -162,6 +162,9 @@ void ReplicaChecker::check_status(const SimulatedNode& node, const ReplicaStatus
   if (!status.is_corrupt) {
     require(status.raft_term >= replica.status.raft_term, "a replica's term never decreases");
     require(status.writer_term >= replica.status.writer_term, "writer_term never decreases");
+    require(status.feature_level >= replica.status.feature_level, "feature_level never decreases");
+    require(status.feature_level <= node.get_data_plane()->get_segment_usage().feature_level,
+            "a segment is marked with the feature level of each of its replicas");
   }
   if (status.leader_id != kNoReplica) {
     require(

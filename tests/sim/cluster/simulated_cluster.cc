@@ -69,6 +69,7 @@ SimulatedNode& SimulatedCluster::add_node() {
                   .tuning = options_.tuning,
                   .control_tuning =
                       options_.has_root ? std::optional(options_.control_tuning) : std::nullopt,
+                  .feature_level = options_.feature_level,
                   .failure_domain = fmt::format("rack-{}", domain_index),
                   .get_seed_addresses = [this] { return get_seed_addresses(); },
                   .restart_delay = options_.restart_delay,
@@ -86,10 +87,16 @@ SimulatedClient& SimulatedCluster::add_client(ClientOptions options) {
   if (options_.has_root && options.root_client.seed_addresses.empty()) {
     options.root_client.seed_addresses = get_seed_addresses();
   }
+  options.root_client.max_initial_feature_level = options_.feature_level;
   SimulatedClient& client = clients_.emplace_back(
       network_, fmt::format("client-{}", clients_.size()), volumes_, std::move(options));
   draw_clock_rate(client);
   return client;
+}
+
+void SimulatedCluster::raise_feature_level() {
+  options_.feature_level = kMaxFeatureLevel;
+  std::ranges::for_each(nodes_, &SimulatedNode::raise_feature_level);
 }
 
 SimulatedClient& SimulatedCluster::get_operator_client() {

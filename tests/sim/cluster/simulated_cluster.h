@@ -35,6 +35,9 @@ struct ClusterOptions {
   // Runs whole daemons, and creates a root group. Otherwise the nodes run only their data planes.
   bool has_root = false;
   ControlTuning control_tuning;
+  // The level at which the cluster starts. RootClient::finalize_upgrade() raises it, or without a
+  // root raise_feature_level().
+  std::uint32_t feature_level = kMaxFeatureLevel;
   std::size_t failure_domain_count = 0;  // Node i is in domain i modulo this. 0: one for each node.
   NetworkOptions network;
   Duration restart_delay = 5ms;
@@ -85,6 +88,10 @@ class SimulatedCluster {
   [[nodiscard]] SimulatedNode& get_node(std::size_t node_index) { return nodes_.at(node_index); }
   SimulatedNode& add_node();
   SimulatedClient& add_client(ClientOptions options = {});
+
+  // Only without a root: tells each node that the cluster has kMaxFeatureLevel, as a finalization
+  // does. Each group then switches at its leader's next heartbeat.
+  void raise_feature_level();
 
   // A client for root calls, which no fault affects unless a test injects one.
   SimulatedClient& get_operator_client();

@@ -66,6 +66,13 @@ void SimulatedNode::start_daemon() {
   process_->post_task([this] { open_daemon(); });
 }
 
+void SimulatedNode::raise_feature_level() {
+  options_.feature_level = kMaxFeatureLevel;
+  if (data_plane_) {
+    data_plane_->set_cluster_feature_level(options_.feature_level);
+  }
+}
+
 void SimulatedNode::flip_stored_bit(Random& random) {
   if (get_data_plane() == nullptr) {
     return;
@@ -153,6 +160,7 @@ void SimulatedNode::open_daemon() {
   if (!options_.control_tuning) {
     data_plane_ = get_opened(
         DataPlane::open(*process_, get_segment(), {info_.incarnation, options_.tuning, hooks}));
+    data_plane_->set_cluster_feature_level(options_.feature_level);
     return process_->set_accept_handler(*data_plane_);
   }
   info_.seed_addresses = options_.get_seed_addresses();

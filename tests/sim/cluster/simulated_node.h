@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/feature_level.h"
 #include "base/segment_limits.h"
 #include "daemon/daemon.h"
 #include "sim/cluster/segment_memory.h"
@@ -19,6 +20,7 @@ struct NodeOptions {
   Tuning tuning;
   // If set, the node runs the whole Daemon; otherwise only its DataPlane.
   std::optional<ControlTuning> control_tuning;
+  std::uint32_t feature_level = kMaxFeatureLevel;  // Of the cluster, if no Daemon learns it.
   std::string failure_domain;
   std::function<std::vector<Address>()> get_seed_addresses;  // Called at each daemon start.
   Duration restart_delay = 5ms;  // From a daemon's crash to the start of its successor.
@@ -49,6 +51,9 @@ class SimulatedNode : public Host {
   void stop_daemon();
   // Does nothing if a daemon runs or the anchor is dead.
   void start_daemon();
+
+  // Raises NodeOptions::feature_level to kMaxFeatureLevel, for this daemon and all later ones.
+  void raise_feature_level();
 
   // Flips one bit of an allocated page: data, log, index or a replica's header.
   void flip_stored_bit(Random& random);

@@ -23,6 +23,7 @@ class RandomRun {
   RunSummary run_rounds() {
     get_scheduler().trace_event("run", "{}", format_run_options(options_));
     create_volumes();
+    schedule_finalization();
     for (std::size_t round = 0; round < options_.round_count; ++round) {
       if (options_.fault_profile == FaultProfile::kBrokenPath) {
         run_broken_path_period();
@@ -74,6 +75,27 @@ class RandomRun {
     operator_ = options_.cluster.has_root
                     ? create_root_operator(cluster_, workload_, options_, random_.create_child())
                     : create_direct_operator(cluster_, random_.create_child());
+  }
+
+  void schedule_finalization() {
+    if (options_.finalization_period == Duration::zero()) {
+      return;
+    }
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      const auto delay = std::chrono::duration_cast<Duration>(options_.finalization_period *
+                                                              random_.draw_fraction());
+      get_scheduler().schedule_after(delay, [this, &node] { finalize_upgrade(node); });
+    }
+  }
+
+  // Without a root each node learns the level by itself. With one, the first request marks the
+  // segments, and a later one raises the level unless a fault prevents that.
+  void finalize_upgrade(SimulatedNode& node) {
+    if (options_.cluster.has_root) {
+      std::ignore = cluster_.get_operator_client().call_root(&RootClient::finalize_upgrade);
+    } else {
+      node.raise_feature_level();
+    }
   }
 
   void run_fault_period() {

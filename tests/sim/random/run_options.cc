@@ -124,6 +124,10 @@ RunOptions draw_run_options(std::uint64_t seed) {
   if (!options.is_heavy && !options.forbids_errors() && random.draw_boolean(0.4)) {
     compress_time(options, random);
   }
+  if (random.draw_boolean(0.4)) {
+    cluster.feature_level = kGroupFeatureLevel - 1;
+    options.finalization_period = random.draw_choice({0, 1, 1}) * options.fault_period;
+  }
   return options;
 }
 
@@ -136,7 +140,7 @@ std::string format_run_options(const RunOptions& options) {
       "max_follower_lag_pages={} max_retained_pages={} max_budget_bytes={} "
       "max_window_bytes={} max_waiting_bytes={} copy_chunk_pages={} max_latency={}s "
       "has_retransmission_backoff={} dead_timeout={}s cell_size={} is_heavy={} "
-      "has_faulty_memory={} time_scale={}",
+      "has_faulty_memory={} time_scale={} feature_level={} finalization_period={}s",
       static_cast<int>(options.fault_profile), cluster.has_root, cluster.node_count,
       cluster.failure_domain_count, options.volume_count, cluster.max_clock_rate_error,
       to_seconds(tuning.election_timeout), tuning.max_uncommitted_pages,
@@ -144,7 +148,8 @@ std::string format_run_options(const RunOptions& options) {
       tuning.flow.connection_window.max_bytes, tuning.max_waiting_bytes, tuning.copy_chunk_pages,
       to_seconds(cluster.network.max_latency), cluster.network.has_retransmission_backoff,
       to_seconds(cluster.control_tuning.dead_timeout), cluster.control_tuning.cell_size,
-      options.is_heavy, options.has_faulty_memory, options.time_scale);
+      options.is_heavy, options.has_faulty_memory, options.time_scale, cluster.feature_level,
+      to_seconds(options.finalization_period));
 }
 
 }  // namespace ramvol::sim

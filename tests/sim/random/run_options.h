@@ -38,6 +38,8 @@ struct RunOptions {
   // Bits flip in the segment of node 0. No other node loses its anchor, as that would be a second
   // loss in the same group.
   bool has_faulty_memory = false;
+  // A cluster below kMaxFeatureLevel is finalized at random times within this period. Zero: never.
+  Duration finalization_period{};
   bool has_caches = false;  // See CacheWorkload.
 
   // Returns whether every operation must succeed, and every group stay in its first term.

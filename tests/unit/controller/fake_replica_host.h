@@ -49,6 +49,7 @@ class FakeReplicaHost : public ReplicaHost {
   SegmentUsage get_segment_usage() const override { return {}; }
   const DataPlaneCounters& get_counters() const override { return counters; }
   void store_feature_level(std::uint32_t) override {}
+  void set_cluster_feature_level(std::uint32_t) override {}
   std::string load_node_record() const override { return {}; }
   void store_node_record(std::string_view) override {}
   std::uint64_t get_command_watermark() const override { return 0; }

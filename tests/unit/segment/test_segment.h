@@ -53,8 +53,8 @@ class TestSegment {
     segment = Segment::open(memory_, kIncarnation, {count_store, throw_crash}).value();
     allocator.emplace(*segment);
     slots.emplace(*allocator);
-    if (!slots->get_slots().empty() && slots->get_slots()[0].flags == 0 &&
-        slots->load_identity(0)) {
+    if (!slots->get_slots().empty() &&
+        slots->get_slots()[0].flags == ReplicaSlot::kHasExtendedCells && slots->load_identity(0)) {
       store.emplace(*allocator, 0, log_pages_);
     }
   }
