@@ -164,6 +164,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
       const LayerIds& layer_ids = replica->get_store().header.layer_ids.value;
       usage.layer_ids.assign(layer_ids.begin(), layer_ids.begin() + usage.parameters.layer_count);
       usage.live_bytes = replica->get_live_bytes();
+      usage.feature_level = replica->get_store().get_volume_state().feature_level;
       usage.idle_time = replica->get_idle_time();
     }
     return usage;

@@ -402,7 +402,6 @@ ReplicaStatus Replica::get_status() const {
                         get_live_bytes() * 100 >= parameters.size_bytes * kNearlyFullPercent,
       .parameters = parameters,
       .is_retired = state.is_retired != 0,
-      .feature_level = state.feature_level,
       .writer_term = state.writer.term,
       .is_attached = state.renewal_index != 0 && raft_state.get_group_time() < state.expiry_time,
       .configuration = *store_.configuration};

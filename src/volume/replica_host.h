@@ -54,7 +54,6 @@ struct ReplicaStatus {
   bool is_nearly_full = false;  // Only on a leader.
   VolumeParameters parameters;
   bool is_retired = false;  // The group has committed the end of its ttl. Delete the volume.
-  std::uint32_t feature_level = 0;  // VolumeState::feature_level.
   WriterTerm writer_term{};
   bool is_attached = false;     // A write attachment is live.
   Configuration configuration;  // Committed, so it proves the removal of absent replicas.
@@ -73,6 +72,7 @@ struct ReplicaUsage {
   std::vector<VolumeId> layer_ids;
   std::uint64_t live_bytes = 0;  // used_bytes, corrected by the volume's UsageRecord.
   Duration idle_time{};          // Since the last attachment ended, or this replica served a read.
+  std::uint32_t feature_level = 0;  // VolumeState::feature_level.
 };
 
 struct SegmentUsage {

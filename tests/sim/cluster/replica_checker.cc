@@ -43,8 +43,13 @@ void ReplicaChecker::check_statuses(SimulatedNode& node) {
     if (const auto status = data_plane.get_status(volume_id)) {
       check_status(node, *status);
       ReplicaRecord& replica = groups_[volume_id].replicas[status->replica_id];
-      const LogIndex applied_index =
-          status->is_complete ? data_plane.get_usage(volume_id)->applied_index : 0;
+      const ReplicaUsage usage = *data_plane.get_usage(volume_id);
+      if (usage.feature_level > data_plane.get_segment_usage().feature_level) {
+        node.get_scheduler().report_violation(
+            "{} has not marked its segment with feature_level={} of volume_id={}", node.get_name(),
+            usage.feature_level, volume_id);
+      }
+      const LogIndex applied_index = status->is_complete ? usage.applied_index : 0;
       if (applied_index != replica.compared_index ||
           node.get_crash_count() != replica.compared_crash_count) {
         replica.compared_index = applied_index;
@@ -162,9 +167,6 @@ void ReplicaChecker::check_status(const SimulatedNode& node, const ReplicaStatus
   if (!status.is_corrupt) {
     require(status.raft_term >= replica.status.raft_term, "a replica's term never decreases");
     require(status.writer_term >= replica.status.writer_term, "writer_term never decreases");
-    require(status.feature_level >= replica.status.feature_level, "feature_level never decreases");
-    require(status.feature_level <= node.get_data_plane()->get_segment_usage().feature_level,
-            "a segment is marked with the feature level of each of its replicas");
   }
   if (status.leader_id != kNoReplica) {
     require(

@@ -8,7 +8,7 @@ namespace {
 constexpr std::uint32_t kPreviousLevel = kGroupFeatureLevel - 1;
 
 std::uint32_t get_group_level(const SimulatedNode& node, VolumeId volume_id) {
-  return node.get_status(volume_id).value_or(ReplicaStatus{}).feature_level;
+  return node.get_data_plane()->get_usage(volume_id).value().feature_level;
 }
 
 std::uint32_t get_segment_level(const SimulatedNode& node) {
