@@ -16,6 +16,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Extended attributes without a request for each write](design/extended-attributes.md)
 - [A reserve for metadata](design/metadata-reserve.md)
 - [Layering in the client, against a plain copy](design/layering.md)
+- [A running job published the files of a deleted cache again](bugs/deleted-cache-is-published-again.md)
 - [Leads of the core](bugs/leads-of-the-core.md)
 - [Reading a whole cache, and 64 starts on one machine](measurements/cache-speed.md)
 - [Unlinked files and listings under change](design/orphans-and-listings.md)
@@ -88,6 +89,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Checking a mount against mappings, deferred writes and other users](design/mount-histories.md)
 - [Guests for other kernels: the host's files over 9p](design/kernel-guests.md)
 - [Failures of comparable systems, as tests](design/known-failures.md)
+- [A late retry created a deleted volume again](bugs/retry-outlives-its-record.md)
 - [Bugs found by review and by fuzzing](bugs/review-and-fuzzing.md)
 - [The duration of `make test`](measurements/test-duration.md)
 - [Baseline](measurements/baseline.md)

@@ -41,8 +41,8 @@ struct ControlTuning {
   Duration invitation_wait_per_node = 16ms;
   Duration max_invitation_wait = 12s;
 
-  // The record of a deleted volume answers the retries of its creation for longer than a client
-  // retries. The count bounds those records to about 400 KiB, or 20 s at 200 deletions per second.
+  // The record of a deleted volume answers the retries of its creation for this long, and a later
+  // retry gets kUnknownOutcome. The count bounds those records to about 400 KiB.
   Duration deleted_record_retention = 30s;
   std::uint32_t max_deleted_record_count = 4096;
 

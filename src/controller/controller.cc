@@ -99,6 +99,7 @@ Time Controller::poll() {
   handshake_overload_.record_backlog(has_handshakes, context_.runtime.get_time());
   transfer_volume_leaderships();
   delete_expired_caches(state_);
+  state_.get_key_deletions().erase_unwatched_records();
   pending_answers_.answer_ready_requests();
   for (const WorkClass work_class : {WorkClass::kForeground, WorkClass::kBulk}) {
     parts_->reconciler.reconcile_dirty_volumes(

@@ -59,12 +59,15 @@ void ControllerContext::send_creation(const Volume& volume, const PlacedReplica&
 }
 
 void ControllerContext::respond(const RequestOrigin& origin, control::Response response) {
-  store.run_after_confirmation([this, origin, response = std::move(response)]() mutable {
+  // A later sequence may not commit, and the next leader would then allocate lower ids.
+  store.run_after_confirmation([this, origin, response = std::move(response),
+                                next_sequence = state.get_next_sequence()]() mutable {
     answer_time = runtime.get_time();
     overload.record_answer();
     open_requests.erase(origin);
     unplaced_requests.erase(origin);
     *response.mutable_leader_clock() = fence.read_clock();
+    response.mutable_leader_clock()->set_next_sequence(next_sequence);
     send_response(runtime, origin, std::move(response));
   });
 }

@@ -18,6 +18,17 @@ bool is_mutation(const control::Request& request) {
          request.has_remove_unknown_nodes() || request.has_release_names();
 }
 
+// Tells the leader that an earlier attempt may have taken effect, after `first_sequence`.
+void mark_as_retry(control::Request& request, std::uint64_t first_sequence) {
+  if (request.has_create_volume()) {
+    request.mutable_create_volume()->set_min_created_id(first_sequence);
+  } else if (request.has_clone_volume()) {
+    request.mutable_clone_volume()->set_min_created_id(first_sequence);
+  } else if (request.has_publish_cache()) {
+    request.mutable_publish_cache()->set_is_retry(true);
+  }
+}
+
 }  // namespace
 
 LeaderChannel::LeaderChannel(Runtime& runtime, Duration timeout)
@@ -74,9 +85,14 @@ void LeaderChannel::check_deadline(std::uint64_t operation_id) {
 void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operation) {
   operation.receiver = leader_path_;
   operation.send_time = runtime_.get_time();
+  control::Request request = operation.request;
+  if (operation.unresolved_count == 0) {
+    operation.first_sequence = leader_clock_ ? leader_clock_->next_sequence() : 0;
+  } else if (operation.first_sequence != 0) {
+    mark_as_retry(request, operation.first_sequence);
+  }
   ++operation.unresolved_count;
   ++operation.attempt_count;
-  control::Request request = operation.request;
   if (is_mutation(request) && leader_clock_) {
     if (!operation.random_id) {
       operation.random_id = runtime_.generate_random();

@@ -112,6 +112,7 @@ class RootClient : public VolumeLocator {
   // Clones the version of the first key that has a usable one, under a generated name.
   void clone_cache(const CloneCacheOptions& options, Callback<CacheClone> callback);
   // Points `key` at the sealed volume. A repetition succeeds, and does not move the key again.
+  // Fails with kNotFound if the clone's first or restored key was deleted after its creation.
   void publish_cache(const std::string& key, VolumeId volume_id, Duration key_ttl,
                      Callback<void> callback);
   void delete_cache(const std::string& key, Callback<void> callback);

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "control/control_tuning.h"
 #include "control/limits.h"
 #include "controller/catalog/volume_lifetime.h"
@@ -26,6 +27,28 @@ void erase_cache(ClusterState& state, const std::string& key) {
   state.get_caches().erase_key(key);
 }
 
+std::uint64_t get_first_publication_id(const control::CacheRecord& record) {
+  return record.first_publication_id() != 0 ? record.first_publication_id()
+                                            : record.publication_id();
+}
+
+// Otherwise a job that was running at a deletion would publish the deleted files again.
+Result<void> check_watched_keys(ClusterState& state, const Volume& clone) {
+  if (state.is_from_earlier_epoch(clone.volume_id)) {
+    return make_error(ErrorCode::kNotFound,
+                      "the root group was recovered after this job had started, and may have lost "
+                      "a deletion of its cache");
+  }
+  for (const std::string& key : clone.lineage.watched_keys()) {
+    if (state.get_key_deletions().is_deleted_since(key, clone.volume_id)) {
+      mark_rare_branch("root.publication_after_deletion");
+      return make_error(ErrorCode::kNotFound, "cache key={} was deleted after this job had started",
+                        key);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 bool was_published(ClusterState& state, VolumeId volume_id) {
@@ -40,6 +63,12 @@ Result<void> publish_version(ClusterState& state, const control::PublishCacheReq
     return Result<void>();
   }
   Volume* volume = state.find_volume(VolumeId{request.volume_id()});
+  if (volume == nullptr && request.is_retry()) {
+    return make_error(ErrorCode::kUnknownOutcome,
+                      "volume_id={} is deleted, and no record says whether an earlier attempt had "
+                      "made it the version of cache key={}",
+                      request.volume_id(), request.key());
+  }
   if (volume == nullptr || volume->phase != control::PHASE_ACTIVE ||
       volume->parameters.is_deleted != 0) {
     return make_error(ErrorCode::kNotFound,
@@ -52,11 +81,16 @@ Result<void> publish_version(ClusterState& state, const control::PublishCacheReq
                       "reported that it is a sealed files volume",
                       volume->get_name(), request.key());
   }
+  RAMVOL_RETURN_IF_ERROR(check_watched_keys(state, *volume));
   release_version(state, request.key());
   control::CacheRecord record;
   record.set_key(request.key());
   record.set_volume_id(request.volume_id());
   record.set_publication_id(state.allocate_sequence());
+  const control::CacheRecord* previous_record = state.get_caches().find_record(request.key());
+  record.set_first_publication_id(previous_record != nullptr
+                                      ? get_first_publication_id(*previous_record)
+                                      : record.publication_id());
   record.set_ttl_ns(request.ttl_ns());
   state.get_caches().put_record(std::move(record));
   mark_published(state, *volume);
@@ -74,9 +108,14 @@ Result<const control::CacheRecord*> find_cache(ClusterState& state, const std::s
 
 void delete_cache(ClusterState& state, const control::DeleteCacheRequest& request) {
   const control::CacheRecord* record = state.get_caches().find_record(request.key());
-  if (record != nullptr && record->publication_id() <= request.max_publication_id()) {
-    erase_cache(state, request.key());
+  if (record == nullptr || get_first_publication_id(*record) > request.max_publication_id()) {
+    return;
   }
+  // The deletion is stored first, so that no failover leaves an erased key without it.
+  if (state.get_feature_level() >= kRootLeaseFeatureLevel) {
+    state.get_key_deletions().record_deletion(request.key(), state.allocate_sequence());
+  }
+  erase_cache(state, request.key());
 }
 
 std::string encode_version_label(const Volume& version, const control::CacheRecord& record) {

@@ -11,12 +11,14 @@ namespace ramvol {
 // Returns whether a key names the volume, or has named it.
 bool was_published(ClusterState& state, VolumeId volume_id);
 
-// Fails unless a replica has reported the volume's seal.
+// Fails unless a replica has reported the volume's seal, and if one of the keys that the volume
+// watches was deleted after its creation.
 Result<void> publish_version(ClusterState& state, const control::PublishCacheRequest& request);
 
 Result<const control::CacheRecord*> find_cache(ClusterState& state, const std::string& key);
 
-// Does nothing if the key is absent, or was published after request.max_publication_id.
+// Also ends the publications of the clones that watch the key. Does nothing if the key has been
+// absent since request.max_publication_id, since an earlier attempt may have deleted it.
 void delete_cache(ClusterState& state, const control::DeleteCacheRequest& request);
 
 // Returns the label by which the replicas of `version` keep its key for a recovered root.

@@ -145,6 +145,10 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
       control::Lineage lineage = inherit_from(*version, request);
       lineage.set_restored_key_index(index);
       lineage.set_skipped_key_bits(skipped_key_bits);
+      lineage.add_watched_keys(request.source().cache_keys(0));
+      if (index != 0) {
+        lineage.add_watched_keys(key);
+      }
       return lineage;
     }
     mark_rare_branch("root.skip_version");
@@ -152,6 +156,9 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
   }
   control::Lineage lineage;
   lineage.set_skipped_key_bits(skipped_key_bits);
+  if (!request.source().cache_keys().empty()) {
+    lineage.add_watched_keys(request.source().cache_keys(0));
+  }
   set_clone_parameters(request, decode_record<VolumeParameters>(request.parameters()).size_bytes,
                        lineage);
   return lineage;

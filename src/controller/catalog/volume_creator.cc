@@ -81,6 +81,22 @@ Result<void> check_inherited_creation(const ControllerContext& context, const Vo
                     volume.get_name(), get_state_name(state));
 }
 
+// Fails if an earlier attempt may have created a volume whose record is erased.
+Result<void> check_retry(ClusterState& state, const control::CreateVolumeRequest& request) {
+  const Volume* volume = state.find_volume_by_name(request.label().name());
+  if (!request.has_min_created_id() || has_random_name(request) ||
+      VolumeId{request.min_created_id()} > state.get_max_forgotten_id() ||
+      (volume != nullptr &&
+       (request.accepts_existing() || volume->request_key == request.request_key()))) {
+    return {};
+  }
+  mark_rare_branch("root.refuse_late_retry");
+  return make_error(ErrorCode::kUnknownOutcome,
+                    "an earlier attempt may have created volume={}, which was then deleted; the "
+                    "root group no longer has the records of that time",
+                    request.label().name());
+}
+
 }  // namespace
 
 void VolumeCreator::create_volume(const RequestOrigin& origin,
@@ -95,6 +111,10 @@ void VolumeCreator::create_volume(const RequestOrigin& origin,
     control::Route route = context_.make_route(*volume);
     route.set_is_created(true);
     context_.respond_with_route(origin, std::move(route));
+    return;
+  }
+  if (const Result<void> check = check_retry(state_, request); !check) {
+    context_.respond_done(origin, check);
     return;
   }
   const Time now = context_.runtime.get_time();

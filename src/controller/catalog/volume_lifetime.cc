@@ -61,8 +61,10 @@ void delete_volume(ClusterState& state, Volume& volume) {
     retain_as_layer(state, volume);
   } else {
     state.update_volume(volume, [&] {
-      volume.answers_retries |=
-          volume.phase == control::PHASE_ACTIVE && !volume.request_key.empty();
+      // Only its job knows the name of an unpublished cache clone, so a retry may create another.
+      volume.answers_retries |= volume.phase == control::PHASE_ACTIVE &&
+                                !volume.request_key.empty() &&
+                                volume.lineage.watched_keys().empty();
       volume.phase = control::PHASE_DELETED;
     });
   }
@@ -91,6 +93,7 @@ void mark_published(ClusterState& state, Volume& volume) {
   if (!volume.lineage.is_published()) {
     state.update_volume(volume, [&] {
       volume.lineage.set_is_published(true);
+      volume.lineage.clear_watched_keys();
       volume.parameters.ttl = {};
     });
   }

@@ -67,6 +67,8 @@ bool ClusterState::load_next_records() {
       load_volume(location, record.volume());
     } else if (record.has_cache()) {
       caches_.load_record(location, record.cache());
+    } else if (record.has_key_deletion()) {
+      key_deletions_.load_record(location, record.key_deletion());
     }
   });
 }
@@ -164,6 +166,7 @@ void ClusterState::randomize_sequence(std::uint64_t random_bits) {
   const std::uint64_t min_sequence = get_epoch_base(epoch_) + kMinOffset;
   if (record_.next_sequence() < min_sequence) {
     record_.set_next_sequence(min_sequence + random_bits % kOffsetCount);
+    store_cluster_record();
   }
 }
 
@@ -172,6 +175,17 @@ std::uint64_t ClusterState::allocate_sequence() {
   record_.set_next_sequence(sequence + 1);
   store_cluster_record();
   return sequence;
+}
+
+VolumeId ClusterState::get_max_forgotten_id() const {
+  return VolumeId{std::max(record_.max_forgotten_volume_id(), get_epoch_base(epoch_))};
+}
+
+void ClusterState::forget_volume(VolumeId volume_id) {
+  if (volume_id > get_max_forgotten_id()) {
+    record_.set_max_forgotten_volume_id(get_value(volume_id));
+    store_cluster_record();
+  }
 }
 
 void ClusterState::start_ttl_clock(Time now) {
@@ -387,6 +401,12 @@ void ClusterState::account_volume(Volume& volume, int sign) {
     deleted_request_keys_.emplace(volume.request_key, volume.volume_id);
   } else if (volume.answers_retries) {
     deleted_request_keys_.erase({volume.request_key, volume.volume_id});
+  }
+  if (volume.phase != control::PHASE_DELETED && !volume.lineage.is_published()) {
+    for (const std::string& key : volume.lineage.watched_keys()) {
+      sign > 0 ? key_deletions_.add_watcher(key, volume.volume_id)
+               : key_deletions_.remove_watcher(key, volume.volume_id);
+    }
   }
   account_leader(volume, sign);
   for (const VolumeId layer_id : volume.get_layer_ids()) {

@@ -13,6 +13,7 @@
 
 #include "controller/catalog/cache_table.h"
 #include "controller/placement/placement.h"
+#include "controller/state/key_deletions.h"
 #include "controller/state/record_store.h"
 #include "controller/state/volume.h"
 
@@ -52,6 +53,13 @@ class ClusterState {
 
   // Returns a number that this cluster has never used, and that exceeds all earlier ones.
   std::uint64_t allocate_sequence();
+  [[nodiscard]] std::uint64_t get_next_sequence() const { return record_.next_sequence(); }
+
+  // Returns the highest id of a volume that was deleted, and whose record may be erased. A recovery
+  // loses the records of all earlier epochs.
+  [[nodiscard]] VolumeId get_max_forgotten_id() const;
+  // Call it before the record of a deleted volume stops answering retries.
+  void forget_volume(VolumeId volume_id);
 
   [[nodiscard]] const control::UpgradeRecord& get_upgrade() const { return record_.upgrade(); }
   void set_upgrade(control::UpgradeRecord upgrade);
@@ -136,6 +144,7 @@ class ClusterState {
   [[nodiscard]] Duration get_ttl_time() const { return ttl_clock_.get_time(); }
 
   CacheTable& get_caches() { return caches_; }
+  KeyDeletions& get_key_deletions() { return key_deletions_; }
 
   // Counts each volume once.
   void record_loss(Volume& volume);
@@ -194,6 +203,7 @@ class ClusterState {
   std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;  // Has no empty sets.
   TtlClock ttl_clock_;
   CacheTable caches_{store_, ttl_clock_};
+  KeyDeletions key_deletions_{store_};
 };
 
 // Returns "<name>.<the first half of the incarnation>".

@@ -10,18 +10,28 @@ void DeletedRecords::release_record(Volume& volume) {
   } else if (!std::exchange(volume.is_retained, true)) {
     deadlines_.emplace_back(context_.runtime.get_time() + context_.tuning.deleted_record_retention,
                             volume.volume_id);
+    retained_ids_.insert(volume.volume_id);
+    // Erasing the lowest id refuses the fewest retries.
+    if (retained_ids_.size() > context_.tuning.max_deleted_record_count) {
+      erase_record(*retained_ids_.begin());
+    }
     erase_expired_records();
   }
 }
 
 // The reconciler then releases the record again.
+void DeletedRecords::erase_record(VolumeId volume_id) {
+  if (retained_ids_.erase(volume_id) != 0) {
+    context_.state.forget_volume(volume_id);
+    Volume& volume = *context_.state.find_volume(volume_id);
+    context_.state.update_volume(volume, [&] { volume.answers_retries = false; });
+  }
+}
+
 void DeletedRecords::erase_expired_records() {
   const Time now = context_.runtime.get_time();
-  for (; !deadlines_.empty() && (deadlines_.front().first <= now ||
-                                 deadlines_.size() > context_.tuning.max_deleted_record_count);
-       deadlines_.pop_front()) {
-    Volume& volume = *context_.state.find_volume(deadlines_.front().second);
-    context_.state.update_volume(volume, [&] { volume.answers_retries = false; });
+  for (; !deadlines_.empty() && deadlines_.front().first <= now; deadlines_.pop_front()) {
+    erase_record(deadlines_.front().second);
   }
   if (!deadlines_.empty()) {
     context_.timers.reschedule(erase_timer_, deadlines_.front().first - now,

@@ -31,12 +31,38 @@ void CacheModel::record_publication(VolumeId volume_id) {
 }
 
 EventIndex CacheModel::start_deletion(const std::string& key) {
+  const EventIndex invocation = allocate_event_index();
   keys_[key].may_be_absent = true;
-  return allocate_event_index();
+  keys_[key].deletion_completions[invocation] = kPending;
+  return invocation;
 }
 
 void CacheModel::record_deletion(const std::string& key, EventIndex invocation) {
-  keys_.at(key).changes.push_back({invocation, allocate_event_index()});
+  const EventIndex completion = allocate_event_index();
+  keys_.at(key).changes.push_back({invocation, completion});
+  keys_.at(key).deletion_completions[invocation] = completion;
+}
+
+bool CacheModel::may_have_deletion_since(const std::vector<std::string>& keys,
+                                         EventIndex event_index) const {
+  return std::ranges::any_of(keys, [&](const std::string& key) {
+    return keys_.contains(key) &&
+           std::ranges::any_of(keys_.at(key).deletion_completions,
+                               [&](const auto& deletion) { return deletion.second > event_index; });
+  });
+}
+
+CheckFailure CacheModel::check_publication(const std::vector<std::string>& keys,
+                                           EventIndex clone_completion) const {
+  for (const auto& [name, key] : keys_) {
+    for (const auto& [invocation, completion] : key.deletion_completions) {
+      if (invocation > clone_completion && completion != kPending &&
+          std::ranges::count(keys, name) != 0) {
+        return fmt::format("a job has published, although key={} was deleted while it ran", name);
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 CheckFailure CacheModel::check_version(const std::string& key, VolumeId volume_id,

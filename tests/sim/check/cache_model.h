@@ -25,6 +25,14 @@ class CacheModel {
   EventIndex start_deletion(const std::string& key);
   void record_deletion(const std::string& key, EventIndex invocation);
 
+  // Returns whether a deletion of one of `keys` may have taken effect after `event_index`.
+  [[nodiscard]] bool may_have_deletion_since(const std::vector<std::string>& keys,
+                                             EventIndex event_index) const;
+  // Returns why a publication that starts now must fail: one of `keys` was deleted since the
+  // creation of the clone, which had completed at `clone_completion`.
+  [[nodiscard]] CheckFailure check_publication(const std::vector<std::string>& keys,
+                                               EventIndex clone_completion) const;
+
   // `invocation` precedes the request for `clone`.
   [[nodiscard]] CheckFailure check_clone(const std::vector<std::string>& keys,
                                          const CacheClone& clone, EventIndex invocation,
@@ -41,6 +49,7 @@ class CacheModel {
 
   struct Key {
     std::vector<Interval> changes;  // The publications and deletions that have succeeded.
+    std::map<EventIndex, EventIndex> deletion_completions;  // By invocation. Or kPending.
     EventIndex first_publication = kPending;
     bool may_be_absent = false;
   };

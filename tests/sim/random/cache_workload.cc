@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/coverage.h"
+#include "base/feature_level.h"
 #include "sim/random/operator.h"
 
 namespace ramvol::sim {
@@ -72,6 +73,8 @@ class CacheWorkload::Job : public std::enable_shared_from_this<Job> {
     const std::set codes_of_faults{ErrorCode::kNoQuorum, ErrorCode::kUnknownOutcome,
                                    ErrorCode::kExpired, ErrorCode::kNotFound};
     const bool is_legitimate =
+        (action == "publish" && error.code == ErrorCode::kNotFound &&
+         caches_.model_.may_have_deletion_since(keys_, invocation_)) ||
         error.code == ErrorCode::kNoSpace || (error.code == ErrorCode::kLost && may_lose_data) ||
         (!forbids_errors() && !is_final_ &&
          (codes_of_faults.contains(error.code) ||
@@ -97,6 +100,8 @@ class CacheWorkload::Job : public std::enable_shared_from_this<Job> {
     // The answer to a retry may describe a clone that has since been deleted.
     SimulatedCluster& cluster = caches_.cluster_;
     failure_ = caches_.model_.check_clone(keys_, clone, invocation_, cluster.has_lost_root());
+    watched_keys_ = {keys_.front(), clone.restored_key.value_or(keys_.front())};
+    clone_completion_ = caches_.model_.allocate_event_index();
     register_volume(cluster.get_volumes(), route_);
     client_.attach_async(route_.volume_id, /*is_writer=*/true, 0s,
                          bind_step<Attachment>("attach", &Job::write_stamp));
@@ -183,6 +188,9 @@ class CacheWorkload::Job : public std::enable_shared_from_this<Job> {
 
   void publish_clone() {
     const bool may_expire = keys_.front() != kCacheKeys.front() && random_.draw_boolean(0.3);
+    if (caches_.cluster_.get_options().feature_level >= kRootLeaseFeatureLevel) {
+      publication_failure_ = caches_.model_.check_publication(watched_keys_, clone_completion_);
+    }
     caches_.model_.record_success(keys_.front(), route_, drops_layers_, may_expire);
     client_.get_root_client().publish_cache(keys_.front(), route_.volume_id,
                                             may_expire ? Duration(3s) : kLongKeyTtl,
@@ -192,6 +200,7 @@ class CacheWorkload::Job : public std::enable_shared_from_this<Job> {
   void record_publication() {
     mark_rare_branch("sim.publication");
     trace_step("published as " + keys_.front());
+    caches_.require(publication_failure_);
     caches_.model_.record_publication(route_.volume_id);
     finish_job();
   }
@@ -204,6 +213,9 @@ class CacheWorkload::Job : public std::enable_shared_from_this<Job> {
   EventIndex invocation_ = 0;
   VolumeRoute route_;
   CheckFailure failure_;  // Counts only if the clone can be attached.
+  std::vector<std::string> watched_keys_;
+  EventIndex clone_completion_ = 0;
+  CheckFailure publication_failure_;  // Counts only if the publication succeeds.
   std::shared_ptr<RecordingVolumeIo> volume_io_;
   std::size_t remaining_read_count_ = 0;
   bool drops_layers_ = false;

@@ -224,6 +224,19 @@ TEST_P(RecoveredRoot, RestoresNoDeletedKey) {
   EXPECT_EQ(call_root(&RootClient::list_caches).value().size(), 0);
 }
 
+TEST_P(RecoveredRoot, RefusesThePublicationOfAJobWhoseKeyWasDeleted) {
+  publish_placed_version();
+  const VolumeId clone_id = place_volume([&] { return clone_cache({"key"}).route.volume_id; });
+  const Attachment writer = cluster.attach_writer(clone_id).value();
+  ASSERT_OK(call_root(&RootClient::delete_cache, "key"));
+  lose_root();
+  recover_root();
+  ASSERT_OK(writer.start_release(ReleaseAction::kSeal).wait_for_result());
+
+  EXPECT_ERROR(call_root(&RootClient::publish_cache, "key", clone_id, Duration(1h)),
+               ErrorCode::kNotFound);
+}
+
 TEST_P(RecoveredRoot, KeepsTheKeyOfADeletedVersion) {
   ASSERT_OK(call_root(&RootClient::delete_volume_by_id, publish_placed_version()));
   lose_root();

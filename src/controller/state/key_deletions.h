@@ -1,0 +1,52 @@
+// The latest deletion of each key that an unpublished clone watches (Lineage::watched_keys).
+// Deletions, publications and volume ids share one sequence. So the generation of a key is the
+// greater of its publication id and its deletion sequence, and the key has changed since the start
+// of a job if that exceeds the id of the job's clone.
+//
+// A deletion is stored only while an earlier clone watches its key, so there are at most two
+// records for each running job. Not thread-safe.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "control/records.pb.h"
+#include "controller/state/record_store.h"
+
+namespace ramvol {
+
+class KeyDeletions {
+ public:
+  explicit KeyDeletions(RecordStore& store) : store_(store) {}
+
+  void load_record(RecordLocation location, const control::KeyDeletionRecord& record);
+
+  void add_watcher(const std::string& key, VolumeId clone_id);
+  void remove_watcher(const std::string& key, VolumeId clone_id);
+
+  // Does nothing if no clone watches `key`.
+  void record_deletion(const std::string& key, std::uint64_t sequence);
+
+  // Returns whether `key`, which the clone watches, was deleted after the clone's creation.
+  [[nodiscard]] bool is_deleted_since(const std::string& key, VolumeId clone_id) const;
+
+  // Erases the deletions that no earlier clone watches any more. Call it in every poll, and not
+  // during the update of a volume, which removes its watches and adds them again.
+  void erase_unwatched_records();
+
+ private:
+  struct Deletion {
+    std::uint64_t sequence = 0;
+    RecordLocation location;
+  };
+
+  [[nodiscard]] bool has_watcher_before(const std::string& key, std::uint64_t sequence) const;
+
+  RecordStore& store_;
+  std::map<std::string, Deletion> deletions_;
+  std::set<std::pair<std::string, VolumeId>> watchers_;
+  std::set<std::string> unchecked_keys_;  // Of the deletions that may have lost their watchers.
+};
+
+}  // namespace ramvol
