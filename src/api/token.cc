@@ -68,11 +68,13 @@ std::optional<Token> decode_records(Bytes input) {
   if (!header) {
     return std::nullopt;
   }
-  Token token{.credential = {{header->volume_id, header->is_read_only != 0}, header->key},
-              .route = {.volume_id = header->volume_id,
-                        .parameters = remove_reader_ttl(header->parameters),
-                        .configuration = {.version = header->configuration_version},
-                        .leader_hint = header->leader_hint}};
+  Token token{
+      .credential = {Principal::make_volume_holder(header->volume_id, header->is_read_only != 0),
+                     header->key},
+      .route = {.volume_id = header->volume_id,
+                .parameters = remove_reader_ttl(header->parameters),
+                .configuration = {.version = header->configuration_version},
+                .leader_hint = header->leader_hint}};
   token.route.layers.resize(header->parameters.layer_count);
   if (!consume_members(input, header->member_count, token.route.configuration) ||
       !std::ranges::all_of(token.route.layers,
@@ -102,13 +104,15 @@ std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_re
     configuration.add_member(
         {.incarnation = {digest.high, digest.low}, .replica_id = kNodeKeyMemberId});
   }
-  TokenHeader header{.key = derive_credential(secret, {route.volume_id, is_read_only}).key,
-                     .volume_id = route.volume_id,
-                     .parameters = add_reader_ttl(route.parameters),
-                     .configuration_version = route.configuration.version,
-                     .leader_hint = route.leader_hint,
-                     .member_count = static_cast<std::uint16_t>(configuration.member_count),
-                     .is_read_only = is_read_only};
+  TokenHeader header{
+      .key = derive_credential(secret, Principal::make_volume_holder(route.volume_id, is_read_only))
+                 .key,
+      .volume_id = route.volume_id,
+      .parameters = add_reader_ttl(route.parameters),
+      .configuration_version = route.configuration.version,
+      .leader_hint = route.leader_hint,
+      .member_count = static_cast<std::uint16_t>(configuration.member_count),
+      .is_read_only = is_read_only};
   header.parameters.layer_count = static_cast<std::uint8_t>(route.layers.size());
   std::string records(to_string_view(get_record_bytes(header)));
   records += to_string_view(std::as_bytes(configuration.get_members()));

@@ -25,9 +25,10 @@ Credential derive_credential(const Key& secret, const Principal& principal) {
   if (principal.has_cluster_secret()) {
     return {.key = secret};
   }
-  return {principal,
-          compute_hmac(secret, principal.is_read_only ? "read-only token" : "read-write token",
-                       {get_record_bytes(*principal.token_volume_id)})};
+  return {
+      principal,
+      compute_hmac(secret, principal.claims.is_read_only ? "read-only token" : "read-write token",
+                   {get_record_bytes(principal.claims.volume_id)})};
 }
 
 LayerKey derive_layer_key(const Key& secret, VolumeId clone_id, VolumeId layer_id) {

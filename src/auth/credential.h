@@ -14,8 +14,8 @@ using NodeKeyDigest = RandomId<struct NodeKeyDigestTag>;
 
 // What one side of a connection can prove.
 struct Credential {
-  Principal principal;  // By default, a holder of the cluster secret.
-  Key key{};            // The cluster secret, or the token key of `principal`.
+  Principal principal = Principal::make_node();
+  Key key{};  // The cluster secret, or the token key of `principal`.
   std::optional<NodeKeyDigest> node_key_digest;  // Of a token. See node_proof.h.
 };
 

@@ -13,8 +13,8 @@ Hello make_hello(const Principal& principal, TransportKind transport_kind,
   Hello hello{
       .transport_kind = transport_kind, .access = Access::kCluster, .node_address = node_address};
   if (!principal.has_cluster_secret()) {
-    hello.access = principal.is_read_only ? Access::kReadOnlyToken : Access::kReadWriteToken;
-    hello.token_volume_id = *principal.token_volume_id;
+    hello.access = principal.claims.is_read_only ? Access::kReadOnlyToken : Access::kReadWriteToken;
+    hello.token_volume_id = principal.claims.volume_id;
   }
   arc4random_buf(hello.nonce.data(), hello.nonce.size());
   return hello;
@@ -41,10 +41,12 @@ HelloVerdict check_hello(const Hello& hello, TransportKind transport_kind,
 }
 
 Credential derive_claimed_credential(const Hello& hello, const Key& secret) {
-  Principal principal;
+  Principal principal = Principal::make_node();
   if (hello.access != Access::kCluster) {
-    principal = {hello.token_volume_id, hello.access == Access::kReadOnlyToken};
-    principal.derive_layer_key = [secret, clone_id = hello.token_volume_id](VolumeId layer_id) {
+    principal = Principal::make_volume_holder(hello.token_volume_id,
+                                              hello.access == Access::kReadOnlyToken);
+    principal.derive_volume_key = [secret, clone_id = hello.token_volume_id](
+                                      VolumeId layer_id, VolumeAccess /*access*/) {
       return derive_layer_key(secret, clone_id, layer_id);
     };
   }

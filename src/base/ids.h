@@ -16,10 +16,17 @@ enum class VolumeId : std::uint64_t {};
 enum class ReplicaId : std::uint32_t {};
 enum class RaftTerm : std::uint64_t {};
 enum class WriterTerm : std::uint64_t {};
+// Both come from the root's sequence, so no value is reused, nor names both a tenant and a token.
+enum class TenantId : std::uint64_t {};
+enum class TokenId : std::uint64_t {};
+// Names a cluster secret or a token key, and reveals nothing about it.
+enum class KeyId : std::uint64_t {};
 
 using LogIndex = std::uint64_t;
 
 inline constexpr ReplicaId kNoReplica{};
+inline constexpr TenantId kDefaultTenantId{};  // Of the tenant `default`, which always exists.
+inline constexpr TokenId kNoToken{};
 inline constexpr int kRootEpochShift = 48;
 
 template <typename Id>
@@ -62,8 +69,10 @@ struct RandomId {
 using Incarnation = RandomId<struct IncarnationTag>;
 using ClusterId = RandomId<struct ClusterIdTag>;
 using AttachmentId = RandomId<struct AttachmentIdTag>;
-// Proves that a volume is a layer of a token's volume. A request has it in place of an attachment.
-using LayerKey = AttachmentId;
+// Proves to any node that the root has given one token one kind of access to one volume.
+using VolumeKey = AttachmentId;
+// The VolumeKey for the reads of a layer. A request has it in place of an attachment.
+using LayerKey = VolumeKey;
 
 }  // namespace ramvol
 

@@ -8,11 +8,15 @@
 #include <initializer_list>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/address.h"
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/key_ring.h"
+#include "base/principal.h"
 #include "base/time.h"
+#include "ramvol/error.h"
 
 namespace ramvol {
 
@@ -32,16 +36,6 @@ struct Frame {
   FrameType type;
   Bytes body;
   Bytes payload;
-};
-
-// What the initiator of a connection has proved.
-struct Principal {
-  std::optional<VolumeId> token_volume_id;  // Empty for a holder of the cluster secret.
-  bool is_read_only = false;
-  // On the accepting side of a token: returns the key that shows a volume to be one of its layers.
-  std::function<LayerKey(VolumeId layer_id)> derive_layer_key;
-
-  [[nodiscard]] bool has_cluster_secret() const { return !token_volume_id; }
 };
 
 enum class CloseReason : std::uint8_t {
@@ -64,7 +58,7 @@ class ConnectionHandler {
 
 // A frame whose body has arrived and is verified. The spans are valid only during the call.
 struct PartialFrame {
-  Principal principal;  // Of the connection's initiator, which may be this process.
+  const Principal& principal;  // Of the connection's initiator, which may be this process.
   FrameType type;
   Bytes body;
   Bytes payload_prefix;
@@ -97,6 +91,8 @@ class Runtime {
   virtual ~Runtime() = default;
 
   virtual Time get_time() = 0;
+  virtual WallTime get_wall_time() = 0;
+  // Outside the simulator, the result is unpredictable enough for a key.
   virtual std::uint64_t generate_random() = 0;
 
   // Pollers run in the order of registration, and are followed by flush(). A poller may be added
@@ -116,6 +112,22 @@ class Runtime {
   // Whether a handshake is pending, and this iteration had input from a listener, a handshake or
   // the control plane. A handshake that waits for its peer is no backlog by itself.
   virtual bool has_handshake_backlog() { return false; }
+
+  // Replaces the keys of later handshakes. If that changes the secret with which this process
+  // connects, its outbound connections close with kBroken.
+  virtual void set_key_ring(const KeyRing& /*key_ring*/) {}
+
+  // Returns the open connections that were accepted from a principal which satisfies `predicate`.
+  virtual std::vector<ConnectionId> find_accepted_connections(
+      const std::function<bool(ConnectionId, const Principal&)>& /*predicate*/) {
+    return {};
+  }
+
+  // Attributes an accepted connection to the caller whose requests its initiator forwards.
+  virtual void replace_principal(ConnectionId /*connection_id*/, const Principal& /*principal*/) {}
+
+  // Returns null unless a node has reported that this process's token is revoked or has expired.
+  virtual const Error* find_credential_error() { return nullptr; }
 
   // `observer` may be null.
   virtual void set_payload_observer(PayloadObserver* observer) = 0;

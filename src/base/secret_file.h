@@ -1,15 +1,12 @@
 // The cluster secret and its file: 64 hexadecimal digits and an optional line ending.
 #pragma once
 
-#include <array>
-#include <cstddef>
 #include <filesystem>
 
+#include "base/key_ring.h"
 #include "ramvol/error.h"
 
 namespace ramvol {
-
-using Key = std::array<std::byte, 32>;
 
 Key generate_key();
 

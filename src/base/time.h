@@ -17,7 +17,11 @@ using Time = std::chrono::time_point<struct BootClockTag, Duration>;
 // The clock of one group: local time plus the replica's offset. It never decreases along the log.
 using GroupTime = std::chrono::time_point<struct GroupClockTag, Duration>;
 
+// CLOCK_REALTIME. Only the expiry of tokens depends on it.
+using WallTime = std::chrono::sys_seconds;
+
 inline constexpr Time kNever = Time::max();
+inline constexpr WallTime kNoExpiry = WallTime::max();
 
 constexpr double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();

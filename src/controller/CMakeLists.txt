@@ -1,1 +1,1 @@
-ramvol_add_library(controller ramvol_control absl::btree)
+ramvol_add_library(controller ramvol_auth ramvol_control absl::btree)

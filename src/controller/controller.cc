@@ -138,7 +138,7 @@ void Controller::transfer_volume_leaderships() {
 void Controller::resign() {
   control::Response response;
   response.mutable_interrupted();
-  for (const RequestOrigin& origin : context_.open_requests) {
+  for (const auto& [origin, principal] : context_.open_requests) {
     send_response(context_.runtime, origin, response);
   }
   if (is_loaded()) {
@@ -147,7 +147,7 @@ void Controller::resign() {
 }
 
 void Controller::respond_as_leader(const RequestOrigin& origin, control::Response response) {
-  context_.open_requests.insert(origin);
+  context_.open_requests.try_emplace(origin);
   context_.respond(origin, std::move(response));
 }
 
@@ -157,7 +157,7 @@ void Controller::handle_request(const RequestOrigin& origin, const Principal& pr
   if (!admission) {
     return refuse_attempt(origin);
   }
-  context_.open_requests.insert(origin);
+  context_.open_requests[origin] = principal;
   if (state_.serves_names() || !needs_inventories(request)) {
     return dispatch_request(principal, {origin, std::move(request), *admission});
   }
@@ -374,7 +374,8 @@ Result<Volume*> Controller::find_active_volume(VolumeId volume_id) {
 void Controller::respond_with_route(const RequestOrigin& origin, const Principal& principal,
                                     const Result<Volume*>& volume, bool has_exact_ttl) {
   // A token does not learn which other names exist.
-  if (principal.token_volume_id && (!volume || (*volume)->volume_id != principal.token_volume_id)) {
+  if (principal.claims.role == Role::kVolume &&
+      (!volume || (*volume)->volume_id != principal.claims.volume_id)) {
     context_.respond_done(origin, make_token_error());
   } else if (volume) {
     control::Route route = context_.make_route(**volume);

@@ -78,6 +78,12 @@ void ControllerContext::respond_done(const RequestOrigin& origin, const Result<v
   respond(origin, result ? response : encode_error(result.error()));
 }
 
+const Principal& ControllerContext::get_principal(const RequestOrigin& origin) const {
+  static const Principal kNoPrincipal;
+  const auto request = open_requests.find(origin);
+  return request != open_requests.end() ? request->second : kNoPrincipal;
+}
+
 control::Route ControllerContext::make_route(const Volume& volume) const {
   const Time now = runtime.get_time();
   control::Route route = encode_own_route(volume);

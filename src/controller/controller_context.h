@@ -1,6 +1,7 @@
 // What the parts of the controller share, and the ways in which they reach nodes and clients.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/timer_queue.h"
@@ -26,6 +27,9 @@ struct ControllerContext {
   void respond_done(const RequestOrigin& origin, const Result<void>& result);
   void respond_with_route(const RequestOrigin& origin, control::Route route);
 
+  // Returns who has sent a request. After its answer, returns a principal without any right.
+  [[nodiscard]] const Principal& get_principal(const RequestOrigin& origin) const;
+
   // Includes the routes of the volume's layers.
   [[nodiscard]] control::Route make_route(const Volume& volume) const;
 
@@ -39,9 +43,9 @@ struct ControllerContext {
   ClusterState& state;
   AttemptFence fence{runtime};
   OverloadDetector overload;
-  std::function<void(Node&)> expedite_session;  // Set by Membership.
-  Time answer_time = Time::min();               // Of the latest response.
-  std::set<RequestOrigin> open_requests;        // Received and not yet answered.
+  std::function<void(Node&)> expedite_session;       // Set by Membership.
+  Time answer_time = Time::min();                    // Of the latest response.
+  std::map<RequestOrigin, Principal> open_requests;  // Received and not yet answered.
   std::set<RequestOrigin>
       unplaced_requests;  // Creations among them that have had to wait for nodes.
 };

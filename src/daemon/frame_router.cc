@@ -1,14 +1,16 @@
 #include "daemon/frame_router.h"
 
+#include "auth/authorization.h"
+
 namespace ramvol {
 namespace {
 
 // The comparison takes the same time wherever the keys differ.
 bool has_layer_key(const Principal& principal, const ClientRequest& request) {
-  if (!principal.derive_layer_key) {
+  if (!principal.derive_volume_key) {
     return false;
   }
-  const LayerKey key = principal.derive_layer_key(request.volume_id);
+  const LayerKey key = principal.derive_volume_key(request.volume_id, VolumeAccess::kLayerRead);
   return ((key.high ^ request.attachment_id.high) | (key.low ^ request.attachment_id.low)) == 0;
 }
 
@@ -31,14 +33,16 @@ bool is_allowed(const Principal& principal, const ClientRequest& request) {
     case RequestType::kRenewReader:
     case RequestType::kWatch:
     case RequestType::kReportFiles:
-      return principal.token_volume_id == request.volume_id;
+      return is_authorized(principal.claims, Action::kReadContent,
+                           {.volume_id = request.volume_id});
     case RequestType::kWrite:
     case RequestType::kGrant:
     case RequestType::kRenew:
     case RequestType::kRelease:
     case RequestType::kAwaitReaders:
     case RequestType::kListRegisteredStreams:
-      return principal.token_volume_id == request.volume_id && !principal.is_read_only;
+      return is_authorized(principal.claims, Action::kWriteContent,
+                           {.volume_id = request.volume_id});
     default:
       return false;
   }
@@ -50,9 +54,8 @@ void FrameRouter::handle_accept(ConnectionId connection_id, const Principal& pri
 
 void FrameRouter::erase_connection(ConnectionId connection_id) {
   const auto entry = connections_.extract(connection_id);
-  const auto senders = entry && entry.mapped().principal.token_volume_id
-                           ? chunk_senders_.find(*entry.mapped().principal.token_volume_id)
-                           : chunk_senders_.end();
+  const auto senders =
+      entry ? chunk_senders_.find(entry.mapped().principal.claims.volume_id) : chunk_senders_.end();
   if (senders != chunk_senders_.end() && std::erase(senders->second, connection_id) > 0 &&
       senders->second.empty()) {
     chunk_senders_.erase(senders);
@@ -64,8 +67,8 @@ void FrameRouter::erase_connection(ConnectionId connection_id) {
 bool FrameRouter::admit_chunk(ConnectionId connection_id, const Principal& principal) {
   constexpr std::size_t kMaxSenderCount = 8;
   ConnectionId closed_id = connection_id;
-  if (!principal.is_read_only) {
-    std::vector<ConnectionId>& sender_ids = chunk_senders_[*principal.token_volume_id];
+  if (!principal.claims.is_read_only) {
+    std::vector<ConnectionId>& sender_ids = chunk_senders_[principal.claims.volume_id];
     if (std::ranges::count(sender_ids, connection_id) == 0) {
       sender_ids.push_back(connection_id);
     }
@@ -155,7 +158,7 @@ void FrameRouter::handle_proxy_request(ConnectionId connection_id, const Princip
                               *address, &Member::address) > 0;
   };
   if (address &&
-      (principal.has_cluster_secret() || is_member_address(*principal.token_volume_id))) {
+      (principal.has_cluster_secret() || is_member_address(principal.claims.volume_id))) {
     proxy_.start_forwarding(connection_id, *address);
   }
 }
@@ -194,7 +197,7 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
   if (replica != nullptr && replica->get_store().identity->replica_id == request->replica_id) {
     replica->handle_request({connection_id, request->tag, request->configuration_version,
                              (request->flags & ClientRequest::kAsksForParameters) != 0,
-                             principal.is_read_only, request->type == RequestType::kWrite},
+                             principal.claims.is_read_only, request->type == RequestType::kWrite},
                             *request, trailer, frame.payload);
     return;
   }

@@ -32,12 +32,12 @@ Result<void> Admission::check_token_limits(const TokenKey& token) const {
 Result<void> Admission::finish_handshake(ConnectionId connection_id, const Principal& principal) {
   handshake_deadlines_.erase(connection_id);
   std::optional<TokenKey> token;
-  if (principal.token_volume_id) {
-    token = {*principal.token_volume_id, principal.is_read_only};
+  if (!principal.has_cluster_secret()) {
+    token = {principal.claims.volume_id, principal.claims.is_read_only};
     RAMVOL_RETURN_IF_ERROR(check_token_limits(*token));
     ++token_counts_[*token].connection_count;
     ++token_connection_count_;
-    read_only_connection_count_ += principal.is_read_only ? 1 : 0;
+    read_only_connection_count_ += principal.claims.is_read_only ? 1 : 0;
   }
   connections_[connection_id] = {token};
   return {};

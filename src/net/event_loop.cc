@@ -147,6 +147,10 @@ void EventLoop::suspend_polling() {
 
 Time EventLoop::get_time() { return read_boot_clock(); }
 
+WallTime EventLoop::get_wall_time() {
+  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+}
+
 std::uint64_t EventLoop::generate_random() {
   if (random_value_count_ == 0) {
     arc4random_buf(random_values_.data(), sizeof(random_values_));  // One getrandom() call.

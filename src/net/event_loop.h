@@ -73,6 +73,7 @@ class EventLoop final : public Runtime {
   void suspend_polling();
 
   Time get_time() override;
+  WallTime get_wall_time() override;
   std::uint64_t generate_random() override;
   void add_poller(Poller& poller) override;
   void remove_poller(Poller& poller) override;

@@ -122,10 +122,10 @@ void Transport::send(ConnectionId connection_id, FrameType type, std::initialize
 void Transport::limit_token_output(const Connection& connection) {
   const std::optional<Principal>& principal = connection.get_principal();
   if (connection.get_queued_bytes() < OutputBudget::kMinRecordedBytes || listeners_.empty() ||
-      !principal || !principal->token_volume_id) {
+      !principal || principal->has_cluster_secret()) {
     return;
   }
-  output_budget_.record_queue(connection.get_id(), *principal->token_volume_id,
+  output_budget_.record_queue(connection.get_id(), principal->claims.volume_id,
                               connection.get_queued_bytes());
   while (const std::optional<ConnectionId> excess_id = output_budget_.find_excess_connection()) {
     find_open_connection(*excess_id)
@@ -141,10 +141,10 @@ void Transport::limit_token_output(const Connection& connection) {
 void Transport::limit_token_input(const Connection& connection) {
   const std::optional<Principal>& principal = connection.get_principal();
   if (!connection.holds_input_buffer() || listeners_.empty() || !principal ||
-      !principal->token_volume_id) {
+      principal->has_cluster_secret()) {
     return;
   }
-  input_budget_.record_queue(connection.get_id(), *principal->token_volume_id,
+  input_budget_.record_queue(connection.get_id(), principal->claims.volume_id,
                              BufferPool::kBufferBytes);
   while (const std::optional<ConnectionId> excess_id = input_budget_.find_excess_connection()) {
     find_open_connection(*excess_id)

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "auth/authorization.h"
 #include "base/feature_level.h"
 #include "control/control_tuning.h"
 #include "controller/controller.h"
@@ -17,7 +18,8 @@ constexpr std::size_t kMaxTokenMessageBytes = 16 * kKiB;
 bool is_permitted(const Principal& principal, const control::Request& request) {
   return principal.has_cluster_secret() || request.has_probe() || request.has_find_volume_name() ||
          (request.has_locate_volume_id() &&
-          VolumeId{request.locate_volume_id()} == principal.token_volume_id);
+          is_authorized(principal.claims, Action::kLookUp,
+                        {.volume_id = VolumeId{request.locate_volume_id()}}));
 }
 
 }  // namespace

@@ -290,6 +290,8 @@ void RootSession::execute_command(const control::NodeCommand& command) {
     }
     case control::NodeCommand::kStoreTombstones:
       return local_state_.store_tombstones(command.store_tombstones());
+    case control::NodeCommand::kUpdateAccess:
+      return;
     case control::NodeCommand::kProbePeer:
       return probe_peer(command.probe_peer());
     case control::NodeCommand::BODY_NOT_SET:

@@ -21,6 +21,11 @@ enum class FrameType : std::uint16_t {
   // From the accepting transport, which then closes the connection. The body names the limit.
   kRefusal = 5,
 
+  // These three are described in auth/credential_frames.h.
+  kCredentialDenial = 6,
+  kInterimCredential = 7,
+  kCallerIdentity = 8,
+
   // Between replicas.
   kRaftMessage = 10,
   kCopyRequest = 11,

@@ -17,10 +17,12 @@ struct VolumeRoute {
   bool is_lost = false;             // The root has proof that a majority of the members is gone.
   bool is_created = false;          // By the request that returned this route.
   std::vector<VolumeRoute> layers;  // See wire/layers.h.
+  // For a token of Role::kTenant, which appends it to the body of each ClientRequest.
+  VolumeKey volume_key;
 
   // These are set only in the route of a layer.
   std::uint64_t stored_bytes = 0;
-  LayerKey layer_key;   // Only from a token.
+  LayerKey layer_key;   // Only for a token.
   VolumeId clone_id{};  // Set by the LayerReader of that clone.
 
   bool has_dropped_layers = false;  // A replica without the seal still needs them.

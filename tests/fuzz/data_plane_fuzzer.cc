@@ -125,7 +125,8 @@ class TokenHolderRun {
   VolumeId volume_id_;
   std::string other_contents_ = std::string(3 * kPageSize, kOtherVolumeByte);
   Attachment other_writer_ = cluster_.attach_writer(cluster_.create_volume().value()).value();
-  SimulatedClient& client_ = cluster_.add_client({.principal = {volume_id_, is_read_only_}});
+  SimulatedClient& client_ =
+      cluster_.add_client({.principal = Principal::make_volume_holder(volume_id_, is_read_only_)});
   std::deque<RawConnection> connections_;
   std::uint64_t write_count_ = 0;
 };

@@ -40,8 +40,9 @@ void fuzz_handshake(ConnectionProtocol&& protocol, Bytes input, std::size_t piec
 
 // Reaches the checks behind OpenSSL's parser, by flipping the bits of a genuine ClientHello.
 void fuzz_client_hello(Bytes input, std::size_t piece_bytes) {
-  ConnectionProtocol initiator(get_pool(), make_hello({}, TransportKind::kTls, kNodeAddress),
-                               {.key = kSecret});
+  ConnectionProtocol initiator(
+      get_pool(), make_hello(Principal::make_node(), TransportKind::kTls, kNodeAddress),
+      {.key = kSecret});
   std::string flight(to_string_view(initiator.get_output().get_front()));
   while (const auto bit_index = consume_record<std::uint16_t>(input)) {
     char& byte = flight[*bit_index / 8 % flight.size()];
@@ -60,8 +61,9 @@ void transfer_handshake_bytes(ConnectionProtocol& sender, ConnectionProtocol& re
 
 // No input can contain a valid record, because it does not know the session key.
 void fuzz_tls_records(Bytes input, std::size_t piece_bytes) {
-  ConnectionProtocol initiator(get_pool(), make_hello({}, TransportKind::kTls, kNodeAddress),
-                               {.key = kSecret});
+  ConnectionProtocol initiator(
+      get_pool(), make_hello(Principal::make_node(), TransportKind::kTls, kNodeAddress),
+      {.key = kSecret});
   ConnectionProtocol acceptor(get_pool(), {.secret = kSecret});
   transfer_handshake_bytes(initiator, acceptor);
   transfer_handshake_bytes(acceptor, initiator);
@@ -145,7 +147,8 @@ void fuzz_selected_target(Bytes input) {
       fuzz_handshake(
           ConnectionProtocol(
               get_pool(),
-              make_hello({}, is_variant ? TransportKind::kTls : TransportKind::kTcp, kNodeAddress),
+              make_hello(Principal::make_node(),
+                         is_variant ? TransportKind::kTls : TransportKind::kTcp, kNodeAddress),
               {.key = kSecret}),
           input, piece_bytes);
       break;

@@ -32,6 +32,7 @@ class IsolatedRuntime final : public Runtime {
   }
 
   Time get_time() override { return time_; }
+  WallTime get_wall_time() override { return {}; }
   std::uint64_t generate_random() override { return 0; }
   void add_poller(Poller& poller) override { poller_ = &poller; }
   void remove_poller(Poller& /*poller*/) override { poller_ = nullptr; }

@@ -22,7 +22,7 @@ class SimulatedClient;
 struct ClientOptions {
   DataClientOptions data_client;  // An empty holder_name becomes the name of the host.
   RootClientOptions root_client;  // Without seed_addresses, routes come from the VolumeDirectory.
-  Principal principal;
+  Principal principal = Principal::make_node();
   bool uses_initial_routes = false;  // Attaches with the route from the creation, as with a token.
   const Host* colocated_node = nullptr;   // Counts as local, but has its own clock and faults.
   Duration max_operation_duration = 10s;  // Raise it only for a load that itself takes longer.

@@ -18,7 +18,7 @@ namespace ramvol::sim {
 struct ProcessKilled {};
 
 struct ProcessOptions {
-  Principal principal;
+  Principal principal = Principal::make_node();
   // The host whose address counts as local, besides the process's own.
   const Host* colocated_host = nullptr;
   // Runs after each step that completed.
@@ -47,6 +47,9 @@ class Process : public Runtime {
 
   // Runtime.
   Time get_time() override { return host_.get_clock().read_time(); }
+  WallTime get_wall_time() override {
+    return WallTime(std::chrono::floor<std::chrono::seconds>(scheduler_.get_time()));
+  }
   std::uint64_t generate_random() override { return random_.generate(); }
   void add_poller(Poller& poller) override;
   void remove_poller(Poller& poller) override;

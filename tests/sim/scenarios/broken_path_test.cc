@@ -60,7 +60,8 @@ TEST_P(BrokenPath, BetweenClientAndLeaderKeepsTheAttachment) {
 
 TEST_P(BrokenPath, BetweenClientAndLeaderLetsATokenHolderAttach) {
   ASSERT_OK(writer.release_attachment());
-  SimulatedClient& client = cluster.add_client({.principal = {volume_id}});
+  SimulatedClient& client =
+      cluster.add_client({.principal = Principal::make_volume_holder(volume_id)});
   cut_path(client, node_a);
   const Attachment reader = attach_client(client, /*is_writer=*/false);
   write_and_read(attach_client(client, /*is_writer=*/true), reader);
@@ -68,7 +69,8 @@ TEST_P(BrokenPath, BetweenClientAndLeaderLetsATokenHolderAttach) {
 
 TEST_P(BrokenPath, BetweenClientAndLeaderKeepsATokenReadOnly) {
   ASSERT_OK(writer.release_attachment());
-  SimulatedClient& client = cluster.add_client({.principal = {volume_id, /*is_read_only=*/true}});
+  SimulatedClient& client = cluster.add_client(
+      {.principal = Principal::make_volume_holder(volume_id, /*is_read_only=*/true)});
   cut_path(client, node_a);
   EXPECT_ERROR(client.start_attach(volume_id, /*is_writer=*/true).wait_for_result(),
                ErrorCode::kPermissionDenied);
@@ -159,7 +161,8 @@ INSTANTIATE_TEST_SUITE_P(Directions, BrokenPath,
 
 class Proxy : public GroupTest {
  protected:
-  SimulatedClient& token_holder = cluster.add_client({.principal = {volume_id}});
+  SimulatedClient& token_holder =
+      cluster.add_client({.principal = Principal::make_volume_holder(volume_id)});
 };
 
 TEST_F(Proxy, ForwardsOnlyWhatTheTokenAllows) {

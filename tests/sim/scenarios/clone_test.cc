@@ -168,11 +168,16 @@ TEST_F(Clones, GiveATokenOnlyTheLayersThatItHasKeysFor) {
   const VolumeId parent_id = create_parent("parent", "inherits");
   const VolumeId other_id = create_parent("other", "private!");
   VolumeRoute route = clone_volume("parent", "clone").value();
-  const auto derive_key = [](VolumeId layer_id) { return LayerKey{1, get_value(layer_id)}; };
+  const auto derive_key = [](VolumeId layer_id, VolumeAccess /*access*/) {
+    return LayerKey{1, get_value(layer_id)};
+  };
   route.layers.push_back(cluster.get_volumes().at(other_id).route);
-  route.layers[0].layer_key = route.layers[1].layer_key = derive_key(parent_id);
+  route.layers[0].layer_key = route.layers[1].layer_key =
+      derive_key(parent_id, VolumeAccess::kLayerRead);
   cluster.get_volumes().at(route.volume_id).route = route;
-  SimulatedClient& job = cluster.add_client({.principal = {route.volume_id, false, derive_key}});
+  SimulatedClient& job = cluster.add_client(
+      {.principal = {.claims = {.role = Role::kVolume, .volume_id = route.volume_id},
+                     .derive_volume_key = derive_key}});
   const Attachment clone = job.start_attach(route.volume_id, true).wait_for_result().value();
 
   EXPECT_EQ(read_layer(clone, 0), "inherits");

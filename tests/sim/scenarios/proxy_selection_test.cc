@@ -11,7 +11,10 @@ TEST(ProxySelection, PrefersTheMembersOfATokensVolume) {
     SimulatedCluster& cluster = scenario.cluster;
     ASSERT_OK(scenario.writer.release_attachment());
     const Attachment writer =
-        cluster.attach_writer(scenario.volume_id, {}, {.principal = {scenario.volume_id}}).value();
+        cluster
+            .attach_writer(scenario.volume_id, {},
+                           {.principal = Principal::make_volume_holder(scenario.volume_id)})
+            .value();
     for (std::size_t index = 3; index < cluster.get_nodes().size(); ++index) {
       const VolumeId other_id = cluster.create_volume({.node_indexes = {index}}).value();
       ASSERT_FALSE(writer.get_client().start_attach(other_id, false).wait_for_result());

@@ -74,7 +74,7 @@ TEST_F(RootTest, ConcurrentCreationsOfOneNameMakeOneVolume) {
 TEST_F(RootTest, ATokenLocatesOnlyItsOwnVolume) {
   const VolumeId own_id = create_volume("own")->volume_id;
   const VolumeId other_id = create_volume("other")->volume_id;
-  SimulatedClient& job = cluster.add_client({.principal = {.token_volume_id = own_id}});
+  SimulatedClient& job = cluster.add_client({.principal = Principal::make_volume_holder(own_id)});
   const auto call = [&](auto method, const auto&... arguments) {
     return job.call_root(method, arguments...).wait_for_result();
   };

@@ -11,7 +11,8 @@ class TokenHolder : public testing::Test, protected GroupScenario {
       : GroupScenario({.tuning = tuning}) {}
 
   SimulatedClient& add_token_holder(bool is_read_only) {
-    return cluster.add_client({.principal = {volume_id, is_read_only}});
+    return cluster.add_client(
+        {.principal = Principal::make_volume_holder(volume_id, is_read_only)});
   }
 
   [[nodiscard]] ClientRequest create_request(RequestType type) const {

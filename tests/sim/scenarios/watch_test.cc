@@ -48,7 +48,8 @@ class Watch : public testing::Test, protected WatchingReaders, protected GroupSc
   }
 
   SimulatedClient& add_token_holder(VolumeId token_volume_id) {
-    return cluster.add_client({.principal = {token_volume_id, /*is_read_only=*/true}});
+    return cluster.add_client(
+        {.principal = Principal::make_volume_holder(token_volume_id, /*is_read_only=*/true)});
   }
 
   // Returns the time from the acknowledgement of one write until every reader has confirmed it.

@@ -112,9 +112,10 @@ TEST(TokenTest, CarriesRouteAndDerivedKey) {
   const Key secret = generate_key();
   const VolumeRoute route = make_route();
   const Token token = decode_token(encode_token(secret, route, true) + "\r\n").value();
-  EXPECT_EQ(token.credential.key, derive_credential(secret, {route.volume_id, true}).key);
-  EXPECT_EQ(token.credential.principal.token_volume_id, route.volume_id);
-  EXPECT_TRUE(token.credential.principal.is_read_only);
+  EXPECT_EQ(token.credential.key,
+            derive_credential(secret, Principal::make_volume_holder(route.volume_id, true)).key);
+  EXPECT_EQ(token.credential.principal.claims.volume_id, route.volume_id);
+  EXPECT_TRUE(token.credential.principal.claims.is_read_only);
   EXPECT_EQ(token.route.name, route.name);
   EXPECT_EQ(token.route.configuration, route.configuration);
   EXPECT_EQ(token.route.parameters.size_bytes, route.parameters.size_bytes);

@@ -134,8 +134,10 @@ TEST_F(AdmissionTest, EvictsUnauthenticatedPeersAndThenRefusesAtLimit) {
 TEST_F(AdmissionTest, LimitsConnectionsOfOneVolumesTokens) {
   Endpoint server({.credential = credential_, .max_connections_per_volume = 1});
   const Address address = server.start_listening();
-  Endpoint job({.credential = derive_credential(credential_.key, {VolumeId{1}})});
-  Endpoint other_job({.credential = derive_credential(credential_.key, {VolumeId{2}})});
+  Endpoint job({.credential = derive_credential(credential_.key,
+                                                Principal::make_volume_holder(VolumeId{1}))});
+  Endpoint other_job({.credential = derive_credential(credential_.key,
+                                                      Principal::make_volume_holder(VolumeId{2}))});
   job.connect(address);
   job.connect(address);
   other_job.connect(address);
@@ -156,8 +158,10 @@ TEST_F(AdmissionTest, KeepsRoomForWritersAndPeersAndNamesTheLimit) {
       }));
     }
   };
-  Endpoint reader({.credential = derive_credential(credential_.key, {VolumeId{1}, true})});
-  Endpoint writer({.credential = derive_credential(credential_.key, {VolumeId{1}, false})});
+  Endpoint reader({.credential = derive_credential(
+                       credential_.key, Principal::make_volume_holder(VolumeId{1}, true))});
+  Endpoint writer({.credential = derive_credential(
+                       credential_.key, Principal::make_volume_holder(VolumeId{1}, false))});
 
   connect_until_refused(reader);
   EXPECT_EQ(server.accepted.size(), 6);
@@ -171,8 +175,10 @@ TEST_F(AdmissionTest, KeepsRoomForWritersAndPeersAndNamesTheLimit) {
 TEST_F(AdmissionTest, LimitsTheOutputOfAllTokensAndClosesTheLargestVolumesConnections) {
   Endpoint server({.credential = credential_, .max_token_queued_bytes = 64 * kMiB});
   const Address address = server.start_listening();
-  Endpoint job({.credential = derive_credential(credential_.key, {VolumeId{1}})});
-  Endpoint other_job({.credential = derive_credential(credential_.key, {VolumeId{2}})});
+  Endpoint job({.credential = derive_credential(credential_.key,
+                                                Principal::make_volume_holder(VolumeId{1}))});
+  Endpoint other_job({.credential = derive_credential(credential_.key,
+                                                      Principal::make_volume_holder(VolumeId{2}))});
   other_job.connect(address);
   ASSERT_TRUE(run_until({&other_job, &server}, [&] { return server.accepted.size() == 1; }));
   const ConnectionId other_id = server.accepted.begin()->first;

@@ -65,7 +65,7 @@ class ProtocolTest : public ::testing::TestWithParam<TransportKind> {
   Address address_ = resolve_address("127.0.0.1:7000").value();
   AcceptPolicy policy_{.secret = generate_key(), .node_address = address_};
   ConnectionProtocol initiator_{
-      pool_, make_hello({}, GetParam(), address_), {.key = policy_.secret}};
+      pool_, make_hello(Principal::make_node(), GetParam(), address_), {.key = policy_.secret}};
 };
 
 // An acceptor of 0.1.0 sends the rings with its challenge, and knows only the plain proof.
@@ -73,8 +73,9 @@ TEST(RingRequest, IsMadeOnlyIfTheChallengeBroughtNoRings) {
   BufferPool pool;
   const AcceptPolicy policy{.secret = generate_key(), .is_unix_socket = true};
   for (const bool has_early_rings : {false, true}) {
-    ConnectionProtocol initiator(pool, make_hello({}, TransportKind::kSharedMemory, {}),
-                                 {.key = policy.secret});
+    ConnectionProtocol initiator(
+        pool, make_hello(Principal::make_node(), TransportKind::kSharedMemory, {}),
+        {.key = policy.secret});
     ConnectionProtocol acceptor(pool, policy);
     ASSERT_TRUE(deliver_bytes(acceptor, take_output(initiator)));
     EXPECT_FALSE(acceptor.uses_shared_memory());

@@ -243,21 +243,24 @@ TEST_P(ConnectionTest, FlushesLargePayloadsToSeveralPeersOfWhichOneHasClosed) {
 
 TEST_P(ConnectionTest, ReportsTokenPrincipal) {
   for (const bool is_read_only : {false, true}) {
-    Endpoint client(make_options(derive_credential(secret_, {VolumeId{7}, is_read_only})));
+    Endpoint client(make_options(
+        derive_credential(secret_, Principal::make_volume_holder(VolumeId{7}, is_read_only))));
     server_.accepted.clear();
     client.connect(address_);
     ASSERT_TRUE(run_until({&client, &server_}, [&] { return !server_.accepted.empty(); }));
-    EXPECT_EQ(server_.accepted.begin()->second.token_volume_id, VolumeId{7});
-    EXPECT_EQ(server_.accepted.begin()->second.is_read_only, is_read_only);
+    EXPECT_EQ(server_.accepted.begin()->second.claims.volume_id, VolumeId{7});
+    EXPECT_EQ(server_.accepted.begin()->second.claims.is_read_only, is_read_only);
   }
 }
 
 TEST_P(ConnectionTest, RefusesWrongSecret) { expect_refusal({.key = generate_key()}); }
 
 TEST_P(ConnectionTest, RefusesTokenWithChangedClaims) {
-  const Key token_key = derive_credential(secret_, {VolumeId{7}, /*is_read_only=*/true}).key;
-  expect_refusal({{VolumeId{7}, /*is_read_only=*/false}, token_key});
-  expect_refusal({{VolumeId{8}, /*is_read_only=*/true}, token_key});
+  const Key token_key =
+      derive_credential(secret_, Principal::make_volume_holder(VolumeId{7}, /*is_read_only=*/true))
+          .key;
+  expect_refusal({Principal::make_volume_holder(VolumeId{7}, /*is_read_only=*/false), token_key});
+  expect_refusal({Principal::make_volume_holder(VolumeId{8}, /*is_read_only=*/true), token_key});
   expect_refusal({.key = token_key});
 }
 

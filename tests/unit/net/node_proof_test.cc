@@ -43,7 +43,8 @@ class NodeProofTransport : public testing::TestWithParam<TransportKind> {
   // Returns what a token holder that expects the key of `expected_secret` gets from the node.
   Result<std::string> receive_first_frame(const Key& expected_secret) {
     const Address address{.port = 1};
-    Credential credential = derive_credential(secret_, {VolumeId{7}, /*is_read_only=*/true});
+    Credential credential = derive_credential(
+        secret_, Principal::make_volume_holder(VolumeId{7}, /*is_read_only=*/true));
     credential.node_key_digest = derive_node_key_digest(expected_secret);
     BufferPool pool;
     ConnectionProtocol holder(pool, make_hello(credential.principal, GetParam(), address),
