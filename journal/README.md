@@ -23,6 +23,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Checkpoints and renewals that block nothing](design/checkpoints.md)
 - [A mount in its job's memory cgroup: reserve the memory first](design/memory-cgroups.md)
 - [The processes, the directory and the exit code of a job](design/job-lifetime.md)
+- [A job sealed or published incomplete output](bugs/incomplete-output-was-sealed.md)
 - [The order of a job's last steps with caches](design/run-with-caches.md)
 
 ## The time of a job

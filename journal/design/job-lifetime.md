@@ -1,5 +1,7 @@
 # The processes, the directory and the exit code of a job
 
+When descendants are signalled is superseded by [the wait for writers](../bugs/incomplete-output-was-sealed.md).
+
 ## Descendants
 
 After SIGTERM, `ramvol run` unmounted as soon as its command had exited. A background child then created its files in the

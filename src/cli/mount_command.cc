@@ -9,7 +9,7 @@
 #include "cli/commands.h"
 #include "cli/mount_options.h"
 #include "fuse/helper_thread.h"
-#include "job/job_process.h"
+#include "job/job_supervisor.h"
 #include "job/mounted_volumes.h"
 #include "job/unmount_socket.h"
 

@@ -292,7 +292,8 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
     self.filter_->record_reply(request_id);
   }
   if (self.request_observer_) {
-    self.request_observer_->record_reply(request_id);
+    self.request_observer_->record_reply(
+        request_id, -static_cast<const fuse_out_header*>(parts[0].iov_base)->error);
   }
   if (self.reply_observer_) {
     self.reply_observer_();

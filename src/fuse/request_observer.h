@@ -19,8 +19,8 @@ class RequestObserver {
 
   // Called before the request is handled, while its thread waits for the reply.
   virtual void record_request(const ObservedRequest& request) = 0;
-  // Also called for a notification, with a `request_id` of 0.
-  virtual void record_reply(std::uint64_t request_id) = 0;
+  // `error` is 0 or an errno value. Also called for a notification, with a `request_id` of 0.
+  virtual void record_reply(std::uint64_t request_id, int error) = 0;
 };
 
 }  // namespace ramvol

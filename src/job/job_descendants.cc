@@ -47,6 +47,22 @@ bool Descendant::send_signal(int signal_number) const {
          errno != EPERM;
 }
 
+bool Descendant::is_active() const {
+  constexpr std::string_view kActiveStates = "RDTt";
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", id), error);
+       !error && thread != std::filesystem::directory_iterator(); thread.increment(error)) {
+    std::ifstream file(thread->path() / "status");
+    std::string line;
+    while (std::getline(file, line) && !line.starts_with("State:\t")) {
+    }
+    if (file && kActiveStates.find(line.at(line.find('\t') + 1)) != std::string_view::npos) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // An id may have been reused since it was listed, unless its parent is still the same or has exited
 // and left it to this process. Nothing else can reap a child of this process.
 void visit_descendants(const std::function<void(const Descendant&)>& visit) {

@@ -11,6 +11,8 @@ namespace ramvol {
 struct Descendant {
   // Returns false if this process may not signal it.
   [[nodiscard]] bool send_signal(int signal_number) const;
+  // Returns whether one of its threads runs, waits for a CPU or a device, or is stopped.
+  [[nodiscard]] bool is_active() const;
 
   pid_t id = 0;
   bool is_child = false;

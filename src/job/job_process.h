@@ -1,40 +1,25 @@
-// The command of `ramvol run`, with all its descendants.
-//
-// A process that outlived the mounts would write to the directories beneath them, or to the mounts
-// of a later job. So a supervisor process adopts every descendant, and ends them all when the
-// command exits or when `ramvol run` dies. Its parent is a guard process, which adopts and kills
-// them if the supervisor is killed.
+// The command of `ramvol run` with all its descendants, as seen through their supervisor.
 #pragma once
 
-#include <filesystem>
 #include <optional>
-#include <string>
-#include <vector>
 
-#include "base/file_descriptor.h"
-#include "ramvol/error.h"
+#include "job/job_supervisor.h"
 
 namespace ramvol {
 
-inline constexpr int kSignalExitCodeBase = 128;
-
-// `wait_status` comes from waitpid().
-int to_shell_exit_code(int wait_status);
-
-struct JobUser {
-  uid_t uid = 0;
-  gid_t gid = 0;
-};
-
-struct JobCommand {
-  std::vector<std::string> arguments;
-  std::optional<std::filesystem::path> working_directory;  // Entered when the command starts.
-  std::optional<JobUser> user;                             // With no supplementary group.
-};
-
-struct JobExit {
-  int exit_code = 0;  // The command's, as a shell would give it.
-  bool may_have_descendants = false;
+// What the supervisor has reported so far.
+struct JobStatus {
+  std::optional<int> exit_code;  // The command's, as a shell would give it.
+  // Of the first orphan that failed later than kDescendantGracePeriod after the command's exit.
+  std::optional<int> orphan_exit_code;
+  // At the last sample, no descendant had been active for this long.
+  Duration idle_duration{};
+  int terminated_count = 0;  // The descendants that have got SIGTERM.
+  bool is_termination_pending = false;
+  bool has_helper_died = false;
+  bool has_lease_expired = false;
+  bool has_ended = false;  // The command and all its descendants have exited, or cannot be ended.
+  bool may_have_descendants = true;
 };
 
 class JobProcess {
@@ -48,18 +33,37 @@ class JobProcess {
   // For a signal that a terminal has sent to this process group, which the command may have left.
   void forward_terminal_signal(int signal_number) const;
 
+  // The supervisor kills the command and its descendants at `time` of the boot clock, even if this
+  // process is paused. kNever cancels that.
+  void set_lease_expiry_time(Time time);
+
+  // Asks for an update of idle_duration, unless one is pending.
+  void sample_activity();
+  // Sends SIGTERM to the descendants that have not got it. Blocks until that is done, so that no
+  // mount handles a request meanwhile. Leaves is_termination_pending set after a timeout.
+  void terminate_descendants();
+  void kill_descendants() const;
+
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
-  // Call it when the descriptor is readable. Returns a value once the command and all its
-  // descendants have exited, or cannot be ended.
-  std::optional<JobExit> receive_exit();
+  // Updates the status with the messages that have arrived. Does not block.
+  void receive_messages();
+  [[nodiscard]] const JobStatus& get_status() const { return status_; }
 
  private:
-  JobProcess(pid_t guard_pid, FileDescriptor socket)
-      : guard_pid_(guard_pid), socket_(std::move(socket)) {}
+  JobProcess(pid_t guard_pid, FileDescriptor socket, FileDescriptor lease_timer)
+      : guard_pid_(guard_pid), socket_(std::move(socket)), lease_timer_(std::move(lease_timer)) {}
+
+  [[nodiscard]] bool wait_for_message(Duration timeout) const;
+  void handle_message(const JobMessage& message);
+  void record_end();
 
   pid_t guard_pid_;
   FileDescriptor socket_;
-  std::optional<int> exit_code_;
+  FileDescriptor lease_timer_;
+  Time lease_expiry_time_ = kNever;
+  Time last_activity_time_;
+  bool is_sample_pending_ = false;
+  JobStatus status_;
 };
 
 }  // namespace ramvol

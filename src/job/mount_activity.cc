@@ -58,10 +58,11 @@ void MountActivity::record_request(const ObservedRequest& request) {
   }
 }
 
-void MountActivity::record_reply(std::uint64_t request_id) {
+void MountActivity::record_reply(std::uint64_t request_id, int error) {
   pending_request_ids_.erase(request_id);
   if (pending_change_ids_.erase(request_id) > 0) {
     last_change_time_ = read_boot_clock();
+    last_refusal_time_ = error == ENOSPC ? last_change_time_ : last_refusal_time_;
   }
 }
 

@@ -20,12 +20,14 @@ class MountActivity : public RequestObserver {
       : path_walk_handler_(std::move(path_walk_handler)) {}
 
   void record_request(const ObservedRequest& request) override;
-  void record_reply(std::uint64_t request_id) override;
+  void record_reply(std::uint64_t request_id, int error) override;
 
   [[nodiscard]] bool has_pending_request() const { return !pending_request_ids_.empty(); }
   // A change is a call of another process that modifies the volume. It counts until its reply.
   // Returns the time of the boot clock, or Time() before the first change.
   [[nodiscard]] Time get_last_change_time() const;
+  // The same for the last change that failed with ENOSPC.
+  [[nodiscard]] Time get_last_refusal_time() const { return last_refusal_time_; }
   // Returns whether the thread of the last change exists, or is outside this PID namespace.
   [[nodiscard]] bool may_last_writer_exist() const;
 
@@ -34,6 +36,7 @@ class MountActivity : public RequestObserver {
   absl::flat_hash_set<std::uint64_t> pending_request_ids_;
   absl::flat_hash_set<std::uint64_t> pending_change_ids_;
   Time last_change_time_;
+  Time last_refusal_time_;
   pid_t last_writer_id_ = -1;
 };
 

@@ -1,5 +1,7 @@
 #include "job/mounted_volumes.h"
 
+#include <ranges>
+
 #include "api/temporary_volume.h"
 #include "base/error.h"
 #include "base/feature_level.h"
@@ -7,7 +9,6 @@
 #include "base/thread_priority.h"
 #include "job/crash_handler.h"
 #include "job/dirty_page_limit.h"
-#include "job/mount_activity.h"
 #include "net/socket.h"
 #include "root_client/root_client.h"
 
@@ -41,12 +42,15 @@ Result<void> MountedVolumes::receive_signals(SignalHandler signal_handler) {
   Result<FileDescriptor> descriptor = open_signal_descriptor(signal_numbers);
   RAMVOL_RETURN_IF_ERROR(descriptor);
   signal_descriptor_ = std::move(*descriptor);
-  return stack_->get_loop().watch_descriptor(
-      signal_descriptor_.get(), [this, signal_handler = std::move(signal_handler)] {
-        if (const auto signal = receive_signal(signal_descriptor_)) {
-          signal_handler(*signal);
-        }
-      });
+  signal_handler_ = std::move(signal_handler);
+  return get_loop().watch_descriptor(signal_descriptor_.get(),
+                                     [this] { handle_pending_signals(); });
+}
+
+void MountedVolumes::handle_pending_signals() {
+  while (const std::optional<signalfd_siginfo> signal = receive_signal(signal_descriptor_)) {
+    signal_handler_(*signal);
+  }
 }
 
 void MountedVolumes::find_route(Volume& volume, Callback<VolumeRoute> callback) {
@@ -183,7 +187,7 @@ Result<void> MountedVolumes::attach_and_mount(Volume volume,
     return request.open_directory();
   });
   if (request.is_job) {
-    request.options.request_observer = std::make_shared<MountActivity>(
+    request.options.request_observer = added.activity = std::make_shared<MountActivity>(
         [this](pid_t thread_id) { mount_table_watcher_.check_path_walk(thread_id); });
   }
   added.mount = std::make_unique<Mount>(stack_->get_loop(), *affinity_, added.attachment,
@@ -218,7 +222,7 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
     }
     if (volumes_.size() > volume_count) {
       std::ignore = volumes_.back().mount->stop();
-      std::ignore = release_volume(volumes_.back(), /*may_seal=*/false);
+      std::ignore = release_volume(volumes_.back());
       volumes_.pop_back();
     }
   }
@@ -328,8 +332,62 @@ Result<void> MountedVolumes::watch_mounts() {
                                              std::move(links));
 }
 
-Result<void> MountedVolumes::stop_mount(Volume& volume, bool may_publish) {
-  if (!may_publish || !volume.request.options.may_publish) {
+// A writer_term above 1 shows that another writer came between the creation and the attachment.
+bool MountedVolumes::Volume::is_temporary() const {
+  return request.release_action == ReleaseAction::kRetire && route.is_created &&
+         attachment->get_info().writer_term == 1;
+}
+
+bool MountedVolumes::Volume::is_output() const {
+  return cache ? request.options.may_publish : !request.is_read_only && !is_temporary();
+}
+
+void MountedVolumes::Volume::cancel_seal() {
+  request.options.may_publish = false;
+  if (request.seals_volume()) {
+    request.release_action = cache ? ReleaseAction::kRetire : ReleaseAction::kKeep;
+  }
+}
+
+std::vector<JobOutput> MountedVolumes::list_outputs() const {
+  std::vector<JobOutput> outputs;
+  for (const Volume& volume : volumes_) {
+    if (volume.is_output()) {
+      outputs.push_back({volume.request.options.directory, volume.mount.get(),
+                         volume.activity.get(), volume.cache || volume.request.seals_volume()});
+    }
+  }
+  return outputs;
+}
+
+bool MountedVolumes::has_pending_request() const {
+  return std::ranges::any_of(volumes_, &MountActivity::has_pending_request, &Volume::activity);
+}
+
+void MountedVolumes::review_outputs(const JobCompletion* completion, Result<void>& result) {
+  handle_pending_signals();
+  for (Volume& volume : volumes_) {
+    if (completion == nullptr || !result || !volume.is_output()) {
+      continue;
+    }
+    const Result<void> check = completion->check_output(volume.request.options.directory);
+    if (!check && volume.cache) {
+      print_warning(fmt::format("key={} is not published, because {}",
+                                volume.cache->get_result().key, check.error().message));
+      volume.cancel_seal();
+    } else if (!check && !has_begun_sealing_) {
+      result = make_error(check.error().code, "volume={} {}, because {}", volume.route.name,
+                          volume.request.seals_volume() ? "is not sealed" : "fails the job",
+                          check.error().message);
+    }
+  }
+  if (completion == nullptr || !result) {
+    std::ranges::for_each(volumes_, &Volume::cancel_seal);
+  }
+}
+
+Result<void> MountedVolumes::stop_mount(Volume& volume) {
+  if (!volume.request.options.may_publish) {
     return volume.mount->stop();
   }
   return volume.mount->stop_for_publishing().map([&](const CloneSummary& summary) {
@@ -337,7 +395,10 @@ Result<void> MountedVolumes::stop_mount(Volume& volume, bool may_publish) {
       print_warning(
           fmt::format("key={} keeps its version, because its layers could not be copied: {}",
                       volume.cache->get_result().key, format_error(*summary.copy_error)));
-    } else if (summary.is_changed) {
+    }
+    if (summary.copy_error || !summary.is_changed) {
+      volume.cancel_seal();
+    } else {
       volume.request.release_action =
           summary.is_complete_copy ? ReleaseAction::kSealWithoutLayers : ReleaseAction::kSeal;
     }
@@ -345,14 +406,9 @@ Result<void> MountedVolumes::stop_mount(Volume& volume, bool may_publish) {
 }
 
 // The root would delete a retired volume by itself, but only after its replicas have reported.
-Result<void> MountedVolumes::release_volume(const Volume& volume, bool may_seal) {
+Result<void> MountedVolumes::release_volume(const Volume& volume) {
   ReleaseAction action = volume.request.release_action;
-  if (volume.request.seals_volume() && !may_seal) {
-    action = volume.cache ? ReleaseAction::kRetire : ReleaseAction::kKeep;
-  }
-  // A writer_term above 1 shows that another writer came between the creation and the attachment.
-  const bool may_retire = volume.route.is_created && volume.attachment->get_info().writer_term == 1;
-  if (action == ReleaseAction::kRetire && !may_retire) {
+  if (action == ReleaseAction::kRetire && !volume.is_temporary()) {
     action = ReleaseAction::kKeep;
   }
   RAMVOL_RETURN_IF_ERROR(stack_->wait_for_result<void>([&](const auto& callback) {
@@ -366,24 +422,27 @@ Result<void> MountedVolumes::release_volume(const Volume& volume, bool may_seal)
   return {};
 }
 
-Result<void> MountedVolumes::unmount_all(bool has_job_succeeded) {
-  for (const Volume& volume : volumes_) {
-    if (has_job_succeeded && volume.request.release_action == ReleaseAction::kSeal) {
-      volume.mount->delete_old_orphans();
-    }
-  }
+// Each step can take seconds, during which the job can be cancelled, so a review precedes each.
+Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
   Result<void> result;
   for (Volume& volume : volumes_) {
-    result = combine_results(result, stop_mount(volume, has_job_succeeded && result));
+    review_outputs(completion, result);
+    if (volume.request.seals_volume()) {
+      volume.mount->delete_old_orphans();
+    }
+    result = combine_results(result, stop_mount(volume));
   }
   // The caches are mounted last. If one cannot be sealed, no volume of --seal is.
-  for (auto volume = volumes_.rbegin(); volume != volumes_.rend(); ++volume) {
-    result = combine_results(result, release_volume(*volume, has_job_succeeded && result));
+  for (Volume& volume : std::views::reverse(volumes_)) {
+    review_outputs(completion, result);
+    has_begun_sealing_ |= !volume.cache && volume.request.seals_volume();
+    result = combine_results(result, release_volume(volume));
   }
   for (Volume& volume : volumes_) {
-    if (result && volume.cache && volume.request.seals_volume()) {
+    review_outputs(completion, result);
+    if (volume.cache && volume.request.seals_volume()) {
       volume.cache->publish_clone(*stack_, volume.route.volume_id);
-    } else if (result && has_job_succeeded && volume.request.seals_volume()) {
+    } else if (volume.request.seals_volume()) {
       stack_->report_seal(volume.route.name);
     }
   }

@@ -11,6 +11,7 @@
 #include "api/renewal_thread.h"
 #include "base/signals.h"
 #include "job/directory_guard.h"
+#include "job/job_completion.h"
 #include "job/mount_request.h"
 #include "job/mount_table_watcher.h"
 #include "job/result_file.h"
@@ -35,10 +36,12 @@ class MountedVolumes {
   void serve_until(const std::function<bool()>& condition);
 
   // Unmounts and releases every volume, and returns the combined result. Seals and publishes only
-  // if `has_job_succeeded` and every volume has saved its changes. Must be called before the object
-  // is destroyed.
-  Result<void> unmount_all(bool has_job_succeeded = false);
+  // what `completion` accepts, and only if every volume has saved its changes. An incomplete volume
+  // is an error, and an incomplete cache a warning. Must be called before the object is destroyed.
+  Result<void> unmount_all(const JobCompletion* completion = nullptr);
 
+  [[nodiscard]] std::vector<JobOutput> list_outputs() const;
+  [[nodiscard]] bool has_pending_request() const;
   [[nodiscard]] std::vector<JobVolume> list_volumes() const;
   // One for each request of a cache that has got a clone.
   [[nodiscard]] std::vector<CacheResult> list_caches() const;
@@ -61,12 +64,19 @@ class MountedVolumes {
 
  private:
   struct Volume {
+    // Returns whether the release deletes it, unless it is sealed.
+    [[nodiscard]] bool is_temporary() const;
+    [[nodiscard]] bool is_output() const;
+    // Leaves a volume writable, and lets a clone be deleted.
+    void cancel_seal();
+
     MountRequest request;
     VolumeRoute route;
     std::shared_ptr<VolumeIo> attachment;
     std::unique_ptr<Mount> mount;
     std::optional<JobCache> cache;
     MountEntry mount_entry;
+    std::shared_ptr<MountActivity> activity;  // Only of a job.
   };
 
   Result<void> receive_signals(SignalHandler signal_handler);
@@ -85,17 +95,24 @@ class MountedVolumes {
                                 bool& is_volume_at_fault);
   Result<void> mount_volume(const MountRequest& request, const std::function<bool()>& is_cancelled);
   Result<void> mount_cache(const MountRequest& request, const std::function<bool()>& is_cancelled);
-  static Result<void> stop_mount(Volume& volume, bool may_publish);
-  Result<void> release_volume(const Volume& volume, bool may_seal);
+  void handle_pending_signals();
+  // Cancels the seal and the publication of each output that must not have them. Adds the error of
+  // an incomplete volume to `result`, and cancels all of them if that is an error.
+  void review_outputs(const JobCompletion* completion, Result<void>& result);
+  static Result<void> stop_mount(Volume& volume);
+  Result<void> release_volume(const Volume& volume);
   void find_route(Volume& volume, Callback<VolumeRoute> callback);
 
   FileDescriptor signal_descriptor_;
+  SignalHandler signal_handler_;
   std::unique_ptr<ClientStack> stack_;
   std::unique_ptr<RenewalThread> renewal_thread_;
   std::optional<CallerAffinity> affinity_;
   DirectoryGuard directory_guard_;
   MountTableWatcher mount_table_watcher_;
   std::vector<Volume> volumes_;
+  // The seal of a volume cannot be undone, so a cancellation after the first one stops no other.
+  bool has_begun_sealing_ = false;
 };
 
 }  // namespace ramvol

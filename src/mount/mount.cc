@@ -68,6 +68,7 @@ Result<CloneSummary> Mount::stop_for_publishing() {
 void Mount::destroy_backend() {
   if (backend_) {
     context_.loop.remove_poller(*this);
+    had_writable_files_ = backend_->has_writable_files();
     backend_.reset();
   }
 }

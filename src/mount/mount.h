@@ -35,8 +35,11 @@ class Mount : private Poller {
   // Call it before stop() if the volume is to be sealed.
   void delete_old_orphans() { backend_->file_system->delete_old_orphans(); }
 
-  // Returns whether any process has a file open for writing, or a mapping of such a file.
-  [[nodiscard]] bool has_writable_files() const { return backend_->has_writable_files(); }
+  // Returns whether any process has a file open for writing, or a mapping of such a file. After
+  // stop() it returns whether one had then.
+  [[nodiscard]] bool has_writable_files() const {
+    return backend_ ? backend_->has_writable_files() : had_writable_files_;
+  }
   // Returns whether another process has unmounted the directory.
   [[nodiscard]] bool is_unmounted() const { return backend_->session->is_unmounted(); }
   [[nodiscard]] dev_t get_device() const {
@@ -61,6 +64,7 @@ class Mount : private Poller {
   std::unique_ptr<MountBackend> backend_;  // From a successful start() until stop().
   std::optional<Error> last_error_;
   std::optional<ErrorCode> reported_code_;  // Of the last call of the error handler.
+  bool had_writable_files_ = false;
 };
 
 }  // namespace ramvol

@@ -36,10 +36,10 @@ def cluster(start_cluster):
     return start_cluster(3)
 
 
-def start_job(cluster, directory, script, **options):
+def start_job(cluster, directory, script, *arguments, **options):
     process, log_path = cluster.spawn(
-        "run", "--size", "1MiB", "--volume", f"job:{directory}", "--", "sh", "-c", script,
-        directory, stdin=subprocess.PIPE, **options
+        "run", "--size", "1MiB", *arguments, "--volume", f"job:{directory}", "--", "sh", "-c",
+        script, directory, stdin=subprocess.PIPE, **options
     )
     wait_until(lambda: "started" in log_path.read_text(), "the command started")
     return process, log_path
@@ -61,7 +61,11 @@ def finish_input(process):
     ids=["exit", "sigterm", "sigkill", "sigkill-group"],
 )
 def test_descendants_do_not_outlive_the_mount(cluster, tmp_path, end_job, expected_code):
-    process, log_path = start_job(cluster, tmp_path, DESCENDANTS_SCRIPT, start_new_session=True)
+    # After exit code 0, only a volume that is deleted may have writers that never stop.
+    arguments = ["--rm"] if expected_code == 0 else []
+    process, log_path = start_job(
+        cluster, tmp_path, DESCENDANTS_SCRIPT, *arguments, start_new_session=True
+    )
     writers = [psutil.Process(int(pid)) for pid in re.findall(r"pid (\d+)", log_path.read_text())]
     assert len(writers) == 2
     try:

@@ -1,6 +1,4 @@
-#include "cli/run_options.h"
-
-#include <absl/strings/str_split.h>
+#include "job/job_options.h"
 
 #include <algorithm>
 
@@ -15,26 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// NAME:DIR or NAME:DIR:FLAG.
-struct MountArgument {
-  std::string name;
-  std::string directory;
-  bool has_flag = false;
-};
-
-Result<MountArgument> split_mount_argument(const std::string& argument, std::string_view option,
-                                           std::string_view name_label, std::string_view flag) {
-  const std::vector<std::string> parts = absl::StrSplit(argument, ':');
-  const bool has_flag = parts.size() == 3 && parts[2] == flag;
-  if ((parts.size() != 2 && !has_flag) || parts[1].empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "{0} {1:?} is not {2}:DIR or {2}:DIR:{3}",
-                      option, argument, name_label, flag);
-  }
-  return MountArgument{parts[0], parts[1], has_flag};
-}
-
 Result<MountRequest> complete_request(MountRequest request, const std::string& directory,
-                                      const RunOptions& options) {
+                                      const JobOptions& options) {
   if (options.user) {
     request.options.root_uid = options.user->uid;
     request.options.root_gid = options.user->gid;
@@ -45,13 +25,12 @@ Result<MountRequest> complete_request(MountRequest request, const std::string& d
   return request;
 }
 
-Result<MountRequest> parse_volume_argument(const std::string& text, const RunOptions& options) {
-  const Result<MountArgument> argument = split_mount_argument(text, "--volume", "NAME", "ro");
-  RAMVOL_RETURN_IF_ERROR(argument);
-  RAMVOL_RETURN_IF_ERROR(validate_volume_name(argument->name));
+Result<MountRequest> make_volume_request(const VolumeArgument& argument,
+                                         const JobOptions& options) {
+  RAMVOL_RETURN_IF_ERROR(validate_volume_name(argument.name));
   MountRequest request = options.defaults;
-  request.volume_name = argument->name;
-  request.is_read_only = argument->has_flag;
+  request.volume_name = argument.name;
+  request.is_read_only = argument.is_read_only;
   if (!request.is_read_only) {
     request.creation = options.creation;
     if (options.seals_volumes) {
@@ -64,21 +43,19 @@ Result<MountRequest> parse_volume_argument(const std::string& text, const RunOpt
   if (options.requires_existing_volumes) {
     request.creation.reset();
   }
-  return complete_request(std::move(request), argument->directory, options);
+  return complete_request(std::move(request), argument.directory, options);
 }
 
-Result<MountRequest> parse_cache_argument(const std::string& text, const RunOptions& options) {
-  const Result<MountArgument> argument = split_mount_argument(text, "--cache", "KEY", "no-save");
-  RAMVOL_RETURN_IF_ERROR(argument);
+Result<MountRequest> make_cache_request(const CacheArgument& argument, const JobOptions& options) {
   const CacheRequest cache{
-      .keys = absl::StrSplit(argument->name, ','),
+      .keys = argument.keys,
       .key_ttl = options.creation.ttl == 0s ? kDefaultCacheTtl : options.creation.ttl,
-      .has_explicit_size = options.size_option->count() > 0};
+      .has_explicit_size = options.has_explicit_size};
   if (cache.keys.size() > kMaxCacheKeyCount) {
     return make_error(ErrorCode::kInvalidArgument, "--cache has key_count={}, but the limit is {}",
                       cache.keys.size(), kMaxCacheKeyCount);
   }
-  if (options.ttl_option->count() > 0 && options.creation.ttl == 0s) {
+  if (options.has_explicit_ttl && options.creation.ttl == 0s) {
     return make_error(ErrorCode::kInvalidArgument, "--ttl is 0, but a cache's key needs a ttl");
   }
   RAMVOL_RETURN_IF_ERROR(validate_ttl(cache.key_ttl));
@@ -91,8 +68,8 @@ Result<MountRequest> parse_cache_argument(const std::string& text, const RunOpti
   request.creation->ttl = kTemporaryVolumeTtl;
   request.release_action = ReleaseAction::kRetire;
   request.options.mode = WriterMode::kAsync;  // Nobody sees the clone before it is published.
-  request.options.may_publish = !argument->has_flag;
-  return complete_request(std::move(request), argument->directory, options);
+  request.options.may_publish = argument.may_publish;
+  return complete_request(std::move(request), argument.directory, options);
 }
 
 Result<void> check_compatibility(const MountRequest& first, const MountRequest& second) {
@@ -127,21 +104,24 @@ Result<void> append_request(std::vector<MountRequest>& requests, Result<MountReq
 
 }  // namespace
 
-Result<std::vector<MountRequest>> parse_mount_requests(const RunOptions& options) {
-  if (options.cache_arguments.empty() && options.volume_arguments.empty()) {
+Result<std::vector<MountRequest>> make_mount_requests(const JobOptions& options) {
+  if (options.caches.empty() && options.volumes.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--volume or --cache is required; see 'ramvol run --help'");
   }
-  if (options.cache_arguments.empty() && options.deletes_volumes && options.creation.ttl != 0s) {
+  if (options.caches.empty() && options.deletes_volumes && options.creation.ttl != 0s) {
     return make_error(ErrorCode::kInvalidArgument, "--rm excludes --ttl, except for a --cache");
   }
+  if (options.user && geteuid() != 0) {
+    return make_error(ErrorCode::kPermissionDenied, "--user needs root");
+  }
   std::vector<MountRequest> requests;
-  for (const std::string& argument : options.volume_arguments) {
-    RAMVOL_RETURN_IF_ERROR(append_request(requests, parse_volume_argument(argument, options)));
+  for (const VolumeArgument& argument : options.volumes) {
+    RAMVOL_RETURN_IF_ERROR(append_request(requests, make_volume_request(argument, options)));
   }
   std::ranges::stable_sort(requests, {}, &MountRequest::volume_name);
-  for (const std::string& argument : options.cache_arguments) {
-    RAMVOL_RETURN_IF_ERROR(append_request(requests, parse_cache_argument(argument, options)));
+  for (const CacheArgument& argument : options.caches) {
+    RAMVOL_RETURN_IF_ERROR(append_request(requests, make_cache_request(argument, options)));
   }
   return requests;
 }

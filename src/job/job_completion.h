@@ -1,0 +1,74 @@
+// The one place that decides whether the output of a job is complete. Nothing is sealed or
+// published without check_output(). docs/design/job-completion.md has the rules.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "job/mount_activity.h"
+#include "mount/mount.h"
+
+namespace ramvol {
+
+// A writable mount whose contents outlive the job.
+struct JobOutput {
+  std::string directory;
+  const Mount* mount = nullptr;
+  const MountActivity* activity = nullptr;
+  bool is_to_be_sealed = false;  // Also true for a cache that may be published.
+};
+
+class JobCompletion {
+ public:
+  // A process that has changed an output counts as its writer for this long, even with no open
+  // file.
+  static constexpr Duration kWriterQuietPeriod = 2s;
+
+  // The mount and its activity must outlive the last call of any method.
+  void add_output(JobOutput output) { outputs_.push_back({std::move(output)}); }
+
+  void record_cancellation(int signal_number);
+  void record_command_exit(int exit_code);
+  // Call it repeatedly from kDescendantGracePeriod after the command's exit, until the job has
+  // ended.
+  void record_late_writers();
+  // The output that record_late_writers() has seen in use may lack the work of that orphan.
+  void record_orphan_failure(int exit_code);
+  // Descendants get a signal now. Every output that has a writer, or has changed since
+  // `change_time`, is incomplete. `cause` is for the error message.
+  void record_interruption(const std::string& cause, Time change_time = kNever);
+  // From now on the writers of an output are outside the job.
+  void record_descendant_exit() { has_descendants_ = false; }
+  // Ends the wait for writers. An output that is to be sealed must not have one now or later.
+  void record_job_end();
+
+  [[nodiscard]] bool has_command_succeeded() const { return exit_code_ == 0; }
+  // Returns whether a wait can still lead to a complete output.
+  [[nodiscard]] bool expects_output() const;
+  [[nodiscard]] bool has_writer() const;
+  [[nodiscard]] bool has_changed_since(Time time) const;
+
+  // Succeeds if the output on `directory` is complete. The caller must also have saved its changes.
+  // A later call can fail again, so call it before each step that cannot be undone.
+  [[nodiscard]] Result<void> check_output(const std::string& directory) const;
+
+ private:
+  struct Output : JobOutput {
+    bool has_had_late_writer = false;
+    std::optional<std::string> interruption_cause;
+  };
+
+  [[nodiscard]] bool is_written(const Output& output) const;
+  [[nodiscard]] std::optional<std::string> find_incompleteness_cause(const Output& output) const;
+
+  std::vector<Output> outputs_;
+  std::optional<int> exit_code_;
+  std::optional<int> orphan_exit_code_;
+  std::optional<int> cancellation_signal_;
+  Time exit_time_ = kNever;  // Of the command.
+  Time end_time_ = kNever;   // Of the job.
+  bool has_descendants_ = true;
+};
+
+}  // namespace ramvol

@@ -1,0 +1,132 @@
+#include "job/job_shutdown.h"
+
+#include "base/terminal_text.h"
+#include "base/units.h"
+#include "net/boot_clock.h"
+
+namespace ramvol {
+namespace {
+
+constexpr Duration kWriterTimeout = 30s;  // From the command's exit.
+constexpr Duration kWaitWarningDelay = 5s;
+constexpr Duration kKillDelay = 2s;  // The least time from SIGTERM to SIGKILL.
+constexpr Duration kCheckInterval = 50ms;
+
+class JobShutdown {
+ public:
+  JobShutdown(JobProcess& process, MountedVolumes& volumes, JobCompletion& completion)
+      : process_(process), volumes_(volumes), completion_(completion) {}
+
+  void end_descendants() {
+    for (Time check_time = exit_time_; !status_.has_ended;) {
+      if (read_boot_clock() >= check_time) {
+        check_descendants();
+        check_time = read_boot_clock() + kCheckInterval;
+      }
+      record_writers();
+      if (!status_.has_ended) {
+        volumes_.get_loop().run_once(get_time_until(check_time));
+      }
+    }
+    record_writers();
+    if (status_.orphan_exit_code) {
+      completion_.record_orphan_failure(*status_.orphan_exit_code);
+    }
+    completion_.record_descendant_exit();
+  }
+
+  // The kernel also reports the last close of a descendant's file a moment after its exit.
+  void wait_for_outside_writers() {
+    while (may_wait() && completion_.has_writer()) {
+      warn_of_long_wait();
+      volumes_.get_loop().run_once(kCheckInterval);
+    }
+    completion_.record_job_end();
+  }
+
+ private:
+  [[nodiscard]] bool may_wait() const {
+    return completion_.expects_output() && read_boot_clock() - exit_time_ < kWriterTimeout;
+  }
+
+  // A descendant that computes, or waits for any mount, may have yet to open its output.
+  [[nodiscard]] bool are_descendants_idle() const {
+    return std::min(status_.idle_duration, read_boot_clock() - request_time_) >=
+           kDescendantGracePeriod;
+  }
+
+  void warn_of_long_wait() {
+    if (read_boot_clock() - exit_time_ >= kWaitWarningDelay && !std::exchange(has_warned_, true)) {
+      print_warning(fmt::format(
+          "the command has exited; waiting up to {} for processes that {}",
+          format_duration(kWriterTimeout),
+          completion_.has_writer() ? "write to its directories" : "it has left running"));
+    }
+  }
+
+  void check_descendants() {
+    const Time now = read_boot_clock();
+    if (is_killing_ || status_.is_termination_pending) {
+      return;
+    }
+    if (may_wait()) {
+      process_.sample_activity();
+      request_time_ = volumes_.has_pending_request() ? now : request_time_;
+      warn_of_long_wait();
+    }
+    if (now - exit_time_ < kDescendantGracePeriod ||
+        (may_wait() && (completion_.has_writer() || !are_descendants_idle()))) {
+      return;
+    }
+    // A handler of SIGTERM that has begun to save its state must be able to finish.
+    if (now - termination_time_ >= kKillDelay &&
+        !(may_wait() && completion_.has_changed_since(termination_time_))) {
+      is_killing_ = true;
+      process_.kill_descendants();
+      return;
+    }
+    termination_time_ = std::min(termination_time_, now);
+    const int previous_count = status_.terminated_count;
+    process_.terminate_descendants();
+    if (status_.terminated_count > previous_count) {
+      record_interruption();
+    }
+  }
+
+  void record_writers() {
+    if (read_boot_clock() - exit_time_ >= kDescendantGracePeriod) {
+      completion_.record_late_writers();
+    }
+    if (is_killing_ || status_.is_termination_pending) {
+      record_interruption();
+    }
+  }
+
+  void record_interruption() {
+    completion_.record_interruption(
+        fmt::format("it was still being written when the command's descendants got {}; let the "
+                    "command wait for them, or stop them",
+                    is_killing_ ? "SIGKILL" : "SIGTERM"),
+        is_killing_ ? termination_time_ : kNever);
+  }
+
+  JobProcess& process_;
+  MountedVolumes& volumes_;
+  JobCompletion& completion_;
+  const JobStatus& status_ = process_.get_status();
+  const Time exit_time_ = read_boot_clock();
+  Time request_time_;               // Of the last check at which a mount had a pending request.
+  Time termination_time_ = kNever;  // Of the first SIGTERM.
+  bool is_killing_ = false;
+  bool has_warned_ = false;
+};
+
+}  // namespace
+
+void shut_down_job(JobProcess& process, MountedVolumes& volumes, JobCompletion& completion) {
+  JobShutdown shutdown(process, volumes, completion);
+  shutdown.end_descendants();
+  shutdown.wait_for_outside_writers();
+}
+
+}  // namespace ramvol

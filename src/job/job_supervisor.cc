@@ -1,0 +1,259 @@
+#include "job/job_supervisor.h"
+
+#include <grp.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cstdlib>
+#include <set>
+
+#include "api/client_config.h"
+#include "base/error.h"
+#include "base/signals.h"
+#include "job/job_descendants.h"
+#include "net/boot_clock.h"
+
+namespace ramvol {
+namespace {
+
+using MessageType = JobMessage::Type;
+
+// After SIGKILL. A process of another user, or one in an uninterruptible wait, may never exit.
+constexpr Duration kDescendantExitTimeout = 10s;
+constexpr int kAdoptionCheckIntervalMs = 10;  // No signal reports the adoption of an orphan.
+constexpr int kCannotExecuteExitCode = 126;
+constexpr int kNotFoundExitCode = 127;
+
+[[noreturn]] void execute_command(JobCommand command, const sigset_t& signal_mask,
+                                  pid_t parent_pid) {
+  if (const auto& user = command.user;
+      user && (setgroups(0, nullptr) != 0 || setgid(user->gid) != 0 || setuid(user->uid) != 0)) {
+    report_error(make_system_error("change to the ids of --user").value());
+    _exit(kCannotExecuteExitCode);
+  }
+  // A change of user clears this setting. The parent may have died before it.
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent_pid) {
+    _exit(kCannotExecuteExitCode);
+  }
+  sigprocmask(SIG_SETMASK, &signal_mask, nullptr);
+  unsetenv(kConfigVariable);
+  if (command.working_directory && chdir(command.working_directory->c_str()) != 0) {
+    report_error(make_system_error("enter " + command.working_directory->string()).value());
+    _exit(kCannotExecuteExitCode);
+  }
+  std::vector<char*> arguments;
+  arguments.reserve(command.arguments.size() + 1);
+  for (std::string& argument : command.arguments) {
+    arguments.push_back(argument.data());
+  }
+  arguments.push_back(nullptr);
+  execvp(arguments[0], arguments.data());
+  const int exit_code = errno == ENOENT ? kNotFoundExitCode : kCannotExecuteExitCode;
+  report_error(make_system_error("execute " + command.arguments[0]).value());
+  _exit(exit_code);
+}
+
+// Returns whether all descendants have exited within kDescendantExitTimeout.
+bool kill_descendants() {
+  for (const Time deadline = read_boot_clock() + kDescendantExitTimeout;
+       read_boot_clock() < deadline;) {
+    const pid_t pid = waitpid(-1, nullptr, WNOHANG | __WALL);
+    if (pid < 0) {
+      return true;
+    }
+    if (pid == 0) {
+      visit_descendants(
+          [](const Descendant& process) { std::ignore = process.send_signal(SIGKILL); });
+      poll(nullptr, 0, kAdoptionCheckIntervalMs);
+    }
+  }
+  return false;
+}
+
+class JobSupervisor {
+ public:
+  JobSupervisor(FileDescriptor socket, FileDescriptor lease_timer, pid_t guard_pid)
+      : socket_(std::move(socket)), lease_timer_(std::move(lease_timer)), guard_pid_(guard_pid) {}
+
+  Result<void> run_job(const JobCommand& command, const sigset_t& original_mask) {
+    prctl(PR_SET_NAME, "ramvol-job");
+    prctl(PR_SET_CHILD_SUBREAPER, 1);
+    prctl(PR_SET_PDEATHSIG, SIGCHLD);
+    const Result<FileDescriptor> child_signals = open_signal_descriptor({SIGCHLD});
+    RAMVOL_RETURN_IF_ERROR(child_signals);
+    if (!receive_job_message(socket_)) {  // The first is kStartCommand.
+      return {};
+    }
+    const pid_t supervisor_pid = getpid();
+    command_pid_ = fork();
+    if (command_pid_ < 0) {
+      return make_system_error("fork");
+    }
+    if (command_pid_ == 0) {
+      execute_command(command, original_mask, supervisor_pid);
+    }
+    // Survives a SIGKILL of the job's process group, which some descendants may have left. From
+    // another group of the same session, the command's exit could cause SIGHUP for an orphaned one.
+    setsid();
+    while (!must_kill_ && reap_children()) {
+      if (getppid() != guard_pid_) {  // Nothing would follow this process's own death.
+        send_job_message(socket_, {MessageType::kHelperDied});
+        break;
+      }
+      wait_for_event(*child_signals);
+    }
+    if (kill_descendants()) {
+      send_job_message(socket_, {MessageType::kAllExited});
+    }
+    return {};
+  }
+
+ private:
+  [[nodiscard]] bool is_command_running() const { return exit_time_ == kNever; }
+
+  // Returns whether a child remains.
+  bool reap_children() {
+    int status = 0;
+    pid_t pid = 0;
+    while ((pid = waitpid(-1, &status, WNOHANG | __WALL)) > 0) {
+      if (pid == command_pid_ && is_command_running()) {
+        exit_time_ = read_boot_clock();
+        send_job_message(socket_, {MessageType::kCommandExited, to_shell_exit_code(status)});
+      } else if (is_orphan_failure(status) && !std::exchange(has_reported_failure_, true)) {
+        send_job_message(socket_, {MessageType::kDescendantFailed, to_shell_exit_code(status)});
+      }
+    }
+    return pid == 0;
+  }
+
+  // A server that the command has sent SIGTERM can take its time, and conventionally exits with
+  // 143. After the supervisor's own SIGTERM, only another signal is a failure.
+  [[nodiscard]] bool is_orphan_failure(int wait_status) const {
+    if (is_command_running() || read_boot_clock() - exit_time_ < kDescendantGracePeriod) {
+      return false;
+    }
+    if (!terminated_ids_.empty()) {
+      return WIFSIGNALED(wait_status) && WTERMSIG(wait_status) != SIGTERM &&
+             WTERMSIG(wait_status) != SIGPIPE;
+    }
+    return WIFSIGNALED(wait_status) || (WEXITSTATUS(wait_status) != 0 &&
+                                        WEXITSTATUS(wait_status) != kSignalExitCodeBase + SIGTERM);
+  }
+
+  // A process that is started after the first SIGTERM may belong to its parent's handler. It is
+  // signalled only once it has lost that parent. Returns the number of new recipients.
+  int terminate_descendants() {
+    const std::size_t previous_count = terminated_ids_.size();
+    visit_descendants([&](const Descendant& process) {
+      if ((previous_count == 0 || process.is_child) && terminated_ids_.insert(process.id).second) {
+        const bool is_signalled = process.send_signal(SIGTERM) && process.send_signal(SIGCONT);
+        if (process.is_child) {
+          // Unlike fmt::print, this does not throw if stderr is closed.
+          std::fprintf(stderr, "warning: pid=%d outlives the command; %s\n", process.id,
+                       is_signalled ? "ending it" : "waiting until it exits");
+        }
+      }
+    });
+    return static_cast<int>(terminated_ids_.size() - previous_count);
+  }
+
+  // A terminal signals a whole process group. Ids cannot be reused before the command is reaped.
+  void handle_message(const JobMessage& message) {
+    if (message.type == MessageType::kSignalCommand && is_command_running()) {
+      kill(command_pid_, message.value);
+    } else if (message.type == MessageType::kSignalCommandGroup && is_command_running() &&
+               getpgid(command_pid_) == command_pid_) {
+      kill(-command_pid_, message.value);
+    } else if (message.type == MessageType::kSampleActivity) {
+      bool is_active = false;
+      visit_descendants(
+          [&](const Descendant& process) { is_active = is_active || process.is_active(); });
+      send_job_message(socket_, {MessageType::kActivitySampled, is_active ? 1 : 0});
+    } else if (message.type == MessageType::kTerminateDescendants) {
+      send_job_message(socket_, {MessageType::kDescendantsTerminated, terminate_descendants()});
+    } else if (message.type == MessageType::kKillDescendants) {
+      must_kill_ = true;
+    }
+  }
+
+  void wait_for_event(const FileDescriptor& child_signals) {
+    std::array<pollfd, 3> descriptors{
+        {{child_signals.get(), POLLIN}, {socket_.get(), POLLIN}, {lease_timer_.get(), POLLIN}}};
+    poll(descriptors.data(), descriptors.size(), /*timeout=*/-1);
+    receive_signal(child_signals);
+    if (descriptors[2].revents != 0) {
+      send_job_message(socket_, {MessageType::kLeaseExpired});
+      must_kill_ = true;
+    } else if (descriptors[1].revents != 0) {
+      // Without a message, the mounts have died with `ramvol run`.
+      handle_message(
+          receive_job_message(socket_).value_or(JobMessage{MessageType::kKillDescendants}));
+    }
+  }
+
+  FileDescriptor socket_;
+  FileDescriptor lease_timer_;
+  pid_t guard_pid_;
+  pid_t command_pid_ = 0;
+  Time exit_time_ = kNever;  // Of the command.
+  std::set<pid_t> terminated_ids_;
+  bool has_reported_failure_ = false;
+  bool must_kill_ = false;
+};
+
+}  // namespace
+
+int to_shell_exit_code(int wait_status) {
+  return WIFEXITED(wait_status) ? WEXITSTATUS(wait_status)
+                                : kSignalExitCodeBase + WTERMSIG(wait_status);
+}
+
+void send_job_message(const FileDescriptor& socket, JobMessage message) {
+  send(socket.get(), &message, sizeof(message), MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
+// If the other processes have left a message unread, one receive fails with ECONNRESET although
+// their own are queued.
+std::optional<JobMessage> receive_job_message(const FileDescriptor& socket) {
+  JobMessage message;
+  ssize_t length = 0;
+  do {
+    length = recv(socket.get(), &message, sizeof(message), 0);
+  } while (length < 0 && (errno == EINTR || errno == ECONNRESET));
+  return length == sizeof(message) ? std::optional(message) : std::nullopt;
+}
+
+Result<void> run_job_guard(FileDescriptor socket, FileDescriptor lease_timer,
+                           const JobCommand& command) {
+  sigset_t all_signals;
+  sigset_t original_mask;
+  sigfillset(&all_signals);
+  sigprocmask(SIG_SETMASK, &all_signals, &original_mask);
+  std::signal(SIGCHLD, SIG_DFL);  // SIG_IGN would discard the exit code.
+  prctl(PR_SET_NAME, "ramvol-guard");
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  const pid_t guard_pid = getpid();
+  const pid_t supervisor_pid = fork();
+  if (supervisor_pid < 0) {
+    return make_system_error("fork");
+  }
+  if (supervisor_pid == 0) {
+    return JobSupervisor(std::move(socket), std::move(lease_timer), guard_pid)
+        .run_job(command, original_mask);
+  }
+  setsid();
+  int status = 0;
+  waitpid(supervisor_pid, &status, 0);
+  if (status != 0) {
+    send_job_message(socket, {MessageType::kHelperDied});
+    if (kill_descendants()) {
+      send_job_message(socket, {MessageType::kAllExited});
+    }
+  }
+  return {};
+}
+
+}  // namespace ramvol

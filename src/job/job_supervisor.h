@@ -1,0 +1,73 @@
+// The two helper processes of `ramvol run`, and its messages to and from them.
+//
+// A process that outlived the mounts would write to the directories beneath them, or to the mounts
+// of a later job. So a supervisor process adopts every descendant of the command, and ends them on
+// request or when `ramvol run` dies. Its parent is a guard process, which adopts and kills them if
+// the supervisor is killed.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/time.h"
+#include "ramvol/error.h"
+
+namespace ramvol {
+
+inline constexpr int kSignalExitCodeBase = 128;
+
+// A descendant that ends this soon after the command may have been signalled by the command, and
+// none gets SIGTERM from the supervisor before then.
+inline constexpr Duration kDescendantGracePeriod = 500ms;
+
+// `wait_status` comes from waitpid().
+int to_shell_exit_code(int wait_status);
+
+struct JobUser {
+  uid_t uid = 0;
+  gid_t gid = 0;
+};
+
+struct JobCommand {
+  std::vector<std::string> arguments;
+  std::optional<std::filesystem::path> working_directory;  // Entered when the command starts.
+  std::optional<JobUser> user;                             // With no supplementary group.
+};
+
+struct JobMessage {
+  enum class Type : std::uint32_t {
+    // To the supervisor.
+    kStartCommand,
+    kSignalCommand,  // These two have a signal number.
+    kSignalCommandGroup,
+    kSampleActivity,
+    kTerminateDescendants,
+    kKillDescendants,
+    // From the supervisor or the guard.
+    kCommandExited,          // Has the exit code.
+    kActivitySampled,        // Has 1 if a descendant is active, and else 0.
+    kDescendantsTerminated,  // Has the number of descendants that got their first SIGTERM.
+    kDescendantFailed,       // Has the exit code of the first orphan that failed.
+    kHelperDied,             // These two precede a SIGKILL that was not requested.
+    kLeaseExpired,
+    kAllExited,
+  };
+
+  Type type{};
+  int value = 0;
+};
+
+void send_job_message(const FileDescriptor& socket, JobMessage message);
+// Returns nothing once the processes at the other end have exited.
+std::optional<JobMessage> receive_job_message(const FileDescriptor& socket);
+
+// The main function of the guard, which forks the supervisor. That kills the command and its
+// descendants when the timerfd `lease_timer` expires.
+Result<void> run_job_guard(FileDescriptor socket, FileDescriptor lease_timer,
+                           const JobCommand& command);
+
+}  // namespace ramvol
