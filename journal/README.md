@@ -120,6 +120,8 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An anchor that could not join raised no alert](bugs/anchor-that-cannot-join-vanishes.md)
 - [Several anchors could exceed one memory limit together](bugs/anchors-share-memory-limit.md)
 - [On Linux 7.3.11 an append became zeros](bugs/append-becomes-zeros.md)
+- [A version check disabled the guard against lost appends](bugs/version-gate-disabled-append-guard.md)
+- [A rewrite after `stat` kept the file's times](bugs/rewrite-kept-timestamps.md)
 - [A call failed with `ESTALE` although its change was applied](bugs/applied-call-gave-estale.md)
 - [A corrupt page was never repaired under partial writes](bugs/busy-page-repair.md)
 - [A job started with an empty cache although a fallback key had a version](bugs/cache-fallback-skipped.md)

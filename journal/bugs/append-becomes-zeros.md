@@ -1,5 +1,7 @@
 # On Linux 7.3.11 an append became zeros
 
+The choice of kernels is [superseded](version-gate-disabled-append-guard.md).
+
 Found in a model-run review of the design. If a mapped store has dirtied the last page of a file, and that page is written back during an append, the appended bytes in it are lost.
 
 `fuse_perform_write` copies the bytes, unlocks the page, and raises the size only after the reply. `iomap_writeback_handle_eof` meanwhile zeroes the page beyond the old size.

@@ -14,8 +14,8 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "fuse/kernel_behavior.h"
 #include "fuse/mount_access.h"
-#include "os/kernel_version.h"
 #include "os/mount_users.h"
 
 namespace ramvol {
@@ -77,8 +77,7 @@ std::unique_ptr<BlockMount> BlockMount::create(EventLoop& loop, fuse_session* se
                                                const std::string& mount_target,
                                                const std::string& directory) {
   std::unique_ptr<BlockMount> self(new BlockMount(loop));
-  if (geteuid() != 0 || get_kernel_version() < KernelVersion{6, 18} ||
-      !self->mount_session(session, source, mount_target)) {
+  if (geteuid() != 0 || !sends_syncfs() || !self->mount_session(session, source, mount_target)) {
     return nullptr;
   }
   if (!self->keep_superblock(directory)) {

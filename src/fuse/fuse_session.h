@@ -19,7 +19,6 @@
 #include "fuse/mount_point.h"
 #include "fuse/request_observer.h"
 #include "fuse/withdrawal_counter.h"
-#include "os/kernel_version.h"
 #include "ramvol/error.h"
 #include "ramvol/volume_io.h"
 
@@ -87,8 +86,6 @@ class FuseSession {
   // Copies the whole contents of a file into the kernel's page cache. Waits for the pages' locks.
   void store_pages(fuse_ino_t inode_id, Bytes contents);
 
-  // Linux 6.1 also returns a page that is not up to date, whose contents are undefined.
-  static bool retrieves_only_current_pages() { return get_kernel_version() >= KernelVersion{7, 3}; }
   // Asks for bytes of the page cache. They end at the kernel's size, or before an absent page. Does
   // not wait. After a failure or an unmount, `callback` gets none.
   using RetrievalCallback = std::function<void(Bytes data)>;

@@ -81,6 +81,24 @@ def test_times_are_ordered_with_those_of_local_files(directory, tmp_path):
     assert times == sorted(times)
 
 
+def test_rewrite_after_stat_changes_the_times_as_on_tmpfs(directory):
+    """Build tools cache the digest of a file by these times."""
+
+    def count_distinct_times(descriptor):
+        times = set()
+        for _ in range(rewrite_count):
+            os.pwrite(descriptor, b"data", 0)
+            status = os.fstat(descriptor)
+            times.add((status.st_mtime_ns, status.st_ctime_ns))
+        return len(times)
+
+    rewrite_count = 300
+    with open(os.memfd_create("file"), "wb") as local_file, open(directory / "file", "wb") as file:
+        if count_distinct_times(local_file.fileno()) < rewrite_count:
+            pytest.skip("before Linux 6.13, the changes within one tick have the same time")
+        assert count_distinct_times(file.fileno()) == rewrite_count
+
+
 def test_concurrent_appends_are_whole(directory):
     def append_lines(index):
         with open(directory / "log", "ab", buffering=0) as file:

@@ -237,6 +237,14 @@ def test_appends_survive_stores_to_earlier_records(cluster, writer):
     assert read_saved_files(cluster, "log")[0].count(0) == 0
 
 
+def test_append_survives_a_write_back_if_the_kernel_reports_an_earlier_version(cluster):
+    """Distributions report X.Y.0 for a kernel with the patches of later versions."""
+    cluster.create_volume("files")
+    cluster.command_prefix += ["setarch", "--uname-2.6"]
+    with mount_volume(cluster, "files") as writer:
+        test_append_survives_a_write_back_between_its_requests(cluster, writer, True, 1)
+
+
 @pytest.mark.parametrize("is_cached, page_count", [(False, 1), (True, 1), (True, 256)])
 def test_append_survives_a_write_back_between_its_requests(cluster, writer, is_cached, page_count):
     def store_byte(offset):

@@ -7,8 +7,6 @@
 #include <thread>
 #include <utility>
 
-#include "os/kernel_version.h"
-
 namespace ramvol {
 namespace {
 
@@ -17,9 +15,6 @@ constexpr Duration kAppendTimeout = 12s;
 constexpr Duration kAppendPollInterval = 200us;
 
 }  // namespace
-
-// The newest kernel on which the fault was measured to be absent is 7.3.0.
-bool AppendGuard::is_kernel_affected() { return get_kernel_version() > KernelVersion{7, 3, 0}; }
 
 // The retrieval tells whether the write keeps the page locked, and follows earlier write-backs.
 void AppendGuard::write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset,

@@ -24,8 +24,6 @@ namespace ramvol {
 
 class AppendGuard {
  public:
-  static bool is_kernel_affected();
-
   AppendGuard(EventLoop& loop, FuseSession& session, FileSystem& file_system,
               KernelInodes& kernel_inodes, FileProbes& probes, std::unique_ptr<HelperThread> thread)
       : loop_(loop),

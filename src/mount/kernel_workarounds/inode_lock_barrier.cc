@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "mount/writer/writer_mount.h"
-#include "os/kernel_version.h"
 
 namespace ramvol {
 namespace {
@@ -46,8 +45,6 @@ std::vector<InodeId> list_locked_inodes(const FileTree& tree, const fuse_in_head
 }
 
 }  // namespace
-
-bool InodeLockBarrier::is_kernel_affected() { return get_kernel_version() < KernelVersion{6, 16}; }
 
 bool InodeLockBarrier::hold_request(Bytes request) {
   const auto header = load_record<fuse_in_header>(request);

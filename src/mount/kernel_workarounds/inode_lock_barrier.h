@@ -22,8 +22,6 @@ class WriterMount;
 
 class InodeLockBarrier final : public FuseSession::RequestFilter {
  public:
-  static bool is_kernel_affected();
-
   InodeLockBarrier(EventLoop& loop, WriterMount& mount) : loop_(loop), mount_(mount) {}
 
   bool hold_request(Bytes request) override;

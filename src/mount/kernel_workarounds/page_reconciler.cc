@@ -7,6 +7,7 @@
 #include <cstring>
 #include <utility>
 
+#include "fuse/kernel_behavior.h"
 #include "mount/writer/writer_mount.h"
 
 namespace ramvol {
@@ -34,8 +35,7 @@ void PageReconciler::start_comparison() {
                           : probe.list_cached_pages({inode_id_, 0, file_size_}, remaining_pages_);
       },
       [this, read_window = bind_step(&PageReconciler::read_cached_window)](int error) {
-        uses_retrievals_ =
-            (error == EAGAIN || error == EACCES) && FuseSession::retrieves_only_current_pages();
+        uses_retrievals_ = (error == EAGAIN || error == EACCES) && retrieves_only_current_pages();
         uses_retrievals_ ? start_retrievals() : read_window(error);
       });
 }

@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "fuse/kernel_behavior.h"
 #include "mount/writer/writer_mount.h"
 
 namespace ramvol {
@@ -37,7 +38,7 @@ void RefusedWrites::drop_pages(const Extent& range, std::uint64_t refused_offset
 
 void RefusedWrites::check_cached_page(InodeId inode_id, std::uint64_t offset,
                                       const HelperThread::Completion& completion) {
-  if (!FuseSession::retrieves_only_current_pages()) {
+  if (!retrieves_only_current_pages()) {
     probes_.submit_task(
         [=](InodeProbe& probe) { return probe.check_cached_page(inode_id, offset); }, completion);
     return;

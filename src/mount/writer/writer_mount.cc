@@ -8,15 +8,6 @@
 #include "mount/writer/writer_pages.h"
 
 namespace ramvol {
-namespace {
-
-// Before Linux 6.16, munmap() only queues its write-backs. FUSE_RELEASE follows them.
-bool queues_write_backs() {
-  static const bool is_kernel_affected = InodeLockBarrier::is_kernel_affected();
-  return is_kernel_affected;
-}
-
-}  // namespace
 
 Result<std::unique_ptr<MountBackend>> WriterMount::create(const MountContext& context) {
   Result<FileClock> clock = FileClock::create();
@@ -78,7 +69,7 @@ Result<void> WriterMount::start() {
   RAMVOL_RETURN_IF_ERROR(mount_directory(
       operations, {.needs_syncfs = defers_changes && !options.may_publish,
                    .request_timeout = memory_reserve ? MemoryReserve::kRequestTimeout : 0s}));
-  if ((defers_changes || queues_write_backs()) && options.may_be_unmounted) {
+  if ((defers_changes || queues_write_backs_) && options.may_be_unmounted) {
     unmount_guard_.emplace(options.directory, session->get_mount_point().get_device());
     session->set_reply_observer([this] { update_unmount_guard(); });
     if (BlockMount* block_mount = session->get_block_mount()) {
@@ -95,7 +86,7 @@ Result<void> WriterMount::start() {
 
 // The threads start now, because the job may later reach the limit on processes that they share.
 Result<void> WriterMount::create_components() {
-  std::vector<std::unique_ptr<HelperThread>> threads(AppendGuard::is_kernel_affected() ? 3 : 2);
+  std::vector<std::unique_ptr<HelperThread>> threads(may_zero_beyond_size() ? 3 : 2);
   FileResult<void> result = probes->reserve_threads(FileProbes::kReservedThreadCount);
   for (std::unique_ptr<HelperThread>& thread : threads) {
     result = result.and_then([&] {
@@ -115,7 +106,7 @@ Result<void> WriterMount::create_components() {
       std::make_unique<RefusedWrites>(loop, *session, *file_probes, std::move(threads[1]));
   killed_writes = std::make_unique<KilledWrites>(loop, *this);
   dirty_page_guard = std::make_unique<DirtyPageGuard>(loop, *file_probes);
-  if (AppendGuard::is_kernel_affected()) {
+  if (may_zero_beyond_size()) {
     append_guard = std::make_unique<AppendGuard>(loop, *session, *file_system, kernel_inodes,
                                                  *file_probes, std::move(threads[2]));
   }
@@ -125,7 +116,7 @@ Result<void> WriterMount::create_components() {
   if (session->get_block_mount() == nullptr) {
     session->set_request_filter(*write_back_barrier);
   }
-  if (InodeLockBarrier::is_kernel_affected()) {
+  if (queues_write_backs_) {
     inode_lock_barrier = std::make_unique<InodeLockBarrier>(loop, *this);
     session->set_request_filter(*inode_lock_barrier);
   }
@@ -163,7 +154,7 @@ void WriterMount::poll_memory_reserve() {
 void WriterMount::update_unmount_guard() {
   if (unmount_guard_) {
     unmount_guard_->set_busy(file_system->has_deferred_changes() ||
-                             (kernel_inodes.get_mapped_inode_count() > 0 && queues_write_backs() &&
+                             (kernel_inodes.get_mapped_inode_count() > 0 && queues_write_backs_ &&
                               file_system->check_failure()));
   }
 }

@@ -10,6 +10,7 @@
 #include <memory>
 #include <optional>
 
+#include "fuse/kernel_behavior.h"
 #include "mount/fuse_request.h"
 #include "mount/kernel_workarounds/append_guard.h"
 #include "mount/kernel_workarounds/dirty_page_guard.h"
@@ -78,6 +79,8 @@ class WriterMount final : public MountBackend {
   Result<void> save_mapped_stores();
 
   FileClock clock_;
+  // FUSE_RELEASE follows the queued write-backs of its file.
+  const bool queues_write_backs_ = may_queue_write_backs();
   std::optional<UnmountGuard> unmount_guard_;
   bool has_evicted_pages_ = false;
   bool is_queue_paused_ = false;  // By the MemoryReserve.
