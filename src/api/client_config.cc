@@ -81,6 +81,9 @@ Result<ClientConfig> parse_config_file(const std::filesystem::path& path) {
                       addresses.error().message);
   }
   RAMVOL_RETURN_IF_ERROR(validate_config(path, config));
+  if (const char* tenant_name = std::getenv(kTenantVariable)) {
+    config.tenant_name = tenant_name;
+  }
   return config;
 }
 

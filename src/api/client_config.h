@@ -12,6 +12,7 @@
 namespace ramvol {
 
 inline constexpr const char* kConfigVariable = "RAMVOL_CONFIG";
+inline constexpr const char* kTenantVariable = "RAMVOL_TENANT";
 
 // Exactly one of secret_file and token is set.
 struct ClientConfig {
@@ -23,9 +24,11 @@ struct ClientConfig {
   TlsPolicy tls_policy = TlsPolicy::kBetweenHosts;
   std::uint64_t read_cache_bytes = kDefaultReadCacheBytes;
   std::vector<Seed> named_seeds;  // If not empty, the entries of the file, which give `seeds`.
+  std::string tenant_name;        // See RootClientOptions::tenant_name.
 };
 
 // Reads `path` or, if it is empty, the file that RAMVOL_CONFIG names. Errors name the line.
+// RAMVOL_TENANT selects the tenant.
 Result<ClientConfig> load_client_config(const std::filesystem::path& path);
 
 // Replaces `path` atomically. The file has mode 0600 if it holds a token.

@@ -77,7 +77,8 @@ Result<void> ClientStack::create_clients(DataClientOptions options) {
       *loop_, RootClientOptions{.seed_addresses = std::move(seeds),
                                 .named_seeds = config_.named_seeds,
                                 .default_near_node = config_.local_node,
-                                .refreshes_view = true});
+                                .refreshes_view = true,
+                                .tenant_name = config_.tenant_name});
   if (options.holder_name.empty()) {
     options.holder_name = get_default_holder_name();
   }

@@ -9,8 +9,10 @@
 #include <cstdlib>
 
 #include "anchor/options.h"
+#include "api/client_config.h"
 #include "base/error.h"
 #include "base/units.h"
+#include "control/limits.h"
 
 namespace ramvol {
 namespace {
@@ -44,6 +46,9 @@ CommandLine::CommandLine() : program_("Replicated RAM volumes for build jobs.", 
   if (const char* config_path = std::getenv("RAMVOL_CONFIG")) {
     context_.config_path = config_path;
   }
+  if (const char* tenant_name = std::getenv(kTenantVariable)) {
+    context_.tenant_name = tenant_name;
+  }
   program_.set_version_flag("--version", "ramvol " RAMVOL_VERSION);
   program_.require_subcommand(1);
   add_common_options(program_);
@@ -76,6 +81,15 @@ void CommandLine::add_external_command(const std::string& name, const std::strin
 void CommandLine::add_common_options(CLI::App& command) {
   command.add_option("--config", context_.config_path, "client.toml; default: $RAMVOL_CONFIG")
       ->type_name("FILE")
+      ->group("Common options");
+  command
+      .add_option("--tenant", context_.tenant_name,
+                  "Use this tenant's volumes and caches; default: $RAMVOL_TENANT")
+      ->type_name("NAME")
+      ->check([](const std::string& name) {
+        const Result<void> validation = validate_tenant_name(name);
+        return validation ? "" : validation.error().message;
+      })
       ->group("Common options");
   command.add_flag("--json", context_.is_json, "Print the result as JSON")->group("Common options");
 }
@@ -112,6 +126,10 @@ int CommandLine::run_command(int argument_count, char** arguments) {
     return report_error(make_system_error("cannot run " + path).value());
   } catch (const CLI::ParseError& error) {
     return report_error({ErrorCode::kInvalidArgument, describe_usage_error(error)});
+  }
+  // load_client_config() reads it, also in the programs that this command starts.
+  if (!context_.tenant_name.empty()) {
+    setenv(kTenantVariable, context_.tenant_name.c_str(), /*replace=*/1);
   }
   if (const Result<void> result = selected_handler_(context_); !result) {
     return report_error(result.error());

@@ -24,7 +24,7 @@ class CommandLine {
   void add_group(const std::string& name, const std::string& description);
 
   // Adds the command `path`, such as "status" or "volume create". The caller adds its options to
-  // the returned object. --config and --json are already there.
+  // the returned object. --config, --tenant and --json are already there.
   CLI::App& add_command(const std::string& path, const std::string& description, Handler handler);
 
   // Adds a command whose options are bound to the returned Options, which lives as long as this

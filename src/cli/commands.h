@@ -14,6 +14,7 @@ void add_nbd_command(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
 void add_repair_commands(CommandLine& command_line);
 void add_run_command(CommandLine& command_line);
+void add_tenant_commands(CommandLine& command_line);
 void add_volume_commands(CommandLine& command_line);
 
 }  // namespace ramvol

@@ -51,6 +51,52 @@ std::string describe_root(const control::VolumeSummary& root) {
                      format_count(voter_count, "voter"), root.leader());
 }
 
+// Returns "a, b, c, ...". `descriptions` has some of `total_count` items.
+std::string join_first_items(std::vector<std::string> descriptions, std::uint64_t total_count) {
+  descriptions.resize(std::min(descriptions.size(), kMaxListedNames));
+  return absl::StrJoin(descriptions, ", ") + (total_count > descriptions.size() ? ", ..." : "");
+}
+
+// Leaves out the default tenant, which is the only one in most clusters.
+std::string format_qualified_name(const std::string& tenant_name, const std::string& name) {
+  return tenant_name.empty() || tenant_name == kDefaultTenantName
+             ? name
+             : fmt::format("{} of tenant {}", name, tenant_name);
+}
+
+std::string get_display_name(const control::NodeSummary& node) { return node.name(); }
+
+std::string get_display_name(const control::VolumeSummary& volume) {
+  return format_qualified_name(volume.tenant(), volume.name());
+}
+
+std::string describe_tenants(const control::TenantStatus& status) {
+  std::vector<std::string> descriptions;
+  for (const control::TenantSummary& tenant : status.largest_tenants()) {
+    descriptions.push_back(
+        fmt::format("{} {}{}", tenant.name(), format_size(tenant.reserved_bytes()),
+                    tenant.has_quota_bytes() ? " of " + format_size(tenant.quota_bytes()) : ""));
+  }
+  return format_count(status.tenant_count(), "tenant") +
+         (descriptions.empty()
+              ? ""
+              : "; largest: " + join_first_items(descriptions, descriptions.size()));
+}
+
+std::string describe_caches(const control::TenantStatus& status) {
+  std::vector<std::string> descriptions;
+  for (const control::KeySize& key : status.largest_keys()) {
+    descriptions.push_back(fmt::format("{} ({})", format_qualified_name(key.tenant(), key.key()),
+                                       format_size(key.reserved_bytes())));
+  }
+  const control::TenantSummary& total = status.total();
+  return fmt::format(
+      "{} in {}, {}{}", format_size(total.cache_bytes()), format_count(total.key_count(), "key"),
+      format_count(total.eviction_count(), "eviction"),
+      descriptions.empty() ? ""
+                           : "; largest: " + join_first_items(descriptions, total.key_count()));
+}
+
 // Returns "5 nodes dead (a, b, c and 2 more)", with the names of the summaries in `state`.
 template <typename Summaries, typename State>
 std::string describe_group(std::uint64_t count, std::string_view noun, const Summaries& summaries,
@@ -58,12 +104,12 @@ std::string describe_group(std::uint64_t count, std::string_view noun, const Sum
   std::vector<std::string> names;
   for (const auto& summary : summaries) {
     if (summary.state() == state && names.size() < kMaxListedNames) {
-      names.push_back(summary.name());
+      names.push_back(get_display_name(summary));
     }
   }
   std::string text = fmt::format("{} {}", format_count(count, noun), get_state_name(state));
   if (!names.empty()) {
-    text += fmt::format(" ({}{})", absl::StrJoin(names, ", "), count > names.size() ? ", ..." : "");
+    text += fmt::format(" ({})", join_first_items(names, count));
   }
   return text;
 }
@@ -109,7 +155,11 @@ void add_node_problems(const control::ClusterStatus& status,
                                    format_count(status.failure_domain_count(), "failure domain"),
                                    kReplicaCount));
   }
-  const std::uint64_t percent = get_percent(status.reserved_bytes(), status.capacity_bytes());
+  // Caches fill the free memory by design, and are evicted when it is needed.
+  const std::uint64_t cache_bytes = status.tenants().total().cache_bytes() * kReplicaCount;
+  const std::uint64_t percent =
+      get_percent(status.reserved_bytes() - std::min(status.reserved_bytes(), cache_bytes),
+                  status.capacity_bytes());
   if (percent >= kNearlyFullPercent) {
     problems.push_back(
         fmt::format("{}% of the memory is reserved: delete volumes or add nodes", percent));
@@ -140,19 +190,23 @@ std::vector<TableRow> summarize_cluster(const control::ClusterStatus& status) {
                    format_size(status.reserved_bytes()), format_size(status.capacity_bytes()),
                    get_percent(status.reserved_bytes(), status.capacity_bytes()))},
       {"Root", describe_root(status.root())}};
+  const control::TenantStatus& tenants = status.tenants();
+  if (tenants.tenant_count() > 1) {
+    rows.push_back({"Tenants", describe_tenants(tenants)});
+  }
+  if (tenants.total().key_count() + tenants.total().eviction_count() != 0) {
+    rows.push_back({"Caches", describe_caches(tenants)});
+  }
   if (status.rebuild().active_count() + status.rebuild().waiting_count() != 0) {
     rows.push_back({"Rebuild", describe_rebuild(status.rebuild())});
   }
   if (const std::uint64_t count = status.nearly_full_volume_count(); count != 0) {
     std::vector<std::string> names;
     for (const auto& volume : status.nearly_full_volumes()) {
-      if (names.size() < kMaxListedNames) {
-        names.push_back(volume.name());
-      }
+      names.push_back(get_display_name(volume));
     }
-    rows.push_back({"Nearly full",
-                    fmt::format("{} ({}{})", format_count(count, "volume"),
-                                absl::StrJoin(names, ", "), count > names.size() ? ", ..." : "")});
+    rows.push_back({"Nearly full", fmt::format("{} ({})", format_count(count, "volume"),
+                                               join_first_items(names, count))});
   }
   if (status.unreported_node_count() != 0) {
     const std::uint32_t unknown_count = status.unknown_node_count();

@@ -4,6 +4,7 @@
 
 #include "base/feature_level.h"
 #include "base/units.h"
+#include "control/limits.h"
 #include "control/state_names.h"
 
 namespace ramvol {
@@ -74,6 +75,7 @@ Json convert_to_json(const control::VolumeSummary& volume) {
                         {"replica_id", replica.replica_id()}});
   }
   return {{"name", volume.name()},
+          {"tenant", volume.tenant().empty() ? std::string(kDefaultTenantName) : volume.tenant()},
           {"kind", get_kind_name(volume)},
           {"size_bytes", volume.size_bytes()},
           {"used_bytes", volume.used_bytes()},
@@ -110,6 +112,21 @@ Json convert_to_json(const control::CacheSummary& cache) {
           {"ttl_seconds", to_seconds(Duration(cache.ttl_ns()))}};
 }
 
+Json convert_to_json(const control::TenantSummary& tenant) {
+  return {{"name", tenant.name()},
+          {"tenant_id", tenant.tenant_id()},
+          {"quota_bytes", tenant.has_quota_bytes() ? Json(tenant.quota_bytes()) : Json()},
+          {"reserved_bytes", tenant.reserved_bytes()},
+          {"cache_bytes", tenant.cache_bytes()},
+          {"volume_count", tenant.volume_count()},
+          {"key_count", tenant.key_count()},
+          {"eviction_count", tenant.eviction_count()}};
+}
+
+Json convert_to_json(const control::KeySize& key) {
+  return {{"tenant", key.tenant()}, {"key", key.key()}, {"reserved_bytes", key.reserved_bytes()}};
+}
+
 Json convert_to_json(const control::UpgradeStatus& upgrade) {
   return {{"state", get_state_name(upgrade.state())},
           {"daemon_path", convert_empty_to_null(upgrade.daemon_path())},
@@ -139,6 +156,12 @@ Json convert_to_json(const control::ClusterStatus& status) {
           {"reserved_bytes", status.reserved_bytes()},
           {"used_bytes", status.used_bytes()},
           {"failure_domain_count", status.failure_domain_count()},
+          {"tenant_count", std::max<std::uint64_t>(status.tenants().tenant_count(), 1)},
+          {"key_count", status.tenants().total().key_count()},
+          {"cache_bytes", status.tenants().total().cache_bytes()},
+          {"eviction_count", status.tenants().total().eviction_count()},
+          {"largest_tenants", convert_to_json_array(status.tenants().largest_tenants())},
+          {"largest_keys", convert_to_json_array(status.tenants().largest_keys())},
           {"rebuild", convert_rebuild_to_json(status.rebuild())},
           {"upgrade", convert_to_json(status.upgrade())},
           {"unhealthy_volumes", convert_to_json_array(status.unhealthy_volumes())},

@@ -18,6 +18,8 @@ std::string format_idle_time(std::int64_t idle_ns);
 Json convert_to_json(const control::NodeSummary& node);
 Json convert_to_json(const control::VolumeSummary& volume);
 Json convert_to_json(const control::CacheSummary& cache);
+Json convert_to_json(const control::TenantSummary& tenant);
+Json convert_to_json(const control::KeySize& key);
 Json convert_to_json(const control::UpgradeStatus& upgrade);
 Json convert_to_json(const control::ClusterStatus& status);
 

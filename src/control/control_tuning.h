@@ -110,6 +110,8 @@ struct ControlTuning {
   // The window grows while requests take less than this. A creation takes 0.4 s at that round trip.
   static constexpr Duration kTargetRequestTime = 750ms;
   static constexpr std::size_t kMaxActiveListings = 2;
+  // The root refuses the requests of a tenant's tokens beyond this many, which bounds its memory.
+  static constexpr std::size_t kMaxWaitingRequestsPerTenant = 4096;
   // Then a creation that waits for nodes no longer counts as active.
   static constexpr Duration kMaxUnplacedTime = 1s;
   // Of queue notices. Shorter than kLeaderConfirmationTimeout.
@@ -130,6 +132,7 @@ struct ControlTuning {
   static constexpr std::size_t kMaxPlansPerStep = 64;
   static constexpr std::size_t kMaxCandidatesPerStep = 16;
   static constexpr int kMaxExpiriesPerStep = 128;
+  static constexpr std::size_t kMaxEvictedVolumesPerStep = 512;
   static constexpr int kMaxPageVolumeCount = 200;
   // Uses of a cache that are closer together than this share one change of its record.
   static constexpr Duration kCacheUseResolution = 100ms;

@@ -43,6 +43,10 @@ Result<void> validate_volume_name(std::string_view name) {
   return validate_name("volume name", name, kMaxVolumeNameLength);
 }
 
+Result<void> validate_tenant_name(std::string_view name) {
+  return validate_name("tenant name", name, kMaxTenantNameLength);
+}
+
 Result<void> validate_cache_key(std::string_view key) {
   return validate_name("cache key", key, kMaxVolumeNameLength, /*allows_slash=*/true);
 }

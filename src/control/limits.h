@@ -23,6 +23,13 @@ inline constexpr Duration kMinTtl = 1s;
 inline constexpr Duration kMaxTtl = 24h * 36500;
 inline constexpr int kMaxCacheKeyCount = 16;  // Of one clone.
 inline constexpr Duration kDefaultCacheTtl = 24h * 7;
+inline constexpr std::size_t kMaxTenantNameLength = 63;
+inline constexpr std::size_t kMaxTenantCount = 20'000;
+inline constexpr std::string_view kDefaultTenantName = "default";
+// With a tenant's id in hexadecimal, it names a tenant whose own name is unknown.
+inline constexpr std::string_view kUnnamedTenantPrefix = "tenant.";
+// A replica's header and index take 32 KiB, whatever the size of its volume.
+inline constexpr std::uint64_t kMinQuotaBytesPerVolume = 64 * kKiB;
 inline constexpr double kMinUpgradeRate = 0.0001;  // Nodes per second.
 
 constexpr std::size_t get_root_voter_count(std::size_t node_count) {
@@ -32,6 +39,8 @@ constexpr std::size_t get_root_voter_count(std::size_t node_count) {
 Result<void> validate_node_names(std::string_view name, std::string_view failure_domain);
 
 Result<void> validate_volume_name(std::string_view name);
+
+Result<void> validate_tenant_name(std::string_view name);
 
 // A key follows the rule for volume names, and may also contain '/'.
 Result<void> validate_cache_key(std::string_view key);

@@ -30,10 +30,11 @@ std::optional<AttemptFence::Admission> AttemptFence::admit_request(control::Requ
   }
   erase_expired_operations(now);
   const Duration time_left = std::min<Duration>(deadline - now, 1h);
-  std::shared_ptr<Operation>& operation = operations_[attempt.operation_id()];
+  const OperationKey key{TenantId{request.tenant_id()}, attempt.operation_id()};
+  std::shared_ptr<Operation>& operation = operations_[key];
   if (!operation) {
     operation = std::make_shared<Operation>();
-    check_times_.emplace_back(now + kOperationRetentionMargin, attempt.operation_id());
+    check_times_.emplace_back(now + kOperationRetentionMargin, key);
   }
   if (attempt.number() <= operation->latest_number) {
     return std::nullopt;

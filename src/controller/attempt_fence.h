@@ -39,12 +39,15 @@ class AttemptFence {
   std::optional<Admission> admit_request(control::Request& request);
 
  private:
+  // A tenant that guesses the id of another tenant's operation must not supersede it.
+  using OperationKey = std::pair<TenantId, std::uint64_t>;
+
   void erase_expired_operations(Time now);
 
   Runtime& runtime_;
   std::uint64_t leadership_nonce_;
-  std::map<std::uint64_t, std::shared_ptr<Operation>> operations_;  // By id.
-  std::deque<std::pair<Time, std::uint64_t>> check_times_;          // One for each operation.
+  std::map<OperationKey, std::shared_ptr<Operation>> operations_;
+  std::deque<std::pair<Time, OperationKey>> check_times_;  // One for each operation.
 };
 
 }  // namespace ramvol

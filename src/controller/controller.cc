@@ -10,6 +10,7 @@
 #include "control/control_tuning.h"
 #include "control/limits.h"
 #include "control/reader_ttl.h"
+#include "controller/access/request_access.h"
 #include "controller/catalog/cache_publisher.h"
 #include "controller/catalog/volume_lifetime.h"
 #include "controller/membership/replica_reports.h"
@@ -28,7 +29,10 @@ bool needs_inventories(const control::Request& request) {
          request.has_find_volume_name() || request.has_inspect_volume_name() ||
          request.has_list_volumes_after() || request.has_delete_volume_id() ||
          request.has_update_volume() || request.has_publish_cache() || request.has_delete_cache() ||
-         request.has_find_cache_key() || request.has_list_caches_after();
+         request.has_find_cache_key() || request.has_list_caches_after() ||
+         request.has_create_tenant() || request.has_update_tenant() ||
+         request.has_delete_tenant_id() || request.has_find_tenant_name() ||
+         request.has_list_tenants_after();
 }
 
 }  // namespace
@@ -139,6 +143,7 @@ void Controller::resign() {
   control::Response response;
   response.mutable_interrupted();
   for (const auto& [origin, principal] : context_.open_requests) {
+    context_.auditor.finish_request(origin, principal.claims, response);
     send_response(context_.runtime, origin, response);
   }
   if (is_loaded()) {
@@ -153,20 +158,21 @@ void Controller::respond_as_leader(const RequestOrigin& origin, control::Respons
 
 void Controller::handle_request(const RequestOrigin& origin, const Principal& principal,
                                 control::Request request) {
+  bind_request_to_caller(state_, principal.claims, request);
   const std::optional<AttemptFence::Admission> admission = context_.fence.admit_request(request);
   if (!admission) {
     return refuse_attempt(origin);
   }
   context_.open_requests[origin] = principal;
   if (state_.serves_names() || !needs_inventories(request)) {
-    return dispatch_request(principal, {origin, std::move(request), *admission});
+    return dispatch_request({origin, std::move(request), *admission});
   }
   const Duration timeout = get_timeout(request);
   pending_answers_.add_step(timeout, [=, this, deadline = context_.runtime.get_time() + timeout](
                                          bool is_overdue) mutable {
     if (state_.serves_names()) {
       request.set_timeout_ns((deadline - context_.runtime.get_time()).count());
-      dispatch_request(principal, {origin, request, *admission});
+      dispatch_request({origin, request, *admission});
     } else if (is_overdue) {
       context_.respond_done(origin, make_error(ErrorCode::kNoQuorum,
                                                "the recovered root group waits up to {} for the "
@@ -177,21 +183,8 @@ void Controller::handle_request(const RequestOrigin& origin, const Principal& pr
   });
 }
 
-void Controller::dispatch_request(const Principal& principal, RequestQueue::Entry entry) {
-  const RequestOrigin origin = entry.origin;
-  const control::Request& request = entry.request;
-  switch (request.body_case()) {
-    case control::Request::kLocateVolumeId:
-      return respond_with_route(origin, {},
-                                find_active_volume(VolumeId{request.locate_volume_id()}),
-                                /*has_exact_ttl=*/true);
-    case control::Request::kFindVolumeName: {
-      const Result<Volume*> volume = find_active_volume(request.find_volume_name());
-      if (volume && principal.has_cluster_secret()) {
-        mark_looked_up(state_, **volume);
-      }
-      return respond_with_route(origin, principal, volume, request.takes_exact_ttl());
-    }
+void Controller::dispatch_request(RequestQueue::Entry entry) {
+  switch (entry.request.body_case()) {
     case control::Request::kCreateVolume:
     case control::Request::kDeleteVolumeId:
     case control::Request::kCloneVolume:
@@ -199,16 +192,32 @@ void Controller::dispatch_request(const Principal& principal, RequestQueue::Entr
     case control::Request::kPublishCache:
     case control::Request::kDeleteCache:
     case control::Request::kInspectVolumeName:
-      return volume_requests_.add_request(std::move(entry));
+      return queue_request(volume_requests_, std::move(entry));
     case control::Request::kListVolumesAfter:
     case control::Request::kListCachesAfter:
     case control::Request::kListNodes:
     case control::Request::kListNodeCounters:
     case control::Request::kGetStatus:
-      return listing_requests_.add_request(std::move(entry));
+    case control::Request::kListTenantsAfter:
+      return queue_request(listing_requests_, std::move(entry));
     default:
-      return start_request(origin, request);
+      return start_request(entry.origin, entry.request);
   }
+}
+
+void Controller::queue_request(RequestQueue& queue, RequestQueue::Entry entry) {
+  const std::size_t waiting_count = queue.get_waiting_count(TenantId{entry.request.tenant_id()});
+  if (waiting_count < ControlTuning::kMaxWaitingRequestsPerTenant ||
+      context_.get_principal(entry.origin).has_cluster_secret()) {
+    return queue.add_request(std::move(entry));
+  }
+  // Unlike kBusy, this lets the client report that an earlier attempt may have taken effect.
+  context_.auditor.start_request(entry.origin, entry.request, /*is_refused=*/true);
+  context_.respond_done(entry.origin,
+                        make_error(ErrorCode::kNoQuorum,
+                                   "the root leader has {} waiting requests of this tenant, which "
+                                   "is the limit; try again",
+                                   waiting_count));
 }
 
 // A client that still waits for this attempt reads the leader's clock again, and sends another.
@@ -245,9 +254,32 @@ void Controller::start_queued_requests(RequestQueue& queue) {
 }
 
 void Controller::start_request(const RequestOrigin& origin, const control::Request& request) {
+  const Claims& claims = context_.get_principal(origin).claims;
+  const Result<void> authorization = authorize_request(state_, claims, request);
+  context_.auditor.start_request(origin, request, /*is_refused=*/!authorization);
+  if (!authorization) {
+    return context_.respond_done(origin, authorization);
+  }
   Parts& parts = *parts_;
   const Duration timeout = get_timeout(request);
+  const TenantId tenant_id{request.tenant_id()};
   switch (request.body_case()) {
+    case control::Request::kLocateVolumeId:
+      return respond_with_route(origin, find_active_volume(VolumeId{request.locate_volume_id()}),
+                                /*has_exact_ttl=*/true);
+    case control::Request::kFindVolumeName: {
+      const Result<Volume*> volume = find_active_volume({tenant_id, request.find_volume_name()});
+      if (volume && claims.role != Role::kVolume) {
+        mark_looked_up(state_, **volume);
+      }
+      return respond_with_route(origin, volume, request.takes_exact_ttl());
+    }
+    case control::Request::kCreateTenant:
+    case control::Request::kUpdateTenant:
+    case control::Request::kDeleteTenantId:
+    case control::Request::kFindTenantName:
+    case control::Request::kListTenantsAfter:
+      return start_tenant_request(origin, request);
     case control::Request::kCreateVolume:
       return create_volume(origin, request.create_volume(), timeout);
     case control::Request::kCloneVolume:
@@ -260,9 +292,9 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
     case control::Request::kDeleteVolumeId:
       return delete_volume_by_id(origin, VolumeId{request.delete_volume_id()});
     case control::Request::kInspectVolumeName:
-      return inspect_volume(origin, request.inspect_volume_name());
+      return inspect_volume(origin, {tenant_id, request.inspect_volume_name()});
     case control::Request::kListVolumesAfter:
-      return list_volumes(origin, request.list_volumes_after());
+      return list_volumes(origin, {tenant_id, request.list_volumes_after()});
     case control::Request::kListNodes:
       return respond_after_refresh(origin, state_.list_nodes(), [&](auto& out) {
         *out.mutable_node_list() = parts.summarizer.list_nodes();
@@ -321,7 +353,7 @@ void Controller::create_volume(const RequestOrigin& origin,
   const Time deadline = context_.runtime.get_time() + timeout;
   pending_answers_.add_step(
       timeout, [=, this, refresh = VolumeRefresh(parts_->membership)](bool is_overdue) mutable {
-        Volume* volume = state_.find_volume_by_name(request.label().name());
+        Volume* volume = state_.find_volume_by_name(get_qualified_name(request.label()));
         if (volume != nullptr && volume->phase == control::PHASE_ACTIVE &&
             volume->parameters.ttl > 0s && !request.accepts_existing() &&
             volume->find_leader() != nullptr && !is_overdue) {
@@ -348,11 +380,11 @@ void Controller::delete_volume_by_id(const RequestOrigin& origin, VolumeId volum
   respond_after_replicas(origin, {volume_id}, /*is_deletion=*/true);
 }
 
-Result<Volume*> Controller::find_active_volume(const std::string& name) {
-  RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
+Result<Volume*> Controller::find_active_volume(const QualifiedName& name) {
+  RAMVOL_RETURN_IF_ERROR(validate_volume_name(name.name));
   Volume* volume = state_.find_volume_by_name(name);
   if (volume == nullptr || volume->phase != control::PHASE_ACTIVE) {
-    return make_unknown_volume_error(state_, name);
+    return make_unknown_volume_error(state_, name.name);
   }
   return volume;
 }
@@ -371,13 +403,9 @@ Result<Volume*> Controller::find_active_volume(VolumeId volume_id) {
   return volume;
 }
 
-void Controller::respond_with_route(const RequestOrigin& origin, const Principal& principal,
-                                    const Result<Volume*>& volume, bool has_exact_ttl) {
-  // A token does not learn which other names exist.
-  if (principal.claims.role == Role::kVolume &&
-      (!volume || (*volume)->volume_id != principal.claims.volume_id)) {
-    context_.respond_done(origin, make_token_error());
-  } else if (volume) {
+void Controller::respond_with_route(const RequestOrigin& origin, const Result<Volume*>& volume,
+                                    bool has_exact_ttl) {
+  if (volume) {
     control::Route route = context_.make_route(**volume);
     if (!has_exact_ttl) {
       route.set_parameters(encode_record(add_reader_ttl((*volume)->parameters)));
@@ -388,7 +416,7 @@ void Controller::respond_with_route(const RequestOrigin& origin, const Principal
   }
 }
 
-void Controller::inspect_volume(const RequestOrigin& origin, const std::string& name) {
+void Controller::inspect_volume(const RequestOrigin& origin, const QualifiedName& name) {
   std::vector<Node*> nodes;
   std::optional<VolumeId> volume_id;
   if (const auto volume = find_active_volume(name)) {
@@ -408,11 +436,12 @@ void Controller::inspect_volume(const RequestOrigin& origin, const std::string& 
 }
 
 // Nodes report a change of usage only on request, which the first page makes.
-void Controller::list_volumes(const RequestOrigin& origin, const std::string& previous_name) {
-  const auto nodes = previous_name.empty() ? state_.list_nodes() : std::vector<Node*>();
+void Controller::list_volumes(const RequestOrigin& origin, const QualifiedName& previous_name) {
+  const auto nodes = previous_name.name.empty() ? state_.list_nodes() : std::vector<Node*>();
   parts_->refresher.run_after_refresh(nodes, kEveryVolume, [this, origin, previous_name] {
     control::Response response;
-    *response.mutable_volume_page() = parts_->summarizer.list_volumes_after(previous_name);
+    *response.mutable_volume_page() =
+        parts_->summarizer.list_volumes_after(context_.get_principal(origin).claims, previous_name);
     context_.respond(origin, std::move(response));
   });
 }
@@ -447,12 +476,6 @@ void Controller::respond_after_refresh(const RequestOrigin& origin, const std::v
                                         fill_response(response);
                                         context_.respond(origin, std::move(response));
                                       });
-}
-
-tl::unexpected<Error> make_token_error() {
-  return make_error(ErrorCode::kPermissionDenied,
-                    "a token gives access only to the content of its own volume; this request "
-                    "needs the cluster secret");
 }
 
 }  // namespace ramvol

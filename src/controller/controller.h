@@ -26,8 +26,8 @@ class Controller {
   // Until then, it takes no requests and has no membership.
   [[nodiscard]] bool is_loaded() const { return parts_.has_value(); }
 
-  // The caller has checked that `principal` may send this kind of request. Changes and listings
-  // wait for their admission, so that no burst of them delays a heartbeat.
+  // Authorizes the request when it starts. Changes and listings wait for their admission, so that
+  // no burst of them delays a heartbeat.
   void handle_request(const RequestOrigin& origin, const Principal& principal,
                       control::Request request);
   void handle_close(ConnectionId connection_id);
@@ -65,7 +65,8 @@ class Controller {
 
   void load_next_records();
   void transfer_volume_leaderships();
-  void dispatch_request(const Principal& principal, RequestQueue::Entry entry);
+  void dispatch_request(RequestQueue::Entry entry);
+  void queue_request(RequestQueue& queue, RequestQueue::Entry entry);
   void create_volume(const RequestOrigin& origin, const control::CreateVolumeRequest& request,
                      Duration timeout);
   void delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id);
@@ -73,12 +74,12 @@ class Controller {
   void start_queued_requests(RequestQueue& queue);
   void start_request(const RequestOrigin& origin, const control::Request& request);
 
-  Result<Volume*> find_active_volume(const std::string& name);
+  Result<Volume*> find_active_volume(const QualifiedName& name);
   Result<Volume*> find_active_volume(VolumeId volume_id);
-  void respond_with_route(const RequestOrigin& origin, const Principal& principal,
-                          const Result<Volume*>& volume, bool has_exact_ttl);
-  void inspect_volume(const RequestOrigin& origin, const std::string& name);
-  void list_volumes(const RequestOrigin& origin, const std::string& previous_name);
+  void respond_with_route(const RequestOrigin& origin, const Result<Volume*>& volume,
+                          bool has_exact_ttl);
+  void inspect_volume(const RequestOrigin& origin, const QualifiedName& name);
+  void list_volumes(const RequestOrigin& origin, const QualifiedName& previous_name);
   void remove_node(const RequestOrigin& origin, const std::string& name,
                    std::uint64_t operation_id);
   void respond_after_refresh(const RequestOrigin& origin, const std::vector<Node*>& nodes,
@@ -90,6 +91,9 @@ class Controller {
   void respond_after_replicas(const RequestOrigin& origin, const std::vector<VolumeId>& volume_ids,
                               bool is_deletion, bool is_cache_retry = false);
 
+  // In tenant_requests.cc.
+  void start_tenant_request(const RequestOrigin& origin, const control::Request& request);
+
   // In clone_requests.cc.
   void start_clone_request(const RequestOrigin& origin, const control::Request& request,
                            Duration timeout);
@@ -98,12 +102,13 @@ class Controller {
                             Duration timeout, const std::function<void(Duration)>& function);
   void store_update(const RequestOrigin& origin, const control::UpdateVolumeRequest& request,
                     Duration timeout);
+  void confirm_update(const RequestOrigin& origin, VolumeId volume_id, Duration timeout);
   void clone_volume(const RequestOrigin& origin, const control::CreateVolumeRequest& request,
                     Duration timeout);
   void update_volume(const RequestOrigin& origin, const control::UpdateVolumeRequest& request,
                      Duration timeout);
-  void publish_cache(const RequestOrigin& origin, const control::PublishCacheRequest& request,
-                     Duration timeout);
+  void publish_cache(const RequestOrigin& origin, TenantId tenant_id,
+                     const control::PublishCacheRequest& request, Duration timeout);
 
   ReplicaHost& host_;
   OverloadDetector handshake_overload_;
@@ -120,8 +125,5 @@ class Controller {
   PendingAnswers pending_answers_{context_};
   std::optional<Parts> parts_;
 };
-
-// The error for any request of a token holder other than a lookup of its own volume.
-[[nodiscard]] tl::unexpected<Error> make_token_error();
 
 }  // namespace ramvol

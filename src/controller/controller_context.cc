@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "base/error.h"
+#include "controller/access/request_access.h"
+#include "controller/access/route_keys.h"
 #include "controller/state/layer_health.h"
 #include "controller/state/volume_health.h"
 #include "wire/layers.h"
@@ -64,6 +66,7 @@ void ControllerContext::respond(const RequestOrigin& origin, control::Response r
                                 next_sequence = state.get_next_sequence()]() mutable {
     answer_time = runtime.get_time();
     overload.record_answer();
+    auditor.finish_request(origin, get_principal(origin).claims, response);
     open_requests.erase(origin);
     unplaced_requests.erase(origin);
     *response.mutable_leader_clock() = fence.read_clock();
@@ -105,6 +108,13 @@ control::Route ControllerContext::make_route(const Volume& volume) const {
 }
 
 void ControllerContext::respond_with_route(const RequestOrigin& origin, control::Route route) {
+  const Principal& principal = get_principal(origin);
+  const Volume& volume = *state.find_volume(VolumeId{route.volume_id()});
+  if (can_access_volume(state, principal.claims, Action::kWrite, volume)) {
+    add_volume_keys(route, principal, VolumeAccess::kWrite);
+  } else if (can_access_volume(state, principal.claims, Action::kRead, volume)) {
+    add_volume_keys(route, principal, VolumeAccess::kRead);
+  }
   control::Response response;
   *response.mutable_route() = std::move(route);
   respond(origin, std::move(response));

@@ -7,7 +7,9 @@
 #include "base/timer_queue.h"
 #include "control/control_tuning.h"
 #include "control/encoding.h"
+#include "controller/access/request_auditor.h"
 #include "controller/attempt_fence.h"
+#include "controller/catalog/space_reclaimer.h"
 #include "controller/overload_detector.h"
 #include "controller/state/cluster_state.h"
 
@@ -25,6 +27,7 @@ struct ControllerContext {
   // Answers a request once all changes so far have committed and the leadership is confirmed.
   void respond(const RequestOrigin& origin, control::Response response);
   void respond_done(const RequestOrigin& origin, const Result<void>& result);
+  // Adds the keys for the access that the request's sender has to the volume.
   void respond_with_route(const RequestOrigin& origin, control::Route route);
 
   // Returns who has sent a request. After its answer, returns a principal without any right.
@@ -42,6 +45,8 @@ struct ControllerContext {
   RecordStore& store;
   ClusterState& state;
   AttemptFence fence{runtime};
+  SpaceReclaimer reclaimer{runtime, state};
+  RequestAuditor auditor{runtime, state};
   OverloadDetector overload;
   std::function<void(Node&)> expedite_session;       // Set by Membership.
   Time answer_time = Time::min();                    // Of the latest response.

@@ -9,54 +9,101 @@ namespace ramvol {
 
 void RequestQueue::add_request(Entry entry) {
   const ConnectionId connection_id = entry.origin.connection_id;
+  const TenantId tenant_id{entry.request.tenant_id()};
+  TenantQueue& queue = tenants_[tenant_id];
   const auto first = context_.open_requests.lower_bound({connection_id, 0});
   if (std::next(first) == context_.open_requests.upper_bound({connection_id, UINT64_MAX})) {
-    idle_connection_ids_.push_back(connection_id);
+    queue.idle_connection_ids.push_back(connection_id);
   }
-  waiting_requests_[connection_id].push_back(std::move(entry));
+  queue.waiting_requests[connection_id].push_back(std::move(entry));
+  ++queue.waiting_count;
+  waiting_connections_.emplace(connection_id, tenant_id);
   context_.runtime.request_poll();
   schedule_notices();
 }
 
-ConnectionId RequestQueue::select_connection() {
-  if (active_requests_.size() >= window_) {
-    release_finished_requests();
-  }
-  while (active_requests_.size() < max_active_count_ && !idle_connection_ids_.empty()) {
-    const ConnectionId connection_id = idle_connection_ids_.front();
-    idle_connection_ids_.pop_front();
-    if (waiting_requests_.contains(connection_id)) {
+std::size_t RequestQueue::get_waiting_count(TenantId tenant_id) const {
+  const auto entry = tenants_.find(tenant_id);
+  return entry == tenants_.end() ? 0 : entry->second.waiting_count;
+}
+
+std::size_t RequestQueue::get_share(std::size_t total_count) const {
+  return std::max<std::size_t>(total_count / tenants_.size(), 1);
+}
+
+ConnectionId RequestQueue::select_connection(TenantQueue& queue) {
+  while (queue.active_count < get_share(max_active_count_) && !queue.idle_connection_ids.empty()) {
+    const ConnectionId connection_id = queue.idle_connection_ids.front();
+    queue.idle_connection_ids.pop_front();
+    if (queue.waiting_requests.contains(connection_id)) {
       return connection_id;
     }
   }
-  if (active_requests_.size() >= window_) {
+  if (queue.waiting_requests.empty() || queue.active_count >= get_share(window_)) {
     return kNoConnection;
   }
-  const auto next = waiting_requests_.upper_bound(last_served_id_);
-  last_served_id_ = (next != waiting_requests_.end() ? next : waiting_requests_.begin())->first;
-  return last_served_id_;
+  const auto next = queue.waiting_requests.upper_bound(queue.last_served_id);
+  queue.last_served_id =
+      (next != queue.waiting_requests.end() ? next : queue.waiting_requests.begin())->first;
+  return queue.last_served_id;
 }
 
 std::optional<RequestQueue::Entry> RequestQueue::take_request() {
-  const auto position = waiting_requests_.empty() ? waiting_requests_.end()
-                                                  : waiting_requests_.find(select_connection());
-  if (position == waiting_requests_.end()) {
+  if (waiting_connections_.empty()) {
     return std::nullopt;
   }
-  Entry entry = std::move(position->second.front());
-  position->second.pop_front();
-  if (position->second.empty()) {
-    waiting_requests_.erase(position);
+  if (active_requests_.size() >= get_share(window_)) {
+    release_finished_requests();
   }
-  active_requests_.push_back({entry.origin, context_.runtime.get_time()});
+  // A tenant gets its share at once, although others may still exceed theirs.
+  if (active_requests_.size() >= 2 * max_active_count_) {
+    return std::nullopt;
+  }
+  auto entry = tenants_.upper_bound(last_served_tenant_id_);
+  for (std::size_t count = 0; count < tenants_.size(); ++count, ++entry) {
+    entry = entry != tenants_.end() ? entry : tenants_.begin();
+    if (const ConnectionId connection_id = select_connection(entry->second);
+        connection_id != kNoConnection) {
+      last_served_tenant_id_ = entry->first;
+      return start_request(entry->first, connection_id);
+    }
+  }
+  return std::nullopt;
+}
+
+RequestQueue::Entry RequestQueue::start_request(TenantId tenant_id, ConnectionId connection_id) {
+  TenantQueue& queue = tenants_.at(tenant_id);
+  std::deque<Entry>& entries = queue.waiting_requests.at(connection_id);
+  Entry entry = std::move(entries.front());
+  entries.pop_front();
+  if (entries.empty()) {
+    queue.waiting_requests.erase(connection_id);
+    waiting_connections_.erase({connection_id, tenant_id});
+  }
+  --queue.waiting_count;
+  ++queue.active_count;
+  active_requests_.push_back({entry.origin, tenant_id, context_.runtime.get_time()});
   return entry;
 }
 
 void RequestQueue::remove_connection(ConnectionId connection_id) {
-  if (const auto queue = waiting_requests_.extract(connection_id)) {
-    for (const Entry& entry : queue.mapped()) {
+  for (auto position = waiting_connections_.lower_bound({connection_id, {}});
+       position != waiting_connections_.end() && position->first == connection_id;
+       position = waiting_connections_.erase(position)) {
+    TenantQueue& queue = tenants_.at(position->second);
+    const auto entries = queue.waiting_requests.extract(connection_id);
+    for (const Entry& entry : entries.mapped()) {
       context_.open_requests.erase(entry.origin);
     }
+    queue.waiting_count -= entries.mapped().size();
+    erase_tenant_if_idle(position->second);
+  }
+}
+
+void RequestQueue::erase_tenant_if_idle(TenantId tenant_id) {
+  if (const TenantQueue& queue = tenants_.at(tenant_id);
+      queue.waiting_count == 0 && queue.active_count == 0) {
+    tenants_.erase(tenant_id);
   }
 }
 
@@ -66,17 +113,23 @@ void RequestQueue::release_finished_requests() {
     const bool is_answered = !context_.open_requests.contains(request.origin);
     if (is_answered && now - request.start_time >= ControlTuning::kTargetRequestTime) {
       window_ = std::max(window_ - 1, min_window_);
-    } else if (is_answered && !waiting_requests_.empty()) {
+    } else if (is_answered && !waiting_connections_.empty()) {
       window_ = std::min(window_ + 1, max_active_count_);
     }
-    return is_answered || (now - request.start_time >= ControlTuning::kMaxUnplacedTime &&
-                           context_.unplaced_requests.contains(request.origin));
+    const bool is_finished =
+        is_answered || (now - request.start_time >= ControlTuning::kMaxUnplacedTime &&
+                        context_.unplaced_requests.contains(request.origin));
+    if (is_finished) {
+      --tenants_.at(request.tenant_id).active_count;
+      erase_tenant_if_idle(request.tenant_id);
+    }
+    return is_finished;
   });
 }
 
 void RequestQueue::send_notices() {
   std::set<ConnectionId> connection_ids;
-  for (const auto& [connection_id, queue] : waiting_requests_) {
+  for (const auto& [connection_id, tenant_id] : waiting_connections_) {
     connection_ids.insert(connection_id);
   }
   for (const ActiveRequest& request : active_requests_) {
@@ -91,8 +144,7 @@ void RequestQueue::send_notices() {
 
 // A leader that answers nothing sends no notices, so that its clients time out.
 void RequestQueue::schedule_notices() {
-  if ((waiting_requests_.empty() && active_requests_.empty()) ||
-      context_.timers.is_pending(notice_timer_)) {
+  if (tenants_.empty() || context_.timers.is_pending(notice_timer_)) {
     return;
   }
   notice_timer_ = context_.timers.schedule(ControlTuning::kNoticeInterval, [this] {

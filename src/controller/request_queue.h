@@ -1,11 +1,13 @@
 // Admission control for one class of requests to the root leader. A window of them is in progress,
-// and the others wait, with the connections taking turns. A connection's only request, such as a
-// job's, needs no space in the window. Not thread-safe.
+// and the others wait. The tenants with requests share the window equally and take turns, and so do
+// the connections of one tenant. A connection's only request, such as a job's, needs no space in
+// the window. Not thread-safe.
 #pragma once
 
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "controller/controller_context.h"
@@ -32,6 +34,8 @@ class RequestQueue {
   // answered, the request's connection gets queue notices.
   void add_request(Entry entry);
 
+  [[nodiscard]] std::size_t get_waiting_count(TenantId tenant_id) const;
+
   // Returns nothing if no request waits, or if too many are in progress.
   std::optional<Entry> take_request();
 
@@ -41,11 +45,24 @@ class RequestQueue {
  private:
   struct ActiveRequest {
     RequestOrigin origin;
+    TenantId tenant_id;
     Time start_time;
   };
 
+  struct TenantQueue {
+    std::deque<ConnectionId> idle_connection_ids;  // Had no other request when their first arrived.
+    std::map<ConnectionId, std::deque<Entry>> waiting_requests;  // No queue is empty.
+    ConnectionId last_served_id{};
+    std::size_t waiting_count = 0;
+    std::size_t active_count = 0;
+  };
+
+  // Returns one tenant's part of `total_count`, which is at least 1.
+  [[nodiscard]] std::size_t get_share(std::size_t total_count) const;
   // Returns kNoConnection if none may start a request.
-  ConnectionId select_connection();
+  ConnectionId select_connection(TenantQueue& queue);
+  Entry start_request(TenantId tenant_id, ConnectionId connection_id);
+  void erase_tenant_if_idle(TenantId tenant_id);
   void release_finished_requests();
   void send_notices();
   void schedule_notices();
@@ -54,9 +71,10 @@ class RequestQueue {
   std::size_t min_window_;
   std::size_t max_active_count_;
   std::size_t window_;
-  std::deque<ConnectionId> idle_connection_ids_;  // Had no other request when their first arrived.
-  std::map<ConnectionId, std::deque<Entry>> waiting_requests_;  // No queue is empty.
-  ConnectionId last_served_id_{};
+  std::map<TenantId, TenantQueue> tenants_;  // Those with waiting or active requests.
+  // The keys of all waiting_requests. An operator's connection may have requests of many tenants.
+  std::set<std::pair<ConnectionId, TenantId>> waiting_connections_;
+  TenantId last_served_tenant_id_{};
   std::vector<ActiveRequest> active_requests_;
   TimerId notice_timer_;
 };

@@ -5,9 +5,12 @@
 #include <ranges>
 #include <set>
 
+#include "base/feature_level.h"
 #include "control/control_tuning.h"
+#include "controller/access/request_access.h"
 #include "controller/state/layer_health.h"
 #include "controller/state/volume_health.h"
+#include "controller/tenant_summaries.h"
 
 namespace ramvol {
 namespace {
@@ -56,21 +59,23 @@ control::NodeSummary summarize_node(const Node& node, const Volume& root, bool h
   return summary;
 }
 
-// Calls add_item(value), which returns the bytes that it has added, for the entries after
-// `previous_key` until the page is full. Returns whether entries remain.
+// Calls add_item(value), which returns the bytes that it has added, for the tenant's entries
+// after `previous_key` until the page is full. Returns whether any of its entries remain.
 template <typename Map, typename AddItem>
-bool fill_page(const Map& entries, const std::string& previous_key, const AddItem& add_item) {
+bool fill_page(const Map& entries, const QualifiedName& previous_key, const AddItem& add_item) {
   auto entry = entries.upper_bound(previous_key);
+  const auto has_entry = [&] {
+    return entry != entries.end() && entry->first.tenant_id == previous_key.tenant_id;
+  };
   std::size_t page_bytes = 0;
   for (int item_count = 0;
-       entry != entries.end() && item_count < ControlTuning::kMaxPageVolumeCount &&
-       page_bytes < kMaxPageBytes;
+       has_entry() && item_count < ControlTuning::kMaxPageVolumeCount && page_bytes < kMaxPageBytes;
        ++entry) {
     const std::size_t item_bytes = add_item(entry->second);
     page_bytes += item_bytes;
     item_count += item_bytes != 0 ? 1 : 0;
   }
-  return entry != entries.end();
+  return has_entry();
 }
 
 }  // namespace
@@ -119,26 +124,36 @@ control::VolumeSummary Summarizer::summarize_volume(const Volume& volume) const 
     summary.add_layers(get_layer_name(state_, layer_id));
   }
   summary.set_deleted(volume.parameters.is_deleted != 0);
-  if (const std::string* key = state_.get_caches().find_key(volume.volume_id)) {
-    summary.set_cache_key(*key);
+  if (const QualifiedName* key = state_.get_caches().find_key(volume.volume_id)) {
+    summary.set_cache_key(key->name);
+  }
+  if (volume.get_tenant_id() != kDefaultTenantId) {
+    summary.set_tenant(state_.get_tenants().find_record_holder(volume.get_tenant_id())->get_name());
   }
   return summary;
 }
 
-control::VolumePage Summarizer::list_volumes_after(const std::string& name) const {
+control::VolumePage Summarizer::list_volumes_after(const Claims& claims,
+                                                   const QualifiedName& name) const {
   control::VolumePage page;
   page.set_has_more(fill_page(state_.get_volumes_by_name(), name, [&](const Volume* volume) {
-    return volume->phase == control::PHASE_ACTIVE
+    return volume->phase == control::PHASE_ACTIVE &&
+                   can_access_volume(state_, claims, Action::kRead, *volume)
                ? (*page.add_volumes() = summarize_volume(*volume)).ByteSizeLong()
                : 0;
   }));
   return page;
 }
 
-control::CachePage Summarizer::list_caches_after(const std::string& key) const {
+control::CachePage Summarizer::list_caches_after(const Claims& claims,
+                                                 const QualifiedName& key) const {
   control::CachePage page;
   const CacheTable& caches = state_.get_caches();
   page.set_has_more(fill_page(caches.get_entries(), key, [&](const CacheTable::Entry& entry) {
+    if (!is_authorized(claims, Action::kRead,
+                       {.tenant_id = key.tenant_id, .name = entry.record.key()})) {
+      return std::size_t{0};
+    }
     control::CacheSummary& cache = *page.add_caches();
     cache.set_key(entry.record.key());
     *cache.mutable_version() =
@@ -207,6 +222,9 @@ control::ClusterStatus Summarizer::summarize_cluster(const control::ClusterView&
   for (const VolumeId volume_id :
        reconciler_.get_nearly_full_ids() | std::views::take(kMaxUnhealthyVolumeCount)) {
     *status.add_nearly_full_volumes() = summarize_volume(*state_.find_volume(volume_id));
+  }
+  if (state_.get_feature_level() >= kTenantFeatureLevel) {
+    *status.mutable_tenants() = summarize_tenants(state_);
   }
   *status.mutable_rebuild() = rebuilder_.get_status();
   *status.mutable_upgrade() = upgrader_.get_status();

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/principal.h"
 #include "controller/placement/reconciler.h"
 #include "controller/upgrade/upgrader.h"
 
@@ -19,8 +20,11 @@ class Summarizer {
         upgrader_(upgrader) {}
 
   [[nodiscard]] control::VolumeSummary summarize_volume(const Volume& volume) const;
-  [[nodiscard]] control::VolumePage list_volumes_after(const std::string& name) const;
-  [[nodiscard]] control::CachePage list_caches_after(const std::string& key) const;
+  // These two list what `claims` may read in the tenant of the given name.
+  [[nodiscard]] control::VolumePage list_volumes_after(const Claims& claims,
+                                                       const QualifiedName& name) const;
+  [[nodiscard]] control::CachePage list_caches_after(const Claims& claims,
+                                                     const QualifiedName& key) const;
   // With `has_counters`, each node has its counters instead of its daemon_path.
   [[nodiscard]] control::NodeList list_nodes(bool has_counters = false) const;
   [[nodiscard]] control::ClusterStatus summarize_cluster(const control::ClusterView& view) const;

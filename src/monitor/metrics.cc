@@ -110,6 +110,43 @@ void add_cluster_gauges(MetricWriter& writer, const control::ClusterStatus& stat
                    status.upgrade().upgraded_count());
 }
 
+// Only the largest tenants and keys have samples, so the output does not grow with their number.
+void add_tenant_metrics(MetricWriter& writer, const control::TenantStatus& status) {
+  writer.add_gauge("tenants", "Tenants, with the default one.", status.tenant_count());
+  writer.add_gauge("cache_keys", "Cache keys of all tenants.", status.total().key_count());
+  writer.add_gauge("cache_bytes",
+                   "Reservations that evictions may free, counting each volume once.",
+                   status.total().cache_bytes());
+  writer.add_gauge("cache_evictions_total", "Evicted cache keys of all tenants.",
+                   status.total().eviction_count());
+  const auto add_metric = [&](std::string_view name, std::string_view help, auto get_value) {
+    writer.start_metric(name, help);
+    for (const control::TenantSummary& tenant : status.largest_tenants()) {
+      writer.add_sample(format_label("tenant", tenant.name()), (tenant.*get_value)());
+    }
+  };
+  using control::TenantSummary;
+  add_metric("tenant_reserved_bytes", "What counts against the quota, for the largest tenants.",
+             &TenantSummary::reserved_bytes);
+  add_metric("tenant_cache_bytes", "The part of it that evictions may free.",
+             &TenantSummary::cache_bytes);
+  add_metric("tenant_volumes", "Volumes of the tenant.", &TenantSummary::volume_count);
+  add_metric("tenant_cache_keys", "Cache keys of the tenant.", &TenantSummary::key_count);
+  add_metric("tenant_cache_evictions_total", "Evicted cache keys of the tenant.",
+             &TenantSummary::eviction_count);
+  writer.start_metric("tenant_quota_bytes", "The quota, unless it is unlimited.");
+  for (const TenantSummary& tenant : status.largest_tenants()) {
+    if (tenant.has_quota_bytes()) {
+      writer.add_sample(format_label("tenant", tenant.name()), tenant.quota_bytes());
+    }
+  }
+  writer.start_metric("cache_key_bytes", "The version and its layers, for the largest keys.");
+  for (const control::KeySize& key : status.largest_keys()) {
+    writer.add_sample(format_label("tenant", key.tenant()) + "," + format_label("key", key.key()),
+                      key.reserved_bytes());
+  }
+}
+
 void add_node_gauges(MetricWriter& writer, const std::vector<NodeSummary>& nodes) {
   writer.start_metric("node_info", "Always 1.");
   for (const NodeSummary& node : nodes) {
@@ -183,6 +220,9 @@ std::string format_metrics(const Result<ClusterSample>& sample) {
   if (sample) {
     add_state_counts(writer, sample->status);
     add_cluster_gauges(writer, sample->status);
+    if (sample->status.has_tenants()) {
+      add_tenant_metrics(writer, sample->status.tenants());
+    }
     add_node_gauges(writer, sample->nodes);
     add_node_counters(writer, sample->nodes);
   }

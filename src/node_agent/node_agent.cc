@@ -15,11 +15,16 @@ namespace {
 // A parsed message can take far more memory than its encoding.
 constexpr std::size_t kMaxTokenMessageBytes = 16 * kKiB;
 
-bool is_permitted(const Principal& principal, const control::Request& request) {
-  return principal.has_cluster_secret() || request.has_probe() || request.has_find_volume_name() ||
-         (request.has_locate_volume_id() &&
-          is_authorized(principal.claims, Action::kLookUp,
-                        {.volume_id = VolumeId{request.locate_volume_id()}}));
+// Refuses what needs no record of the root. The root leader authorizes the rest.
+Result<void> authorize_on_any_node(const Claims& claims, const control::Request& request) {
+  if (request.has_probe() || request.has_find_volume_name()) {
+    return {};
+  }
+  if (request.has_locate_volume_id() && claims.role == Role::kVolume) {
+    return authorize(claims, Action::kLookUp, {.volume_id = VolumeId{request.locate_volume_id()}});
+  }
+  return authorize(claims, request.has_claim() ? Action::kChangeCluster : Action::kUseTenant,
+                   {.tenant_id = claims.tenant_id});
 }
 
 }  // namespace
@@ -134,8 +139,8 @@ void NodeAgent::handle_frame(ConnectionId connection_id, const Frame& frame) {
 void NodeAgent::handle_request(const RequestOrigin& origin, const Principal& principal,
                                const control::Request& request) {
   control::Response response;
-  if (!is_permitted(principal, request)) {
-    response = encode_error(make_token_error().value());
+  if (const Result<void> check = authorize_on_any_node(principal.claims, request); !check) {
+    response = encode_error(check.error());
   } else if (request.has_probe()) {
     if (principal.has_cluster_secret()) {
       session_.learn_view(request.probe().view());

@@ -15,7 +15,9 @@ bool is_mutation(const control::Request& request) {
          request.has_start_upgrade() || request.has_cancel_upgrade() ||
          request.has_clone_volume() || request.has_update_volume() || request.has_publish_cache() ||
          request.has_delete_cache() || request.has_finalize_upgrade() ||
-         request.has_remove_unknown_nodes() || request.has_release_names();
+         request.has_remove_unknown_nodes() || request.has_release_names() ||
+         request.has_create_tenant() || request.has_update_tenant() ||
+         request.has_delete_tenant_id();
 }
 
 // Tells the leader that an earlier attempt may have taken effect, after `first_sequence`.

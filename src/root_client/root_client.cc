@@ -66,6 +66,16 @@ void call_near_default_node(const Options& options, const std::string& default_n
   });
 }
 
+control::TenantSummary convert_tenant(control::Response&& response) { return response.tenant(); }
+
+bool is_within_tenant(const control::Request& request) {
+  return request.has_create_volume() || request.has_clone_volume() || request.has_update_volume() ||
+         request.has_delete_volume_id() || request.has_find_volume_name() ||
+         request.has_inspect_volume_name() || request.has_list_volumes_after() ||
+         request.has_publish_cache() || request.has_delete_cache() ||
+         request.has_find_cache_key() || request.has_list_caches_after();
+}
+
 void discard_response(control::Response&& /*response*/) {}
 
 // The root shows a superseded or unknown node under a name with a suffix.
@@ -97,10 +107,56 @@ class RootClient::Implementation {
       });
       return;
     }
-    channel.send_request(std::move(request), start_time.value_or(runtime.get_time()),
-                         [convert, callback = std::move(callback)](auto response) {
-                           callback(std::move(response).map(convert));
-                         });
+    send_request(std::move(request), start_time.value_or(runtime.get_time()),
+                 [convert, callback = std::move(callback)](auto response) {
+                   callback(std::move(response).map(convert));
+                 });
+  }
+
+  // A root without tenants refuses the lookup, and so never gets a request whose tenant it ignores.
+  void send_request(control::Request request, Time start_time,
+                    Callback<control::Response> callback) {
+    if (options.tenant_name.empty() || !is_within_tenant(request)) {
+      return channel.send_request(std::move(request), start_time, std::move(callback));
+    }
+    if (tenant_id_) {
+      request.set_tenant_id(get_value(*tenant_id_));
+      return channel.send_request(std::move(request), start_time, std::move(callback));
+    }
+    find_tenant(options.tenant_name, [=, this](const Result<control::TenantSummary>& tenant) {
+      if (!tenant) {
+        return callback(tl::unexpected(tenant.error()));
+      }
+      tenant_id_ = tenant_id_.value_or(TenantId{tenant->tenant_id()});
+      send_request(request, start_time, callback);
+    });
+  }
+
+  void find_tenant(const std::string& name, Callback<control::TenantSummary> callback) {
+    control::Request request;
+    request.set_find_tenant_name(name);
+    call_leader(validate_tenant_name(name), std::move(request), convert_tenant,
+                std::move(callback));
+  }
+
+  void list_remaining_tenants(std::vector<control::TenantSummary> tenants,
+                              Callback<std::vector<control::TenantSummary>> callback) {
+    control::Request request;
+    request.set_list_tenants_after(tenants.empty() ? "" : tenants.back().name());
+    send_request(std::move(request), runtime.get_time(),
+                 [this, tenants = std::move(tenants),
+                  callback = std::move(callback)](auto response) mutable {
+                   if (!response) {
+                     return callback(tl::unexpected(response.error()));
+                   }
+                   control::TenantPage& page = *response->mutable_tenant_page();
+                   std::ranges::move(*page.mutable_tenants(), std::back_inserter(tenants));
+                   if (page.has_more()) {
+                     list_remaining_tenants(std::move(tenants), std::move(callback));
+                   } else {
+                     callback(std::move(tenants));
+                   }
+                 });
   }
 
   void select_seeds(Callback<std::vector<Address>> callback) {
@@ -170,21 +226,21 @@ class RootClient::Implementation {
                               Callback<std::vector<control::VolumeSummary>> callback) {
     control::Request request;
     request.set_list_volumes_after(volumes.empty() ? "" : volumes.back().name());
-    channel.send_request(std::move(request), runtime.get_time(),
-                         [this, volumes = std::move(volumes),
-                          callback = std::move(callback)](auto response) mutable {
-                           if (!response) {
-                             callback(tl::unexpected(response.error()));
-                             return;
-                           }
-                           control::VolumePage& page = *response->mutable_volume_page();
-                           std::ranges::move(*page.mutable_volumes(), std::back_inserter(volumes));
-                           if (page.has_more()) {
-                             list_remaining_volumes(std::move(volumes), std::move(callback));
-                           } else {
-                             callback(std::move(volumes));
-                           }
-                         });
+    send_request(std::move(request), runtime.get_time(),
+                 [this, volumes = std::move(volumes),
+                  callback = std::move(callback)](auto response) mutable {
+                   if (!response) {
+                     callback(tl::unexpected(response.error()));
+                     return;
+                   }
+                   control::VolumePage& page = *response->mutable_volume_page();
+                   std::ranges::move(*page.mutable_volumes(), std::back_inserter(volumes));
+                   if (page.has_more()) {
+                     list_remaining_volumes(std::move(volumes), std::move(callback));
+                   } else {
+                     callback(std::move(volumes));
+                   }
+                 });
   }
 
   void list_remaining_caches(std::vector<control::CacheSummary> caches,
@@ -215,6 +271,7 @@ class RootClient::Implementation {
 
  private:
   TimerQueue timers_;
+  std::optional<TenantId> tenant_id_;  // Of options.tenant_name.
   std::list<RootBootstrap> bootstraps_;
   std::list<SeedSelector> seed_selectors_;
   std::optional<ViewRefresher> view_refresher_;
@@ -366,6 +423,52 @@ void RootClient::delete_cache(const std::string& key, Callback<void> callback) {
 
 void RootClient::list_caches(Callback<std::vector<control::CacheSummary>> callback) {
   implementation_->list_remaining_caches({}, std::move(callback));
+}
+
+void RootClient::create_tenant(const std::string& name, std::optional<std::uint64_t> quota_bytes,
+                               Callback<control::TenantSummary> callback) {
+  control::Request request;
+  control::TenantChange& change = *request.mutable_create_tenant();
+  change.set_name(name);
+  change.set_request_key(implementation_->runtime.generate_random());
+  if (quota_bytes) {
+    change.set_quota_bytes(*quota_bytes);
+  }
+  implementation_->call_leader(validate_tenant_name(name), std::move(request), convert_tenant,
+                               std::move(callback));
+}
+
+// A retried change by name could change a later tenant with that name.
+void RootClient::update_tenant(const std::string& name, std::optional<std::uint64_t> quota_bytes,
+                               Callback<control::TenantSummary> callback) {
+  find_tenant(name, [=, this, start_time = implementation_->runtime.get_time()](
+                        const Result<control::TenantSummary>& tenant) {
+    control::Request request;
+    request.mutable_update_tenant()->set_tenant_id(tenant ? tenant->tenant_id() : 0);
+    if (quota_bytes) {
+      request.mutable_update_tenant()->set_quota_bytes(*quota_bytes);
+    }
+    implementation_->call_leader(tenant.map([](const auto& /*tenant*/) {}), std::move(request),
+                                 convert_tenant, callback, start_time);
+  });
+}
+
+void RootClient::delete_tenant(const std::string& name, Callback<void> callback) {
+  find_tenant(name, [=, this, start_time = implementation_->runtime.get_time()](
+                        const Result<control::TenantSummary>& tenant) {
+    control::Request request;
+    request.set_delete_tenant_id(tenant ? tenant->tenant_id() : 0);
+    implementation_->call_leader(tenant.map([](const auto& /*tenant*/) {}), std::move(request),
+                                 discard_response, callback, start_time);
+  });
+}
+
+void RootClient::find_tenant(const std::string& name, Callback<control::TenantSummary> callback) {
+  implementation_->find_tenant(name, std::move(callback));
+}
+
+void RootClient::list_tenants(Callback<std::vector<control::TenantSummary>> callback) {
+  implementation_->list_remaining_tenants({}, std::move(callback));
 }
 
 void RootClient::delete_volume(const std::string& name, Callback<void> callback) {

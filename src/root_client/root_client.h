@@ -7,8 +7,8 @@
 //   kNoQuorum          no root leader answered, and nothing changed;
 //   kLost              a majority of the root voters was replaced by new anchors;
 //   kUnknownOutcome    the leader failed after it had received a request that changes something;
-//   kPermissionDenied  the credential was rejected, or is a token. A token may only call
-//                      locate_volume and find_volume, for its own volume.
+//   kPermissionDenied  the credential was rejected, or does not allow the call. A volume's token
+//                      may only call locate_volume and find_volume, for its own volume.
 // No callback runs inside the call that registered it. Destroying the client drops the callbacks.
 #pragma once
 
@@ -34,6 +34,10 @@ struct RootClientOptions {
   // The near_node of a creation that names none. It is dropped if the cluster has no such node.
   std::string default_near_node;
   bool refreshes_view = false;  // See ViewRefresher.
+  // The tenant of the volumes and caches in all calls. Empty: that of the token, or else the
+  // default tenant. The first such call resolves it, so a later tenant with this name is another
+  // one.
+  std::string tenant_name;
   // The limit for the level of a new cluster. The simulator lowers it to model an upgraded one.
   std::uint32_t max_initial_feature_level = kMaxFeatureLevel;
 };
@@ -118,6 +122,17 @@ class RootClient : public VolumeLocator {
   void delete_cache(const std::string& key, Callback<void> callback);
   // Ordered by key.
   void list_caches(Callback<std::vector<control::CacheSummary>> callback);
+
+  // Changes of tenants need kTenantFeatureLevel. An empty `quota_bytes` is unlimited.
+  void create_tenant(const std::string& name, std::optional<std::uint64_t> quota_bytes,
+                     Callback<control::TenantSummary> callback);
+  void update_tenant(const std::string& name, std::optional<std::uint64_t> quota_bytes,
+                     Callback<control::TenantSummary> callback);
+  // Fails with kBusy while the tenant has volumes or caches.
+  void delete_tenant(const std::string& name, Callback<void> callback);
+  void find_tenant(const std::string& name, Callback<control::TenantSummary> callback);
+  // Ordered by name. A tenant's token gets only its own.
+  void list_tenants(Callback<std::vector<control::TenantSummary>> callback);
 
   void find_volume(const std::string& name, Callback<VolumeRoute> callback);
   void locate_volume(VolumeId volume_id, Callback<VolumeRoute> callback) override;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "base/coverage.h"
 #include "base/error.h"
 #include "base/feature_level.h"
@@ -14,17 +15,12 @@ namespace {
 
 // The mark must be stored before the key's record changes. Else a failover between the two could
 // leave a version that has neither a key nor a ttl.
-void release_version(ClusterState& state, const std::string& key) {
+void release_version(ClusterState& state, const QualifiedName& key) {
   if (const control::CacheRecord* record = state.get_caches().find_record(key)) {
     Volume& version = *state.find_volume(VolumeId{record->volume_id()});
     mark_published(state, version);
     state.mark_dirty(version);
   }
-}
-
-void erase_cache(ClusterState& state, const std::string& key) {
-  release_version(state, key);
-  state.get_caches().erase_key(key);
 }
 
 std::uint64_t get_first_publication_id(const control::CacheRecord& record) {
@@ -40,7 +36,7 @@ Result<void> check_watched_keys(ClusterState& state, const Volume& clone) {
                       "a deletion of its cache");
   }
   for (const std::string& key : clone.lineage.watched_keys()) {
-    if (state.get_key_deletions().is_deleted_since(key, clone.volume_id)) {
+    if (state.get_key_deletions().is_deleted_since(clone.qualify_name(key), clone.volume_id)) {
       mark_rare_branch("root.publication_after_deletion");
       return make_error(ErrorCode::kNotFound, "cache key={} was deleted after this job had started",
                         key);
@@ -51,13 +47,19 @@ Result<void> check_watched_keys(ClusterState& state, const Volume& clone) {
 
 }  // namespace
 
+void erase_cache(ClusterState& state, const QualifiedName& key) {
+  release_version(state, key);
+  state.get_caches().erase_key(key);
+}
+
 bool was_published(ClusterState& state, VolumeId volume_id) {
   const Volume* volume = state.find_volume(volume_id);
   return volume != nullptr &&
          (volume->lineage.is_published() || state.get_caches().find_key(volume_id) != nullptr);
 }
 
-Result<void> publish_version(ClusterState& state, const control::PublishCacheRequest& request) {
+Result<void> publish_version(ClusterState& state, TenantId tenant_id,
+                             const control::PublishCacheRequest& request) {
   if (was_published(state, VolumeId{request.volume_id()})) {
     mark_rare_branch("root.repeated_publication");
     return Result<void>();
@@ -82,12 +84,15 @@ Result<void> publish_version(ClusterState& state, const control::PublishCacheReq
                       volume->get_name(), request.key());
   }
   RAMVOL_RETURN_IF_ERROR(check_watched_keys(state, *volume));
-  release_version(state, request.key());
+  RAMVOL_CHECK(volume->get_tenant_id() == tenant_id);
+  release_version(state, {tenant_id, request.key()});
   control::CacheRecord record;
+  record.set_tenant_id(get_value(tenant_id));
   record.set_key(request.key());
   record.set_volume_id(request.volume_id());
   record.set_publication_id(state.allocate_sequence());
-  const control::CacheRecord* previous_record = state.get_caches().find_record(request.key());
+  const control::CacheRecord* previous_record =
+      state.get_caches().find_record({tenant_id, request.key()});
   record.set_first_publication_id(previous_record != nullptr
                                       ? get_first_publication_id(*previous_record)
                                       : record.publication_id());
@@ -97,25 +102,27 @@ Result<void> publish_version(ClusterState& state, const control::PublishCacheReq
   return Result<void>();
 }
 
-Result<const control::CacheRecord*> find_cache(ClusterState& state, const std::string& key) {
-  RAMVOL_RETURN_IF_ERROR(validate_cache_key(key));
+Result<const control::CacheRecord*> find_cache(ClusterState& state, const QualifiedName& key) {
+  RAMVOL_RETURN_IF_ERROR(validate_cache_key(key.name));
   if (const control::CacheRecord* record = state.get_caches().find_record(key)) {
     return record;
   }
   return make_error(ErrorCode::kNotFound, "cache key={} does not exist; see `ramvol cache list`",
-                    key);
+                    key.name);
 }
 
-void delete_cache(ClusterState& state, const control::DeleteCacheRequest& request) {
-  const control::CacheRecord* record = state.get_caches().find_record(request.key());
+void delete_cache(ClusterState& state, TenantId tenant_id,
+                  const control::DeleteCacheRequest& request) {
+  const QualifiedName key{tenant_id, request.key()};
+  const control::CacheRecord* record = state.get_caches().find_record(key);
   if (record == nullptr || get_first_publication_id(*record) > request.max_publication_id()) {
     return;
   }
   // The deletion is stored first, so that no failover leaves an erased key without it.
   if (state.get_feature_level() >= kRootLeaseFeatureLevel) {
-    state.get_key_deletions().record_deletion(request.key(), state.allocate_sequence());
+    state.get_key_deletions().record_deletion(key, state.allocate_sequence());
   }
-  erase_cache(state, request.key());
+  erase_cache(state, key);
 }
 
 std::string encode_version_label(const Volume& version, const control::CacheRecord& record) {
@@ -135,23 +142,23 @@ void restore_key(ClusterState& state, const control::CacheRecord& record) {
     return;
   }
   // Once names are served, a missing key may have ended in this epoch.
-  const control::CacheRecord* known_record = caches.find_record(record.key());
+  const control::CacheRecord* known_record = caches.find_record(get_qualified_key(record));
   if (known_record != nullptr ? known_record->publication_id() < record.publication_id()
                               : !state.serves_names()) {
-    release_version(state, record.key());
+    release_version(state, get_qualified_key(record));
     caches.put_record(record);
   }
   mark_published(state, *version);
 }
 
-bool is_inherited_key(ClusterState& state, const std::string& key) {
+bool is_inherited_key(ClusterState& state, const QualifiedName& key) {
   return state.get_caches().find_record(key)->publication_id() < get_epoch_base(state.get_epoch());
 }
 
 void erase_inherited_key(ClusterState& state, VolumeId volume_id) {
-  const std::string* key = state.get_caches().find_key(volume_id);
+  const QualifiedName* key = state.get_caches().find_key(volume_id);
   if (key != nullptr && is_inherited_key(state, *key)) {
-    erase_cache(state, std::string(*key));
+    erase_cache(state, QualifiedName(*key));
   }
 }
 
@@ -159,6 +166,7 @@ void restore_key_from_label(ClusterState& state, VolumeId volume_id,
                             const control::VolumeLabel& label) {
   if (!label.cache_key().empty()) {
     control::CacheRecord record;
+    record.set_tenant_id(label.tenant_id());
     record.set_key(label.cache_key());
     record.set_volume_id(get_value(volume_id));
     record.set_publication_id(label.publication_id());
@@ -169,13 +177,13 @@ void restore_key_from_label(ClusterState& state, VolumeId volume_id,
 
 void delete_expired_caches(ClusterState& state) {
   for (int count = 0; count < ControlTuning::kMaxExpiriesPerStep; ++count) {
-    const std::string* key = state.get_caches().find_expired_key();
+    const QualifiedName* key = state.get_caches().find_expired_key();
     if (key == nullptr) {
       return;
     }
     mark_rare_branch("root.cache_expired");
-    spdlog::info("cache key={} is deleted: its ttl has ended", *key);
-    erase_cache(state, std::string(*key));
+    spdlog::info("cache key={} is deleted: its ttl has ended", key->name);
+    erase_cache(state, QualifiedName(*key));
   }
 }
 

@@ -12,7 +12,7 @@ namespace ramvol {
 namespace {
 
 // Returns the id of the key's version, if it has one.
-std::vector<VolumeId> list_version_ids(ClusterState& state, const std::string& key) {
+std::vector<VolumeId> list_version_ids(ClusterState& state, const QualifiedName& key) {
   const control::CacheRecord* record = state.get_caches().find_record(key);
   return record == nullptr ? std::vector<VolumeId>() : std::vector{VolumeId{record->volume_id()}};
 }
@@ -26,33 +26,36 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
     return context_.respond_done(origin,
                                  make_feature_level_error("this request", kCloneFeatureLevel));
   }
+  const TenantId tenant_id{request.tenant_id()};
   switch (request.body_case()) {
     case control::Request::kCloneVolume:
       return clone_volume(origin, request.clone_volume(), timeout);
     case control::Request::kUpdateVolume:
       return update_volume(origin, request.update_volume(), timeout);
     case control::Request::kPublishCache:
-      return publish_cache(origin, request.publish_cache(), timeout);
+      return publish_cache(origin, tenant_id, request.publish_cache(), timeout);
     case control::Request::kDeleteCache: {
-      const auto version_ids = list_version_ids(state_, request.delete_cache().key());
+      const QualifiedName key{tenant_id, request.delete_cache().key()};
+      const auto version_ids = list_version_ids(state_, key);
       if (version_ids.empty() && request.attempt().number() == 1) {  // It ended after the lookup.
-        return context_.respond(
-            origin, encode_error(find_cache(state_, request.delete_cache().key()).error()));
+        return context_.respond(origin, encode_error(find_cache(state_, key).error()));
       }
-      delete_cache(state_, request.delete_cache());
+      delete_cache(state_, tenant_id, request.delete_cache());
       return respond_after_replicas(origin, version_ids, /*is_deletion=*/true,
                                     /*is_cache_retry=*/version_ids.empty());
     }
     case control::Request::kFindCacheKey: {
-      const auto record = find_cache(state_, request.find_cache_key());
+      const auto record = find_cache(state_, {tenant_id, request.find_cache_key()});
       control::Response response;
       response.set_publication_id(record ? (*record)->publication_id() : 0);
       return context_.respond(origin, record ? response : encode_error(record.error()));
     }
     default:
       return respond_after_refresh(
-          origin, {}, [this, key = request.list_caches_after()](auto& out) {
-            *out.mutable_cache_page() = parts_->summarizer.list_caches_after(key);
+          origin, {},
+          [this, origin, key = QualifiedName{tenant_id, request.list_caches_after()}](auto& out) {
+            *out.mutable_cache_page() =
+                parts_->summarizer.list_caches_after(context_.get_principal(origin).claims, key);
           });
   }
 }
@@ -89,7 +92,8 @@ void Controller::run_with_known_seals(const RequestOrigin& origin, std::vector<V
 void Controller::clone_volume(const RequestOrigin& origin,
                               const control::CreateVolumeRequest& request, Duration timeout) {
   std::vector<VolumeId> source_ids = decode_volume_ids(request.source().layer_ids());
-  if (const Volume* parent = state_.find_volume_by_name(request.source().parent_name())) {
+  if (const Volume* parent = state_.find_volume_by_name(
+          {TenantId{request.label().tenant_id()}, request.source().parent_name()})) {
     source_ids.push_back(parent->volume_id);
   }
   run_with_known_seals(origin, std::move(source_ids), timeout, [=, this](Duration time_left) {
@@ -111,11 +115,22 @@ void Controller::update_volume(const RequestOrigin& origin,
 void Controller::store_update(const RequestOrigin& origin,
                               const control::UpdateVolumeRequest& request, Duration timeout) {
   const VolumeId volume_id{request.volume_id()};
-  const Result<void> start = find_active_volume(volume_id).and_then(
-      [&](Volume* volume) { return start_update(state_, *volume, request); });
-  if (!start) {
-    return context_.respond_done(origin, start);
-  }
+  const Time deadline = context_.runtime.get_time() + timeout;
+  pending_answers_.add_step(timeout, [=, this](bool is_overdue) {
+    const Result<bool> is_stored = find_active_volume(volume_id).and_then([&](Volume* volume) {
+      return start_update(context_, *volume, request, /*may_wait=*/!is_overdue);
+    });
+    if (!is_stored) {
+      context_.respond(origin, encode_error(is_stored.error()));
+    } else if (*is_stored) {
+      confirm_update(origin, volume_id,
+                     std::max(deadline - context_.runtime.get_time(), Duration::zero()));
+    }
+    return is_stored.value_or(true);
+  });
+}
+
+void Controller::confirm_update(const RequestOrigin& origin, VolumeId volume_id, Duration timeout) {
   pending_answers_.add_request(origin, timeout,
                                [this, volume_id, refresh = VolumeRefresh(parts_->membership)](
                                    bool is_overdue) mutable -> std::optional<Result<void>> {
@@ -129,17 +144,18 @@ void Controller::store_update(const RequestOrigin& origin,
                                });
 }
 
-void Controller::publish_cache(const RequestOrigin& origin,
+void Controller::publish_cache(const RequestOrigin& origin, TenantId tenant_id,
                                const control::PublishCacheRequest& request, Duration timeout) {
   if (const Result<void> validation = validate_publish_request(request); !validation) {
     return context_.respond_done(origin, validation);
   }
   run_with_known_seals(
       origin, {VolumeId{request.volume_id()}}, timeout, [=, this](Duration /*time_left*/) {
-        std::vector<VolumeId> version_ids = list_version_ids(state_, request.key());
+        std::vector<VolumeId> version_ids = list_version_ids(state_, {tenant_id, request.key()});
         version_ids.push_back(VolumeId{request.volume_id()});
         const bool is_cache_retry = was_published(state_, version_ids.back());
-        if (const Result<void> publication = publish_version(state_, request); !publication) {
+        if (const Result<void> publication = publish_version(state_, tenant_id, request);
+            !publication) {
           return context_.respond_done(origin, publication);
         }
         respond_after_replicas(origin, version_ids, /*is_deletion=*/false, is_cache_retry);

@@ -23,7 +23,12 @@ Volume* find_active_source(Volume* volume) {
   return volume != nullptr && volume->phase == control::PHASE_ACTIVE ? volume : nullptr;
 }
 
-const Volume* find_version(ClusterState& state, const std::string& key) {
+// A source is always looked up in the tenant of the new volume, so no clone has a foreign layer.
+QualifiedName qualify_source(const control::CreateVolumeRequest& request, const std::string& name) {
+  return {TenantId{request.label().tenant_id()}, name};
+}
+
+const Volume* find_version(ClusterState& state, const QualifiedName& key) {
   const control::CacheRecord* record = state.get_caches().find_record(key);
   return record != nullptr ? state.find_volume(VolumeId{record->volume_id()}) : nullptr;
 }
@@ -51,7 +56,7 @@ Result<void> check_parent(ClusterState& state, const Volume& parent, Time now) {
 }
 
 // The nodes of a key's version may have missed the publication of its successor.
-Result<void> check_version(ClusterState& state, const std::string& key, const Volume& version,
+Result<void> check_version(ClusterState& state, const QualifiedName& key, const Volume& version,
                            Time now) {
   if (!state.frees_unknown_names() && is_inherited_key(state, key)) {
     return make_error(ErrorCode::kNoQuorum,
@@ -104,7 +109,8 @@ Resolution resolve_parent(ClusterState& state, control::CreateVolumeRequest& req
                           const CloneTiming& timing) {
   const control::CloneSource& source = request.source();
   const std::string& name = source.parent_name();
-  const Volume* parent = find_active_source(state.find_volume_by_name(name));
+  const Volume* parent =
+      find_active_source(state.find_volume_by_name(qualify_source(request, name)));
   if (parent == nullptr) {
     return make_unknown_volume_error(state, name);
   }
@@ -132,7 +138,7 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
                         const CloneTiming& timing) {
   std::uint32_t skipped_key_bits = 0;
   for (int index = 0; index < request.source().cache_keys_size(); ++index) {
-    const std::string& key = request.source().cache_keys(index);
+    const QualifiedName key = qualify_source(request, request.source().cache_keys(index));
     const Volume* version = find_version(state, key);
     if (version == nullptr) {
       continue;
@@ -147,7 +153,7 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
       lineage.set_skipped_key_bits(skipped_key_bits);
       lineage.add_watched_keys(request.source().cache_keys(0));
       if (index != 0) {
-        lineage.add_watched_keys(key);
+        lineage.add_watched_keys(key.name);
       }
       return lineage;
     }
@@ -168,6 +174,10 @@ Resolution resolve_layers(ClusterState& state, control::CreateVolumeRequest& req
   const control::CloneSource& source = request.source();
   for (const VolumeId layer_id : decode_volume_ids(source.layer_ids())) {
     const Volume* layer = find_active_source(state.find_volume(layer_id));
+    if (layer != nullptr && layer->label.tenant_id() != request.label().tenant_id()) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "layer volume_id={} belongs to another tenant", layer_id);
+    }
     if (layer == nullptr || !layer->is_sealed) {
       return make_error(ErrorCode::kNotFound, "no replica has reported layer {} as sealed",
                         get_layer_name(state, layer_id));
@@ -181,10 +191,13 @@ Resolution resolve_layers(ClusterState& state, control::CreateVolumeRequest& req
 
 }  // namespace
 
-std::vector<Node*> find_nodes_of_sources(ClusterState& state, const control::CloneSource& source) {
-  std::vector<const Volume*> parents = {state.find_volume_by_name(source.parent_name())};
+std::vector<Node*> find_nodes_of_sources(ClusterState& state,
+                                         const control::CreateVolumeRequest& request) {
+  const control::CloneSource& source = request.source();
+  std::vector<const Volume*> parents = {
+      state.find_volume_by_name(qualify_source(request, source.parent_name()))};
   for (const std::string& key : source.cache_keys()) {
-    parents.push_back(find_version(state, key));
+    parents.push_back(find_version(state, qualify_source(request, key)));
   }
   std::erase(parents, nullptr);
   std::vector<Node*> nodes;
@@ -215,9 +228,10 @@ void describe_restoration(ClusterState& state, const control::CloneSource& sourc
   for (std::uint32_t index = 0; const std::string& key : source.cache_keys()) {
     if ((lineage.skipped_key_bits() >> index & 1) != 0) {
       // The version may have returned while the clone was being created.
-      const Volume* version = find_version(state, key);
-      const auto check =
-          version != nullptr ? check_version(state, key, *version, now) : Result<void>();
+      const Volume* version = find_version(state, volume.qualify_name(key));
+      const auto check = version != nullptr
+                             ? check_version(state, volume.qualify_name(key), *version, now)
+                             : Result<void>();
       route.add_warnings(
           fmt::format("cache key={} is skipped: {}", key,
                       check ? "its version was unavailable" : check.error().message));

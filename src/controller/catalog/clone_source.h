@@ -15,8 +15,9 @@ struct CloneTiming {
   bool may_wait = false;
 };
 
-// Returns the nodes of every volume that can become a layer of a clone of `source`.
-std::vector<Node*> find_nodes_of_sources(ClusterState& state, const control::CloneSource& source);
+// Returns the nodes of every volume that can become a layer of the volume of `request`.
+std::vector<Node*> find_nodes_of_sources(ClusterState& state,
+                                         const control::CreateVolumeRequest& request);
 
 // Sets the parameters of `request`, and returns the lineage of its volume, which is empty if it has
 // no source. Returns nothing while the parent is unavailable, but expected back in a moment.

@@ -12,6 +12,7 @@
 #include "control/limits.h"
 #include "control/state_names.h"
 #include "controller/catalog/clone_source.h"
+#include "controller/catalog/tenant_quota.h"
 #include "controller/catalog/volume_lifetime.h"
 #include "controller/recovery/recovery_tracker.h"
 #include "controller/state/volume_health.h"
@@ -83,7 +84,7 @@ Result<void> check_inherited_creation(const ControllerContext& context, const Vo
 
 // Fails if an earlier attempt may have created a volume whose record is erased.
 Result<void> check_retry(ClusterState& state, const control::CreateVolumeRequest& request) {
-  const Volume* volume = state.find_volume_by_name(request.label().name());
+  const Volume* volume = state.find_volume_by_name(get_qualified_name(request.label()));
   if (!request.has_min_created_id() || has_random_name(request) ||
       VolumeId{request.min_created_id()} > state.get_max_forgotten_id() ||
       (volume != nullptr &&
@@ -106,7 +107,7 @@ void VolumeCreator::create_volume(const RequestOrigin& origin,
     return;
   }
   if (const Volume* volume =
-          state_.find_deleted_volume(request.request_key(), request.label().name())) {
+          state_.find_deleted_volume(request.request_key(), get_qualified_name(request.label()))) {
     mark_rare_branch("root.answer_for_deleted_volume");
     control::Route route = context_.make_route(*volume);
     route.set_is_created(true);
@@ -121,13 +122,14 @@ void VolumeCreator::create_volume(const RequestOrigin& origin,
   const Duration time_limit =
       std::min(std::max(timeout - ControlTuning::kResponseMargin, timeout / 2),
                ControlTuning::kMaxCreationTime);
-  const std::string& name = request.label().name();
+  const QualifiedName name = get_qualified_name(request.label());
   Creation& creation = creations_.try_emplace(name, Creation{.plan_time = now}).first->second;
-  creation.waiters.push_back({origin, request, now + time_limit});
+  creation.waiters.push_back(
+      {origin, request, now + time_limit, now + std::min(kMaxShrinkWait, time_limit / 2)});
   advance_creation(name);
 }
 
-void VolumeCreator::advance_creation(const std::string& name) {
+void VolumeCreator::advance_creation(const QualifiedName& name) {
   const auto entry =
       creations_.try_emplace(name, Creation{.plan_time = context_.runtime.get_time()}).first;
   Creation& creation = entry->second;
@@ -153,7 +155,7 @@ void VolumeCreator::advance_creation(const std::string& name) {
 
 void VolumeCreator::advance_all_creations() {
   for (auto entry = creations_.begin(); entry != creations_.end();) {
-    advance_creation(std::string((entry++)->first));
+    advance_creation(QualifiedName((entry++)->first));
   }
 }
 
@@ -190,7 +192,8 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
   }
 }
 
-Placement VolumeCreator::choose_initial_nodes(const control::CreateVolumeRequest& request) {
+PlacementRequest VolumeCreator::make_placement_request(
+    const control::CreateVolumeRequest& request) {
   PlacementRequest placement =
       context_.make_placement_request(decode_record<VolumeParameters>(request.parameters()));
   placement.node_count = kReplicaCount;
@@ -198,7 +201,11 @@ Placement VolumeCreator::choose_initial_nodes(const control::CreateVolumeRequest
       node && placement.now >= node->backlog_end_time) {
     placement.near_node = node;
   }
-  return choose_nodes(state_.get_topology(), placement);
+  return placement;
+}
+
+Placement VolumeCreator::choose_initial_nodes(const control::CreateVolumeRequest& request) {
+  return choose_nodes(state_.get_topology(), make_placement_request(request));
 }
 
 bool VolumeCreator::start_plan(Creation& creation) {
@@ -214,7 +221,7 @@ bool VolumeCreator::start_plan(Creation& creation) {
     refusal = tl::unexpected(lineage.error());
   } else if (!*lineage) {
     // A new leader of a large fleet gets the inventories over seconds.
-    for (Node* node : find_nodes_of_sources(state_, waiter.request.source())) {
+    for (Node* node : find_nodes_of_sources(state_, waiter.request)) {
       if (node->liveness == Liveness::kReconnecting) {
         membership_.expedite_inventory(*node);
       }
@@ -226,33 +233,61 @@ bool VolumeCreator::start_plan(Creation& creation) {
     refusal = make_unknown_volume_error(state_, waiter.request.label().name());
   } else if (!near_name.empty() && state_.find_node_by_name(near_name) == nullptr) {
     refusal = make_unknown_node_error(near_name);
-  } else if (state_.get_volumes_by_name().size() >= kMaxVolumeCount) {
-    refusal = make_error(ErrorCode::kNoSpace, "the cluster has its maximum of {} volumes",
-                         kMaxVolumeCount);
   } else if (const Node* voter = find_full_root_voter(state_)) {
     refusal = make_error(ErrorCode::kNoSpace,
                          "root voter node={} has no space for more volume records; delete volumes, "
                          "or drain it",
                          voter->get_name());
-  } else if (const Placement placement = choose_initial_nodes(waiter.request);
-             !placement.nodes.empty()) {
-    add_plan(creation, placement.nodes, **lineage);
-    return false;
   } else {
-    const NodeCounts& counts = state_.get_node_counts();
-    const bool may_nodes_return =
-        counts.connected_count < kReplicaCount && counts.eligible_count >= kReplicaCount;
-    if (placement.should_wait || may_nodes_return || membership_.is_warming_up()) {
-      for (const Waiter& blocked_waiter : creation.waiters) {
-        context_.unplaced_requests.insert(blocked_waiter.origin);
-      }
+    refusal = place_volume(creation, **lineage);
+    if (refusal) {
       return false;
     }
-    refusal = tl::unexpected(describe_placement_failure(waiter.request));
   }
   context_.respond_done(waiter.origin, refusal);
   creation.waiters.erase(creation.waiters.begin());
   return true;
+}
+
+Result<void> VolumeCreator::place_volume(Creation& creation, const control::Lineage& lineage) {
+  const Waiter& waiter = creation.waiters.front();
+  const QualifiedName name = get_qualified_name(waiter.request.label());
+  const std::uint64_t quota_bytes =
+      get_quota_bytes(decode_record<VolumeParameters>(waiter.request.parameters()));
+  EvictionPlan evictions(state_, decode_volume_ids(lineage.layer_ids()));
+  const Result<QuotaDecision> quota =
+      plan_quota(state_,
+                 {.volume = name,
+                  .added_bytes = quota_bytes,
+                  .adds_volume = true,
+                  .may_wait = context_.runtime.get_time() < waiter.shrink_deadline},
+                 evictions);
+  RAMVOL_RETURN_IF_ERROR(quota);
+  if (*quota == QuotaDecision::kPending) {
+    evictions.evict_keys();
+  } else {
+    const PlacementRequest request = make_placement_request(waiter.request);
+    const Placement placement = choose_nodes(state_.get_topology(), request);
+    if (!placement.nodes.empty()) {
+      evictions.evict_keys();
+      context_.reclaimer.release_claim(name);
+      add_plan(creation, placement.nodes, lineage);
+      return {};
+    }
+    const bool is_reclaiming = context_.reclaimer.reclaim_space(
+        make_replica_request(state_, name, quota_bytes, request), evictions);
+    const NodeCounts& counts = state_.get_node_counts();
+    const bool may_nodes_return =
+        counts.connected_count < kReplicaCount && counts.eligible_count >= kReplicaCount;
+    if (!is_reclaiming && !placement.should_wait && !may_nodes_return &&
+        !membership_.is_warming_up()) {
+      return tl::unexpected(describe_placement_failure(waiter.request));
+    }
+  }
+  for (const Waiter& blocked_waiter : creation.waiters) {
+    context_.unplaced_requests.insert(blocked_waiter.origin);
+  }
+  return {};
 }
 
 void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes,
@@ -268,6 +303,8 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
                 .configuration_intent_id = sequence,
                 .lineage = lineage};
   volume.label.set_name(request.label().name());
+  volume.label.set_tenant_id(request.label().tenant_id());
+  volume.label.set_creator_id(request.label().creator_id());
   volume.label.set_possibly_incomplete(request.label().possibly_incomplete());
 
   // The first replica leads term 1.
@@ -295,12 +332,16 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
 
 void VolumeCreator::answer_waiters(Creation& creation, const Volume& volume) {
   for (const Waiter& waiter : std::exchange(creation.waiters, {})) {
-    const bool is_created = waiter.request.request_key() == volume.request_key;
+    const bool is_creator = waiter.request.label().creator_id() == volume.label.creator_id();
+    const bool is_created = is_creator && waiter.request.request_key() == volume.request_key;
+    // A token needs no pattern for the random name of its clone, so it must get no other volume.
+    const bool accepts_existing =
+        waiter.request.accepts_existing() && (is_creator || !has_random_name(waiter.request));
     if (const Result<void> check =
             is_created ? check_inherited_creation(context_, volume) : Result<void>();
         !check) {
       context_.respond_done(waiter.origin, check);
-    } else if (is_created || waiter.request.accepts_existing()) {
+    } else if (is_created || accepts_existing) {
       control::Route route = context_.make_route(volume);
       route.set_is_created(is_created);
       describe_restoration(state_, waiter.request.source(), volume, context_.runtime.get_time(),
@@ -315,7 +356,7 @@ void VolumeCreator::answer_waiters(Creation& creation, const Volume& volume) {
   }
 }
 
-void VolumeCreator::expire_waiters(Creation& creation, const std::string& name) {
+void VolumeCreator::expire_waiters(Creation& creation, const QualifiedName& name) {
   const Time now = context_.runtime.get_time();
   std::erase_if(creation.waiters, [&](const Waiter& waiter) {
     if (now < waiter.deadline) {
@@ -343,7 +384,7 @@ void VolumeCreator::expire_waiters(Creation& creation, const std::string& name) 
                           make_error(ErrorCode::kNoQuorum,
                                      "volume={} was not created, because {} did not answer and no "
                                      "other node can take its place; see `ramvol node list`",
-                                     name, fmt::join(node_names, ", ")));
+                                     name.name, fmt::join(node_names, ", ")));
     return true;
   });
 }

@@ -19,20 +19,23 @@ class VolumeCreator {
       : context_(context), state_(context.state), membership_(membership) {}
 
   // Responds before `timeout`, unless the plan's nodes are up and only slow. An error response
-  // means that this request created nothing.
+  // means that this request created nothing. The request's label has the tenant and the creator.
   void create_volume(const RequestOrigin& origin, const control::CreateVolumeRequest& request,
                      Duration timeout);
 
   // Continues the creation of the volume `name`, which an earlier leader may have begun.
-  void advance_creation(const std::string& name);
+  void advance_creation(const QualifiedName& name);
 
  private:
   static constexpr Duration kRetryInterval = 25ms;
+  // A creation at its tenant's quota waits this long for sealed volumes to shrink, and then evicts.
+  static constexpr Duration kMaxShrinkWait = 500ms;
 
   struct Waiter {
     RequestOrigin origin;
     control::CreateVolumeRequest request;
     Time deadline;
+    Time shrink_deadline;
   };
 
   // Everything that concerns one name. The first waiter decides the parameters of a new plan.
@@ -46,18 +49,22 @@ class VolumeCreator {
   void check_plan(Creation& creation, Volume& volume);
   // Returns whether the next waiter should be tried.
   bool start_plan(Creation& creation);
+  // Adds a plan for the first waiter, unless it has to wait for space or nodes.
+  Result<void> place_volume(Creation& creation, const control::Lineage& lineage);
+  [[nodiscard]] PlacementRequest make_placement_request(
+      const control::CreateVolumeRequest& request);
   [[nodiscard]] Placement choose_initial_nodes(const control::CreateVolumeRequest& request);
   void add_plan(Creation& creation, const std::vector<Node*>& nodes,
                 const control::Lineage& lineage);
   void answer_waiters(Creation& creation, const Volume& volume);
-  void expire_waiters(Creation& creation, const std::string& name);
+  void expire_waiters(Creation& creation, const QualifiedName& name);
   [[nodiscard]] Error describe_placement_failure(const control::CreateVolumeRequest& request);
   void advance_all_creations();
 
   ControllerContext& context_;
   ClusterState& state_;
   Membership& membership_;
-  std::map<std::string, Creation> creations_;
+  std::map<QualifiedName, Creation> creations_;
   TimerId retry_timer_;
   // A slow leader has unread reports, so its own delays must not count against a node.
   RunningClock clock_{2 * kRetryInterval};

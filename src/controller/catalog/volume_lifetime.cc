@@ -43,7 +43,7 @@ void retain_as_layer(ClusterState& state, Volume& volume) {
   }
   mark_rare_branch("root.retain_layer");
   const std::string prefix = name;
-  for (int suffix = 2; state.find_volume_by_name(name) != nullptr; ++suffix) {
+  for (int suffix = 2; state.find_volume_by_name(volume.qualify_name(name)) != nullptr; ++suffix) {
     name = fmt::format("{}.{}", prefix, suffix);
   }
   state.update_volume(volume, [&] {

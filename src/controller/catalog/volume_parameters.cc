@@ -5,52 +5,14 @@
 #include "base/coverage.h"
 #include "base/error.h"
 #include "base/feature_level.h"
-#include "base/units.h"
 #include "control/limits.h"
 #include "controller/catalog/cache_publisher.h"
+#include "controller/catalog/volume_growth.h"
 #include "controller/state/volume_health.h"
 #include "wire/salvage_marker.h"
 
 namespace ramvol {
 namespace {
-
-Result<void> check_growth(const Volume& volume, const VolumeParameters& parameters) {
-  const std::string& name = volume.get_name();
-  if (parameters.size_bytes < volume.parameters.size_bytes) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "size_bytes={} is less than the {} of volume={}; a volume only grows",
-                      parameters.size_bytes, volume.parameters.size_bytes, name);
-  }
-  if (volume.is_sealed) {
-    return make_error(ErrorCode::kReadOnly,
-                      "volume={} is sealed, so it cannot grow; give its clone a larger --size",
-                      name);
-  }
-  const std::uint64_t added_bytes =
-      get_reservation_bytes(parameters) - get_reservation_bytes(volume.parameters);
-  for (const PlacedReplica& replica : volume.replicas) {
-    const Node& node = *replica.node;
-    if (node.is_gone() || volume.is_removed(replica)) {
-      continue;
-    }
-    if (!node.has_registered()) {
-      return make_error(
-          ErrorCode::kNoQuorum,
-          "volume={} cannot grow, because node={} has not reported its capacity since "
-          "the root group was recovered; try again once the volume is healthy",
-          name, node.get_name());
-    }
-    const std::uint64_t limit_bytes = get_limit_bytes(node, SpaceLimit::kNewVolume);
-    if (node.reserved_bytes + added_bytes > limit_bytes) {
-      return make_error(ErrorCode::kNoSpace,
-                        "volume={} needs another {} on node={}, which has {} left below 90% of its "
-                        "segment; use a smaller --size, or delete volumes",
-                        name, format_size(added_bytes), node.get_name(),
-                        format_size(limit_bytes - std::min(limit_bytes, node.reserved_bytes)));
-    }
-  }
-  return {};
-}
 
 VolumeParameters get_replica_parameters(const Volume& volume) {
   VolumeParameters parameters = volume.parameters;
@@ -114,8 +76,9 @@ bool is_salvage_update(ClusterState& state, const control::UpdateVolumeRequest& 
          });
 }
 
-Result<void> start_update(ClusterState& state, Volume& volume,
-                          const control::UpdateVolumeRequest& request) {
+Result<bool> start_update(ControllerContext& context, Volume& volume,
+                          const control::UpdateVolumeRequest& request, bool may_wait) {
+  ClusterState& state = context.state;
   if (volume.parameters.is_deleted != 0 || volume.lineage.is_published()) {
     return make_error(
         ErrorCode::kInvalidArgument,
@@ -133,7 +96,10 @@ Result<void> start_update(ClusterState& state, Volume& volume,
   parameters.ttl = request.has_ttl_ns() ? Duration(request.ttl_ns()) : parameters.ttl;
   RAMVOL_RETURN_IF_ERROR(validate_volume_parameters(parameters));
   if (parameters.size_bytes != volume.parameters.size_bytes) {
-    RAMVOL_RETURN_IF_ERROR(check_growth(volume, parameters));
+    if (Result<bool> has_space = prepare_growth(context, volume, parameters, may_wait);
+        !has_space.value_or(false)) {
+      return has_space;
+    }
   }
   if (request.has_ttl_ns()) {
     volume.lost_time.reset();
@@ -144,7 +110,7 @@ Result<void> start_update(ClusterState& state, Volume& volume,
       volume.lineage.set_has_own_ttl(true);
     }
   });
-  return {};
+  return true;
 }
 
 // Any replica that may yet lead would retire the volume at its old ttl, or refuse writes beyond its
@@ -186,7 +152,7 @@ void reconcile_parameters(ControllerContext& context, Volume& volume) {
       (volume.is_shrinking || (volume.is_sealed && volume.parameters.sealed_page_count == 0))) {
     shrink_reservation(context.state, volume);
   }
-  const std::string* key = context.state.get_caches().find_key(volume.volume_id);
+  const QualifiedName* key = context.state.get_caches().find_key(volume.volume_id);
   for (PlacedReplica& replica : volume.replicas) {
     const Node& node = *replica.node;
     if (!replica.is_reachable() || !replica.observation->parameters || volume.is_removed(replica) ||

@@ -17,9 +17,10 @@ inline constexpr Duration kTtlSuspension = kMaxTtl;
 // is known to ignore it. Release 0.1.0 reads the resulting ttl, so this needs no feature level.
 bool is_salvage_update(ClusterState& state, const control::UpdateVolumeRequest& request);
 
-// Changes the record, or nothing at all. Idempotent.
-Result<void> start_update(ClusterState& state, Volume& volume,
-                          const control::UpdateVolumeRequest& request);
+// Changes the record and returns true, or leaves it unchanged. Idempotent. With `may_wait`, it
+// returns false while evictions free the space for a larger size.
+Result<bool> start_update(ControllerContext& context, Volume& volume,
+                          const control::UpdateVolumeRequest& request, bool may_wait);
 
 // Returns nothing while a replica that may yet lead has not confirmed the update, unless
 // `is_overdue`. `refresh` must have started after start_update().

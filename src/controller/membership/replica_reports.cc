@@ -69,7 +69,8 @@ void set_unique_name(Volume& volume, const std::string& name) {
 // A replica that has missed a rename by an earlier root may have reported first.
 void apply_earlier_rename(ClusterState& state, Volume& volume, const std::string& name) {
   if (name.ends_with(fmt::format(".{:x}", get_value(volume.volume_id))) &&
-      volume.parameters.is_deleted == 0 && state.find_volume_by_name(name) == nullptr) {
+      volume.parameters.is_deleted == 0 &&
+      state.find_volume_by_name(volume.qualify_name(name)) == nullptr) {
     state.update_volume(volume, [&] { set_unique_name(volume, name); });
   }
 }
@@ -79,7 +80,7 @@ void rename_superseded_volume(ClusterState& state, Volume& volume) {
   const std::string name = volume.get_name();
   std::string new_name = name;
   for (std::uint64_t suffix = get_value(volume.volume_id);
-       state.find_volume_by_name(new_name) != nullptr; ++suffix) {
+       state.find_volume_by_name(volume.qualify_name(new_name)) != nullptr; ++suffix) {
     new_name = fmt::format("{}.{:x}", name.substr(0, kMaxVolumeNameLength - 17), suffix);
   }
   spdlog::warn("volume={} volume_id={} is renamed to {}, because a later volume has its name", name,
@@ -105,7 +106,7 @@ Volume& adopt_volume(ClusterState& state, VolumeId volume_id, const std::string&
   if (volume.get_name().empty()) {
     volume.label.set_name(fmt::format("unnamed.{:x}", get_value(volume_id)));
   }
-  if (Volume* other = state.find_volume_by_name(volume.get_name())) {
+  if (Volume* other = state.find_volume_by_name(get_qualified_name(volume.label))) {
     rename_superseded_volume(state, other->volume_id < volume.volume_id ? *other : volume);
   }
   return add_inherited_volume(state, std::move(volume));

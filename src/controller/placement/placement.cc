@@ -10,7 +10,12 @@ namespace {
 // kAfterRelease also counts the reservations that are about to be released.
 enum class Horizon : std::uint8_t { kNow, kAfterRelease };
 
-bool can_take_replica(const Node& node, const PlacementRequest& request, Horizon horizon) {
+std::uint64_t subtract_gain(std::uint64_t amount, std::int64_t gain) {
+  return std::max<std::int64_t>(static_cast<std::int64_t>(amount) - gain, 0);
+}
+
+bool can_take_replica(const Node& node, const PlacementRequest& request, Horizon horizon,
+                      NodeSpace gain = {}) {
   const bool is_now = horizon == Horizon::kNow;
   // A job waits for a new volume, and its nodes need not have sent their inventories.
   const bool is_ready = node.is_connected() || (!request.volume_id && !node.is_joining);
@@ -18,11 +23,16 @@ bool can_take_replica(const Node& node, const PlacementRequest& request, Horizon
                                           node.copy_count >= request.max_copy_count))) {
     return false;
   }
+  if (!is_now) {
+    gain.byte_count += static_cast<std::int64_t>(node.releasing_bytes);
+    gain.slot_count += node.releasing_count;
+  }
   const std::uint64_t needed_bytes =
-      node.reserved_bytes - (is_now ? 0 : node.releasing_bytes) + request.reservation_bytes;
+      subtract_gain(node.reserved_bytes, gain.byte_count) + request.reservation_bytes;
   const std::uint64_t root_bytes = node.has_root_replica ? request.root_bytes : 0;
   // One replica slot is kept for the root group.
-  const std::size_t slot_count = node.volume_ids.size() + (node.has_root_replica ? 1 : 2);
+  const std::size_t slot_count =
+      subtract_gain(node.volume_ids.size(), gain.slot_count) + (node.has_root_replica ? 1 : 2);
   const bool is_root = request.volume_id && is_root_volume(*request.volume_id);
   return needed_bytes <= get_limit_bytes(node, request.space_limit) &&
          needed_bytes + root_bytes <= node.record.capacity_bytes() &&
@@ -41,10 +51,11 @@ std::size_t count_nodes_in_domain(std::span<Node* const> nodes, const Node& node
 
 // Returns no nodes unless `scope` can satisfy the whole request.
 std::vector<Node*> choose_in_scope(std::span<Node* const> scope, const PlacementRequest& request,
-                                   Horizon horizon) {
+                                   Horizon horizon, const SpaceForecast& forecast = {}) {
   std::vector<Node*> candidates;
-  std::ranges::copy_if(scope, std::back_inserter(candidates),
-                       [&](const Node* node) { return can_take_replica(*node, request, horizon); });
+  std::ranges::copy_if(scope, std::back_inserter(candidates), [&](const Node* node) {
+    return can_take_replica(*node, request, horizon, forecast ? forecast(*node) : NodeSpace{});
+  });
   if (candidates.size() < request.node_count) {
     return {};
   }
@@ -125,6 +136,12 @@ Placement choose_nodes(const Topology& topology, const PlacementRequest& request
     return {.nodes = std::move(nodes)};
   }
   return {.should_wait = !choose_in_scope(topology.nodes, request, Horizon::kAfterRelease).empty()};
+}
+
+std::vector<Node*> choose_nodes_after_release(const Topology& topology,
+                                              const PlacementRequest& request,
+                                              const SpaceForecast& forecast) {
+  return choose_in_scope(topology.nodes, request, Horizon::kAfterRelease, forecast);
 }
 
 std::uint64_t get_limit_bytes(const Node& node, SpaceLimit space_limit) {

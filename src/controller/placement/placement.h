@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -48,6 +49,20 @@ struct Placement {
 // from the whole fleet otherwise. For a rebuild, the nodes with the fewest copies in progress come
 // first. Takes time in proportion to one cell unless that cell is full.
 Placement choose_nodes(const Topology& topology, const PlacementRequest& request);
+
+struct NodeSpace {
+  std::int64_t byte_count = 0;
+  std::int64_t slot_count = 0;
+};
+
+// Returns the space that a node will gain besides that of its deletions. It may be negative.
+using SpaceForecast = std::function<NodeSpace(const Node&)>;
+
+// Returns the nodes that the whole fleet will offer once its deletions have finished and `forecast`
+// has come about, or none.
+std::vector<Node*> choose_nodes_after_release(const Topology& topology,
+                                              const PlacementRequest& request,
+                                              const SpaceForecast& forecast);
 
 std::uint64_t get_limit_bytes(const Node& node, SpaceLimit space_limit);
 

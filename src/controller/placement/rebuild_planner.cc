@@ -112,9 +112,9 @@ PlanFailure get_failure(const Placement& placement) {
   return placement.should_wait ? PlanFailure::kWait : PlanFailure::kNoSpace;
 }
 
-Placement place_replicas(const ControllerContext& context, const Volume& volume,
-                         const Replicas& kept, std::size_t node_count, std::size_t domain_count,
-                         SpaceLimit space_limit) {
+PlacementRequest make_rebuild_request(const ControllerContext& context, const Volume& volume,
+                                      const Replicas& kept, std::size_t node_count,
+                                      std::size_t domain_count, SpaceLimit space_limit) {
   PlacementRequest request = context.make_placement_request(volume.parameters);
   request.node_count = node_count;
   request.domain_count = domain_count;
@@ -128,7 +128,15 @@ Placement place_replicas(const ControllerContext& context, const Volume& volume,
   } else {
     request.max_copy_count = context.tuning.max_copies_per_node;
   }
-  return choose_nodes(context.state.get_topology(), request);
+  return request;
+}
+
+Placement place_replicas(const ControllerContext& context, const Volume& volume,
+                         const Replicas& kept, std::size_t node_count, std::size_t domain_count,
+                         SpaceLimit space_limit) {
+  return choose_nodes(
+      context.state.get_topology(),
+      make_rebuild_request(context, volume, kept, node_count, domain_count, space_limit));
 }
 
 // Moves one follower out of the failure domain that has the most replicas.
@@ -249,6 +257,22 @@ std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
       .priority = sound_count < 2 ? RebuildPriority::kNoSpareVoter : RebuildPriority::kMissingVoter,
       .is_caused_by_silence = !targets.failed.empty() &&
                               std::ranges::none_of(targets.failed, &PlacedReplica::is_destroyed)};
+}
+
+std::optional<PlacementRequest> describe_missing_replica(const ControllerContext& context,
+                                                         const Volume& volume,
+                                                         SpaceLimit space_limit) {
+  const PlacedReplica* leader = volume.find_leader();
+  if (leader == nullptr) {
+    return std::nullopt;
+  }
+  const Replicas kept = classify_targets(context, volume, *leader).kept;
+  if (kept.size() >= get_voter_count(context.state, volume)) {
+    return std::nullopt;
+  }
+  const std::size_t domain_count =
+      std::min(context.state.get_required_domain_count(), count_domains(get_nodes(kept)) + 1);
+  return make_rebuild_request(context, volume, kept, 1, domain_count, space_limit);
 }
 
 tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& context,

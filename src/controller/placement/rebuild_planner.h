@@ -37,6 +37,12 @@ enum class PlanFailure : std::uint8_t { kWait, kNoSpace };
 std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
                                              const Volume& volume);
 
+// Returns the placement of one new replica in a failure domain of its own, or nothing if the volume
+// needs none or has no leader.
+std::optional<PlacementRequest> describe_missing_replica(const ControllerContext& context,
+                                                         const Volume& volume,
+                                                         SpaceLimit space_limit);
+
 // `has_waited` lets the root group go from 5 voters to 3 if fewer than 5 nodes are eligible, and a
 // volume use a failure domain twice if no other has space.
 tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& context,

@@ -100,10 +100,12 @@ void Rebuilder::run_step() {
       continue;
     }
     ++plan_count;
-    const auto plan =
-        plan_rebuild(context_, volume, is_limited ? SpaceLimit::kMassRebuild : SpaceLimit::kRebuild,
-                     now - entry.enqueue_time >= ControlTuning::kRootShrinkDelay);
-    entry.is_blocked = !plan && plan.error() == PlanFailure::kNoSpace;
+    const SpaceLimit space_limit = is_limited ? SpaceLimit::kMassRebuild : SpaceLimit::kRebuild;
+    const auto plan = plan_rebuild(context_, volume, space_limit,
+                                   now - entry.enqueue_time >= ControlTuning::kRootShrinkDelay);
+    const bool is_reclaiming =
+        !plan && key.first != RebuildPriority::kOptional && reclaim_space(volume, space_limit);
+    entry.is_blocked = !plan && plan.error() == PlanFailure::kNoSpace && !is_reclaiming;
     has_pass_waited_ |= !plan && !entry.is_blocked;
     if (plan) {
       if (is_limited) {
@@ -120,7 +122,21 @@ void Rebuilder::run_step() {
                                                        : ControlTuning::kBlockedRetryInterval);
 }
 
+bool Rebuilder::reclaim_space(const Volume& volume, SpaceLimit space_limit) {
+  std::optional<PlacementRequest> placement =
+      describe_missing_replica(context_, volume, space_limit);
+  if (!placement || state_.get_caches().get_entries().empty()) {
+    return false;
+  }
+  EvictionPlan plan(state_);
+  return context_.reclaimer.reclaim_space(
+      make_replica_request(state_, get_qualified_name(volume.label), std::nullopt,
+                           std::move(*placement)),
+      plan);
+}
+
 void Rebuilder::start_rebuild(Volume& volume, const RebuildPlan& plan) {
+  context_.reclaimer.release_claim(get_qualified_name(volume.label));
   const std::uint64_t intent_id = state_.allocate_sequence();
   state_.update_volume(volume, [&] {
     volume.intent_id = intent_id;

@@ -38,6 +38,8 @@ class Rebuilder {
   void schedule_step(Duration delay);
   void run_step();
   void start_rebuild(Volume& volume, const RebuildPlan& plan);
+  // Returns whether space for a new replica of `volume` is being freed.
+  bool reclaim_space(const Volume& volume, SpaceLimit space_limit);
   [[nodiscard]] bool is_mass_silence() const;
   [[nodiscard]] std::string describe_blockage(const Volume& volume, const QueueEntry& entry) const;
 

@@ -73,7 +73,7 @@ void Reconciler::reconcile_dirty_volumes(WorkClass work_class, Time deadline) {
 
 void Reconciler::reconcile_volume(Volume& volume) {
   if (volume.phase == control::PHASE_CREATING) {
-    creator_.advance_creation(std::string(volume.get_name()));
+    creator_.advance_creation(get_qualified_name(volume.label));
     return;
   }
   if (volume.phase == control::PHASE_ACTIVE && is_outdated_record(state_, volume)) {

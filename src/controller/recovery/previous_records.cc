@@ -2,6 +2,7 @@
 // that had its replicas or tombstones. Such a replica may lack the latest changes. So only
 // deletions and removals, which are final, count as facts.
 #include "controller/catalog/cache_publisher.h"
+#include "controller/catalog/tenant_catalog.h"
 #include "controller/membership/membership.h"
 #include "controller/membership/replica_reports.h"
 
@@ -19,6 +20,8 @@ void Membership::apply_previous_records(const control::NodeReport& report) {
       apply_previous_record(state_, record.volume());
     } else if (record.has_cache()) {
       restore_key(state_, record.cache());
+    } else if (record.has_tenant()) {
+      restore_tenant(state_, record.tenant());
     } else if (record.has_cluster() && !state_.has_complete_inventory()) {
       apply_previous_cluster(record.cluster());
     }

@@ -51,7 +51,8 @@ ClusterState::ClusterState(RecordStore& store, std::uint64_t epoch, std::size_t 
 }
 
 bool ClusterState::load_next_records() {
-  return store_.load_next_records([this](RecordLocation location, std::string_view bytes) {
+  const bool has_all_records = store_.load_next_records([this](RecordLocation location,
+                                                               std::string_view bytes) {
     control::RootRecord record;
     RAMVOL_CHECK(record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
     if (record.has_cluster()) {
@@ -69,8 +70,22 @@ bool ClusterState::load_next_records() {
       caches_.load_record(location, record.cache());
     } else if (record.has_key_deletion()) {
       key_deletions_.load_record(location, record.key_deletion());
+    } else if (record.has_tenant()) {
+      tenants_.load_record(location, record.tenant());
     }
   });
+  if (has_all_records) {
+    // The record of a layer may have followed that of its clone.
+    for (const auto& [layer_id, clone_ids] : clone_ids_by_layer_) {
+      for (const VolumeId clone_id : clone_ids) {
+        if (Volume& clone = volumes_.at(clone_id); clone.get_layer_ids().back() == layer_id) {
+          index_version(clone, -1);
+          index_version(clone, 1);
+        }
+      }
+    }
+  }
+  return has_all_records;
 }
 
 void ClusterState::load_node(RecordLocation location, const control::NodeRecord& record) {
@@ -367,16 +382,19 @@ Volume* ClusterState::find_volume(VolumeId volume_id) {
   return entry == volumes_.end() ? nullptr : &entry->second;
 }
 
-Volume* ClusterState::find_volume_by_name(const std::string& name) {
+Volume* ClusterState::find_volume_by_name(const QualifiedName& name) {
   return find_pointer(volumes_by_name_, name);
 }
 
-Volume* ClusterState::find_deleted_volume(const std::string& request_key, const std::string& name) {
-  const auto entry = deleted_request_keys_.lower_bound({request_key, {}});
-  Volume* volume = entry == deleted_request_keys_.end() || entry->first != request_key
+Volume* ClusterState::find_deleted_volume(const std::string& request_key,
+                                          const QualifiedName& name) {
+  const QualifiedName qualified_key{name.tenant_id, request_key};
+  const auto entry = deleted_request_keys_.lower_bound({qualified_key, {}});
+  Volume* volume = entry == deleted_request_keys_.end() || entry->first != qualified_key
                        ? nullptr
                        : find_volume(entry->second);
-  return volume != nullptr && (volume->get_name() == name || volume->parameters.is_deleted != 0)
+  return volume != nullptr &&
+                 (volume->get_name() == name.name || volume->parameters.is_deleted != 0)
              ? volume
              : nullptr;
 }
@@ -393,19 +411,38 @@ Volume& ClusterState::add_volume(Volume volume) {
   return entry->second;
 }
 
+void ClusterState::index_version(Volume& volume, int sign) {
+  if (!volume.lineage.is_published() || volume.phase != control::PHASE_ACTIVE ||
+      !volume.parameters.may_have_key()) {
+    return;
+  }
+  if (sign < 0) {
+    versions_by_size_.erase({volume.indexed_version_bytes, volume.volume_id});
+    return;
+  }
+  volume.indexed_version_bytes = get_quota_bytes(volume.parameters);
+  for (const VolumeId layer_id : volume.get_layer_ids()) {
+    const Volume* layer = find_volume(layer_id);
+    volume.indexed_version_bytes += layer != nullptr ? get_quota_bytes(layer->parameters) : 0;
+  }
+  versions_by_size_.emplace(volume.indexed_version_bytes, volume.volume_id);
+}
+
 void ClusterState::account_volume(Volume& volume, int sign) {
+  tenants_.account_volume(volume, sign);
+  index_version(volume, sign);
   if (!volume.is_root() && volume.phase != control::PHASE_DELETED) {
-    update_index(volumes_by_name_, volume.get_name(), &volume, sign);
+    update_index(volumes_by_name_, get_qualified_name(volume.label), &volume, sign);
   }
   if (volume.answers_retries && sign > 0) {
-    deleted_request_keys_.emplace(volume.request_key, volume.volume_id);
+    deleted_request_keys_.emplace(volume.qualify_name(volume.request_key), volume.volume_id);
   } else if (volume.answers_retries) {
-    deleted_request_keys_.erase({volume.request_key, volume.volume_id});
+    deleted_request_keys_.erase({volume.qualify_name(volume.request_key), volume.volume_id});
   }
   if (volume.phase != control::PHASE_DELETED && !volume.lineage.is_published()) {
     for (const std::string& key : volume.lineage.watched_keys()) {
-      sign > 0 ? key_deletions_.add_watcher(key, volume.volume_id)
-               : key_deletions_.remove_watcher(key, volume.volume_id);
+      sign > 0 ? key_deletions_.add_watcher(volume.qualify_name(key), volume.volume_id)
+               : key_deletions_.remove_watcher(volume.qualify_name(key), volume.volume_id);
     }
   }
   account_leader(volume, sign);
@@ -424,6 +461,8 @@ void ClusterState::account_volume(Volume& volume, int sign) {
     const bool is_removed = volume.is_removed(replica);
     add_if(true, node.reserved_bytes, sign, reservation_bytes);
     add_if(is_removed || volume.is_shrinking, node.releasing_bytes, sign, reservation_bytes);
+    add_if(is_removed, node.releasing_count, sign);
+    add_if(!is_removed && volume.is_cache_data(), node.cache_bytes, sign, reservation_bytes);
     add_if(!is_removed && !volume.is_stalled && replica.is_target() && !replica.is_voter(),
            node.copy_count, sign);
     if (sign > 0) {

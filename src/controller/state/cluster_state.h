@@ -15,6 +15,7 @@
 #include "controller/placement/placement.h"
 #include "controller/state/key_deletions.h"
 #include "controller/state/record_store.h"
+#include "controller/state/tenant_table.h"
 #include "controller/state/volume.h"
 
 namespace ramvol {
@@ -118,13 +119,13 @@ class ClusterState {
 
   // Volumes. The name index has neither deleted volumes nor the root group.
 
-  [[nodiscard]] const std::map<std::string, Volume*>& get_volumes_by_name() const {
+  [[nodiscard]] const std::map<QualifiedName, Volume*>& get_volumes_by_name() const {
     return volumes_by_name_;
   }
   Volume* find_volume(VolumeId volume_id);
-  Volume* find_volume_by_name(const std::string& name);
+  Volume* find_volume_by_name(const QualifiedName& name);
   // Returns the deleted volume that the request with `request_key` has created, if it is on record.
-  Volume* find_deleted_volume(const std::string& request_key, const std::string& name);
+  Volume* find_deleted_volume(const std::string& request_key, const QualifiedName& name);
   const Volume& get_root_volume();
   Volume& add_volume(Volume volume);
 
@@ -144,6 +145,11 @@ class ClusterState {
   [[nodiscard]] Duration get_ttl_time() const { return ttl_clock_.get_time(); }
 
   CacheTable& get_caches() { return caches_; }
+  TenantTable& get_tenants() { return tenants_; }
+
+  // Has the versions that a key may name, with what they and their layers count against the quota.
+  using VersionIndex = std::set<std::pair<std::uint64_t, VolumeId>, std::greater<>>;
+  [[nodiscard]] const VersionIndex& get_versions_by_size() const { return versions_by_size_; }
   KeyDeletions& get_key_deletions() { return key_deletions_; }
 
   // Counts each volume once.
@@ -175,6 +181,7 @@ class ClusterState {
   // `sign` is 1 to add the node or volume to the indexes and totals, and -1 to take it out.
   void account_node(Node& node, int sign);
   void account_volume(Volume& volume, int sign);
+  void index_version(Volume& volume, int sign);
   void load_node(RecordLocation location, const control::NodeRecord& record);
   void load_volume(RecordLocation location, const control::VolumeRecord& record);
   void reassess_inherited_volumes();
@@ -197,12 +204,14 @@ class ClusterState {
   std::uint64_t view_version_ = 1;
 
   std::map<VolumeId, Volume> volumes_;
-  std::map<std::string, Volume*> volumes_by_name_;
-  std::set<std::pair<std::string, VolumeId>> deleted_request_keys_;
+  std::map<QualifiedName, Volume*> volumes_by_name_;
+  std::set<std::pair<QualifiedName, VolumeId>> deleted_request_keys_;
   std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;       // By WorkClass.
   std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;  // Has no empty sets.
   TtlClock ttl_clock_;
   CacheTable caches_{store_, ttl_clock_};
+  TenantTable tenants_{store_};
+  VersionIndex versions_by_size_;
   KeyDeletions key_deletions_{store_};
 };
 

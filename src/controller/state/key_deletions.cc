@@ -5,45 +5,47 @@
 namespace ramvol {
 
 void KeyDeletions::load_record(RecordLocation location, const control::KeyDeletionRecord& record) {
-  deletions_[record.key()] = {record.sequence(), location};
-  unchecked_keys_.insert(record.key());
+  const QualifiedName key{TenantId{record.tenant_id()}, record.key()};
+  deletions_[key] = {record.sequence(), location};
+  unchecked_keys_.insert(key);
 }
 
-void KeyDeletions::add_watcher(const std::string& key, VolumeId clone_id) {
+void KeyDeletions::add_watcher(const QualifiedName& key, VolumeId clone_id) {
   watchers_.emplace(key, clone_id);
 }
 
-void KeyDeletions::remove_watcher(const std::string& key, VolumeId clone_id) {
+void KeyDeletions::remove_watcher(const QualifiedName& key, VolumeId clone_id) {
   watchers_.erase({key, clone_id});
   if (deletions_.contains(key)) {
     unchecked_keys_.insert(key);
   }
 }
 
-bool KeyDeletions::has_watcher_before(const std::string& key, std::uint64_t sequence) const {
+bool KeyDeletions::has_watcher_before(const QualifiedName& key, std::uint64_t sequence) const {
   const auto oldest = watchers_.lower_bound({key, VolumeId{}});
   return oldest != watchers_.end() && oldest->first == key && get_value(oldest->second) < sequence;
 }
 
-void KeyDeletions::record_deletion(const std::string& key, std::uint64_t sequence) {
+void KeyDeletions::record_deletion(const QualifiedName& key, std::uint64_t sequence) {
   if (!has_watcher_before(key, sequence)) {
     return;
   }
   Deletion& deletion = deletions_[key];
   deletion.sequence = sequence;
   control::RootRecord record;
-  record.mutable_key_deletion()->set_key(key);
+  record.mutable_key_deletion()->set_tenant_id(get_value(key.tenant_id));
+  record.mutable_key_deletion()->set_key(key.name);
   record.mutable_key_deletion()->set_sequence(sequence);
   store_.put_record(deletion.location, record.SerializeAsString());
 }
 
-bool KeyDeletions::is_deleted_since(const std::string& key, VolumeId clone_id) const {
+bool KeyDeletions::is_deleted_since(const QualifiedName& key, VolumeId clone_id) const {
   const auto deletion = deletions_.find(key);
   return deletion != deletions_.end() && deletion->second.sequence > get_value(clone_id);
 }
 
 void KeyDeletions::erase_unwatched_records() {
-  for (const std::string& key : std::exchange(unchecked_keys_, {})) {
+  for (const QualifiedName& key : std::exchange(unchecked_keys_, {})) {
     if (Deletion& deletion = deletions_.at(key); !has_watcher_before(key, deletion.sequence)) {
       store_.erase_record(deletion.location);
       deletions_.erase(key);

@@ -9,9 +9,9 @@
 
 #include <map>
 #include <set>
-#include <string>
 
 #include "control/records.pb.h"
+#include "controller/state/qualified_name.h"
 #include "controller/state/record_store.h"
 
 namespace ramvol {
@@ -22,14 +22,14 @@ class KeyDeletions {
 
   void load_record(RecordLocation location, const control::KeyDeletionRecord& record);
 
-  void add_watcher(const std::string& key, VolumeId clone_id);
-  void remove_watcher(const std::string& key, VolumeId clone_id);
+  void add_watcher(const QualifiedName& key, VolumeId clone_id);
+  void remove_watcher(const QualifiedName& key, VolumeId clone_id);
 
   // Does nothing if no clone watches `key`.
-  void record_deletion(const std::string& key, std::uint64_t sequence);
+  void record_deletion(const QualifiedName& key, std::uint64_t sequence);
 
   // Returns whether `key`, which the clone watches, was deleted after the clone's creation.
-  [[nodiscard]] bool is_deleted_since(const std::string& key, VolumeId clone_id) const;
+  [[nodiscard]] bool is_deleted_since(const QualifiedName& key, VolumeId clone_id) const;
 
   // Erases the deletions that no earlier clone watches any more. Call it in every poll, and not
   // during the update of a volume, which removes its watches and adds them again.
@@ -41,12 +41,12 @@ class KeyDeletions {
     RecordLocation location;
   };
 
-  [[nodiscard]] bool has_watcher_before(const std::string& key, std::uint64_t sequence) const;
+  [[nodiscard]] bool has_watcher_before(const QualifiedName& key, std::uint64_t sequence) const;
 
   RecordStore& store_;
-  std::map<std::string, Deletion> deletions_;
-  std::set<std::pair<std::string, VolumeId>> watchers_;
-  std::set<std::string> unchecked_keys_;  // Of the deletions that may have lost their watchers.
+  std::map<QualifiedName, Deletion> deletions_;
+  std::set<std::pair<QualifiedName, VolumeId>> watchers_;
+  std::set<QualifiedName> unchecked_keys_;  // Of the deletions that may have lost their watchers.
 };
 
 }  // namespace ramvol

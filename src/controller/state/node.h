@@ -35,8 +35,10 @@ struct Node {
   absl::btree_set<VolumeId> volume_ids;
   std::uint64_t reserved_bytes = 0;  // Without the root group.
   std::uint64_t releasing_bytes =
-      0;                         // The part of it that belongs to replicas being deleted or shrunk.
-  std::uint32_t copy_count = 0;  // Copies in progress, to become voters.
+      0;  // The part of it that belongs to replicas being deleted or shrunk.
+  std::uint32_t releasing_count = 0;  // Of the replicas that are being deleted.
+  std::uint64_t cache_bytes = 0;      // The part of reserved_bytes that evictions may free.
+  std::uint32_t copy_count = 0;       // Copies in progress, to become voters.
   std::uint32_t leader_count = 0;
   bool has_root_replica = false;
 

@@ -104,6 +104,8 @@ void decode_replica_label(const std::string& bytes, Volume& volume) {
   }
   volume.label.set_name(label.name());
   volume.label.set_possibly_incomplete(label.possibly_incomplete());
+  volume.label.set_tenant_id(label.tenant_id());
+  volume.label.set_creator_id(label.creator_id());
   volume.request_key = label.request_key();
   volume.lineage.set_skipped_key_bits(label.skipped_key_bits());
   if (label.has_restored_key_index()) {

@@ -12,6 +12,7 @@
 
 #include "base/timer_queue.h"
 #include "controller/state/node.h"
+#include "controller/state/qualified_name.h"
 
 namespace ramvol {
 
@@ -94,6 +95,7 @@ struct Volume {
   bool may_hide_majority = false;  // It is from an earlier epoch, and see ClusterState.
   bool is_shrinking = false;       // Sealed, and about to give back most of its reservation.
   std::optional<std::uint64_t> live_bytes;  // See VolumeSummary::used_bytes.
+  std::uint64_t indexed_version_bytes = 0;  // See ClusterState::get_versions_by_size().
   std::optional<Time> use_time;
   std::optional<control::VolumeState> own_state;  // Without its layers'.
   bool is_stalled = false;   // Has had no leader for a while, so its copies make no progress.
@@ -109,6 +111,15 @@ struct Volume {
   Time last_command_time{};
 
   [[nodiscard]] const std::string& get_name() const { return label.name(); }
+  [[nodiscard]] TenantId get_tenant_id() const { return TenantId{label.tenant_id()}; }
+  // Returns `name` in the namespace of this volume's tenant.
+  [[nodiscard]] QualifiedName qualify_name(std::string name) const {
+    return {get_tenant_id(), std::move(name)};
+  }
+  // It lives only as long as a key or a clone refers to it, so evictions may free it.
+  [[nodiscard]] bool is_cache_data() const {
+    return lineage.is_published() || parameters.is_deleted != 0;
+  }
   [[nodiscard]] bool is_root() const { return is_root_volume(volume_id); }
 
   // A recovered root may know it only from a replica that was replaced long ago.

@@ -49,6 +49,33 @@ function replaceContent(id, children) {
   document.getElementById(id).replaceChildren(...children);
 }
 
+function formatSize(bytes) {
+  const units = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB', 'EiB'];
+  const exponent = Math.floor(Math.log2(Math.max(bytes, 1)) / 10);
+  return `${Number((bytes / 1024 ** exponent).toFixed(1))}\u00a0${units[exponent]}`;
+}
+
+// Hides the section if `rows` is empty.
+function showTable(sectionId, bodyId, rows) {
+  document.getElementById(sectionId).hidden = rows.length === 0;
+  replaceContent(bodyId, rows.map((cells) =>
+    createElement('tr', cells.map((cell) => createElement('td', [cell])))));
+}
+
+function showTenants({tenant_count: tenantCount, largest_tenants: tenants, largest_keys: keys}) {
+  showTable('tenants', 'tenant-rows', (tenantCount > 1 ? tenants : []).map((tenant) => [
+    tenant.name,
+    formatSize(tenant.reserved_bytes),
+    tenant.quota_bytes === null ? 'unlimited' : formatSize(tenant.quota_bytes),
+    formatSize(tenant.cache_bytes),
+    tenant.volume_count,
+    tenant.key_count,
+    tenant.eviction_count,
+  ]));
+  showTable('keys', 'key-rows',
+      keys.map(({key, tenant, reserved_bytes: bytes}) => [key, tenant, formatSize(bytes)]));
+}
+
 function showProblems(title, problems) {
   replaceContent('health', [title]);
   document.getElementById('health').className = problems.length === 0 ? 'ok' : '';
@@ -66,9 +93,9 @@ function showReport({error, problems, summary, status, nodes}) {
   showProblems(problems.length === 0 ? 'Healthy' : 'Needs attention', problems);
   replaceContent('summary', createSummary(summary, status));
   replaceContent('domains', createDomains(nodes));
-  document.getElementById('unhealthy').hidden = status.unhealthy_volumes.length === 0;
-  replaceContent('volumes', status.unhealthy_volumes.map(({name, state, reason}) =>
-    createElement('tr', [name, state, reason ?? ''].map((text) => createElement('td', [text])))));
+  showTable('unhealthy', 'volumes', status.unhealthy_volumes.map(
+      ({name, tenant, state, reason}) => [name, tenant, state, reason ?? '']));
+  showTenants(status);
 }
 
 async function refreshPage() {

@@ -42,6 +42,19 @@ std::string find_root_disagreement(SimulatedCluster& cluster) {
     return fmt::format("active_count={} waiting_count={} {}", status->rebuild().active_count(),
                        status->rebuild().waiting_count(), status->rebuild().blocked_reason());
   }
+  for (const control::TenantSummary& tenant : status->tenants().largest_tenants()) {
+    if (TenantId{tenant.tenant_id()} == kDefaultTenantId) {
+      continue;
+    }
+    const auto volumes = cluster.get_tenant_client(tenant.name())
+                             .call_root(&RootClient::list_volumes)
+                             .wait_for_result();
+    if (!volumes || volumes->size() != tenant.volume_count()) {
+      return fmt::format("the volumes of tenant={} differ from its volume_count={}", tenant.name(),
+                         tenant.volume_count());
+    }
+    summaries->insert(summaries->end(), volumes->begin(), volumes->end());
+  }
   summaries->push_back(status->root());
   std::map<std::string, std::set<VolumeId>> volume_ids_by_node;
   for (const control::VolumeSummary& summary : *summaries) {

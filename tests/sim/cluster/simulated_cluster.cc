@@ -106,6 +106,14 @@ SimulatedClient& SimulatedCluster::get_operator_client() {
   return *operator_client_;
 }
 
+SimulatedClient& SimulatedCluster::get_tenant_client(const std::string& tenant_name) {
+  SimulatedClient*& client = tenant_clients_[tenant_name];
+  if (client == nullptr) {
+    client = &add_client({.root_client = {.tenant_name = tenant_name}});
+  }
+  return *client;
+}
+
 Result<VolumeId> SimulatedCluster::create_volume(const VolumeOptions& options) {
   if (options_.has_root) {
     return create_volume_through_root(options);

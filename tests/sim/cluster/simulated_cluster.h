@@ -15,6 +15,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -95,6 +96,8 @@ class SimulatedCluster {
 
   // A client for root calls, which no fault affects unless a test injects one.
   SimulatedClient& get_operator_client();
+  // The same for an operator who has selected a tenant. It stays bound to that tenant's first id.
+  SimulatedClient& get_tenant_client(const std::string& tenant_name);
 
   // Asks the root, or without one creates the replicas directly.
   Result<VolumeId> create_volume(const VolumeOptions& options = {});
@@ -155,6 +158,7 @@ class SimulatedCluster {
   std::deque<SimulatedNode> nodes_;
   std::deque<SimulatedClient> clients_;
   SimulatedClient* operator_client_ = nullptr;
+  std::map<std::string, SimulatedClient*> tenant_clients_;
   std::uint64_t volume_name_count_ = 0;
   ReplicaId last_joining_replica_id_{kMaxMembers};
 };

@@ -136,7 +136,7 @@ TEST_F(ClusterStateTest, ASuccessorLoadsTheSameRecordsAndNeverReusesASequence) {
   ClusterState next_state(next_store, 1, 33);
   ASSERT_TRUE(next_store.read_pages());
   ASSERT_TRUE(next_state.load_next_records());
-  const Volume& loaded = *next_state.find_volume_by_name("volume");
+  const Volume& loaded = *next_state.find_volume_by_name({.name = "volume"});
   EXPECT_EQ(loaded.get_configuration(), volume->get_configuration());
   EXPECT_EQ(loaded.get_target(), volume->get_target());
   EXPECT_EQ(next_state.find_node({4, 4})->reserved_bytes, get_reservation_bytes(kMiB));

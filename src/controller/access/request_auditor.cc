@@ -1,0 +1,115 @@
+#include "controller/access/request_auditor.h"
+
+#include <string_view>
+#include <utility>
+
+namespace ramvol {
+namespace {
+
+constexpr std::string_view kReadAction = "read";
+
+AuditEvent describe_by_id(ClusterState& state, std::string_view action, std::uint64_t volume_id) {
+  const Volume* volume = state.find_volume(VolumeId{volume_id});
+  return {.action = action,
+          .name = volume != nullptr ? volume->get_name() : "",
+          .volume_id = VolumeId{volume_id}};
+}
+
+std::string get_tenant_name(ClusterState& state, std::uint64_t tenant_id) {
+  const Tenant* tenant = state.get_tenants().find_record_holder(TenantId{tenant_id});
+  return tenant != nullptr ? tenant->get_name() : "";
+}
+
+AuditEvent describe_clone(const control::CreateVolumeRequest& request) {
+  if (request.source().cache_keys().empty()) {
+    return {.action = "clone_volume", .name = request.label().name()};
+  }
+  return {.action = "restore_cache", .name = request.source().cache_keys(0)};
+}
+
+AuditEvent describe_request(ClusterState& state, const control::Request& request) {
+  switch (request.body_case()) {
+    case control::Request::kCreateVolume:
+      return {.action = "create_volume", .name = request.create_volume().label().name()};
+    case control::Request::kCloneVolume:
+      return describe_clone(request.clone_volume());
+    case control::Request::kUpdateVolume:
+      return describe_by_id(state, "update_volume", request.update_volume().volume_id());
+    case control::Request::kDeleteVolumeId:
+      return describe_by_id(state, "delete_volume", request.delete_volume_id());
+    case control::Request::kPublishCache:
+      return {.action = "publish_cache",
+              .name = request.publish_cache().key(),
+              .volume_id = VolumeId{request.publish_cache().volume_id()}};
+    case control::Request::kDeleteCache:
+      return {.action = "delete_cache", .name = request.delete_cache().key()};
+    case control::Request::kCreateTenant:
+      return {.action = "create_tenant", .name = request.create_tenant().name()};
+    case control::Request::kUpdateTenant:
+      return {.action = "update_tenant",
+              .name = get_tenant_name(state, request.update_tenant().tenant_id())};
+    case control::Request::kDeleteTenantId:
+      return {.action = "delete_tenant",
+              .name = get_tenant_name(state, request.delete_tenant_id())};
+    case control::Request::kDrainNode:
+      return {.action = "drain_node", .name = request.drain_node().name()};
+    case control::Request::kRemoveNodeName:
+      return {.action = "remove_node", .name = request.remove_node_name()};
+    case control::Request::kStartUpgrade:
+      return {.action = "start_upgrade", .name = request.start_upgrade().daemon_path()};
+    case control::Request::kLocateVolumeId:
+      return describe_by_id(state, kReadAction, request.locate_volume_id());
+    case control::Request::kFindVolumeName:
+      return {.action = kReadAction, .name = request.find_volume_name()};
+    case control::Request::kInspectVolumeName:
+      return {.action = kReadAction, .name = request.inspect_volume_name()};
+    case control::Request::kFindCacheKey:
+      return {.action = kReadAction, .name = request.find_cache_key()};
+    case control::Request::kFindTenantName:
+      return {.action = kReadAction, .name = request.find_tenant_name()};
+    case control::Request::kListVolumesAfter:
+    case control::Request::kListCachesAfter:
+    case control::Request::kListTenantsAfter:
+    case control::Request::kListNodes:
+    case control::Request::kListNodeCounters:
+    case control::Request::kGetStatus:
+    case control::Request::kGetFeatureLevel:
+      return {.action = kReadAction};
+    default:
+      return {.action = "change_cluster"};
+  }
+}
+
+}  // namespace
+
+void RequestAuditor::start_request(const RequestOrigin& origin, const control::Request& request,
+                                   bool is_refused) {
+  AuditEvent event = describe_request(state_, request);
+  if (is_refused || event.action != kReadAction) {
+    event.tenant_id = TenantId{request.tenant_id()};
+    event.tenant_name = get_tenant_name(state_, request.tenant_id());
+    open_events_[origin] = std::move(event);
+  }
+}
+
+void RequestAuditor::finish_request(const RequestOrigin& origin, const Claims& claims,
+                                    const control::Response& response) {
+  const auto entry = open_events_.extract(origin);
+  if (!entry) {
+    return;
+  }
+  AuditEvent& event = entry.mapped();
+  if (response.has_error()) {
+    event.error = decode_error(response.error());
+  } else if (response.has_interrupted()) {
+    event.error = Error{ErrorCode::kUnknownOutcome, "the root leader lost its leadership"};
+  } else if (response.has_route()) {
+    event.volume_id = VolumeId{response.route().volume_id()};
+    if (!response.route().is_created()) {
+      event.action = "open_volume";  // The request has accepted the existing volume.
+    }
+  }
+  log_.record_event(claims, event);
+}
+
+}  // namespace ramvol

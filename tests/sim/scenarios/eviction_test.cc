@@ -1,0 +1,262 @@
+// Quotas, and the eviction of caches at a quota, in a full fleet and for a rebuild.
+#include <random>
+
+#include "sim/scenarios/tenant_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Quota : public testing::Test, protected TenantScenario {
+ protected:
+  Caller red = create_tenant("red", 5 * kMiB);
+};
+
+TEST_F(Quota, CountsEachVolumeOnceAndNamesTheUseAndTheLimit) {
+  const VolumeId volume_id = create_as(red, {"first", {3 * kMiB}}).value().volume_id;
+  ASSERT_OK(create_as(red, {"second", {2 * kMiB}}));
+  cluster.get_leader(get_root_id()).crash_daemon();
+
+  const auto creation = create_as(red, {"third", {kMiB}});
+  const auto growth =
+      red.call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.size_bytes = 4 * kMiB});
+
+  ASSERT_TRUE(is_error(creation, ErrorCode::kNoSpace));
+  EXPECT_THAT(creation.error().message, HasSubstr("reserved_bytes=5242880 quota_bytes=5242880"));
+  EXPECT_ERROR(growth, ErrorCode::kNoSpace);
+  EXPECT_OK(create_volume("third"));
+  ASSERT_OK(red.call_root(&RootClient::delete_volume, "second"));
+  EXPECT_OK(
+      red.call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.size_bytes = 5 * kMiB}));
+}
+
+TEST_F(Quota, HoldsForConcurrentCreations) {
+  std::vector<PendingResult<VolumeRoute>> creations;
+  for (int index = 0; index < 40; ++index) {
+    creations.push_back(add_token_holder("red").client->call_root(
+        &RootClient::create_volume, CreateVolumeOptions{fmt::format("volume{}", index), {kMiB}}));
+  }
+
+  EXPECT_EQ(std::ranges::count_if(
+                creations, [](auto& creation) { return creation.wait_for_result().has_value(); }),
+            5);
+}
+
+TEST_F(Quota, EvictsTheLeastRecentlyUsedKeyOfThatTenant) {
+  const Caller blue = create_tenant("blue");
+  publish_as(blue, {"oldest"});
+  for (const char* key : {"a", "b", "c"}) {
+    publish_as(red, {key});
+  }
+  ASSERT_EQ(read_as(red, "a"), "contents");
+  cluster.get_leader(get_root_id()).crash_daemon();
+
+  ASSERT_OK(create_as(red, {"named", {3 * kMiB}}));
+
+  EXPECT_THAT(red.list_keys(), ElementsAre("a", "c"));
+  EXPECT_THAT(blue.list_keys(), ElementsAre("oldest"));
+  EXPECT_EQ(get_tenant("red").eviction_count(), 1);
+  EXPECT_TRUE(wait_until_settled());
+}
+
+TEST_F(Quota, EvictsForTheGrowthOfAVolume) {
+  const VolumeId volume_id = create_as(red, {"named", {kMiB}}).value().volume_id;
+  publish_as(red, {"a"});
+  publish_as(red, {"b"});
+
+  EXPECT_OK(
+      red.call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.size_bytes = 4 * kMiB}));
+  EXPECT_THAT(red.list_keys(), ElementsAre("b"));
+}
+
+TEST_F(Quota, EvictsNothingForARequestThatCannotFit) {
+  publish_as(red, {"used"});
+  const VolumeRoute clone = restore_as(red, {"used"}).value().route;
+  const Attachment job = cluster.attach_writer(clone.volume_id).value();
+  publish_as(red, {"unused"});
+
+  EXPECT_ERROR(create_as(red, {"named", {6 * kMiB}}), ErrorCode::kNoSpace);
+  EXPECT_ERROR(create_as(red, {"named", {3 * kMiB}}), ErrorCode::kNoSpace);
+  EXPECT_THAT(red.list_keys(), ElementsAre("unused", "used"));
+
+  // The older key is the layer of a running job, so its eviction would free nothing.
+  EXPECT_OK(create_as(red, {"named", {2 * kMiB}}));
+  EXPECT_THAT(red.list_keys(), ElementsAre("used"));
+  EXPECT_EQ(read_layer(job, 0), "contents");
+}
+
+TEST_F(Quota, NeverEvictsTheVersionThatIsBeingCloned) {
+  publish_as(red, {"key"});
+  ASSERT_OK(create_as(red, {"named", {5 * kMiB / 2}}));
+
+  EXPECT_ERROR(restore_as(red, {"key"}), ErrorCode::kNoSpace);
+  EXPECT_THAT(red.list_keys(), ElementsAre("key"));
+}
+
+TEST_F(Quota, FreesTheLayersOfAnEvictedKey) {
+  publish_as(red, {"main"});
+  publish_as(red, {"branch", "main"});
+  publish_as(red, {"branch"});
+
+  ASSERT_OK(create_as(red, {"first", {3 * kMiB}}));
+
+  // The version of `main` is a layer of `branch`, so it is freed only with that.
+  EXPECT_THAT(red.list_keys(), IsEmpty());
+  EXPECT_THAT(red.list_volume_names(), ElementsAre("first"));
+  EXPECT_TRUE(wait_until_settled());
+}
+
+TEST_F(Quota, WaitsForAPublishedVersionToShrinkInsteadOfEvicting) {
+  publish_as(red, {"a"});
+  publish_as(red, {"b"});
+  const VolumeId clone_id = restore_as(red, {"c"}).value().route.volume_id;
+  ASSERT_OK(fill_and_seal(clone_id, "contents", kMiB));
+  ASSERT_OK(red.call_root(&RootClient::publish_cache, "c", clone_id, Duration(1h)));
+
+  EXPECT_OK(restore_as(red, {"d"}));
+  EXPECT_THAT(red.list_keys(), ElementsAre("a", "b", "c"));
+}
+
+// Each node has room for about 14 MiB of new volumes.
+class FullFleet : public testing::Test, protected TenantScenario {
+ protected:
+  FullFleet() : TenantScenario({.node_count = 5}) {}
+
+  // Publishes keys until the first eviction.
+  void fill_with_caches(const Caller& caller) {
+    for (int index = 0; get_status().tenants().total().eviction_count() == 0; ++index) {
+      publish_as(caller, {fmt::format("key{:03}", index)});
+    }
+  }
+
+  Caller large = create_tenant("large");
+  Caller small = create_tenant("small");
+};
+
+TEST_F(FullFleet, EvictsTheKeysOfTheTenantAboveItsShare) {
+  publish_as(small, {"oldest"});
+  fill_with_caches(large);
+  const std::vector<std::string> previous_keys = large.list_keys();
+
+  for (const char* key : {"a", "b", "c", "d"}) {
+    publish_as(small, {key});
+  }
+
+  EXPECT_THAT(small.list_keys(), ElementsAre("a", "b", "c", "d", "oldest"));
+  const std::vector<std::string> keys = large.list_keys();
+  ASSERT_LT(keys.size(), previous_keys.size());
+  EXPECT_TRUE(std::equal(keys.rbegin(), keys.rend(), previous_keys.rbegin()));
+  EXPECT_TRUE(wait_until_settled());
+}
+
+TEST_F(FullFleet, RefusesATenantAboveItsShareInsteadOfEvictingASmallerOne) {
+  publish_as(small, {"a"});
+  publish_as(small, {"b"});
+
+  Result<VolumeRoute> creation;
+  for (int index = 0; creation; ++index) {
+    creation = create_as(large, {fmt::format("named{}", index), {kMiB}});
+  }
+
+  EXPECT_ERROR(creation, ErrorCode::kNoSpace);
+  EXPECT_THAT(small.list_keys(), ElementsAre("a", "b"));
+}
+
+TEST_F(FullFleet, EvictsNothingForAVolumeThatNoNodeCanHold) {
+  fill_with_caches(large);
+  const std::vector<std::string> previous_keys = large.list_keys();
+
+  EXPECT_ERROR(create_as(small, {"huge", {kGiB}}), ErrorCode::kNoSpace);
+  EXPECT_EQ(large.list_keys(), previous_keys);
+}
+
+TEST_F(FullFleet, EvictsForTheGrowthOfAVolume) {
+  const VolumeId volume_id = create_as(small, {"named", {kMiB}}).value().volume_id;
+  fill_with_caches(large);
+
+  EXPECT_OK(
+      small.call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.size_bytes = 8 * kMiB}));
+  EXPECT_TRUE(wait_until_settled());
+}
+
+TEST_F(FullFleet, EvictsForABurstOfJobsAtOnce) {
+  fill_with_caches(large);
+  const SimulatedTime start_time = cluster.get_time();
+  std::vector<PendingResult<VolumeRoute>> creations;
+  for (int index = 0; index < 80; ++index) {
+    creations.push_back(small.client->call_root(
+        &RootClient::create_volume,
+        CreateVolumeOptions{fmt::format("job{}", index),
+                            {.size_bytes = 64 * kKiB, .kind = VolumeKind::kBlock}}));
+  }
+
+  for (auto& creation : creations) {
+    EXPECT_OK(creation.wait_for_result());
+  }
+  EXPECT_LT(cluster.get_time() - start_time, 100ms);
+}
+
+TEST_F(FullFleet, EvictsForTheRebuildOfALostNode) {
+  start_load(/*volume_count=*/3);
+  fill_with_caches(large);
+  const std::size_t previous_key_count = large.list_keys().size();
+  SimulatedNode& node = *get_voters(volumes.front().volume_id).back();
+
+  node.kill_anchor();
+
+  cluster.advance_time(25s);
+  EXPECT_TRUE(wait_until_settled());
+  EXPECT_TRUE(check_load());
+  EXPECT_THAT(large.list_keys().size(),
+              AllOf(testing::Lt(previous_key_count), testing::Gt(previous_key_count / 2)));
+}
+
+TEST(CachesOfThreeTimesTheFleet, FailNoJobUnderZipfUseAndFaults) {
+  TenantScenario scenario({.node_count = 6});
+  const std::array callers = {scenario.create_tenant("red"), scenario.create_tenant("blue")};
+  scenario.start_load(/*volume_count=*/2);
+  const std::uint64_t key_count = scenario.get_status().capacity_bytes() / kMiB;
+  std::vector<double> weights;
+  for (std::uint64_t rank = 1; rank <= key_count; ++rank) {
+    weights.push_back(1.0 / static_cast<double>(rank));
+  }
+  std::discrete_distribution<std::size_t> distribution(weights.begin(), weights.end());
+  std::mt19937_64 generator(1);
+  scenario.publish_as(callers[0], {"pinned"}, "pinned!!");
+  const VolumeId pinned_clone_id =
+      scenario.restore_as(callers[0], {"pinned"}).value().route.volume_id;
+  const Attachment long_job = scenario.cluster.attach_writer(pinned_clone_id).value();
+
+  std::size_t hit_count = 0;
+  for (int job_index = 0; job_index < 160; ++job_index) {
+    if (job_index == 70) {
+      scenario.cluster.get_leader(scenario.get_root_id()).crash_daemon();
+    } else if (job_index == 100) {
+      scenario.get_voters(pinned_clone_id).back()->kill_anchor();
+    }
+    const std::size_t rank = distribution(generator);
+    const Caller& caller = callers[rank % 2];
+    const std::string key = fmt::format("key{}", rank / 2);
+    const std::string expected_text = fmt::format("{:08}", rank);
+    if (const std::string text = scenario.read_as(caller, key); text == "empty") {
+      scenario.publish_as(caller, {key}, expected_text);
+    } else {
+      EXPECT_EQ(text, expected_text);
+      ++hit_count;
+    }
+  }
+
+  scenario.cluster.advance_time(25s);
+  EXPECT_TRUE(scenario.wait_until_settled());
+  EXPECT_TRUE(scenario.check_load());
+  EXPECT_EQ(scenario.read_layer(long_job, 0), "pinned!!");
+  EXPECT_GT(scenario.get_status().tenants().total().eviction_count(), 30);
+  EXPECT_GT(hit_count, 40);
+}
+
+}  // namespace
+}  // namespace ramvol::sim
