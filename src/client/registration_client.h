@@ -3,7 +3,7 @@
 #pragma once
 
 #include "client/channel.h"
-#include "wire/registration.h"
+#include "wire/legacy_registration.h"
 
 namespace ramvol {
 

@@ -33,6 +33,7 @@ bool is_allowed(const Principal& principal, const ClientRequest& request) {
     case RequestType::kRenewReader:
     case RequestType::kWatch:
     case RequestType::kReportFiles:
+    case RequestType::kPollSession:
       return is_authorized(principal.claims, Action::kReadContent,
                            {.volume_id = request.volume_id});
     case RequestType::kWrite:
@@ -41,6 +42,7 @@ bool is_allowed(const Principal& principal, const ClientRequest& request) {
     case RequestType::kRelease:
     case RequestType::kAwaitReaders:
     case RequestType::kListRegisteredStreams:
+    case RequestType::kListHolds:
       return is_authorized(principal.claims, Action::kWriteContent,
                            {.volume_id = request.volume_id});
     default:

@@ -30,6 +30,7 @@ class FlowController {
   // Without `options` the other end has no credits, and only the connection's queue is limited.
   void add_connection(ConnectionId connection_id, std::optional<FlowOptions> options);
   void remove_connection(ConnectionId connection_id);
+  [[nodiscard]] bool has_connection(ConnectionId id) const { return peers_.contains(id); }
 
   // Returns whether `flow` may now send a frame with `payload_bytes`.
   [[nodiscard]] bool acquire_turn(ConnectionId connection_id, Flow& flow,

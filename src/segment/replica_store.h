@@ -7,9 +7,10 @@
 #include "segment/checked_value.h"
 #include "segment/log_store.h"
 #include "segment/page_index.h"
+#include "segment/session_store.h"
 #include "segment/staged_payload.h"
 #include "wire/layers.h"
-#include "wire/registration.h"
+#include "wire/legacy_registration.h"
 #include "wire/volume_state.h"
 
 namespace ramvol {
@@ -64,6 +65,7 @@ struct ExtendedCells {
   CheckedCell<ExtendedVolumeState> applied_state = CheckedCell<ExtendedVolumeState>::create();
   // Belongs to CopyState::pending_state.
   CheckedCell<ExtendedVolumeState> pending_state = CheckedCell<ExtendedVolumeState>::create();
+  CheckedCell<SessionStore::Root> sessions = CheckedCell<SessionStore::Root>::create({});
 };
 
 struct ReplicaHeader {
@@ -95,6 +97,7 @@ struct ReplicaStore {
         copy_state(pages, header.copy_state),
         extended_state(pages, header.extended.applied_state),
         pending_extended_state(pages, header.extended.pending_state),
+        sessions(pages, header.extended.sessions),
         index(pages, header.index_root),
         log(pages, header.log_bounds, node_log_pages),
         staged_payload(pages, header.staged_payload) {
@@ -135,6 +138,7 @@ struct ReplicaStore {
   CheckedValue<CopyState> copy_state;
   CheckedValue<ExtendedVolumeState> extended_state;  // As of the applied index.
   CheckedValue<ExtendedVolumeState> pending_extended_state;
+  SessionStore sessions;  // During a copy pass, those of CopyState::pending_state.
   PageIndex index;
   LogStore log;
   StagedPayload staged_payload;

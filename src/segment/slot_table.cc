@@ -170,6 +170,7 @@ Result<void> SlotTable::check_references(const ReplicaStore& store) const {
   store.log.visit_references(count_reference);
   store.index.visit_references(count_reference);
   store.staged_payload.visit_references(count_reference);
+  store.sessions.visit_references(count_reference);
   for (const auto& [page_id, expected_count] : reference_counts) {
     if (const int count = allocator_.get_reference_count(page_id, slot_index);
         count != expected_count) {

@@ -4,7 +4,7 @@
 
 #include "base/coverage.h"
 #include "volume/fencing/attachment.h"
-#include "volume/readers/reader_registry.h"
+#include "volume/readers/legacy/reader_registry.h"
 
 namespace ramvol {
 namespace {
@@ -122,6 +122,9 @@ void erase_pages(ReplicaStore& store, PageKey first_key, PageKey end_key,
 // An extent splits at most the leaves at its two ends and one more for each half leaf that it
 // fills.
 bool can_apply_entry(const ReplicaStore& store, const LogEntry& entry) {
+  if (entry.header.kind == EntryKind::kReaderSession) {
+    return store.pages.get_available_count() > 0;
+  }
   return entry.page_ids.empty() || store.apply_state->operation_cursor != 0 ||
          store.pages.get_available_count() >=
              entry.header.operation_count * 2U + entry.page_ids.size() / 16 + PageIndex::kMaxHeight;
@@ -169,6 +172,8 @@ Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
     store.configuration.store(load_record<Configuration>(entry.body));
   } else if (header.kind == EntryKind::kFeatureLevel) {
     apply_feature_level(store, index, header);
+  } else if (header.kind == EntryKind::kReaderSession) {
+    store.sessions.apply_record(load_record<SessionRecord>(entry.body));
   } else if ((header.flags & EntryHeader::kHasReaderDigest) != 0) {
     store.store_reader_digest(decode_reader_digest(header));
   }

@@ -280,7 +280,7 @@ bool Proposer::append_proposal(Proposal proposal) {
   if (header.kind == EntryKind::kGrant || header.kind == EntryKind::kSeal) {
     header.argument = get_aged_renewal_index();
   } else if (header.kind == EntryKind::kReaderRenewal) {
-    readers_.add_digest(header);
+    readers_.add_legacy_digest(header);
   }
   appended_requests_.push_back({leader.append_entry(header, proposal.body, proposal.payload),
                                 proposal.requester, proposal.payload.size(), proposal.queue_time,
@@ -311,7 +311,7 @@ void Proposer::handle_applied_entry(LogIndex index, const LogEntry& entry, Verdi
   responder_.send_response(
       request.requester, verdict,
       verdict == Verdict::kBusy ? to_bytes(store_.get_volume_state().holder_name.data()) : Bytes(),
-      {}, /*flags=*/0, readers_.get_write_flags(entry.get_batch()));
+      {}, /*flags=*/0, readers_.handle_applied_batch(entry.get_batch()));
   appended_requests_.pop_front();
 }
 

@@ -10,7 +10,7 @@
 #include <memory>
 #include <utility>
 
-#include "volume/readers/reader_registry.h"
+#include "volume/readers/reader_service.h"
 #include "volume/repair/page_guard.h"
 #include "volume/responder.h"
 
@@ -27,7 +27,7 @@ struct Proposal {
 class Proposer {
  public:
   Proposer(VolumeContext& context, RaftNode& raft, const Responder& responder,
-           const PageGuard& page_guard, ReaderRegistry& readers)
+           const PageGuard& page_guard, ReaderService& readers)
       : context_(context),
         raft_(raft),
         store_(raft.get_state().store),
@@ -91,7 +91,7 @@ class Proposer {
   ReplicaStore& store_;
   const Responder& responder_;
   const PageGuard& page_guard_;
-  ReaderRegistry& readers_;
+  ReaderService& readers_;
   std::uint64_t leadership_id_ = 0;
   std::optional<std::uint64_t> retirement_round_;  // The first read round after the ttl's end.
   // The highest (writer_term, sequence) that this leadership has appended or queued.

@@ -14,7 +14,7 @@ constexpr std::uint64_t kNearlyFullPercent = 90;
 
 bool needs_attachment(RequestType type) {
   return type == RequestType::kRead || type == RequestType::kGrant ||
-         type == RequestType::kRenewReader;
+         type == RequestType::kRenewReader || type == RequestType::kPollSession;
 }
 
 }  // namespace
@@ -61,6 +61,7 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
     case RequestType::kRelease:
       return handle_attachment_request(requester, request, EntryKind::kRelease, trailer);
     case RequestType::kRenewReader:
+      readers_.record_legacy_reader();
       return handle_attachment_request(requester, request, EntryKind::kReaderRenewal, trailer);
     case RequestType::kSeal:
       return handle_exclusive_request(requester, request, EntryKind::kSeal, trailer);
@@ -77,11 +78,12 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
     case RequestType::kSalvage:
       return handle_salvage(requester, request, trailer);
     case RequestType::kWatch:
-      return watch_list_.add_watch(requester, request.argument);
     case RequestType::kReportFiles:
     case RequestType::kAwaitReaders:
     case RequestType::kListRegisteredStreams:
-      return readers_.handle_request(requester, request.type, trailer);
+    case RequestType::kPollSession:
+    case RequestType::kListHolds:
+      return readers_.handle_request(requester, request, trailer);
   }
   responder_.send_response(requester, Verdict::kInvalid);
 }
@@ -242,8 +244,7 @@ void Replica::tick(bool is_heartbeat_due) {
     proposer_.propose_retirement();
     proposer_.return_stalled_tickets();
     is_quorum_waiting_ = raft_.get_leader() != nullptr && raft_.get_leader()->is_quorum_waiting();
-    watch_list_.expire_watches();
-    readers_.expire_readers();
+    readers_.handle_heartbeat();
     load_usage_record();
   }
 }
@@ -259,7 +260,7 @@ bool Replica::process() {
     load_usage_record();
   }
   release_log();
-  is_blocked |= readers_.append_digest();
+  is_blocked |= readers_.append_entries();
   is_blocked |= proposer_.append_waiting_writes();
   const bool has_unsent_entries = !raft_.send_messages(context_.is_memory_short());
   bool has_unsent_reads = read_queue_.serve_reads();
@@ -267,8 +268,7 @@ bool Replica::process() {
   is_blocked |= has_unsent_entries || has_unsent_reads;
   responder_.set_congested(proposer_.is_waiting_for_admission() || has_unsent_reads ||
                            is_quorum_waiting_);
-  is_blocked |= watch_list_.send_notices();
-  readers_.send_responses();
+  is_blocked |= readers_.send_responses();
   copy_target_.request_chunk();
   if (page_guard_.advance_verification()) {
     context_.raft.runtime.request_poll();
@@ -340,7 +340,6 @@ void Replica::abort_requests() {
   if (layer_read_queue_) {
     layer_read_queue_->abort_reads(Verdict::kNoReplica);
   }
-  watch_list_.abort_watches();
   readers_.abort_requests(Verdict::kNoReplica);
 }
 

@@ -8,7 +8,6 @@
 #include "volume/fencing/delayed_call_filter.h"
 #include "volume/proposer.h"
 #include "volume/readers/read_queue.h"
-#include "volume/readers/watch_list.h"
 #include "volume/repair/page_guard.h"
 #include "volume/replica_host.h"
 
@@ -75,14 +74,13 @@ class Replica {
   RaftNode raft_;
   Responder responder_;
   PageGuard page_guard_;
-  ReaderRegistry readers_{context_, raft_, responder_};
+  ReaderService readers_{context_, raft_, responder_};
   Proposer proposer_;
   ReadQueue read_queue_;
   std::unique_ptr<ReadQueue> layer_read_queue_;  // From the first read as a layer.
   GroupTime read_time_{};
   UsageRecord usage_record_;
   LogIndex usage_record_index_ = 0;  // The last write that it reflects.
-  WatchList watch_list_{context_, raft_, responder_};
   CopyTarget copy_target_;
   DelayedCallFilter delayed_call_filter_;
   bool is_quorum_waiting_ = false;  // As of the latest heartbeat.

@@ -30,13 +30,17 @@ enum class RequestType : std::uint8_t {
   kSalvage = 10,
   // Argument: a log index. Any replica answers with kIsUnchanged that it holds the watch, and
   // without that flag once it has applied a later write. This notice is followed by the Duration
-  // that the client should wait before its next watch. Release 0.1.0 refuses the request.
+  // that the client should wait before its next watch. See legacy_registration.h.
   kWatch = 11,
-  // The leader answers these three; see registration.h. Releases 0.1.0 and 0.2.0 refuse them.
+  // The leader answers the next five. The first and the third are in legacy_registration.h, and
+  // the others in reader_session.h.
   kReportFiles = 12,  // Followed by a ReaderReport. Response: a ReaderReportResult.
   // Followed by a ReaderQuery. The response has kIsUnchanged if a reader is still not current.
   kAwaitReaders = 13,
   kListRegisteredStreams = 14,  // Response: a StreamListHeader.
+  // These two need kReaderSessionFeatureLevel.
+  kPollSession = 15,  // Followed by a SessionPoll. Response: a SessionPollResult.
+  kListHolds = 16,    // Followed by a HoldQuery. Response: a HoldListHeader.
   // A client sends these two only to a cluster with kHolderActionFeatureLevel.
   kSealByHolder = 20,  // Argument: 1 to empty the list of layers.
   kRetireByHolder = 21,
@@ -119,10 +123,11 @@ struct ClientResponse {
   static constexpr std::uint8_t kHasParameters = 64;
   static constexpr std::uint8_t kHasReaders = 128;  // The last renewal of a reader has not lapsed.
 
-  // The values of reader_flags, in the response to a write. Each implies those before it.
+  // The values of reader_flags, in the response to a write.
   static constexpr std::uint16_t kHasRegistrations = 1;
   static constexpr std::uint16_t kHasRegisteredStream = 2;  // The batch may have changed one.
   static constexpr std::uint16_t kHasMissingReaders = 4;  // They have not reported to this leader.
+  static constexpr std::uint16_t kHasSessions = 8;        // A reader may hold any orphan.
 
   CallTag tag;
   RaftTerm raft_term{};

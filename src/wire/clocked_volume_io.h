@@ -4,7 +4,7 @@
 #include "base/time.h"
 #include "ramvol/volume_io.h"
 #include "wire/layers.h"
-#include "wire/registration.h"
+#include "wire/legacy_registration.h"
 
 namespace ramvol {
 

@@ -15,6 +15,7 @@ BodyBuffer encode_copy_chunk(const CopyChunk& chunk) {
     }
     append_bytes(body, std::as_bytes(std::span(chunk.runs)));
     append_bytes(body, std::as_bytes(std::span(chunk.versions)));
+    append_bytes(body, std::as_bytes(std::span(chunk.sessions)));
   }
   return body;
 }
@@ -34,7 +35,7 @@ std::optional<CopyChunk> decode_copy_chunk(Bytes body, Bytes payload) {
                                   : ExtendedVolumeState{};
   if (!snapshot || !extended_state || snapshot->state.feature_level > kMaxFeatureLevel ||
       snapshot->configuration.member_count > kMaxMembers ||
-      body.size() !=
+      body.size() <
           response->run_count * sizeof(PageRun) + response->page_count * sizeof(PageVersion) ||
       payload.size() != response->page_count * kPageSize) {
     return std::nullopt;
@@ -52,6 +53,12 @@ std::optional<CopyChunk> decode_copy_chunk(Bytes body, Bytes payload) {
       return std::nullopt;
     }
   }
+  const bool has_sessions = snapshot->state.feature_level >= kReaderSessionFeatureLevel;
+  auto sessions = decode_records<SessionRecord>(body, has_sessions ? kMaxReaderSessionCount : 0);
+  if (!sessions) {
+    return std::nullopt;
+  }
+  chunk.sessions = std::move(*sessions);
   return chunk;
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "wire/peer_messages.h"
+#include "wire/reader_session.h"
 #include "wire/volume_state.h"
 
 namespace ramvol {
@@ -16,6 +17,7 @@ struct CopyChunk {
   std::vector<PageVersion> versions;
   // Belongs to the snapshot. It is sent only if that has kGroupFeatureLevel.
   ExtendedVolumeState extended_state;
+  std::vector<SessionRecord> sessions;  // The same, and only in the first chunk of a pass.
 
   [[nodiscard]] bool has_corrupt_pages() const {
     return response.is_refused == CopyResponse::kHasCorruptPages;

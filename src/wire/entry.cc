@@ -3,12 +3,17 @@
 #include "base/feature_level.h"
 #include "wire/batch.h"
 #include "wire/configuration.h"
+#include "wire/reader_session.h"
 
 namespace ramvol {
 
 bool is_valid_entry(const EntryHeader& header, Bytes body, std::size_t payload_bytes) {
   if (header.kind == EntryKind::kWrite) {
     return BatchView::is_valid(body, header.operation_count, payload_bytes);
+  }
+  if (header.kind == EntryKind::kReaderSession) {
+    return body.size() == sizeof(SessionRecord) && header.operation_count == 0 &&
+           payload_bytes == 0;
   }
   if (header.kind > EntryKind::kFeatureLevel || header.operation_count != 0 || payload_bytes != 0) {
     return false;

@@ -32,6 +32,7 @@ enum class EntryKind : std::uint8_t {
   kRetireByHolder = 11,
   // All later entries follow the rules of a higher feature level. Argument: that level.
   kFeatureLevel = 12,
+  kReaderSession = 16,  // Needs kReaderSessionFeatureLevel. Body: a SessionRecord.
 };
 
 // The "aged renewal index" is the index of the last accepted grant or renewal if the leader has

@@ -192,8 +192,8 @@ struct PageVersion {
 };
 
 // Describes the keys from first_key up to end_key. Unless refused, it is followed by a Snapshot,
-// from kGroupFeatureLevel on by an ExtendedVolumeState, and then by the PageRuns and the
-// PageVersions. A key outside every run is absent.
+// from kGroupFeatureLevel on by an ExtendedVolumeState, and then by the PageRuns, the
+// PageVersions and any SessionRecords. A key outside every run is absent.
 struct CopyResponse {
   // In is_refused: the chunk follows, but has pages that fail their checksums. Only a voter and a
   // salvage take it. Release 0.2.0 sees a refusal.

@@ -2,7 +2,7 @@
 // and the attachment, and without an election. Each image is one node of a cluster of three.
 #include "images/image_files.h"
 #include "sim/scenarios/clone_scenario.h"
-#include "wire/registration.h"
+#include "wire/legacy_registration.h"
 
 namespace ramvol::sim {
 namespace {

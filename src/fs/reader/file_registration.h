@@ -1,5 +1,5 @@
 // Keeps the files that a reader has open registered with the volume's leader. One report is in
-// flight at a time, and each has the whole set. See wire/registration.h.
+// flight at a time, and each has the whole set. See wire/legacy_registration.h.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -1,4 +1,5 @@
-// Finds out which orphans a reader has open (wire/registration.h), so that the writer keeps them.
+// Finds out which orphans a reader has open (wire/legacy_registration.h), so that the writer keeps
+// them.
 //
 // A new orphan is unchecked until its unlink is stored. If the volume has readers, it stays so
 // until the leader has listed their files, a little later: an open can follow a lookup from before

@@ -1,5 +1,5 @@
 // Delays a writer's acknowledgements until no reader's kernel has the previous data or size of a
-// changed file. See wire/registration.h.
+// changed file. See wire/legacy_registration.h.
 //
 // A change that the volume has stored waits for the readers that have registered its file, and at
 // most kReaderLeaseDuration: a reader that has not applied it by then has dropped its pages. So

@@ -54,6 +54,11 @@ CopyChunk build_copy_chunk(const RaftState& raft_state, PageGuard& page_guard,
     chunk.response.first_key =
         scan_chunk(request.skipped_page_count, [](const IndexEntry& /*entry*/) { return true; });
   }
+  // A salvage, whose request has no id, needs no sessions.
+  if (chunk.response.first_key == kFirstPageKey && request.request_id != 0) {
+    const auto records = store.sessions.get_records();
+    chunk.sessions.assign(records.begin(), records.end());
+  }
   chunk.response.end_key = scan_chunk(request.max_page_count, [&](const IndexEntry& entry) {
     const PageKey key = entry.get_key();
     if (chunk.runs.empty() ||

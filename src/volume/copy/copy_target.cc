@@ -7,7 +7,7 @@
 #include "base/coverage.h"
 #include "base/tuning.h"
 #include "volume/apply.h"
-#include "volume/readers/reader_registry.h"
+#include "volume/readers/legacy/reader_registry.h"
 
 namespace ramvol {
 
@@ -159,6 +159,10 @@ bool CopyTarget::store_chunk(const CopyChunk& chunk, Bytes payload) {
   // With the source's term, this replica follows only leaders that hold the entry at the new floor.
   raft_.observe_peer(chunk.response.term, chunk.response.group_time);
   store_.pages.get_segment().store_feature_level(source_state.feature_level);
+  if (store_.copy_state->next_key == kFirstPageKey && chunk.response.first_key == kFirstPageKey &&
+      !store_.sessions.replace_records(chunk.sessions)) {
+    return false;
+  }
   store_.copy_state.update([&](CopyState& copy) {
     copy.floor_index = source_state.applied_index;
     if (copy.next_key == kFirstPageKey) {

@@ -18,7 +18,8 @@ std::uint64_t compute_state_digest(const ReplicaStore& store) {
   // A replica of release 0.3.0 must get the same digest.
   return store.get_volume_state().feature_level < kGroupFeatureLevel
              ? digest
-             : compute_crc32c(get_record_bytes(*store.extended_state), digest);
+             : compute_crc32c(get_record_bytes(*store.extended_state),
+                              digest ^ store.sessions.get_checksum());
 }
 
 PageVersion get_page_version(const IndexEntry& entry) {

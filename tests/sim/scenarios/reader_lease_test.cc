@@ -1,7 +1,7 @@
 // A new leader waits for the lease of a reader that cannot report to it, whatever the clocks do.
 // A stalled data connection does not delay the renewal of a lease.
 #include "sim/scenarios/group_scenario.h"
-#include "wire/registration.h"
+#include "wire/legacy_registration.h"
 
 namespace ramvol::sim {
 namespace {

@@ -1,7 +1,7 @@
 // Replicas tell readers of writes promptly, through faults, and at a bounded cost.
 #include "sim/cluster/raw_connection.h"
 #include "sim/scenarios/group_scenario.h"
-#include "volume/readers/watch_list.h"
+#include "volume/readers/legacy/watch_list.h"
 
 namespace ramvol::sim {
 namespace {

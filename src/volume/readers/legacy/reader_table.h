@@ -1,4 +1,5 @@
-// The registrations of a volume's readers (wire/registration.h), in the memory of one leadership.
+// The registrations of a volume's readers (wire/legacy_registration.h), in the memory of one
+// leadership.
 //
 // The log has only the sum of the readers' ids. A new table lacks readers until the ids that have
 // reported to it reach that sum, or else for kReaderLeaseDuration. Performs no I/O. Each `now` is
@@ -9,7 +10,7 @@
 #include <map>
 
 #include "base/runtime.h"
-#include "wire/registration.h"
+#include "wire/legacy_registration.h"
 #include "wire/volume_state.h"
 
 namespace ramvol {

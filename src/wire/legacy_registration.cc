@@ -1,4 +1,4 @@
-#include "wire/registration.h"
+#include "wire/legacy_registration.h"
 
 #include <algorithm>
 

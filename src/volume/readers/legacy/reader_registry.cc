@@ -1,13 +1,33 @@
-#include "volume/readers/reader_registry.h"
+#include "volume/readers/legacy/reader_registry.h"
 
 namespace ramvol {
 namespace {
 
-constexpr Duration kReaderQueryTimeout = 750ms;
 // A successor continues the wait for missing readers from the last digest.
 constexpr Duration kMissingDigestInterval = 200ms;
-constexpr std::size_t kMaxPendingQueryCount = 4096;
 constexpr std::uint64_t kUnknownIdSum = UINT64_MAX;
+
+// Shows the sessions to a writer of release 0.3.0 as if their readers had registered their files.
+void add_session_streams(const SessionTable& sessions, Duration now, RegisteredStreams& streams) {
+  const HoldListHeader header =
+      sessions.list_holds({.write_index = 1, .first_inode_id = UINT64_MAX}, 0).header;
+  streams.is_incomplete |=
+      header.passed_index == 0 || (header.flags & HoldListHeader::kHasUnknownHolds) != 0;
+  if (sessions.has_missing_readers()) {
+    streams.all_ranges = streams.pinned_ranges = {{0, UINT64_MAX}};
+    streams.max_report_age = kRegistrationDuration;
+  }
+  sessions.visit_files([&](const InodeHold& hold, Duration poll_time) {
+    streams.all_ranges.push_back({hold.inode_id, hold.inode_id});
+    if (hold.kind == HoldKind::kPinned && now - poll_time < kReaderLeaseDuration) {
+      streams.pinned_ranges.push_back(streams.all_ranges.back());
+      streams.max_report_age = std::max(streams.max_report_age, now - poll_time);
+    }
+  });
+  for (StreamRanges* ranges : {&streams.all_ranges, &streams.pinned_ranges}) {
+    *ranges = merge_ranges(std::move(*ranges), kMaxListedRangeCount);
+  }
+}
 
 }  // namespace
 
@@ -47,9 +67,6 @@ void ReaderRegistry::abort_requests(Verdict verdict) {
     for (const PendingReport& report : leadership->reports) {
       responder_.send_response(report.requester, verdict);
     }
-    for (const PendingQuery& query : leadership->queries) {
-      responder_.send_response(query.requester, verdict);
-    }
   }
   update_charged_bytes();
 }
@@ -57,30 +74,28 @@ void ReaderRegistry::abort_requests(Verdict verdict) {
 void ReaderRegistry::update_charged_bytes() {
   context_.remove_waiting_bytes(charged_bytes_, charged_bytes_);
   if (leadership_) {
-    context_.add_waiting_bytes(charged_bytes_,
-                               leadership_->table.get_heap_bytes() +
-                                   leadership_->reports.size() * sizeof(PendingReport) +
-                                   leadership_->queries.size() * sizeof(PendingQuery));
+    context_.add_waiting_bytes(
+        charged_bytes_,
+        leadership_->table.get_heap_bytes() + leadership_->reports.size() * sizeof(PendingReport));
   }
 }
 
-void ReaderRegistry::handle_request(const Requester& requester, RequestType type, Bytes trailer) {
-  if (!check_leadership()) {
-    responder_.send_response(requester,
-                             raft_.get_leader() != nullptr ? Verdict::kRetry : Verdict::kNotLeader);
-  } else if (type == RequestType::kReportFiles) {
-    handle_report(requester, trailer);
-  } else if (type == RequestType::kAwaitReaders) {
-    handle_query(requester, trailer);
-  } else {
-    responder_.send_response(
-        requester, Verdict::kOk,
-        encode_stream_list(leadership_->table.list_streams(context_.raft.get_running_time())));
+void ReaderRegistry::send_stream_list(const Requester& requester, const SessionTable* sessions) {
+  RAMVOL_CHECK(check_leadership());
+  const Duration now = context_.raft.get_running_time();
+  RegisteredStreams streams = leadership_->table.list_streams(now);
+  if (sessions != nullptr) {
+    add_session_streams(*sessions, now, streams);
   }
-  update_charged_bytes();
+  responder_.send_response(requester, Verdict::kOk, encode_stream_list(streams));
+}
+
+bool ReaderRegistry::are_readers_current(const ReaderQuery& query) {
+  return check_leadership() && leadership_->table.are_readers_current(query);
 }
 
 void ReaderRegistry::handle_report(const Requester& requester, Bytes trailer) {
+  RAMVOL_CHECK(check_leadership());
   const auto report = consume_record<ReaderReport>(trailer);
   std::optional<StreamRanges> ranges = decode_ranges(trailer, kMaxReportRangeCount);
   const Duration now = context_.raft.get_running_time();
@@ -95,12 +110,12 @@ void ReaderRegistry::handle_report(const Requester& requester, Bytes trailer) {
              leadership_->table.record_report(
                  {requester.connection_id, requester.has_read_only_token}, *report,
                  std::move(*ranges), now)) {
-    leadership_->has_table_changed = true;
     add_pending_report({requester, *report, now + volume_tuning::kReadTimeout,
                         raft_.get_state().read_rounds.request_round()});
   } else {
     responder_.send_response(requester, Verdict::kRetry);
   }
+  update_charged_bytes();
 }
 
 // A reader sends a copy on each of two connections, and waits for no earlier report. So the table
@@ -123,25 +138,6 @@ void ReaderRegistry::send_report_result(const Requester& requester) const {
   const ReaderReportResult result{leadership_->table_id,
                                   raft_.get_state().store.get_volume_state().last_write_index};
   responder_.send_response(requester, Verdict::kOk, get_record_bytes(result));
-}
-
-// This needs no confirmation: whoever registers with a later leader learns of the write there.
-void ReaderRegistry::handle_query(const Requester& requester, Bytes trailer) {
-  auto query = consume_record<ReaderQuery>(trailer);
-  const VolumeState& state = raft_.get_state().store.get_volume_state();
-  if (!query) {
-    responder_.send_response(requester, Verdict::kInvalid);
-  } else if (query->write_index <= state.applied_index &&
-             leadership_->queries.size() < kMaxPendingQueryCount) {
-    // The entry that answered a repeated write is no write, so no reader would report its index.
-    query->write_index = std::min(query->write_index, state.last_write_index);
-    expire_readers();
-    leadership_->has_table_changed = true;
-    leadership_->queries.push_back(
-        {requester, context_.raft.get_running_time() + kReaderQueryTimeout, *query});
-  } else {
-    responder_.send_response(requester, Verdict::kRetry);
-  }
 }
 
 std::uint16_t ReaderRegistry::get_write_flags(const BatchView& batch) {
@@ -197,7 +193,7 @@ bool ReaderRegistry::append_digest() {
 }
 
 void ReaderRegistry::send_responses() {
-  if (!check_leadership() || (leadership_->reports.empty() && leadership_->queries.empty())) {
+  if (!check_leadership() || leadership_->reports.empty()) {
     return;
   }
   const Duration now = context_.raft.get_running_time();
@@ -213,25 +209,13 @@ void ReaderRegistry::send_responses() {
     }
     return is_confirmed || now >= report.deadline;
   });
-  if (std::exchange(leadership_->has_table_changed, false)) {
-    std::erase_if(leadership_->queries, [&](const PendingQuery& pending) {
-      const bool is_current = leadership_->table.are_readers_current(pending.query);
-      if (is_current || now >= pending.deadline) {
-        responder_.send_response(pending.requester, Verdict::kOk, {}, {},
-                                 is_current ? 0 : ClientResponse::kIsUnchanged);
-      }
-      return is_current || now >= pending.deadline;
-    });
-  }
   update_charged_bytes();
 }
 
 void ReaderRegistry::expire_readers() {
   if (check_leadership() && !leadership_->table.is_empty()) {
     leadership_->table.expire_readers(context_.raft.get_running_time());
-    leadership_->has_table_changed = true;
     leadership_->reports.shrink_to_fit();
-    leadership_->queries.shrink_to_fit();
     update_charged_bytes();
   }
 }

@@ -1,4 +1,4 @@
-#include "volume/readers/watch_list.h"
+#include "volume/readers/legacy/watch_list.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "volume/readers/reader_table.h"
+#include "volume/readers/legacy/reader_table.h"
 
 #include <algorithm>
 

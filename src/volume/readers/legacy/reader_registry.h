@@ -1,13 +1,15 @@
-// Serves the requests of wire/registration.h on a leader, from its ReaderTable.
+// Serves the readers and writers that have no sessions (wire/legacy_registration.h) on a leader,
+// from its ReaderTable. This directory can go once no supported release needs it.
 //
 // A report is answered once a read round has confirmed the leadership, and the applied digest
 // reflects the report. So every later leader waits for that reader. The digest travels in fields of
-// a kReaderRenewal entry that releases 0.1.0 and 0.2.0 ignore.
+// a kReaderRenewal entry.
 #pragma once
 
 #include <memory>
 
-#include "volume/readers/reader_table.h"
+#include "volume/readers/legacy/reader_table.h"
+#include "volume/readers/session_table.h"
 #include "volume/responder.h"
 
 namespace ramvol {
@@ -23,7 +25,11 @@ class ReaderRegistry {
   ReaderRegistry(VolumeContext& context, RaftNode& raft, const Responder& responder)
       : context_(context), raft_(raft), responder_(responder) {}
 
-  void handle_request(const Requester& requester, RequestType type, Bytes trailer);
+  // These four are for a leader that serves. `sessions` may be null.
+  void handle_report(const Requester& requester, Bytes trailer);
+  void send_stream_list(const Requester& requester, const SessionTable* sessions);
+  [[nodiscard]] bool are_readers_current(const ReaderQuery& query);
+  [[nodiscard]] bool has_readers() const { return leadership_ && !leadership_->table.is_empty(); }
   // Returns ClientResponse::reader_flags for a write that has just been applied.
   std::uint16_t get_write_flags(const BatchView& batch);
   // Adds the digest to a kReaderRenewal that is about to be appended, if the table exists.
@@ -44,12 +50,6 @@ class ReaderRegistry {
     std::optional<LogIndex> digest_index;  // Is set by append_digest().
   };
 
-  struct PendingQuery {
-    Requester requester;
-    Duration deadline{};
-    ReaderQuery query;
-  };
-
   struct Leadership {
     std::uint64_t leadership_id = 0;
     ReaderTable table;
@@ -58,15 +58,11 @@ class ReaderRegistry {
     LogIndex digest_index = 0;       // Of the last entry with a digest.
     GroupTime digest_expiry_time{};  // Unlike running time, this counts a pause of the daemon.
     std::vector<PendingReport> reports;
-    std::vector<PendingQuery> queries;
-    bool has_table_changed = false;  // Since the queries were evaluated.
   };
 
   // Creates or destroys leadership_, and returns whether it exists.
   bool check_leadership();
-  void handle_report(const Requester& requester, Bytes trailer);
   void add_pending_report(const PendingReport& pending);
-  void handle_query(const Requester& requester, Bytes trailer);
   void send_report_result(const Requester& requester) const;
   void update_charged_bytes();
 

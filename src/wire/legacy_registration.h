@@ -1,6 +1,6 @@
-// The registration of the files that a reader has open. Its kernel uses their pages and sizes
-// without a request, so the writer acknowledges a change to one only after that reader has reported
-// the change, or its lease has expired. See journal/bugs/stale-mapping-on-reader.md.
+// How a reader of release 0.3.0 registers its open files, and how a writer of that release lists
+// them. Later mounts do the same until their group has kReaderSessionFeatureLevel, which replaces
+// this with wire/reader_session.h. See journal/bugs/stale-mapping-on-reader.md.
 #pragma once
 
 #include <vector>
@@ -9,21 +9,18 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "ramvol/volume_io.h"
+#include "wire/reader_session.h"
 
 namespace ramvol {
 
 // How long a registration lasts after its last report.
 inline constexpr Duration kRegistrationDuration = 9500ms;
-// How long a lease lasts after the report that renewed it, and so the longest wait of a change.
-// With the 8 s after which the next request of the same call fails, it stays within the failover
-// bound.
-inline constexpr Duration kReaderLeaseDuration = 1750ms;
-// A reader starts to drop its pages this long after it sent that report.
-inline constexpr Duration kReaderPageTimeout = kReaderLeaseDuration - 450ms;
 inline constexpr Duration kReaderReportInterval = 400ms;
 
 inline constexpr std::size_t kMaxReportRangeCount = 512;
 inline constexpr std::size_t kMaxListedRangeCount = 4096;
+// The argument of a kListRegisteredStreams whose sender asks about the sessions separately.
+inline constexpr std::uint64_t kListOmitsSessions = 1;
 
 struct StreamRange {
   std::uint64_t first_id = 0;
@@ -57,12 +54,6 @@ struct ReaderReportResult {
   LogIndex last_write_index = 0;  // Every later write to the reported files waits for the reader.
 };
 
-struct ReaderQuery {
-  std::uint64_t stream_id = 0;
-  LogIndex write_index = 0;
-  LogIndex min_creation_index = 0;  // The file did not exist at this index.
-};
-
 // Followed by RegisteredStreams::pinned_ranges and then by all_ranges.
 struct StreamListHeader {
   Duration max_report_age{};
@@ -92,7 +83,7 @@ struct ReaderDigest {
 };
 
 static_assert(Record<StreamRange> && Record<ReaderReport> && Record<ReaderReportResult> &&
-              Record<ReaderQuery> && Record<StreamListHeader> && Record<ReaderDigest>);
+              Record<StreamListHeader> && Record<ReaderDigest>);
 
 // What an attachment offers for registration. No callback runs inside its call. A leader of release
 // 0.1.0 or 0.2.0 has no registrations, and each call then succeeds without an effect.

@@ -1,0 +1,322 @@
+#include "volume/readers/reader_service.h"
+
+#include "base/feature_level.h"
+
+namespace ramvol {
+namespace {
+
+// Below the silence after which a client's link reconnects.
+constexpr Duration kQueryTimeout = 750ms;
+constexpr std::size_t kMaxPendingQueryCount = 4096;
+// A reader has two polls in flight, and can send a copy of each on its control connection.
+constexpr std::size_t kMaxPendingPollCount = 4;
+
+}  // namespace
+
+bool ReaderService::check_leadership() {
+  const Leader* leader = raft_.get_leader();
+  if (leadership_ &&
+      (leader == nullptr || leader->get_leadership_id() != leadership_->leadership_id)) {
+    end_leadership(Verdict::kNotLeader);
+  }
+  if (!leadership_ && leader != nullptr && leader->is_serving()) {
+    const RaftState& state = raft_.get_state();
+    const Duration now = context_.raft.get_running_time();
+    leadership_ = std::make_unique<Leadership>(
+        Leadership{leader->get_leadership_id(),
+                   SessionTable(state.store.sessions.get_records(), state.store.get_applied_index(),
+                                now, state.get_group_time()),
+                   now + (get_volume_state().reader_expiry_time - state.get_group_time())});
+  }
+  return leadership_ != nullptr;
+}
+
+void ReaderService::end_leadership(Verdict verdict) {
+  if (const std::unique_ptr<Leadership> leadership = std::move(leadership_)) {
+    for (const auto& [reader_id, pending] : leadership->polls) {
+      responder_.send_response(pending.requester, verdict);
+    }
+    for (const auto& pending : leadership->reader_queries) {
+      responder_.send_response(pending.requester, verdict);
+    }
+    for (const auto& pending : leadership->hold_queries) {
+      responder_.send_response(pending.requester, verdict);
+    }
+  }
+  update_charged_bytes();
+}
+
+void ReaderService::abort_requests(Verdict verdict) {
+  end_leadership(verdict);
+  legacy_registry_.abort_requests(verdict);
+  legacy_watches_.abort_watches();
+}
+
+void ReaderService::update_charged_bytes() {
+  context_.remove_waiting_bytes(charged_bytes_, charged_bytes_);
+  if (leadership_) {
+    context_.add_waiting_bytes(charged_bytes_,
+                               leadership_->table.get_heap_bytes() +
+                                   (leadership_->polls.size() + leadership_->reader_queries.size() +
+                                    leadership_->hold_queries.size()) *
+                                       sizeof(PendingPoll));
+  }
+}
+
+void ReaderService::handle_request(const Requester& requester, const ClientRequest& request,
+                                   Bytes trailer) {
+  if (request.type == RequestType::kWatch) {
+    return legacy_watches_.add_watch(requester, request.argument);
+  }
+  if (!check_leadership()) {
+    return responder_.send_response(
+        requester, raft_.get_leader() != nullptr ? Verdict::kRetry : Verdict::kNotLeader);
+  }
+  if (leadership_->table_id == 0) {
+    leadership_->table_id = context_.raft.runtime.generate_random() | kMinSessionTableId;
+  }
+  leadership_->needs_check = true;
+  if (request.type == RequestType::kAwaitReaders) {
+    handle_reader_query(requester, trailer);
+  } else if (request.type == RequestType::kReportFiles) {
+    legacy_registry_.handle_report(requester, trailer);
+  } else if (request.type == RequestType::kListRegisteredStreams) {
+    legacy_registry_.send_stream_list(
+        requester, request.argument == kListOmitsSessions ? nullptr : &leadership_->table);
+  } else if (get_volume_state().feature_level < kReaderSessionFeatureLevel) {
+    responder_.send_response(requester, Verdict::kInvalid);
+  } else if (request.type == RequestType::kPollSession) {
+    handle_poll(requester, trailer);
+  } else {
+    handle_hold_query(requester, trailer);
+  }
+  update_charged_bytes();
+}
+
+void ReaderService::handle_poll(const Requester& requester, Bytes trailer) {
+  const auto poll = consume_record<SessionPoll>(trailer);
+  const auto registrations = decode_records<InodeRegistration>(trailer, kMaxPollRegistrationCount);
+  const Duration now = context_.raft.get_running_time();
+  if (!poll || !registrations || poll->sequence == 0) {
+    responder_.send_response(requester, Verdict::kInvalid);
+  } else if (get_volume_state().is_retired != 0) {
+    responder_.send_response(requester, Verdict::kRetired);
+  } else if (poll->table_id != leadership_->table_id) {
+    send_poll_result(requester, SessionPollResult::State::kLive);
+  } else if (!context_.can_hold_request(charged_bytes_, sizeof(PendingPoll) + trailer.size())) {
+    responder_.send_response(requester, Verdict::kRetry);
+  } else if (leadership_->table.record_poll(
+                 {requester.connection_id, requester.has_read_only_token}, *poll, *registrations,
+                 get_volume_state().last_write_index, now)) {
+    leadership_->needs_renewal = true;
+    add_pending_poll(
+        poll->reader_id,
+        {requester, poll->known_position, raft_.get_state().read_rounds.request_round(),
+         now + volume_tuning::kReadTimeout, poll->has_flag(SessionPoll::kMayWait)});
+  } else {
+    send_poll_result(requester, SessionPollResult::State::kRefused);
+  }
+}
+
+// A new poll ends the wait of the reader's earlier ones.
+void ReaderService::add_pending_poll(std::uint64_t reader_id, const PendingPoll& pending) {
+  const auto [first, end] = leadership_->polls.equal_range(reader_id);
+  std::size_t poll_count = 0;
+  for (auto entry = first; entry != end; ++entry, ++poll_count) {
+    entry->second.may_wait = false;
+  }
+  if (poll_count == kMaxPendingPollCount) {
+    responder_.send_response(first->second.requester, Verdict::kRetry);
+    leadership_->polls.erase(first);
+  }
+  leadership_->polls.emplace(reader_id, pending);
+}
+
+void ReaderService::handle_reader_query(const Requester& requester, Bytes trailer) {
+  auto query = consume_record<ReaderQuery>(trailer);
+  if (!query) {
+    responder_.send_response(requester, Verdict::kInvalid);
+  } else if (query->write_index <= get_volume_state().applied_index &&
+             leadership_->reader_queries.size() < kMaxPendingQueryCount) {
+    // The entry that answered a repeated write is no write, so no reader would report its index.
+    query->write_index = std::min(query->write_index, get_volume_state().last_write_index);
+    leadership_->reader_queries.push_back(
+        {requester, *query, context_.raft.get_running_time() + kQueryTimeout});
+  } else {
+    responder_.send_response(requester, Verdict::kRetry);
+  }
+}
+
+void ReaderService::handle_hold_query(const Requester& requester, Bytes trailer) {
+  const auto query = consume_record<HoldQuery>(trailer);
+  if (!query) {
+    responder_.send_response(requester, Verdict::kInvalid);
+  } else if (query->write_index > get_volume_state().applied_index ||
+             leadership_->hold_queries.size() >= kMaxPendingQueryCount) {
+    responder_.send_response(requester, Verdict::kRetry);
+  } else if (query->is_urgent == 0) {
+    send_holds(requester, *query, /*is_confirmed=*/false);
+  } else {
+    leadership_->hold_queries.push_back({requester, *query,
+                                         context_.raft.get_running_time() + kQueryTimeout,
+                                         ++leadership_->hold_round});
+  }
+}
+
+std::uint16_t ReaderService::handle_applied_batch(const BatchView& batch) {
+  std::uint16_t flags = legacy_registry_.get_write_flags(batch);
+  if (!check_leadership() || leadership_->table.is_empty()) {
+    return flags;
+  }
+  SessionTable& table = leadership_->table;
+  flags |= ClientResponse::kHasSessions;
+  if (!table.has_registrations()) {
+    return flags;
+  }
+  flags |= ClientResponse::kHasRegistrations;
+  flags |= table.has_missing_readers() ? ClientResponse::kHasMissingReaders : 0;
+  for (std::size_t index = 0; index < batch.get_operation_count(); ++index) {
+    if (!table.check_readers(
+            {batch.get_operation(index).extent.stream_id, get_volume_state().last_write_index})) {
+      flags |= ClientResponse::kHasRegisteredStream;
+      leadership_->needs_check = true;
+    }
+  }
+  return flags;
+}
+
+void ReaderService::record_legacy_reader() {
+  if (check_leadership()) {
+    leadership_->legacy_reader_expiry_time = context_.raft.get_running_time() + kAttachmentDuration;
+  }
+}
+
+bool ReaderService::append_entries() {
+  const bool needs_digest = legacy_registry_.append_digest();
+  if (!check_leadership() || leadership_->table.is_empty()) {
+    return needs_digest;
+  }
+  Leader& leader = *raft_.get_leader();
+  const bool is_complete = leadership_->table.append_records([&](SessionRecord record) {
+    record.entry_time = raft_.get_state().get_group_time();
+    return leader.can_append(0)
+               ? std::optional(leader.append_entry({.kind = EntryKind::kReaderSession},
+                                                   get_record_bytes(record), {}))
+               : std::nullopt;
+  });
+  return !append_renewal() || !is_complete || needs_digest;
+}
+
+// Polls keep a volume with a ttl alive. Returns false if the log has no space for the entry.
+bool ReaderService::append_renewal() {
+  const VolumeState& state = get_volume_state();
+  if (leadership_->needs_renewal && leadership_->renewal_index <= state.applied_index &&
+      state.reader_expiry_time - raft_.get_state().get_group_time() <=
+          kAttachmentDuration - kRenewalInterval) {
+    if (!raft_.get_leader()->can_append(0)) {
+      return false;
+    }
+    EntryHeader header{.kind = EntryKind::kReaderRenewal};
+    add_legacy_digest(header);
+    leadership_->renewal_index = raft_.get_leader()->append_entry(header, {}, {});
+  }
+  leadership_->needs_renewal = false;
+  return true;
+}
+
+bool ReaderService::send_responses() {
+  legacy_registry_.send_responses();
+  if (check_leadership() && leadership_->needs_check) {
+    const Duration now = context_.raft.get_running_time();
+    leadership_->table.record_applied_index(get_volume_state().applied_index, now);
+    answer_queries(now);
+    leadership_->needs_check = answer_polls(now) || leadership_->table.has_ending_sessions();
+    update_charged_bytes();
+  }
+  return legacy_watches_.send_notices();
+}
+
+void ReaderService::answer_queries(Duration now) {
+  SessionTable& table = leadership_->table;
+  std::erase_if(leadership_->reader_queries, [&](const auto& pending) {
+    const bool is_current =
+        table.check_readers(pending.query) && legacy_registry_.are_readers_current(pending.query);
+    if (is_current || now >= pending.deadline) {
+      responder_.send_response(pending.requester, Verdict::kOk, {}, {},
+                               is_current ? 0 : ClientResponse::kIsUnchanged);
+    }
+    return is_current || now >= pending.deadline;
+  });
+  std::erase_if(leadership_->hold_queries, [&](const auto& pending) {
+    const LogIndex write_index =
+        std::min(pending.query.write_index, get_volume_state().last_write_index);
+    const bool is_confirmed = table.check_holds({write_index, pending.hold_round}, now);
+    if (is_confirmed || now >= pending.deadline) {
+      send_holds(pending.requester, pending.query, is_confirmed);
+    }
+    return is_confirmed || now >= pending.deadline;
+  });
+}
+
+bool ReaderService::answer_polls(Duration now) {
+  const std::uint64_t ready_round =
+      raft_.get_state().read_rounds.get_ready_round(get_volume_state().applied_index);
+  bool has_unconfirmed_poll = false;
+  std::erase_if(leadership_->polls, [&](const auto& entry) {
+    const auto& [reader_id, pending] = entry;
+    const auto state =
+        pending.round <= ready_round ? leadership_->table.find_state(reader_id) : std::nullopt;
+    if (!state && now < pending.deadline) {
+      has_unconfirmed_poll = true;
+      return false;
+    }
+    if (state == SessionPollResult::State::kLive && pending.may_wait &&
+        !leadership_->table.needs_notice(reader_id, pending.known_position)) {
+      return false;
+    }
+    state ? send_poll_result(pending.requester, *state)
+          : responder_.send_response(pending.requester, Verdict::kRetry);
+    return true;
+  });
+  return has_unconfirmed_poll;
+}
+
+void ReaderService::send_poll_result(const Requester& requester,
+                                     SessionPollResult::State state) const {
+  const SessionPollResult result{
+      leadership_->table_id, state, {get_volume_state().last_write_index, leadership_->hold_round}};
+  responder_.send_response(requester, Verdict::kOk, get_record_bytes(result));
+}
+
+void ReaderService::send_holds(const Requester& requester, const HoldQuery& query,
+                               bool is_confirmed) const {
+  auto [header, holds] = leadership_->table.list_holds(query, get_volume_state().last_write_index);
+  header.flags |= is_confirmed ? HoldListHeader::kIsConfirmed : 0;
+  if (context_.raft.get_running_time() < leadership_->legacy_reader_expiry_time ||
+      legacy_registry_.has_readers()) {
+    header.flags |= HoldListHeader::kHasLegacyReaders;
+  }
+  BodyBuffer trailer;
+  append_bytes(trailer, get_record_bytes(header));
+  append_bytes(trailer, std::as_bytes(std::span(holds)));
+  responder_.send_response(requester, Verdict::kOk, trailer);
+}
+
+void ReaderService::handle_heartbeat() {
+  legacy_watches_.expire_watches();
+  legacy_registry_.expire_readers();
+  if (!check_leadership()) {
+    return;
+  }
+  leadership_->table.expire_sessions(
+      context_.raft.get_running_time(),
+      [&flow = context_.raft.flow](ConnectionId id) { return flow.has_connection(id); });
+  for (auto& [reader_id, pending] : leadership_->polls) {
+    pending.may_wait = false;
+  }
+  leadership_->reader_queries.shrink_to_fit();
+  leadership_->hold_queries.shrink_to_fit();
+  leadership_->needs_check = true;
+}
+
+}  // namespace ramvol
