@@ -38,3 +38,46 @@ add_model_test(bug_reset_expiry_on_election attachment lapse_is_ BUG_RESET_EXPIR
 add_model_test(bug_trust_group_time attachment holder_keeps_full_duration BUG_TRUST_GROUP_TIME)
 add_model_test(bug_decrease_group_time attachment lapse_is_ BUG_DECREASE_GROUP_TIME)
 add_model_test(reaches_successor_write attachment witness_is_unreachable WITNESS_SUCCESSOR_WRITES)
+
+# Checks renewal.pml with the macro `variant`, within the current `bounds`.
+function(add_renewal_test variant expected)
+  string(TOLOWER ${variant} name)
+  string(REPLACE witness_ reaches_ name ${name})
+  add_model_test(${name} renewal ${expected} ${bounds} ${variant})
+endfunction()
+
+set(bounds HAS_WRITES=1 HAS_RESTART=1 MAX_UNCOMMITTED_COUNT=1)
+add_model_test(renewal_writes renewal none ${bounds})
+add_renewal_test(BUG_CONFIRM_WITHOUT_QUORUM lapse_follows_confirmed_renewals)
+add_renewal_test(BUG_ACKNOWLEDGE_EARLIER_TERM holder_keeps_full_duration)
+add_renewal_test(BUG_VOTE_WITHOUT_RENEWAL lapse_follows_confirmed_renewals)
+add_renewal_test(BUG_FORGET_RENEWAL lapse_follows_confirmed_renewals)
+add_renewal_test(BUG_RENEW_AFTER_EXPIRY lapse_follows_confirmed_renewals)
+add_renewal_test(BUG_START_TTL_AT_LOGGED_EXPIRY lapse_follows_confirmed_renewals)
+add_renewal_test(BUG_ACCEPT_UNCOVERED_WRITE lapse_is_timely)
+add_renewal_test(BUG_CHECK_EXPIRY_ON_ARRIVAL lapse_is_timely)
+add_renewal_test(WITNESS_WRITE_AFTER_ELECTION witness_is_unreachable)
+
+set(bounds HAS_WRITES=1 MAX_TERM=3 MAX_UNCOMMITTED_COUNT=1 MAX_TIME=2)
+add_model_test(renewal_elections renewal none ${bounds})
+add_renewal_test(BUG_RENEW_BEFORE_NO_OP holder_keeps_full_duration)
+add_renewal_test(BUG_REPORT_EXPIRED_BEFORE_LAPSE lapse_is_permanent)
+
+set(bounds HAS_JUMP=1)
+add_model_test(renewal_jump renewal none ${bounds})
+add_renewal_test(BUG_AGE_FROM_LOGGED_RENEWAL holder_keeps_full_duration)
+add_renewal_test(WITNESS_SUCCESSOR_AFTER_RENEWAL witness_is_unreachable)
+
+set(bounds HAS_MEMBERSHIP_CHANGE=1 MAX_TERM=3 MAX_UNCOMMITTED_COUNT=1 MAX_TIME=1)
+add_model_test(renewal_membership renewal none ${bounds})
+add_renewal_test(BUG_COUNT_UNINFORMED_VOTER leader_knows_confirmed_renewals)
+add_renewal_test(BUG_FORGET_REQUIRED_RENEWAL_ON_ELECTION leader_knows_confirmed_renewals)
+add_renewal_test(WITNESS_RENEWAL_BY_NEW_VOTERS witness_is_unreachable)
+
+set(bounds HAS_SWITCH=1 HAS_WRITES=1 MAX_UNCOMMITTED_COUNT=1)
+add_model_test(renewal_switch renewal none ${bounds})
+add_renewal_test(WITNESS_RENEWAL_AFTER_SWITCH witness_is_unreachable)
+
+set(bounds HAS_SWITCH=1 HAS_WRITES=1 MAX_TERM=1 MAX_UNCOMMITTED_COUNT=3)
+add_model_test(renewal_pipelined_switch renewal none ${bounds})
+add_renewal_test(BUG_CONFIRM_LOGGED_RENEWAL_AFTER_SWITCH lapse_follows_confirmed_renewals)
