@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "raft/latest_renewal.h"
 #include "raft/membership.h"
 
 namespace ramvol {
@@ -91,21 +92,26 @@ bool Leader::has_responsive_quorum(bool counts_self,
   });
 }
 
-LogIndex Leader::append_entry(EntryHeader header, Bytes body, Bytes payload) {
+GroupTime Leader::get_next_stamp() const {
   const LogStore& log = state_.store.log;
   const GroupTime previous_stamp = log.get_last_index() > log.get_base_index()
                                        ? log.get_entry(log.get_last_index()).header.stamp
                                        : state_.store.get_volume_state().applied_stamp;
+  return std::max(state_.get_group_time(), previous_stamp);
+}
+
+LogIndex Leader::append_entry(EntryHeader header, Bytes body, Bytes payload) {
   header.term = state_.get_term();
-  header.stamp = state_.get_group_time();
-  if (header.stamp < previous_stamp) {  // This node's clock has stepped back.
-    state_.advance_group_time(previous_stamp);
-    header.stamp = previous_stamp;
+  header.stamp = get_next_stamp();
+  state_.advance_group_time(header.stamp);  // This node's clock may have stepped back.
+  if (is_renewed_at(state_.store, header.writer_term, header.stamp)) {
+    header.flags |= EntryHeader::kIsRenewed;
   }
   state_.append_entry(header, body, payload, state_.context.runtime.get_time());
   if (header.kind == EntryKind::kConfiguration) {
     standbys_.clear_selection();
     replicators_.load_members();
+    renewals_.record_configuration_change();
   }
   std::ranges::for_each(replicators_, &Replicator::record_append);
   return state_.store.log.get_last_index();
@@ -145,6 +151,10 @@ void Leader::advance_membership() {
   }
   if (!is_member) {
     transfer_.start_transfer(kNoReplica);
+    return;
+  }
+  if (current.is_joint() && !renewals_.has_informed_voters()) {
+    mark_rare_branch("raft.joint_awaits_renewal");
     return;
   }
   const Tuning& tuning = state_.context.tuning;
@@ -199,6 +209,12 @@ void Leader::check_payload(LogIndex index) {
   }
 }
 
+void Leader::handle_renewal_response(const RaftMessage& message) {
+  if (Replicator* replicator = replicators_.find_replicator(message.sender_id)) {
+    replicator->record_renewal(message.get_body<RenewalMessage>().version);
+  }
+}
+
 void Leader::handle_read_request(const RaftMessage& message) {
   if (replicators_.find_replicator(message.sender_id) != nullptr) {
     follower_reads_.add_request(message.sender_id, message.read_round);
@@ -215,6 +231,8 @@ void Leader::handle_link_event(Incarnation node, LinkEvent event) {
       replicator.handle_link_event(event);
       if (event == LinkEvent::kClosed) {
         transfer_.record_restart();
+      } else if (event == LinkEvent::kOpened) {
+        renewals_.schedule_broadcast();
       }
     }
   }
@@ -225,6 +243,9 @@ void Leader::tick(bool is_heartbeat_due) {
   const Duration now = context.get_running_time();
   for (Replicator& replicator : replicators_) {
     replicator.tick(is_heartbeat_due);
+  }
+  if (is_heartbeat_due) {
+    renewals_.schedule_broadcast();
   }
   transfer_.check_timeout();
   if (stall_detector_.check_stall()) {
@@ -331,6 +352,7 @@ bool Leader::send_messages(bool is_memory_short) {
       }
     }
   }
+  renewals_.send_messages();
   transfer_.send_messages();
   return has_sent_all;
 }

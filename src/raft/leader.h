@@ -10,6 +10,7 @@
 
 #include "raft/follower_reads.h"
 #include "raft/leadership_transfer.h"
+#include "raft/renewal_rounds.h"
 #include "raft/replicator_set.h"
 #include "raft/stall_detector.h"
 #include "raft/standby_selector.h"
@@ -53,8 +54,14 @@ class Leader {
   // Returns whether a quorum has answered `round` with no time gap and no ttl left.
   [[nodiscard]] bool is_ttl_end_confirmed(std::uint64_t round) const;
 
-  // Sets the entry's term and stamp, and returns its index.
+  // Returns the stamp that an entry would get now. It never decreases, even if the clock does.
+  [[nodiscard]] GroupTime get_next_stamp() const;
+  // Sets the entry's term, stamp and kIsRenewed, and returns its index.
   LogIndex append_entry(EntryHeader header, Bytes body, Bytes payload);
+
+  [[nodiscard]] bool is_renewal_confirmed(RenewalVersion version) const {
+    return renewals_.is_confirmed(version);
+  }
 
   void reconfigure(std::uint64_t intent_id, std::span<const Member> target);
 
@@ -65,6 +72,7 @@ class Leader {
   void record_waiting_write(Duration wait_time) { stall_detector_.record_waiting_write(wait_time); }
 
   void handle_append_response(const RaftMessage& message);
+  void handle_renewal_response(const RaftMessage& message);
   void handle_read_request(const RaftMessage& message);
   void handle_relay_refusal();
   void handle_link_event(Incarnation node, LinkEvent event);
@@ -109,6 +117,7 @@ class Leader {
   bool must_step_down_ = false;
   ReplicatorSet replicators_{state_};
   StandbySelector standbys_{replicators_, state_.context.hedge_delay};
+  RenewalRounds renewals_{state_, replicators_, standbys_};
   FollowerReads follower_reads_;
   LeadershipTransfer transfer_{state_, replicators_};
   StallDetector stall_detector_{state_, replicators_};

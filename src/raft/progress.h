@@ -25,6 +25,7 @@ struct Progress {
   bool has_seen_crash_loop = false;
   LogIndex match_index = 0;
   std::uint64_t acknowledged_round = 0;
+  RenewalVersion renewal_version;        // The latest that it has acknowledged to this leader.
   Duration response_time{};              // In running time. Starts at the leadership's start.
   std::optional<Duration> advance_time;  // When it last stored entries or copied pages.
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "raft/latest_renewal.h"
 
 namespace ramvol {
 namespace {
@@ -208,6 +209,17 @@ void RaftNode::handle_pre_vote_request(const Member& sender, const RaftMessage& 
   state_.send_message(sender, response);
 }
 
+void RaftNode::send_stored_renewal(RaftMessageType type, const Member& receiver) const {
+  RaftMessage response = state_.create_message(type, receiver);
+  response.set_body(describe_renewal(state_.store, state_.context.runtime.get_time()));
+  state_.send_message(receiver, response);
+}
+
+void RaftNode::store_received_renewal(const RaftMessage& message) {
+  store_renewal(state_.store, message.get_body<RenewalMessage>(),
+                state_.context.runtime.get_time());
+}
+
 void RaftNode::handle_vote_request(const Member& sender, const RaftMessage& message) {
   const HardState& hard_state = *state_.store.hard_state;
   const bool is_vote_available =
@@ -217,7 +229,7 @@ void RaftNode::handle_vote_request(const Member& sender, const RaftMessage& mess
     state_.store_election_state(message.term, sender.replica_id, hard_state.leader_id);
     candidacy_ = Candidacy::kNone;
     reset_election_timer();
-    state_.send_message(sender, state_.create_message(RaftMessageType::kVoteResponse, sender));
+    send_stored_renewal(RaftMessageType::kVoteResponse, sender);
   } else if (candidacy_ == Candidacy::kVote &&
              (!is_log_current(message) || state_.get_own_id() < sender.replica_id)) {
     // Two survivors may have split the vote. One that can win retries without a whole timeout.
@@ -296,7 +308,15 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
   } else if (type == RaftMessageType::kVoteRequest) {
     handle_vote_request(sender, message);
   } else if (type == RaftMessageType::kVoteResponse && candidacy_ == Candidacy::kVote) {
+    store_received_renewal(message);
     count_vote(sender.replica_id);
+  } else if (type == RaftMessageType::kRenewal && !leader_) {
+    store_received_renewal(message);
+    if (!message.has_flag(RaftMessage::kIsIdle)) {
+      send_stored_renewal(RaftMessageType::kRenewalResponse, sender);
+    }
+  } else if (type == RaftMessageType::kRenewalResponse && leader_) {
+    leader_->handle_renewal_response(message);
   } else if (type == RaftMessageType::kTimeoutNow && follower_ && can_campaign()) {
     spdlog::info("volume_id={} replica_id={} campaigns by transfer in raft_term={}",
                  state_.store.identity->volume_id, state_.get_own_id(),

@@ -66,6 +66,8 @@ class RaftNode {
   void request_vote(const Member& voter);
   void count_vote(ReplicaId voter_id);
   void handle_pre_vote_request(const Member& sender, const RaftMessage& message);
+  void send_stored_renewal(RaftMessageType type, const Member& receiver) const;
+  void store_received_renewal(const RaftMessage& message);
   void handle_vote_request(const Member& sender, const RaftMessage& message);
   void handle_current_message(const Member& sender, const RaftMessage& message, Bytes trailer,
                               Bytes payload);

@@ -1,6 +1,7 @@
 #include "raft/raft_state.h"
 
 #include "base/coverage.h"
+#include "raft/latest_renewal.h"
 
 namespace ramvol {
 namespace {
@@ -112,8 +113,7 @@ void RaftState::advance_group_time(GroupTime group_time) {
 }
 
 GroupTime RaftState::get_ttl_start_time() const {
-  const VolumeState& state = store.get_volume_state();
-  return std::max(state.expiry_time, state.reader_expiry_time);
+  return std::max(get_attachment_expiry_time(store), store.get_volume_state().reader_expiry_time);
 }
 
 Duration RaftState::get_skipped_time() const {

@@ -48,6 +48,9 @@ class Replicator {
 
   // Returns the index of an entry that the member could not store, if there is one.
   std::optional<LogIndex> handle_response(const RaftMessage& message);
+  void record_renewal(RenewalVersion version) {
+    progress_.renewal_version = std::max(progress_.renewal_version, version);
+  }
   void handle_link_event(LinkEvent event);
   void handle_relay_refusal() { relay_.suspend(state_->context.get_running_time()); }
   void tick(bool is_heartbeat_due);

@@ -11,6 +11,7 @@
 #include "segment/staged_payload.h"
 #include "wire/layers.h"
 #include "wire/legacy_registration.h"
+#include "wire/renewal.h"
 #include "wire/volume_state.h"
 
 namespace ramvol {
@@ -58,6 +59,15 @@ struct TtlCorrection {
   Duration skipped_time{};  // What this replica has not seen pass on its own clock.
 };
 
+// The latest renewal that a round or a vote has brought. A copy pass leaves it unchanged.
+struct StoredRenewal {
+  RenewalVersion version;
+  GroupTime expiry_time{};
+  Time send_time{};  // See bound_renewal_time().
+
+  bool operator==(const StoredRenewal&) const = default;
+};
+
 // The cells that kGroupFeatureLevel adds. SlotTable initializes them in every replica, also in one
 // that an older release has created. A daemon of release 0.3.0 ignores them, so they must keep
 // their default values until the segment is marked with that level.
@@ -66,6 +76,7 @@ struct ExtendedCells {
   // Belongs to CopyState::pending_state.
   CheckedCell<ExtendedVolumeState> pending_state = CheckedCell<ExtendedVolumeState>::create();
   CheckedCell<SessionStore::Root> sessions = CheckedCell<SessionStore::Root>::create({});
+  CheckedCell<StoredRenewal> renewal = CheckedCell<StoredRenewal>::create();
 };
 
 struct ReplicaHeader {
@@ -98,6 +109,7 @@ struct ReplicaStore {
         extended_state(pages, header.extended.applied_state),
         pending_extended_state(pages, header.extended.pending_state),
         sessions(pages, header.extended.sessions),
+        renewal(pages, header.extended.renewal),
         index(pages, header.index_root),
         log(pages, header.log_bounds, node_log_pages),
         staged_payload(pages, header.staged_payload) {
@@ -139,6 +151,7 @@ struct ReplicaStore {
   CheckedValue<ExtendedVolumeState> extended_state;  // As of the applied index.
   CheckedValue<ExtendedVolumeState> pending_extended_state;
   SessionStore sessions;  // During a copy pass, those of CopyState::pending_state.
+  CheckedValue<StoredRenewal> renewal;
   PageIndex index;
   LogStore log;
   StagedPayload staged_payload;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "raft/latest_renewal.h"
 #include "volume/fencing/attachment.h"
 #include "volume/readers/legacy/reader_registry.h"
 
@@ -102,6 +103,7 @@ void apply_batch(ReplicaStore& store, PageGuard& page_guard, LogIndex index,
 void apply_feature_level(ReplicaStore& store, LogIndex index, const EntryHeader& header) {
   store.apply_state.update([&](ApplyState& state) {
     state.volume.feature_level = static_cast<std::uint16_t>(header.argument);
+    start_renewal_rounds(state.volume, header.stamp);
   });
   store.extended_state.update(
       [&](ExtendedVolumeState& state) { state.feature_level_index = index; });

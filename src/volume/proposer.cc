@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "raft/latest_renewal.h"
 #include "volume/fencing/attachment.h"
 #include "volume/quota.h"
 
@@ -89,6 +90,26 @@ void Proposer::propose_reader_renewal() {
       state.reader_expiry_time < raft_.get_state().get_group_time() + kRenewalInterval &&
       leader->must_restart_ttl()) {
     leader->append_entry({.kind = EntryKind::kReaderRenewal}, {}, {});
+  }
+}
+
+// A new leader's applied state can be behind its log. Apply then ignores the lapse.
+void Proposer::propose_lapse() {
+  Leader* leader = raft_.get_leader();
+  const VolumeState& state = store_.get_volume_state();
+  if (leader == nullptr || state.awaits_lapse == 0) {
+    return;
+  }
+  const GroupTime expiry_time = get_attachment_expiry_time(store_);
+  const std::pair lapse(leader->get_leadership_id(), state.writer.term);
+  if (appended_lapse_ != lapse && leader->get_next_stamp() >= expiry_time &&
+      leader->can_append(0)) {
+    appended_lapse_ = lapse;
+    leader->append_entry(
+        {.writer_term = state.writer.term,
+         .argument = static_cast<std::uint64_t>(expiry_time.time_since_epoch().count()),
+         .kind = EntryKind::kLapse},
+        {}, {});
   }
 }
 
@@ -212,7 +233,7 @@ Proposer::QuotaVerdict Proposer::check_quota(const Proposal& proposal) const {
 }
 
 LogIndex Proposer::get_aged_renewal_index() const {
-  const Duration age = context_.raft.runtime.get_time() - store_.apply_state->renewal_time;
+  const Duration age = context_.raft.runtime.get_time() - get_renewal_send_time(store_);
   return age >= kAttachmentDuration ? store_.get_volume_state().renewal_index : 0;
 }
 
@@ -243,6 +264,7 @@ bool Proposer::append_proposal(Proposal proposal) {
   EntryHeader& header = proposal.header;
   const BatchView batch(proposal.body, header.operation_count);
   const std::size_t piece_count = batch.get_piece_count();
+  propose_lapse();
   // Only entries with a payload are throttled, so renewals pass a slow follower.
   if (!leader.can_append(piece_count) ||
       (piece_count > 0 && (is_throttled(proposal) || page_guard_.delays_repair(batch)))) {

@@ -2,8 +2,8 @@
 //
 // A write that the log cannot take yet waits on the heap, in arrival order, within the limits of
 // the node and of its connection. Beyond them its sender is told to retry, and so is the sender of
-// a write whose predecessor was turned away. A renewal passes the waiting writes, but commits only
-// after the entries before it, so writes need the node's WriteAdmission.
+// a write whose predecessor was turned away. An entry without a payload passes the waiting writes,
+// but commits only after the entries before it, so writes need the node's WriteAdmission.
 #pragma once
 
 #include <deque>
@@ -38,6 +38,8 @@ class Proposer {
   // The entry must be valid. The spans of `proposal` need to last only for this call.
   void propose_entry(const Proposal& proposal);
 
+  // Appends the lapse of an attachment whose expiry time has passed. Each proposal does so first.
+  void propose_lapse();
   // Restarts the ttl if Leader::must_restart_ttl(). Call it before propose_retirement().
   void propose_reader_renewal();
   // Proposes the end of the volume if its ttl has passed on the clocks of a quorum.
@@ -96,6 +98,7 @@ class Proposer {
   std::optional<std::uint64_t> retirement_round_;  // The first read round after the ttl's end.
   // The highest (writer_term, sequence) that this leadership has appended or queued.
   std::pair<WriterTerm, std::uint64_t> last_proposed_write_;
+  std::pair<std::uint64_t, WriterTerm> appended_lapse_;  // The latest, and its leadership.
   std::deque<WaitingWrite> waiting_writes_;
   std::size_t waiting_bytes_ = 0;
   Flow flow_;

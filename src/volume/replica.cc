@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "raft/latest_renewal.h"
 #include "volume/apply.h"
 #include "volume/copy/copy_source.h"
 #include "wire/salvage_marker.h"
@@ -206,6 +207,9 @@ void Replica::handle_attachment_request(const Requester& requester, const Client
     responder_.send_response(requester, Verdict::kInvalid);
     return;
   }
+  if (kind == EntryKind::kRenewal) {
+    return renewals_.add_renewal(requester, header, load_record<Duration>(body));
+  }
   // One entry in each half renewal interval serves any number of readers.
   const VolumeState& state = store_.get_volume_state();
   if (kind == EntryKind::kReaderRenewal && raft_.get_leader() != nullptr &&
@@ -240,6 +244,7 @@ void Replica::tick(bool is_heartbeat_due) {
   }
   if (is_heartbeat_due) {
     page_guard_.request_repairs();
+    proposer_.propose_lapse();
     proposer_.propose_reader_renewal();
     proposer_.propose_retirement();
     proposer_.return_stalled_tickets();
@@ -261,6 +266,7 @@ bool Replica::process() {
   }
   release_log();
   is_blocked |= readers_.append_entries();
+  renewals_.process_renewals();
   is_blocked |= proposer_.append_waiting_writes();
   const bool has_unsent_entries = !raft_.send_messages(context_.is_memory_short());
   bool has_unsent_reads = read_queue_.serve_reads();
@@ -336,6 +342,7 @@ void Replica::release_log() {
 
 void Replica::abort_requests() {
   proposer_.abort_requests(Verdict::kNoReplica);
+  renewals_.abort_requests(Verdict::kNoReplica);
   read_queue_.abort_reads(Verdict::kNoReplica);
   if (layer_read_queue_) {
     layer_read_queue_->abort_reads(Verdict::kNoReplica);
@@ -377,8 +384,8 @@ std::uint64_t Replica::get_live_bytes() const {
 
 Duration Replica::get_idle_time() const {
   const VolumeState& state = store_.get_volume_state();
-  const GroupTime use_time =
-      std::max({state.expiry_time, state.reader_expiry_time - kAttachmentDuration, read_time_});
+  const GroupTime use_time = std::max({get_attachment_expiry_time(store_),
+                                       state.reader_expiry_time - kAttachmentDuration, read_time_});
   return std::max(raft_.get_state().get_group_time() - use_time, Duration::zero());
 }
 
@@ -402,7 +409,8 @@ ReplicaStatus Replica::get_status() const {
       .parameters = parameters,
       .is_retired = state.is_retired != 0,
       .writer_term = state.writer.term,
-      .is_attached = state.renewal_index != 0 && raft_state.get_group_time() < state.expiry_time,
+      .is_attached = state.renewal_index != 0 &&
+                     raft_state.get_group_time() < get_attachment_expiry_time(store_),
       .configuration = *store_.configuration};
   if (const Configuration& latest = raft_state.get_configuration(); latest.is_joint()) {
     status.joint_version = latest.version;

@@ -6,6 +6,7 @@
 
 #include "volume/copy/copy_target.h"
 #include "volume/fencing/delayed_call_filter.h"
+#include "volume/fencing/renewal_queue.h"
 #include "volume/proposer.h"
 #include "volume/readers/read_queue.h"
 #include "volume/repair/page_guard.h"
@@ -76,6 +77,7 @@ class Replica {
   PageGuard page_guard_;
   ReaderService readers_{context_, raft_, responder_};
   Proposer proposer_;
+  RenewalQueue renewals_{raft_, responder_, proposer_};
   ReadQueue read_queue_;
   std::unique_ptr<ReadQueue> layer_read_queue_;  // From the first read as a layer.
   GroupTime read_time_{};

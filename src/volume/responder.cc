@@ -1,5 +1,7 @@
 #include "volume/responder.h"
 
+#include "raft/latest_renewal.h"
+
 namespace ramvol {
 
 void Responder::send_response(const Requester& requester, Verdict verdict, Bytes trailer,
@@ -35,7 +37,7 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
       .log_index = state.applied_index,
       .used_bytes = store.index.get_page_count() * kPageSize,
       .writer_term = state.writer.term,
-      .expiry_time = state.expiry_time,
+      .expiry_time = get_attachment_expiry_time(store),
       .replica_id = raft_state.get_own_id(),
       .verdict = verdict,
       .flags = flags,

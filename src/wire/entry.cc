@@ -15,7 +15,7 @@ bool is_valid_entry(const EntryHeader& header, Bytes body, std::size_t payload_b
     return body.size() == sizeof(SessionRecord) && header.operation_count == 0 &&
            payload_bytes == 0;
   }
-  if (header.kind > EntryKind::kFeatureLevel || header.operation_count != 0 || payload_bytes != 0) {
+  if (header.kind > EntryKind::kLapse || header.operation_count != 0 || payload_bytes != 0) {
     return false;
   }
   if (header.kind == EntryKind::kFeatureLevel) {

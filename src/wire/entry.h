@@ -33,6 +33,9 @@ enum class EntryKind : std::uint8_t {
   // All later entries follow the rules of a higher feature level. Argument: that level.
   kFeatureLevel = 12,
   kReaderSession = 16,  // Needs kReaderSessionFeatureLevel. Body: a SessionRecord.
+  // Ends the attachment with this writer_term, which was not renewed in time. Argument: its expiry
+  // time. Needs kRenewalRoundFeatureLevel.
+  kLapse = 13,
 };
 
 // The "aged renewal index" is the index of the last accepted grant or renewal if the leader has
@@ -43,6 +46,8 @@ struct EntryHeader {
   static constexpr std::uint8_t kIsUnfenced = 4;    // A write of the root group.
   // On a kReaderRenewal: argument and attachment_id hold a ReaderDigest.
   static constexpr std::uint8_t kHasReaderDigest = 8;
+  // The leader has stored a renewal of this writer_term that lasts beyond the stamp.
+  static constexpr std::uint8_t kIsRenewed = 16;
 
   RaftTerm term{};
   GroupTime stamp{};

@@ -36,8 +36,8 @@ inline constexpr std::size_t kProbePaddingBytes = 9216;
 enum class RaftMessageType : std::uint16_t {
   kPreVoteRequest = 1,  // VoteRequest. `term` is the proposed term.
   kPreVoteResponse = 2,
-  kVoteRequest = 3,  // VoteRequest.
-  kVoteResponse = 4,
+  kVoteRequest = 3,   // VoteRequest.
+  kVoteResponse = 4,  // RenewalMessage: the voter's latest.
   // Append. Followed by AppendedEntries (kHasEntry), or by a Member (kHasCopySource) and optionally
   // the leader's Address, and that of the proxy through which it reaches the receiver.
   kAppend = 5,
@@ -51,6 +51,9 @@ enum class RaftMessageType : std::uint16_t {
   kKeepaliveResponse = 11,  // AppendMatch.
   kRelayRequest = 12,       // RelayRequest. Followed by a RelayTarget.
   kRelayRefusal = 13,
+  // These two need kRenewalRoundFeatureLevel. A request with kIsIdle gets no response.
+  kRenewal = 14,          // RenewalMessage.
+  kRenewalResponse = 15,  // RenewalMessage: the follower's latest.
 };
 
 struct VoteRequest {

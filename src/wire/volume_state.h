@@ -48,7 +48,10 @@ struct VolumeState {
   GroupTime reader_expiry_time{};  // Readers of release 0.1.0 renew it only with a ttl.
 
   std::array<char, kMaxHolderNameBytes + 1> holder_name{};  // Zero-terminated.
-  std::uint16_t is_sealed = 0;
+  std::uint8_t is_sealed = 0;
+  // The attachment is renewed outside the log, so expiry_time is only a lower bound. It lasts until
+  // an entry ends it. Set only from kRenewalRoundFeatureLevel on.
+  std::uint8_t awaits_lapse = 0;
   std::uint16_t has_dropped_layers = 0;  // With the seal.
   std::uint16_t is_retired = 0;
   // Of the last applied kFeatureLevel entry. 0 in a group below kGroupFeatureLevel.

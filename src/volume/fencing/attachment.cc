@@ -16,22 +16,32 @@ bool was_refused(const WriterRecord& writer, std::uint64_t sequence) {
   return (writer.refusal_bits[bit / 64] >> (bit % 64) & 1) != 0;
 }
 
+bool has_live_attachment(const VolumeState& state, GroupTime time) {
+  return state.renewal_index != 0 && (state.awaits_lapse != 0 || time < state.expiry_time);
+}
+
 // An attachment that was not released ends for others only when both clocks agree: group time has
 // passed its expiry, and the leader's unadjusted clock has run for the full duration.
 bool is_writer_absent(const VolumeState& state, const EntryHeader& header) {
   return state.renewal_index == 0 ||
-         (header.stamp >= state.expiry_time && header.argument == state.renewal_index);
+         (!has_live_attachment(state, header.stamp) && header.argument == state.renewal_index);
 }
 
 bool is_live(const VolumeState& state, const EntryHeader& header) {
   return is_attachment_live(state, header.writer_term, header.attachment_id, header.stamp);
 }
 
+// Returns whether the log or the leader shows a renewal that lasts beyond the entry's stamp. A live
+// attachment lacks one only if a new leader could not yet see that its lapse was due. The client
+// then retries, and its next entry follows the lapse.
+bool is_renewed(const VolumeState& state, const EntryHeader& header) {
+  return header.stamp < state.expiry_time || (header.flags & EntryHeader::kIsRenewed) != 0;
+}
+
 Verdict apply_grant(VolumeState& state, LogIndex index, const EntryHeader& header, Bytes holder) {
   if (header.attachment_id == state.writer.attachment_id) {
     mark_rare_branch("volume.repeated_grant");
-    return state.renewal_index != 0 && header.stamp < state.expiry_time ? Verdict::kOk
-                                                                        : Verdict::kExpired;
+    return has_live_attachment(state, header.stamp) ? Verdict::kOk : Verdict::kExpired;
   }
   if (header.attachment_id == state.previous_writer.attachment_id) {
     return Verdict::kExpired;
@@ -47,21 +57,22 @@ Verdict apply_grant(VolumeState& state, LogIndex index, const EntryHeader& heade
   state.expiry_time = header.stamp + kAttachmentDuration;
   state.renewal_index = index;
   state.attachment_age = {};
+  state.awaits_lapse = state.feature_level >= kRenewalRoundFeatureLevel ? 1 : 0;
   state.holder_name = {};
   std::ranges::copy(to_string_view(holder), state.holder_name.begin());
   return Verdict::kOk;
 }
 
-// Counting from the client's estimate keeps a delayed renewal from extending the attachment.
 Verdict apply_renewal(VolumeState& state, LogIndex index, const EntryHeader& header,
                       Duration attachment_age) {
   if (!is_live(state, header)) {
     return Verdict::kExpired;
   }
-  const GroupTime send_time(Duration(static_cast<std::int64_t>(header.argument)));
-  const GroupTime expiry_time = std::min(send_time, header.stamp) + kAttachmentDuration;
+  if (state.awaits_lapse != 0) {  // The leader may already have appended the lapse.
+    return Verdict::kRetry;
+  }
   if (attachment_age > state.attachment_age) {
-    state.expiry_time = std::max(state.expiry_time, expiry_time);
+    state.expiry_time = std::max(state.expiry_time, get_renewed_expiry_time(header, header.stamp));
     state.attachment_age = attachment_age;
     state.renewal_index = index;
   }
@@ -69,14 +80,28 @@ Verdict apply_renewal(VolumeState& state, LogIndex index, const EntryHeader& hea
 }
 
 void end_attachment(VolumeState& state, GroupTime time) {
-  state.expiry_time = std::min(state.expiry_time, time);
+  state.expiry_time = state.awaits_lapse != 0 ? time : std::min(state.expiry_time, time);
+  state.awaits_lapse = 0;
   state.renewal_index = 0;
+}
+
+// The ttl counts from the expiry time. renewal_index stays, because a successor still has to wait.
+void apply_lapse(VolumeState& state, const EntryHeader& header) {
+  if (state.awaits_lapse != 0 && header.writer_term == state.writer.term) {
+    mark_rare_branch("volume.lapse");
+    const GroupTime expiry_time(Duration(static_cast<std::int64_t>(header.argument)));
+    state.expiry_time = std::min(expiry_time, header.stamp);
+    state.awaits_lapse = 0;
+  }
 }
 
 // A repeated seal succeeds. So does one that finds the holder's own writes sealed by an operator.
 Verdict apply_holder_action(VolumeState& state, const EntryHeader& header) {
   const bool is_seal = header.kind == EntryKind::kSealByHolder;
   if (is_live(state, header)) {
+    if (!is_renewed(state, header)) {
+      return Verdict::kRetry;
+    }
     mark_rare_branch("volume.holder_action");
     end_attachment(state, header.stamp);
     if (is_seal) {
@@ -97,20 +122,23 @@ Verdict apply_holder_action(VolumeState& state, const EntryHeader& header) {
 
 bool is_attachment_live(const VolumeState& state, WriterTerm writer_term,
                         AttachmentId attachment_id, GroupTime time) {
-  return is_same_attachment(state.writer, writer_term, attachment_id) && state.renewal_index != 0 &&
-         time < state.expiry_time;
+  return is_same_attachment(state.writer, writer_term, attachment_id) &&
+         has_live_attachment(state, time);
 }
 
 bool is_ttl_over(const VolumeState& state, Duration ttl, GroupTime time) {
-  return ttl > Duration::zero() &&
+  return ttl > Duration::zero() && state.awaits_lapse == 0 &&
          time - std::max(state.expiry_time, state.reader_expiry_time) >= ttl;
 }
 
-Time bound_renewal_time(Time previous_time, Duration client_interval, Time estimated_time,
-                        Time arrival_time) {
-  const Duration interval = std::min(client_interval, arrival_time - previous_time);
-  const Time client_time = previous_time + interval + interval / kClockRateTolerance;
-  return std::min(arrival_time, std::max(client_time, estimated_time));
+// Counting from the client's estimate keeps a delayed renewal from extending the attachment.
+GroupTime get_renewed_expiry_time(const EntryHeader& header, GroupTime time) {
+  const GroupTime send_time(Duration(static_cast<std::int64_t>(header.argument)));
+  return std::min(send_time, time) + kAttachmentDuration;
+}
+
+void start_renewal_rounds(VolumeState& state, GroupTime time) {
+  state.awaits_lapse = has_live_attachment(state, time) ? 1 : 0;
 }
 
 WriteDecision decide_write(const VolumeState& state, const EntryHeader& header) {
@@ -135,6 +163,10 @@ WriteDecision decide_write(const VolumeState& state, const EntryHeader& header) 
   if (!is_live(state, header)) {
     mark_rare_branch("volume.expired_write");
     return {Verdict::kExpired, false};
+  }
+  if (!is_renewed(state, header)) {
+    mark_rare_branch("volume.unrenewed_write");
+    return {Verdict::kRetry, false};
   }
   if (sequence > writer.last_sequence + 1) {
     mark_rare_branch("volume.sequence_gap");
@@ -171,6 +203,9 @@ Verdict apply_attachment_entry(VolumeState& state, LogIndex index, const EntryHe
       if (is_same_attachment(state.writer, header.writer_term, header.attachment_id)) {
         end_attachment(state, header.stamp);
       }
+      return Verdict::kOk;
+    case EntryKind::kLapse:
+      apply_lapse(state, header);
       return Verdict::kOk;
     case EntryKind::kSeal:
       if (!is_writer_absent(state, header)) {

@@ -7,22 +7,19 @@
 
 namespace ramvol {
 
-// Returns whether the attachment is the current one and has not ended at `time`.
+// Returns whether the attachment is the current one and has not ended at `time`. One that
+// awaits its lapse has not, but may be past get_attachment_expiry_time().
 bool is_attachment_live(const VolumeState& state, WriterTerm writer_term,
                         AttachmentId attachment_id, GroupTime time);
 
 // Returns whether no attachment has kept the volume alive during the `ttl` before `time`.
 bool is_ttl_over(const VolumeState& state, Duration ttl, GroupTime time);
 
-// Returns an upper bound of the time at which the client sent a renewal, on this node's unadjusted
-// clock. A successor waits the full duration from then. The bound precedes `arrival_time` only as
-// far as two sources agree that the renewal was delayed:
-// - The client's clock ran for `client_interval` since the previous renewal, whose bound is
-//   `previous_time`. A jump in group time does not affect this.
-// - The client's estimate of group time corresponds to `estimated_time`. It recovers from a stop of
-//   the client's clock.
-Time bound_renewal_time(Time previous_time, Duration client_interval, Time estimated_time,
-                        Time arrival_time);
+// Returns the expiry time that the kRenewal request `header` gives, if it is accepted at `time`.
+GroupTime get_renewed_expiry_time(const EntryHeader& header, GroupTime time);
+
+// Makes an attachment that is live at `time` depend on renewal rounds.
+void start_renewal_rounds(VolumeState& state, GroupTime time);
 
 struct WriteDecision {
   Verdict verdict;
@@ -35,7 +32,8 @@ WriteDecision decide_write(const VolumeState& state, const EntryHeader& header);
 // Records a decision with is_new set.
 void record_write(VolumeState& state, LogIndex index, const EntryHeader& header, Verdict verdict);
 
-// Applies a grant, renewal, release, seal or retirement. Any other entry is kOk and has no effect.
+// Applies a grant, renewal, release, lapse, seal or retirement. Any other entry is kOk and has no
+// effect.
 Verdict apply_attachment_entry(VolumeState& state, LogIndex index, const EntryHeader& header,
                                Bytes body);
 

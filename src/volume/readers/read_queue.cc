@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/tuning.h"
+#include "raft/latest_renewal.h"
 #include "volume/fencing/attachment.h"
 
 namespace ramvol {
@@ -154,7 +155,7 @@ void ReadQueue::serve_read(const PendingRead& read, std::uint8_t flags) {
     return;
   }
   if (request.writer_term != WriterTerm{} &&
-      raft_.get_state().get_group_time() >= state.expiry_time) {
+      raft_.get_state().get_group_time() >= get_attachment_expiry_time(store_)) {
     // Only the log may refuse. The writer's next renewal makes it decide.
     mark_rare_branch("volume.read_at_expiry");
     responder_.send_response(requester, Verdict::kRetry);

@@ -21,7 +21,9 @@ constexpr std::array kRaftMessageNames = {"",
                                           "keepalive",
                                           "keepalive_response",
                                           "relay_request",
-                                          "relay_refusal"};
+                                          "relay_refusal",
+                                          "renewal",
+                                          "renewal_response"};
 
 template <Record T>
 std::optional<T> parse_record(const Frame& frame, FrameType expected_type) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "raft/latest_renewal.h"
+
 namespace ramvol {
 namespace {
 
@@ -59,6 +61,36 @@ TEST_F(AttachmentTest, CountsARenewalFromTheEarlierOfItsEstimateAndStamp) {
   EXPECT_EQ(state_.expiry_time, GroupTime(2s + kAttachmentDuration));
   EXPECT_EQ(apply_renewal(100s, 9s), Verdict::kOk);
   EXPECT_EQ(state_.expiry_time, GroupTime(9s + kAttachmentDuration));
+}
+
+TEST_F(AttachmentTest, RetriesAWriteThatNoRenewalCovers) {
+  start_renewal_rounds(state_, GroupTime(1s));
+
+  EXPECT_EQ(apply_write(1, kAttachmentDuration - 1ns), Verdict::kOk);
+  EXPECT_EQ(apply_write(2, kAttachmentDuration), Verdict::kRetry);
+  EXPECT_EQ(apply_write(2, 60s, EntryHeader::kIsRenewed), Verdict::kOk);
+}
+
+TEST_F(AttachmentTest, EndsARenewedAttachmentOnlyByItsOwnLapse) {
+  start_renewal_rounds(state_, GroupTime(1s));
+  const auto apply_lapse = [&](WriterTerm writer_term) {
+    apply_entry({.writer_term = writer_term,
+                 .argument = static_cast<std::uint64_t>(Duration(50s).count()),
+                 .kind = EntryKind::kLapse},
+                60s);
+  };
+
+  apply_lapse(WriterTerm{2});
+  EXPECT_EQ(apply_renewal(60s, 60s), Verdict::kRetry);
+  EXPECT_EQ(apply_grant(kSecondId, 60s), Verdict::kBusy);
+  EXPECT_FALSE(is_ttl_over(state_, 1s, GroupTime(60s)));
+
+  apply_lapse(WriterTerm{1});
+  EXPECT_EQ(state_.expiry_time, GroupTime(50s));
+  EXPECT_EQ(apply_write(1, 60s, EntryHeader::kIsRenewed), Verdict::kExpired);
+  EXPECT_EQ(apply_renewal(60s, 60s), Verdict::kExpired);
+  EXPECT_EQ(apply_grant(kSecondId, 60s, /*has_aged=*/false), Verdict::kBusy);
+  EXPECT_EQ(apply_grant(kSecondId, 60s), Verdict::kOk);
 }
 
 TEST(RenewalTime, PrecedesTheArrivalOnlyIfBothClocksShowADelay) {
