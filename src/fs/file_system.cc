@@ -38,10 +38,11 @@ bool is_deferred(const Caller& caller, WriterMode mode) {
            (mode == WriterMode::kWriteBack && caller.defers_acknowledgement)));
 }
 
-bool share_page(const Extent& first, const Extent& second) {
+PageRange get_shared_pages(const Extent& first, const Extent& second) {
   const PageRange first_pages = get_touched_pages(first.offset, first.length);
   const PageRange second_pages = get_touched_pages(second.offset, second.length);
-  return first_pages.first < second_pages.end && second_pages.first < first_pages.end;
+  const std::uint64_t page = std::max(first_pages.first, second_pages.first);
+  return {page, std::max(page, std::min(first_pages.end, second_pages.end))};
 }
 
 // Returns the first page from `page` on that the file does not occupy.
@@ -53,12 +54,16 @@ std::uint64_t find_missing_page(const FileTree& tree, InodeId inode_id, std::uin
   return page;
 }
 
-FileResult<Bytes> check_readable(const Inode* inode, Bytes data) {
+FileResult<Bytes> check_readable(const Inode* inode, std::uint64_t offset, std::uint64_t length,
+                                 Bytes data) {
   if (inode == nullptr) {
     return tl::unexpected(ESTALE);
   }
   if (!inode->is_regular_file()) {
     return tl::unexpected(inode->directory ? EISDIR : EINVAL);
+  }
+  if (inode->has_lost_bytes(offset, length)) {
+    return tl::unexpected(EIO);
   }
   return data;
 }
@@ -428,7 +433,7 @@ void FileSystem::read_file(const Caller& caller, InodeId inode_id, std::uint64_t
     return;
   }
   const Inode* inode = get_tree().find_inode(inode_id);
-  const FileResult<Bytes> empty_result = check_readable(inode, {});
+  const FileResult<Bytes> empty_result = check_readable(inode, offset, length, {});
   if (!empty_result || inode->clamp_length(offset, length) == 0 || !check_failure()) {
     reply_when_confirmed(empty_result, std::move(callback));
     return;
@@ -445,11 +450,13 @@ void FileSystem::read_as_reader(const Extent& range, ReadPriority priority,
     const Inode* inode = data ? get_tree().find_inode(range.stream_id) : nullptr;
     const Extent available{range.stream_id, range.offset,
                            inode == nullptr ? 0 : inode->clamp_length(range.offset, range.length)};
-    if (inode != nullptr && has_inherited_bytes(*inode, available)) {
+    if (inode != nullptr && has_inherited_bytes(*inode, available) &&
+        !inode->has_lost_bytes(range.offset, range.length)) {
       read_inherited_bytes(channel_, *inode, available, convert_read_result(callback),
                            priority)(data);
     } else {
-      callback(data ? check_readable(inode, *data) : to_file_error(data.error()));
+      callback(data ? check_readable(inode, range.offset, range.length, *data)
+                    : to_file_error(data.error()));
     }
   };
   reader_.fetch(range, std::move(handle_data), priority);
@@ -564,14 +571,22 @@ bool FileSystem::commit_write(const Caller& caller, InodeId inode_id, std::uint6
     });
   };
   const Extent range{inode_id, offset, data.size()};
-  if (const auto refusal = refusals_.find(inode_id);
-      refusal != refusals_.end() && share_page(refusal->second.range, range)) {
-    fail_page_save(range, refusal->second.error);
+  // A write-back of refused pages mixes the refused bytes with stores, so it must not be saved.
+  const auto earlier_refusal = refusals_.find(inode_id);
+  const PageRange mixed_pages = earlier_refusal == refusals_.end()
+                                    ? PageRange()
+                                    : get_shared_pages(earlier_refusal->second.range, range);
+  const bool is_mixed = mixed_pages.first < mixed_pages.end;
+  if (is_mixed && (inode == nullptr || inode->pages.count_present(mixed_pages) > 0)) {
+    fail_page_save(range, earlier_refusal->second.error);
   }
-  FileResult<Commit> commit = commit_part(data);
+  FileResult<Commit> commit = is_mixed ? tl::unexpected(ENOSPC) : commit_part(data);
   const auto must_retry = [&] { return !commit && commit.error() == EAGAIN; };
   if (must_retry()) {
     return false;
+  }
+  if (!commit && caller.is_page_write_back && commit.error() == ENOSPC) {
+    commit = commit_without_holes(caller, range, data, call_time);
   }
   if (!commit && caller.is_page_write_back) {
     fail_page_save(range, commit.error());
@@ -598,6 +613,44 @@ bool FileSystem::commit_write(const Caller& caller, InodeId inode_id, std::uint6
     writer_->send_changes();
   }
   return true;
+}
+
+// The marker comes first, so that no prefix of these changes has only a part of the stores.
+FileResult<FileSystem::Commit> FileSystem::commit_without_holes(const Caller& caller,
+                                                                const Extent& range, Bytes data,
+                                                                Time call_time) {
+  const InodeId inode_id = range.stream_id;
+  FileResult<Commit> commit = commit_change(
+      caller, [=](const Planner& planner) { return planner.plan_loss_of_stores(inode_id); },
+      call_time);
+  RAMVOL_RETURN_IF_ERROR(commit);
+  std::vector<PageRange> occupied_ranges;
+  get_tree().get_inode(inode_id).pages.visit_ranges(
+      get_touched_pages(range.offset, range.length),
+      [&](const PageRange& pages) { occupied_ranges.push_back(pages); });
+  for (const PageRange& pages : occupied_ranges) {
+    const std::uint64_t offset = std::max(pages.first * kPageSize, range.offset);
+    const std::uint64_t end = std::min(pages.end * kPageSize, range.offset + range.length);
+    const Bytes part = data.subspan(offset - range.offset, end - offset);
+    commit = commit_change(
+        caller, [&](const Planner& planner) { return planner.plan_write(inode_id, offset, part); },
+        call_time);
+    RAMVOL_RETURN_IF_ERROR(commit);
+  }
+  return commit;
+}
+
+Result<void> FileSystem::check_complete_files() const {
+  for (const InodeId inode_id : get_tree().get_incomplete_ids()) {
+    if (const Inode& inode = get_tree().get_inode(inode_id); !inode.is_orphan()) {
+      return make_error(ErrorCode::kNoSpace,
+                        "file {} of volume {} is incomplete, because its mapped stores did not fit "
+                        "into size_bytes={}; remove or truncate it",
+                        find_path(get_tree(), inode), channel_.get_info().volume_name,
+                        channel_.get_info().size_bytes);
+    }
+  }
+  return {};
 }
 
 void FileSystem::fail_page_save(const Extent& range, int error) {

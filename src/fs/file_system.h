@@ -86,12 +86,14 @@ class FileSystem {
   void change_attributes(const Caller& caller, InodeId inode_id, const AttributeChange& change,
                          ChangeCallback callback);
   // Copies `data`, which has at most kMaxTransferBytes. Of a mapped file it can accept only the
-  // first pages. The refusal of a write-back ends the writer for good.
+  // first pages. A write-back that does not fit succeeds, and makes the file incomplete. Any other
+  // refusal of a write-back ends the writer for good.
   void write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
                   ChangeCallback callback);
   // After a write with Caller::has_cached_data was refused in whole or in part, the first returns
   // where, until the second says that the kernel has dropped those pages. Their write-back would
-  // mix the refused bytes with stores, so it ends the writer, and so does a `drop_error`.
+  // mix the refused bytes with stores, so it makes the file incomplete, or ends the writer if the
+  // file occupies those pages. So does a `drop_error`.
   [[nodiscard]] std::optional<std::uint64_t> find_refused_offset(InodeId inode_id) const;
   void end_refusal(InodeId inode_id, int drop_error);
   void allocate_range(const Caller& caller, InodeId inode_id, std::uint64_t offset,
@@ -128,6 +130,8 @@ class FileSystem {
   }
   // Returns the error that has ended a writer for good.
   [[nodiscard]] Result<void> check_failure();
+  // Fails with kNoSpace if a file that has a name is incomplete. Performs no I/O.
+  [[nodiscard]] Result<void> check_complete_files() const;
   // Returns the cause of the latest operation that failed because of the volume.
   [[nodiscard]] const std::optional<Error>& get_last_error() const {
     return channel_.get_last_error();
@@ -182,6 +186,9 @@ class FileSystem {
                    const FileResult<void>& queue_result);
   bool commit_write(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
                     const FileResult<void>& queue_result, Time call_time, ChangeCallback& callback);
+  // For a write-back whose holes do not fit. Makes the file incomplete, and saves the other pages.
+  FileResult<Commit> commit_without_holes(const Caller& caller, const Extent& range, Bytes data,
+                                          Time call_time);
   void fail_page_save(const Extent& range, int error);
   void read_as_reader(const Extent& range, ReadPriority priority, FileCallback<Bytes> callback);
   Result<void> start_writer();

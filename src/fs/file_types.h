@@ -49,8 +49,17 @@ struct Timestamp {
   bool operator==(const Timestamp&) const = default;
 };
 
+// The device_number of an incomplete regular file. Any other regular file has 0.
+inline constexpr std::uint32_t kIncompleteFileMarker = 1;
+
 // Stored on the volume as it is.
 struct InodeAttributes {
+  // Returns whether the writer has dropped mapped stores to holes of this file, because the volume
+  // was full. No hole of such a file can be read or filled. See docs/design/incomplete-files.md.
+  [[nodiscard]] bool is_incomplete() const {
+    return S_ISREG(mode) && device_number == kIncompleteFileMarker;
+  }
+
   InodeId inode_id = 0;
   std::uint64_t size = 0;
   Timestamp access_time;

@@ -20,7 +20,7 @@ struct stat FuseRequest::make_stat(const FileStatus& status) const {
   result.st_nlink = status.link_count;
   result.st_uid = status.uid;
   result.st_gid = status.gid;
-  result.st_rdev = status.device_number;
+  result.st_rdev = S_ISREG(status.mode) ? 0 : status.device_number;
   result.st_size = static_cast<off_t>(status.size);
   result.st_blksize = kPreferredTransferBytes;
   result.st_blocks = static_cast<blkcnt_t>(get_backend().count_reported_pages(status) *

@@ -58,7 +58,7 @@ class MountBackend {
   virtual void prepare_reply(const FileStatus& /*status*/, bool /*is_entry*/) {}
   // Returns the pages that st_blocks counts. Tools skip the holes that it implies.
   [[nodiscard]] virtual std::uint64_t count_reported_pages(const FileStatus& status) {
-    return status.page_count;
+    return status.is_incomplete() ? count_pages(status.size) : status.page_count;
   }
 
   EventLoop& loop;

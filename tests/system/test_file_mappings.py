@@ -154,23 +154,6 @@ def test_write_back_keeps_only_an_explicit_modification_time(writer, reader):
     assert all((mount.path / "file").stat().st_mtime > 1 for mount in (writer, reader))
 
 
-def test_refused_stores_fail_the_mount(small_writer, mount_options):
-    with map_new_file(small_writer.path / "file", 2 * MIB) as (descriptor, mapping):
-        mapping[:] = b"s" * 2 * MIB
-        with assert_errno(errno.ENOSPC):
-            os.close(os.dup(descriptor))
-        # The kernel reports its own error only once.
-        if mount_options != ("--async",):
-            with assert_errno(errno.ENOSPC):
-                os.close(os.dup(descriptor))
-        with assert_errno(errno.ENOSPC):
-            os.fsync(descriptor)
-        with assert_errno(errno.ENOSPC):
-            (small_writer.path / "directory").mkdir()
-    assert small_writer.stop() == 9
-    assert "mapped stores" in small_writer.log_path.read_text()
-
-
 def test_refused_append_keeps_the_stores_to_its_first_page(cluster, small_writer):
     with map_new_file(small_writer.path / "file", 100) as (descriptor, mapping):
         mapping[:] = b"s" * 100

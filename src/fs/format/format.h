@@ -21,7 +21,8 @@ namespace ramvol {
 inline constexpr std::uint32_t kBaseFormatVersion = 1;
 inline constexpr std::uint32_t kExtendedAttributeFormatVersion = 2;
 inline constexpr std::uint32_t kCloneFormatVersion = 2;
-inline constexpr std::uint32_t kLatestFormatVersion = 2;
+inline constexpr std::uint32_t kIncompleteFileFormatVersion = 3;
+inline constexpr std::uint32_t kLatestFormatVersion = 3;
 inline constexpr std::uint64_t kSuperblockStreamId = 0;
 
 constexpr std::uint64_t get_journal_stream_id(std::uint64_t epoch) { return 2 + epoch % 2; }

@@ -83,6 +83,14 @@ std::uint64_t Inode::clamp_length(std::uint64_t offset, std::uint64_t length) co
   return offset < attributes.size ? std::min(length, attributes.size - offset) : 0;
 }
 
+bool Inode::has_lost_bytes(std::uint64_t offset, std::uint64_t length) const {
+  if (!attributes.is_incomplete() || clamp_length(offset, length) == 0) {
+    return false;
+  }
+  const PageRange range = get_touched_pages(offset, clamp_length(offset, length));
+  return pages.count_present(range) < range.end - range.first;
+}
+
 FileTree::FileTree()
     : named_size_{.metadata_bytes = get_record_size<InodeId>(sizeof(next_cookie_))} {
   Inode& root = *(inodes_[kRootInodeId] = std::make_unique<Inode>());
@@ -230,6 +238,9 @@ bool FileTree::create_inode(const InodeAttributes& attributes, std::string_view 
   if (S_ISDIR(attributes.mode)) {
     inode.directory = std::make_unique<Directory>();
   }
+  if (attributes.is_incomplete()) {
+    incomplete_ids_.insert(inode_id);
+  }
   orphan_ids_.insert(orphan_ids_.end(), inode_id);
   next_inode_id_ = std::max(next_inode_id_, inode_id + 1);
   orphan_size_.add_inode(inode);
@@ -241,6 +252,11 @@ bool FileTree::update_inode(const InodeAttributes& attributes, std::uint64_t ver
   if (inode == nullptr || !are_attributes_valid(attributes) ||
       (inode->attributes.mode & S_IFMT) != (attributes.mode & S_IFMT)) {
     return false;
+  }
+  if (attributes.is_incomplete()) {
+    incomplete_ids_.insert(attributes.inode_id);
+  } else {
+    incomplete_ids_.erase(attributes.inode_id);
   }
   inode->attributes = attributes;
   inode->version = version;
@@ -261,6 +277,7 @@ bool FileTree::delete_inode(InodeId inode_id) {
       {inode->get_status(), inode->directory ? inode->directory->last_parent_id : 0});
   orphan_size_.subtract_inode(*inode);
   orphan_ids_.erase(inode_id);
+  incomplete_ids_.erase(inode_id);
   inodes_.erase(inode_id);
   return true;
 }

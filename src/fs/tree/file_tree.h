@@ -53,6 +53,8 @@ struct Inode {
   [[nodiscard]] FileStatus get_status() const;
   // Returns how many of the bytes [offset, offset + length) are before the end of the file.
   [[nodiscard]] std::uint64_t clamp_length(std::uint64_t offset, std::uint64_t length) const;
+  // Returns whether one of those bytes is in a hole of an incomplete file.
+  [[nodiscard]] bool has_lost_bytes(std::uint64_t offset, std::uint64_t length) const;
 
   InodeAttributes attributes;
   absl::InlinedVector<InodeId, 2> parent_ids;  // One for each name.
@@ -131,6 +133,9 @@ class FileTree {
   // Returns the size of the tree without its orphans.
   [[nodiscard]] const TreeSize& get_named_size() const { return named_size_; }
   [[nodiscard]] const absl::btree_set<InodeId>& get_orphan_ids() const { return orphan_ids_; }
+  [[nodiscard]] const absl::btree_set<InodeId>& get_incomplete_ids() const {
+    return incomplete_ids_;
+  }
   // Return a cookie above all that any directory, or `directory`, has ever had.
   [[nodiscard]] std::uint64_t get_next_cookie() const { return next_cookie_; }
   [[nodiscard]] std::uint64_t get_next_cookie(const Directory& directory) const {
@@ -156,6 +161,7 @@ class FileTree {
 
   Inodes inodes_;
   absl::btree_set<InodeId> orphan_ids_;
+  absl::btree_set<InodeId> incomplete_ids_;  // Orphans included.
   InodeId next_inode_id_ = kFirstInodeId;
   std::uint64_t next_cookie_ = kFirstEntryCookie;
   std::uint64_t min_new_cookie_ = 0;  // A checkpoint omits the next_cookie of each directory.

@@ -88,9 +88,23 @@ FileResult<ExtendedAttributes::Values> copy_extended_attributes(
   });
 }
 
+std::string find_path(const FileTree& tree, const Inode& inode) {
+  std::string path;
+  for (const Inode* child = &inode; !child->parent_ids.empty(); child = &get_parent(tree, *child)) {
+    const auto entry =
+        std::ranges::find(get_parent(tree, *child).directory->entries, child->get_id(),
+                          [](const auto& candidate) { return candidate.second.inode_id; });
+    path.insert(0, "/" + entry->first);
+  }
+  return path;
+}
+
 FileResult<std::uint64_t> find_hole_or_data(const Inode& inode, std::uint64_t offset,
                                             bool is_hole) {
   const std::uint64_t size = inode.attributes.size;
+  if (offset < size && inode.attributes.is_incomplete()) {  // A copy must not skip the lost pages.
+    return is_hole ? size : offset;
+  }
   const PageRange range = inode.pages.find_next_range(offset / kPageSize);
   const std::uint64_t data_offset =
       range.end == 0 ? size : std::max(offset, range.first * kPageSize);

@@ -34,4 +34,8 @@ FileResult<ExtendedAttributes::Values> copy_extended_attributes(
 // Implements lseek with SEEK_HOLE or SEEK_DATA.
 FileResult<std::uint64_t> find_hole_or_data(const Inode& inode, std::uint64_t offset, bool is_hole);
 
+// Returns one of the paths of `inode`, or an empty string for the root or an orphan. Scans each
+// directory of that path.
+std::string find_path(const FileTree& tree, const Inode& inode);
+
 }  // namespace ramvol

@@ -164,7 +164,10 @@ void Checkpointer::switch_epoch() {
   const std::uint64_t end_page = std::max<std::uint64_t>(count_pages(state_.journal_bytes), 1);
   const std::uint64_t kept_count = std::max(count_pages(written_bytes_) / 2, kMinRetiredPages);
   retired_pages_ = {end_page - std::min(end_page, kept_count), end_page};
-  const std::uint32_t min_version = options_.may_publish ? kCloneFormatVersion : kBaseFormatVersion;
+  std::uint32_t min_version = options_.may_publish ? kCloneFormatVersion : kBaseFormatVersion;
+  if (!state_.tree.get_incomplete_ids().empty()) {  // A clone can have inherited them.
+    min_version = kIncompleteFileFormatVersion;
+  }
   state_.superblock = make_superblock(std::max(state_.superblock.version, min_version),
                                       state_.superblock.epoch + 1, written_bytes_);
   const RetiredJournalHeader header{

@@ -107,6 +107,9 @@ FileResult<Transaction> Planner::plan_link(InodeId inode_id, const EntryName& en
   if ((*inode)->parent_ids.size() >= kMaxLinkCount) {
     return tl::unexpected(EMLINK);
   }
+  if ((*inode)->attributes.is_incomplete()) {
+    return tl::unexpected(ENOSPC);
+  }
   Transaction transaction{.inode_id = inode_id, .names_inode = (*inode)->is_unnamed()};
   transaction.add_entry(entry, inode_id, resolved->cookie);
   transaction.update_inode(mark_changed(**inode));
@@ -132,6 +135,11 @@ FileResult<Transaction> Planner::plan_remove(const EntryName& entry, bool is_dir
 FileResult<void> Planner::check_rename(const ResolvedEntry& source, const ResolvedEntry& target,
                                        RenameMode mode) const {
   const bool is_exchange = mode == RenameMode::kExchange;
+  // A linker that has closed its output before its stores gets no other error.
+  if (source.inode->attributes.is_incomplete() ||
+      (is_exchange && target.inode->attributes.is_incomplete())) {
+    return tl::unexpected(ENOSPC);
+  }
   if (tree_.is_within(*target.parent, source.inode->get_id())) {
     return tl::unexpected(EINVAL);
   }

@@ -27,6 +27,14 @@ void apply_time_change(const TimeChange& change, Timestamp now, Timestamp& time)
   }
 }
 
+// A new page in an incomplete file would be readable, with zeros in place of the lost stores.
+FileResult<Transaction> protect_lost_pages(const Inode& inode, Transaction transaction) {
+  if (inode.attributes.is_incomplete() && transaction.added_page_count > 0) {
+    return tl::unexpected(ENOSPC);
+  }
+  return transaction;
+}
+
 }  // namespace
 
 InodeAttributes Planner::mark_changed(const Inode& inode) const {
@@ -68,6 +76,9 @@ FileResult<Transaction> Planner::plan_attribute_change(InodeId inode_id,
   InodeAttributes attributes = change.size ? mark_modified(inode) : mark_changed(inode);
   if (change.size && *change.size <= attributes.size) {
     transaction.zero_data(inode, *change.size, kMaxFileBytes);
+  }
+  if (change.size && *change.size <= attributes.size && !inode.has_lost_bytes(0, *change.size)) {
+    attributes.device_number = 0;  // The file is complete again.
   }
   attributes.size = change.size.value_or(attributes.size);
   attributes.uid = change.uid.value_or(attributes.uid);
@@ -126,7 +137,7 @@ FileResult<Transaction> Planner::plan_write(InodeId inode_id, std::uint64_t offs
     transaction.write_data(**inode, offset, data);
     transaction.update_inode(attributes);
   }
-  return transaction;
+  return protect_lost_pages(**inode, std::move(transaction));
 }
 
 FileResult<Transaction> Planner::plan_allocate(InodeId inode_id, std::uint64_t offset,
@@ -146,6 +157,16 @@ FileResult<Transaction> Planner::plan_allocate(InodeId inode_id, std::uint64_t o
   if (mode == AllocateMode::kExtendSize) {
     attributes.size = std::max(attributes.size, offset + length);
   }
+  transaction.update_inode(attributes);
+  return protect_lost_pages(**inode, std::move(transaction));
+}
+
+FileResult<Transaction> Planner::plan_loss_of_stores(InodeId inode_id) const {
+  const FileResult<const Inode*> inode = find_regular_file(inode_id, /*offset=*/0, /*length=*/0);
+  RAMVOL_RETURN_IF_ERROR(inode);
+  InodeAttributes attributes = mark_modified(**inode);
+  attributes.device_number = kIncompleteFileMarker;
+  Transaction transaction{.inode_id = inode_id};
   transaction.update_inode(attributes);
   return transaction;
 }

@@ -34,6 +34,8 @@ class Planner {
   [[nodiscard]] FileResult<Transaction> plan_allocate(InodeId inode_id, std::uint64_t offset,
                                                       std::uint64_t length,
                                                       AllocateMode mode) const;
+  // Makes the file incomplete. This needs no space.
+  [[nodiscard]] FileResult<Transaction> plan_loss_of_stores(InodeId inode_id) const;
 
  private:
   [[nodiscard]] FileResult<ResolvedEntry> resolve_new_entry(const EntryName& entry) const;

@@ -20,6 +20,9 @@ void Transaction::create_inode(const InodeAttributes& attributes, std::string_vi
 }
 
 void Transaction::update_inode(const InodeAttributes& attributes) {
+  if (attributes.is_incomplete()) {
+    format_version = kIncompleteFileFormatVersion;
+  }
   encoder.add_record(RecordType::kUpdateInode, attributes);
 }
 

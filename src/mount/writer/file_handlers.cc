@@ -54,6 +54,10 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file
     return;
   }
   inode.end_extension(request.get_thread_id());
+  if (file_info != nullptr && mount.may_cache_lost_stores(inode_id)) {  // Precedes each read().
+    request.reply_error(EIO);
+    return;
+  }
   const auto reply = [=, has_file_info = file_info != nullptr] {
     reply_with_status(request, inode_id, has_file_info);
   };
@@ -81,6 +85,11 @@ void open_inode(const FuseRequest& request, InodeId inode_id, int open_flags) {
   }
   if (mount.refuses_reads && S_ISREG(status->mode)) {  // Its cached pages would outlive the mount.
     request.reply_error(ENOTCONN);
+    return;
+  }
+  if ((open_flags & O_ACCMODE) == O_RDONLY && mount.may_cache_lost_stores(inode_id) &&
+      mount.probes->find_probe(request.get_thread_id()) == nullptr) {
+    request.reply_error(EIO);  // sendfile() would send no request.
     return;
   }
   if ((open_flags & (O_ACCMODE | O_DIRECT)) == O_RDONLY) {

@@ -54,7 +54,8 @@ struct KernelInode {
   pid_t applying_thread_id = 0;
   // It has read the file since the last change of the data. Only an estimate.
   bool has_pages = false;
-  PageSet filled_pages;  // The kernel may have evicted them since.
+  bool has_lost_stores = false;  // The file was incomplete after its last write-back.
+  PageSet filled_pages;          // The kernel may have evicted them since.
   // For a PageReconciler: the pages whose write-backs may have saved a part of a killed write.
   PageSet written_back_pages;
   // For a HolePuncher: the pages whose cached contents can only be from before their hole, unless a

@@ -19,6 +19,9 @@
 namespace ramvol {
 namespace {
 
+// Stands for the subject of syncfs.
+constexpr InodeId kAllInodes = 0;
+
 AttributeChange decode_attribute_change(const struct stat& values, int fields) {
   const auto decode_field = [&](int field, auto value) {
     return (fields & field) != 0 ? std::optional(value) : std::nullopt;
@@ -131,11 +134,13 @@ void handle_write_back(const FuseRequest& request, const Extent& range, Bytes da
   if (mount.append_guard) {
     data = mount.append_guard->apply_append(inode_id, range.offset, data);
   }
-  mount.file_system->write_file({.is_page_write_back = true}, inode_id, range.offset,
-                                mount.hole_puncher->apply_hole(inode_id, range.offset, data),
-                                request.make_callback([range](FuseRequest request, const auto&) {
-                                  request.reply_written_length(range.length);
-                                }));
+  mount.file_system->write_file(
+      {.is_page_write_back = true}, inode_id, range.offset,
+      mount.hole_puncher->apply_hole(inode_id, range.offset, data),
+      request.make_callback([range](FuseRequest request, const FileStatus& status) {
+        get_writer(request).record_write_back_status(status);
+        request.reply_written_length(range.length);
+      }));
   if (mount.memory_reserve) {
     mount.memory_reserve->record_write_back(range.length);
   }
@@ -195,30 +200,40 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t o
   }
 }
 
-Callback<void> make_acknowledgement_callback(FuseRequest request) {
+// Returns the errno value of a close or an fsync whose changes have been acknowledged.
+int check_completeness(const FuseRequest& request, InodeId inode_id) {
+  const bool is_complete = inode_id == kAllInodes
+                               ? request.get_file_system().check_complete_files().has_value()
+                               : !get_writer(request).is_incomplete(inode_id);
+  return is_complete ? 0 : ENOSPC;
+}
+
+Callback<void> make_acknowledgement_callback(FuseRequest request, InodeId inode_id) {
   return request.get_file_system().add_reader_wait(
-      /*inode_id=*/0, [request](const Result<void>& result) {
-        request.reply_error(result ? 0 : get_file_errno(result.error()));
+      /*inode_id=*/0, [request, inode_id](const Result<void>& result) {
+        request.reply_error(result ? check_completeness(request, inode_id)
+                                   : get_file_errno(result.error()));
       });
 }
 
 // The kernel follows a write under O_SYNC or O_DSYNC with this request, whose error becomes that of
 // the write. The write is applied by then, so no errno may say that nothing was changed.
-void acknowledge_changes(const FuseRequest& request) {
+void acknowledge_changes(const FuseRequest& request, InodeId inode_id) {
   if (get_writer(request).synchronous_writer_ids.erase(request.get_thread_id()) > 0) {
     request.get_file_system().await_accepted_changes(request.get_file_system().add_reader_wait(
         /*inode_id=*/0,
         [request](const Result<void>& result) { request.reply_error(result ? 0 : EIO); }));
     return;
   }
-  request.get_file_system().await_changes(make_acknowledgement_callback(request));
+  request.get_file_system().await_changes(make_acknowledgement_callback(request, inode_id));
 }
 
 void handle_fsync(fuse_req_t handle, fuse_ino_t inode_id, int /*is_data_only*/,
                   fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  const auto reply = [request] { acknowledge_changes(request); };
-  if (file_info->fh == kSyncfsFileHandle) {
+  const bool is_syncfs = file_info->fh == kSyncfsFileHandle;
+  const auto reply = [=] { acknowledge_changes(request, is_syncfs ? kAllInodes : inode_id); };
+  if (is_syncfs) {
     write_back_mapped_files(get_writer(request),
                             [=](int error) { error == 0 ? reply() : request.reply_error(EIO); });
     return;
@@ -234,8 +249,10 @@ void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file
   mount.kernel_inodes.get_inode(inode_id).end_extension(request.get_thread_id());
   mount.killed_writes->repair_all_files(inode_id, [=, &mount] {
     mount.options.mode == WriterMode::kAsync
-        ? request.reply_error(0)
-        : mount.file_system->await_inode(inode_id, make_acknowledgement_callback(request));
+        ? mount.file_system->await_tree(
+              [=] { request.reply_error(check_completeness(request, inode_id)); })
+        : mount.file_system->await_inode(inode_id,
+                                         make_acknowledgement_callback(request, inode_id));
   });
 }
 

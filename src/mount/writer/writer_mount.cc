@@ -21,7 +21,9 @@ Result<std::unique_ptr<MountBackend>> WriterMount::create(const MountContext& co
 
 // A name needs no deadline: the kernel uses it only with valid attributes of its directory.
 WriterMount::WriterMount(const MountContext& context, FileClock clock)
-    : MountBackend(context, {.entry_timeout = kUnlimitedCacheTimeout}), clock_(std::move(clock)) {
+    : MountBackend(context, {.entry_timeout = kUnlimitedCacheTimeout}),
+      error_handler_(context.error_handler),
+      clock_(std::move(clock)) {
   FileSystemOptions file_system_options{
       .get_time = [this] { return loop.get_time(); },
       .get_wall_time = [this] { return clock_.get_time(); },
@@ -133,7 +135,23 @@ void WriterMount::prepare_reply(const FileStatus& status, bool is_entry) {
 std::uint64_t WriterMount::count_reported_pages(const FileStatus& status) {
   return kernel_inodes.get_inode(status.inode_id).is_mapped()
              ? std::max(status.page_count, count_pages(status.size))
-             : status.page_count;
+             : MountBackend::count_reported_pages(status);
+}
+
+void WriterMount::record_write_back_status(const FileStatus& status) {
+  const bool had_lost_stores = std::exchange(
+      kernel_inodes.get_inode(status.inode_id).has_lost_stores, status.is_incomplete());
+  if (status.is_incomplete() && !had_lost_stores) {
+    file_system->check_complete_files().map_error(error_handler_);
+  }
+}
+
+bool WriterMount::is_incomplete(InodeId inode_id) const {
+  return file_system->get_tree().get_incomplete_ids().contains(inode_id);
+}
+
+bool WriterMount::may_cache_lost_stores(InodeId inode_id) {
+  return is_incomplete(inode_id) && kernel_inodes.get_inode(inode_id).has_lost_stores;
 }
 
 void WriterMount::handle_request() {
@@ -222,8 +240,11 @@ Result<void> WriterMount::stop() {
   }
   is_queue_paused_ = false;
   const Result<void> result = drain_requests();
-  // A failed write-back has its own cause, and a released file has no dirty page.
-  return !result || kernel_inodes.get_mapped_inode_count() == 0 ? result : mapping_result;
+  RAMVOL_RETURN_IF_ERROR(result);
+  if (kernel_inodes.get_mapped_inode_count() > 0) {  // A released file has no dirty page.
+    RAMVOL_RETURN_IF_ERROR(mapping_result);
+  }
+  return file_system->check_complete_files();
 }
 
 }  // namespace ramvol

@@ -44,6 +44,12 @@ class WriterMount final : public MountBackend {
   void prepare_reply(const FileStatus& status, bool is_entry) override;
   [[nodiscard]] std::uint64_t count_reported_pages(const FileStatus& status) override;
 
+  // Call it with the status after each write-back. Reports a file that has become incomplete.
+  void record_write_back_status(const FileStatus& status);
+  [[nodiscard]] bool is_incomplete(InodeId inode_id) const;
+  // Returns whether the kernel's pages can have stores that the volume lacks for good.
+  [[nodiscard]] bool may_cache_lost_stores(InodeId inode_id);
+
   KernelInodes kernel_inodes;
   AppliedStatuses applied_statuses;
   ActiveReads active_reads;
@@ -78,6 +84,7 @@ class WriterMount final : public MountBackend {
   // Makes the kernel queue its dirty pages.
   Result<void> save_mapped_stores();
 
+  const std::function<void(const Error&)>& error_handler_;
   FileClock clock_;
   // FUSE_RELEASE follows the queued write-backs of its file.
   const bool queues_write_backs_ = may_queue_write_backs();
