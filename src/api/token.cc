@@ -6,7 +6,8 @@
 
 #include "auth/node_proof.h"
 #include "base/error.h"
-#include "control/reader_ttl.h"
+#include "control/limits.h"
+#include "wire/salvage_marker.h"
 
 namespace ramvol {
 namespace {
@@ -72,7 +73,7 @@ std::optional<Token> decode_records(Bytes input) {
       .credential = {Principal::make_volume_holder(header->volume_id, header->is_read_only != 0),
                      header->key},
       .route = {.volume_id = header->volume_id,
-                .parameters = remove_reader_ttl(header->parameters),
+                .parameters = remove_placeholder_ttl(header->parameters),
                 .configuration = {.version = header->configuration_version},
                 .leader_hint = header->leader_hint}};
   token.route.layers.resize(header->parameters.layer_count);
@@ -92,6 +93,14 @@ std::optional<Token> decode_records(Bytes input) {
   return token;
 }
 
+// A token of release 0.3.0 has kMaxTtl if its volume has no ttl. Any token can outlive the mark of
+// a partial copy, which the replicas enforce.
+VolumeParameters remove_placeholder_ttl(VolumeParameters parameters) {
+  parameters.ttl =
+      parameters.ttl == kMaxTtl || parameters.ttl == kPartialCopyTtl ? 0s : parameters.ttl;
+  return parameters;
+}
+
 }  // namespace
 
 std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_read_only,
@@ -108,7 +117,7 @@ std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_re
       .key = derive_credential(secret, Principal::make_volume_holder(route.volume_id, is_read_only))
                  .key,
       .volume_id = route.volume_id,
-      .parameters = add_reader_ttl(route.parameters),
+      .parameters = route.parameters,
       .configuration_version = route.configuration.version,
       .leader_hint = route.leader_hint,
       .member_count = static_cast<std::uint16_t>(configuration.member_count),

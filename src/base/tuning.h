@@ -72,7 +72,6 @@ struct FlowTuning {
   // larger credit is for relayed entries, which take no turn.
   std::uint64_t local_turn_bytes = 2 * kMiB;
   std::uint64_t local_window_bytes = 16 * kMiB;
-  std::uint64_t max_legacy_queue_bytes = 4 * kMiB;  // The only limit for a peer without credits.
   // The uncommitted writes of all groups that a node leads. A renewal commits behind them.
   WindowTuning admission_window{64 * kKiB, 512 * kKiB, 128 * kMiB, 250ms};
   // Of each group, beyond that window: a small write does not wait for the large ones of others.

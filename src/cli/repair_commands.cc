@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/feature_level.h"
 #include "block/termination_signals.h"
 #include "cli/cluster_client.h"
 #include "cli/command_line.h"
@@ -21,7 +20,6 @@ namespace {
 struct RepairOptions {
   std::string volume_name;
   std::string new_volume_name;
-  bool is_forced = false;
 };
 
 // Falls back to the address, because a verification also works without the root group.
@@ -249,7 +247,7 @@ Result<std::vector<VolumeId>> salvage_layers(ClusterClient& client, Interruptibl
 
 Result<VolumeRoute> create_salvage_target(ClusterClient& client, InterruptibleWait& wait,
                                           const VolumeRoute& source, const std::string& name,
-                                          Duration ttl, Json& zeroed_pages) {
+                                          Json& zeroed_pages) {
   std::vector<VolumeId> copy_ids;
   auto target =
       salvage_layers(client, wait, source, copy_ids, zeroed_pages)
@@ -258,7 +256,7 @@ Result<VolumeRoute> create_salvage_target(ClusterClient& client, InterruptibleWa
                 &RootClient::create_volume,
                 CreateVolumeOptions{.name = name,
                                     .parameters = {.size_bytes = source.parameters.size_bytes,
-                                                   .ttl = ttl,
+                                                   .ttl = kPartialCopyTtl,
                                                    .kind = source.parameters.kind},
                                     .possibly_incomplete = true,
                                     .layer_ids = layer_ids});
@@ -288,41 +286,19 @@ void keep_salvage_source(ClusterClient& client, const VolumeRoute& source) {
                                       format_error(removal.error())));
 }
 
-// Below kCloneFeatureLevel, only a current root removes that ttl, and no replica of release 0.1.0.
-// An update to the same value tests both.
-Result<void> check_ttl_removal(ClusterClient& client, const VolumeRoute& target) {
-  if (client.call_root<void>(&RootClient::check_feature_level, kCloneFeatureLevel,
-                             std::string("volume update"))) {
-    return {};
-  }
-  Result<void> update =
-      client.call_root<void>(&RootClient::update_volume, target.volume_id,
-                             VolumeUpdate{.ttl = kPartialCopyTtl, .is_salvage = true});
-  if (!update && update.error().code == ErrorCode::kInvalidArgument) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "daemons of an earlier release would keep the partial copy of a killed "
-                      "salvage; run `ramvol cluster upgrade --daemon PATH` first, or add --force");
-  }
-  return update;
-}
-
-// Leaves a complete copy, or none. With `is_forced`, that does not hold for SIGKILL.
+// Leaves a complete copy, or none.
 Result<LogIndex> create_copy(ClusterClient& client, InterruptibleWait& wait,
-                             const VolumeRoute& source, const std::string& name, bool is_forced,
+                             const VolumeRoute& source, const std::string& name,
                              Json& zeroed_pages) {
-  const auto target = create_salvage_target(
-      client, wait, source, name, is_forced ? Duration::zero() : kPartialCopyTtl, zeroed_pages);
+  const auto target = create_salvage_target(client, wait, source, name, zeroed_pages);
   RAMVOL_RETURN_IF_ERROR(target);
-  auto log_index = (is_forced ? Result<void>() : check_ttl_removal(client, *target)).and_then([&] {
-    return copy_replica(client, wait, source, *target, /*is_layer=*/false, zeroed_pages);
-  });
+  auto log_index = copy_replica(client, wait, source, *target, /*is_layer=*/false, zeroed_pages);
   if (!log_index) {
-    if (!client.call_root<void>(&RootClient::delete_volume_by_id, target->volume_id) && is_forced) {
-      log_index.error().message += fmt::format("; delete the partial copy volume={}", name);
-    }
+    // If this fails too, the ttl deletes the partial copy.
+    static_cast<void>(client.call_root<void>(&RootClient::delete_volume_by_id, target->volume_id));
     return log_index;
   }
-  if (const auto removal = is_forced ? Result<void>() : remove_ttl(client, *target); !removal) {
+  if (const auto removal = remove_ttl(client, *target); !removal) {
     return make_error(ErrorCode::kUnknownOutcome,
                       "the copy is complete, but its ttl may still delete it; keep volume={} until "
                       "`ramvol volume update {} --ttl 0s` or another salvage succeeds: {}",
@@ -347,7 +323,7 @@ Result<void> run_salvage(CommandContext& context, const RepairOptions& options) 
   keep_salvage_source(*client, *source);
   InterruptibleWait wait(client->get_stack(), std::move(*signal_descriptor));
   Json zeroed_pages = Json::array();
-  const auto log_index = create_copy(*client, wait, *source, name, options.is_forced, zeroed_pages);
+  const auto log_index = create_copy(*client, wait, *source, name, zeroed_pages);
   if (wait.get_signal_number() != 0) {
     print_warning(log_index.error().message);
     exit_by_signal(wait.get_signal_number());
@@ -376,9 +352,6 @@ void add_repair_commands(CommandLine& command_line) {
   salvage_command.add_option("NAME", salvage_options.volume_name, "The lost volume")->required();
   salvage_command.add_option("NEW_NAME", salvage_options.new_volume_name, "The volume to create")
       ->required();
-  salvage_command.add_flag(
-      "--force", salvage_options.is_forced,
-      "Also with daemons of an earlier release; SIGKILL then leaves a partial copy");
   salvage_command.footer(
       "The copy may lack acknowledged writes, and is marked possibly incomplete.");
 }

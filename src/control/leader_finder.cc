@@ -7,6 +7,7 @@
 #include "control/control_tuning.h"
 #include "control/encoding.h"
 #include "control/limits.h"
+#include "control/supported_releases.h"
 
 namespace ramvol {
 
@@ -51,6 +52,7 @@ void LeaderFinder::add_view(const control::ClusterView& view) {
 void LeaderFinder::start_search() {
   if (!std::exchange(is_searching_, true)) {
     first_round_ = round_ + 1;
+    release_check_ = {};
     start_time_ = runtime_.get_time();
     backoff_.reset_delay();
     start_round();
@@ -187,6 +189,10 @@ bool LeaderFinder::accept_leader(const Path& path, const control::Response& resp
       probe.view().epoch() != view_.epoch()) {
     return false;
   }
+  release_check_ = check_leader_release(response);
+  if (!release_check_) {
+    return false;
+  }
   stop_search();
   options_.handle_leader(path, response);
   return true;
@@ -243,6 +249,9 @@ bool LeaderFinder::has_failed() const {
   if (!is_searching_) {
     return false;
   }
+  if (!release_check_) {
+    return true;
+  }
   const ProbeCounts counts = count_results();
   const bool have_all_failed =
       counts.refused_count + counts.unauthenticated_count == addresses_.size();
@@ -263,6 +272,9 @@ Error LeaderFinder::describe_failure() const {
   }
   if (!is_searching_) {
     return {ErrorCode::kNoQuorum, "the root leader did not answer in time; try again"};
+  }
+  if (!release_check_) {
+    return release_check_.error();
   }
   if (counts.answered_count == 0 && counts.unauthenticated_count > 0) {
     return {ErrorCode::kPermissionDenied,

@@ -97,6 +97,7 @@ class LeaderFinder {
   std::deque<Address> round_queue_;
   std::uint64_t round_ = 0;
   std::uint64_t first_round_ = 0;  // Of the current search.
+  Result<void> release_check_;     // Of the last leader that this search has found.
   Time start_time_{};
   Time overload_time_{};
   Time other_node_time_{};  // When a round next probes nodes outside the root group.

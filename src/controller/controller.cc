@@ -9,7 +9,7 @@
 #include "base/units.h"
 #include "control/control_tuning.h"
 #include "control/limits.h"
-#include "control/reader_ttl.h"
+#include "control/supported_releases.h"
 #include "controller/access/request_access.h"
 #include "controller/catalog/cache_publisher.h"
 #include "controller/catalog/volume_lifetime.h"
@@ -158,6 +158,9 @@ void Controller::respond_as_leader(const RequestOrigin& origin, control::Respons
 
 void Controller::handle_request(const RequestOrigin& origin, const Principal& principal,
                                 control::Request request) {
+  if (const Result<void> check = check_client_release(request); !check) {
+    return respond_as_leader(origin, encode_error(check.error()));
+  }
   bind_request_to_caller(state_, principal.claims, request);
   const std::optional<AttemptFence::Admission> admission = context_.fence.admit_request(request);
   if (!admission) {
@@ -265,14 +268,13 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
   const TenantId tenant_id{request.tenant_id()};
   switch (request.body_case()) {
     case control::Request::kLocateVolumeId:
-      return respond_with_route(origin, find_active_volume(VolumeId{request.locate_volume_id()}),
-                                /*has_exact_ttl=*/true);
+      return respond_with_route(origin, find_active_volume(VolumeId{request.locate_volume_id()}));
     case control::Request::kFindVolumeName: {
       const Result<Volume*> volume = find_active_volume({tenant_id, request.find_volume_name()});
       if (volume && claims.role != Role::kVolume) {
         mark_looked_up(state_, **volume);
       }
-      return respond_with_route(origin, volume, request.takes_exact_ttl());
+      return respond_with_route(origin, volume);
     }
     case control::Request::kCreateTenant:
     case control::Request::kUpdateTenant:
@@ -403,13 +405,9 @@ Result<Volume*> Controller::find_active_volume(VolumeId volume_id) {
   return volume;
 }
 
-void Controller::respond_with_route(const RequestOrigin& origin, const Result<Volume*>& volume,
-                                    bool has_exact_ttl) {
+void Controller::respond_with_route(const RequestOrigin& origin, const Result<Volume*>& volume) {
   if (volume) {
     control::Route route = context_.make_route(**volume);
-    if (!has_exact_ttl) {
-      route.set_parameters(encode_record(add_reader_ttl((*volume)->parameters)));
-    }
     context_.respond_with_route(origin, std::move(route));
   } else {
     context_.respond(origin, encode_error(volume.error()));

@@ -76,8 +76,7 @@ class Controller {
 
   Result<Volume*> find_active_volume(const QualifiedName& name);
   Result<Volume*> find_active_volume(VolumeId volume_id);
-  void respond_with_route(const RequestOrigin& origin, const Result<Volume*>& volume,
-                          bool has_exact_ttl);
+  void respond_with_route(const RequestOrigin& origin, const Result<Volume*>& volume);
   void inspect_volume(const RequestOrigin& origin, const QualifiedName& name);
   void list_volumes(const RequestOrigin& origin, const QualifiedName& previous_name);
   void remove_node(const RequestOrigin& origin, const std::string& name,

@@ -11,8 +11,7 @@
 namespace ramvol {
 namespace {
 
-// A daemon of an earlier release is not awaited for what it does not report. A learner counts,
-// because the root may not have heard of its promotion.
+// A learner counts, because the root may not have heard of its promotion.
 bool lacks_deletion_or_key(const Volume& volume, const PlacedReplica& replica, bool has_key) {
   if ((!replica.member_flags && !replica.is_target()) || replica.is_destroyed() ||
       replica.was_reported_absent) {
@@ -22,9 +21,8 @@ bool lacks_deletion_or_key(const Volume& volume, const PlacedReplica& replica, b
   if (volume.phase == control::PHASE_DELETED || !observation) {
     return true;
   }
-  const VolumeParameters parameters = observation->parameters.value_or(volume.parameters);
-  return (volume.parameters.is_deleted & ~parameters.is_deleted) != 0 ||
-         (has_key && !observation->has_cache_key.value_or(true));
+  return (volume.parameters.is_deleted & ~observation->parameters.is_deleted) != 0 ||
+         (has_key && !observation->has_cache_key);
 }
 
 // Returns the nodes of the voters that lack the change. One on a removed node may still acknowledge

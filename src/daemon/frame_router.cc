@@ -1,4 +1,5 @@
 #include "daemon/frame_router.h"
+#include "daemon/unsupported_releases.h"
 
 #include "auth/authorization.h"
 
@@ -110,6 +111,8 @@ void FrameRouter::handle_frame(ConnectionId connection_id, const Frame& frame) {
     } else if (frame.type == FrameType::kProxyRequest) {
       handle_proxy_request(connection_id, connection.principal, frame.body);
     }
+  } else if (is_from_unsupported_release(frame, connection.has_flow_options)) {
+    refuse_unsupported_release(context_.raft.runtime, connection_id, frame);
   } else if (const auto whole_frame = context_.raft.flow.receive_frame(connection_id, frame)) {
     if (frame.type == FrameType::kClientRequest) {
       handle_client_request(connection_id, connection.principal, *whole_frame);
@@ -135,11 +138,12 @@ void FrameRouter::handle_hello(ConnectionId connection_id, AcceptedConnection& c
        body.first(std::min(body.size(), kProbePaddingBytes))},
       {});
   connection.has_sent_hello = hello->receiver == incarnation_;
-  if (connection.has_sent_hello) {
-    context_.raft.flow.add_connection(connection_id, options);
+  if (!connection.has_sent_hello || !options) {
+    return;
   }
-  if (connection.has_sent_hello && hello->role != Hello::Role::kClient &&
-      connection.principal.has_cluster_secret()) {
+  connection.has_flow_options = true;
+  context_.raft.flow.add_connection(connection_id, *options);
+  if (hello->role != Hello::Role::kClient && connection.principal.has_cluster_secret()) {
     connections_.erase(connection_id);
     if (hello->role == Hello::Role::kPeer) {
       context_.raft.peers.adopt_connection(connection_id, hello->sender);

@@ -33,7 +33,8 @@ class FrameRouter {
  private:
   struct AcceptedConnection {
     Principal principal;
-    bool has_sent_hello = false;  // With this node's incarnation as the receiver.
+    bool has_sent_hello = false;    // With this node's incarnation as the receiver.
+    bool has_flow_options = false;  // In that Hello.
   };
 
   // Returns false if it has closed the connection.

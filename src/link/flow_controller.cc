@@ -13,14 +13,13 @@ FlowController::Peer* FlowController::find_peer(ConnectionId connection_id) cons
   return peer != peers_.end() ? peer->second.get() : nullptr;
 }
 
-void FlowController::add_connection(ConnectionId connection_id,
-                                    std::optional<FlowOptions> options) {
-  const bool is_local = !options || options->is_local != 0 || options->is_control != 0;
+void FlowController::add_connection(ConnectionId connection_id, FlowOptions options) {
+  const bool is_local = options.is_local != 0 || options.is_control != 0;
   Peer& peer =
       *(peers_[connection_id] = std::make_unique<Peer>(
-            Peer{connection_id, options.has_value(), is_local,
+            Peer{connection_id, is_local,
                  is_local ? tuning_.local_window_bytes : tuning_.connection_window.initial_bytes}));
-  peer.is_remote_control = options && options->is_local == 0 && options->is_control != 0;
+  peer.is_remote_control = options.is_local == 0 && options.is_control != 0;
   if (!is_local) {
     peer.machine_ip = runtime_.get_peer_ip(connection_id);
     remote_peers_.push_back(&peer);
@@ -54,7 +53,7 @@ void FlowController::activate_remote_peers() {
 }
 
 void FlowController::send_ping(ConnectionId connection_id) {
-  if (Peer* peer = find_peer(connection_id); peer != nullptr && peer->has_credits) {
+  if (Peer* peer = find_peer(connection_id); peer != nullptr) {
     peer->due_flags |= FlowStatus::kIsPing;
     activate_peer(*peer);
     runtime_.request_poll();
@@ -91,9 +90,6 @@ std::uint64_t FlowController::get_turn_window(const Peer& peer) const {
 }
 
 bool FlowController::can_start_frame(const Peer& peer) const {
-  if (!peer.has_credits) {
-    return runtime_.get_queued_bytes(peer.connection_id) < tuning_.max_legacy_queue_bytes;
-  }
   return peer.frames.empty() && get_sendable_bytes(peer) > 0 &&
          peer.output.get_in_flight_bytes() < get_turn_window(peer);
 }
@@ -116,7 +112,7 @@ bool FlowController::acquire_turn(ConnectionId connection_id, Flow& flow,
 void FlowController::send_frame(ConnectionId connection_id, FrameType type,
                                 std::initializer_list<Bytes> body, std::span<const Bytes> payload) {
   Peer* peer = find_peer(connection_id);
-  if (peer == nullptr || !peer->has_credits || (payload.empty() && peer->frames.empty())) {
+  if (peer == nullptr || (payload.empty() && peer->frames.empty())) {
     return runtime_.send(connection_id, type, body, payload);
   }
   activate_peer(*peer);
@@ -172,7 +168,7 @@ std::optional<Frame> FlowController::receive_frame(ConnectionId connection_id, c
   Peer* peer = frame.type == FrameType::kFlowStatus || !frame.payload.empty()
                    ? find_peer(connection_id)
                    : nullptr;
-  if (peer == nullptr || !peer->has_credits) {
+  if (peer == nullptr) {
     return frame;
   }
   if (Bytes body = frame.body; frame.type == FrameType::kFlowStatus) {
@@ -382,9 +378,7 @@ Time FlowController::poll(Time now) {
   std::erase_if(active_peers_, [&](Peer* peer) {
     const bool had_frames = !peer->frames.empty();
     send_queued_frames(*peer);
-    if (peer->has_credits) {
-      send_status(*peer, now);
-    }
+    send_status(*peer, now);
     if (peer->backlog_class != TrafficClass::kNone && peer->frames.empty() &&
         (had_frames || can_start_frame(*peer))) {
       runtime_.request_poll();
@@ -430,8 +424,7 @@ FlowController::State FlowController::get_state(ConnectionId connection_id) cons
     return {};
   }
   const Time now = runtime_.get_time();
-  return {.has_credits = peer->has_credits,
-          .ping_age = now - std::min(peer->ping_time, now),
+  return {.ping_age = now - std::min(peer->ping_time, now),
           .round_trip_time = peer->round_trip_time,
           .queued_bytes = peer->queued_bytes + runtime_.get_queued_bytes(connection_id)};
 }

@@ -27,8 +27,7 @@ class FlowController {
 
   void skip_fast_start() { limit_.skip_fast_start(); }
 
-  // Without `options` the other end has no credits, and only the connection's queue is limited.
-  void add_connection(ConnectionId connection_id, std::optional<FlowOptions> options);
+  void add_connection(ConnectionId connection_id, FlowOptions options);
   void remove_connection(ConnectionId connection_id);
   [[nodiscard]] bool has_connection(ConnectionId id) const { return peers_.contains(id); }
 
@@ -69,7 +68,6 @@ class FlowController {
   [[nodiscard]] const Totals& get_totals() const { return totals_; }
 
   struct State {
-    bool has_credits = false;
     Duration ping_age{};  // Of an unanswered ping.
     Duration round_trip_time{};
     std::size_t queued_bytes = 0;
@@ -93,7 +91,6 @@ class FlowController {
 
   struct Peer {
     ConnectionId connection_id;
-    bool has_credits;
     bool is_local;  // It is outside the budgets.
     std::uint64_t window_bytes;
     IpAddress machine_ip{};

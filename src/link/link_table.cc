@@ -86,11 +86,6 @@ bool LinkTable::is_ordered(Incarnation node) const {
   return link != nullptr && !is_late(*link) && !flow_.has_queued_frames(link->connection_id);
 }
 
-ConnectionId LinkTable::find_control_connection(Incarnation node) const {
-  const Link* link = find_link(node);
-  return link != nullptr ? link->control_id : kNoConnection;
-}
-
 ConnectionId LinkTable::find_connection(Incarnation node) const {
   const Link* link = find_link(node);
   return link != nullptr && link->is_open ? link->connection_id : kNoConnection;
@@ -239,11 +234,9 @@ void LinkTable::handle_hello(Link& link, const Frame& frame) {
   if (frame.type != FrameType::kHello || !hello) {
     return;
   }
-  if (hello->sender == link.node) {
-    flow_.add_connection(link.connection_id,
-                         consume_record<FlowOptions>(body)
-                             ? std::optional(get_flow_options(link, /*is_control=*/false))
-                             : std::nullopt);
+  // A daemon of release 0.1.0 answers without FlowOptions, and is treated like another node.
+  if (hello->sender == link.node && consume_record<FlowOptions>(body)) {
+    flow_.add_connection(link.connection_id, get_flow_options(link, /*is_control=*/false));
     open_link(link);
     return;
   }
@@ -296,7 +289,7 @@ bool LinkTable::check_silence(Link& link) {
 // A client on the node's machine needs none: its data connection has no queue that it could pass.
 void LinkTable::start_control_connection(Link& link) {
   if (control_role_ && link.is_open && !link.is_inbound &&
-      runtime_.get_time() >= link.control_time && flow_.get_state(link.connection_id).has_credits &&
+      runtime_.get_time() >= link.control_time &&
       (own_hello_.role != Hello::Role::kClient ||
        !runtime_.is_local_address(link.path.node_address))) {
     link.control_id = start_connection(link, /*is_control=*/true);

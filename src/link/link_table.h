@@ -63,8 +63,6 @@ class LinkTable final : public ConnectionHandler {
   ConnectionId acquire_control_connection(Incarnation node);
   // Returns whether a control message would arrive promptly, and after all earlier frames.
   [[nodiscard]] bool is_ordered(Incarnation node) const;
-  // Returns the control connection, whatever its state.
-  [[nodiscard]] ConnectionId find_control_connection(Incarnation node) const;
   // Returns the link's connection if it is open. Neither connects nor expects an answer.
   [[nodiscard]] ConnectionId find_connection(Incarnation node) const;
 

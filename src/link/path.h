@@ -16,7 +16,6 @@ struct Path {
   auto operator<=>(const Path&) const = default;
 };
 
-// A daemon of release 0.1.0 does not forward, and answers in the node's place.
 inline ConnectionId open_path(Runtime& runtime, const Path& path, ConnectionHandler& handler) {
   const ConnectionId connection_id =
       runtime.connect(path.proxy_address.value_or(path.node_address), handler);

@@ -35,7 +35,6 @@ void PathProber::cancel_probes(const std::function<bool(const Probe&)>& predicat
   });
 }
 
-// A daemon that does not know kProxyRequest answers the Hello itself.
 void PathProber::handle_frame(ConnectionId connection_id, const Frame& frame) {
   const Probe probe = probes_.extract(connection_id).mapped();
   runtime_.close(connection_id);

@@ -75,11 +75,7 @@ bool LocalState::learn_view(const control::ClusterView& view) {
   const std::uint64_t previous_epoch = get_epoch();
   const std::uint32_t previous_node_count = is_newcomer() ? 0 : record_.view().node_count();
   std::string previous_configuration = record_.view().configuration();
-  // Only release 0.1.0 omits the level, and a root group that it has created would free layers.
-  const bool is_from_older_root = view.epoch() > previous_epoch && view.feature_level() == 0 &&
-                                  record_.view().feature_level() > kInitialFeatureLevel;
-  if (view.ByteSizeLong() > kMaxMessageBytes || is_from_older_root ||
-      !merge_view(*record_.mutable_view(), view)) {
+  if (view.ByteSizeLong() > kMaxMessageBytes || !merge_view(*record_.mutable_view(), view)) {
     return false;
   }
   if (get_epoch() != previous_epoch) {

@@ -134,8 +134,7 @@ void RootSession::open_session(const Path& path, ConnectionId offered_id) {
     return;
   }
   leader_path_ = path;
-  const bool is_offered = offered_id != kNoConnection;
-  connection_id_ = is_offered ? offered_id : open_path(runtime_, path, *this);
+  connection_id_ = offered_id != kNoConnection ? offered_id : open_path(runtime_, path, *this);
   heartbeat_time_ = runtime_.get_time();
   unanswered_scan_count_ = 1;
   marker_.mark_segment(local_state_.get_view().feature_level());
@@ -143,9 +142,7 @@ void RootSession::open_session(const Path& path, ConnectionId offered_id) {
   *report.mutable_registration() = make_registration();
   send_previous_records(report.registration());
   reporter_.start_inventory();
-  // A leader that has not offered its connection may be of release 0.1.0, which does not pull.
-  send_reports(reporter_.collect_inventory(heartbeat_time_, is_offered ? 0 : SIZE_MAX),
-               std::move(report));
+  send_reports({}, std::move(report));
   scan_timer_ = timers_.schedule(options_.tuning.scan_interval, [this] { run_scan(); });
 }
 

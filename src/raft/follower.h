@@ -18,7 +18,6 @@ class Follower {
 
   // The node through which the leader then reached this one, if it needed one.
   [[nodiscard]] const std::optional<Address>& get_proxy_address() const { return proxy_address_; }
-  [[nodiscard]] LogIndex get_matched_index() const { return matched_index_; }
 
   void handle_append(const RaftMessage& message, Bytes trailer, Bytes payload);
   // Passes entries on to another follower, or refuses. See RelayRoute.

@@ -1,5 +1,4 @@
 #include "raft/raft_node.h"
-#include "raft/legacy_keepalive.h"
 
 #include <spdlog/spdlog.h>
 
@@ -294,9 +293,6 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
     }
   } else if (type == RaftMessageType::kAppendResponse && leader_) {
     leader_->handle_append_response(message);
-  } else if (type == RaftMessageType::kKeepalive) {
-    follow_leader(sender, message);
-    answer_keepalive(state_, *follower_, message);
   } else if (type == RaftMessageType::kRelayRequest && follower_) {
     follower_->handle_relay_request(message, trailer);
   } else if (type == RaftMessageType::kRelayRefusal && leader_) {

@@ -129,7 +129,7 @@ void RaftState::store_ttl_correction(GroupTime gap_time, Duration skipped_time) 
 
 void RaftState::record_time_gap() { store_ttl_correction(get_group_time(), get_skipped_time()); }
 
-// A large skip also goes into the log, for the replicas of older releases.
+// A large skip also counts as a gap, so that the ttl restarts in the log.
 void RaftState::record_time_skip(Duration skipped_time) {
   constexpr Duration kMaxSkip = 1s;
   store_ttl_correction(ttl_correction_.gap_time, get_skipped_time() + skipped_time);

@@ -48,8 +48,7 @@ class RaftState {
   // Derives the commit index and the configuration from the store, after a recovery or a copy pass.
   void reload_position();
 
-  // A reader of release 0.1.0 never renews if the volume had no ttl at its attach, and any other
-  // does so only after kRenewalInterval. Until a renewal follows, a read counts as one.
+  // A reader first renews after kRenewalInterval. Until a renewal follows, a read counts as one.
   void record_reader(GroupTime read_time) { reader_time_ = read_time; }
   [[nodiscard]] bool has_unrenewed_reader() const;
   // Returns whether group time has advanced while no client could renew, and the ttl has not been

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/thread_priority.h"
 #include "daemon/daemon.h"
+#include "daemon/unsupported_releases.h"
 #include "net/event_loop.h"
 #include "ramvold/address_space_holder.h"
 #include "ramvold/anchor_client.h"
@@ -87,6 +88,7 @@ Result<void> run_daemon(AnchorClient& anchor) {
   RAMVOL_RETURN_IF_ERROR(holder);
   const auto mapping = SegmentMapping::create(std::move(start->segment), PROT_READ | PROT_WRITE);
   RAMVOL_RETURN_IF_ERROR(mapping);
+  RAMVOL_RETURN_IF_ERROR(check_previous_release((*mapping)->get_memory()));
   install_poisoned_page_handler(**mapping, getppid());
   const auto loop = create_event_loop(*start, *holder, max_descriptors_in_flight);
   RAMVOL_RETURN_IF_ERROR(loop);

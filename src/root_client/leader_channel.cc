@@ -155,9 +155,10 @@ void LeaderChannel::handle_result(std::uint64_t operation_id, std::uint32_t atte
 }
 
 void LeaderChannel::record_leader_answer(const control::Response& response) {
-  leader_answer_time_ = runtime_.get_time();
-  leader_clock_ =
-      response.has_leader_clock() ? std::optional(response.leader_clock()) : std::nullopt;
+  if (response.has_leader_clock()) {  // The node's own refusal of a credential has none.
+    leader_answer_time_ = runtime_.get_time();
+    leader_clock_ = response.leader_clock();
+  }
 }
 
 void LeaderChannel::handle_leader(const Path& path, const control::Response& response) {

@@ -173,25 +173,6 @@ class RootClient::Implementation {
                                     std::move(callback));
   }
 
-  // Like call_leader(). The root of release 0.1.0 does not know the request, nor why that is so.
-  template <typename T, typename Convert>
-  void call_clone_feature(const std::string& feature, const Result<void>& validation,
-                          control::Request request, Convert convert, Callback<T> callback) {
-    call_leader<T>(
-        validation, std::move(request), convert,
-        [=, this, callback = std::move(callback)](Result<T> result) {
-          if (result || !validation || result.error().code != ErrorCode::kInvalidArgument) {
-            callback(std::move(result));
-            return;
-          }
-          check_feature_level(kCloneFeatureLevel, feature, [=](const Result<void>& check) {
-            const bool is_too_low = !check && check.error().code == result.error().code;
-            callback(tl::unexpected(is_too_low ? check.error() : result.error()));
-          });
-        });
-  }
-
-  // The root of release 0.1.0 refuses the request itself with kInvalidArgument.
   void check_feature_level(std::uint32_t feature_level, const std::string& feature,
                            Callback<void> callback) {
     control::Request request;
@@ -200,7 +181,7 @@ class RootClient::Implementation {
         {}, std::move(request),
         [](control::Response&& response) { return response.feature_level(); },
         [=, callback = std::move(callback)](const Result<std::uint32_t>& level) {
-          if (level ? *level < feature_level : level.error().code == ErrorCode::kInvalidArgument) {
+          if (level && *level < feature_level) {
             callback(make_feature_level_error(feature, feature_level));
           } else {
             callback(level.map([](std::uint32_t) {}));
@@ -247,9 +228,8 @@ class RootClient::Implementation {
                              Callback<std::vector<control::CacheSummary>> callback) {
     control::Request request;
     request.set_list_caches_after(caches.empty() ? "" : caches.back().key());
-    call_clone_feature<control::CachePage>(
-        "a cache", {}, std::move(request),
-        [](control::Response&& response) { return response.cache_page(); },
+    call_leader<control::CachePage>(
+        {}, std::move(request), [](control::Response&& response) { return response.cache_page(); },
         [this, caches = std::move(caches), callback = std::move(callback)](const auto& page) {
           if (!page) {
             callback(tl::unexpected(page.error()));
@@ -389,8 +369,8 @@ void RootClient::request_cache_clone(const CloneCacheOptions& options,
   create.mutable_source()->mutable_cache_keys()->Add(options.keys.begin(), options.keys.end());
   create.mutable_source()->set_size_bytes(options.size_bytes);
   const Result<void> validation = validate_create_request(create);
-  implementation_->call_clone_feature("a cache", validation, std::move(request),
-                                      convert_cache_clone, std::move(callback));
+  implementation_->call_clone_feature(validation, std::move(request), convert_cache_clone,
+                                      std::move(callback));
 }
 
 void RootClient::publish_cache(const std::string& key, VolumeId volume_id, Duration key_ttl,
@@ -401,7 +381,7 @@ void RootClient::publish_cache(const std::string& key, VolumeId volume_id, Durat
   publish.set_volume_id(get_value(volume_id));
   publish.set_ttl_ns(key_ttl.count());
   const Result<void> validation = validate_publish_request(publish);
-  implementation_->call_clone_feature("a cache", validation, std::move(request), discard_response,
+  implementation_->call_clone_feature(validation, std::move(request), discard_response,
                                       std::move(callback));
 }
 
@@ -409,8 +389,8 @@ void RootClient::publish_cache(const std::string& key, VolumeId volume_id, Durat
 void RootClient::delete_cache(const std::string& key, Callback<void> callback) {
   control::Request lookup;
   lookup.set_find_cache_key(key);
-  implementation_->call_clone_feature<std::uint64_t>(
-      "a cache", validate_cache_key(key), std::move(lookup),
+  implementation_->call_leader<std::uint64_t>(
+      validate_cache_key(key), std::move(lookup),
       [](control::Response&& response) { return response.publication_id(); },
       [this, key, callback = std::move(callback)](const Result<std::uint64_t>& publication_id) {
         control::Request request;

@@ -83,7 +83,7 @@ struct ClientRequest {
   CallTag tag;
   VolumeId volume_id{};
   std::uint64_t configuration_version = 0;  // The newest that the client knows.
-  // 0 for a read attachment. In a kGrant or kSeal: an id for DelayedCallFilter, or 0.
+  // 0 for a read attachment. In a kGrant or kSeal: an id for DelayedCallFilter.
   WriterTerm writer_term{};
   AttachmentId attachment_id;
   std::uint64_t argument = 0;

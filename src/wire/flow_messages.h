@@ -7,7 +7,7 @@
 
 namespace ramvol {
 
-// Follows a Hello. A connection uses credits if both its Hellos have one.
+// Follows the Hello of a link, and the answer to it.
 struct FlowOptions {
   std::uint16_t is_local = 0;    // The initiator is on the machine of the acceptor.
   std::uint16_t is_control = 0;  // The connection carries no payload.
@@ -20,7 +20,7 @@ enum class TrafficClass : std::uint16_t {
   kForeground = 2,      // Writes to a leader, read replies and other copies.
   kFurtherReplica = 3,  // Entries that no commit waits for, since another follower is ahead.
   kFirstReplica = 4,    // The other entries, and all of the root group.
-  kOverdue = 5,  // Entries that delay a commit by overdue_commit_time. Version 0.2.0 reads it as 4.
+  kOverdue = 5,         // Entries that delay a commit by overdue_commit_time.
 };
 inline constexpr std::size_t kTrafficClassCount = 6;
 

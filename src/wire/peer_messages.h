@@ -17,8 +17,8 @@
 namespace ramvol {
 
 // Names both ends of a data connection. If `receiver` is not its own incarnation, the accepting
-// daemon answers with a Hello and ignores everything else on the connection. May be followed by
-// FlowOptions, and then by padding, which the answer repeats.
+// daemon answers with a Hello and ignores everything else on the connection. It is followed by
+// FlowOptions, or in the probe of a path by padding or nothing. The answer repeats either.
 struct Hello {
   enum class Role : std::uint32_t { kClient = 0, kPeer = 1, kPeerControl = 2 };
 
@@ -46,10 +46,8 @@ enum class RaftMessageType : std::uint16_t {
   kReadIndexRequest = 7,
   kReadIndexResponse = 8,  // ReadIndex.
   kTimeoutNow = 9,
-  // Only version 0.1.0 sends these requests. See raft/legacy_keepalive.h.
-  kKeepalive = 10,          // Append.
-  kKeepaliveResponse = 11,  // AppendMatch.
-  kRelayRequest = 12,       // RelayRequest. Followed by a RelayTarget.
+  // Release 0.1.0 has used 10 and 11.
+  kRelayRequest = 12,  // RelayRequest. Followed by a RelayTarget.
   kRelayRefusal = 13,
   // These two need kRenewalRoundFeatureLevel. A request with kIsIdle gets no response.
   kRenewal = 14,          // RenewalMessage.
@@ -199,7 +197,7 @@ struct PageVersion {
 // PageVersions and any SessionRecords. A key outside every run is absent.
 struct CopyResponse {
   // In is_refused: the chunk follows, but has pages that fail their checksums. Only a voter and a
-  // salvage take it. Release 0.2.0 sees a refusal.
+  // salvage take it.
   static constexpr std::uint16_t kHasCorruptPages = 2;
 
   VolumeId volume_id{};

@@ -42,10 +42,10 @@ struct VolumeState {
 
   WriterRecord writer;
   WriterRecord previous_writer;
-  GroupTime expiry_time{};         // Exclusive: a write with this stamp is refused.
-  LogIndex renewal_index = 0;      // The last accepted grant or renewal; 0 once released.
-  Duration attachment_age{};       // At that renewal, on the client's clock.
-  GroupTime reader_expiry_time{};  // Readers of release 0.1.0 renew it only with a ttl.
+  GroupTime expiry_time{};     // Exclusive: a write with this stamp is refused.
+  LogIndex renewal_index = 0;  // The last accepted grant or renewal; 0 once released.
+  Duration attachment_age{};   // At that renewal, on the client's clock.
+  GroupTime reader_expiry_time{};
 
   std::array<char, kMaxHolderNameBytes + 1> holder_name{};  // Zero-terminated.
   std::uint8_t is_sealed = 0;

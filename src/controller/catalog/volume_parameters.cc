@@ -69,11 +69,8 @@ bool is_salvage_update(ClusterState& state, const control::UpdateVolumeRequest& 
   const Duration ttl(request.ttl_ns());
   const bool is_removal = ttl == 0s && (volume->label.possibly_incomplete() ||
                                         volume->own_state == control::VOLUME_LOST);
-  return (is_removal || (ttl == kPartialCopyTtl && ttl == volume->parameters.ttl)) &&
-         std::ranges::none_of(volume->replicas, [](const PlacedReplica& replica) {
-           return !replica.is_destroyed() && replica.observation &&
-                  !replica.observation->parameters;
-         });
+  // `volume salvage` of release 0.3.0 first tests for this feature with an update to the same ttl.
+  return is_removal || (ttl == kPartialCopyTtl && ttl == volume->parameters.ttl);
 }
 
 Result<bool> start_update(ControllerContext& context, Volume& volume,
@@ -155,8 +152,7 @@ void reconcile_parameters(ControllerContext& context, Volume& volume) {
   const QualifiedName* key = context.state.get_caches().find_key(volume.volume_id);
   for (PlacedReplica& replica : volume.replicas) {
     const Node& node = *replica.node;
-    if (!replica.is_reachable() || !replica.observation->parameters || volume.is_removed(replica) ||
-        !node.accepts_commands()) {
+    if (!replica.is_reachable() || volume.is_removed(replica) || !node.accepts_commands()) {
       continue;
     }
     const bool needs_parameters =

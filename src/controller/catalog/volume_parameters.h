@@ -13,8 +13,8 @@ namespace ramvol {
 // Added to the ttl on the replicas while it is suspended, so that a recovered root learns both.
 inline constexpr Duration kTtlSuspension = kMaxTtl;
 
-// Returns whether `request` keeps the lost source or the copy of a salvage, and no replica's daemon
-// is known to ignore it. Release 0.1.0 reads the resulting ttl, so this needs no feature level.
+// Returns whether `request` keeps the lost source or the copy of a salvage. That needs no
+// feature level.
 bool is_salvage_update(ClusterState& state, const control::UpdateVolumeRequest& request);
 
 // Changes the record and returns true, or leaves it unchanged. Idempotent. With `may_wait`, it

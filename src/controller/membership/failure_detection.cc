@@ -78,10 +78,9 @@ bool Membership::confirm_death(Node& node) {
   if (silence < context_.tuning.dead_timeout / 2) {
     return false;
   }
-  const bool has_survey =
-      start_peer_survey(context_, node, decode_record<Address>(view_.leader_address()));
+  start_peer_survey(context_, node, decode_record<Address>(view_.leader_address()));
   return silence >= context_.tuning.dead_timeout &&
-         (!has_survey || node.failed_peer_probe_count >= kSurveyedPeerCount);
+         node.failed_peer_probe_count >= kSurveyedPeerCount;
 }
 
 void Membership::record_peer_result(const control::PeerProbeResult& result) {

@@ -10,6 +10,7 @@
 #include "base/feature_level.h"
 #include "control/control_tuning.h"
 #include "control/limits.h"
+#include "control/supported_releases.h"
 #include "controller/membership/replica_reports.h"
 
 namespace ramvol {
@@ -123,6 +124,10 @@ Node* Membership::open_session(ConnectionId connection_id,
     control::NodeCommand command;
     *command.mutable_redirect() = get_view();
     send_node_command(context_.runtime, connection_id, std::move(command));
+    return nullptr;
+  }
+  if (const Result<void> check = check_node_release(registration); !check) {
+    reject_session(connection_id, check.error().message, false);
     return nullptr;
   }
   const auto incarnation = decode_record<Incarnation>(registration.incarnation());

@@ -4,7 +4,7 @@
 
 namespace ramvol {
 
-bool start_peer_survey(ControllerContext& context, const Node& node, const Address& own_address) {
+void start_peer_survey(ControllerContext& context, const Node& node, const Address& own_address) {
   const auto is_local = [&](const Node& other) { return other.address.ip == own_address.ip; };
   // A node on the leader's machine shares its link. It is asked only if the leader can keep its
   // majority without that link, and so may have nobody else to ask.
@@ -13,19 +13,16 @@ bool start_peer_survey(ControllerContext& context, const Node& node, const Addre
   const auto is_candidate = [&](const Node* peer) {
     return peer->is_reporting() && (has_local_quorum || !is_local(*peer));
   };
-  const auto can_probe = [&](const Node* peer) {
-    return is_candidate(peer) && peer->registration.can_probe_peers();
-  };
   const Topology& topology = context.state.get_topology();
   std::vector<Node*> peers;
   if (const std::size_t cell = node.record.cell(); cell >= 1 && cell <= topology.cells.size()) {
-    std::ranges::copy_if(topology.cells[cell - 1], std::back_inserter(peers), can_probe);
+    std::ranges::copy_if(topology.cells[cell - 1], std::back_inserter(peers), is_candidate);
   }
   if (peers.empty()) {
-    std::ranges::copy_if(topology.nodes, std::back_inserter(peers), can_probe);
+    std::ranges::copy_if(topology.nodes, std::back_inserter(peers), is_candidate);
   }
   if (peers.empty()) {
-    return std::ranges::none_of(topology.nodes, is_candidate);
+    return;
   }
   control::NodeCommand command;
   command.mutable_probe_peer()->set_incarnation(node.record.incarnation());
@@ -35,7 +32,6 @@ bool start_peer_survey(ControllerContext& context, const Node& node, const Addre
     send_node_command(context.runtime, peers[(first_index + count) % peers.size()]->session_id,
                       command);
   }
-  return true;
 }
 
 }  // namespace ramvol

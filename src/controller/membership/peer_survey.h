@@ -10,7 +10,7 @@ namespace ramvol {
 inline constexpr std::size_t kSurveyedPeerCount = 2;
 
 // Asks random nodes, of the cell of `node` if possible, to probe it. Their reports have the
-// results. Returns false if the only nodes to ask run release 0.1.0, which cannot.
-bool start_peer_survey(ControllerContext& context, const Node& node, const Address& own_address);
+// results.
+void start_peer_survey(ControllerContext& context, const Node& node, const Address& own_address);
 
 }  // namespace ramvol

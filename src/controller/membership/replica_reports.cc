@@ -122,12 +122,8 @@ void apply_observation(ClusterState& state, Volume& volume, PlacedReplica& repli
       .is_complete = report.is_complete(),
       .is_corrupt = report.is_corrupt(),
       .is_sealed = report.is_sealed(),
-      .parameters =
-          report.current_parameters().empty()
-              ? std::nullopt
-              : std::optional(decode_record<VolumeParameters>(report.current_parameters())),
-      .has_cache_key =
-          report.has_has_cache_key() ? std::optional(report.has_cache_key()) : std::nullopt,
+      .parameters = decode_record<VolumeParameters>(report.current_parameters()),
+      .has_cache_key = report.has_cache_key(),
       .used_bytes = report.used_bytes(),
       .joint_version = report.joint_version(),
       .responsive_ids = {report.responsive_ids().begin(), report.responsive_ids().end()},
@@ -188,9 +184,9 @@ void store_lineage(ClusterState& state, Volume& volume, const VolumeParameters& 
 void apply_lineage(ClusterState& state, Volume& volume, const Observation& observation,
                    const control::ReplicaReport& report) {
   VolumeParameters parameters = volume.parameters;
-  if (observation.parameters && state.is_from_earlier_epoch(volume.volume_id)) {
-    parameters = merge_inherited_parameters(volume, remove_ttl_suspension(*observation.parameters));
-    if (observation.parameters->ttl > kTtlSuspension && !volume.lineage.has_lost_layer()) {
+  if (state.is_from_earlier_epoch(volume.volume_id)) {
+    parameters = merge_inherited_parameters(volume, remove_ttl_suspension(observation.parameters));
+    if (observation.parameters.ttl > kTtlSuspension && !volume.lineage.has_lost_layer()) {
       state.update_volume(volume, [&] { volume.lineage.set_has_lost_layer(true); });
     }
   }

@@ -24,8 +24,8 @@ struct Observation {
   bool is_complete = false;
   bool is_corrupt = false;
   bool is_sealed = false;
-  std::optional<VolumeParameters> parameters;  // Release 0.1.0 does not report them.
-  std::optional<bool> has_cache_key;           // Nor does 0.2.0 report this.
+  VolumeParameters parameters;
+  bool has_cache_key = false;
   std::uint64_t used_bytes = 0;
   std::uint64_t joint_version = 0;
   absl::InlinedVector<std::uint32_t, 4> responsive_ids;  // These two only on a leader.

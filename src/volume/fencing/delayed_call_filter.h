@@ -13,15 +13,14 @@ namespace ramvol {
 
 class DelayedCallFilter {
  public:
-  // Returns false if a higher `attempt` has arrived for `operation_id`. Clients before 0.3.0 send
-  // an `operation_id` of 0.
+  // Returns false if a higher `attempt` has arrived for `operation_id`.
   bool admit_attempt(std::uint64_t operation_id, std::uint64_t attempt) {
     const auto operation = std::ranges::find(operations_, operation_id, &Operation::id);
     if (operation != operations_.end()) {
       operation->attempt = std::max(operation->attempt, attempt);
       return operation->attempt == attempt;
     }
-    if (operation_id != 0 && attempt > 0) {
+    if (attempt > 0) {
       if (operations_.size() == kMaxOperationCount) {
         operations_.erase(operations_.begin());
       }

@@ -1,6 +1,7 @@
 #include "sim/cluster/raw_connection.h"
 
 #include "sim/runtime/frame_description.h"
+#include "wire/flow_messages.h"
 
 namespace ramvol::sim {
 
@@ -13,7 +14,10 @@ RawConnection::RawConnection(SimulatedClient& client, const SimulatedNode& node,
                std::string(to_string_view(get_record_bytes(node.get_address()))));
   }
   const Hello hello{.receiver = node.get_incarnation()};
-  send_frame(FrameType::kHello, std::string(to_string_view(get_record_bytes(hello))));
+  std::string body(to_string_view(get_record_bytes(hello)));
+  body += to_string_view(get_record_bytes(FlowOptions{.is_local = 1}));
+  send_frame(FrameType::kHello, std::move(body));
+  grant_credit(/*received_bytes=*/0);
 }
 
 RawConnection::~RawConnection() { client_.get_runtime().close(connection_id_); }
@@ -33,7 +37,15 @@ void RawConnection::send_request(const ClientRequest& request, Bytes trailer, st
   send_frame(FrameType::kClientRequest, std::move(body), std::move(payload));
 }
 
+void RawConnection::grant_credit(std::uint64_t received_bytes) {
+  const FlowStatus status{.received_bytes = received_bytes, .credit_limit = received_bytes + kGiB};
+  send_frame(FrameType::kFlowStatus, std::string(to_string_view(get_record_bytes(status))));
+}
+
 void RawConnection::handle_frame(ConnectionId /*connection_id*/, const Frame& frame) {
+  if (frame.type == FrameType::kFlowStatus) {
+    grant_credit(load_record<FlowStatus>(frame.body).sent_bytes);
+  }
   if (const auto response = parse_client_response(frame); response && response_observer) {
     response_observer(*response, frame.payload);
   }

@@ -26,6 +26,7 @@ class RawConnection final : private ConnectionHandler {
   std::function<void(const ClientResponse& response, Bytes payload)> response_observer;
 
  private:
+  void grant_credit(std::uint64_t received_bytes);
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId /*connection_id*/, CloseReason /*reason*/) override {}
 

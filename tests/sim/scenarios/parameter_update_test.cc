@@ -34,7 +34,7 @@ class ParameterUpdate : public testing::Test, protected GroupScenario {
         .value();
   }
 
-  // Reads like a client of release 0.1.0 that attached before the volume had a ttl.
+  // Reads without ever renewing.
   void check_ttl_under_reader_without_renewals(const SimulatedNode& server) {
     filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
       return parse_client_request(frame).value_or(ClientRequest{}).type ==

@@ -177,7 +177,7 @@ TEST_F(Watch, IsPromptAfterTheClientsPathToTheLeaderIsCut) {
   network.heal_partitions();
 }
 
-// Release 0.1.0 answers an unknown type with kDenied for a token, and with kInvalid otherwise.
+// A daemon answers an unknown type with kDenied for a token, and with kInvalid otherwise.
 TEST_F(Watch, CompletesPeriodicallyIfDaemonsDoNotKnowTheRequest) {
   int request_count = 0;
   network.set_packet_editor([&](const Host&, const Host&, Packet& packet) {
