@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "control/control.pb.h"
-#include "ramvol/result.h"
+#include "ramvol/error.h"
 
 namespace ramvol {
 

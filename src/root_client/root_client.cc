@@ -329,8 +329,7 @@ void RootClient::request_volume(const CreateVolumeOptions& options,
       encode_record(VolumeParameters{kMinFilesVolumeBytes, options.parameters.ttl}));
   const Result<void> validation = validate_create_request(create);
   *request.mutable_clone_volume() = std::move(create);
-  implementation_->call_clone_feature("a clone", validation, std::move(request), convert_route,
-                                      std::move(callback));
+  implementation_->call_leader(validation, std::move(request), convert_route, std::move(callback));
 }
 
 void RootClient::update_volume(VolumeId volume_id, const VolumeUpdate& update,
@@ -345,8 +344,7 @@ void RootClient::update_volume(VolumeId volume_id, const VolumeUpdate& update,
   if (update.ttl) {
     body.set_ttl_ns(update.ttl->count());
   }
-  implementation_->call_clone_feature("`volume update`", {}, std::move(request), discard_response,
-                                      std::move(callback));
+  implementation_->call_leader({}, std::move(request), discard_response, std::move(callback));
 }
 
 void RootClient::clone_cache(const CloneCacheOptions& options, Callback<CacheClone> callback) {
@@ -369,8 +367,8 @@ void RootClient::request_cache_clone(const CloneCacheOptions& options,
   create.mutable_source()->mutable_cache_keys()->Add(options.keys.begin(), options.keys.end());
   create.mutable_source()->set_size_bytes(options.size_bytes);
   const Result<void> validation = validate_create_request(create);
-  implementation_->call_clone_feature(validation, std::move(request), convert_cache_clone,
-                                      std::move(callback));
+  implementation_->call_leader(validation, std::move(request), convert_cache_clone,
+                               std::move(callback));
 }
 
 void RootClient::publish_cache(const std::string& key, VolumeId volume_id, Duration key_ttl,
@@ -381,8 +379,8 @@ void RootClient::publish_cache(const std::string& key, VolumeId volume_id, Durat
   publish.set_volume_id(get_value(volume_id));
   publish.set_ttl_ns(key_ttl.count());
   const Result<void> validation = validate_publish_request(publish);
-  implementation_->call_clone_feature(validation, std::move(request), discard_response,
-                                      std::move(callback));
+  implementation_->call_leader(validation, std::move(request), discard_response,
+                               std::move(callback));
 }
 
 // A retried deletion by key alone could delete a later publication.

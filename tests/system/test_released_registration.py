@@ -1,14 +1,13 @@
-"""The registration of a reader's open files, beside programs of release 0.2.0."""
+"""The registration of a reader's open files, beside programs of the previous release."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.cluster import Cluster
 from harness.front_ends import mount_volume
 from harness.programs import RAMVOLD
-from harness.releases import get_released_program, requires_releases
+from harness.releases import PREVIOUS_DAEMON, requires_releases, run_released_cluster
 from harness.waiting import wait_until
 from test_file_page_cache import cache_file
 from test_file_registration import LEASE_SECONDS, overwrite_file
@@ -18,15 +17,11 @@ pytestmark = requires_releases
 
 @pytest.fixture
 def old_cluster(cluster_directory_factory):
-    cluster = Cluster(cluster_directory_factory(), get_released_program("0.2.0", "ramvol"))
-    try:
-        cluster.start(3, "256MiB")
+    with run_released_cluster(cluster_directory_factory(), 3, "256MiB") as cluster:
         with mount_volume(cluster, cluster.create_volume("files")) as writer:
             (writer.path / "file").write_bytes(b"old")
             (writer.path / "other").touch()
         yield cluster
-    finally:
-        cluster.stop()
 
 
 @pytest.mark.parametrize("old_mount", ["none", "writer", "reader"])
@@ -38,16 +33,15 @@ def test_mapping_follows_writes_across_an_upgrade(old_cluster, old_mount):
         mount_volume(clients["reader"], "files", "--read-only") as reader,
         cache_file(reader.path / "file") as (read_mapped_data, *_),
     ):
-        for daemon in (None, RAMVOLD, get_released_program("0.2.0", "ramvold"), RAMVOLD):
-            if daemon:
-                cluster.run("cluster", "upgrade", "--daemon", daemon)
+        upgrades = [("--daemon", daemon) for daemon in (RAMVOLD, PREVIOUS_DAEMON, RAMVOLD)]
+        for options in (None, *upgrades, ("--finalize",)):
+            if options:
+                cluster.run("cluster", "upgrade", *options)
             (reader.path / "other").read_bytes()  # Registers all open files with the new leader.
             for index in range(50):
                 contents = b"%03d" % index
                 overwrite_file(writer.path / "file", contents)
-                if daemon == RAMVOLD and old_mount == "none":
-                    assert read_mapped_data() == contents
-                wait_until(lambda: read_mapped_data() == contents, "it was pushed", interval=0.001)
+                assert read_mapped_data() == contents
 
 
 def test_reader_drops_its_pages_beside_an_old_leader_without_a_majority(old_cluster):
@@ -76,7 +70,7 @@ def test_ttls_survive_an_upgrade_and_a_rollback(old_cluster):
         cache_file(reader.path / "file"),
     ):
         cluster.run("volume", "update", "files", "--ttl", "1s")
-        for daemon in [RAMVOLD, get_released_program("0.2.0", "ramvold")] * 2:
+        for daemon in [RAMVOLD, PREVIOUS_DAEMON] * 2:
             cluster.run("cluster", "upgrade", "--daemon", daemon)
             time.sleep(3)  # In all, longer than a read attachment and the ttl.
             assert (reader.path / "file").read_bytes() == b"old"

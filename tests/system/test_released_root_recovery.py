@@ -1,12 +1,11 @@
-"""`cluster recover-root` with the programs of earlier releases."""
+"""`cluster recover-root` with the programs of the previous release."""
 
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.cluster import Cluster
 from harness.programs import RAMVOLD, assert_error
-from harness.releases import get_released_program, requires_releases
+from harness.releases import requires_releases, run_released_cluster
 
 pytestmark = requires_releases
 
@@ -29,23 +28,13 @@ def create_volume_outside_the_root_majority(cluster):
 
 
 @pytest.fixture
-def start_released_cluster(cluster_directory_factory):
-    clusters = []
-
-    def start(version):
-        program = get_released_program(version, "ramvol")
-        clusters.append(Cluster(cluster_directory_factory(), program))
-        clusters[-1].start(8, "128MiB")
-        return clusters[-1]
-
-    yield start
-    for cluster in clusters:
-        cluster.stop()
+def old_cluster(cluster_directory_factory):
+    with run_released_cluster(cluster_directory_factory(), 8, "128MiB") as cluster:
+        yield cluster
 
 
 @pytest.mark.long_fault
-def test_finalized_cluster_refuses_a_recovery_by_release_0_1_0(start_released_cluster):
-    old_cluster = start_released_cluster("0.1.0")
+def test_finalized_cluster_refuses_a_recovery_by_the_previous_release(old_cluster):
     cluster = old_cluster.use_current_program()
     cluster.run("cluster", "upgrade", "--daemon", RAMVOLD)
     cluster.run("cluster", "upgrade", "--finalize")
@@ -54,16 +43,15 @@ def test_finalized_cluster_refuses_a_recovery_by_release_0_1_0(start_released_cl
 
     refusal = old_cluster.run("cluster", "recover-root", check=False)
 
-    assert "feature_level=2" in assert_error(refusal, "invalid_argument")
+    assert "feature_level=3" in assert_error(refusal, "invalid_argument")
     cluster.run("cluster", "recover-root")
-    assert cluster.run_json("status")["feature_level"] == 2
+    assert cluster.run_json("status")["feature_level"] == 3
     assert cluster.read_volume(name, 5) == b"saved"
 
 
 @pytest.mark.long_fault
 @pytest.mark.parametrize("is_upgraded", [False, True])
-def test_root_of_release_0_2_0_is_recovered(start_released_cluster, is_upgraded):
-    old_cluster = start_released_cluster("0.2.0")
+def test_root_of_the_previous_release_is_recovered(old_cluster, is_upgraded):
     cluster = old_cluster.use_current_program()
     if is_upgraded:
         cluster.run("cluster", "upgrade", "--daemon", RAMVOLD)

@@ -1,11 +1,17 @@
 """Locates the programs of earlier releases, which `make test-upgrade` builds."""
 
+import contextlib
+import copy
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
+from harness.cluster import Cluster
+
 RELEASES_DIRECTORY = Path(os.environ.get("RAMVOL_RELEASES_DIRECTORY", ""))
+PREVIOUS_RELEASE = "0.3.0"
 
 requires_releases = pytest.mark.skipif(
     not RELEASES_DIRECTORY.name, reason="run `make test-upgrade`"
@@ -15,3 +21,27 @@ requires_releases = pytest.mark.skipif(
 def get_released_program(version: str, name: str) -> Path:
     """Return the path of the program `name`, such as "ramvold", in the release `version`."""
     return RELEASES_DIRECTORY / version / "build" / "bin" / name
+
+
+PREVIOUS_DAEMON = get_released_program(PREVIOUS_RELEASE, "ramvold")
+
+
+def use_released_program(cluster: Cluster, version: str = PREVIOUS_RELEASE) -> Cluster:
+    """Return a view of `cluster` whose commands are those of the release `version`."""
+    view = copy.copy(cluster)
+    view.program = get_released_program(version, "ramvol")
+    return view
+
+
+@contextlib.contextmanager
+def run_released_cluster(
+    directory: Path, node_count: int, segment_size: str, version: str = PREVIOUS_RELEASE
+) -> Iterator[Cluster]:
+    """Run anchors and daemons of the release `version`. Yield a view with its commands."""
+    cluster = Cluster(directory, get_released_program(version, "ramvol"))
+    try:
+        cluster.start(node_count, segment_size)
+        yield cluster
+    finally:
+        cluster.stop()
+    cluster.assert_no_crash()

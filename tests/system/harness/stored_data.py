@@ -13,7 +13,7 @@ MIB = 1 << 20
 class StoredData:
     def __init__(self, cluster: Cluster, volume_bytes: int) -> None:
         self.volume_names: list[str] = []
-        self._cluster = cluster
+        self.cluster = cluster
         self._volume_bytes = volume_bytes
         self._random_bytes = os.urandom(volume_bytes + MIB)
 
@@ -23,8 +23,8 @@ class StoredData:
         return self._random_bytes[offset:offset + self._volume_bytes]
 
     def add_volume(self, name: str, *options: object) -> None:
-        self._cluster.create_volume(name, *options, kind="block", size=self._volume_bytes)
-        self._cluster.write_volume(name, self.generate_content(name))
+        self.cluster.create_volume(name, *options, kind="block", size=self._volume_bytes)
+        self.cluster.write_volume(name, self.generate_content(name))
         self.volume_names.append(name)
 
     def add_volumes(self, count: int) -> None:
@@ -36,13 +36,13 @@ class StoredData:
         """Assert that each volume has its content, and that all its replicas are equal."""
 
         def is_intact(name: str) -> bool:
-            content = self._cluster.read_volume(name, self._volume_bytes)
+            content = self.cluster.read_volume(name, self._volume_bytes)
             return content == self.generate_content(name)
 
         with ThreadPoolExecutor(4) as executor:
             verdicts = dict(zip(self.volume_names, executor.map(is_intact, self.volume_names)))
         assert [name for name, verdict in verdicts.items() if not verdict] == []
-        assert_replicas_agree(self._cluster, self.volume_names)
+        assert_replicas_agree(self.cluster, self.volume_names)
 
 
 def assert_replicas_agree(cluster: Cluster, volume_names: Iterable[str]) -> None:
