@@ -60,6 +60,14 @@ bool consume_layer(Bytes& input, VolumeRoute& route) {
   return consume_members(input, layer->member_count, route.configuration);
 }
 
+// A token of release 0.3.0 has kMaxTtl if its volume has no ttl. Any token can outlive the mark of
+// a partial copy, which the replicas enforce.
+VolumeParameters remove_placeholder_ttl(VolumeParameters parameters) {
+  parameters.ttl =
+      parameters.ttl == kMaxTtl || parameters.ttl == kPartialCopyTtl ? 0s : parameters.ttl;
+  return parameters;
+}
+
 std::optional<Token> decode_records(Bytes input) {
   const auto checksum = consume_record<std::uint32_t>(input);
   if (checksum != compute_crc32c(input)) {
@@ -91,14 +99,6 @@ std::optional<Token> decode_records(Bytes input) {
   }
   token.route.name = to_string_view(input);
   return token;
-}
-
-// A token of release 0.3.0 has kMaxTtl if its volume has no ttl. Any token can outlive the mark of
-// a partial copy, which the replicas enforce.
-VolumeParameters remove_placeholder_ttl(VolumeParameters parameters) {
-  parameters.ttl =
-      parameters.ttl == kMaxTtl || parameters.ttl == kPartialCopyTtl ? 0s : parameters.ttl;
-  return parameters;
 }
 
 }  // namespace

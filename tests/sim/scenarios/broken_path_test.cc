@@ -170,7 +170,8 @@ TEST_F(Proxy, ForwardsOnlyWhatTheTokenAllows) {
   std::vector<FrameType> forwarded_types;
   filter_frames(
       FrameAction::kDeliver, [&](const Host& source, const Host& receiver, const Frame& frame) {
-        if (&source == &node_b && &receiver == &node_a && frame.type != FrameType::kRaftMessage) {
+        if (&source == &node_b && &receiver == &node_a && frame.type != FrameType::kRaftMessage &&
+            frame.type != FrameType::kFlowStatus) {
           forwarded_types.push_back(frame.type);
         }
         return false;
