@@ -142,7 +142,7 @@ void FrameRouter::handle_hello(ConnectionId connection_id, AcceptedConnection& c
     return;
   }
   connection.has_flow_options = true;
-  context_.raft.flow.add_connection(connection_id, *options);
+  context_.raft.flow.add_connection(connection_id, *options, connection.principal.claims.tenant_id);
   if (hello->role != Hello::Role::kClient && connection.principal.has_cluster_secret()) {
     connections_.erase(connection_id);
     if (hello->role == Hello::Role::kPeer) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "control/control.pb.h"
 
 namespace ramvol {
 namespace {
@@ -16,6 +17,15 @@ void prefetch_object(const T& object) {
     __builtin_prefetch(reinterpret_cast<const char*>(&object) + offset);
   }
   asm volatile("");  // GCC deletes the calls of a function that only prefetches.
+}
+
+TenantId decode_tenant_id(const ReplicaIdentity& identity) {
+  control::VolumeLabel label;
+  return label.ParseFromArray(
+             identity.label.data(),
+             static_cast<int>(std::min<std::size_t>(identity.label_bytes, identity.label.size())))
+             ? TenantId{label.tenant_id()}
+             : kDefaultTenantId;
 }
 
 }  // namespace
@@ -45,6 +55,7 @@ void ReplicaSet::open_slot(SlotIndex slot_index) {
   }
   if ((slot_table_.get_slots()[slot_index].flags & ReplicaSlot::kIsCorrupt) == 0) {
     slot.replica = std::make_unique<Replica>(context_, slot_index);
+    slot.replica->get_store().tenant_id = decode_tenant_id(*identity);
     slot.header = &slot.replica->get_store().header;
     schedule_slot(slot_index);
   }

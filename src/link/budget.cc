@@ -7,22 +7,32 @@ namespace ramvol {
 
 void Budget::set_backlog(Share& share, TrafficClass backlog_class) {
   share.backlog.traffic_class = backlog_class;
-  ++backlog_counts_[static_cast<std::size_t>(backlog_class)];
   if (backlog_class == TrafficClass::kNone) {
     share.granted_bytes = std::min(share.granted_bytes, share.sent_bytes);
+  } else {
+    ++backlog_counts_[{backlog_class, share.backlog.tenant_id}];
   }
 }
 
 Time Budget::grant_bytes(std::uint64_t limit_bytes, Time now) {
-  const auto backlog_counts = std::exchange(backlog_counts_, {});
-  std::int64_t total_weight = 0;
-  for (std::size_t index = 1; index < kTrafficClassCount; ++index) {
-    total_weight += backlog_counts[index] > 0 ? get_weight(static_cast<TrafficClass>(index)) : 0;
-  }
-  if (total_weight == 0) {
+  if (backlog_counts_.empty()) {
     return kNever;
   }
-  if (backlog_counts[static_cast<std::size_t>(TrafficClass::kOverdue)] > 0) {
+  const Time next_time = grant_to_backlogs(limit_bytes, now);
+  backlog_counts_.clear();
+  return next_time;
+}
+
+Time Budget::grant_to_backlogs(std::uint64_t limit_bytes, Time now) {
+  std::array<std::int64_t, kTrafficClassCount> tenant_counts{};
+  for (const auto& [key, count] : backlog_counts_) {
+    ++tenant_counts[static_cast<std::size_t>(key.first)];
+  }
+  std::int64_t total_weight = 0;
+  for (std::size_t index = 1; index < kTrafficClassCount; ++index) {
+    total_weight += tenant_counts[index] > 0 ? get_weight(static_cast<TrafficClass>(index)) : 0;
+  }
+  if (tenant_counts[static_cast<std::size_t>(TrafficClass::kOverdue)] > 0) {
     limit_bytes = std::max(limit_bytes, tuning_.overdue_budget_bytes);
   }
   std::uint64_t used_bytes = 0;
@@ -36,10 +46,11 @@ Time Budget::grant_bytes(std::uint64_t limit_bytes, Time now) {
       if (traffic_class == TrafficClass::kNone) {
         continue;
       }
-      const std::uint64_t grant_bytes =
-          std::max(limit_bytes * get_weight(traffic_class) / total_weight /
-                       backlog_counts[static_cast<std::size_t>(traffic_class)],
-                   std::clamp(limit_bytes, kPageSize, tuning_.min_grant_bytes));
+      const std::uint64_t grant_bytes = std::max(
+          limit_bytes * get_weight(traffic_class) / total_weight /
+              tenant_counts[static_cast<std::size_t>(traffic_class)] /
+              std::max<std::int64_t>(backlog_counts_[{traffic_class, share->backlog.tenant_id}], 1),
+          std::clamp(limit_bytes, kPageSize, tuning_.min_grant_bytes));
       const std::uint64_t open_bytes = share->get_open_bytes();
       if (open_bytes > 2 * grant_bytes) {  // The limit has shrunk.
         share->granted_bytes = share->arrived_bytes + grant_bytes;

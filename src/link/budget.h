@@ -1,7 +1,10 @@
 // Divides the bytes that one process may have in flight in one direction among its connections.
 //
 // A quarter is spread over all of them as standing credit. Those with a backlog get grants in turn.
+// Within a class, the tenants get equal parts, however many connections each has.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <vector>
@@ -53,9 +56,12 @@ class Budget {
   Time grant_bytes(std::uint64_t limit_bytes, Time now);
 
  private:
+  Time grant_to_backlogs(std::uint64_t limit_bytes, Time now);
+
   const FlowTuning& tuning_;
   std::vector<Share*> shares_;
-  std::array<std::int64_t, kTrafficClassCount> backlog_counts_{};  // Since grant_bytes().
+  // The connections with a backlog, since grant_bytes().
+  absl::flat_hash_map<std::pair<TrafficClass, TenantId>, std::int64_t> backlog_counts_;
   FairQueue queue_{0};
   Time grant_time_{};  // The earliest for the next grant.
 };

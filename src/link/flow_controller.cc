@@ -13,7 +13,8 @@ FlowController::Peer* FlowController::find_peer(ConnectionId connection_id) cons
   return peer != peers_.end() ? peer->second.get() : nullptr;
 }
 
-void FlowController::add_connection(ConnectionId connection_id, FlowOptions options) {
+void FlowController::add_connection(ConnectionId connection_id, FlowOptions options,
+                                    TenantId tenant_id) {
   const bool is_local = options.is_local != 0 || options.is_control != 0;
   Peer& peer =
       *(peers_[connection_id] = std::make_unique<Peer>(
@@ -23,6 +24,7 @@ void FlowController::add_connection(ConnectionId connection_id, FlowOptions opti
   if (!is_local) {
     peer.machine_ip = runtime_.get_peer_ip(connection_id);
     remote_peers_.push_back(&peer);
+    peer.output.backlog.tenant_id = peer.input.backlog.tenant_id = tenant_id;
     output_budget_.add_share(peer.output);
     input_budget_.add_share(peer.input);
   }

@@ -27,7 +27,9 @@ class FlowController {
 
   void skip_fast_start() { limit_.skip_fast_start(); }
 
-  void add_connection(ConnectionId connection_id, FlowOptions options);
+  // `tenant_id` is that of a client. A connection between nodes has the default one.
+  void add_connection(ConnectionId connection_id, FlowOptions options,
+                      TenantId tenant_id = kDefaultTenantId);
   void remove_connection(ConnectionId connection_id);
   [[nodiscard]] bool has_connection(ConnectionId id) const { return peers_.contains(id); }
 

@@ -223,6 +223,7 @@ bool Replicator::send_messages(const Replicator* relay, LogIndex urgent_index,
   if (is_deferred_ && !is_heartbeat_due_) {
     return true;
   }
+  flow_.tenant_id = state_->store.tenant_id;
   flow_.traffic_class = select_traffic_class(urgent_index);
   const bool has_sent_all = send_entries(relay);
   if (is_commit_overdue() && progress_.match_index >= state_->get_commit_index()) {

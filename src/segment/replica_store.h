@@ -155,6 +155,7 @@ struct ReplicaStore {
   PageIndex index;
   LogStore log;
   StagedPayload staged_payload;
+  TenantId tenant_id = kDefaultTenantId;  // From the label. Only fair queueing depends on it.
 };
 
 }  // namespace ramvol

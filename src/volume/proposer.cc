@@ -289,6 +289,7 @@ bool Proposer::append_proposal(Proposal proposal) {
     if (!leader.can_commit()) {
       return false;
     }
+    flow_.tenant_id = store_.tenant_id;
     ticket = context_.write_admission.admit_write(flow_, leader.find_only_follower(),
                                                   proposal.payload.size(),
                                                   context_.get_spare_log_bytes());
