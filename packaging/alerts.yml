@@ -36,10 +36,13 @@ groups:
           summary: "{{ $value }} volumes use 90% of their size or more"
           runbook: /usr/share/doc/ramvol/docs/runbooks.md#ramvolvolumenearlyfull
 
+      # Caches do not count, because they are evicted when their memory is needed.
       - alert: RamvolRebuildReserveLow
         expr: |
-          ramvol_reserved_bytes / ramvol_capacity_bytes > 0.88
-          or ramvol_capacity_bytes - ramvol_reserved_bytes
+          (ramvol_reserved_bytes - 3 * ramvol_cache_bytes or ramvol_reserved_bytes)
+             / ramvol_capacity_bytes > 0.88
+          or ramvol_capacity_bytes
+             - (ramvol_reserved_bytes - 3 * ramvol_cache_bytes or ramvol_reserved_bytes)
              < max without (node) (ramvol_node_reserved_bytes * ramvol_node_up) * 2
           or ramvol_rebuild_volumes{state="blocked"} > 0
         for: 5m

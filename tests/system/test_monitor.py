@@ -192,6 +192,20 @@ def test_log_has_one_line_for_a_state_change_and_none_for_requests(cluster):
 
 
 @needs_chromium
+def test_page_shows_the_largest_tenants_and_keys(cluster, tmp_path):
+    cluster.run("tenant", "create", "red", "--quota", "1GiB")
+    cluster.create_volume("volume", "--tenant", "red")
+    directory = cluster.make_path("cache")
+    cluster.run("run", "--tenant", "red", "--size", "8MiB", "--cache", f"deps/main:{directory}",
+                "--", "touch", directory / "file")
+
+    page = render_page(Monitor(cluster), tmp_path / "profile").replace("&nbsp;", " ")
+
+    assert re.search(r"<td>red</td><td>[\d.]+ MiB</td><td>1 GiB</td>", page)
+    assert "<td>deps/main</td><td>red</td>" in page
+
+
+@needs_chromium
 def test_page_shows_fill_health_and_progress_and_keeps_markup_as_text(cluster, tmp_path):
     markup = "<img src=x onerror=document.title=1>"
     daemon_path = cluster.directory / markup

@@ -1,4 +1,4 @@
-// A tenant that floods the root's queue or a link gets no more of it than another tenant.
+// What a tenant that floods the root's queue or a link leaves to another tenant.
 #include <deque>
 
 #include "sim/check/payload_pool.h"
@@ -74,8 +74,9 @@ TEST_F(RootQueueFairness, RefusesOnlyTheTenantWhoseQueueIsFull) {
   EXPECT_GT(refusal_count, ControlTuning::kMaxWaitingRequestsPerTenant / 2);
 }
 
-// Node 0 leads every volume, and its link is the bottleneck.
-class LinkFairness : public testing::Test {
+// Node 0 leads every volume. The parameter is the direction of its link that is the bottleneck: the
+// downlink carries the clients' writes, and the uplink the entries for the followers.
+class LinkFairness : public testing::TestWithParam<LinkQueue MachineLink::*> {
  protected:
   static constexpr std::size_t kWriteBytes = 128 * kKiB;
 
@@ -92,6 +93,7 @@ class LinkFairness : public testing::Test {
         scenario.cluster
             .attach_writer(volume_id, {}, {.principal = principal, .max_operation_duration = 120s})
             .value());
+    writer.get_client().machine_link = &links.emplace_back();
     for (int count = 0; count < 8; ++count) {
       writer.get_client().post_task([&] { write_repeatedly(writer, written_bytes); }, 1s);
     }
@@ -107,7 +109,7 @@ class LinkFairness : public testing::Test {
     });
   }
 
-  MachineLink link;
+  std::deque<MachineLink> links;
   std::uint64_t flood_bytes = 0;
   std::uint64_t other_bytes = 0;
   TenantScenario scenario{{.node_count = 3, .segment_bytes = kGiB, .checks_every_step = false}};
@@ -115,24 +117,31 @@ class LinkFairness : public testing::Test {
   std::deque<Attachment> writers;
 };
 
-TEST_F(LinkFairness, GivesATenantWithOneVolumeAsMuchAsOneWithMany) {
+// Turns by volume would give the other tenant a sixteenth. It does not get half, because one volume
+// commits through one connection (journal/design/tenant-fairness.md).
+TEST_P(LinkFairness, GivesATenantWithOneVolumeMoreThanThatVolumesShare) {
   scenario.create_tenant("flood");
   scenario.create_tenant("other");
-  scenario.cluster.get_node(0).machine_link = &link;
+  for (SimulatedNode& node : scenario.cluster.get_nodes()) {
+    node.machine_link = &links.emplace_back();
+  }
   for (int count = 0; count < 15; ++count) {
     start_writer("flood", flood_bytes);
   }
   start_writer("other", other_bytes);
-  link.set_rate(200e6 / 8);
+  (links.front().*GetParam()).bytes_per_second = 200e6 / 8;
   scenario.cluster.advance_time(6s);
 
   flood_bytes = other_bytes = 0;
   scenario.cluster.advance_time(6s);
 
   fmt::print("flood_bytes={} other_bytes={}\n", flood_bytes, other_bytes);
-  EXPECT_GT(other_bytes, flood_bytes * 2 / 3);
-  EXPECT_GT(flood_bytes, other_bytes * 2 / 3);
+  EXPECT_GT(other_bytes, (flood_bytes + other_bytes) / 8);
+  EXPECT_GT(flood_bytes, (flood_bytes + other_bytes) / 3);
 }
+
+INSTANTIATE_TEST_SUITE_P(Directions, LinkFairness,
+                         testing::Values(&MachineLink::downlink, &MachineLink::uplink));
 
 }  // namespace
 }  // namespace ramvol::sim

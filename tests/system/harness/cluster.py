@@ -87,6 +87,12 @@ class Cluster:
         config_path.write_text(f'token = "{self.create_token(volume_name, *options)}"\n')
         return self.use_config(config_path)
 
+    def use_tenant(self, tenant_name: str) -> "Cluster":
+        """Return a view of this cluster whose commands select a tenant, with the cluster secret."""
+        view = copy.copy(self)
+        view.environment = {**self.environment, "RAMVOL_TENANT": tenant_name}
+        return view
+
     def make_path(self, suffix: str) -> Path:
         """Return an unused path in the cluster directory, short enough for a Unix socket."""
         return self.directory / f"{next(self._file_numbers)}-{suffix}"

@@ -1,0 +1,178 @@
+"""Tenants through the command line: their names, quotas, evictions, audit log and reports."""
+
+import random
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.monitor import Monitor
+from harness.programs import assert_error
+from harness.waiting import wait_until
+
+MIB = 1 << 20
+
+
+def create_tenant(cluster, name, quota="1GiB"):
+    """Return an operator's view of the new tenant."""
+    cluster.run("tenant", "create", name, "--quota", quota)
+    return cluster.use_tenant(name)
+
+
+def get_tenant(cluster, name):
+    return {tenant["name"]: tenant for tenant in cluster.run_json("tenant", "list")}[name]
+
+
+def list_keys(view):
+    return [cache["key"] for cache in view.run_json("cache", "list")]
+
+
+def get_root_leader(cluster):
+    return cluster.run_json("status")["root"]["leader"]
+
+
+def run_job(view, option, subject, script, suffix="", size="8MiB", check=True):
+    """Run `script` in the directory of a cache or volume. Return the process's result."""
+    directory = view.make_path("mount")
+    return view.run(
+        "run", "--size", size, option, f"{subject}:{directory}{suffix}", "--",
+        "sh", "-ec", f"cd $0; {script}", directory, check=check,
+    )
+
+
+def publish_key(view, key, mib_count=2):
+    run_job(view, "--cache", key, f"head -c {mib_count}M /dev/urandom > data")
+
+
+def test_commands_create_update_list_and_delete_tenants(start_cluster):
+    cluster = start_cluster(3)
+    cluster.create_volume("old")
+    assert [(tenant["name"], tenant["quota_bytes"], tenant["reserved_bytes"])
+            for tenant in cluster.run_json("tenant", "list")] == [("default", None, 64 * MIB)]
+
+    first_id = cluster.run_json("tenant", "create", "red", "--quota", "100MiB")["tenant_id"]
+    cluster.create_volume("old", "--tenant", "red")
+    repetition = cluster.run("tenant", "create", "red", "--quota", 1, check=False)
+    assert_error(repetition, "already_exists")
+    for arguments in (("a/b", "--quota", 1), ("blue", "--quota", "much"), ("blue",)):
+        assert_error(cluster.run("tenant", "create", *arguments, check=False), "invalid_argument")
+    assert_error(cluster.run("volume", "list", "--tenant", "", check=False), "invalid_argument")
+    assert_error(cluster.run("volume", "delete", "old", "--tenant", "x", check=False), "not_found")
+
+    creation = cluster.run("--tenant", "red", "volume", "create", "a", "--size", "64M", check=False)
+    assert "has reserved 64 MiB of its quota of 100 MiB" in assert_error(creation, "no_space")
+    cluster.run("tenant", "update", "red", "--quota", "unlimited")
+    cluster.create_volume("a", "--tenant", "red")
+    assert re.search(r"red +unlimited +128 MiB", cluster.run("tenant", "list").stdout.decode())
+
+    assert_error(cluster.run("tenant", "delete", "red", check=False), "busy")
+    cluster.run("volume", "delete", "old", "a", "--tenant", "red")
+    cluster.run("tenant", "delete", "red")
+    assert cluster.get_volume_info("old")["tenant"] == "default"
+    assert cluster.run_json("tenant", "create", "red", "--quota", 0)["tenant_id"] != first_id
+
+
+@pytest.mark.long_fault
+def test_tenants_and_their_data_survive_the_loss_of_the_root(start_cluster):
+    cluster = start_cluster(9, "256MiB")
+    voters = cluster.get_root_voters()
+    lost_nodes = set(voters[:3])
+    views = {name: create_tenant(cluster, name, "200MiB") for name in ("red", "blue")}
+    create_tenant(cluster, "empty", "1MiB")
+    for name, view in views.items():
+        view.create_volume("shared", kind="block", size="1MiB")
+        while len(lost_nodes & set(view.get_replica_nodes("shared"))) > 1:
+            view.run("volume", "delete", "shared")
+            view.create_volume("shared", kind="block", size="1MiB")
+        view.write_volume("shared", name.encode())
+
+    cluster.kill_anchors(*lost_nodes)
+    cluster.run("cluster", "recover-root")
+
+    for name, view in views.items():
+        assert view.read_volume("shared", len(name)) == name.encode()
+        assert get_tenant(cluster, name)["reserved_bytes"] == MIB
+    assert get_tenant(cluster, "empty")["quota_bytes"] == MIB
+    assert cluster.run_json("volume", "list") == []
+
+
+def test_a_tenant_at_its_quota_evicts_its_own_least_recently_used_keys(start_cluster):
+    cluster = start_cluster(3)
+    red, blue = create_tenant(cluster, "red", "15MiB"), create_tenant(cluster, "blue")
+    publish_key(blue, "oldest")
+    for key in ("a", "b", "c", "d"):
+        publish_key(red, key)
+    assert list_keys(red) == ["a", "b", "c", "d"]
+    cluster.kill_daemons(get_root_leader(cluster))
+
+    run_job(red, "--cache", "a", "test -s data", suffix=":no-save")
+
+    assert list_keys(red) == ["a", "c", "d"]
+    assert_error(run_job(red, "--volume", "large", "true", size="16MiB", check=False), "no_space")
+    assert list_keys(red) == ["a", "c", "d"] and list_keys(blue) == ["oldest"]
+    assert get_tenant(cluster, "red")["eviction_count"] == 1
+
+
+def test_caches_of_three_times_the_fleet_fail_no_job_and_leave_room_for_a_rebuild(start_cluster):
+    cluster = start_cluster(5, "96MiB")
+    views = [create_tenant(cluster, name, "unlimited") for name in ("red", "blue")]
+    for view in views:
+        run_job(view, "--volume", "named", "echo kept > file")
+    publish_key(views[0], "pinned")
+    directory = cluster.make_path("mount")
+    long_job, log_path = views[0].spawn(
+        "run", "--cache", f"pinned:{directory}:no-save", "--",
+        "sh", "-ec", "echo started; read line; wc -c < $0/data", directory, stdin=subprocess.PIPE,
+    )
+    wait_until(lambda: "started" in log_path.read_text(), "the long job started")
+    # Three replicas of 3 MiB for each key.
+    key_count = 3 * cluster.run_json("status")["capacity_bytes"] // (9 * MIB)
+    weights = [1 / rank for rank in range(1, key_count + 1)]
+    ranks = random.Random(1).choices(range(key_count), weights, k=240)
+
+    def run_cached_job(rank):
+        script = f"""
+            if [ -e id ]; then [ $(cat id) = {rank} ]; sha1sum --quiet -c sum; exit; fi
+            head -c 3M /dev/urandom > data; sha1sum data > sum; echo {rank} > id"""
+        result = run_job(views[rank % 2], "--cache", f"key{rank // 2}", script)
+        assert b"no_space" not in result.stderr
+
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(run_cached_job, ranks[:160]))
+        assert cluster.run_json("status")["eviction_count"] > 0
+        lost_node = views[0].get_replica_nodes("named")[0]
+        cluster.kill_anchors(lost_node)
+        wait_until(lambda: cluster.run("node", "remove", lost_node, check=False).returncode == 0,
+                   "the node was removed")
+        list(executor.map(run_cached_job, ranks[160:]))
+
+    for view in views:
+        view.wait_until_settled()
+        assert run_job(view, "--volume", "named", "cat file").stdout == b"kept\n"
+    long_job.communicate(b"\n", timeout=60)
+    assert long_job.returncode == 0 and str(2 * MIB) in log_path.read_text()
+    assert cluster.run_json("status")["problems"] == []
+
+
+def test_status_and_metrics_show_the_largest_tenants_and_keys(start_cluster):
+    cluster = start_cluster(3)
+    for index in range(25):
+        create_tenant(cluster, f"small{index}").create_volume("volume", kind="block", size="64KiB")
+    red = create_tenant(cluster, "red", "11MiB")
+    for key, mib_count in (("old", 2), ("large", 2), ("small", 0)):
+        publish_key(red, key, mib_count)
+    monitor = Monitor(cluster)
+    monitor.wait_for_metric("ramvol_cache_evictions_total", 1)
+
+    status = cluster.run_json("status")
+    text = cluster.run("status").stdout.decode()
+    metrics = monitor.get_metrics()
+
+    assert (status["tenant_count"], len(status["largest_tenants"])) == (27, 20)
+    assert [key["key"] for key in status["largest_keys"]] == ["large", "small"]
+    assert re.search(r"Tenants +27 tenants; largest: red \S+ MiB of 11 MiB, ", text)
+    assert re.search(r"Caches .* in 2 keys, 1 eviction; largest: large of tenant red", text)
+    assert len([name for name in metrics if name.startswith("ramvol_tenant_volumes{")]) == 20
+    assert metrics['ramvol_tenant_quota_bytes{tenant="red"}'] == 11 * MIB
+    assert 2 * MIB < metrics['ramvol_cache_key_bytes{tenant="red",key="large"}'] < 3 * MIB
