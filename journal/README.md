@@ -24,6 +24,8 @@ the code of its time; [docs](../docs) describe the current product.
 - [A mount in its job's memory cgroup: reserve the memory first](design/memory-cgroups.md)
 - [The processes, the directory and the exit code of a job](design/job-lifetime.md)
 - [A job sealed or published incomplete output](bugs/incomplete-output-was-sealed.md)
+- [Every user of a machine could read a job's volume](bugs/other-users-read-a-job.md)
+- [The watcher of renames took inotify instances, and failed jobs falsely](bugs/rename-watcher-side-effects.md)
 - [The order of a job's last steps with caches](design/run-with-caches.md)
 
 ## The time of a job
@@ -231,7 +233,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Removed nodes blocked rebuilds and joins, and a drain hung](bugs/removed-nodes-block-operations.md)
 - [An undone rename of a link's parent took a job's writes](bugs/renamed-parent-of-link.md)
 - [After an unrelated kill, a repair caused `ENOSPC` or a stall](bugs/repair-of-unrelated-files.md)
-- [Open: a link in place of a directory before `..` takes a job's writes](bugs/replaced-directory-before-dot-dot.md)
+- [A link in place of a directory before `..` took a job's writes](bugs/replaced-directory-before-dot-dot.md)
 - [On a reader, a path through a replaced directory gave ENOENT](bugs/replaced-directory-gave-enoent.md)
 - [A replacement anchor joined as `draining`](bugs/replacement-joined-as-draining.md)
 - [A reader's report waited behind its large reads](bugs/report-behind-large-reads.md)

@@ -53,7 +53,7 @@ struct FileSystemOptions {
   // since the last call of the second.
   std::function<InodeUse(InodeId)> get_inode_use = [](InodeId) { return InodeUse::kUnused; };
   std::function<void()> update_inode_uses = [] {};
-  // The owner of the root directory of a volume that was never written.
+  // The owner of the root directory of a volume or clone that was never written.
   std::uint32_t root_uid = 0;
   std::uint32_t root_gid = 0;
   // See OrphanQueue.

@@ -20,6 +20,7 @@ Result<MountRequest> complete_request(MountRequest request, const std::string& d
     request.options.root_gid = options.user->gid;
   }
   request.is_job = true;
+  request.user = options.user;
   request.options.source_suffix = format_job_source_suffix();
   RAMVOL_RETURN_IF_ERROR(request.resolve_directory(directory));
   return request;

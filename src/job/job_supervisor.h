@@ -14,6 +14,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/time.h"
+#include "job/job_user.h"
 #include "ramvol/error.h"
 
 namespace ramvol {
@@ -26,11 +27,6 @@ inline constexpr Duration kDescendantGracePeriod = 500ms;
 
 // `wait_status` comes from waitpid().
 int to_shell_exit_code(int wait_status);
-
-struct JobUser {
-  uid_t uid = 0;
-  gid_t gid = 0;
-};
 
 struct JobCommand {
   std::vector<std::string> arguments;

@@ -42,13 +42,16 @@ bool is_disconnection(int errno_value) {
 }
 
 Result<FileDescriptor> open_component(const FileDescriptor& parent, const fs::path& name,
-                                      bool creates_missing) {
+                                      bool creates_missing, const std::optional<JobUser>& owner) {
   const int link_flag = may_follow_links(find_canonical_path(parent)) ? 0 : O_NOFOLLOW;
   const int flags = O_PATH | O_DIRECTORY | O_CLOEXEC | link_flag;
   FileDescriptor child(openat(parent.get(), name.c_str(), flags));
-  if (!child.is_valid() && errno == ENOENT && creates_missing &&
-      (mkdirat(parent.get(), name.c_str(), ACCESSPERMS) == 0 || errno == EEXIST)) {
-    child.reset(openat(parent.get(), name.c_str(), flags));
+  if (!child.is_valid() && errno == ENOENT && creates_missing) {
+    const int result = owner ? make_directory_for_user(parent.get(), name.c_str(), *owner)
+                             : mkdirat(parent.get(), name.c_str(), ACCESSPERMS);
+    if (result == 0 || errno == EEXIST) {
+      child.reset(openat(parent.get(), name.c_str(), flags));
+    }
   }
   if (child.is_valid()) {
     return child;
@@ -68,7 +71,8 @@ Result<FileDescriptor> open_component(const FileDescriptor& parent, const fs::pa
 }
 
 // The working directory itself may lie beneath a mount, so a relative path also starts at "/".
-Result<FileDescriptor> open_components(const fs::path& path, bool creates_missing) {
+Result<FileDescriptor> open_components(const fs::path& path, bool creates_missing,
+                                       const std::optional<JobUser>& owner = std::nullopt) {
   std::error_code error;
   const fs::path absolute_path = fs::absolute(path, error);
   if (error) {
@@ -78,7 +82,7 @@ Result<FileDescriptor> open_components(const fs::path& path, bool creates_missin
   Result<FileDescriptor> directory = FileDescriptor(open("/", O_PATH | O_DIRECTORY | O_CLOEXEC));
   for (const fs::path& name : absolute_path.relative_path()) {
     if (directory && !name.empty() && name != ".") {
-      directory = open_component(*directory, name, creates_missing);
+      directory = open_component(*directory, name, creates_missing, owner);
     }
   }
   return directory;
@@ -98,24 +102,48 @@ Result<fs::path> resolve_components(const fs::path& path, bool creates_missing) 
       });
 }
 
+struct PathWalk {
+  std::vector<SymbolicLink> links;
+  std::vector<fs::path> exited_directories;  // Those that it leaves through "..".
+};
+
 // Resolves the links in `path`, except inside the mount of another job, which may be paused.
-fs::path resolve_links_outside_jobs(const MountTable& table, const fs::path& path,
-                                    std::vector<SymbolicLink>& links) {
+fs::path resolve_links_outside_jobs(const MountTable& table, const fs::path& path, PathWalk& walk) {
   constexpr std::size_t kMaxLinkCount = 40;
   fs::path result = "/";
   for (const fs::path& name : path.relative_path()) {
     const fs::path parent = result;
     result = (parent / name / "").lexically_normal().parent_path();
-    if (may_follow_links(parent) && !find_enclosing_job(table, result)) {
+    if (name == "..") {
+      walk.exited_directories.push_back(parent);
+    } else if (may_follow_links(parent) && !find_enclosing_job(table, result)) {
       std::error_code error;
       const fs::path target = fs::read_symlink(result, error);
-      if (!error && links.size() < kMaxLinkCount) {
-        links.push_back({result, target});
-        result = resolve_links_outside_jobs(table, parent / target, links);
+      if (!error && walk.links.size() < kMaxLinkCount) {
+        walk.links.push_back({result, target});
+        result = resolve_links_outside_jobs(table, parent / target, walk);
       }
     }
   }
   return result;
+}
+
+// A leading ".." is applied here, because the kernel looks up no name of the working directory.
+fs::path make_absolute_path(const fs::path& path) {
+  std::error_code error;
+  fs::path result = path.is_absolute() ? fs::path() : fs::current_path(error);
+  bool is_leading = path.is_relative();
+  for (const fs::path& name : path) {
+    is_leading = is_leading && (name == "." || name == "..");
+    result = !is_leading ? result / name : name == ".." ? result.parent_path() : result;
+  }
+  return result;
+}
+
+// The directories in "/" are the system's, as that of /var/run -> ../run is.
+bool may_be_replaced(const fs::path& directory) {
+  const fs::path parent = directory.parent_path();
+  return parent != "/" && (geteuid() == 0 || access(parent.c_str(), W_OK) == 0 || errno == ENOENT);
 }
 
 tl::unexpected<Error> make_directory_error(const fs::path& path, std::string_view cause) {
@@ -209,20 +237,27 @@ bool SymbolicLink::is_replaced() const {
                : normalize_target(current_target) != normalize_target(target);
 }
 
-std::vector<SymbolicLink> list_followed_links(const fs::path& path) {
-  std::error_code error;
-  std::vector<SymbolicLink> links;
-  resolve_links_outside_jobs(MountTable(), fs::absolute(path, error), links);
+Result<std::vector<SymbolicLink>> list_followed_links(const fs::path& path) {
+  PathWalk walk;
+  const fs::path target = resolve_links_outside_jobs(MountTable(), make_absolute_path(path), walk);
+  if (const auto directory = std::ranges::find_if(walk.exited_directories, may_be_replaced);
+      directory != walk.exited_directories.end()) {
+    return make_directory_error(
+        path, fmt::format("it leaves {:?} through \"..\", so a link in place of that directory "
+                          "would redirect the job's writes; use {:?}",
+                          directory->string(), target.string()));
+  }
   // Its target depends on the thread that reads it.
-  std::erase_if(links, [](const SymbolicLink& link) { return link.path == "/proc/thread-self"; });
-  return links;
+  std::erase_if(walk.links,
+                [](const SymbolicLink& link) { return link.path == "/proc/thread-self"; });
+  return walk.links;
 }
 
 Result<fs::path> MountDirectory::resolve_path(const fs::path& path, bool creates_missing) {
   const MountTable table;
   std::error_code error;
-  std::vector<SymbolicLink> links;
-  if (fs::path target = resolve_links_outside_jobs(table, fs::absolute(path, error), links);
+  PathWalk walk;
+  if (fs::path target = resolve_links_outside_jobs(table, fs::absolute(path, error), walk);
       find_enclosing_job(table, target)) {
     return target;
   }
@@ -230,12 +265,13 @@ Result<fs::path> MountDirectory::resolve_path(const fs::path& path, bool creates
   return result ? result : make_directory_error(path, result.error().message);
 }
 
-Result<MountDirectory> MountDirectory::open(const fs::path& path, bool creates_missing) {
-  Result<FileDescriptor> descriptor = open_components(path, creates_missing);
+Result<MountDirectory> MountDirectory::open(const fs::path& path, bool creates_missing,
+                                            const std::optional<JobUser>& owner) {
+  Result<FileDescriptor> descriptor = open_components(path, creates_missing, owner);
   while (descriptor && is_dead_mount(get_descriptor_path(*descriptor))) {
     const fs::path canonical_path = find_canonical_path(*descriptor);
     RAMVOL_RETURN_IF_ERROR(remove_dead_mount(canonical_path));
-    descriptor = open_components(canonical_path, creates_missing);
+    descriptor = open_components(canonical_path, creates_missing, owner);
   }
   if (!descriptor) {
     return make_directory_error(path, descriptor.error().message);

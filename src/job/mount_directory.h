@@ -2,10 +2,12 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "job/job_user.h"
 #include "ramvol/error.h"
 
 namespace ramvol {
@@ -24,8 +26,10 @@ struct SymbolicLink {
   std::filesystem::path target;
 };
 
-// Returns the links that MountDirectory::open() follows in `path`.
-std::vector<SymbolicLink> list_followed_links(const std::filesystem::path& path);
+// Returns the links that MountDirectory::open() follows in `path`. Fails if `path` or one of them
+// leaves a directory through ".." that a job could replace by a link, since that would redirect the
+// path unnoticed.
+Result<std::vector<SymbolicLink>> list_followed_links(const std::filesystem::path& path);
 
 class MountDirectory {
  public:
@@ -35,9 +39,11 @@ class MountDirectory {
                                                     bool creates_missing);
 
   // Removes a mount on `path` whose process has died. With `creates_missing`, creates the directory
-  // and its parents. For root, a symbolic link in `path` is an error unless it is part of the
-  // system's layout: a job may have left it there, to have its target covered.
-  static Result<MountDirectory> open(const std::filesystem::path& path, bool creates_missing);
+  // and its parents, which `owner` then owns. For root, a symbolic link in `path` is an error
+  // unless it is part of the system's layout: a job may have left it there, to have its target
+  // covered.
+  static Result<MountDirectory> open(const std::filesystem::path& path, bool creates_missing,
+                                     const std::optional<JobUser>& owner = std::nullopt);
 
   [[nodiscard]] const std::filesystem::path& get_canonical_path() const { return canonical_path_; }
   // Returns whether the directory now has another path. Sends no request to a file system.

@@ -5,17 +5,19 @@
 namespace ramvol {
 
 Result<void> MountRequest::resolve_directory(const std::filesystem::path& path) {
-  return MountDirectory::resolve_path(path, is_job).map([&](const auto& canonical_path) {
-    options.directory = canonical_path;
-    if (is_job) {
-      links = list_followed_links(path);
-    }
-  });
+  const Result<std::filesystem::path> canonical_path = MountDirectory::resolve_path(path, is_job);
+  RAMVOL_RETURN_IF_ERROR(canonical_path);
+  options.directory = *canonical_path;
+  if (!is_job) {
+    return {};
+  }
+  return list_followed_links(path).map(
+      [this](std::vector<SymbolicLink> followed_links) { links = std::move(followed_links); });
 }
 
 // Only options.directory has been locked and checked.
 Result<void> MountRequest::open_directory() {
-  Result<MountDirectory> opened_directory = MountDirectory::open(options.directory, is_job);
+  Result<MountDirectory> opened_directory = MountDirectory::open(options.directory, is_job, user);
   RAMVOL_RETURN_IF_ERROR(opened_directory);
   if (opened_directory->get_canonical_path() != options.directory) {
     return make_error(ErrorCode::kBusy,

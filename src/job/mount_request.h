@@ -24,7 +24,8 @@ struct MountRequest {
 
   std::string volume_name;
   bool is_read_only = false;
-  bool is_job = false;  // Of `ramvol run`, which creates a missing directory.
+  bool is_job = false;          // Of `ramvol run`, which creates a missing directory.
+  std::optional<JobUser> user;  // Owns the directories that it creates.
   Duration busy_timeout{};
   MountOptions options;
   std::shared_ptr<MountDirectory> directory;  // Must outlive the mount.

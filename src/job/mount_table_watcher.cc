@@ -54,13 +54,8 @@ Result<void> MountTableWatcher::start_watching(std::vector<MountEntry> mounts,
       .map([this](std::jthread thread) { thread_ = std::move(thread); });
 }
 
-// By default a user has 128 inotify instances, of which other programs must keep a part. A path in
-// one of mounts_ would send a request to this thread.
+// A path in one of mounts_ would send a request to this thread.
 void MountTableWatcher::watch_renames() {
-  constexpr std::size_t kMaxVolumeCount = 64;
-  if (MountTable().list_volumes().size() > kMaxVolumeCount) {
-    return;
-  }
   std::vector<std::filesystem::path> paths;
   const auto add_path_and_ancestors = [&paths](std::filesystem::path path) {
     for (; path.has_relative_path(); path = path.parent_path()) {
@@ -137,14 +132,19 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
 void MountTableWatcher::watch_mount_table() {
   constexpr int kRenameCheckIntervalMs = 100;
   raise_thread_priority();
-  std::array<pollfd, 2> descriptors{
-      {{stop_receiver_.get(), POLLIN}, {mount_table_.get(), POLLPRI}}};
+  std::array<pollfd, 3> descriptors{{{stop_receiver_.get(), POLLIN},
+                                     {mount_table_.get(), POLLPRI},
+                                     {rename_watcher_.get_descriptor(), POLLIN}}};
+  check_mount_table(MountTable());
   while (descriptors[0].revents == 0) {
-    check_mount_table(MountTable());
-    while (poll(descriptors.data(), descriptors.size(),
-                table_result_ ? kRenameCheckIntervalMs : -1) == 0 &&
-           std::ranges::none_of(directories_, &MountDirectory::has_moved) &&
-           std::ranges::none_of(links_, &SymbolicLink::is_replaced)) {
+    poll(descriptors.data(), descriptors.size(), table_result_ ? kRenameCheckIntervalMs : -1);
+    if (descriptors[1].revents != 0 ||
+        std::ranges::any_of(directories_, &MountDirectory::has_moved) ||
+        std::ranges::any_of(links_, &SymbolicLink::is_replaced)) {
+      check_mount_table(MountTable());
+    }
+    if (descriptors[2].revents != 0) {
+      rename_watcher_.read_events();
     }
   }
 }

@@ -41,7 +41,7 @@ class MountTableWatcher {
   std::vector<MountEntry> mounts_;
   Directories directories_;
   std::vector<SymbolicLink> links_;
-  RenameWatcher rename_watcher_;
+  RenameWatcher rename_watcher_;                          // Belongs to thread_ while that runs.
   std::atomic<const MountEntry*> outer_mount_ = nullptr;  // One that has a writable inner mount.
   Result<void> table_result_;                             // Belongs to thread_ while that runs.
   Result<void> path_walk_result_;

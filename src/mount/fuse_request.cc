@@ -12,13 +12,21 @@ timespec to_timespec(const Timestamp& time) { return {time.seconds, time.nanosec
 
 }  // namespace
 
+uid_t FuseRequest::get_shown_uid(const FileStatus& status) const {
+  const uid_t mount_uid = get_backend().options.root_uid;
+  const bool is_private_root =
+      status.inode_id == kRootInodeId && (status.mode & (S_IRWXG | S_IRWXO)) == 0;
+  return is_private_root && mount_uid != 0 && !get_file_system().is_writer() ? mount_uid
+                                                                             : status.uid;
+}
+
 struct stat FuseRequest::make_stat(const FileStatus& status) const {
   constexpr std::size_t kStatBlockBytes = 512;
   struct stat result{};
   result.st_ino = status.inode_id;
   result.st_mode = status.mode;
   result.st_nlink = status.link_count;
-  result.st_uid = status.uid;
+  result.st_uid = get_shown_uid(status);
   result.st_gid = status.gid;
   result.st_rdev = S_ISREG(status.mode) ? 0 : status.device_number;
   result.st_size = static_cast<off_t>(status.size);

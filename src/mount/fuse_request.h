@@ -26,6 +26,9 @@ class FuseRequest {
   [[nodiscard]] bool is_from_thread(pid_t thread_id) const {
     return thread_id != 0 && thread_id == get_thread_id();
   }
+  // A private root directory keeps out the other users of a machine. So a reader shows it as owned
+  // by the user for whom it is mounted, whose id can differ from the writer's.
+  [[nodiscard]] uid_t get_shown_uid(const FileStatus& status) const;
   [[nodiscard]] struct stat make_stat(const FileStatus& status) const;
   [[nodiscard]] fuse_entry_param make_entry(const FileStatus& status) const;
 

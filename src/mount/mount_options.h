@@ -14,8 +14,8 @@ struct MountOptions {
   std::string directory;
   std::string mount_target;   // Names `directory` for the system calls that mount and unmount.
   std::string source_suffix;  // Follows the volume's name in the mount table.
-  uid_t root_uid =
-      geteuid();  // The owner of the root directory of a volume that was never written.
+  // The user for whom the volume is mounted. See FileSystemOptions, and get_shown_uid().
+  uid_t root_uid = geteuid();
   gid_t root_gid = getegid();
   WriterMode mode = WriterMode::kStrict;  // A reader ignores it.
   bool may_publish = false;               // See FileSystemOptions.

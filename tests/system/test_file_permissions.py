@@ -18,6 +18,7 @@ AS_USER = ("setpriv", "--reuid=1000", "--regid=1000")
 @pytest.fixture
 def directory(writer, monkeypatch):
     """The mount, which is also the working directory, since other users cannot reach its path."""
+    writer.path.chmod(0o755)
     monkeypatch.chdir(writer.path)
     yield writer.path
     monkeypatch.undo()

@@ -188,6 +188,7 @@ def test_fifo_and_socket(directory):
 @requires_root
 @pytest.mark.parametrize("mount_options", WRITER_MODES)
 def test_search_permission_applies_to_cached_names(directory):
+    directory.chmod(0o755)
     (directory / "private/inner").mkdir(parents=True)
     (directory / "private/inner/file").write_text("secret")
     root = os.open(directory, os.O_RDONLY)

@@ -169,7 +169,8 @@ def test_setgid_through_overlayfs_without_root(cluster, groups, source, expected
 
 @requires_root
 def test_write_through_overlayfs_clears_setgid_in_a_user_namespace(cluster):
-    script = """cd $0; mkdir lower upper work merged; touch upper/file; chmod 2666 upper/file
+    script = """cd $0; chmod 755 .
+    mkdir lower upper work merged; touch upper/file; chmod 2666 upper/file
     mount -t overlay -o userxattr,lowerdir=lower,upperdir=upper,workdir=work overlay merged
     setpriv --reuid=61234 --regid=61234 --clear-groups sh -c 'echo >> merged/file'
     umount merged; stat -c mode=%a upper/file
@@ -208,6 +209,7 @@ def test_caller_of_an_outer_pid_namespace_has_no_privileges(
                           "touch $0/file; cat", directory, stdin=subprocess.PIPE)
     try:
         wait_until((directory / "file").exists, "the command had created its file")
+        directory.chmod(0o755)
         (directory / "file").chmod(0o2666)
         os.setxattr(directory / "file", "trusted.name", b"value")
         command = ("setpriv", *credentials.split(), "/usr/bin/python3", "-c", "import os;" + source)

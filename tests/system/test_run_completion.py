@@ -14,7 +14,7 @@ from harness.files import requires_root
 from harness.processes import is_alive, kill_processes, pause_processes
 from harness.waiting import wait_until
 
-SLOW_WRITER = "echo first; sleep 3; echo second"
+SLOW_WRITER = "echo first; sleep 3 && echo second"
 COMPLETE_CONTENTS = b"first\nsecond\n"
 # Closes its descriptor before the first store.
 MAPPING_WRITER = f"""{sys.executable} -c '

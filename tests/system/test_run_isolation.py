@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness.files import HIDE_OTHER_VOLUMES, requires_root
+from harness.files import requires_root
 from harness.front_ends import is_mounted, mount_volume
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes
@@ -275,12 +275,20 @@ def test_job_fails_if_its_directory_was_replaced(cluster, tmp_path, script):
     assert cluster.run_json("cache", "list") == []
 
 
-@mark_known_issue('the replacement of a directory that a path leaves through ".." is not noticed')
-def test_job_fails_if_a_directory_before_dot_dot_was_replaced(cluster, tmp_path):
-    (tmp_path / "outer").mkdir()
-    (tmp_path / "archive/job").mkdir(parents=True)
-    script = "mv outer archive; ln -s archive/outer outer; touch $0/file"
-    assert run_job(cluster, "job", "outer/../job", script, cwd=tmp_path).returncode == 1
+@pytest.mark.parametrize("path", ["outer/../job", "../work/outer/../job", "{}/outer/../job"])
+def test_path_with_a_directory_before_dot_dot_is_refused(cluster, tmp_path, path):
+    directory = tmp_path / "work"
+    (directory / "outer").mkdir(parents=True)
+    result = run_job(cluster, "job", path.format(directory), "true", cwd=directory)
+    assert f'use "{directory}/job"' in assert_error(result, "invalid_argument")
+    assert cluster.run_json("volume", "list") == [] and os.listdir(directory) == ["outer"]
+
+
+def test_path_may_start_with_dot_dot(cluster, tmp_path):
+    (tmp_path / "a/b").mkdir(parents=True)
+    result = run_job(cluster, "job", "./../../job", "touch $0/file", cwd=tmp_path / "a/b")
+    assert result.returncode == 0
+    assert run_job(cluster, "job", tmp_path / "job", "ls $0").stdout == b"file\n"
 
 
 def limit_inotify_instances(count):
@@ -300,9 +308,9 @@ UNREADABLE_ANCESTOR_PREFIX = [
 
 
 @pytest.mark.parametrize("prefix", [
-    pytest.param(HIDE_OTHER_VOLUMES, id="watched"),
+    pytest.param([], id="watched"),
     pytest.param(["unshare", "--mount", RAMVOL, *make_arguments("other", "bound", BIND_SCRIPT)],
-                 id="64-other-mounts", marks=UNWATCHED_RENAME_MARKS),
+                 id="64-other-mounts", marks=requires_root),
     pytest.param(UNREADABLE_ANCESTOR_PREFIX, id="unreadable", marks=UNWATCHED_RENAME_MARKS),
     pytest.param(limit_inotify_instances(0), id="inotify-limit", marks=UNWATCHED_RENAME_MARKS),
 ])
@@ -321,7 +329,6 @@ def test_job_fails_after_an_undone_rename_while_run_was_paused(cluster, tmp_path
 
 
 @requires_root
-@mark_known_issue("`run` can take the last inotify instance of its user")
 def test_job_leaves_the_last_inotify_instance(cluster, tmp_path):
     script = "/usr/bin/python3 -c 'import ctypes; print(ctypes.CDLL(None).inotify_init() >= 0)'"
     command = (*limit_inotify_instances(1), RAMVOL, *make_arguments("job", tmp_path, script))

@@ -15,21 +15,19 @@ import time
 import psutil
 import pytest
 
-from harness.files import HIDE_OTHER_VOLUMES, MIB, PROVIDE_FUSE, requires_root
+from harness.files import MIB, PROVIDE_FUSE, requires_root
 from harness.front_ends import is_mounted, mount_volume
 from harness.known_issues import mark_known_issue
 from harness.processes import (
     EXITED_PROCESS_ERRORS, is_alive, kill_processes, pause_processes, send_signal, wait_for_exit
 )
-from harness.programs import EXIT_CODES, RAMVOL, run_command
+from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
 from harness.waiting import wait_until
 from test_file_kernel_state import copy_with_sendfile, repeat_in_threads
 from test_renewal import block_thread
 from test_run_cleanup import DESCENDANTS_SCRIPT, start_job
 
 AS_NOBODY = "setpriv --reuid nobody --regid nogroup --clear-groups"
-# Beside over 63 other mounts of volumes, `run` does not watch renames.
-WATCHED_PREFIX = (*HIDE_OTHER_VOLUMES, *PROVIDE_FUSE)
 
 
 @pytest.fixture
@@ -171,7 +169,7 @@ def test_job_fails_after_an_undone_rename_of_a_link(home):
     {AS_NOBODY} ./ramvol run --config config --volume job:link/mount_point -- \\
         sh -ec 'sleep 0.15; {change}'
     """
-    result = run_command(*WATCHED_PREFIX, "sh", "-ec", script, cwd=home, check=False)
+    result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home, check=False)
     assert result.returncode == 1 and b"did not reach the volume" in result.stderr
 
 
@@ -182,22 +180,31 @@ def test_job_fails_after_an_undone_rename_of_the_parent_of_a_link(home):
     mv outer other; mv saved outer
     """.strip()
     script = f"""
-    {AS_NOBODY} mkdir first outer; ln -s ../first outer/link
+    {AS_NOBODY} mkdir first outer; ln -s $PWD/first outer/link
     {AS_NOBODY} ./ramvol run --config config --volume job:outer/link/mount_point -- \\
         sh -ec 'sleep 0.13; {change}'
     """
-    result = run_command(*WATCHED_PREFIX, "sh", "-ec", script, cwd=home, check=False)
+    result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home, check=False)
     assert result.returncode == 1 and b"did not reach the volume" in result.stderr
 
 
 @requires_root
-@mark_known_issue("a rename of another hard link of a symbolic link in a job's path fails the job")
+def test_link_whose_target_leaves_a_directory_through_dot_dot_is_refused(home):
+    script = f"""
+    {AS_NOBODY} mkdir first outer; ln -s ../first outer/link
+    {AS_NOBODY} ./ramvol run --config config --volume job:outer/link/mount_point -- true
+    """
+    result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home, check=False)
+    assert f'use "{home}/first/mount_point"' in assert_error(result, "invalid_argument")
+
+
+@requires_root
 def test_job_succeeds_after_a_rename_of_another_hard_link_of_a_link(home):
     script = f"""
     {AS_NOBODY} mkdir first; ln -s first link; ln -P link hard_link
     {AS_NOBODY} ./ramvol run --config config --volume job:link/mount_point -- mv hard_link renamed
     """
-    run_command(*WATCHED_PREFIX, "sh", "-ec", script, cwd=home)
+    run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home)
 
 
 @requires_root

@@ -63,6 +63,7 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
     root.access_time = root.modification_time = root.change_time = options_.get_wall_time();
     root.uid = options_.root_uid;
     root.gid = options_.root_gid;
+    root.mode = S_IFDIR | S_IRWXU;
     Transaction transaction{.inode_id = kRootInodeId};
     transaction.operations.push_back(
         make_stream_write(kSuperblockStreamId, 0, get_record_bytes(state_.superblock)));
@@ -77,8 +78,29 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
     pipeline_.add_change({{make_stream_discard(get_journal_stream_id(epoch + 1), {0, kEndPage}),
                            make_stream_discard(get_journal_stream_id(epoch),
                                                {count_pages(state_.journal_bytes), kEndPage})}});
+    if (inherits_checkpoint() && state_.journal_bytes == 0) {
+      restrict_inherited_root();
+    }
   }
   pipeline_.send_all_batches();
+}
+
+// A writer with uid 0 needs no ownership, so it leaves the root directory to the parent's user.
+void JournalWriter::restrict_inherited_root() {
+  InodeAttributes root = get_tree().get_inode(kRootInodeId).attributes;
+  const bool needs_owner = options_.root_uid != 0 && root.uid != options_.root_uid;
+  if (!needs_owner && (root.mode & (S_IRWXG | S_IRWXO)) == 0) {
+    return;
+  }
+  root.mode &= ~(S_IRWXG | S_IRWXO);
+  root.change_time = options_.get_wall_time();
+  if (needs_owner) {
+    root.uid = options_.root_uid;
+    root.gid = options_.root_gid;
+  }
+  Transaction transaction{.inode_id = kRootInodeId};
+  transaction.update_inode(root);
+  apply_transaction(transaction);
 }
 
 Result<void> JournalWriter::check_failure() {

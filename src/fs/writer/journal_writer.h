@@ -92,6 +92,9 @@ class JournalWriter {
   FileResult<void> reclaim_space(const Transaction& transaction, Time call_time);
   // Adds the orphans that only readers keep.
   [[nodiscard]] TreeSize add_pinned_orphans(TreeSize size) const;
+  // Makes the root directory of a new clone private to this writer's user, like that of a new
+  // volume. It does not count for has_changes().
+  void restrict_inherited_root();
   void apply_transaction(Transaction& transaction);
   TreeSize get_size_with_orphans(InodeUse min_use);
   bool delete_oldest_orphan(InodeId excluded_id);

@@ -104,7 +104,7 @@ bool may_search_directory(const FuseRequest& request, InodeId inode_id) {
   const Caller caller = request.get_caller();
   const pid_t thread_id = request.get_thread_id();
   std::uint32_t search_bit = S_IXUSR;
-  if (caller.uid != status->uid) {
+  if (caller.uid != request.get_shown_uid(*status)) {
     search_bit =
         caller.gid == status->gid || is_group_member(thread_id, status->gid) ? S_IXGRP : S_IXOTH;
   }

@@ -23,15 +23,6 @@ PROVIDE_FUSE = (
     ' exec "$@"',
     "sh",
 )
-# In a private mount namespace, detaches the volumes of concurrent tests. An outer mount comes first
-# and takes its inner ones with it, so no path lookup sends a request to a volume.
-HIDE_OTHER_VOLUMES = (
-    *("unshare", "--mount", "sh", "-c"),
-    "awk '/ - fuse(blk)?[.]ramvol / { print $5 }' /proc/self/mountinfo | LC_ALL=C sort |"
-    " xargs umount --lazy --no-canonicalize --no-mtab --internal-only 2> /dev/null;"
-    ' exec "$@"',
-    "sh",
-) if os.geteuid() == 0 else ()
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="switches between users")
 
