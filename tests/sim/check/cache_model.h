@@ -21,6 +21,9 @@ class CacheModel {
                       bool may_expire);
   void record_publication(VolumeId volume_id);
 
+  // From now on `key` may be evicted.
+  void allow_eviction(const std::string& key) { keys_[key].may_be_absent = true; }
+
   // Call the first before the request, and the second with its result once it has succeeded.
   EventIndex start_deletion(const std::string& key);
   void record_deletion(const std::string& key, EventIndex invocation);

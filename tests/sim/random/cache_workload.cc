@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/feature_level.h"
+#include "control/limits.h"
 #include "sim/random/operator.h"
 
 namespace ramvol::sim {
@@ -230,6 +231,9 @@ void CacheWorkload::require(const CheckFailure& failure) const {
 
 void CacheWorkload::start_action() {
   SimulatedClient& client = *random_.draw_element(workload_.get_clients());
+  if (cluster_.get_options().seed % 4 == 0) {
+    change_quota(client);
+  }
   if (random_.draw_boolean(0.05)) {
     return delete_key(client, random_.draw_element(kCacheKeys));
   }
@@ -239,6 +243,24 @@ void CacheWorkload::start_action() {
   const auto job = std::make_shared<Job>(*this, client, keys, /*is_final=*/false);
   jobs_.push_back(job);
   client.post_task([job] { job->clone_cache(); });
+}
+
+// A fault may make either change fail, and every creation may then get kNoSpace.
+void CacheWorkload::change_quota(SimulatedClient& client) {
+  const bool is_limited = ++action_count_ % 4 != 0;
+  for (const std::string& key : kCacheKeys) {
+    model_.allow_eviction(key);
+  }
+  client.post_task([&client, is_limited] {
+    const std::string name(kDefaultTenantName);
+    client.get_root_client().find_tenant(name, [=, &client](const auto& tenant) {
+      // The next clone of 1 MiB then fits only if one version is freed.
+      const auto quota_bytes = tenant && is_limited
+                                   ? std::optional(tenant->reserved_bytes() + kMiB - kPageSize)
+                                   : std::nullopt;
+      client.get_root_client().update_tenant(name, quota_bytes, [](const auto& /*result*/) {});
+    });
+  });
 }
 
 void CacheWorkload::delete_key(SimulatedClient& client, const std::string& key) {
@@ -296,6 +318,11 @@ void CacheWorkload::check_final_state() {
               : "a job has not finished");
   wait_for_collection();
   SimulatedClient& client = cluster_.get_operator_client();
+  if (action_count_ != 0) {
+    std::ignore =
+        client.call_root(&RootClient::update_tenant, std::string(kDefaultTenantName), std::nullopt)
+            .wait_for_result();
+  }
   const EventIndex invocation = model_.allocate_event_index();
   const auto caches = client.call_root(&RootClient::list_caches).wait_for_result();
   require(caches ? CheckFailure() : format_error(caches.error()));

@@ -13,7 +13,8 @@ class CacheWorkload {
                 Random random)
       : cluster_(cluster), workload_(workload), options_(options), random_(random) {}
 
-  // Starts a job, or rarely the deletion of a key, and does not wait for it.
+  // Starts a job, or rarely the deletion of a key, and does not wait for it. In a quarter of the
+  // runs, a changing quota makes some jobs evict a key.
   void start_action();
 
   // Once the cluster is repaired: only the keys' versions and their layers may remain, all of them
@@ -25,6 +26,7 @@ class CacheWorkload {
 
   void require(const CheckFailure& failure) const;
   void delete_key(SimulatedClient& client, const std::string& key);
+  void change_quota(SimulatedClient& client);
   void wait_for_collection();
   CheckFailure find_garbage();
 
@@ -33,6 +35,7 @@ class CacheWorkload {
   const RunOptions& options_;
   Random random_;
   CacheModel model_;
+  std::uint64_t action_count_ = 0;
   std::vector<std::weak_ptr<Job>> jobs_;
 };
 
