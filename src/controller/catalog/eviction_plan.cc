@@ -13,23 +13,34 @@
 
 namespace ramvol {
 
+bool EvictionPlan::is_on_required_node(VolumeId volume_id) const {
+  return required_nodes_.empty() || std::ranges::any_of(required_nodes_, [&](const Node* node) {
+           return node->volume_ids.contains(volume_id);
+         });
+}
+
 bool EvictionPlan::add_next_key(TenantId tenant_id) {
+  const std::set<VolumeId>& layer_ids =
+      state_.get_tenants().find_record_holder(tenant_id)->unreferenced_layer_ids;
   const CacheTable::UseIndex& versions = state_.get_caches().get_versions_by_use(tenant_id);
   TenantProgress& progress =
-      progress_by_tenant_.try_emplace(tenant_id, TenantProgress{versions.begin()}).first->second;
-  const auto is_on_required_node = [&](const CacheTable::UseIndex::value_type& entry) {
-    return required_nodes_.empty() || std::ranges::any_of(required_nodes_, [&](const Node* node) {
-             return node->volume_ids.contains(entry.second);
-           });
-  };
-  progress.next_version = std::find_if(progress.next_version, versions.end(), is_on_required_node);
-  if (progress.next_version == versions.end()) {
-    return false;
+      progress_by_tenant_
+          .try_emplace(tenant_id, TenantProgress{layer_ids.begin(), versions.begin()})
+          .first->second;
+  while (progress.next_layer != layer_ids.end() || progress.next_version != versions.end()) {
+    const VolumeId volume_id = progress.next_layer != layer_ids.end()
+                                   ? *progress.next_layer++
+                                   : (progress.next_version++)->second;
+    // A volume whose last clone the plan has freed was considered at that time.
+    const bool was_considered = state_.get_caches().find_key(volume_id) == nullptr &&
+                                freed_clone_counts_.contains(volume_id);
+    if (is_on_required_node(volume_id) && !was_considered) {
+      released_ids_.insert(volume_id);
+      free_volume_and_layers(volume_id);
+      return true;
+    }
   }
-  const VolumeId version_id = (progress.next_version++)->second;
-  released_ids_.insert(version_id);
-  free_volume_and_layers(version_id);
-  return true;
+  return false;
 }
 
 // These are the conditions under which collect_garbage() frees a volume once its key is gone. After

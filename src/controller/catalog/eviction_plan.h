@@ -21,6 +21,7 @@ class EvictionPlan {
 
   // Adds the tenant's least recently used key that the plan lacks. Returns false if there is none.
   // A key whose version is a layer frees nothing until the plan frees the clones of that layer.
+  // Tenant::unreferenced_layer_ids precede the keys.
   bool add_next_key(TenantId tenant_id);
 
   // From now on, add_next_key() skips the versions that have no replica on one of `nodes`.
@@ -40,11 +41,13 @@ class EvictionPlan {
 
  private:
   struct TenantProgress {
+    std::set<VolumeId>::const_iterator next_layer;
     CacheTable::UseIndex::const_iterator next_version;
     std::uint64_t freed_bytes = 0;
     std::uint64_t freed_count = 0;
   };
 
+  [[nodiscard]] bool is_on_required_node(VolumeId volume_id) const;
   [[nodiscard]] bool can_free_volume(const Volume& volume) const;
   void free_volume_and_layers(VolumeId volume_id);
 

@@ -59,6 +59,10 @@ void retain_as_layer(ClusterState& state, Volume& volume) {
 void delete_volume(ClusterState& state, Volume& volume) {
   if (volume.phase == control::PHASE_ACTIVE && may_have_reference(state, volume)) {
     retain_as_layer(state, volume);
+    if (state.get_clone_ids(volume.volume_id).empty() &&
+        state.get_caches().find_key(volume.volume_id) == nullptr) {
+      state.get_tenants().add_unreferenced_layer(volume);
+    }
   } else {
     state.update_volume(volume, [&] {
       // Only its job knows the name of an unpublished cache clone, so a retry may create another.

@@ -125,7 +125,7 @@ void Rebuilder::run_step() {
 bool Rebuilder::reclaim_space(const Volume& volume, SpaceLimit space_limit) {
   std::optional<PlacementRequest> placement =
       describe_missing_replica(context_, volume, space_limit);
-  if (!placement || state_.get_caches().get_entries().empty()) {
+  if (!placement || state_.get_tenants().get_cache_holders().empty()) {
     return false;
   }
   EvictionPlan plan(state_);

@@ -73,8 +73,10 @@ const Tenant* TenantTable::find_tenant_by_name(const std::string& name) const {
 void TenantTable::account_volume(const Volume& volume, int sign) {
   if (!volume.is_root() && volume.phase != control::PHASE_DELETED) {
     add_volume_usage(total_usage_, volume, sign);
-    update_tenant(volume.get_tenant_id(),
-                  [&](Tenant& tenant) { add_volume_usage(tenant.usage, volume, sign); });
+    update_tenant(volume.get_tenant_id(), [&](Tenant& tenant) {
+      add_volume_usage(tenant.usage, volume, sign);
+      tenant.unreferenced_layer_ids.erase(volume.volume_id);
+    });
   }
 }
 

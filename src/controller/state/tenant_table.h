@@ -25,6 +25,9 @@ struct Tenant {
   control::TenantRecord record;
   RecordLocation location;
   TenantUsage usage;
+  // Deleted volumes from before a recovery of the root, to which nothing known refers. The
+  // collection keeps them, so they are the first to be evicted.
+  std::set<VolumeId> unreferenced_layer_ids;
 
   [[nodiscard]] TenantId get_id() const { return TenantId{record.tenant_id()}; }
 
@@ -67,6 +70,11 @@ class TenantTable {
 
   [[nodiscard]] const TenantUsage& get_total_usage() const { return total_usage_; }
   [[nodiscard]] std::uint64_t get_total_eviction_count() const { return total_eviction_count_; }
+
+  // The volume stays in Tenant::unreferenced_layer_ids until its record changes.
+  void add_unreferenced_layer(const Volume& volume) {
+    tenants_.at(volume.get_tenant_id()).unreferenced_layer_ids.insert(volume.volume_id);
+  }
 
   // `sign` is 1 to add the volume to the sums, and -1 to take it out.
   void account_volume(const Volume& volume, int sign);

@@ -30,6 +30,12 @@ void CacheModel::record_publication(VolumeId volume_id) {
   key.first_publication = std::min(key.first_publication, version.publication.completion);
 }
 
+void CacheModel::record_eviction() {
+  for (auto& [name, key] : keys_) {
+    key.may_be_absent = true;
+  }
+}
+
 EventIndex CacheModel::start_deletion(const std::string& key) {
   const EventIndex invocation = allocate_event_index();
   keys_[key].may_be_absent = true;

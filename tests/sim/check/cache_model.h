@@ -21,8 +21,8 @@ class CacheModel {
                       bool may_expire);
   void record_publication(VolumeId volume_id);
 
-  // From now on `key` may be evicted.
-  void allow_eviction(const std::string& key) { keys_[key].may_be_absent = true; }
+  // Any key that a job has tried to publish may be absent from now on.
+  void record_eviction();
 
   // Call the first before the request, and the second with its result once it has succeeded.
   EventIndex start_deletion(const std::string& key);

@@ -248,9 +248,6 @@ void CacheWorkload::start_action() {
 // A fault may make either change fail, and every creation may then get kNoSpace.
 void CacheWorkload::change_quota(SimulatedClient& client) {
   const bool is_limited = ++action_count_ % 4 != 0;
-  for (const std::string& key : kCacheKeys) {
-    model_.allow_eviction(key);
-  }
   client.post_task([&client, is_limited] {
     const std::string name(kDefaultTenantName);
     client.get_root_client().find_tenant(name, [=, &client](const auto& tenant) {

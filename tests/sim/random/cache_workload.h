@@ -4,6 +4,7 @@
 
 #include "sim/check/cache_model.h"
 #include "sim/random/workload.h"
+#include "sim/runtime/rare_branches.h"
 
 namespace ramvol::sim {
 
@@ -36,6 +37,11 @@ class CacheWorkload {
   Random random_;
   CacheModel model_;
   std::uint64_t action_count_ = 0;
+  RareBranchListener eviction_listener_{[this](std::string_view name) {
+    if (name == "root.evict_cache") {
+      model_.record_eviction();
+    }
+  }};
   std::vector<std::weak_ptr<Job>> jobs_;
 };
 

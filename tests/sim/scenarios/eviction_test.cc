@@ -121,6 +121,27 @@ TEST_F(Quota, WaitsForAPublishedVersionToShrinkInsteadOfEvicting) {
   EXPECT_THAT(red.list_keys(), ElementsAre("a", "b", "c"));
 }
 
+TEST(QuotaAfterARecovery, EvictsAReplacedVersionThatTheCollectionKeeps) {
+  TenantScenario scenario({.node_count = 14});
+  const Caller red = scenario.create_tenant("red", 5 * kMiB);
+  const std::vector<SimulatedNode*> version_nodes =
+      scenario.get_voters(scenario.publish_as(red, {"key"}));
+  std::vector<SimulatedNode*> voters = scenario.get_voters(scenario.get_root_id());
+  std::ranges::stable_partition(
+      voters, [&](SimulatedNode* node) { return std::ranges::count(version_nodes, node) == 0; });
+  std::for_each_n(voters.begin(), 3, std::mem_fn(&SimulatedNode::replace_anchor));
+  scenario.root_epoch = scenario.call_root(&RootClient::recover_root).value();
+  ASSERT_TRUE(scenario.wait_until_settled());
+  const VolumeId clone_id = scenario.restore_as(red, {"absent"}).value().route.volume_id;
+  ASSERT_OK(scenario.fill_and_seal(clone_id, "replaced", kMiB));
+  ASSERT_OK(red.call_root(&RootClient::publish_cache, "key", clone_id, Duration(1h)));
+  scenario.cluster.advance_time(2s);
+  ASSERT_EQ(scenario.get_tenant("red").reserved_bytes(), 2 * kMiB);
+
+  EXPECT_OK(scenario.create_as(red, {"named", {4 * kMiB}}));
+  EXPECT_THAT(red.list_keys(), ElementsAre("key"));
+}
+
 // Each node has room for about 14 MiB of new volumes.
 class FullFleet : public testing::Test, protected TenantScenario {
  protected:
