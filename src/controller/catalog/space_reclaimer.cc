@@ -25,11 +25,13 @@ std::uint64_t compute_share_bytes(ClusterState& state, const Tenant& requester) 
 // Visits the tenants by descending use, as that changes with the plan, without a look at the rest.
 class VictimSelector {
  public:
-  VictimSelector(ClusterState& state, const SpaceReclaimer::Request& request, EvictionPlan& plan)
+  // `requested_bytes` has the request's quota_bytes, and those of its tenant's claims.
+  VictimSelector(ClusterState& state, const SpaceReclaimer::Request& request,
+                 std::uint64_t requested_bytes, EvictionPlan& plan)
       : holders_(state.get_tenants().get_cache_holders()), plan_(plan) {
     if (request.quota_bytes) {
       requester_id_ = request.volume.tenant_id;
-      requested_bytes_ = *request.quota_bytes;
+      requested_bytes_ = requested_bytes;
       share_bytes_ =
           compute_share_bytes(state, *state.get_tenants().find_record_holder(*requester_id_));
       // The requester's own evictions must not expose the tenants that have less than it had.
@@ -96,7 +98,19 @@ bool SpaceReclaimer::reclaim_space(const Request& request, EvictionPlan& plan) {
       request.choose_nodes(get_cache_space).empty()) {
     return false;
   }
-  VictimSelector selector(state_, request, plan);
+  const TenantId tenant_id = request.volume.tenant_id;
+  const auto claimed = claimed_quota_bytes_.find(tenant_id);
+  const std::uint64_t requested_bytes =
+      request.quota_bytes.value_or(0) +
+      (claimed != claimed_quota_bytes_.end() ? claimed->second : 0);
+  // Each of a tenant's concurrent requests fits its quota alone, and could evict as much as that.
+  if (const control::TenantRecord& tenant =
+          state_.get_tenants().find_record_holder(tenant_id)->record;
+      request.quota_bytes && tenant.has_quota_bytes() &&
+      plan.get_planned_usage(tenant_id).reserved_bytes + requested_bytes > tenant.quota_bytes()) {
+    return true;
+  }
+  VictimSelector selector(state_, request, requested_bytes, plan);
   std::vector<Node*> nodes = choose_nodes_after(request, plan);
   while (nodes.empty() && !plan.is_full()) {
     // A choice visits every node, so the plan grows by an eighth between two of them.
@@ -128,6 +142,8 @@ std::vector<Node*> SpaceReclaimer::choose_nodes_after(const Request& request,
 
 void SpaceReclaimer::add_claim(const Request& request, const std::vector<Node*>& nodes) {
   Claim& claim = claims_[request.volume] = {.space = request.space,
+                                            .tenant_id = request.volume.tenant_id,
+                                            .quota_bytes = request.quota_bytes.value_or(0),
                                             .expiry_time = runtime_.get_time() + kClaimDuration};
   std::ranges::transform(nodes, std::back_inserter(claim.incarnations), &Node::incarnation);
   account_claim(claim, 1);
@@ -141,6 +157,11 @@ void SpaceReclaimer::release_claim(const QualifiedName& volume) {
 }
 
 void SpaceReclaimer::account_claim(const Claim& claim, int sign) {
+  std::uint64_t& quota_bytes = claimed_quota_bytes_[claim.tenant_id];
+  quota_bytes = sign > 0 ? quota_bytes + claim.quota_bytes : quota_bytes - claim.quota_bytes;
+  if (quota_bytes == 0) {
+    claimed_quota_bytes_.erase(claim.tenant_id);
+  }
   for (const Incarnation& incarnation : claim.incarnations) {
     NodeSpace& space = claimed_space_[incarnation];
     space.byte_count += sign * claim.space.byte_count;

@@ -30,6 +30,7 @@ class SpaceReclaimer {
 
   // Extends `plan` until the request fits, executes it and returns true. The space is free once the
   // nodes have deleted the replicas. Returns false, and evicts nothing, if the request cannot fit.
+  // While its tenant's other waiting requests have claimed the quota, it only returns true.
   bool reclaim_space(const Request& request, EvictionPlan& plan);
 
   // Call once the operation has reserved its space.
@@ -41,6 +42,8 @@ class SpaceReclaimer {
   struct Claim {
     std::vector<Incarnation> incarnations;
     NodeSpace space;
+    TenantId tenant_id;
+    std::uint64_t quota_bytes;
     Time expiry_time;
   };
 
@@ -54,7 +57,8 @@ class SpaceReclaimer {
   ClusterState& state_;
   std::map<QualifiedName, Claim> claims_;
   std::deque<std::pair<Time, QualifiedName>> expiry_times_;
-  std::map<Incarnation, NodeSpace> claimed_space_;  // Has only nodes with claims.
+  std::map<Incarnation, NodeSpace> claimed_space_;         // Has only nodes with claims.
+  std::map<TenantId, std::uint64_t> claimed_quota_bytes_;  // Has no zeros.
 };
 
 // Returns the request for new replicas that `placement` describes.

@@ -221,6 +221,22 @@ TEST_F(FullFleet, EvictsForABurstOfJobsAtOnce) {
   EXPECT_LT(cluster.get_time() - start_time, 100ms);
 }
 
+TEST_F(FullFleet, EvictsNoMoreForConcurrentRequestsThanTheirTenantsQuotaHolds) {
+  ASSERT_OK(call_root(&RootClient::update_tenant, "small", std::optional(4 * kMiB)));
+  fill_with_caches(large);
+  const std::size_t previous_key_count = large.list_keys().size();
+  std::vector<PendingResult<VolumeRoute>> creations;
+  for (int index = 0; index < 20; ++index) {
+    creations.push_back(small.client->call_root(
+        &RootClient::create_volume, CreateVolumeOptions{fmt::format("job{}", index), {4 * kMiB}}));
+  }
+
+  EXPECT_EQ(std::ranges::count_if(
+                creations, [](auto& creation) { return creation.wait_for_result().has_value(); }),
+            1);
+  EXPECT_GE(large.list_keys().size(), previous_key_count - 5);
+}
+
 TEST_F(FullFleet, EvictsForTheRebuildOfALostNode) {
   start_load(/*volume_count=*/3);
   fill_with_caches(large);
