@@ -16,7 +16,9 @@ inline constexpr std::uint32_t kCloneFeatureLevel = 2;
 // The first level that a group's log and replicated state record. See
 // docs/design/feature-levels.md.
 inline constexpr std::uint32_t kGroupFeatureLevel = 3;
-// Renewals that are quorum rounds, and followers that acknowledge entries while they copy.
+// Followers that acknowledge entries while they copy.
+inline constexpr std::uint32_t kCopyLogFeatureLevel = 3;
+// Renewals that are quorum rounds.
 inline constexpr std::uint32_t kRenewalRoundFeatureLevel = 3;
 // Readers whose sessions start and end in the volume's log.
 inline constexpr std::uint32_t kReaderSessionFeatureLevel = 3;

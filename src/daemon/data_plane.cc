@@ -40,6 +40,8 @@ class SegmentDataPlane final : public DataPlane, private Poller {
         replicas_(context_),
         copy_scheduler_(context_, replicas_),
         router_(options_.incarnation, context_, replicas_, copy_scheduler_) {
+    // At half of the pool the other logs shrink, and at three quarters their writers wait.
+    context_.raft.max_held_log_pages = context_.log_pool_pages * 5 / 8;
     if (context_.raft.generation > 1) {
       flow_.skip_fast_start();
     }

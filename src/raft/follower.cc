@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "raft/append_sender.h"
+#include "raft/copy_log.h"
 
 namespace ramvol {
 namespace {
@@ -11,13 +12,6 @@ constexpr int kMinCrashLoopRestarts = 3;
 constexpr Duration kMaxCrashLoopInterval = 3s;
 
 }  // namespace
-
-// Every committed entry is in the log of every leader that this replica can still follow.
-bool Follower::has_entry(LogIndex index, RaftTerm term) const {
-  const LogStore& log = state_.store.log;
-  return index <= state_.get_commit_index() ||
-         (index <= log.get_last_index() && log.get_term(index) == term);
-}
 
 // A round starts with the generation of its daemon.
 void Follower::record_leader_round(std::uint64_t round) {
@@ -42,12 +36,18 @@ void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes pa
     leader_.address = consume_record<Address>(trailer).value_or(leader_.address);
     proxy_address_ = consume_record<Address>(trailer);
   }
-  if (state_.store.is_copying()) {
+  if (message.has_flag(RaftMessage::kIsComplete)) {
+    unpin_log(state_);
+  }
+  const auto append = message.get_body<Append>();
+  if (message.has_flag(RaftMessage::kHasCopySource)) {
+    drop_outdated_copy_log(state_, append.previous_index, append.previous_term);
+  }
+  if (!state_.store.takes_entries()) {
     is_response_due_ = true;
     return;
   }
-  const auto append = message.get_body<Append>();
-  if (!has_entry(append.previous_index, append.previous_term)) {
+  if (!state_.has_entry(append.previous_index, append.previous_term)) {
     handle_mismatch(append.previous_index, message.has_flag(RaftMessage::kHasCopySource));
     return;
   }
@@ -61,6 +61,13 @@ void Follower::handle_append(const RaftMessage& message, Bytes trailer, Bytes pa
   }
   is_response_due_ |= !message.has_flag(RaftMessage::kIsIdle);
   idle_response_count_ = 2;
+}
+
+void Follower::handle_copy_log_start(const RaftMessage& message, Bytes trailer) {
+  if (const std::optional<Configuration> configuration = consume_configuration(trailer)) {
+    start_copy_log(state_, message.get_body<Append>(), *configuration);
+    is_response_due_ = true;
+  }
 }
 
 // One append permits two responses, so that drift between the two timers leaves no gap.
@@ -114,7 +121,7 @@ bool Follower::store_entry(LogIndex index, const EntryHeader& header, Bytes body
   if (!is_valid_entry(header, body, payload.size())) {
     return false;
   }
-  if (has_entry(index, header.term)) {
+  if (state_.has_entry(index, header.term)) {
     return true;
   }
   const BatchView batch(body, header.operation_count);
@@ -127,6 +134,7 @@ bool Follower::store_entry(LogIndex index, const EntryHeader& header, Bytes body
     state_.truncate_after(index - 1);
   }
   if (!state_.store.log.has_space(batch.get_piece_count()) ||
+      (state_.store.has_copy_log() && !state_.can_hold_payload(batch.get_piece_count())) ||
       !acquire_backlog_turn(index, header.term, batch.get_piece_count())) {
     mark_rare_branch("raft.follower_full");
     return false;
@@ -224,6 +232,7 @@ void Follower::send_response(Body body, std::uint16_t flags) const {
   response.read_round = leader_round_;
   response.copied_page_count = copied_page_count_;
   response.flags = flags | (store.is_complete() ? RaftMessage::kIsComplete : 0);
+  response.flags |= store.has_copy_log() ? RaftMessage::kHasCopyLog : 0;
   response.flags |= state_.has_unrenewed_reader() ? RaftMessage::kHasUnrenewedReader : 0;
   response.flags |= state_.has_time_gap() ? RaftMessage::kHasTimeGap : 0;
   response.flags |= state_.has_ttl_left() ? RaftMessage::kHasTtlLeft : 0;
@@ -242,7 +251,7 @@ void Follower::reject_append(LogIndex rejected_index, LogIndex probe_index, std:
 void Follower::send_messages() {
   has_rejected_ = false;
   const ReplicaStore& store = state_.store;
-  if (is_response_due_ && store.is_copying()) {
+  if (is_response_due_ && !store.takes_entries()) {
     send_response(
         CopyReport{.pass_base_index = store.copy_state->pending_state.volume.applied_index},
         RaftMessage::kIsCopying);

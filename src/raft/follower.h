@@ -13,13 +13,17 @@ class Follower {
 
   [[nodiscard]] const Member& get_leader() const { return leader_; }
 
-  // The replica that the leader last named as the source of copy passes.
-  [[nodiscard]] const std::optional<Member>& get_copy_source() const { return copy_source_; }
+  // The replica that the leader last named as the source of copy passes. A leader names none to a
+  // follower whose copy log it matches, and is then the source itself.
+  [[nodiscard]] const Member* find_copy_source() const {
+    return copy_source_ ? &*copy_source_ : state_.store.has_copy_log() ? &leader_ : nullptr;
+  }
 
   // The node through which the leader then reached this one, if it needed one.
   [[nodiscard]] const std::optional<Address>& get_proxy_address() const { return proxy_address_; }
 
   void handle_append(const RaftMessage& message, Bytes trailer, Bytes payload);
+  void handle_copy_log_start(const RaftMessage& message, Bytes trailer);
   // Passes entries on to another follower, or refuses. See RelayRoute.
   void handle_relay_request(const RaftMessage& request, Bytes trailer) const;
   void handle_read_index(const RaftMessage& message);
@@ -37,7 +41,6 @@ class Follower {
   void send_messages();
 
  private:
-  [[nodiscard]] bool has_entry(LogIndex index, RaftTerm term) const;
   void record_leader_round(std::uint64_t round);
   [[nodiscard]] int count_leader_restarts() const;
   void handle_mismatch(LogIndex previous_index, bool has_copy_source);

@@ -16,7 +16,8 @@ bool Leader::can_append(std::size_t piece_count) const {
   const LogStore& log = state_.store.log;
   const std::uint64_t max_pages = state_.context.tuning.max_uncommitted_pages;
   const std::uint64_t pages = log.count_pages(state_.get_commit_index(), log.get_last_index());
-  if (no_op_index_ == 0 || transfer_.is_running() || !log.has_space(piece_count)) {
+  if (no_op_index_ == 0 || transfer_.is_running() || !log.has_space(piece_count) ||
+      (state_.store.is_log_pinned() && !state_.can_hold_payload(piece_count))) {
     return false;
   }
   if (piece_count == 0) {
@@ -174,7 +175,8 @@ void Leader::advance_membership() {
       std::ranges::any_of(replicators_, is_lagging_learner, &Replicator::get_progress)) {
     return;
   }
-  if (can_advance_configuration(current, is_ready)) {
+  // No copy log counts in a joint configuration.
+  if (!state_.store.is_log_pinned() && can_advance_configuration(current, is_ready)) {
     mark_rare_branch("raft.advance_configuration");
     append_entry({.kind = EntryKind::kConfiguration},
                  get_record_bytes(advance_configuration(current)), {});
@@ -246,6 +248,10 @@ void Leader::tick(bool is_heartbeat_due) {
   }
   if (is_heartbeat_due) {
     renewals_.schedule_broadcast();
+    copy_logs_.schedule_handover_retry();
+    if (!can_commit()) {
+      copy_logs_.request_copy_logs();
+    }
   }
   transfer_.check_timeout();
   if (stall_detector_.check_stall()) {
@@ -271,12 +277,15 @@ bool Leader::is_quiet() const {
 
 void Leader::advance_commit_index() {
   const LogStore& log = state_.store.log;
+  if (state_.store.is_log_pinned()) {
+    copy_logs_.update_pin(state_.get_commit_index());
+  }
   if (state_.get_commit_index() == log.get_last_index()) {
     return;
   }
-  const LogIndex last_index = log.get_last_index();
-  const LogIndex index = replicators_.get_quorum_value(&Progress::match_index, last_index);
+  const LogIndex index = copy_logs_.get_quorum_index();
   if (index > state_.get_commit_index() && log.get_term(index) == state_.get_term()) {
+    copy_logs_.update_pin(index);
     state_.advance_commit_index(index);
     standbys_.record_quorum(&Progress::match_index, index, state_.context.runtime.get_time());
   }
@@ -323,7 +332,9 @@ void Leader::update_deferrals(bool is_memory_short) {
 }
 
 bool Leader::send_messages(bool is_memory_short) {
-  if (no_op_index_ == 0 && state_.store.log.has_space(0)) {
+  if (state_.store.is_copying()) {  // It appends no entry, and so neither commits nor serves.
+    copy_logs_.hand_over_leadership();
+  } else if (no_op_index_ == 0 && state_.store.log.has_space(0)) {
     no_op_index_ = is_feature_level_due() ? append_feature_level()
                                           : append_entry({.kind = EntryKind::kNoOp}, {}, {});
   } else if (is_feature_level_due() && can_append(0)) {

@@ -8,6 +8,7 @@
 
 #include <span>
 
+#include "raft/copy_log.h"
 #include "raft/follower_reads.h"
 #include "raft/leadership_transfer.h"
 #include "raft/renewal_rounds.h"
@@ -118,6 +119,7 @@ class Leader {
   ReplicatorSet replicators_{state_};
   StandbySelector standbys_{replicators_, state_.context.hedge_delay};
   RenewalRounds renewals_{state_, replicators_, standbys_};
+  CopyLogCoordinator copy_logs_{state_, replicators_};
   FollowerReads follower_reads_;
   LeadershipTransfer transfer_{state_, replicators_};
   StallDetector stall_detector_{state_, replicators_};

@@ -12,7 +12,7 @@ struct Progress {
   enum class Mode : std::uint8_t {
     kProbe,   // Looking for the last matching entry, with empty appends.
     kStream,  // Sending entries without waiting for responses.
-    kCopy,    // The member runs a copy pass and takes no entries.
+    kCopy,    // The member runs a copy pass without a copy log, and takes no entries.
   };
 
   Member member;
@@ -24,6 +24,7 @@ struct Progress {
   bool has_ttl_left = false;
   bool has_seen_crash_loop = false;
   LogIndex match_index = 0;
+  LogIndex applicable_index = 0;  // The highest match_index that was not that of a copy log.
   std::uint64_t acknowledged_round = 0;
   RenewalVersion renewal_version;        // The latest that it has acknowledged to this leader.
   Duration response_time{};              // In running time. Starts at the leadership's start.

@@ -21,6 +21,9 @@ struct RaftContext {
   std::uint64_t generation;
   RunningClock running_clock;
   std::uint32_t cluster_feature_level = 0;  // See ReplicaHost::set_cluster_feature_level().
+  // A copy log or a pinned log cannot shrink, so it takes no payload once the node's logs have this
+  // many pages.
+  std::uint64_t max_held_log_pages = 0;
   std::uint64_t election_count = 0;
   std::uint64_t leadership_count = 0;
   HedgeDelay hedge_delay{tuning};

@@ -71,12 +71,16 @@ Member RaftNode::find_sender(Incarnation node, ReplicaId replica_id) const {
 }
 
 // A voter whose removal is not yet committed may hold the only log that can win. So may a learner
-// that a candidate with a shorter log counts as a voter. Neither counts its own vote.
+// that a candidate with a shorter log counts as a voter. Neither counts its own vote. A copy log
+// may have committed entries that the only complete voter lacks, so its replica leads to send them.
 bool RaftNode::can_campaign() const {
   const auto is_voter = [&](const Configuration& configuration) {
     const Member* member = configuration.find_member(state_.get_own_id());
     return member != nullptr && member->is_voter();
   };
+  if (state_.store.has_copy_log()) {
+    return has_refused_shorter_log_;
+  }
   return state_.store.is_complete() &&
          (has_refused_shorter_log_ || is_voter(state_.get_configuration()) ||
           is_voter(*state_.store.configuration));
@@ -293,6 +297,8 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
     }
   } else if (type == RaftMessageType::kAppendResponse && leader_) {
     leader_->handle_append_response(message);
+  } else if (type == RaftMessageType::kStartCopyLog && follower_) {
+    follower_->handle_copy_log_start(message, trailer);
   } else if (type == RaftMessageType::kRelayRequest && follower_) {
     follower_->handle_relay_request(message, trailer);
   } else if (type == RaftMessageType::kRelayRefusal && leader_) {

@@ -26,13 +26,13 @@ RaftState::RaftState(RaftContext& raft_context, ReplicaStore& replica_store)
 }
 
 // An entry is applied only after it commits, so the apply state is also the stored commit index.
-// The entries up to the copy floor are committed too: a pass empties the log, and every later
-// leader holds them. Without them, the replica with the longest log might never be complete and
-// campaign.
+// The entries up to the copy floor are committed too: a pass empties a log that lacks the floor's
+// entry, and every later leader holds them. Without them, the replica with the longest log might
+// never be complete and campaign.
 void RaftState::reload_position() {
   const bool is_partly_applied = store.apply_state->operation_cursor != 0;
   commit_index_ = store.get_applied_index() + (is_partly_applied ? 1 : 0);
-  if (!store.is_copying()) {
+  if (store.takes_entries()) {
     advance_commit_index(std::min(store.copy_state->floor_index, store.log.get_last_index()));
   }
   reload_configuration();

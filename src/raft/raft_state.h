@@ -19,6 +19,16 @@ class RaftState {
   [[nodiscard]] ReplicaId get_own_id() const { return store.identity->replica_id; }
   [[nodiscard]] RaftTerm get_term() const { return store.hard_state->term; }
   [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
+  // Every committed entry is in the log of every leader that this replica can still follow.
+  [[nodiscard]] bool has_entry(LogIndex index, RaftTerm term) const {
+    return index <= commit_index_ ||
+           (index <= store.log.get_last_index() && store.log.get_term(index) == term);
+  }
+  // Returns whether a log that cannot shrink may take an entry with `piece_count` pages of payload.
+  [[nodiscard]] bool can_hold_payload(std::size_t piece_count) const {
+    return piece_count == 0 ||
+           store.log.get_node_log_pages() + piece_count <= context.max_held_log_pages;
+  }
   // Returns how long the oldest uncommitted entry has been in the log, or zero.
   [[nodiscard]] Duration get_uncommitted_age() const;
 

@@ -85,7 +85,11 @@ std::optional<LogIndex> Replicator::handle_response(const RaftMessage& message) 
     return handle_rejection(message.get_body<AppendRejection>(),
                             message.has_flag(RaftMessage::kCannotStore));
   } else {
-    handle_match(message.get_body<AppendMatch>().match_index);
+    const LogIndex match_index = message.get_body<AppendMatch>().match_index;
+    handle_match(match_index);
+    if (!message.has_flag(RaftMessage::kHasCopyLog)) {
+      progress_.applicable_index = std::max(progress_.applicable_index, match_index);
+    }
   }
   update_link_lag();
   return std::nullopt;
@@ -188,6 +192,7 @@ RaftMessage Replicator::create_append(const Append& append) const {
   if (state_->get_time_since_contact() < context.get_quorum_timeout()) {
     message.flags = RaftMessage::kHasQuorum;
   }
+  message.flags |= state_->store.is_complete() ? RaftMessage::kIsComplete : 0;
   message.flags |= context.flow.was_lossy() ? RaftMessage::kIsLossy : 0;
   message.flags |= is_deferred_ ? RaftMessage::kIsIdle : 0;
   return message;

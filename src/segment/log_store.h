@@ -80,6 +80,8 @@ class LogStore {
     return get_cumulative_pages(last_index) - get_cumulative_pages(after_index);
   }
 
+  [[nodiscard]] std::uint64_t get_node_log_pages() const { return node_log_pages_; }
+
   // Returns whether the segment can take an entry and still keep pages for the index to grow.
   [[nodiscard]] bool has_space(std::size_t piece_count) const;
 

@@ -68,6 +68,16 @@ struct StoredRenewal {
   bool operator==(const StoredRenewal&) const = default;
 };
 
+// See raft/copy_log.h.
+struct CopyLogState {
+  static constexpr LogIndex kNotPinned = UINT64_MAX;
+
+  std::uint64_t is_open = 0;    // The replica is copying, and its log takes entries.
+  LogIndex min_pass_index = 0;  // A pass that has captured less is followed by another.
+  // The log keeps the entries after it, which this replica has committed with a copy log.
+  LogIndex pinned_index = kNotPinned;
+};
+
 // The cells that kGroupFeatureLevel adds. SlotTable initializes them in every replica, also in one
 // that an older release has created. A daemon of release 0.3.0 ignores them, so they must keep
 // their default values until the segment is marked with that level.
@@ -77,6 +87,7 @@ struct ExtendedCells {
   CheckedCell<ExtendedVolumeState> pending_state = CheckedCell<ExtendedVolumeState>::create();
   CheckedCell<SessionStore::Root> sessions = CheckedCell<SessionStore::Root>::create({});
   CheckedCell<StoredRenewal> renewal = CheckedCell<StoredRenewal>::create();
+  CheckedCell<CopyLogState> copy_log = CheckedCell<CopyLogState>::create();
 };
 
 struct ReplicaHeader {
@@ -110,6 +121,7 @@ struct ReplicaStore {
         pending_extended_state(pages, header.extended.pending_state),
         sessions(pages, header.extended.sessions),
         renewal(pages, header.extended.renewal),
+        copy_log(pages, header.extended.copy_log),
         index(pages, header.index_root),
         log(pages, header.log_bounds, node_log_pages),
         staged_payload(pages, header.staged_payload) {
@@ -122,6 +134,12 @@ struct ReplicaStore {
   [[nodiscard]] const VolumeState& get_volume_state() const { return apply_state->volume; }
   [[nodiscard]] LogIndex get_applied_index() const { return apply_state->volume.applied_index; }
   [[nodiscard]] bool is_copying() const { return copy_state->is_copying != 0; }
+  [[nodiscard]] bool has_copy_log() const { return copy_log->is_open != 0; }
+  // Otherwise the log only has its last position, by which the replica votes.
+  [[nodiscard]] bool takes_entries() const { return !is_copying() || has_copy_log(); }
+  [[nodiscard]] bool is_log_pinned() const {
+    return copy_log->pinned_index != CopyLogState::kNotPinned;
+  }
 
   // Returns whether the pages are exactly the volume at the applied index.
   [[nodiscard]] bool is_complete() const {
@@ -152,6 +170,7 @@ struct ReplicaStore {
   CheckedValue<ExtendedVolumeState> pending_extended_state;
   SessionStore sessions;  // During a copy pass, those of CopyState::pending_state.
   CheckedValue<StoredRenewal> renewal;
+  CheckedValue<CopyLogState> copy_log;
   PageIndex index;
   LogStore log;
   StagedPayload staged_payload;

@@ -231,8 +231,11 @@ void Replica::handle_salvage(const Requester& requester, const ClientRequest& re
     return;
   }
   std::vector<Bytes>& parts = context_.raft.payload_parts;
-  const CopyChunk chunk =
+  CopyChunk chunk =
       build_copy_chunk(raft_.get_state(), page_guard_, {.first_key = *first_key}, parts);
+  // A salvage copies only pages, so it gets the form of chunk that release 0.3.0 also decodes.
+  chunk.snapshot.state.feature_level = 0;
+  chunk.sessions.clear();
   responder_.send_response(requester, Verdict::kOk, encode_copy_chunk(chunk), parts);
 }
 
@@ -312,8 +315,9 @@ bool Replica::apply_committed_entries() {
 void Replica::release_log() {
   LogStore& log = store_.log;
   // A copying replica never applies its old log, and needs the memory. It keeps the last position.
+  // It will apply a copy log.
   if (store_.is_copying()) {
-    log.remove_through(log.get_last_index());
+    log.remove_through(store_.has_copy_log() ? log.get_base_index() : log.get_last_index());
     return;
   }
   const LogIndex applied_index = store_.get_applied_index();
@@ -337,7 +341,7 @@ void Replica::release_log() {
         tuning.min_retained_pages,
         leader != nullptr ? leader->get_releasable_index(/*is_memory_short=*/true) : applied_index);
   }
-  log.remove_through(index);
+  log.remove_through(std::min(index, store_.copy_log->pinned_index));
 }
 
 void Replica::abort_requests() {

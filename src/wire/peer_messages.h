@@ -52,6 +52,9 @@ enum class RaftMessageType : std::uint16_t {
   // These two need kRenewalRoundFeatureLevel. A request with kIsIdle gets no response.
   kRenewal = 14,          // RenewalMessage.
   kRenewalResponse = 15,  // RenewalMessage: the follower's latest.
+  // Append, of a committed entry, followed by the Configuration at that entry. It needs
+  // kCopyLogFeatureLevel, and is answered like an append.
+  kStartCopyLog = 16,
 };
 
 struct VoteRequest {
@@ -103,11 +106,13 @@ struct RelayRequest {
 struct RaftMessage {
   static constexpr std::uint16_t kIsRejected = 1 << 0;
   static constexpr std::uint16_t kIsTransfer = 1 << 1;  // A vote request that the leader asked for.
+  // In an append response, where kIsTransfer has no meaning: the entries are in a copy log.
+  static constexpr std::uint16_t kHasCopyLog = kIsTransfer;
   static constexpr std::uint16_t kHasEntry = 1 << 2;
   static constexpr std::uint16_t kHasCopySource = 1 << 3;  // Start copy passes on a mismatch.
   static constexpr std::uint16_t kHasQuorum = 1 << 4;      // The leader receives from a majority.
   static constexpr std::uint16_t kIsCopying = 1 << 5;
-  static constexpr std::uint16_t kIsComplete = 1 << 6;
+  static constexpr std::uint16_t kIsComplete = 1 << 6;   // In an append or its response.
   static constexpr std::uint16_t kCannotStore = 1 << 7;  // No free page, or a bad payload checksum.
 
   // A heartbeat, or an entry in its place, that waits for nothing. It is answered with the

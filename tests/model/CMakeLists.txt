@@ -81,3 +81,21 @@ add_renewal_test(WITNESS_RENEWAL_AFTER_SWITCH witness_is_unreachable)
 set(bounds HAS_SWITCH=1 HAS_WRITES=1 MAX_TERM=1 MAX_UNCOMMITTED_COUNT=3)
 add_model_test(renewal_pipelined_switch renewal none ${bounds})
 add_renewal_test(BUG_CONFIRM_LOGGED_RENEWAL_AFTER_SWITCH lapse_follows_confirmed_renewals)
+
+set(bounds MAX_LOG_LENGTH=2 MAX_TERM=3)
+add_model_test(copy_log copy_log none ${bounds})
+add_model_test(bug_never_supply_entries copy_log can_elect_leader ${bounds} BUG_NEVER_SUPPLY_ENTRIES)
+add_model_test(bug_end_copy_before_log copy_log applies_stored_entry
+               ${bounds} BUG_END_COPY_BEFORE_LOG)
+foreach(bug START_BELOW_FLOOR KEEP_CONFLICTING_LOG)
+  string(TOLOWER ${bug} name)
+  add_model_test(bug_${name} copy_log one_committed_log MAX_LOG_LENGTH=2 BUG_${bug})
+endforeach()
+foreach(bug RELEASE_PINNED_ENTRIES RESTART_MATCHING_LOG DISCARD_LOG_AFTER_PASS)
+  string(TOLOWER ${bug} name)
+  add_model_test(bug_${name} copy_log survives_each_loss MAX_LOG_LENGTH=2 BUG_${bug})
+endforeach()
+add_model_test(bug_unpin_for_any_leader copy_log survives_each_loss
+               ${bounds} BUG_UNPIN_FOR_ANY_LEADER)
+add_model_test(reaches_supply_by_copying_leader copy_log witness_is_unreachable
+               ${bounds} WITNESS_COPYING_LEADER_SUPPLIES_COMMIT)

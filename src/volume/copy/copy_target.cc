@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "base/tuning.h"
+#include "raft/copy_log.h"
 #include "volume/apply.h"
 #include "volume/readers/legacy/reader_registry.h"
 
@@ -14,8 +15,9 @@ namespace ramvol {
 // A learner has no configuration yet, and so may not know the leader's address.
 const Member& CopyTarget::get_source() const {
   const Follower& follower = *raft_.get_follower();
-  return is_source_leader_ && follower.get_leader().address.port != 0 ? follower.get_leader()
-                                                                      : *follower.get_copy_source();
+  return is_source_leader_ && follower.get_leader().address.port != 0
+             ? follower.get_leader()
+             : *follower.find_copy_source();
 }
 
 bool CopyTarget::is_restart_due() const {
@@ -30,7 +32,7 @@ bool CopyTarget::is_restart_due() const {
 // The first chunk of a pass is requested alone, since it is often the only one.
 bool CopyTarget::is_request_due() const {
   const Follower* follower = raft_.get_follower();
-  if (!store_.is_copying() || follower == nullptr || !follower->get_copy_source()) {
+  if (!store_.is_copying() || follower == nullptr || follower->find_copy_source() == nullptr) {
     return false;
   }
   return is_restart_due() ||
@@ -126,7 +128,7 @@ void CopyTarget::handle_link_event(Incarnation node) {
 void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
   const auto request =
       std::ranges::find(requests_, chunk.response.request_id, &PendingRequest::request_id);
-  if (request == requests_.end()) {
+  if (request == requests_.end() || raft_.get_leader() != nullptr) {
     return;
   }
   const Duration latency = context_.raft.runtime.get_time() - request->send_time;
@@ -159,6 +161,7 @@ bool CopyTarget::store_chunk(const CopyChunk& chunk, Bytes payload) {
   // With the source's term, this replica follows only leaders that hold the entry at the new floor.
   raft_.observe_peer(chunk.response.term, chunk.response.group_time);
   store_.pages.get_segment().store_feature_level(source_state.feature_level);
+  drop_outdated_copy_log(raft_.get_state(), source_state.applied_index, source_state.applied_term);
   if (store_.copy_state->next_key == kFirstPageKey && chunk.response.first_key == kFirstPageKey &&
       !store_.sessions.replace_records(chunk.sessions)) {
     return false;
@@ -232,19 +235,26 @@ void CopyTarget::store_pages(const CopyChunk& chunk, Bytes payload) {
   context_.counters.copied_bytes += chunk.versions.size() * kPageSize;
 }
 
-// The log is emptied from its start, so its last position, by which this replica votes, holds until
-// the single transaction that replaces it.
+// A copy log has every entry after the captured state, and stays. Any other log is emptied from its
+// start, so its last position, by which this replica votes, holds until the single transaction that
+// replaces it.
 void CopyTarget::finish_pass() {
   mark_rare_branch("volume.finish_copy_pass");
-  store_.log.remove_through(store_.log.get_last_index());
   const CopyState copy = *store_.copy_state;
   const VolumeState& state = copy.pending_state.volume;
-  store_.log.reset(state.applied_index, state.applied_term);
+  const bool is_last_pass = state.applied_index >= store_.copy_log->min_pass_index;
+  if (is_last_pass) {
+    if (!store_.has_copy_log()) {
+      store_.log.remove_through(store_.log.get_last_index());
+      store_.log.reset(state.applied_index, state.applied_term);
+    }
+    store_.configuration.store(copy.pending_configuration);
+    store_.copy_log.store({});
+  }
   store_.apply_state.store(copy.pending_state);
   store_.extended_state.store(*store_.pending_extended_state);
   store_.store_reader_digest(create_unknown_digest(state));
-  store_.configuration.store(copy.pending_configuration);
-  store_.copy_state.store({.floor_index = copy.floor_index});
+  store_.copy_state.store({.floor_index = copy.floor_index, .is_copying = is_last_pass ? 0U : 1U});
   raft_.get_state().restart_local_ttl();
   store_.commit();
   raft_.get_state().reload_position();

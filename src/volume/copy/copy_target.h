@@ -5,7 +5,7 @@
 // floor to each source's applied index before it stores that source's pages. Its end installs the
 // state that its first chunk captured. Replaying the log from there to the floor then makes the
 // replica complete. The position is in the segment, so a pass survives restarts and changes of
-// source.
+// source. Meanwhile a voter may store new entries in a copy log (raft/copy_log.h).
 //
 // The pages that the source has discarded may have higher keys than its new ones. So a target that
 // exceeds its quota interrupts the pass for a sweep, whose chunks carry no pages and only name the

@@ -18,12 +18,13 @@ constexpr std::array kRaftMessageNames = {"",
                                           "read_index",
                                           "read_index_response",
                                           "timeout_now",
-                                          "keepalive",
-                                          "keepalive_response",
+                                          "",
+                                          "",
                                           "relay_request",
                                           "relay_refusal",
                                           "renewal",
-                                          "renewal_response"};
+                                          "renewal_response",
+                                          "start_copy_log"};
 
 template <Record T>
 std::optional<T> parse_record(const Frame& frame, FrameType expected_type) {

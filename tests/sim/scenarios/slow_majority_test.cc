@@ -80,24 +80,6 @@ TEST_F(SlowMajority, DoesNotDelayAHealthyVolumeOfItsLeader) {
   }
 }
 
-TEST(SlowCopy, DISABLED_DoesNotDelayAFailover) {
-  GroupScenario scenario({.segment_bytes = 256 * kMiB, .tuning = {.max_retained_pages = 8}},
-                         {.size_bytes = 16 * kMiB});
-  scenario.node_c.stop_daemon();
-  for (std::uint64_t offset = 0; offset < 16 * kMiB; offset += kMiB) {
-    ASSERT_OK(scenario.writer.write_bytes(offset, std::string(kMiB, 'x')));
-  }
-  for (const SimulatedNode* source : {&scenario.node_a, &scenario.node_b}) {
-    scenario.network.set_link_rate(*source, scenario.node_c, 1e6);
-  }
-  scenario.node_c.start_daemon();
-  scenario.cluster.advance_time(1s);
-
-  scenario.node_a.kill_anchor();
-
-  EXPECT_EQ(scenario.read_text(1), "x");
-}
-
 // The outage starts just before a renewal is due.
 TEST(LongOutage, WithinTheFailoverBoundKeepsAnAttachment) {
   GroupScenario scenario;

@@ -36,7 +36,8 @@ TEST(Segment, LeavesAnUnknownLayoutUntouched) {
   const auto segment = Segment::open(memory, TestSegment::kIncarnation, {});
 
   ASSERT_FALSE(segment);
-  EXPECT_NE(segment.error().message.find("layout_version=3"), std::string::npos);
+  EXPECT_NE(segment.error().message.find(fmt::format("layout_version={}", kMaxFeatureLevel + 1)),
+            std::string::npos);
   EXPECT_EQ(compute_crc32c(memory), checksum);
 }
 
