@@ -80,6 +80,8 @@ the code of its time; [docs](../docs) describe the current product.
 - [Overload of the root leader](design/root-overload.md)
 - [A root failover in a large, busy fleet](design/root-failover.md)
 - [Feature levels, and a job that seals or deletes its volume](design/feature-level.md)
+- [The switch of a group to feature level 3, and the refusal of old releases](design/group-feature-level.md)
+- [A voter that acknowledges entries while it copies](design/copy-log.md)
 - [Layers, keys and their collection in the servers](design/layer-lifetime.md)
 - [Monitoring: one process for the cluster, and no HTTP in the daemon](design/monitoring.md)
 
@@ -164,7 +166,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An NBD export is killed when its device fills their memory cgroup (open)](bugs/export-killed-in-full-cgroup.md)
 - [A drain whose new replica failed dropped the live voter](bugs/failed-drain-drops-voter.md)
 - [A rebuild whose new replica failed dropped the silent voter](bugs/failed-rebuild-drops-silent-voter.md)
-- [Open: a failover waits for a copy](bugs/failover-waits-for-copy.md)
+- [A failover waited for a copy](bugs/failover-waits-for-copy.md)
 - [A reader reported a false end of file](bugs/false-end-of-file-on-reader.md)
 - [`lost` can be false after the root and a volume have left the same three nodes (open)](bugs/false-lost.md)
 - [`umount` right after `close` ended the mount with `unknown_outcome`](bugs/false-unknown-outcome-after-umount.md)

@@ -1,4 +1,6 @@
-# Open: a failover waits for a copy
+# A failover waited for a copy
+
+**Superseded:** feature level 3 fixes this. See [the copy log](../design/copy-log.md).
 
 **Found by.** An independent, model-run test of the core.
 

@@ -113,6 +113,46 @@ TEST_F(CopyLog, SurvivesTheEndOfItsPass) {
   finish_copy();
 }
 
+// The first pass has captured a state from before the copy log, so a second one follows.
+TEST_F(CopyLog, KeepsEntriesThatFollowItsLastPass) {
+  write_texts_without_node_b();
+  ASSERT_OK(writer.write_bytes(kMiB, std::string(kMiB, 'y')));
+  const auto get_applied_index = [&] {
+    return node_c.get_data_plane()->get_usage(volume_id)->applied_index;
+  };
+  const LogIndex initial_index = get_applied_index();
+  set_copy_rate(kFullBytesPerSecond);
+  ASSERT_TRUE(cluster.wait_until([&] { return get_applied_index() > initial_index; }));
+  set_copy_rate(kCopyBytesPerSecond);
+  cluster.advance_time(1s);
+  ASSERT_OK(writer.write_bytes(0, "text-20"));
+  const LogIndex first_pass_index = get_applied_index();
+  ASSERT_FALSE(is_complete(node_c));
+
+  ASSERT_TRUE(cluster.wait_until([&] { return get_applied_index() > first_pass_index; }));
+  node_a.kill_anchor();
+  node_b.start_daemon();
+
+  set_copy_rate(kFullBytesPerSecond);
+  EXPECT_EQ(read_text(7), "text-20");
+}
+
+TEST_F(CopyLog, EndsWhenItsSourceHasAppliedLaterEntries) {
+  write_texts_without_node_b();
+  node_b.start_daemon();
+  filter_frames(FrameAction::kDrop, [&](const Host&, const Host& destination, const Frame& frame) {
+    return &destination == &node_c && is_raft_message(frame, RaftMessageType::kAppend);
+  });
+  ASSERT_TRUE(write_within_failover("final"));
+
+  set_copy_rate(kFullBytesPerSecond);
+  ASSERT_TRUE(cluster.poll_until([&] { return is_complete(node_c); }, 5s));
+  const ReplicaInspection replica = *node_c.get_data_plane()->inspect_replica(volume_id);
+  EXPECT_EQ(replica.last_index, replica.applied_index);
+  clear_frame_filter();
+  finish_copy();
+}
+
 TEST_F(CopyLog, EndsWhenTheOtherVotersCommitWithoutIt) {
   write_texts_without_node_b();
   node_c.stop_daemon();
