@@ -23,7 +23,8 @@ class CopyLog : public testing::Test, protected GroupScenario {
     }
     set_copy_rate(kCopyBytesPerSecond);
     node_c.start_daemon();
-    cluster.advance_time(1s);
+    cluster.advance_time(2s);
+    EXPECT_OK(writer.write_bytes(0, "x"));  // A copy log thus starts after the pass's state.
   }
 
   void set_copy_rate(double bytes_per_second) {
@@ -48,6 +49,14 @@ class CopyLog : public testing::Test, protected GroupScenario {
     node_b.stop_daemon();
     write_texts();
     ASSERT_FALSE(is_complete(node_c));
+  }
+
+  // Entries pass at the full rate, and the copy waits for clear_frame_filter().
+  void suspend_copy() {
+    set_copy_rate(kFullBytesPerSecond);
+    filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
+      return frame.type == FrameType::kCopyRequest;
+    });
   }
 
   void finish_copy() {
@@ -92,11 +101,10 @@ TEST_F(CopyLog, MakesTheLeaderKeepItsLogForTheSilentVoter) {
   write_texts_without_node_b();
   node_a.crash_daemon();
   cluster.advance_time(1s);
-  network.set_link_rate(node_a, node_b, 20e3);
   node_b.start_daemon();
   cluster.advance_time(500ms);
 
-  EXPECT_TRUE(is_complete(node_b));
+  EXPECT_EQ(node_b.get_data_plane()->get_counters().copied_bytes, 0);
   node_a.kill_anchor();
   EXPECT_EQ(read_text(7), "text-19");
   finish_copy();
@@ -116,24 +124,29 @@ TEST_F(CopyLog, SurvivesTheEndOfItsPass) {
 // The first pass has captured a state from before the copy log, so a second one follows.
 TEST_F(CopyLog, KeepsEntriesThatFollowItsLastPass) {
   write_texts_without_node_b();
-  ASSERT_OK(writer.write_bytes(kMiB, std::string(kMiB, 'y')));
-  const auto get_applied_index = [&] {
-    return node_c.get_data_plane()->get_usage(volume_id)->applied_index;
+  suspend_copy();
+  for (std::uint64_t offset = kMiB; offset <= 4 * kMiB; offset += kMiB) {
+    ASSERT_OK(writer.write_bytes(offset, std::string(kMiB, 'y')));
+  }
+  const DataPlane& data_plane = *node_c.get_data_plane();
+  const auto finish_pass = [&] {
+    clear_frame_filter();
+    const LogIndex index = data_plane.get_usage(volume_id)->applied_index;
+    return cluster.wait_until(
+        [&] { return data_plane.get_usage(volume_id)->applied_index > index; });
   };
-  const LogIndex initial_index = get_applied_index();
-  set_copy_rate(kFullBytesPerSecond);
-  ASSERT_TRUE(cluster.wait_until([&] { return get_applied_index() > initial_index; }));
-  set_copy_rate(kCopyBytesPerSecond);
-  cluster.advance_time(1s);
+  ASSERT_TRUE(finish_pass());
+  const std::uint64_t copied_bytes = data_plane.get_counters().copied_bytes;
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return data_plane.get_counters().copied_bytes > copied_bytes; }));
+  suspend_copy();
   ASSERT_OK(writer.write_bytes(0, "text-20"));
-  const LogIndex first_pass_index = get_applied_index();
   ASSERT_FALSE(is_complete(node_c));
 
-  ASSERT_TRUE(cluster.wait_until([&] { return get_applied_index() > first_pass_index; }));
+  ASSERT_TRUE(finish_pass());
   node_a.kill_anchor();
   node_b.start_daemon();
 
-  set_copy_rate(kFullBytesPerSecond);
   EXPECT_EQ(read_text(7), "text-20");
 }
 
@@ -174,10 +187,7 @@ TEST_F(CopyLog, LeavesMemoryForTheCopyAndForOtherVolumes) {
   write_texts();
   const VolumeId other_id = cluster.create_volume({.node_indexes = {1, 2, 3}}).value();
   const Attachment other_writer = cluster.attach_writer(other_id).value();
-  set_copy_rate(kFullBytesPerSecond);
-  filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
-    return frame.type == FrameType::kCopyRequest;
-  });
+  suspend_copy();
 
   // The log pool of these segments has 16 MiB.
   int acknowledged_mib = 0;
