@@ -7,6 +7,7 @@ the code of its time; [docs](../docs) describe the current product.
 
 - [Pipelining system calls without undo](design/file-system.md)
 - [One copy of each file on the writer](design/one-copy.md)
+- [Storing the first page of a write, in place of a probe](design/page-stores.md)
 - [The kernel checks permissions](design/permissions.md)
 - [What the kernel may cache](design/kernel-caches.md)
 - [What a reader's kernel answers alone](design/reader-kernel-state.md)

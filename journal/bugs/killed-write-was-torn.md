@@ -1,5 +1,7 @@
 # Partly fixed: a killed write was saved in part
 
+The open part is [superseded](../design/page-stores.md#killed-writes): ext4 does the same, and the docs say so.
+
 **Found by** a model-run storm of killed writes, and by reading the [repair](killed-write-stayed-cached.md).
 
 **Cause.** The repair evicted a killed write's pages although others of them were saved: by the write-back of a dirty page, or because several killed writes together crossed its window of 1 MiB.

@@ -1,5 +1,7 @@
 # A probe raises inotify events on a watched file (open)
 
+For unaligned writes this is [superseded by page stores](../design/page-stores.md).
+
 **Found by** an independent, model-run test of the mount.
 
 **Cause.** A writer's probe opens the file to load or inspect a page. Its private directory hides that from a watch on the parent, but not from one on the inode.

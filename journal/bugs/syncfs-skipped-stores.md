@@ -16,3 +16,11 @@
 an error would also fail every `syncfs` without congestion, which does save those files.
 
 **Test.** `test_call_saves_stores_on_a_congested_connection`, in a guest. Its case with a lease is expected to fail.
+
+## Leased and unreadable files, in 0.4.0
+
+The mount now writes these back with `FUSE_NOTIFY_INVAL_INODE`, which opens nothing. A probe holds the inode's lock meanwhile, because a drop [can lose a write](../design/one-copy.md) without it.
+Both cases of the test above with a lease, and `test_sync_saves_stores_to_a_file_that_the_mount_may_not_read`, fail with 0.3.0 and pass now.
+
+Using the notification for every file would also end the broken leases, the inotify events and the reading of /proc/locks. It was rejected by reading: `invalidate_inode_pages2_range` also drops pinned pages,
+so the `sync` of any process of the machine would [lose direct reads](direct-read-into-dropped-pages.md) into any mapping. That loss now exists for the two kinds of file above. A detached mount is still skipped.

@@ -1,5 +1,7 @@
 # Partly fixed: an unaligned write, and a read on the writer, were not atomic
 
+The probe is mostly [superseded by page stores](../design/page-stores.md), and a read on the writer is now documented semantics.
+
 Found by an independent, model-run test of the mount. Release 0.1.0 promised both, with `direct_io`, which [loses data](refused-write-stayed-cached.md) beside mappings.
 
 `fuse_fill_write_pages` ends a request at a partly written page that is not up to date, and `fuse_write_in` has no field that says that more follows. Holding that first part is no fix: in the default mode

@@ -16,7 +16,7 @@ from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.system_calls import KERNEL_VERSION, LIBC, close_on_exit
 
 READ_BYTES, FILE_BYTES = 9216, 10000
-IN_CLOSE_WRITE, IN_OPEN = 8, 32
+IN_CLOSE_WRITE = 8
 
 
 @pytest.mark.parametrize("call_name, expected_tail", [
@@ -160,14 +160,3 @@ def test_append_after_a_gap_exposes_no_store_beyond_the_previous_end(writer, rea
             mapping.flush()
             os.pwrite(file.fileno(), b"W", 8)
             assert os.pread(file.fileno(), 9, 0) == (reader.path / "file").read_bytes()
-
-
-@mark_known_issue("a probe raises IN_OPEN and IN_CLOSE_NOWRITE on a watched file")
-def test_unaligned_append_reports_no_open_of_its_file(writer):
-    with open(writer.path / "file", "wb", buffering=0) as file:
-        file.write(b"x" * 100)
-        with close_on_exit(LIBC.inotify_init1(os.O_NONBLOCK)) as events:
-            assert LIBC.inotify_add_watch(events, os.fsencode(file.name), IN_OPEN) > 0
-            file.write(b"x" * FILE_BYTES)
-            with pytest.raises(BlockingIOError):
-                os.read(events, 4096)

@@ -39,6 +39,13 @@ def call_syncfs(path):
         check_result(LIBC.syncfs(file.fileno()))
 
 
+def congest_connection(writer):
+    """The kernel then starts no write-back for sync or syncfs."""
+    device = writer.path.stat().st_dev
+    connection_id = os.major(device) << 20 | os.minor(device)
+    Path(f"/sys/fs/fuse/connections/{connection_id}/congestion_threshold").write_text("0")
+
+
 SAVING_CALLS = {
     "umount_command": lambda path: run_command("umount", path),
     "relative_umount_command": lambda path: run_command("umount", path.name, cwd=path.parent),
@@ -137,13 +144,10 @@ def test_syncfs_saves_writes_and_stores(writer, reader):
 @requires_guest
 @requires_block_mounts
 @asynchronous
-@pytest.mark.parametrize("call_name, has_lease", [("sync", False), ("syncfs", False), pytest.param(
-    "syncfs", True, marks=mark_known_issue("syncfs can skip the stores to a leased file")
-)])
+@pytest.mark.parametrize("call_name", ["sync", "syncfs"])
+@pytest.mark.parametrize("has_lease", [False, True])
 def test_call_saves_stores_on_a_congested_connection(writer, reader, call_name, has_lease):
-    device = writer.path.stat().st_dev
-    connection_id = os.major(device) << 20 | os.minor(device)
-    Path(f"/sys/fs/fuse/connections/{connection_id}/congestion_threshold").write_text("0")
+    congest_connection(writer)
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.truncate(5)
         with mmap.mmap(file.fileno(), 0) as mapping:
@@ -153,6 +157,27 @@ def test_call_saves_stores_on_a_congested_connection(writer, reader, call_name, 
             os.sync() if call_name == "sync" else check_result(LIBC.syncfs(file.fileno()))
             with pause_processes([writer.process]):
                 assert (reader.path / "file").read_bytes() == b"store"
+
+
+@requires_guest
+@requires_block_mounts
+def test_sync_saves_stores_to_a_file_that_the_mount_may_not_read(cluster):
+    cluster.create_volume("files")
+    cluster.command_prefix += ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    with (
+        mount_volume(cluster, "files", "--async") as writer,
+        mount_volume(cluster, "files", "--read-only") as reader,
+        open(writer.path / "file", "w+b", buffering=0) as file,
+    ):
+        congest_connection(writer)
+        file.truncate(5)
+        os.fsync(file.fileno())
+        with open(reader.path / "file", "rb") as view, mmap.mmap(file.fileno(), 0) as mapping:
+            os.fchmod(file.fileno(), 0)
+            mapping[:] = b"store"
+            os.sync()
+            with pause_processes([writer.process]):
+                assert view.read() == b"store"
 
 
 @requires_guest

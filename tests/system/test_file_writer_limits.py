@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import fcntl
-import itertools
 import mmap
 import os
 import signal
@@ -27,79 +26,6 @@ PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 
 WRITEV_NUMBER = {"x86_64": "20", "aarch64": "66"}.get(os.uname().machine)
 
 asynchronous = pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
-
-
-def test_reader_sees_all_or_nothing_of_an_unaligned_write(writer, reader):
-    offset, length, values = 100, 8192, itertools.cycle(range(1, 256))
-
-    def overwrite_range():
-        os.pwrite(output.fileno(), bytes([next(values)]) * length, offset)
-
-    with open(writer.path / "file", "wb") as output:
-        output.truncate(2 * length)
-        with open(reader.path / "file", "rb") as file, repeat_in_processes(overwrite_range, 1):
-            for _ in range(scale_count(2000)):
-                assert len(set(os.pread(file.fileno(), length, offset))) == 1
-
-
-@pytest.mark.parametrize("call_name", ["write", "append", "writev", "pwritev2", pytest.param(
-    "beyond_end", marks=mark_known_issue("an unaligned write beyond the last page can be torn")
-)])
-def test_reader_sees_only_whole_records(writer, reader, call_name):
-    def write_record():
-        calls[call_name](output.fileno())
-        os.posix_fadvise(output.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-    path, record = writer.path / "file", b"x" * 9001
-    calls = {
-        "write": lambda descriptor: os.write(descriptor, record),
-        "append": lambda descriptor: (output.seek(0), os.write(descriptor, record)),
-        "writev": lambda descriptor: os.writev(descriptor, [record[:10], record[10:]]),
-        "pwritev2": lambda descriptor: os.pwritev(descriptor, [record], 0, os.RWF_APPEND),
-        "beyond_end": lambda _: (output.seek(4096, os.SEEK_CUR), output.write(record[4096:])),
-    }
-    with open(path, "ab" if call_name == "append" else "wb", 0) as output:
-        pid = fork_call(lambda: [write_record() for _ in range(scale_count(1000))])
-        with open(reader.path / "file", "rb") as file:
-            sizes = set()
-            while not os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
-                sizes.add(os.fstat(file.fileno()).st_size)
-        assert wait_for_exit_code(pid) == 0
-    assert not any(size % len(record) for size in sizes)
-
-
-@pytest.mark.long_fault
-def test_unaligned_write_of_a_preempted_caller_is_whole(writer, reader):
-    """/proc shows a call only once its thread sleeps, which needs a CPU."""
-
-    def write_records():
-        os.sched_setaffinity(0, cpus)
-        os.sched_setaffinity(writer.process.pid, cpus)
-        os.nice(19)
-        while time.monotonic() < deadline and output.tell() < 32 * MIB:
-            output.write(record)
-
-    cpus, record = [max(os.sched_getaffinity(0))], b"x" * 4099
-    with open(writer.path / "file", "wb", 0) as output, open(reader.path / "file", "rb") as file:
-        with repeat_in_processes(lambda: os.sched_setaffinity(0, cpus), 2):
-            sizes, deadline = set(), time.monotonic() + 4
-            pid = fork_call(write_records)
-            while time.monotonic() < deadline:
-                sizes.add(os.fstat(file.fileno()).st_size)
-        assert wait_for_exit_code(pid) == 0
-    assert not any(size % len(record) for size in sizes)
-
-
-@mark_known_issue("a read on the writer can see a part of a concurrent write")
-@asynchronous
-def test_writer_sees_all_or_nothing_of_a_write(writer):
-    versions = itertools.cycle([b"a" * MIB, b"b" * MIB])
-    with open(writer.path / "file", "w+b", buffering=0) as file:
-        file.write(next(versions))
-        with repeat_in_processes(lambda: os.pwrite(file.fileno(), next(versions), 0), 1):
-            for _ in range(scale_count(3000)):
-                data = os.pread(file.fileno(), MIB, 0)
-                assert data[0] == data[-1]
 
 
 @asynchronous

@@ -5,6 +5,9 @@
 // reply, with a notification that also raises the size. If it happens before, the only copy is
 // gone, and the write fails. A page that was not cached is not read until the kernel has the size.
 // See journal/bugs/append-becomes-zeros.md.
+//
+// Test: test_append_survives_a_write_back_between_its_requests.
+// Removable once fuse_perform_write() raises the size before it unlocks a page.
 #pragma once
 
 #include <absl/container/node_hash_map.h>

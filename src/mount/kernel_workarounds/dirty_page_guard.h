@@ -3,6 +3,9 @@
 // After a killed write, Linux 6.1 and 6.12 mark its pages as not up to date even if they are dirty,
 // and read each again with a request of its own. The page is locked until the reply. So a probe's
 // write-back of that page returns at once if it is clean, and blocks if it is dirty.
+//
+// Test: test_fault_after_a_killed_write_keeps_the_stores_in_its_page.
+// Removable once Linux 7.3 is the oldest supported kernel.
 #pragma once
 
 #include <atomic>

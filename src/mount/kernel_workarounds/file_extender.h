@@ -5,6 +5,9 @@
 // then does not zero the bytes beyond the old end either. So a probe looks for such bytes, before
 // the truncation has suspended the write-backs for which it waits. If none can, only a possible
 // killed write counts: a store beyond the end is an error of its process, and a direct read is not.
+//
+// Test: test_direct_read_into_a_mapping_survives.
+// Removable once fuse_do_setattr() keeps the pages of a file that grows.
 #pragma once
 
 #include <atomic>

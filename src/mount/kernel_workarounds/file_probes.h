@@ -3,6 +3,9 @@
 // The sender of that request can hold the file's lock, and a rename can hold the lock of the root
 // directory while it waits for the file's. So these probes find files in the private directory,
 // which a helper thread keeps in the kernel's cache while any file is open for writing.
+//
+// Test: test_write_does_not_wait_after_the_kernel_has_reclaimed_its_entries.
+// Removable once no other file of this directory needs a probe on the writer.
 #pragma once
 
 #include <atomic>

@@ -4,67 +4,192 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <utility>
+
+#include "mount/writer/writer_mount.h"
+
 namespace ramvol {
 namespace {
 
-// Returns the start of the thread's write, if the kernel would split it there. A probe would break
-// a write lease, which only the caller's own open file can have.
-std::optional<std::uint64_t> find_split_write(pid_t thread_id, const SystemCall& call,
-                                              std::uint64_t file_size) {
+struct PlannedWrite {
+  std::uint64_t offset = 0;
+  std::uint64_t max_length = kMaxTransferBytes;
+  // A probe would break a write lease, which only the caller's own open file can have.
+  bool may_open_file = false;
+};
+
+// A call whose offset /proc does not show, such as that of io_uring, is taken for an append.
+PlannedWrite find_planned_write(pid_t thread_id, const SystemCall& call, std::uint64_t file_size) {
   const bool is_scalar = call.number == SYS_write || call.number == SYS_pwrite64;
   const bool has_offset =
       call.number == SYS_pwrite64 || call.number == SYS_pwritev || call.number == SYS_pwritev2;
-  if (!is_scalar && !has_offset && call.number != SYS_writev) {
-    return std::nullopt;
-  }
   const auto [descriptor, address, length, given_offset, high_offset, flags] = call.arguments;
-  const std::optional<OpenFileState> file = read_open_file(thread_id, static_cast<int>(descriptor));
-  if (!file || file->has_lease) {
-    return std::nullopt;
+  const std::optional<OpenFileState> file =
+      is_scalar || has_offset || call.number == SYS_writev
+          ? read_open_file(thread_id, static_cast<int>(descriptor))
+          : std::nullopt;
+  if (!file) {
+    return {.offset = file_size};
   }
   const bool appends =
       (file->flags & O_APPEND) != 0 || (call.number == SYS_pwritev2 && (flags & RWF_APPEND) != 0);
-  const std::uint64_t offset = appends                                    ? file_size
-                               : has_offset && given_offset != UINT64_MAX ? given_offset
-                                                                          : file->position;
-  const std::uint64_t page_bytes = getpagesize();
-  const std::uint64_t position = offset % page_bytes;
-  return position != 0 && (!is_scalar || position + length > page_bytes) &&
-                 offset - position < file_size
-             ? std::optional(offset)
-             : std::nullopt;
+  return {.offset = appends                                    ? file_size
+                    : has_offset && given_offset != UINT64_MAX ? given_offset
+                                                               : file->position,
+          .max_length = is_scalar ? length : kMaxTransferBytes,
+          .may_open_file = !file->has_lease};
+}
+
+std::uint64_t get_file_size(const WriterMount& mount, InodeId inode_id) {
+  return mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
 }
 
 }  // namespace
 
-void load_first_page(WriterMount& mount, InodeId inode_id, pid_t thread_id, const SystemCall& call,
-                     const std::function<void()>& handler) {
-  const std::uint64_t size =
-      mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
-  const KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
-  const std::optional<std::uint64_t> offset = find_split_write(thread_id, call, size);
-  if (!offset) {
+FirstPageLoader::FirstPageLoader(WriterMount& mount, std::unique_ptr<HelperThread> thread)
+    : mount_(mount), thread_(std::move(thread)) {
+  mount_.affinity.add_companion(thread_->get_thread_id());
+}
+
+FirstPageLoader::~FirstPageLoader() { mount_.affinity.remove_companion(thread_->get_thread_id()); }
+
+void FirstPageLoader::load_first_page(InodeId inode_id, pid_t thread_id, const SystemCall& call,
+                                      const Handler& handler) {
+  const std::uint64_t size = get_file_size(mount_, inode_id);
+  const PlannedWrite write = find_planned_write(thread_id, call, size);
+  const std::uint64_t position = write.offset % getpagesize();
+  const std::uint64_t page_offset = write.offset - position;
+  if (position == 0 || write.max_length <= getpagesize() - position || page_offset >= size) {
     handler();
     return;
   }
-  const Extent first_byte{inode_id, *offset - *offset % getpagesize(), 1};
-  const auto load_page = [=, &mount](Bytes cached_byte) {
-    if (!cached_byte.empty()) {
-      handler();
-      return;
-    }
-    mount.file_probes->submit_task(
-        [=](InodeProbe& probe) {
-          std::byte byte{};
-          return probe.read_pages(inode_id, first_byte.offset, {&byte, 1});
-        },
-        [handler](int /*error*/) { handler(); });
+  const auto load_page = [=, this](Bytes cached_byte) {
+    cached_byte.empty()
+        ? load_absent_page(inode_id, page_offset, thread_id, write.may_open_file, handler)
+        : handler();
   };
-  if (inode.filled_pages.contains(*offset / kPageSize)) {
-    mount.session->retrieve_bytes(first_byte, load_page);
+  if (mount_.kernel_inodes.get_inode(inode_id).filled_pages.contains(page_offset / kPageSize)) {
+    mount_.session->retrieve_bytes({inode_id, page_offset, 1}, load_page);
   } else {
     load_page({});
   }
+}
+
+// The size of the file is final only once the queued changes are in the tree.
+void FirstPageLoader::load_absent_page(InodeId inode_id, std::uint64_t page_offset, pid_t thread_id,
+                                       bool may_open_file, const Handler& handler) {
+  mount_.file_system->await_tree([=, this] {
+    const std::uint64_t size = get_file_size(mount_, inode_id);
+    const Extent range{inode_id, page_offset,
+                       std::min<std::uint64_t>(size - std::min(size, page_offset), getpagesize())};
+    if (range.length > 0 && may_store_page(range, thread_id)) {
+      stores_[inode_id] = {.range = range, .handlers = {handler}};
+      mount_.active_reads.await_reads([=](InodeId id) { return id == inode_id; },
+                                      [=, this] { read_page(inode_id, thread_id); });
+    } else if (range.length > 0 && may_open_file) {
+      mount_.file_probes->submit_task(
+          [=](InodeProbe& probe) {
+            std::byte byte{};
+            return probe.read_pages(inode_id, page_offset, {&byte, 1});
+          },
+          [handler](int /*error*/) { handler(); });
+    } else {
+      handler();
+    }
+  });
+}
+
+bool FirstPageLoader::may_store_page(const Extent& range, pid_t thread_id) const {
+  const KernelInode& inode = mount_.kernel_inodes.get_inode(range.stream_id);
+  const bool may_be_dirty =
+      inode.is_mapped() && (inode.filled_pages.contains(range.offset / kPageSize) ||
+                            mount_.killed_writes->needs_repair(range.stream_id));
+  return !is_stopped_ && !stores_.contains(range.stream_id) && !may_be_dirty &&
+         !inode.writers.may_change_bytes(range.offset + range.length, /*excluded_id=*/thread_id);
+}
+
+void FirstPageLoader::read_page(InodeId inode_id, pid_t thread_id) {
+  Store& store = stores_.at(inode_id);
+  mount_.file_system->read_file({.has_confirmed = true}, inode_id, store.range.offset,
+                                store.range.length,
+                                [=, this, &store](const FileResult<Bytes>& data) {
+                                  data && data->size() == store.range.length && !store.is_cancelled
+                                      ? send_page(store, thread_id, *data)
+                                      : complete_store(inode_id);
+                                });
+}
+
+// The notification waits for the page's lock. So this thread sends it only if no request can hold
+// that lock: the file is open only for writing, and no other thread is in a write. Under a memory
+// limit, the new page could also wait for a write-back.
+void FirstPageLoader::send_page(Store& store, pid_t thread_id, Bytes data) {
+  const InodeId inode_id = store.range.stream_id;
+  KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
+  inode.add_filled_pages(get_touched_pages(store.range.offset, store.range.length));
+  if (inode.open_count == inode.writable_count && !inode.is_mapped() &&
+      (!mount_.memory_reserve || mount_.kernel_inodes.get_mapped_inode_count() == 0) &&
+      !inode.writers.may_change_bytes(UINT64_MAX, /*excluded_id=*/thread_id)) {
+    std::ignore = mount_.session->store_bytes(inode_id, store.range.offset, data);
+    complete_store(inode_id);
+    return;
+  }
+  store.data.assign(data.begin(), data.end());
+  queued_ids_.push_back(inode_id);
+  mount_.loop.request_poll();
+}
+
+void FirstPageLoader::complete_store(InodeId inode_id) {
+  const auto entry = stores_.extract(inode_id);
+  for (Handler& handler : entry.mapped().handlers) {
+    await_store(inode_id, std::move(handler));
+  }
+}
+
+void FirstPageLoader::await_store(InodeId inode_id, Handler handler) {
+  const auto entry = stores_.find(inode_id);
+  entry == stores_.end() ? handler() : entry->second.handlers.push_back(std::move(handler));
+}
+
+void FirstPageLoader::cancel_store(const Extent& range) {
+  const auto entry = stores_.find(range.stream_id);
+  if (entry == stores_.end() || range.offset >= entry->second.range.offset + getpagesize() ||
+      range.offset + range.length <= entry->second.range.offset) {
+    return;
+  }
+  entry->second.is_cancelled = true;
+  if (!thread_->is_idle() && queued_ids_.front() == range.stream_id) {
+    source_page_.revoke_access();
+  }
+}
+
+void FirstPageLoader::poll() {
+  const auto complete_first_store = [this](int /*error*/) {
+    const InodeId inode_id = queued_ids_.front();
+    queued_ids_.pop_front();
+    complete_store(inode_id);
+  };
+  thread_->poll();
+  while (!queued_ids_.empty() && thread_->is_idle()) {
+    const Store& store = stores_.at(queued_ids_.front());
+    if (store.is_cancelled) {
+      complete_first_store(ECANCELED);
+      continue;
+    }
+    mount_.session->start_abort_watchdog(mount_.loop);
+    thread_->submit_task(
+        [this, range = store.range, source = source_page_.assign_bytes(store.data)] {
+          return mount_.session->store_bytes(range.stream_id, range.offset, source);
+        },
+        complete_first_store);
+  }
+}
+
+bool FirstPageLoader::stop() {
+  is_stopped_ = true;
+  for (const auto& [inode_id, store] : stores_) {
+    cancel_store(store.range);
+  }
+  return stores_.empty();
 }
 
 }  // namespace ramvol

@@ -1,19 +1,76 @@
-// Keeps an unaligned write() in one request.
+// Keeps an unaligned write() in one request, and so makes it one change.
 //
-// The kernel ends a FUSE_WRITE after a partly written page that it has not cached. It asks for the
-// file's capabilities just before, with the inode's lock held. So that reply waits while a probe
-// reads the first page of the call, which /proc shows. See journal/bugs/torn-write-on-writer.md.
+// The kernel ends a FUSE_WRITE after a partly written page that is not up to date, and the
+// request does not say that more follows. Before each write it asks for the file's capabilities.
+// That reply waits while the mount stores the first page of the call in the kernel.
+// docs/design/page-stores.md has the argument that a store overwrites nothing.
+//
+// Test: test_file_unaligned_writes.py.
+// Removable once fuse_fill_write_pages() can keep more than one page locked.
 #pragma once
 
-#include <functional>
+#include <absl/container/node_hash_map.h>
 
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "fs/file_types.h"
+#include "fuse/helper_thread.h"
+#include "fuse/revocable_page.h"
 #include "fuse/thread_state.h"
-#include "mount/writer/writer_mount.h"
 
 namespace ramvol {
 
-// For that query of `thread_id`. Also calls `handler` if the page cannot be loaded.
-void load_first_page(WriterMount& mount, InodeId inode_id, pid_t thread_id, const SystemCall& call,
-                     const std::function<void()>& handler);
+class WriterMount;
+
+class FirstPageLoader {
+ public:
+  using Handler = std::function<void()>;
+
+  // `thread` has the descriptor of the session.
+  FirstPageLoader(WriterMount& mount, std::unique_ptr<HelperThread> thread);
+  ~FirstPageLoader();
+
+  // For a query of capabilities by `thread_id`, whose system call is `call` if /proc shows it. Also
+  // calls `handler` if the page cannot be loaded.
+  void load_first_page(InodeId inode_id, pid_t thread_id, const SystemCall& call,
+                       const Handler& handler);
+
+  // Calls `handler` once no page of the file is being stored. For each request after which its
+  // sender may change pages: a query of capabilities, FUSE_SETATTR, and an open with O_RDWR.
+  void await_store(InodeId inode_id, Handler handler);
+  // For each FUSE_READ and FUSE_WRITE, which can hold the lock of the page that a store waits for.
+  void cancel_store(const Extent& range);
+
+  void poll();
+  // Cancels all stores, now and later. Requests must be handled until this returns true; only then
+  // may the object be destroyed.
+  bool stop();
+
+ private:
+  struct Store {
+    Extent range;  // One page, up to the end of the file.
+    std::vector<std::byte> data;
+    std::vector<Handler> handlers;
+    bool is_cancelled = false;
+  };
+
+  void load_absent_page(InodeId inode_id, std::uint64_t page_offset, pid_t thread_id,
+                        bool may_open_file, const Handler& handler);
+  [[nodiscard]] bool may_store_page(const Extent& range, pid_t thread_id) const;
+  void read_page(InodeId inode_id, pid_t thread_id);
+  void send_page(Store& store, pid_t thread_id, Bytes data);
+  void complete_store(InodeId inode_id);
+
+  WriterMount& mount_;
+  absl::node_hash_map<InodeId, Store> stores_;
+  std::deque<InodeId> queued_ids_;  // Their data is read. The thread works on the first.
+  RevocablePage source_page_;
+  std::unique_ptr<HelperThread> thread_;
+  bool is_stopped_ = false;
+};
 
 }  // namespace ramvol

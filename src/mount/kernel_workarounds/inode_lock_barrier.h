@@ -5,6 +5,9 @@
 // reply, and fsync() and close() until the earlier write-backs are answered. Each holds the inode's
 // lock meanwhile. So while a mapped file may be in that state, a change waits for a request whose
 // sender holds that lock, if need be that of a probe. It then passes to the WriteBackBarrier.
+//
+// Test: test_marker_follows_the_stores_to_a_file_that_another_process_extends.
+// Removable once Linux 6.16 is the oldest supported kernel.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

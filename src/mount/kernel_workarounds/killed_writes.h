@@ -7,6 +7,9 @@
 //
 // A repair holds the inode's lock. It drops the pages of a file that is not mapped, and has a
 // PageReconciler compare those of any other.
+//
+// Test: test_write_that_is_killed_in_the_queue_leaves_no_bytes.
+// Removable once the kernel no longer withdraws a FUSE_WRITE whose bytes are in its pages.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

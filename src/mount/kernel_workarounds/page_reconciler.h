@@ -4,6 +4,9 @@
 // page, and dropping the page would lose the last. So the kernel is only asked to evict it, which
 // it refuses for a mapped, dirty or pinned page. If it refuses, the cached bytes are written to the
 // volume, which is correct for all three. See journal/bugs/killed-write-stayed-cached.md.
+//
+// Test: test_file_killed_calls.py.
+// Removable once KilledWrites is.
 #pragma once
 
 #include <functional>

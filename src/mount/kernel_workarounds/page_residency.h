@@ -1,6 +1,10 @@
 // Inspects the kernel's cached pages of a file through a mapping. The calling thread must not hold
 // /dev/fuse, and must own the file or be allowed to write it. The file's dirty pages are written
 // back. The result is 0 or an errno value.
+//
+// Test: test_extension_exposes_no_store_beyond_the_previous_end.
+// Removable once a retrieval can return the bytes beyond the size, and Linux 7.3 is the oldest
+// supported kernel.
 #pragma once
 
 #include <cstdint>

@@ -1,7 +1,11 @@
 // Separates the FUSE requests of a writer's InodeProbe from those of all other threads.
+//
+// Test: test_inotify_reports_no_call_of_the_mount_itself.
+// Removable once InodeProbe is.
 #include <cerrno>
 
 #include "mount/kernel_workarounds/probe_replies.h"
+#include "mount/writer/page_eviction.h"
 #include "mount/writer/writer_pages.h"
 
 namespace ramvol {
@@ -85,8 +89,9 @@ void handle_setattr_of_any_thread(fuse_req_t handle, fuse_ino_t inode_id, struct
   if (find_probe(request) == nullptr) {
     mount.caller_operations.setattr(handle, inode_id, values, fields, file_info);
   } else {
-    mount.killed_writes->repair_locked_file(inode_id,
-                                            [request] { request.reply_error(ECANCELED); });
+    mount.killed_writes->repair_locked_file(inode_id, [=, &mount] {
+      invalidate_locked_file(mount, inode_id, [request] { request.reply_error(ECANCELED); });
+    });
   }
 }
 

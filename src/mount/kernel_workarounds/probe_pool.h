@@ -1,6 +1,9 @@
 // Runs each task with an InodeProbe on a thread of its own, so that a task can end the wait of
 // another. Threads are started on demand. An idle one soon ends, because it keeps the mount alive.
 // A reserved one only closes its descriptors of the mount.
+//
+// Test: test_size_does_not_exceed_the_readable_data_at_the_process_limit.
+// Removable once InodeProbe is.
 #pragma once
 
 #include <list>

@@ -1,5 +1,8 @@
 // The replies to the FUSE requests of an InodeProbe, on a reader or a writer. They come from
 // memory, also after the volume has failed, and the kernel caches no attribute of a file from them.
+//
+// Test: test_inotify_reports_no_call_of_the_mount_itself.
+// Removable once InodeProbe is.
 #pragma once
 
 #include "mount/fuse_request.h"

@@ -4,6 +4,9 @@
 // it keeps those pages, or clears only a flag that mappings ignore. A probe cannot drop them: the
 // kernel discards all attributes during an extending write. So a thread sends a notification, which
 // waits only for pages that the write has just filled.
+//
+// Test: test_refused_overwrite_reaches_neither_a_read_nor_the_volume.
+// Removable once the kernel drops the pages of a failed write itself.
 #pragma once
 
 #include <deque>

@@ -3,6 +3,9 @@
 // The kernel raises its own size only at the end of the call that extends a file, and tells nobody.
 // Until then it ends reads and write-backs at the old size, but stat() returns the values of the
 // reply. So while an extension may be in progress, a probe reads the kernel's size for that reply.
+//
+// Test: test_every_byte_below_the_size_is_readable_beside_an_append.
+// Removable once stat() returns the kernel's own size during an extension.
 #pragma once
 
 #include <functional>

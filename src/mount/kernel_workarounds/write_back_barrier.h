@@ -4,6 +4,9 @@
 // beyond its limit of unanswered ones, and other requests pass them. Without root that limit is
 // about 300 for each GiB of RAM. So whenever it may have been reached, changes wait until a probe's
 // own background request has arrived.
+//
+// Test: test_marker_follows_more_unmapped_pages_than_the_kernel_sends_at_once.
+// Removable once Linux 6.16 is the oldest supported kernel.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

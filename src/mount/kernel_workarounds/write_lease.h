@@ -1,4 +1,7 @@
 // Opening a file breaks its write lease (F_SETLEASE), and the resulting SIGIO can kill the holder.
+//
+// Test: test_futimens_breaks_no_write_lease.
+// Removable once no probe opens a file.
 #pragma once
 
 #include <string>

@@ -7,7 +7,6 @@
 #include <string_view>
 
 #include "mount/common_handlers.h"
-#include "mount/kernel_workarounds/first_page_loader.h"
 #include "mount/writer/writer_mount.h"
 
 namespace ramvol {
@@ -20,6 +19,7 @@ void reply_capability_length(const FuseRequest& request, InodeId inode_id) {
   constexpr std::size_t kMaxThreadCount = 1 << 16;
   WriterMount& mount = get_writer(request);
   const Inode* inode = mount.file_system->get_tree().find_inode(inode_id);
+  mount.kernel_inodes.get_inode(inode_id).writers.record_query(request.get_thread_id());
   mount.kernel_inodes.get_inode(inode_id).has_last_page_write_back = false;
   mount.kernel_inodes.get_inode(inode_id).short_write_count = 0;
   const bool is_strict = mount.options.mode == WriterMode::kStrict;
@@ -43,7 +43,10 @@ void reply_capability_length(const FuseRequest& request, InodeId inode_id) {
 void prepare_change(const FuseRequest& request, InodeId inode_id) {
   WriterMount& mount = get_writer(request);
   const pid_t thread_id = request.get_thread_id();
-  const auto reply = [=] { reply_capability_length(request, inode_id); };
+  const auto reply = [=, &mount] {
+    mount.first_page_loader->await_store(inode_id,
+                                         [=] { reply_capability_length(request, inode_id); });
+  };
   const KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
   if (inode.writable_count == 0 ||
       mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size == 0) {
@@ -60,7 +63,7 @@ void prepare_change(const FuseRequest& request, InodeId inode_id) {
   } else if (inode.is_mapped() && (call.number == SYS_ftruncate || call.number == SYS_truncate)) {
     mount.file_extender->check_tail(inode_id, thread_id, reply);
   } else {
-    load_first_page(mount, inode_id, thread_id, call, reply);
+    mount.first_page_loader->load_first_page(inode_id, thread_id, call, reply);
   }
 }
 

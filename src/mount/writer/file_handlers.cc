@@ -106,8 +106,12 @@ void open_inode(const FuseRequest& request, InodeId inode_id, int open_flags) {
 
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  const auto reply = [=, flags = file_info->flags] { open_inode(request, inode_id, flags); };
   WriterMount& mount = get_writer(request);
+  const auto reply = [=, &mount, flags = file_info->flags] {
+    const auto open_file = [=] { open_inode(request, inode_id, flags); };
+    (flags & O_ACCMODE) == O_RDWR ? mount.first_page_loader->await_store(inode_id, open_file)
+                                  : open_file();
+  };
   KilledWrites* killed_writes = mount.killed_writes.get();
   if (mount.kernel_inodes.get_inode(inode_id).open_count == 0 &&
       (killed_writes->needs_new_attributes(inode_id) || killed_writes->needs_repair(inode_id)) &&
@@ -156,8 +160,7 @@ void fill_writer_pages(const FuseRequest& request, const Extent& range, std::uin
       reply_with_data(request, range, read_id);
     }
   };
-  KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
-  inode.add_filled_pages(get_touched_pages(range.offset, range.length));
+  const KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
   if (std::cmp_less_equal(range.length, getpagesize()) && inode.is_mapped() &&
       mount.killed_writes->needs_repair(inode_id)) {
     mount.dirty_page_guard->check_page(inode_id, range.offset, reply);
@@ -177,6 +180,9 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
   const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
   const std::uint64_t read_id = mount.active_reads.begin_read(inode_id);
   if (file_info->lock_owner == 0) {
+    mount.kernel_inodes.get_inode(inode_id).add_filled_pages(
+        get_touched_pages(range.offset, length));
+    mount.first_page_loader->cancel_store(range);
     const auto fill_pages = [=] { fill_writer_pages(request, range, read_id); };
     mount.append_guard
         ? mount.append_guard->schedule_read(range, request.get_thread_id(), fill_pages)

@@ -37,8 +37,9 @@ void KernelInodes::remove_open_file(InodeId inode_id, int open_flags) {
   --inode.open_count;
   if ((open_flags & O_ACCMODE) != O_RDONLY) {
     --writable_file_count_;
-    if (--inode.writable_count == 0 && !inode.is_extended_by_path) {
-      inode.extended_size = 0;
+    if (--inode.writable_count == 0) {
+      inode.writers.record_release();
+      inode.extended_size = inode.is_extended_by_path ? inode.extended_size : 0;
     }
   }
   if ((open_flags & O_ACCMODE) == O_RDWR && --inode.read_write_count == 0) {

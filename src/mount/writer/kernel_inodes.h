@@ -10,6 +10,7 @@
 
 #include "fs/file_types.h"
 #include "fs/tree/page_set.h"
+#include "mount/writer/active_writers.h"
 
 namespace ramvol {
 
@@ -55,7 +56,11 @@ struct KernelInode {
   // It has read the file since the last change of the data. Only an estimate.
   bool has_pages = false;
   bool has_lost_stores = false;  // The file was incomplete after its last write-back.
-  PageSet filled_pages;          // The kernel may have evicted them since.
+  ActiveWriters writers;
+  // For write_back_mapped_files().
+  std::uint32_t requested_invalidation_count = 0;
+  std::uint32_t completed_invalidation_count = 0;
+  PageSet filled_pages;  // The kernel may have evicted them since.
   // For a PageReconciler: the pages whose write-backs may have saved a part of a killed write.
   PageSet written_back_pages;
   // For a HolePuncher: the pages whose cached contents can only be from before their hole, unless a

@@ -12,6 +12,29 @@ constexpr Duration kEvictionRetryInterval = 5ms;
 // A probe breaks a write lease that is newer than its copy of the lock table.
 constexpr Duration kMaxLockTableAge = 10ms;
 
+// Writes the files back by dropping their pages. That needs the inode's lock, or it could drop a
+// page that a write() has filled and not sent yet. A file that has been closed has no dirty page.
+void invalidate_files(WriterMount& mount, const std::shared_ptr<std::vector<InodeId>>& inode_ids,
+                      const HelperThread::Completion& completion) {
+  while (!inode_ids->empty() && !mount.kernel_inodes.get_inode(inode_ids->back()).is_mapped()) {
+    inode_ids->pop_back();
+  }
+  if (inode_ids->empty()) {
+    completion(0);
+    return;
+  }
+  const InodeId inode_id = inode_ids->back();
+  inode_ids->pop_back();
+  const std::uint32_t count =
+      ++mount.kernel_inodes.get_inode(inode_id).requested_invalidation_count;
+  mount.file_probes->lock_inode(inode_id, [=, &mount](int /*error*/) {
+    const KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+    inode.is_mapped() && inode.completed_invalidation_count < count
+        ? completion(EIO)
+        : invalidate_files(mount, inode_ids, completion);
+  });
+}
+
 }  // namespace
 
 void evict_open_files(WriterMount& mount) {
@@ -56,21 +79,42 @@ void write_back_mapped_files(WriterMount& mount, const HelperThread::Completion&
   std::vector<InodeId> inode_ids = mount.kernel_inodes.list_inode_ids();
   std::erase_if(inode_ids,
                 [&](InodeId id) { return !mount.kernel_inodes.get_inode(id).is_mapped(); });
+  const auto skipped_ids = std::make_shared<std::vector<InodeId>>();
   mount.file_probes->submit_task(
-      [inode_ids](InodeProbe& probe) {
+      [inode_ids, skipped_ids](InodeProbe& probe) {
         std::string lock_table;
         std::chrono::steady_clock::time_point expiry_time;
-        // A file can be closed and deleted by now. A failed write-back fails the mount.
         for (const InodeId inode_id : inode_ids) {
           if (std::chrono::steady_clock::now() >= expiry_time) {
             lock_table = read_lock_table();
             expiry_time = std::chrono::steady_clock::now() + kMaxLockTableAge;
           }
-          probe.write_back_unleased_file(inode_id, lock_table);
+          if (probe.write_back_unleased_file(inode_id, lock_table) != 0) {
+            skipped_ids->push_back(inode_id);
+          }
         }
         return 0;
       },
-      completion);
+      [=, &mount](int error) {
+        error == 0 ? invalidate_files(mount, skipped_ids, completion) : completion(error);
+      });
+}
+
+void invalidate_locked_file(WriterMount& mount, InodeId inode_id,
+                            const std::function<void()>& handler) {
+  KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+  if (inode.completed_invalidation_count == inode.requested_invalidation_count) {
+    handler();
+    return;
+  }
+  mount.refused_writes->drop_range(
+      {inode_id, 0, kMaxFileBytes},
+      [=, &mount, count = inode.requested_invalidation_count](int error) {
+        if (error == 0) {
+          mount.kernel_inodes.get_inode(inode_id).completed_invalidation_count = count;
+        }
+        handler();
+      });
 }
 
 }  // namespace ramvol

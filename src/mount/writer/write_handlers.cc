@@ -56,8 +56,12 @@ void record_modification(const FuseRequest& request, InodeId inode_id, std::uint
 }
 
 // The change of a thread follows its query of the file's capabilities. It holds the inode's lock,
-// so the kernel has dropped the pages that an earlier change had left.
-Caller begin_change(const FuseRequest& request, InodeId inode_id, bool defers_acknowledgement) {
+// so the kernel has dropped the pages that an earlier change had left. The rest of its call changes
+// no byte before `next_offset`.
+Caller begin_change(const FuseRequest& request, InodeId inode_id, bool defers_acknowledgement,
+                    std::uint64_t next_offset = UINT64_MAX) {
+  get_writer(request).kernel_inodes.get_inode(inode_id).writers.record_change(
+      request.get_thread_id(), next_offset);
   get_writer(request).kernel_inodes.get_inode(inode_id).punched_pages = {};
   get_writer(request).capability_query_thread_ids.erase(request.get_thread_id());
   return request.get_caller(defers_acknowledgement);
@@ -69,14 +73,12 @@ void reply_changed_status(FuseRequest request, const FileStatus& status) {
 }
 
 // Only ftruncate names its descriptor. Any other call may have used a path, so it is not deferred.
-void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values, int fields,
-                    fuse_file_info* file_info) {
-  const FuseRequest request(handle);
+void change_attributes(const FuseRequest& request, InodeId inode_id,
+                       const AttributeChange& requested_change, bool has_descriptor) {
   WriterMount& mount = get_writer(request);
-  const Caller caller =
-      begin_change(request, inode_id, /*defers_acknowledgement=*/file_info != nullptr);
+  const Caller caller = begin_change(request, inode_id, /*defers_acknowledgement=*/has_descriptor);
   const FileResult<AttributeChange> checked_change =
-      apply_setgid_rule(request, inode_id, decode_attribute_change(*values, fields));
+      apply_setgid_rule(request, inode_id, requested_change);
   if (!checked_change) {
     request.reply_error(checked_change.error());
     return;
@@ -84,7 +86,7 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
   const AttributeChange change = *checked_change;
   const bool sets_time = change.modification_time.kind != TimeChange::Kind::kKeep;
   if (change.size || sets_time) {
-    record_modification(request, inode_id, change.size.value_or(0), file_info == nullptr);
+    record_modification(request, inode_id, change.size.value_or(0), /*is_by_path=*/!has_descriptor);
   }
   const std::uint64_t old_size =
       mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
@@ -109,6 +111,14 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values,
   } else {
     apply_change(0);
   }
+}
+
+void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values, int fields,
+                    fuse_file_info* file_info) {
+  const FuseRequest request(handle);
+  get_writer(request).first_page_loader->await_store(
+      inode_id, std::bind_front(change_attributes, request, inode_id,
+                                decode_attribute_change(*values, fields), file_info != nullptr));
 }
 
 // Replies to a write(), once the kernel's pages have only the accepted part of `range`.
@@ -152,6 +162,7 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
   const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
   const Bytes bytes = to_bytes({data, length});
   WriterMount& mount = get_writer(request);
+  mount.first_page_loader->cancel_store(range);
   if (PageReconciler* reconciler = mount.killed_writes->find_reconciler(inode_id)) {
     reconciler->record_write(range.offset, bytes);
   }
@@ -164,7 +175,8 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
   if (!mount.killed_writes->needs_repair(inode_id)) {
     inode.written_back_pages = {};
   }
-  Caller caller = begin_change(request, inode_id, /*defers_acknowledgement=*/true);
+  Caller caller =
+      begin_change(request, inode_id, /*defers_acknowledgement=*/true, range.offset + length);
   caller.is_file_mapped = inode.is_mapped();
   caller.has_cached_data = true;
   caller.is_synchronous = (file_info->flags & O_DSYNC) != 0;
@@ -189,9 +201,11 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t o
   const bool keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0;
   record_modification(request, inode_id, keeps_size ? 0 : offset + length);
   WriterMount& mount = get_writer(request);
-  const Caller caller = begin_change(request, inode_id, /*defers_acknowledgement=*/true);
+  const bool punches_hole = (flags & FALLOC_FL_PUNCH_HOLE) != 0;
+  const Caller caller = begin_change(request, inode_id, /*defers_acknowledgement=*/true,
+                                     punches_hole ? offset : UINT64_MAX);
   const auto reply = request.make_callback(&FuseRequest::reply_success);
-  if ((flags & FALLOC_FL_PUNCH_HOLE) == 0) {
+  if (!punches_hole) {
     mount.file_system->allocate_range(
         caller, inode_id, offset, length,
         keeps_size ? AllocateMode::kKeepSize : AllocateMode::kExtendSize, reply);

@@ -52,6 +52,7 @@ WriterMount::WriterMount(const MountContext& context, FileClock clock)
 WriterMount::~WriterMount() {
   unmount_guard_.reset();
   file_system.reset();
+  first_page_loader.reset();
   append_guard.reset();
   file_extender.reset();
   refused_writes.reset();
@@ -88,7 +89,7 @@ Result<void> WriterMount::start() {
 
 // The threads start now, because the job may later reach the limit on processes that they share.
 Result<void> WriterMount::create_components() {
-  std::vector<std::unique_ptr<HelperThread>> threads(may_zero_beyond_size() ? 3 : 2);
+  std::vector<std::unique_ptr<HelperThread>> threads(may_zero_beyond_size() ? 4 : 3);
   FileResult<void> result = probes->reserve_threads(FileProbes::kReservedThreadCount);
   for (std::unique_ptr<HelperThread>& thread : threads) {
     result = result.and_then([&] {
@@ -101,6 +102,7 @@ Result<void> WriterMount::create_components() {
     return make_system_error("start the helper threads of directory=" + options.directory);
   }
   file_probes = std::make_unique<FileProbes>(loop, *probes);
+  first_page_loader = std::make_unique<FirstPageLoader>(*this, std::move(threads[2]));
   hole_puncher = std::make_unique<HolePuncher>(*this);
   file_extender = std::make_unique<FileExtender>(loop, *this, std::move(threads[0]));
   size_limiter = std::make_unique<SizeLimiter>(kernel_inodes, *file_probes);
@@ -110,7 +112,7 @@ Result<void> WriterMount::create_components() {
   dirty_page_guard = std::make_unique<DirtyPageGuard>(loop, *file_probes);
   if (may_zero_beyond_size()) {
     append_guard = std::make_unique<AppendGuard>(loop, *session, *file_system, kernel_inodes,
-                                                 *file_probes, std::move(threads[2]));
+                                                 *file_probes, std::move(threads[3]));
   }
   write_back_barrier = std::make_unique<WriteBackBarrier>(*session, kernel_inodes, *file_probes);
   // The kernels with a BlockMount wait for write-backs in munmap(). There, a held request could
@@ -179,6 +181,7 @@ void WriterMount::update_unmount_guard() {
 
 Time WriterMount::poll() {
   if (!file_system->check_failure() && !std::exchange(has_evicted_pages_, true)) {
+    first_page_loader->stop();
     evict_open_files(*this);
   }
   update_unmount_guard();
@@ -188,6 +191,7 @@ Time WriterMount::poll() {
   if (append_guard) {
     append_guard->poll();
   }
+  first_page_loader->poll();
   refused_writes->poll();
   probes->keep_private_directory(kernel_inodes.has_writable_files() && !refuses_reads);
   // The probes' completions and the handlers that they release start changes, so they come first.
@@ -219,7 +223,8 @@ Result<void> WriterMount::save_mapped_stores() {
 Result<void> WriterMount::stop() {
   file_system->stop_copy();
   const Result<void> mapping_result = save_mapped_stores();
-  while ((inode_lock_barrier && !inode_lock_barrier->stop()) || !file_extender->stop()) {
+  while ((inode_lock_barrier && !inode_lock_barrier->stop()) || !file_extender->stop() ||
+         !first_page_loader->stop()) {
     loop.run_once(1ms);
   }
   refuses_reads = true;

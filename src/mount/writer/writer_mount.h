@@ -15,6 +15,7 @@
 #include "mount/kernel_workarounds/append_guard.h"
 #include "mount/kernel_workarounds/dirty_page_guard.h"
 #include "mount/kernel_workarounds/file_extender.h"
+#include "mount/kernel_workarounds/first_page_loader.h"
 #include "mount/kernel_workarounds/inode_lock_barrier.h"
 #include "mount/kernel_workarounds/killed_writes.h"
 #include "mount/kernel_workarounds/refused_writes.h"
@@ -64,6 +65,7 @@ class WriterMount final : public MountBackend {
   // start() creates these.
   std::unique_ptr<ProbePool> probes;
   std::unique_ptr<FileProbes> file_probes;
+  std::unique_ptr<FirstPageLoader> first_page_loader;
   std::unique_ptr<HolePuncher> hole_puncher;
   std::unique_ptr<FileExtender> file_extender;
   std::unique_ptr<SizeLimiter> size_limiter;
