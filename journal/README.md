@@ -13,6 +13,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [What a reader's kernel answers alone](design/reader-kernel-state.md)
 - [Pages and paths that a mount's kernel keeps](design/reader-page-cache.md)
 - [Pushing changes to readers](design/pushed-changes.md)
+- [A lease on names, and a fence in the recovery](design/root-lease.md)
 - [One confirmation for each system call](design/shared-confirmations.md)
 - [Extended attributes without a request for each write](design/extended-attributes.md)
 - [A reserve for metadata](design/metadata-reserve.md)
@@ -243,7 +244,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A retried deletion of a cache key was acknowledged before any replica had it](bugs/retried-cache-change-answered-early.md)
 - [One refusal made a client repeat every open call](bugs/retry-storm.md)
 - [A job inherited the TTL of another job's `--rm`](bugs/rm-ttl-deletes-successor-data.md)
-- [Open: a node's root session keeps its proxy](bugs/root-session-keeps-its-proxy.md)
+- [A node's root session kept its proxy](bugs/root-session-keeps-its-proxy.md)
 - [A majority of the root voters stayed in one failure domain](bugs/root-voters-in-one-domain.md)
 - [A salvage reported `lost` while the last replica was only silent](bugs/salvage-takes-silence-for-loss.md)
 - [A salvage replaced corrupt metadata by zeros, and exited with 0](bugs/salvage-zeroes-metadata.md)

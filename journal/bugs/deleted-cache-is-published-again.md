@@ -10,7 +10,9 @@
 A job that started cold is refused too: it ran the same script as the job whose result was deleted, and the refusal costs one cache upload.
 
 A second way had the same effect. `cache delete` looks the key up, and then deletes only that publication, so that a retry spares a later one. A job that published between the two steps made the deletion succeed without any effect.
-The key's record now has the id of its first publication since it was last absent, and the deletion compares that.
+The key's record now has the clone id of its first publisher since it was last absent, and the deletion compares that with the sequence at its lookup.
+
+The first version of this fix stored nothing for an absent key. Random seed 231 then found a key that was evicted between the two steps: the retry succeeded, and a running job published. Every deletion is now stored.
 
 **Options.**
 

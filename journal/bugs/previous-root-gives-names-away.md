@@ -1,5 +1,7 @@
 # A partitioned root gave away the names of its successor
 
+**Superseded** by [the lease on names](../design/root-lease.md), which closes the open cases except `--force`.
+
 **Found by** an independent, model-run test of the operator's tools.
 
 **Symptom.** Three of five root voters were behind a partition, and `recover-root` ran on the other five nodes. A job that reached the previous root got an empty volume under a name

@@ -1,5 +1,7 @@
 # A recovered root forgot cache keys, deletions and removals
 
+**Superseded** in its treatment of keys by [the lease on names](../design/root-lease.md). Tombstones now also cover a deleted volume that remains as a layer.
+
 **Found by** independent, model-run tests of the docs' promises and of the operator's tools.
 
 **Symptom.** After `cluster recover-root`, caches started empty although their versions had survived, deleted volumes returned, and removed anchors

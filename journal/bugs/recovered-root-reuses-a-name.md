@@ -1,5 +1,7 @@
 # A recovered root gave a healthy volume's name to an empty one
 
+**Superseded** in its limit: a refused connection now frees names only if it is that of an old voter. See [the lease on names](../design/root-lease.md).
+
 **Found by** an independent, model-run test of the operator's tools.
 
 **Symptom.** Jobs that waited during `cluster recover-root` saw an empty directory and exited with 0.

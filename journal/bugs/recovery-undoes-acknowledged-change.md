@@ -1,5 +1,7 @@
 # `recover-root` undid an acknowledged publication or deletion
 
+**Superseded** in its treatment of keys by [the lease on names](../design/root-lease.md), which closes the open case.
+
 **Found by** a random run of the simulator.
 
 **Symptom.** After the recovery, a job restored a version that had been replaced. Deleted keys and volumes returned in the same way.

@@ -286,7 +286,8 @@ void add_cluster_commands(CommandLine& command_line) {
   auto [command, options] = command_line.add_command(
       "cluster recover-root", "Replace a root group that has lost its majority", run_recover_root);
   CLI::Option* force = command.add_flag(
-      "--force", options.is_forced, "Also if most nodes are silent; they must be gone for good");
+      "--force", options.is_forced,
+      "Confirm that the old root voters and all silent nodes are stopped for good");
   command
       .add_flag("--release-names", options.releases_names,
                 "After a recovery: free the names that volumes on silent nodes may have")

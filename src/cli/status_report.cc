@@ -147,7 +147,14 @@ void add_node_problems(const control::ClusterStatus& status,
         describe_group(status.suspect_node_count(), "node", nodes, control::NODE_SUSPECT) +
         ": silent; replicas are rebuilt elsewhere if that lasts");
   }
-  if (status.refuses_unknown_names()) {
+  if (!status.lease_lapse_reason().empty()) {
+    problems.push_back(status.lease_lapse_reason());
+  }
+  if (status.is_awaiting_inventories()) {
+    problems.emplace_back(
+        "names and keys are refused until the old root group's lease has ended and the nodes have "
+        "reported, for up to 40 s");
+  } else if (status.refuses_unknown_names()) {
     problems.push_back(describe_name_refusal(status));
   }
   if (status.failure_domain_count() < kReplicaCount) {

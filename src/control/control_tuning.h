@@ -1,5 +1,6 @@
 // Timeouts and limits of the control plane. The defaults are the product; tests vary the fields,
-// and not the constants. No promise about safety depends on any of them. control/limits.h has the
+// and not the constants. No promise about safety depends on any of them but the two of the
+// lease. control/limits.h has the
 // limits on input.
 #pragma once
 
@@ -170,6 +171,12 @@ struct ControlTuning {
   // Both for one node's record. The bytes hold about 1,500 deletions.
   static constexpr std::size_t kMaxTombstoneBytes = 4000;
   static constexpr int kMaxRecentDeletionCount = 32;
+
+  // The root's lease on its names (docs/design/root-recovery.md). Grants are up to two heartbeats
+  // old, and a successor's knowledge of the lease another one. The rest covers two elections.
+  static constexpr Duration kNameLeaseDuration = 6s;
+  // For which a recovered root serves nothing. It allows for clock rates that differ by a quarter.
+  static constexpr Duration kNameLeaseWait = kNameLeaseDuration * 5 / 4;
 
   // The node agent
 

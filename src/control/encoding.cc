@@ -95,6 +95,7 @@ bool merge_view(control::ClusterView& view, const control::ClusterView& other) {
   view.set_cell_size(std::max(view.cell_size(), other.cell_size()));
   if (other.epoch() > view.epoch()) {
     view.set_previous_epoch(other.previous_epoch());
+    view.set_restores_keys(other.restores_keys());
   }
   view.set_epoch(other.epoch());
   view.set_configuration(other.configuration());

@@ -41,6 +41,7 @@ std::optional<control::Envelope> parse_envelope(const Frame& frame);
 struct RequestOrigin {
   ConnectionId connection_id{};
   std::uint64_t request_id = 0;
+  bool needs_lease = false;  // The root leader answers only while it holds its lease on names.
 
   auto operator<=>(const RequestOrigin&) const = default;
 };

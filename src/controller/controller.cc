@@ -24,7 +24,7 @@ Duration get_timeout(const control::Request& request) {
 }
 
 // Even a known name is unsafe after a recovery: a deleted volume with that name may report first.
-bool needs_inventories(const control::Request& request) {
+bool uses_names(const control::Request& request) {
   return request.has_create_volume() || request.has_clone_volume() ||
          request.has_find_volume_name() || request.has_inspect_volume_name() ||
          request.has_list_volumes_after() || request.has_delete_volume_id() ||
@@ -39,7 +39,8 @@ bool needs_inventories(const control::Request& request) {
 
 Controller::Parts::Parts(ControllerContext& context, const control::ClusterView& view)
     : membership(context, view),
-      recovery(context),
+      lease(context),
+      recovery(context, view),
       tombstones(context, membership),
       creator(context, membership),
       rebuilder(context),
@@ -47,6 +48,7 @@ Controller::Parts::Parts(ControllerContext& context, const control::ClusterView&
       upgrader(context, membership),
       refresher(context, membership),
       summarizer(context, reconciler, rebuilder, upgrader) {
+  membership.report_observer = std::bind_front(&NameLease::handle_report, &lease);
   membership.registration_observer = [this](Node& node) {
     recovery.handle_registration(node);
     upgrader.handle_registration(node);
@@ -55,7 +57,7 @@ Controller::Parts::Parts(ControllerContext& context, const control::ClusterView&
 }
 
 Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning& tuning,
-                       LeadershipId leadership_id, control::ClusterView view,
+                       LeadershipId leadership_id, control::ClusterView view, Time lease_end_time,
                        ViewObserver view_observer)
     : host_(host),
       leadership_id_(leadership_id),
@@ -70,7 +72,9 @@ Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning&
       volume_requests_(context_, ControlTuning::kMinVolumeRequestWindow,
                        ControlTuning::kMaxActiveVolumeRequests),
       listing_requests_(context_, ControlTuning::kMaxActiveListings,
-                        ControlTuning::kMaxActiveListings) {}
+                        ControlTuning::kMaxActiveListings) {
+  context_.lease_end_time = lease_end_time;
+}
 
 void Controller::load_next_records() {
   const Time deadline = context_.runtime.get_time() + ControlTuning::kLoadTimeSlice;
@@ -84,6 +88,7 @@ void Controller::load_next_records() {
     apply_root_configuration(state_, decode_configuration(initial_view_.configuration()));
     state_.raise_feature_level(initial_view_.feature_level());
     parts_.emplace(context_, initial_view_).membership.view_observer = view_observer_;
+    parts_->lease.update_grantors();
     spdlog::info("this node leads the root group in raft_term={}", initial_view_.raft_term());
   }
 }
@@ -102,7 +107,9 @@ Time Controller::poll() {
       context_.runtime.get_time());
   handshake_overload_.record_backlog(has_handshakes, context_.runtime.get_time());
   transfer_volume_leaderships();
-  delete_expired_caches(state_);
+  if (context_.serves_names()) {
+    delete_expired_caches(state_);
+  }
   state_.get_key_deletions().erase_unwatched_records();
   pending_answers_.answer_ready_requests();
   for (const WorkClass work_class : {WorkClass::kForeground, WorkClass::kBulk}) {
@@ -112,6 +119,7 @@ Time Controller::poll() {
   parts_->refresher.run_ready_functions(context_.runtime.get_time() + ControlTuning::kTimeSlice);
   start_queued_requests(listing_requests_);
   start_queued_requests(volume_requests_);
+  parts_->lease.update_grantors();
   store_.flush();
   if (state_.has_dirty_volumes()) {
     context_.runtime.request_poll();
@@ -156,7 +164,7 @@ void Controller::respond_as_leader(const RequestOrigin& origin, control::Respons
   context_.respond(origin, std::move(response));
 }
 
-void Controller::handle_request(const RequestOrigin& origin, const Principal& principal,
+void Controller::handle_request(RequestOrigin origin, const Principal& principal,
                                 control::Request request) {
   if (const Result<void> check = check_client_release(request); !check) {
     return respond_as_leader(origin, encode_error(check.error()));
@@ -166,24 +174,34 @@ void Controller::handle_request(const RequestOrigin& origin, const Principal& pr
   if (!admission) {
     return refuse_attempt(origin);
   }
+  origin.needs_lease = uses_names(request);
   context_.open_requests[origin] = principal;
-  if (state_.serves_names() || !needs_inventories(request)) {
+  if (!origin.needs_lease || context_.serves_names()) {
     return dispatch_request({origin, std::move(request), *admission});
   }
+  parts_->lease.expedite_grantors();
   const Duration timeout = get_timeout(request);
   pending_answers_.add_step(timeout, [=, this, deadline = context_.runtime.get_time() + timeout](
                                          bool is_overdue) mutable {
-    if (state_.serves_names()) {
+    if (context_.serves_names()) {
       request.set_timeout_ns((deadline - context_.runtime.get_time()).count());
       dispatch_request({origin, request, *admission});
-    } else if (is_overdue) {
-      context_.respond_done(origin, make_error(ErrorCode::kNoQuorum,
-                                               "the recovered root group waits up to {} for the "
-                                               "nodes to report their volumes; try again",
-                                               format_duration(context_.tuning.dead_timeout)));
+      return true;
     }
-    return state_.serves_names() || is_overdue;
+    if (is_overdue) {
+      context_.respond(origin, encode_error({ErrorCode::kNoQuorum, describe_name_refusal()}));
+    }
+    return is_overdue;
   });
+}
+
+std::string Controller::describe_name_refusal() const {
+  return state_.serves_names() ? parts_->lease.describe_lapse()
+                               : fmt::format(
+                                     "the recovered root group waits up to {} for the old one's "
+                                     "lease to end, and for "
+                                     "the nodes to report their volumes; try again",
+                                     format_duration(context_.tuning.dead_timeout));
 }
 
 void Controller::dispatch_request(RequestQueue::Entry entry) {
@@ -309,6 +327,7 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
       return respond_after_refresh(origin, {}, [&](auto& out) {
         *out.mutable_status() = parts.summarizer.summarize_cluster(parts.membership.get_view());
         parts.recovery.describe_recovery(*out.mutable_status());
+        parts.lease.describe_lease(*out.mutable_status());
       });
     case control::Request::kDrainNode:
       return context_.respond_done(origin,
@@ -379,7 +398,7 @@ void Controller::delete_volume_by_id(const RequestOrigin& origin, VolumeId volum
   } else if (volume.error().code == ErrorCode::kNoQuorum && !state_.has_complete_inventory()) {
     return context_.respond(origin, encode_error(volume.error()));
   }
-  respond_after_replicas(origin, {volume_id}, /*is_deletion=*/true);
+  respond_after_deletion(origin, volume_id);
 }
 
 Result<Volume*> Controller::find_active_volume(const QualifiedName& name) {

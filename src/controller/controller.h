@@ -6,6 +6,7 @@
 
 #include "controller/membership/refresher.h"
 #include "controller/pending_answers.h"
+#include "controller/recovery/name_lease.h"
 #include "controller/recovery/recovery_tracker.h"
 #include "controller/recovery/tombstone_sender.h"
 #include "controller/request_queue.h"
@@ -16,9 +17,11 @@ namespace ramvol {
 class Controller {
  public:
   // `view` has the committed members of the root group, and this leader's address and term.
+  // `lease_end_time` is what this node knows of its predecessor's NameLease.
   // `view_observer` gets each view that a probed node returns.
   Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning& tuning,
-             LeadershipId leadership_id, control::ClusterView view, ViewObserver view_observer);
+             LeadershipId leadership_id, control::ClusterView view, Time lease_end_time,
+             ViewObserver view_observer);
 
   // Fails if a page of the root volume is corrupt. Otherwise poll() loads the records, in steps.
   Result<void> read_pages() { return store_.read_pages(); }
@@ -28,8 +31,7 @@ class Controller {
 
   // Authorizes the request when it starts. Changes and listings wait for their admission, so that
   // no burst of them delays a heartbeat.
-  void handle_request(const RequestOrigin& origin, const Principal& principal,
-                      control::Request request);
+  void handle_request(RequestOrigin origin, const Principal& principal, control::Request request);
   void handle_close(ConnectionId connection_id);
 
   // Sends `response` once the leadership is confirmed.
@@ -53,6 +55,7 @@ class Controller {
     Parts(ControllerContext& context, const control::ClusterView& view);
 
     Membership membership;
+    NameLease lease;
     RecoveryTracker recovery;
     TombstoneSender tombstones;
     VolumeCreator creator;
@@ -65,6 +68,7 @@ class Controller {
 
   void load_next_records();
   void transfer_volume_leaderships();
+  [[nodiscard]] std::string describe_name_refusal() const;
   void dispatch_request(RequestQueue::Entry entry);
   void queue_request(RequestQueue& queue, RequestQueue::Entry entry);
   void create_volume(const RequestOrigin& origin, const control::CreateVolumeRequest& request,
@@ -84,11 +88,12 @@ class Controller {
   void respond_after_refresh(const RequestOrigin& origin, const std::vector<Node*>& nodes,
                              std::function<void(control::Response&)> fill_response);
 
-  // In replicated_answers.cc. Reports success once a majority of each volume's replicas has its
-  // deletion and its cache key, or, unless `is_deletion`, the other nodes are silent. No record
-  // says which version an earlier attempt has released, so `is_cache_retry` awaits all of those.
-  void respond_after_replicas(const RequestOrigin& origin, const std::vector<VolumeId>& volume_ids,
-                              bool is_deletion, bool is_cache_retry = false);
+  // In replicated_answers.cc. Both answer once every recovery of the root will know of the change.
+  void respond_after_deletion(const RequestOrigin& origin, VolumeId volume_id);
+  // `version_id` is that of a publication.
+  void respond_after_key_change(const RequestOrigin& origin, const QualifiedName& key,
+                                std::optional<VolumeId> version_id);
+  void expedite_change(Volume& volume);
 
   // In tenant_requests.cc.
   void start_tenant_request(const RequestOrigin& origin, const control::Request& request);

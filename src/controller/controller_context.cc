@@ -4,7 +4,9 @@
 
 #include <utility>
 
+#include "base/coverage.h"
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "controller/access/request_access.h"
 #include "controller/access/route_keys.h"
 #include "controller/state/layer_health.h"
@@ -26,7 +28,16 @@ control::Route encode_own_route(const Volume& volume) {
   return route;
 }
 
+// That error asserts nothing about a name.
+bool is_refusal(const control::Response& response) {
+  return response.has_error() && decode_error(response.error()).code == ErrorCode::kNoQuorum;
+}
+
 }  // namespace
+
+bool ControllerContext::holds_lease() const {
+  return state.get_feature_level() < kRootLeaseFeatureLevel || runtime.get_time() < lease_end_time;
+}
 
 void ControllerContext::send_command(const Node& node, control::NodeCommand command) {
   if (node.session_id != kNoConnection) {
@@ -64,6 +75,10 @@ void ControllerContext::respond(const RequestOrigin& origin, control::Response r
   // A later sequence may not commit, and the next leader would then allocate lower ids.
   store.run_after_confirmation([this, origin, response = std::move(response),
                                 next_sequence = state.get_next_sequence()]() mutable {
+    if (origin.needs_lease && !holds_lease() && !is_refusal(response)) {
+      mark_rare_branch("root.answer_without_lease");
+      response.mutable_interrupted();
+    }
     answer_time = runtime.get_time();
     overload.record_answer();
     auditor.finish_request(origin, get_principal(origin).claims, response);

@@ -24,7 +24,8 @@ struct ControllerContext {
   // node without a session is invited at once, and gets the creation when it registers.
   void send_creation(const Volume& volume, const PlacedReplica& replica);
 
-  // Answers a request once all changes so far have committed and the leadership is confirmed.
+  // Answers a request once all changes so far have committed and the leadership is confirmed. If
+  // the origin needs the lease and that has lapsed by then, the client is told to try again.
   void respond(const RequestOrigin& origin, control::Response response);
   void respond_done(const RequestOrigin& origin, const Result<void>& result);
   // Adds the keys for the access that the request's sender has to the volume.
@@ -32,6 +33,11 @@ struct ControllerContext {
 
   // Returns who has sent a request. After its answer, returns a principal without any right.
   [[nodiscard]] const Principal& get_principal(const RequestOrigin& origin) const;
+
+  // See NameLease. A cluster below kRootLeaseFeatureLevel needs none.
+  [[nodiscard]] bool holds_lease() const;
+  // Returns whether this root may answer requests for volumes and keys, and expire keys.
+  [[nodiscard]] bool serves_names() const { return state.serves_names() && holds_lease(); }
 
   // Includes the routes of the volume's layers.
   [[nodiscard]] control::Route make_route(const Volume& volume) const;
@@ -49,6 +55,7 @@ struct ControllerContext {
   RequestAuditor auditor{runtime, state};
   OverloadDetector overload;
   std::function<void(Node&)> expedite_session;       // Set by Membership.
+  Time lease_end_time = Time::min();                 // Set by NameLease.
   Time answer_time = Time::min();                    // Of the latest response.
   std::map<RequestOrigin, Principal> open_requests;  // Received and not yet answered.
   std::set<RequestOrigin>

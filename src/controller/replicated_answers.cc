@@ -3,66 +3,34 @@
 // majority that lacks a deletion still acknowledges writes.
 #include <algorithm>
 
+#include "base/coverage.h"
 #include "base/error.h"
-#include "control/limits.h"
+#include "base/feature_level.h"
 #include "controller/catalog/volume_lifetime.h"
 #include "controller/controller.h"
+#include "controller/state/outdated_replicas.h"
 
 namespace ramvol {
 namespace {
 
-// A learner counts, because the root may not have heard of its promotion.
-bool lacks_deletion_or_key(const Volume& volume, const PlacedReplica& replica, bool has_key) {
-  if ((!replica.member_flags && !replica.is_target()) || replica.is_destroyed() ||
-      replica.was_reported_absent) {
-    return false;
-  }
-  const std::optional<Observation>& observation = replica.observation;
-  if (volume.phase == control::PHASE_DELETED || !observation) {
-    return true;
-  }
-  return (volume.parameters.is_deleted & ~observation->parameters.is_deleted) != 0 ||
-         (has_key && !observation->has_cache_key);
+// On a full link the nodes stay up, and queue notices extend the call.
+constexpr Duration kMaxReplicaWait = ControlTuning::kMaxSlowCreationTime;
+
+// Returns whether the change is not replicated, and a node that lacks it is not yet suspect.
+bool expects_report(ClusterState& state, VolumeId volume_id) {
+  return !is_change_replicated(state, volume_id) &&
+         std::ranges::any_of(list_outdated_nodes(state, volume_id), [](const Node* node) {
+           return node->liveness <= Liveness::kReconnecting;
+         });
 }
 
-// Returns the nodes of the voters that lack the change. One on a removed node may still acknowledge
-// writes, and counts unless the removals have declared the volume lost.
-std::vector<const Node*> list_outdated_nodes(ClusterState& state, VolumeId volume_id) {
-  std::vector<const Node*> nodes;
-  if (const Volume* volume = state.find_volume(volume_id)) {
-    for (const PlacedReplica& replica : volume->replicas) {
-      if (replica.is_voter() && replica.node->is_only_removed()) {
-        nodes.push_back(replica.node);
-      }
-    }
-    if (nodes.size() > kReplicaCount / 2) {
-      nodes.clear();
-    }
-    const bool has_key = state.get_caches().find_key(volume_id) != nullptr;
-    for (const PlacedReplica& replica : volume->replicas) {
-      if (lacks_deletion_or_key(*volume, replica, has_key)) {
-        nodes.push_back(replica.node);
-      }
-    }
-  }
-  return nodes;
-}
-
-// Returns nothing while a report is expected. Silent nodes may still serve a deleted volume, or
-// bring it back after a recovery. A replaced version has a successor that knows of the change.
-std::optional<Result<void>> check_replicas(ClusterState& state, VolumeId volume_id,
-                                           bool is_deletion, bool is_overdue) {
-  const std::vector<const Node*> nodes = list_outdated_nodes(state, volume_id);
-  const bool expects_report = std::ranges::any_of(
-      nodes, [](const Node* node) { return node->liveness <= Liveness::kReconnecting; });
-  if (nodes.size() <= kReplicaCount / 2 || (!expects_report && !is_deletion)) {
-    return Result<void>();
-  }
-  if (expects_report && !is_overdue) {
-    return std::nullopt;
+Result<void> check_replication(ClusterState& state, VolumeId volume_id) {
+  if (is_change_replicated(state, volume_id)) {
+    return {};
   }
   std::vector<std::string> node_names;
-  std::ranges::transform(nodes, std::back_inserter(node_names), &Node::get_name);
+  std::ranges::transform(list_outdated_nodes(state, volume_id), std::back_inserter(node_names),
+                         &Node::get_name);
   return make_error(ErrorCode::kUnknownOutcome,
                     "the change of volume_id={} is stored, but has not reached {}, where it takes "
                     "effect once the root reaches them; attachments may work until then",
@@ -71,41 +39,72 @@ std::optional<Result<void>> check_replicas(ClusterState& state, VolumeId volume_
 
 }  // namespace
 
-void Controller::respond_after_replicas(const RequestOrigin& origin,
-                                        const std::vector<VolumeId>& volume_ids, bool is_deletion,
-                                        bool is_cache_retry) {
-  auto pending_ids = is_cache_retry ? state_.list_released_version_ids() : std::vector<VolumeId>();
-  for (const VolumeId volume_id : volume_ids) {
-    const Volume* volume = state_.find_volume(volume_id);
-    if (volume == nullptr) {
-      continue;
+void Controller::expedite_change(Volume& volume) {
+  for (const PlacedReplica& replica : volume.replicas) {
+    if (!replica.observation && replica.node->liveness == Liveness::kReconnecting) {
+      parts_->membership.request_refresh(*replica.node, volume.volume_id);
     }
-    pending_ids.push_back(volume_id);
-    for (const PlacedReplica& replica : volume->replicas) {
-      if (!replica.observation && replica.node->liveness == Liveness::kReconnecting) {
-        parts_->membership.request_refresh(*replica.node, volume_id);
+  }
+  if (volume.phase == control::PHASE_ACTIVE) {
+    collect_garbage(state_, volume);
+  }
+}
+
+// Silent nodes may still serve the volume, or bring it back after a recovery.
+void Controller::respond_after_deletion(const RequestOrigin& origin, VolumeId volume_id) {
+  if (Volume* volume = state_.find_volume(volume_id)) {
+    expedite_change(*volume);
+  }
+  pending_answers_.add_long_step(kMaxReplicaWait, [=, this](bool is_overdue) {
+    if (expects_report(state_, volume_id) && !is_overdue) {
+      return false;
+    }
+    context_.respond_done(origin, check_replication(state_, volume_id));
+    return true;
+  });
+}
+
+// Waiting for silent nodes would make an unavailable version irreplaceable. Instead the lease's
+// grantors store that a version has missed its end, and a recovery then restores no key.
+void Controller::respond_after_key_change(const RequestOrigin& origin, const QualifiedName& key,
+                                          std::optional<VolumeId> version_id) {
+  const std::vector<VolumeId> ended_ids = state_.list_ended_version_ids(key);
+  std::vector<VolumeId> awaited_ids = ended_ids;
+  if (version_id) {
+    awaited_ids.push_back(*version_id);
+  }
+  for (const VolumeId volume_id : awaited_ids) {
+    expedite_change(*state_.find_volume(volume_id));
+  }
+  pending_answers_.add_long_step(kMaxReplicaWait, [=, this](bool is_overdue) {
+    const auto is_awaited = [&](VolumeId volume_id) { return expects_report(state_, volume_id); };
+    if (!is_overdue && std::ranges::any_of(awaited_ids, is_awaited)) {
+      return false;
+    }
+    Result<void> answer;
+    for (const VolumeId ended_id : ended_ids) {
+      if (is_change_replicated(state_, ended_id)) {
+        continue;
+      }
+      if (state_.get_feature_level() < kRootLeaseFeatureLevel) {
+        // No recovery restores a key at this level, unless the daemons are rolled back.
+        answer = version_id ? answer : check_replication(state_, ended_id);
+        continue;
+      }
+      if (Volume& version = *state_.find_volume(ended_id); !version.lineage.has_missed_key_end()) {
+        mark_rare_branch("root.missed_key_end");
+        state_.update_volume(version, [&] { version.lineage.set_has_missed_key_end(true); });
+      }
+      if (!parts_->lease.has_announced_missed_key_change()) {
+        if (!is_overdue && context_.holds_lease()) {
+          return false;
+        }
+        answer = check_replication(state_, ended_id);
       }
     }
-  }
-  for (const VolumeId volume_id : pending_ids) {
-    if (Volume& volume = *state_.find_volume(volume_id); volume.phase == control::PHASE_ACTIVE) {
-      collect_garbage(state_, volume);
-    }
-  }
-  // On a full link the nodes stay up, and queue notices extend the call.
-  pending_answers_.add_long_step(
-      ControlTuning::kMaxSlowCreationTime, [=, this](bool is_overdue) mutable {
-        Result<void> answer;
-        for (; answer && !pending_ids.empty(); pending_ids.pop_back()) {
-          const auto result = check_replicas(state_, pending_ids.back(), is_deletion, is_overdue);
-          if (!result) {
-            return false;
-          }
-          answer = *result;
-        }
-        context_.respond_done(origin, answer);
-        return true;
-      });
+    context_.respond_done(origin, answer);
+    return true;
+  });
 }
 
 }  // namespace ramvol

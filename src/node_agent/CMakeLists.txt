@@ -1,1 +1,1 @@
-ramvol_add_library(node_agent ramvol_controller)
+ramvol_add_library(node_agent ramvol_controller ramvol_link)

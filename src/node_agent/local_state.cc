@@ -12,13 +12,16 @@
 #include "base/feature_level.h"
 #include "control/control_tuning.h"
 #include "control/encoding.h"
+#include "control/grantors.h"
 #include "controller/state/record_page.h"
 
 namespace ramvol {
 namespace {
 
-// A record holds one view, one plan, and in its last third the tombstones and smaller fields.
+// One third of a record each holds the view with the grantors, one plan, and the tombstones with
+// the smaller fields.
 constexpr std::size_t kMaxMessageBytes = kMaxNodeRecordBytes / 3;
+constexpr std::size_t kMaxViewBytes = kMaxMessageBytes - kMaxGrantorSetBytes;
 constexpr std::size_t kMaxRejectionBytes = 256;
 static_assert(ControlTuning::kMaxTombstoneBytes + kMaxRejectionBytes + kKiB <= kMaxMessageBytes);
 
@@ -32,6 +35,12 @@ std::vector<control::RootRecord> decode_tombstones(const control::TombstoneRecor
     node.set_is_draining(removed_node.is_superseded());
     node.set_is_removed(!removed_node.is_superseded());
     node.set_is_newcomer(node.is_removed());
+  }
+  for (const control::Tombstones::DeletedLayer& layer : tombstones.assigned().layers()) {
+    control::VolumeRecord& volume = *records.emplace_back().mutable_volume();
+    volume.set_volume_id(layer.volume_id());
+    volume.set_parameters(layer.parameters());
+    volume.mutable_label()->set_tenant_id(layer.tenant_id());
   }
   const auto add_deletion = [&](std::uint64_t volume_id) {
     control::VolumeRecord& volume = *records.emplace_back().mutable_volume();
@@ -75,13 +84,14 @@ bool LocalState::learn_view(const control::ClusterView& view) {
   const std::uint64_t previous_epoch = get_epoch();
   const std::uint32_t previous_node_count = is_newcomer() ? 0 : record_.view().node_count();
   std::string previous_configuration = record_.view().configuration();
-  if (view.ByteSizeLong() > kMaxMessageBytes || !merge_view(*record_.mutable_view(), view)) {
+  if (view.ByteSizeLong() > kMaxViewBytes || !merge_view(*record_.mutable_view(), view)) {
     return false;
   }
   if (get_epoch() != previous_epoch) {
     record_.set_is_newcomer(record_.is_newcomer() || previous_epoch == 0);
     record_.set_previous_node_count(previous_node_count);
     record_.set_previous_configuration(std::move(previous_configuration));
+    record_.clear_grantor_set();
   }
   store_record();
   host_.set_cluster_feature_level(record_.view().feature_level());
@@ -165,6 +175,13 @@ void LocalState::store_tombstones(const control::Tombstones& tombstones) {
   }
 }
 
+void LocalState::store_grantor_set(const control::GrantorSet& set) {
+  if (set.version() > get_grantor_set().version() && set.ByteSizeLong() <= kMaxGrantorSetBytes) {
+    *record_.mutable_grantor_set() = set;
+    store_record();
+  }
+}
+
 void LocalState::store_deletion(VolumeId volume_id) {
   auto& volume_ids = *get_current_tombstones().mutable_recent_volume_ids();
   if (volume_ids.size() >= ControlTuning::kMaxRecentDeletionCount) {
@@ -195,7 +212,8 @@ void LocalState::create_initial_root_replica() {
   }
 }
 
-Result<control::RootPlan> LocalState::grant_claim(const control::RootPlan& plan) {
+Result<control::RootPlan> LocalState::grant_claim(const control::Request& request) {
+  const control::RootPlan& plan = request.claim();
   if (plan.ByteSizeLong() > kMaxMessageBytes) {
     return make_error(ErrorCode::kInvalidArgument, "the plan has {} bytes, above the limit of {}",
                       plan.ByteSizeLong(), kMaxMessageBytes);
@@ -206,14 +224,24 @@ Result<control::RootPlan> LocalState::grant_claim(const control::RootPlan& plan)
                       "node={} already belongs to cluster_id={} with root epoch={}", node_.name,
                       decode_record<ClusterId>(record_.view().cluster_id()), get_epoch());
   }
-  if (std::max(plan.view().feature_level(), kInitialFeatureLevel) <
-      record_.view().feature_level()) {
+  const std::uint32_t feature_level = record_.view().feature_level();
+  if (std::max(plan.view().feature_level(), kInitialFeatureLevel) < feature_level ||
+      (feature_level >= kRootLeaseFeatureLevel && !request.has_claim_condition())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "node={} is in a cluster with feature_level={}, which this `ramvol` does not "
                       "support; use that of the daemons' release",
                       node_.name, record_.view().feature_level());
   }
   if (plan.view().epoch() > get_claimed_epoch()) {
+    if (const control::ClaimCondition& condition = request.claim_condition();
+        request.has_claim_condition() &&
+        (get_epoch() > condition.epoch() || get_claimed_epoch() > condition.claimed_epoch() ||
+         get_grantor_set().version() > condition.grantor_set_version())) {
+      return make_error(ErrorCode::kBusy,
+                        "a root group or another recovery has reached node={} since the survey; "
+                        "check `ramvol status`, and repeat the command if it still needs one",
+                        node_.name);
+    }
     *record_.mutable_claim() = plan;
     store_record();
   }

@@ -20,6 +20,14 @@ class LocalState {
   [[nodiscard]] bool has_joined() const { return !record_.view().cluster_id().empty(); }
   [[nodiscard]] std::uint64_t get_epoch() const { return record_.view().epoch(); }
   [[nodiscard]] std::uint64_t get_claimed_epoch() const { return record_.claim().view().epoch(); }
+  [[nodiscard]] const control::ClusterView& get_claimed_view() const {
+    return record_.claim().view();
+  }
+  // A node that has granted its claim to a later epoch never again grants this epoch a lease.
+  [[nodiscard]] bool is_fenced() const { return get_claimed_epoch() > get_epoch(); }
+  [[nodiscard]] const control::GrantorSet& get_grantor_set() const { return record_.grantor_set(); }
+  // Does nothing unless `set` is later than the stored one.
+  void store_grantor_set(const control::GrantorSet& set);
   [[nodiscard]] bool is_newcomer() const { return !has_joined() || record_.is_newcomer(); }
   void describe_previous_root(control::Registration& registration) const;
 
@@ -39,8 +47,8 @@ class LocalState {
   // Deletes the replica and the tombstones of any root group that this leader's has superseded.
   void learn_leader_view(const control::ClusterView& view);
 
-  // Returns the plan that holds this node's claim, which is `plan` if no other has it.
-  Result<control::RootPlan> grant_claim(const control::RootPlan& plan);
+  // Returns the plan that holds this node's claim, which is that of `request` if no other has it.
+  Result<control::RootPlan> grant_claim(const control::Request& request);
 
   // A rejected node never registers again. Its replicas stay.
   [[nodiscard]] const std::string& get_rejection() const { return record_.rejection_reason(); }

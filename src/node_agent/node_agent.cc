@@ -86,6 +86,7 @@ void NodeAgent::update_controller() {
   // The observer is how a root group that was replaced in its absence learns of its successor.
   controller_ = std::make_unique<Controller>(
       runtime_, host_, options_.tuning, *leadership_id, local_state_.get_view(),
+      session_.get_lease_end_time(),
       [this](const control::ClusterView& view) { session_.learn_view(view); });
   if (const Result<void> result = controller_->read_pages(); !result) {
     spdlog::warn("cannot load the root records yet: {}", format_error(result.error()));
@@ -154,7 +155,7 @@ void NodeAgent::handle_request(const RequestOrigin& origin, const Principal& pri
     }
     return;
   } else if (request.has_claim()) {
-    if (Result<control::RootPlan> plan = local_state_.grant_claim(request.claim())) {
+    if (Result<control::RootPlan> plan = local_state_.grant_claim(request)) {
       *response.mutable_claimed_plan() = std::move(*plan);
     } else {
       response = encode_error(plan.error());
@@ -181,6 +182,10 @@ void NodeAgent::answer_probe(const RequestOrigin& origin, const Principal& princ
     probe.set_max_feature_level(kMaxFeatureLevel);
     probe.set_is_newcomer(local_state_.is_newcomer());
     probe.set_is_removed(!local_state_.get_rejection().empty());
+    if (request.is_recovery_survey()) {
+      *probe.mutable_grantor_set() = local_state_.get_grantor_set();
+      *probe.mutable_claimed_view() = local_state_.get_claimed_view();
+    }
   }
   *probe.mutable_view() = local_state_.get_view();
   Controller* controller = find_controller();

@@ -126,6 +126,18 @@ bool RootSession::is_session_broken() const {
   return unanswered_scan_count_ * tuning.scan_interval > 2 * tuning.suspect_timeout;
 }
 
+// The interval grows with the cluster, which bounds the leader's handshakes if many nodes probe it.
+void RootSession::monitor_direct_path(const control::ClusterView& view) {
+  const Configuration configuration = decode_configuration(view.configuration());
+  for (const Member& member : configuration.get_members()) {
+    if (member.address == leader_path_.node_address) {
+      path_monitor_.start_probes(member.incarnation, member.address,
+                                 std::max(options_.tuning.heartbeat_interval,
+                                          options_.tuning.get_invitation_wait(view.node_count())));
+    }
+  }
+}
+
 void RootSession::open_session(const Path& path, ConnectionId offered_id) {
   close_session();
   finder_.stop_search();
@@ -170,6 +182,8 @@ void RootSession::close_session() {
   runtime_.close(std::exchange(connection_id_, kNoConnection));
   timers_.cancel(scan_timer_);
   timers_.cancel(prompt_timer_);
+  path_monitor_.stop_probes();
+  lease_request_time_ns_.reset();
   is_accepted_ = false;
   refresh_id_ = 0;
 }
@@ -198,6 +212,7 @@ control::Registration RootSession::make_registration() {
   registration.set_max_feature_level(kMaxFeatureLevel);
   registration.set_segment_feature_level(usage.feature_level);
   registration.set_can_probe_peers(true);
+  registration.set_grantor_set_version(local_state_.get_grantor_set().version());
   local_state_.describe_previous_root(registration);
   return registration;
 }
@@ -228,7 +243,9 @@ void RootSession::handle_frame(ConnectionId /*connection_id*/, const Frame& fram
 void RootSession::execute_command(const control::NodeCommand& command) {
   switch (command.body_case()) {
     case control::NodeCommand::kView:
-      is_accepted_ = true;
+      if (!std::exchange(is_accepted_, true) && leader_path_.proxy_address) {
+        monitor_direct_path(command.view());
+      }
       leader_term_ = command.view().raft_term();
       if (!std::exchange(logged_warning_, {}).empty()) {
         spdlog::info("the root leader at {} has accepted this node", leader_path_.node_address);
@@ -289,9 +306,16 @@ void RootSession::execute_command(const control::NodeCommand& command) {
       return local_state_.store_tombstones(command.store_tombstones());
     case control::NodeCommand::kUpdateAccess:
       return;
+    case control::NodeCommand::kRequestLease: {
+      store_lease_request(command.request_lease());
+      control::NodeReport report;
+      add_lease_grant(report);
+      return send_reports({}, std::move(report));
+    }
     case control::NodeCommand::kProbePeer:
       return probe_peer(command.probe_peer());
     case control::NodeCommand::BODY_NOT_SET:
+      store_lease_request(command.lease_renewal());
       if (command.is_leader_overloaded()) {
         overload_end_time_ = runtime_.get_time() + options_.tuning.suspect_timeout;
       }
@@ -299,6 +323,27 @@ void RootSession::execute_command(const control::NodeCommand& command) {
   }
   is_report_due_ = true;
   schedule_prompt_report(0s);
+}
+
+// A session ends when this node learns of a later epoch, so the request is from its own.
+void RootSession::store_lease_request(const control::LeaseRequest& request) {
+  local_state_.store_grantor_set(request.grantor_set());
+  if (request.has_lease_end_time_ns()) {
+    lease_end_time_ = Time(Duration(request.lease_end_time_ns()));
+    lease_epoch_ = local_state_.get_epoch();
+  }
+  if (request.has_request_time_ns()) {
+    lease_request_time_ns_ = request.request_time_ns();
+  }
+}
+
+void RootSession::add_lease_grant(control::NodeReport& report) {
+  if (const auto request_time_ns = std::exchange(lease_request_time_ns_, std::nullopt)) {
+    control::LeaseGrant& grant = *report.mutable_lease_grant();
+    grant.set_request_time_ns(*request_time_ns);
+    grant.set_grantor_set_version(local_state_.get_grantor_set().version());
+    grant.set_is_fenced(local_state_.is_fenced());
+  }
 }
 
 void RootSession::handle_rejection(const control::Rejection& rejection) {
@@ -403,6 +448,8 @@ void RootSession::run_scan() {
     heartbeat_time_ = now;
     unanswered_scan_count_ = std::max(unanswered_scan_count_, 1U);
     report.set_is_heartbeat(true);
+    report.set_node_time_ns(now.time_since_epoch().count());
+    add_lease_grant(report);
     *report.mutable_counters() = encode_counters(host_.get_counters());
   }
   auto replicas = reporter_.collect_changes(now, report.is_heartbeat());

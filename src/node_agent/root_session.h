@@ -8,6 +8,7 @@
 
 #include "control/control_tuning.h"
 #include "control/leader_finder.h"
+#include "node_agent/direct_path_monitor.h"
 #include "node_agent/local_state.h"
 #include "node_agent/replica_reporter.h"
 #include "node_agent/segment_marker.h"
@@ -38,6 +39,10 @@ class RootSession final : private ConnectionHandler {
   [[nodiscard]] bool is_leader_overloaded() const {
     return runtime_.get_time() < overload_end_time_;
   }
+  // Returns until when this epoch's root holds its lease on names, as far as this node knows.
+  [[nodiscard]] Time get_lease_end_time() const {
+    return lease_epoch_ == local_state_.get_epoch() ? lease_end_time_ : Time::min();
+  }
 
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
@@ -45,7 +50,11 @@ class RootSession final : private ConnectionHandler {
  private:
   void open_session(const Path& path, ConnectionId offered_id = kNoConnection);
   [[nodiscard]] bool is_session_broken() const;
+  void monitor_direct_path(const control::ClusterView& view);
   void probe_peer(const control::ProbePeer& command);
+  void store_lease_request(const control::LeaseRequest& request);
+  // Answers the stored request, if there is one.
+  void add_lease_grant(control::NodeReport& report);
   void send_previous_records(const control::Registration& registration);
   void close_session();
   void search_leader(Duration delay);
@@ -74,6 +83,7 @@ class RootSession final : private ConnectionHandler {
   LeaderFinder finder_;
   ReplicaReporter reporter_;
   SegmentMarker marker_;
+  DirectPathMonitor path_monitor_{runtime_, [this] { open_session({leader_path_.node_address}); }};
 
   ConnectionId connection_id_{};
   Path leader_path_;
@@ -85,6 +95,9 @@ class RootSession final : private ConnectionHandler {
   TimerId prompt_timer_;
   Time heartbeat_time_{};
   Time overload_end_time_{};
+  Time lease_end_time_ = Time::min();
+  std::uint64_t lease_epoch_ = 0;
+  std::optional<std::int64_t> lease_request_time_ns_;  // Of this session.
   std::uint32_t unanswered_scan_count_ = 0;  // Scans since the first unanswered heartbeat.
   std::uint64_t refresh_id_ = 0;
   bool is_report_due_ = false;

@@ -13,8 +13,8 @@
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kMaxClaimCount =
-    128;  // Besides voters and sample. A plan fits into a node record.
+// Besides the voters and the grantors. A plan fits into a node's record.
+constexpr std::size_t kMaxClaimCount = 128;
 
 // Takes nodes from the failure domains in turn. The first member leads term 1.
 Configuration choose_root_voters(const std::map<Address, control::ProbeResponse>& nodes) {
@@ -59,11 +59,11 @@ void RootBootstrap::recover_root(bool is_forced) {
   request.mutable_get_status();
   channel_.send_request(
       std::move(request), runtime_.get_time(), [this](const Result<control::Response>& response) {
-        if (response) {
+        if (response && !response->status().has_fenced_grantors()) {
           fail({ErrorCode::kInvalidArgument,
                 fmt::format("the root group has a leader, node={}, so it needs no recovery",
                             response->status().root().leader())});
-        } else if (response.error().code == ErrorCode::kNoQuorum ||
+        } else if (response || response.error().code == ErrorCode::kNoQuorum ||
                    response.error().code == ErrorCode::kLost) {
           survey_further_nodes();
         } else {
@@ -94,6 +94,7 @@ void RootBootstrap::start_probes() {
 void RootBootstrap::send_probe(const Address& address) {
   control::Request request;
   *request.mutable_probe()->mutable_view() = published_view_;
+  request.mutable_probe()->set_is_recovery_survey(published_view_.epoch() == 0);
   const Duration timeout =
       std::max(step_deadline_ - runtime_.get_time(), ControlTuning::kRecoverySurveyTimeout / 2);
   channel_.get_rpc_channel().send_request(
@@ -103,10 +104,10 @@ void RootBootstrap::send_probe(const Address& address) {
           if (node.address().empty()) {
             is_unauthenticated_ = true;  // The credential is a token.
           } else if (node.is_removed()) {
-            nodes_.erase(decode_record<Address>(node.address()));
-            removed_addresses_.insert(decode_record<Address>(node.address()));
+            survey_.nodes.erase(decode_record<Address>(node.address()));
+            survey_.removed_addresses.insert(decode_record<Address>(node.address()));
           } else {
-            nodes_[decode_record<Address>(node.address())] = node;
+            survey_.nodes[decode_record<Address>(node.address())] = node;
           }
         } else if (!result && result.error() == RpcFailure::kUnauthenticated) {
           is_unauthenticated_ = true;
@@ -116,9 +117,6 @@ void RootBootstrap::send_probe(const Address& address) {
           return;
         } else {
           silent_addresses_.push_back(address);
-          if (!result && result.error() == RpcFailure::kRefused) {
-            refusing_addresses_.insert(address);
-          }
         }
         --active_probe_count_;
         start_probes();
@@ -126,7 +124,7 @@ void RootBootstrap::send_probe(const Address& address) {
 }
 
 void RootBootstrap::plan_first_root() {
-  for (const auto& [address, node] : nodes_) {
+  for (const auto& [address, node] : survey_.nodes) {
     if (!node.view().cluster_id().empty()) {
       // Completes a `cluster init` that was interrupted while it published its plan.
       publish_view(node.view(), &RootBootstrap::report_existing_cluster);
@@ -140,14 +138,14 @@ void RootBootstrap::plan_first_root() {
           fmt::format("{} of the {} seed nodes did not answer, among them {}; start their anchors",
                       silent_addresses_.size(), probed_addresses_.size(),
                       silent_addresses_.front())});
-  } else if (nodes_.size() < kReplicaCount || nodes_.size() > kMaxNodeCount) {
+  } else if (survey_.nodes.size() < kReplicaCount || survey_.nodes.size() > kMaxNodeCount) {
     fail({ErrorCode::kInvalidArgument,
           fmt::format("a cluster needs {} to {} nodes with different advertised addresses, "
                       "but the seeds name node_count={}",
-                      kReplicaCount, kMaxNodeCount, nodes_.size())});
+                      kReplicaCount, kMaxNodeCount, survey_.nodes.size())});
   } else {
     std::uint32_t feature_level = plan_.view().feature_level();
-    for (const auto& [address, node] : nodes_) {
+    for (const auto& [address, node] : survey_.nodes) {
       feature_level = std::min(feature_level, node.max_feature_level());
     }
     plan_.mutable_view()->set_feature_level(feature_level);
@@ -162,8 +160,15 @@ void RootBootstrap::report_existing_cluster() {
 }
 
 void RootBootstrap::survey_further_nodes() {
-  for (const auto& [address, node] : nodes_) {
+  for (const auto& [address, node] : survey_.nodes) {
     channel_.get_finder().add_view(node.view());
+    for (const GrantorList& grantors :
+         {node.grantor_set().grantors(), node.grantor_set().outgoing_grantors(),
+          list_voters(decode_configuration(node.claimed_view().configuration()))}) {
+      for (const control::Grantor& grantor : grantors) {
+        channel_.get_finder().add_address(decode_record<Address>(grantor.address()));
+      }
+    }
   }
   std::vector<Address> addresses = channel_.get_finder().get_addresses();
   std::erase_if(addresses,
@@ -176,106 +181,48 @@ void RootBootstrap::survey_further_nodes() {
   }
 }
 
-// Every node has the same sample of the cluster, which is the whole of a small one.
-std::set<Address> RootBootstrap::list_known_addresses(const control::ClusterView& view) const {
-  std::set<Address> addresses;
-  const Configuration configuration = decode_configuration(view.configuration());
-  for (const Member& member : configuration.get_members()) {
-    addresses.insert(member.address);
-  }
-  const auto get_rank = [&](const control::ProbeResponse& node) {
-    return std::tuple(node.view().cluster_id() == view.cluster_id(), !node.is_newcomer(),
-                      node.view().epoch(),
-                      decode_configuration(node.view().configuration()).version);
-  };
-  const auto max_rank =
-      std::ranges::max(std::views::values(nodes_) | std::views::transform(get_rank));
-  for (const auto& [address, node] : nodes_) {
-    if (get_rank(node) == max_rank) {
-      for (const std::string& other_address : node.view().other_addresses()) {
-        addresses.insert(decode_record<Address>(other_address));
-      }
-    }
-  }
-  return addresses;
-}
-
-// An anchor that is gone can join no other recovery. A refused connection may also be a firewall's,
-// so it counts only for the majority of voters whose loss the operator asserts.
-Result<void> RootBootstrap::check_majority(const control::ClusterView& view) const {
-  const Configuration configuration = decode_configuration(view.configuration());
-  const auto members = configuration.get_members();
-  const std::size_t max_refusal_count = std::ranges::count_if(members, &Member::is_voter) / 2 + 1;
-  std::size_t refusal_count = 0;
-  std::size_t answered_count = 0;
-  std::vector<Address> silent_addresses;
-  for (const Address& address : known_addresses_) {
-    const auto member = std::ranges::find(members, address, &Member::address);
-    if (const auto node = nodes_.find(address); node != nodes_.end()) {
-      const bool is_replaced =
-          member == members.end()
-              ? node->second.is_newcomer()
-              : member->incarnation != decode_record<Incarnation>(node->second.incarnation());
-      answered_count += is_replaced ? 0 : 1;
-    } else if (member != members.end() && refusing_addresses_.contains(address) &&
-               refusal_count < max_refusal_count) {
-      ++refusal_count;
-    } else if (!removed_addresses_.contains(address)) {
-      silent_addresses.push_back(address);
-    }
-  }
-  if (is_forced_ || answered_count > silent_addresses.size()) {
-    return {};
-  }
-  return make_error(
-      ErrorCode::kNoQuorum,
-      "only {} of the cluster's anchors answered, and {} are silent ({}), which could form "
-      "another root group; bring them back, or add --force if they are gone for good",
-      answered_count, silent_addresses.size(), fmt::join(silent_addresses, ", "));
-}
-
 void RootBootstrap::plan_next_root() {
   control::ClusterView view;
   std::uint64_t claimed_epoch = 0;
-  for (const auto& [address, node] : nodes_) {
+  for (const auto& [address, node] : survey_.nodes) {
     merge_view(view, node.view());
     claimed_epoch = std::max(claimed_epoch, node.claimed_epoch());
   }
-  if (!view.cluster_id().empty()) {
-    known_addresses_ = list_known_addresses(view);
-  }
-  const Result<void> majority = check_majority(view);
-  std::erase_if(nodes_, [&](const auto& entry) {
+  const RecoveryQuorum quorum =
+      view.cluster_id().empty() ? RecoveryQuorum{} : assess_survey(survey_, view);
+  grantor_addresses_ = quorum.grantor_addresses;
+  std::erase_if(survey_.nodes, [&](const auto& entry) {
     return std::max(entry.second.max_feature_level(), kInitialFeatureLevel) < view.feature_level();
   });
-  if (view.cluster_id().empty() || nodes_.size() < kReplicaCount) {
+  if (view.cluster_id().empty() || survey_.nodes.size() < kReplicaCount) {
     fail({ErrorCode::kNoQuorum,
           fmt::format("a new root group needs {} nodes, one of them a member of the cluster, but "
                       "node_count={} answered{}; start more anchors",
-                      kReplicaCount, nodes_.size(),
+                      kReplicaCount, survey_.nodes.size(),
                       view.cluster_id().empty() ? " and none is a member" : "")});
-  } else if (!majority) {
-    fail(majority.error());
+  } else if (!quorum.majority && !is_forced_) {
+    fail(quorum.majority.error());
   } else {
     plan_.mutable_view()->set_cell_size(view.cell_size());
     plan_.mutable_view()->set_previous_epoch(view.epoch());
+    plan_.mutable_view()->set_restores_keys(quorum.has_complete_key_history);
     plan_.mutable_view()->set_feature_level(view.feature_level());
     make_plan(view.cluster_id(), std::max(view.epoch(), claimed_epoch) + 1);
   }
 }
 
 void RootBootstrap::make_plan(const std::string& cluster_id, std::uint64_t epoch) {
-  const Configuration configuration = choose_root_voters(nodes_);
+  const Configuration configuration = choose_root_voters(survey_.nodes);
   control::ClusterView& view = *plan_.mutable_view();
   view.set_cluster_id(cluster_id);
   view.set_epoch(epoch);
   view.set_configuration(encode_configuration(configuration));
   view.set_leader_address(encode_record(configuration.members.front().address));
   view.set_raft_term(1);
-  for (const auto& [address, node] : nodes_) {
+  for (const auto& [address, node] : survey_.nodes) {
     const auto members = configuration.get_members();
     if (std::cmp_less(plan_.addresses_size(), kMaxClaimCount) ||
-        known_addresses_.contains(address) ||
+        grantor_addresses_.contains(address) ||
         std::ranges::find(members, address, &Member::address) != members.end()) {
       plan_.add_addresses(node.address());
     }
@@ -293,6 +240,14 @@ void RootBootstrap::request_claim(int address_index) {
   }
   control::Request request;
   *request.mutable_claim() = plan_;
+  if (plan_.view().epoch() > 1) {
+    const control::ProbeResponse& node =
+        survey_.nodes.at(decode_record<Address>(plan_.addresses(address_index)));
+    control::ClaimCondition& condition = *request.mutable_claim_condition();
+    condition.set_epoch(node.view().epoch());
+    condition.set_claimed_epoch(node.claimed_epoch());
+    condition.set_grantor_set_version(node.grantor_set().version());
+  }
   channel_.get_rpc_channel().send_request(
       {decode_record<Address>(plan_.addresses(address_index))}, std::move(request),
       step_deadline_ - runtime_.get_time(),
@@ -326,7 +281,7 @@ void RootBootstrap::handle_claim_result(int address_index, const RpcResult& resu
 void RootBootstrap::publish_view(const control::ClusterView& view, Step next_step) {
   published_view_ = view;
   channel_.get_finder().add_view(view);
-  const auto addresses = std::views::keys(nodes_);
+  const auto addresses = std::views::keys(survey_.nodes);
   probe_nodes({addresses.begin(), addresses.end()}, step_timeout_, next_step);
 }
 
@@ -360,7 +315,7 @@ void RootBootstrap::wait_for_nodes() {
       std::move(request), runtime_.get_time() + step_timeout_,
       [this](const Result<control::Response>& response) {
         std::set<std::string> missing_addresses;
-        for (const auto& [address, node] : nodes_) {
+        for (const auto& [address, node] : survey_.nodes) {
           missing_addresses.insert(format_address(address));
         }
         if (response) {

@@ -4,7 +4,8 @@
 //
 // A node never releases its claim, and a plan is published only with all its claims. So of two
 // plans for one epoch that share a node, at most one is published. A client that meets the claim of
-// another `cluster init` completes that plan instead of its own.
+// another `cluster init` completes that plan instead of its own. The claim of a recovery also
+// fences its node: that node grants the previous root no further lease.
 #pragma once
 
 #include <map>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "root_client/leader_channel.h"
+#include "root_client/recovery_quorum.h"
 
 namespace ramvol {
 
@@ -24,7 +26,7 @@ class RootBootstrap {
 
   void init_cluster(const std::vector<Address>& addresses, std::uint32_t cell_size,
                     std::uint32_t max_feature_level);
-  // Unless `is_forced`, needs a majority of the nodes, so that no partition has two recoveries.
+  // Unless `is_forced`, needs most grantors of the previous root's lease (recovery_quorum.h).
   void recover_root(bool is_forced);
 
  private:
@@ -39,8 +41,6 @@ class RootBootstrap {
   void report_existing_cluster();
   void survey_further_nodes();
   void plan_next_root();
-  [[nodiscard]] std::set<Address> list_known_addresses(const control::ClusterView& view) const;
-  [[nodiscard]] Result<void> check_majority(const control::ClusterView& view) const;
   void make_plan(const std::string& cluster_id, std::uint64_t epoch);
   void request_claim(int address_index);
   void handle_claim_result(int address_index, const RpcResult& result);
@@ -63,12 +63,10 @@ class RootBootstrap {
   Step next_step_ = nullptr;
   std::set<Address> probed_addresses_;
   std::vector<Address> silent_addresses_;
-  std::set<Address> refusing_addresses_;  // Of the silent ones.
-  std::set<Address> removed_addresses_;
-  std::set<Address> known_addresses_;  // Of which a recovery needs a majority.
+  std::set<Address> grantor_addresses_;
   bool is_forced_ = false;
   bool is_unauthenticated_ = false;
-  std::map<Address, control::ProbeResponse> nodes_;
+  RecoverySurvey survey_;
 
   control::RootPlan plan_;
   control::ClusterView published_view_;

@@ -383,7 +383,8 @@ void RootClient::publish_cache(const std::string& key, VolumeId volume_id, Durat
                                std::move(callback));
 }
 
-// A retried deletion by key alone could delete a later publication.
+// A retried deletion by key alone could delete a later publication. An absent key is deleted too,
+// because a running job may have restored it before its eviction.
 void RootClient::delete_cache(const std::string& key, Callback<void> callback) {
   control::Request lookup;
   lookup.set_find_cache_key(key);
@@ -391,11 +392,16 @@ void RootClient::delete_cache(const std::string& key, Callback<void> callback) {
       validate_cache_key(key), std::move(lookup),
       [](control::Response&& response) { return response.publication_id(); },
       [this, key, callback = std::move(callback)](const Result<std::uint64_t>& publication_id) {
+        if (!publication_id && publication_id.error().code != ErrorCode::kNotFound) {
+          return callback(tl::unexpected(publication_id.error()));
+        }
         control::Request request;
         request.mutable_delete_cache()->set_key(key);
         request.mutable_delete_cache()->set_max_publication_id(publication_id.value_or(0));
-        implementation_->call_leader(publication_id.map([](std::uint64_t) {}), std::move(request),
-                                     discard_response, callback);
+        implementation_->call_leader<void>(
+            {}, std::move(request), discard_response, [=](const Result<void>& result) {
+              callback(result && !publication_id ? tl::unexpected(publication_id.error()) : result);
+            });
       });
 }
 

@@ -4,7 +4,7 @@
 // Every call completes within RootClientOptions::operation_timeout, not counting the time for which
 // an overloaded leader queues this client's requests. Besides the errors of the operation, it can
 // fail with:
-//   kNoQuorum          no root leader answered, and nothing changed;
+//   kNoQuorum          no root leader answered, or it had no lease on names, and nothing changed;
 //   kLost              a majority of the root voters was replaced by new anchors;
 //   kUnknownOutcome    the leader failed after it had received a request that changes something;
 //   kPermissionDenied  the credential was rejected, or does not allow the call. A volume's token
@@ -98,9 +98,10 @@ class RootClient : public VolumeLocator {
   // Replaces a root group that has lost its majority by a new one, which rebuilds its records from
   // the nodes' reports. Fails with kInvalidArgument if a root leader answers. Returns the new
   // epoch. Waits for a leader first, so it takes more than operation_timeout.
-  // Fails with kNoQuorum unless most of the nodes that may still run answer.
+  // Fails with kNoQuorum unless most grantors of the old root's lease answer, or were replaced.
   void recover_root(Callback<std::uint64_t> callback);
-  // With `is_forced`, also without that majority. The silent nodes must be gone for good.
+  // With `is_forced`, also without that majority. The old voters and the silent nodes must be
+  // stopped for good.
   void start_root_recovery(bool is_forced, Callback<std::uint64_t> callback);
 
   // Succeeds once all three replicas exist. The limits are in control/limits.h.

@@ -19,13 +19,12 @@ void release_version(ClusterState& state, const QualifiedName& key) {
   if (const control::CacheRecord* record = state.get_caches().find_record(key)) {
     Volume& version = *state.find_volume(VolumeId{record->volume_id()});
     mark_published(state, version);
-    state.mark_dirty(version);
+    state.update_volume(version, [&] { version.lineage.set_ended_key(key.name); });
   }
 }
 
-std::uint64_t get_first_publication_id(const control::CacheRecord& record) {
-  return record.first_publication_id() != 0 ? record.first_publication_id()
-                                            : record.publication_id();
+std::uint64_t get_lifetime_start(const control::CacheRecord& record) {
+  return record.lifetime_start() != 0 ? record.lifetime_start() : record.publication_id();
 }
 
 // Otherwise a job that was running at a deletion would publish the deleted files again.
@@ -93,9 +92,12 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id,
   record.set_publication_id(state.allocate_sequence());
   const control::CacheRecord* previous_record =
       state.get_caches().find_record({tenant_id, request.key()});
-  record.set_first_publication_id(previous_record != nullptr
-                                      ? get_first_publication_id(*previous_record)
-                                      : record.publication_id());
+  // Without stored deletions, the job may have started before one that has taken effect.
+  const std::uint64_t own_start = state.get_feature_level() >= kRootLeaseFeatureLevel
+                                      ? request.volume_id()
+                                      : record.publication_id();
+  record.set_lifetime_start(previous_record != nullptr ? get_lifetime_start(*previous_record)
+                                                       : own_start);
   record.set_ttl_ns(request.ttl_ns());
   state.get_caches().put_record(std::move(record));
   mark_published(state, *volume);
@@ -115,63 +117,15 @@ void delete_cache(ClusterState& state, TenantId tenant_id,
                   const control::DeleteCacheRequest& request) {
   const QualifiedName key{tenant_id, request.key()};
   const control::CacheRecord* record = state.get_caches().find_record(key);
-  if (record == nullptr || get_first_publication_id(*record) > request.max_publication_id()) {
+  if (record != nullptr && get_lifetime_start(*record) > request.max_publication_id()) {
     return;
   }
   // The deletion is stored first, so that no failover leaves an erased key without it.
   if (state.get_feature_level() >= kRootLeaseFeatureLevel) {
     state.get_key_deletions().record_deletion(key, state.allocate_sequence());
   }
-  erase_cache(state, key);
-}
-
-std::string encode_version_label(const Volume& version, const control::CacheRecord& record) {
-  control::VolumeLabel label = version.label;
-  label.set_cache_key(record.key());
-  label.set_publication_id(record.publication_id());
-  label.set_cache_ttl_ns(record.ttl_ns());
-  return encode_replica_label(std::move(label), version.request_key, version.lineage);
-}
-
-void restore_key(ClusterState& state, const control::CacheRecord& record) {
-  CacheTable& caches = state.get_caches();
-  Volume* version = state.find_volume(VolumeId{record.volume_id()});
-  if (version == nullptr || version->phase != control::PHASE_ACTIVE ||
-      !version->parameters.may_have_key() || version->lineage.is_published() ||
-      caches.find_key(version->volume_id) != nullptr) {
-    return;
-  }
-  // Once names are served, a missing key may have ended in this epoch.
-  const control::CacheRecord* known_record = caches.find_record(get_qualified_key(record));
-  if (known_record != nullptr ? known_record->publication_id() < record.publication_id()
-                              : !state.serves_names()) {
-    release_version(state, get_qualified_key(record));
-    caches.put_record(record);
-  }
-  mark_published(state, *version);
-}
-
-bool is_inherited_key(ClusterState& state, const QualifiedName& key) {
-  return state.get_caches().find_record(key)->publication_id() < get_epoch_base(state.get_epoch());
-}
-
-void erase_inherited_key(ClusterState& state, VolumeId volume_id) {
-  const QualifiedName* key = state.get_caches().find_key(volume_id);
-  if (key != nullptr && is_inherited_key(state, *key)) {
-    erase_cache(state, QualifiedName(*key));
-  }
-}
-
-void restore_key_from_label(ClusterState& state, VolumeId volume_id,
-                            const control::VolumeLabel& label) {
-  if (!label.cache_key().empty()) {
-    control::CacheRecord record;
-    record.set_tenant_id(label.tenant_id());
-    record.set_key(label.cache_key());
-    record.set_volume_id(get_value(volume_id));
-    record.set_publication_id(label.publication_id());
-    record.set_ttl_ns(label.cache_ttl_ns());
-    restore_key(state, record);
+  if (record != nullptr) {
+    erase_cache(state, key);
   }
 }
 

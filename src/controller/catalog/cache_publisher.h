@@ -18,28 +18,14 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id,
 
 Result<const control::CacheRecord*> find_cache(ClusterState& state, const QualifiedName& key);
 
-// Also ends the publications of the clones that watch the key. Does nothing if the key has been
-// absent since request.max_publication_id, since an earlier attempt may have deleted it.
+// Also ends the publications of the clones that watch the key, even if that is absent. Does nothing
+// if a job that started after the request's lookup has published the absent key, since an earlier
+// attempt may have deleted it before that.
 void delete_cache(ClusterState& state, TenantId tenant_id,
                   const control::DeleteCacheRequest& request);
 
 // Deletes `key`, which exists.
 void erase_cache(ClusterState& state, const QualifiedName& key);
-
-// Returns the label by which the replicas of `version` keep its key for a recovered root.
-std::string encode_version_label(const Volume& version, const control::CacheRecord& record);
-
-// Both add a key of an earlier epoch, unless a later publication or its version's deletion is
-// known.
-void restore_key(ClusterState& state, const control::CacheRecord& record);
-void restore_key_from_label(ClusterState& state, VolumeId volume_id,
-                            const control::VolumeLabel& label);
-
-// Returns whether `key`, which exists, was last published in an earlier epoch.
-bool is_inherited_key(ClusterState& state, const QualifiedName& key);
-
-// Deletes the key that names the volume, unless it was published in this epoch.
-void erase_inherited_key(ClusterState& state, VolumeId volume_id);
 
 // Deletes a bounded number of keys.
 void delete_expired_caches(ClusterState& state);

@@ -9,15 +9,6 @@
 #include "controller/state/volume_health.h"
 
 namespace ramvol {
-namespace {
-
-// Returns the id of the key's version, if it has one.
-std::vector<VolumeId> list_version_ids(ClusterState& state, const QualifiedName& key) {
-  const control::CacheRecord* record = state.get_caches().find_record(key);
-  return record == nullptr ? std::vector<VolumeId>() : std::vector{VolumeId{record->volume_id()}};
-}
-
-}  // namespace
 
 void Controller::start_clone_request(const RequestOrigin& origin, const control::Request& request,
                                      Duration timeout) {
@@ -36,18 +27,17 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
       return publish_cache(origin, tenant_id, request.publish_cache(), timeout);
     case control::Request::kDeleteCache: {
       const QualifiedName key{tenant_id, request.delete_cache().key()};
-      const auto version_ids = list_version_ids(state_, key);
-      if (version_ids.empty() && request.attempt().number() == 1) {  // It ended after the lookup.
-        return context_.respond(origin, encode_error(find_cache(state_, key).error()));
-      }
+      const Result<void> lookup = find_cache(state_, key).map([](const auto* /*record*/) {});
       delete_cache(state_, tenant_id, request.delete_cache());
-      return respond_after_replicas(origin, version_ids, /*is_deletion=*/true,
-                                    /*is_cache_retry=*/version_ids.empty());
+      if (!lookup && request.attempt().number() == 1) {
+        return context_.respond_done(origin, lookup);
+      }
+      return respond_after_key_change(origin, key, std::nullopt);
     }
     case control::Request::kFindCacheKey: {
       const auto record = find_cache(state_, {tenant_id, request.find_cache_key()});
       control::Response response;
-      response.set_publication_id(record ? (*record)->publication_id() : 0);
+      response.set_publication_id(state_.get_next_sequence() - 1);
       return context_.respond(origin, record ? response : encode_error(record.error()));
     }
     default:
@@ -151,14 +141,11 @@ void Controller::publish_cache(const RequestOrigin& origin, TenantId tenant_id,
   }
   run_with_known_seals(
       origin, {VolumeId{request.volume_id()}}, timeout, [=, this](Duration /*time_left*/) {
-        std::vector<VolumeId> version_ids = list_version_ids(state_, {tenant_id, request.key()});
-        version_ids.push_back(VolumeId{request.volume_id()});
-        const bool is_cache_retry = was_published(state_, version_ids.back());
         if (const Result<void> publication = publish_version(state_, tenant_id, request);
             !publication) {
           return context_.respond_done(origin, publication);
         }
-        respond_after_replicas(origin, version_ids, /*is_deletion=*/false, is_cache_retry);
+        respond_after_key_change(origin, {tenant_id, request.key()}, VolumeId{request.volume_id()});
       });
 }
 

@@ -55,17 +55,6 @@ Result<void> check_parent(ClusterState& state, const Volume& parent, Time now) {
   return {};
 }
 
-// The nodes of a key's version may have missed the publication of its successor.
-Result<void> check_version(ClusterState& state, const QualifiedName& key, const Volume& version,
-                           Time now) {
-  if (!state.frees_unknown_names() && is_inherited_key(state, key)) {
-    return make_error(ErrorCode::kNoQuorum,
-                      "a later version may exist on nodes that have not reported since the root "
-                      "group was recovered; bring them back, or remove them");
-  }
-  return check_parent(state, version, now);
-}
-
 // A failover of the root, or a restart of two daemons, must not make a job start cold.
 bool should_wait_for_parent(ClusterState& state, const Volume& parent, const CloneTiming& timing) {
   const LayeredState worst = assess_with_layers(state, parent, timing.now);
@@ -146,7 +135,7 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
     if (should_wait_for_parent(state, *version, timing)) {
       return std::nullopt;
     }
-    if (check_version(state, key, *version, timing.now)) {
+    if (check_parent(state, *version, timing.now)) {
       state.get_caches().record_use(key);
       control::Lineage lineage = inherit_from(*version, request);
       lineage.set_restored_key_index(index);
@@ -229,9 +218,7 @@ void describe_restoration(ClusterState& state, const control::CloneSource& sourc
     if ((lineage.skipped_key_bits() >> index & 1) != 0) {
       // The version may have returned while the clone was being created.
       const Volume* version = find_version(state, volume.qualify_name(key));
-      const auto check = version != nullptr
-                             ? check_version(state, volume.qualify_name(key), *version, now)
-                             : Result<void>();
+      const auto check = version != nullptr ? check_parent(state, *version, now) : Result<void>();
       route.add_warnings(
           fmt::format("cache key={} is skipped: {}", key,
                       check ? "its version was unavailable" : check.error().message));

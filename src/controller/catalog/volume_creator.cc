@@ -228,8 +228,7 @@ bool VolumeCreator::start_plan(Creation& creation) {
     }
     context_.unplaced_requests.insert(waiter.origin);
     return false;
-  } else if ((!state_.frees_unknown_names() || state_.may_have_successor()) &&
-             !has_random_name(waiter.request)) {
+  } else if (!state_.frees_unknown_names() && !has_random_name(waiter.request)) {
     refusal = make_unknown_volume_error(state_, waiter.request.label().name());
   } else if (!near_name.empty() && state_.find_node_by_name(near_name) == nullptr) {
     refusal = make_unknown_node_error(near_name);

@@ -6,8 +6,8 @@
 #include "base/error.h"
 #include "base/feature_level.h"
 #include "control/limits.h"
-#include "controller/catalog/cache_publisher.h"
 #include "controller/catalog/volume_growth.h"
+#include "controller/recovery/inherited_keys.h"
 #include "controller/state/volume_health.h"
 #include "wire/salvage_marker.h"
 

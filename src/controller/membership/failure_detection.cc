@@ -171,13 +171,7 @@ void Membership::set_liveness(Node& node, Liveness liveness) {
   } else if (node.liveness >= Liveness::kSuspect) {
     spdlog::info("node={} is up again", node.get_name());
   }
-  const NodeCounts& counts = state_.get_node_counts();
-  const bool is_separated = liveness == Liveness::kDead &&
-                            counts.suspect_count + counts.separated_count > counts.get_live_count();
-  state_.update_node(node, [&] {
-    node.liveness = liveness;
-    node.is_separated = is_separated;
-  });
+  state_.update_node(node, [&] { node.liveness = liveness; });
 }
 
 }  // namespace ramvol

@@ -47,7 +47,7 @@ const control::ClusterView& Membership::get_view() {
     view_.set_node_count(std::max<std::uint32_t>(
         state_.get_node_counts().total_count, may_lack_nodes ? recovery.previous_node_count() : 0));
     // Incarnations are random, so the first ones are a uniform sample, and a stable one. It has the
-    // dead nodes too, because `cluster recover-root` needs a majority of it.
+    // dead nodes too, for root_client/unfinalized_recovery.h.
     view_.clear_other_addresses();
     for (const auto& [incarnation, node] : state_.get_nodes()) {
       if (std::cmp_equal(view_.other_addresses_size(), ControlTuning::kAddressSampleSize)) {
@@ -100,7 +100,8 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   if (report.has_failed_creation()) {
     node->placement_backoff_time = context_.runtime.get_time() + context_.tuning.placement_backoff;
   }
-  if (!std::exchange(node->has_watermark, true)) {
+  const bool is_first_report = !std::exchange(node->has_watermark, true);
+  if (is_first_report) {
     resend_creations(*node);
   }
   if (!node->has_inventory) {
@@ -109,9 +110,11 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   set_liveness(*node, node->has_inventory ? Liveness::kConnected : Liveness::kReconnecting);
   if (node->view_version != state_.get_view_version()) {
     send_view(*node);
-  } else if (report.is_heartbeat()) {
+  }
+  control::NodeCommand answer;
+  report_observer(*node, report, is_first_report, answer);
+  if (report.is_heartbeat()) {
     const Time now = context_.runtime.get_time();
-    control::NodeCommand answer;
     answer.set_is_leader_overloaded(context_.overload.is_overloaded(now) &&
                                     now - ControlTuning::kMaxAnswerInterval < context_.answer_time);
     send_node_command(context_.runtime, connection_id, std::move(answer));

@@ -52,6 +52,9 @@ class Membership {
   // Called with each view that a probed node returns.
   ViewObserver view_observer;
   std::function<void(Node&)> registration_observer;
+  std::function<void(Node&, const control::NodeReport&, bool is_first_report,
+                     control::NodeCommand& heartbeat_answer)>
+      report_observer;
 
  private:
   Node* open_session(ConnectionId connection_id, const control::Registration& registration);

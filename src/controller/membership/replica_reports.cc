@@ -7,8 +7,8 @@
 #include "base/coverage.h"
 #include "control/encoding.h"
 #include "control/limits.h"
-#include "controller/catalog/cache_publisher.h"
 #include "controller/catalog/volume_parameters.h"
+#include "controller/recovery/inherited_keys.h"
 
 namespace ramvol {
 namespace {
@@ -240,9 +240,6 @@ void apply_previous_record(ClusterState& state, const control::VolumeRecord& rec
       (volume->lineage.has_served() || !state.get_clone_ids(volume_id).empty() ||
        state.get_caches().find_key(volume_id) != nullptr ||
        (is_deletion && volume->lineage.was_looked_up()))) {
-    if (is_deletion) {
-      erase_inherited_key(state, volume_id);
-    }
     return;
   }
   if (record.phase() == control::PHASE_DELETED) {

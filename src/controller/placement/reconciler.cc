@@ -12,6 +12,7 @@
 #include "controller/catalog/volume_lifetime.h"
 #include "controller/catalog/volume_parameters.h"
 #include "controller/state/layer_health.h"
+#include "controller/state/outdated_replicas.h"
 #include "controller/state/volume_health.h"
 #include "wire/volume_state.h"
 
@@ -86,6 +87,12 @@ void Reconciler::reconcile_volume(Volume& volume) {
   if (volume.phase == control::PHASE_ACTIVE && volume.parameters.is_deleted == 0 &&
       (volume.is_retired || has_outlived_loss(state_, volume, context_.runtime.get_time()))) {
     delete_expired_volume(state_, volume);
+  }
+  if (!volume.lineage.ended_key().empty() && is_change_replicated(state_, volume.volume_id)) {
+    state_.update_volume(volume, [&] {
+      volume.lineage.clear_ended_key();
+      volume.lineage.clear_has_missed_key_end();
+    });
   }
   release_removed_replicas(volume);
   if (volume.phase == control::PHASE_ACTIVE) {

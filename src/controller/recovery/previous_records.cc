@@ -1,10 +1,10 @@
 // The part of Membership that takes over the records of a superseded root group, from the nodes
 // that had its replicas or tombstones. Such a replica may lack the latest changes. So only
 // deletions and removals, which are final, count as facts.
-#include "controller/catalog/cache_publisher.h"
 #include "controller/catalog/tenant_catalog.h"
 #include "controller/membership/membership.h"
 #include "controller/membership/replica_reports.h"
+#include "controller/recovery/inherited_keys.h"
 
 namespace ramvol {
 

@@ -4,7 +4,9 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "control/limits.h"
+#include "controller/recovery/inherited_keys.h"
 
 namespace ramvol {
 namespace {
@@ -13,8 +15,13 @@ constexpr Duration kRecoveryUpdateInterval = 100ms;
 
 }  // namespace
 
-RecoveryTracker::RecoveryTracker(ControllerContext& context)
-    : context_(context), state_(context.state) {
+RecoveryTracker::RecoveryTracker(ControllerContext& context, control::ClusterView view)
+    : context_(context),
+      state_(context.state),
+      view_(std::move(view)),
+      clock_(5 * kRecoveryUpdateInterval) {
+  clock_.advance(context_.runtime.get_time());
+  start_time_ = clock_.get_elapsed();
   update_recovery();
 }
 
@@ -71,7 +78,8 @@ RecoveryTracker::Survey RecoveryTracker::survey_nodes() const {
     if (!node.is_gone() && !node.record.is_inventoried()) {
       ++survey.unreported_count;
       survey.refusing_count += node.is_refusing ? 1 : 0;
-      survey.silent_voter_count += !node.is_refusing && node.record.was_root_voter() ? 1 : 0;
+      survey.voter_count += node.record.was_root_voter() ? 1 : 0;
+      survey.refusing_voter_count += node.record.was_root_voter() && node.is_refusing ? 1 : 0;
       survey.has_inventory_in_transit |= node.is_reporting();
     }
   }
@@ -96,17 +104,26 @@ void RecoveryTracker::update_recovery() {
   const Duration timeout = context_.tuning.dead_timeout;
   const bool has_waited = age >= (survey.has_inventory_in_transit ? 2 * timeout : timeout);
   const bool knows_node_count = recovery.previous_node_count() > 0 || has_waited;
-  recovery.set_serves_names(recovery.serves_names() || has_waited ||
-                            (knows_node_count && survey.unreported_count == survey.refusing_count));
+  clock_.advance(context_.runtime.get_time());
+  const bool has_outwaited_lease =
+      state_.get_feature_level() < kRootLeaseFeatureLevel ||
+      clock_.get_elapsed() - start_time_ >= ControlTuning::kNameLeaseWait;
+  if (!recovery.serves_names() && has_outwaited_lease &&
+      (has_waited || (knows_node_count && survey.unreported_count == survey.refusing_count))) {
+    settle_inherited_keys(state_, view_);
+    recovery.set_serves_names(true);
+  }
   // The previous root's records can lack only its latest volumes. Such a volume needs two nodes
-  // besides the voters whose loss the operator has asserted.
-  const std::size_t max_silent_count =
-      recovery.has_previous_records() ? survey.silent_voter_count + kReplicaCount / 2 : 0;
+  // besides the voters whose loss the operator has asserted. A refused connection of any other node
+  // may be a firewall's.
+  const std::size_t max_unreported_count = recovery.has_previous_records()
+                                               ? survey.voter_count + kReplicaCount / 2
+                                               : survey.refusing_voter_count;
   recovery.set_frees_unknown_names(
       recovery.frees_unknown_names() ||
-      (recovery.serves_names() &&
-       survey.unreported_count - survey.refusing_count <= max_silent_count));
-  recovery.set_is_complete(knows_node_count && survey.unreported_count == 0);
+      (recovery.serves_names() && survey.unreported_count <= max_unreported_count));
+  recovery.set_is_complete(recovery.serves_names() && knows_node_count &&
+                           survey.unreported_count == 0);
   state_.set_may_hide_majority(!knows_node_count || survey.unreported_count > kReplicaCount / 2);
   state_.set_recovery(recovery);
   context_.timers.reschedule(update_timer_, kRecoveryUpdateInterval, [this] { update_recovery(); });
@@ -122,13 +139,6 @@ void RecoveryTracker::describe_recovery(control::ClusterStatus& status) const {
 
 tl::unexpected<Error> make_unknown_volume_error(const ClusterState& state,
                                                 const std::string& name) {
-  if (state.may_have_successor()) {
-    return make_error(ErrorCode::kNoQuorum,
-                      "volume={} may exist in a recovered root group, because {} of {} nodes are "
-                      "silent; bring them back, or run `ramvol node remove` for each",
-                      name, state.get_node_counts().silent_count,
-                      state.get_node_counts().total_count);
-  }
   if (state.frees_unknown_names()) {
     return make_error(ErrorCode::kNotFound, "volume={} does not exist; see `ramvol volume list`",
                       name);

@@ -10,7 +10,7 @@ namespace ramvol {
 class RecoveryTracker {
  public:
   // Updates the RecoveryRecord from now on, until the recovery is complete.
-  explicit RecoveryTracker(ControllerContext& context);
+  RecoveryTracker(ControllerContext& context, control::ClusterView view);
 
   // Call once the node has sent its inventory.
   void handle_registration(Node& node);
@@ -26,9 +26,10 @@ class RecoveryTracker {
  private:
   struct Survey {
     std::size_t unknown_count = 0;
-    std::size_t unreported_count = 0;    // With the unknown ones.
-    std::size_t refusing_count = 0;      // Of those: nothing listens at their addresses.
-    std::size_t silent_voter_count = 0;  // Of the others: voters of the previous root.
+    std::size_t unreported_count = 0;  // With the unknown ones.
+    std::size_t refusing_count = 0;    // Of those: nothing listens at their addresses.
+    std::size_t voter_count = 0;       // Of those: voters of the previous root.
+    std::size_t refusing_voter_count = 0;
     bool has_inventory_in_transit = false;
   };
 
@@ -37,6 +38,10 @@ class RecoveryTracker {
 
   ControllerContext& context_;
   ClusterState& state_;
+  control::ClusterView view_;
+  // Since this leader started, which was after the previous root's grantors were fenced.
+  RunningClock clock_;
+  Duration start_time_{};
   TimerId update_timer_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 namespace ramvol {
@@ -13,16 +14,35 @@ struct MissedChanges {
   const Node* node;
   bool has_node_tombstone;
   std::vector<VolumeId> deleted_ids;
+  std::vector<const Volume*> deleted_layers;
+
+  [[nodiscard]] bool has_deletion() const {
+    return !deleted_ids.empty() || !deleted_layers.empty();
+  }
 };
+
+// A recovered root keeps a deleted layer for its clones, but must not give it its name back.
+bool has_missed_layer_deletion(const Volume& volume, const Node& node) {
+  return volume.parameters.is_deleted != 0 &&
+         std::ranges::any_of(volume.replicas, [&](const PlacedReplica& replica) {
+           return replica.node == &node &&
+                  (!replica.observation || replica.observation->parameters.is_deleted == 0);
+         });
+}
 
 MissedChanges list_missed_changes(ClusterState& state, const Node& node) {
   MissedChanges changes{&node, (node.record.is_removed() || is_superseded(node.record)) &&
                                    !node.record.is_replaced()};
-  if (!node.is_reporting()) {
-    std::ranges::copy_if(node.volume_ids, std::back_inserter(changes.deleted_ids),
-                         [&](VolumeId volume_id) {
-                           return state.find_volume(volume_id)->phase == control::PHASE_DELETED;
-                         });
+  if (node.is_reporting()) {
+    return changes;
+  }
+  for (const VolumeId volume_id : node.volume_ids) {
+    const Volume& volume = *state.find_volume(volume_id);
+    if (volume.phase == control::PHASE_DELETED) {
+      changes.deleted_ids.push_back(volume_id);
+    } else if (has_missed_layer_deletion(volume, node)) {
+      changes.deleted_layers.push_back(&volume);
+    }
   }
   return changes;
 }
@@ -38,8 +58,7 @@ control::Tombstones encode_tombstones(const std::vector<const MissedChanges*>& a
     total_bytes += fits ? byte_count : 0;
     return fits;
   };
-  const bool has_deletion = std::ranges::any_of(
-      assigned_changes, [](const MissedChanges* changes) { return !changes->deleted_ids.empty(); });
+  const bool has_deletion = std::ranges::any_of(assigned_changes, &MissedChanges::has_deletion);
   const std::size_t max_node_bytes = ControlTuning::kMaxTombstoneBytes / (has_deletion ? 2 : 1);
   control::Tombstones tombstones;
   std::vector<VolumeId> volume_ids;
@@ -61,6 +80,19 @@ control::Tombstones encode_tombstones(const std::vector<const MissedChanges*>& a
         get_value(volume_id) - get_value(std::exchange(previous_id, volume_id));
     if (delta != 0 && reserve_bytes(google::protobuf::io::CodedOutputStream::VarintSize64(delta))) {
       tombstones.add_volume_id_deltas(delta);
+    }
+  }
+  std::set<const Volume*> encoded_layers;
+  for (const MissedChanges* changes : assigned_changes) {
+    for (const Volume* volume : changes->deleted_layers) {
+      control::Tombstones::DeletedLayer layer;
+      layer.set_volume_id(get_value(volume->volume_id));
+      layer.set_parameters(encode_record(volume->parameters));
+      layer.set_tenant_id(volume->label.tenant_id());
+      if (encoded_layers.insert(volume).second &&
+          reserve_bytes(kFieldHeaderBytes + layer.ByteSizeLong())) {
+        *tombstones.add_layers() = std::move(layer);
+      }
     }
   }
   return tombstones;
@@ -91,7 +123,7 @@ void TombstoneSender::send_tombstones() {
       receivers.push_back(&node);
     }
     if (MissedChanges changes = list_missed_changes(context_.state, node);
-        changes.has_node_tombstone || !changes.deleted_ids.empty()) {
+        changes.has_node_tombstone || changes.has_deletion()) {
       changes_by_first_index.emplace_back(receivers.size(), std::move(changes));
     }
   }

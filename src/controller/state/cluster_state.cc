@@ -68,6 +68,9 @@ bool ClusterState::load_next_records() {
       load_volume(location, record.volume());
     } else if (record.has_cache()) {
       caches_.load_record(location, record.cache());
+    } else if (record.has_grantor_set()) {
+      grantor_set_ = record.grantor_set();
+      grantor_set_location_ = location;
     } else if (record.has_key_deletion()) {
       key_deletions_.load_record(location, record.key_deletion());
     } else if (record.has_tenant()) {
@@ -236,6 +239,13 @@ void ClusterState::set_recovery(const control::RecoveryRecord& recovery) {
   }
 }
 
+void ClusterState::set_grantor_set(control::GrantorSet grantor_set) {
+  grantor_set_ = std::move(grantor_set);
+  control::RootRecord record;
+  *record.mutable_grantor_set() = grantor_set_;
+  store_.put_record(grantor_set_location_, record.SerializeAsString());
+}
+
 void ClusterState::set_may_hide_majority(bool may_hide_majority) {
   if (std::exchange(may_hide_majority_, may_hide_majority) != may_hide_majority) {
     reassess_inherited_volumes();
@@ -312,7 +322,6 @@ void ClusterState::account_node(Node& node, int sign) {
   add_if(node.liveness == Liveness::kReconnecting, node_counts_.reconnecting_count, sign);
   add_if(node.is_connected(), node_counts_.connected_count, sign);
   add_if(node.liveness == Liveness::kSuspect, node_counts_.suspect_count, sign);
-  add_if(node.liveness == Liveness::kDead && node.is_separated, node_counts_.separated_count, sign);
   add_if(node.liveness >= Liveness::kSuspect, node_counts_.silent_count, sign);
   if (node.is_available()) {
     std::size_t& domain_size = node_counts_.available_by_domain[node.get_domain()];
@@ -332,6 +341,7 @@ void ClusterState::update_node(Node& node, const std::function<void()>& change) 
   node.record.set_is_dead(node.liveness == Liveness::kDead);
   account_node(node, 1);
   store_node(node);
+  ++node_update_count_;
 
   if (was_in_topology != is_in_topology()) {
     topology_.reset();
@@ -445,6 +455,15 @@ void ClusterState::account_volume(Volume& volume, int sign) {
                : key_deletions_.remove_watcher(volume.qualify_name(key), volume.volume_id);
     }
   }
+  if (const std::string& key = volume.lineage.ended_key();
+      !key.empty() && !volume.replicas.empty()) {
+    add_if(volume.lineage.has_missed_key_end(), missed_key_end_count_, sign);
+    if (sign > 0) {
+      ended_versions_.emplace(volume.qualify_name(key), volume.volume_id);
+    } else {
+      ended_versions_.erase({volume.qualify_name(key), volume.volume_id});
+    }
+  }
   account_leader(volume, sign);
   for (const VolumeId layer_id : volume.get_layer_ids()) {
     std::set<VolumeId>& clone_ids = clone_ids_by_layer_[layer_id];
@@ -503,12 +522,11 @@ const std::set<VolumeId>& ClusterState::get_clone_ids(VolumeId layer_id) const {
   return entry == clone_ids_by_layer_.end() ? kNone : entry->second;
 }
 
-std::vector<VolumeId> ClusterState::list_released_version_ids() const {
+std::vector<VolumeId> ClusterState::list_ended_version_ids(const QualifiedName& key) const {
   std::vector<VolumeId> version_ids;
-  for (const auto& [volume_id, volume] : volumes_) {
-    if (volume.lineage.is_published() && caches_.find_key(volume_id) == nullptr) {
-      version_ids.push_back(volume_id);
-    }
+  for (auto entry = ended_versions_.lower_bound({key, {}});
+       entry != ended_versions_.end() && entry->first == key; ++entry) {
+    version_ids.push_back(entry->second);
   }
   return version_ids;
 }

@@ -26,7 +26,6 @@ struct NodeCounts {
   std::size_t reconnecting_count = 0;
   std::size_t connected_count = 0;
   std::size_t suspect_count = 0;
-  std::size_t separated_count = 0;                         // See Node::is_separated.
   std::size_t silent_count = 0;                            // Suspect or dead.
   std::map<std::string, std::size_t> available_by_domain;  // See Node::is_available(). No zeros.
 
@@ -72,15 +71,15 @@ class ClusterState {
   [[nodiscard]] bool has_complete_inventory() const {
     return epoch_ == 1 || get_recovery().is_complete();
   }
-  // Returns whether the other side of a partition could have run `recover-root` without --force.
-  [[nodiscard]] bool may_have_successor() const {
-    return has_complete_inventory() && node_counts_.separated_count > node_counts_.get_live_count();
-  }
   [[nodiscard]] bool frees_unknown_names() const {
     return has_complete_inventory() || get_recovery().frees_unknown_names();
   }
   // Says whether the nodes that have not reported since a recovery suffice for a group's majority.
   void set_may_hide_majority(bool may_hide_majority);
+
+  // Has version 0 until NameLease has stored the first.
+  [[nodiscard]] const control::GrantorSet& get_grantor_set() const { return grantor_set_; }
+  void set_grantor_set(control::GrantorSet grantor_set);
 
   [[nodiscard]] std::uint32_t get_feature_level() const;
   // Does nothing unless `feature_level` is higher.
@@ -114,6 +113,11 @@ class ClusterState {
   // change.
   [[nodiscard]] std::uint64_t get_view_version() const { return view_version_; }
 
+  // Increases with every change of a node, and of the root group's members.
+  [[nodiscard]] std::uint64_t get_node_version() const {
+    return node_update_count_ + view_version_;
+  }
+
   // Called for each node that is added.
   std::function<void(Node&)> node_observer = [](Node& /*node*/) {};
 
@@ -136,8 +140,10 @@ class ClusterState {
   // Returns the volumes that have `layer_id` in their list of layers.
   [[nodiscard]] const std::set<VolumeId>& get_clone_ids(VolumeId layer_id) const;
 
-  // Returns the published volumes that no key names any more. It visits every volume.
-  [[nodiscard]] std::vector<VolumeId> list_released_version_ids() const;
+  // Returns the earlier versions of `key` whose replicas may not know of their end yet.
+  [[nodiscard]] std::vector<VolumeId> list_ended_version_ids(const QualifiedName& key) const;
+  // Returns whether a change of a key was acknowledged while it had such a version.
+  [[nodiscard]] bool has_missed_key_change() const { return missed_key_end_count_ > 0; }
 
   // Call the first once the records are loaded, and the second in every poll.
   void start_ttl_clock(Time now);
@@ -194,6 +200,8 @@ class ClusterState {
   std::size_t cell_size_;
   control::ClusterRecord record_;
   RecordLocation record_location_;
+  control::GrantorSet grantor_set_;
+  RecordLocation grantor_set_location_;
   bool may_hide_majority_ = true;
 
   std::map<Incarnation, Node> nodes_;
@@ -202,12 +210,15 @@ class ClusterState {
   NodeCounts node_counts_;
   std::optional<Topology> topology_;
   std::uint64_t view_version_ = 1;
+  std::uint64_t node_update_count_ = 0;
 
   std::map<VolumeId, Volume> volumes_;
   std::map<QualifiedName, Volume*> volumes_by_name_;
   std::set<std::pair<QualifiedName, VolumeId>> deleted_request_keys_;
-  std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;       // By WorkClass.
-  std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;  // Has no empty sets.
+  std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;         // By WorkClass.
+  std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;    // Has no empty sets.
+  std::set<std::pair<QualifiedName, VolumeId>> ended_versions_;  // By Lineage::ended_key.
+  std::size_t missed_key_end_count_ = 0;
   TtlClock ttl_clock_;
   CacheTable caches_{store_, ttl_clock_};
   TenantTable tenants_{store_};

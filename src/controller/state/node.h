@@ -24,9 +24,6 @@ enum class Liveness : std::uint8_t {
 struct Node {
   control::NodeRecord record;
   RecordLocation location;
-  // This leader declared it dead while most nodes had become silent together. Nodes that die one
-  // after another, and are never removed, must not add up to such a majority.
-  bool is_separated = false;
   Incarnation incarnation;
   Address address;
   Liveness liveness = Liveness::kReconnecting;
@@ -52,8 +49,9 @@ struct Node {
   std::uint64_t used_bytes = 0;
   std::optional<control::NodeCounters> counters;
   std::uint64_t refresh_id = 0;
-  std::uint64_t view_version = 0;  // Of the last view that it was sent.
-  std::string sent_tombstones;     // The last such command.
+  std::uint64_t view_version = 0;         // Of the last view that it was sent.
+  std::uint64_t grantor_set_version = 0;  // That it has, or was sent.
+  std::string sent_tombstones;            // The last such command.
 
   // It has just joined. After a recovery of the root, it may have replicas that no record has.
   bool is_joining = false;

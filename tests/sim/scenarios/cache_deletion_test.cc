@@ -70,6 +70,16 @@ TEST_F(CacheDeletion, ByATtlSparesARunningJob) {
   EXPECT_OK(publish_clone("key", job_id));
 }
 
+TEST_F(CacheDeletion, OfAnExpiredKeyEndsThePublicationOfItsFiles) {
+  publish_version("key", "version1", /*key_ttl=*/1s);
+  const VolumeId job_id = start_job({"key"});
+  cluster.advance_time(2s);
+
+  EXPECT_ERROR(call_root(&RootClient::delete_cache, "key"), ErrorCode::kNotFound);
+
+  EXPECT_ERROR(publish_clone("key", job_id), ErrorCode::kNotFound);
+}
+
 TEST_F(CacheDeletion, SurvivesAFailoverAndIsErasedWithItsLastJob) {
   publish_version("key", "version1");
   const VolumeId job_id = start_job({"key"});

@@ -12,7 +12,8 @@ using Nodes = std::vector<SimulatedNode*>;
 // replicas of the previous root group.
 class RecoveredRoot : public testing::TestWithParam<bool>, protected CloneScenario {
  protected:
-  RecoveredRoot() : CloneScenario({.node_count = 14}) {}
+  explicit RecoveredRoot(std::uint32_t feature_level = kMaxFeatureLevel)
+      : CloneScenario({.node_count = 14, .feature_level = feature_level}) {}
 
   // Repeats `create` until its volume has no replica on a root voter or on `excluded_nodes`.
   VolumeId place_volume(const std::function<VolumeId()>& create, const Nodes& excluded_nodes = {}) {
@@ -366,40 +367,70 @@ TEST_P(LossOfAllVoters, AwaitsTheReplacedVersionInAPublicationThatWasRetriedAfte
   EXPECT_OK(publication.wait_for_result());
 }
 
-TEST_P(LossOfAllVoters, MovesAKeyToALaterVersionWhoseNodesReturn) {
+TEST_P(LossOfAllVoters, RestoresNoVersionWhoseSuccessorHasOnlySilentNodes) {
   const auto [version_id, nodes] = recover_without_latest_version();
+  EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
 
+  // The key may have changed in this epoch, so a late version does not get it either.
   start_daemons(nodes);
   cluster.advance_time(5s);
+
+  EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
+}
+
+// The deletion is acknowledged by the nodes of the second version, and the first one's are silent.
+TEST_P(LossOfAllVoters, RestoresNoVersionThatHasMissedAnUnacknowledgedPublication) {
+  const Nodes first_nodes = get_voters(publish_placed_version());
+  const VolumeId version_id =
+      place_volume([&] { return clone_cache({"key"}).route.volume_id; }, first_nodes);
+  ASSERT_OK(write_and_release(version_id, "version2"));
+  cluster.advance_time(1s);
+  stop_daemons(first_nodes);
+  const auto publication =
+      cluster.add_client().call_root(&RootClient::publish_cache, "key", version_id, Duration(1h));
+  cluster.advance_time(100ms);
+  cluster.get_leader(get_root_id()).crash_daemon();
+  filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
+    return envelope.request().has_publish_cache() ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  ASSERT_OK(call_root(&RootClient::delete_cache, "key"));
+  EXPECT_ERROR(publication.wait_for_result(), ErrorCode::kUnknownOutcome);
+  lose_root();
+  start_daemons(first_nodes);
+
+  recover_root();
+
+  EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
+}
+
+TEST_P(LossOfAllVoters, RestoresKeysOnceTheSilentNodesHaveLearnedOfTheirVersionsEnd) {
+  const Nodes nodes = get_voters(publish_placed_version());
+  const VolumeId version_id =
+      place_volume([&] { return clone_cache({"key"}).route.volume_id; }, nodes);
+  ASSERT_OK(write_and_release(version_id, "version2"));
+  stop_daemons(nodes);
+  ASSERT_OK(call_root(&RootClient::publish_cache, "key", version_id, Duration(1h)));
+  start_daemons(nodes);
+  lose_root();
+
+  recover_root();
 
   EXPECT_EQ(clone_cache({"key"}).route.layers.back().volume_id, version_id);
 }
 
-TEST_P(LossOfAllVoters, RestoresNoVersionWhoseSuccessorHasOnlySilentNodes) {
-  recover_without_latest_version();
-
-  const CacheClone clone = clone_cache({"key"});
-
-  EXPECT_EQ(clone.restored_key, std::nullopt);
-  EXPECT_EQ(clone.warnings.size(), 1);
-}
-
-TEST_P(LossOfAllVoters, FailsACreationWhoseVolumeIsLost) {
-  filter_control_messages(
-      [this](const Host& /*source*/, const Host& destination, const control::Envelope& envelope) {
-        return envelope.command().has_create_replica() && &destination != &cluster.get_node(13)
-                   ? FrameAction::kDrop
-                   : FrameAction::kDeliver;
-      });
-  SimulatedClient& client = cluster.add_client();
-  const auto creation = client.call_root(
-      &RootClient::create_volume,
-      CreateVolumeOptions{.name = "new", .parameters = {kMiB}, .near_node = "node-13"});
-  lose_root(100ms);
+TEST_P(LossOfAllVoters, RestoresNoVersionOfWhichOnlyAnOutdatedReplicaReports) {
+  const Nodes nodes = get_voters(publish_placed_version());
+  place_volume([&] { return clone_cache({"key"}).route.volume_id; });  // Keeps the version.
+  drop_commands({nodes[0]}, &control::NodeCommand::has_update_replica);
+  ASSERT_OK(call_root(&RootClient::delete_cache, "key"));
+  lose_root(500ms);
   network.set_frame_filter({});
+  nodes[1]->replace_anchor();
+  nodes[2]->replace_anchor();
+
   recover_root();
 
-  EXPECT_ERROR(creation.wait_for_result(), ErrorCode::kLost);
+  EXPECT_EQ(call_root(&RootClient::list_caches).value().size(), 0);
 }
 
 TEST_P(LossOfAllVoters, ReportsACloneAsLostWithItsLayer) {
@@ -428,16 +459,20 @@ TEST_P(LossOfAllVoters, KeepsTheTtlAndTheRetentionOfACloneWithALostLayer) {
   EXPECT_EQ(Duration(get_volume("clone").ttl_ns()), 100s);
 }
 
-// No tombstone covers a version that remains as a layer.
-TEST_P(LossOfAllVoters, CannotUndoTheDeletionOfAKeyWithSilentNodes) {
+TEST_P(LossOfAllVoters, KeepsTheDeletionOfAKeyWithSilentNodes) {
   const Nodes nodes = get_voters(publish_placed_version());
   place_volume([&] { return clone_cache({"key"}).route.volume_id; }, nodes);
   stop_daemons(nodes);
+  ASSERT_OK(call_root(&RootClient::delete_cache, "key"));
+  lose_root(0s);
+  start_daemons(nodes);
 
-  EXPECT_ERROR(call_root(&RootClient::delete_cache, "key"), ErrorCode::kUnknownOutcome);
+  recover_root();
+
+  EXPECT_EQ(call_root(&RootClient::list_caches).value().size(), 0);
 }
 
-TEST_P(LossOfAllVoters, DISABLED_KeepsTheDeletionOfALayerWithSilentNodes) {
+TEST_P(LossOfAllVoters, KeepsTheDeletionOfALayerWithSilentNodes) {
   const Nodes nodes = get_voters(place_volume([&] { return create_parent("parent", "inherits"); }));
   place_volume([&] { return clone_volume("parent", "clone").value().volume_id; }, nodes);
   stop_daemons(nodes);
@@ -450,7 +485,7 @@ TEST_P(LossOfAllVoters, DISABLED_KeepsTheDeletionOfALayerWithSilentNodes) {
   EXPECT_ERROR(call_root(&RootClient::find_volume, "parent"), ErrorCode::kNotFound);
 }
 
-TEST_P(LossOfAllVoters, DISABLED_RestoresNoVersionWhoseSuccessorIsLost) {
+TEST_P(LossOfAllVoters, RestoresNoVersionWhoseSuccessorIsLost) {
   std::ranges::for_each(recover_without_latest_version().second, &SimulatedNode::replace_anchor);
   cluster.advance_time(5s);
   ASSERT_OK(call_root(&RootClient::remove_unknown_nodes));
@@ -513,6 +548,49 @@ TEST_P(LossOfAllVoters, KeepsADeletionAfterManyRemovals) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OfTheRoot, LossOfAllVoters, testing::Values(false));
+
+// Only here a call can span a recovery, which at the next level outwaits the old root's lease.
+class UnfinalizedRecovery : public RecoveredRoot {
+ protected:
+  UnfinalizedRecovery() : RecoveredRoot(kRootLeaseFeatureLevel - 1) {}
+};
+
+TEST_P(UnfinalizedRecovery, FailsACreationWhoseVolumeIsLost) {
+  filter_control_messages(
+      [this](const Host& /*source*/, const Host& destination, const control::Envelope& envelope) {
+        return envelope.command().has_create_replica() && &destination != &cluster.get_node(13)
+                   ? FrameAction::kDrop
+                   : FrameAction::kDeliver;
+      });
+  SimulatedClient& client = cluster.add_client();
+  const auto creation = client.call_root(
+      &RootClient::create_volume,
+      CreateVolumeOptions{.name = "new", .parameters = {kMiB}, .near_node = "node-13"});
+  lose_root(100ms);
+  network.set_frame_filter({});
+  recover_root();
+
+  EXPECT_ERROR(creation.wait_for_result(), ErrorCode::kLost);
+}
+
+TEST_P(UnfinalizedRecovery, NeedsAMajorityOfTheNodes) {
+  lose_root();
+  for (std::size_t index = 8; index < 14; ++index) {
+    network.isolate_host(cluster.get_node(index));
+  }
+
+  EXPECT_ERROR(call_root(&RootClient::recover_root), ErrorCode::kNoQuorum);
+}
+
+TEST_P(UnfinalizedRecovery, RestoresNoKey) {
+  publish_placed_version();
+  lose_root();
+  recover_root();
+
+  EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithoutPreviousReplicas, UnfinalizedRecovery, testing::Values(false));
 
 class Deletion : public RecoveredRoot {};
 
@@ -638,6 +716,34 @@ TEST_P(SecondRecovery, KeepsARename) {
 
   EXPECT_EQ(call_root(&RootClient::locate_volume, volume_id).value().name, new_name);
   EXPECT_ERROR(call_root(&RootClient::find_volume, "kept"), ErrorCode::kNotFound);
+}
+
+TEST_P(SecondRecovery, KeepsAKeyThatTheFirstHasRestored) {
+  const VolumeId version_id = publish_placed_version();
+  lose_root();
+  recover_root();
+  const Nodes voters = get_voters(get_root_id());
+  ASSERT_EQ(std::ranges::find_first_of(voters, get_voters(version_id)), voters.end());
+
+  lose_root();
+  recover_root();
+
+  EXPECT_EQ(clone_cache({"key"}).restored_key, "key");
+}
+
+TEST_P(SecondRecovery, RestoresNoVersionThatTheFirstHasNotSeen) {
+  const Nodes nodes = get_voters(publish_placed_version());
+  lose_root();
+  stop_daemons(nodes);
+  recover_root();
+  publish_placed_version();
+  ASSERT_OK(call_root(&RootClient::delete_cache, "key"));
+
+  lose_root();
+  start_daemons(nodes);
+  recover_root();
+
+  EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
 }
 
 INSTANTIATE_TEST_SUITE_P(WithoutPreviousReplicas, SecondRecovery, testing::Values(false));
@@ -822,73 +928,6 @@ TEST_P(InheritedRecords, RestoreNothingThatWasDeletedAfterTheirLastChange) {
 
 INSTANTIATE_TEST_SUITE_P(OfTwoVoters, InheritedRecords, testing::Values(true));
 INSTANTIATE_TEST_SUITE_P(OfNoVoter, InheritedRecords, testing::Values(false));
-
-// Node 0 to 4 are the root voters. The root cannot tell stopped nodes from partitioned ones.
-class SilentNodeMajority : public testing::Test, protected CloneScenario {
- protected:
-  static constexpr std::size_t kNodeCount = 11;
-
-  SilentNodeMajority() : CloneScenario({.node_count = kNodeCount}) {}
-
-  void stop_non_voters(Duration interval) {
-    for (std::size_t index = 5; index < kNodeCount; ++index) {
-      cluster.get_node(index).stop_daemon();
-      cluster.advance_time(interval);
-    }
-    cluster.advance_time(25s);
-  }
-};
-
-TEST_F(SilentNodeMajority, KeepsUnknownNamesUntilANodeReturns) {
-  ASSERT_OK(create_files_volume({"known", {kMiB}}));
-  stop_non_voters(0s);
-
-  EXPECT_ERROR(call_root(&RootClient::find_volume, "new"), ErrorCode::kNoQuorum);
-  EXPECT_ERROR(create_files_volume({"new", {kMiB}}), ErrorCode::kNoQuorum);
-  EXPECT_OK(call_root(&RootClient::find_volume, "known"));
-
-  cluster.get_node(5).start_daemon();
-  cluster.advance_time(2s);
-  EXPECT_OK(create_files_volume({"new", {kMiB}}));
-}
-
-TEST_F(SilentNodeMajority, EndsWithARemoval) {
-  stop_non_voters(0s);
-  ASSERT_OK(call_root(&RootClient::remove_node, cluster.get_node(5).get_name()));
-  EXPECT_OK(create_files_volume({"new", {kMiB}}));
-}
-
-TEST_F(SilentNodeMajority, OmitsNodesThatDiedOneAfterAnother) {
-  stop_non_voters(25s);
-  EXPECT_OK(create_files_volume({"new", {kMiB}}));
-}
-
-// The nodes of the first root stay listed, so its successor's inventory is incomplete.
-class IncompleteInventory : public RecoveredRoot {};
-
-TEST_F(IncompleteInventory, DISABLED_KeepsUnknownNamesWithoutMostNodes) {
-  cluster.advance_time(2s);
-  for (std::size_t index = 0; index < 3; ++index) {
-    cluster.get_node(index).stop_daemon();
-  }
-  root_epoch = call_root(&RootClient::recover_root).value();
-  cluster.advance_time(60s);
-  ASSERT_OK(create_files_volume({"known", {kMiB}}));
-  const Nodes voters = get_voters(get_root_id());
-  for (std::size_t index = 3; index < 14; ++index) {
-    if (SimulatedNode& node = cluster.get_node(index); std::ranges::count(voters, &node) == 0) {
-      node.stop_daemon();
-    }
-  }
-  cluster.advance_time(25s);
-  EXPECT_ERROR(create_files_volume({"new", {kMiB}}), ErrorCode::kNoQuorum);
-}
-
-TEST_F(SilentNodeMajority, DISABLED_KeepsNamesAfterALeaderRestart) {
-  stop_non_voters(0s);
-  cluster.get_leader(get_root_id()).crash_daemon();
-  EXPECT_ERROR(create_files_volume({"new", {kMiB}}), ErrorCode::kNoQuorum);
-}
 
 }  // namespace
 }  // namespace ramvol::sim

@@ -49,8 +49,7 @@ TEST_F(RootTest, ASilentLeaderWithOneFollowerHasAMajority) {
   EXPECT_EQ(get_volume("volume").state(), control::VOLUME_UNAVAILABLE);
 }
 
-// A known issue: a session keeps its proxy until it breaks.
-TEST(RootSessionPath, DISABLED_LeavesItsProxyAfterARepair) {
+TEST(RootSessionPath, LeavesItsProxyAfterARepair) {
   RootScenario scenario({.node_count = 3});
   auto& cluster = scenario.cluster;
   std::vector<SimulatedNode*> followers = scenario.get_voters(scenario.get_root_id());

@@ -253,7 +253,10 @@ TEST(RootRebuild, KeepsASilentVoterWhoseOnlySuccessorIsCorrupt) {
   RootScenario scenario({.node_count = 4});
   scenario.start_load(1);
   const VolumeId volume_id = scenario.volumes[0].volume_id;
-  SimulatedNode& silent_node = *scenario.get_voters(volume_id)[1];
+  // Node 3 is no root voter. Unless it is one of the two faulty nodes, the root loses its majority.
+  SimulatedNode& last_node = scenario.cluster.get_node(3);
+  SimulatedNode& silent_node =
+      last_node.get_status(volume_id) ? last_node : *scenario.get_voters(volume_id)[1];
   silent_node.stop_daemon();
   SimulatedNode& successor = wait_for_learner(scenario.cluster, volume_id);
 

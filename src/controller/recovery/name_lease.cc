@@ -1,0 +1,249 @@
+#include "controller/recovery/name_lease.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.h"
+#include "base/feature_level.h"
+#include "control/grantors.h"
+#include "controller/recovery/grantor_selection.h"
+
+namespace ramvol {
+namespace {
+
+// A selection visits every node, so this bounds its share of the leader's time to about 1%.
+constexpr Duration kSelectionDelayPerNode = 50us;
+constexpr std::size_t kMaxNamedGrantorCount = 5;  // In a message.
+
+Incarnation get_incarnation(const control::Grantor& grantor) {
+  return decode_record<Incarnation>(grantor.incarnation());
+}
+
+// Returns null if the grantor's memory is gone.
+Node* find_grantor(ClusterState& state, const Incarnation& incarnation) {
+  Node* node = state.find_node(incarnation);
+  return node != nullptr && !node->is_gone() ? node : nullptr;
+}
+
+std::vector<Incarnation> list_incarnations(const control::GrantorSet& set) {
+  std::vector<Incarnation> incarnations;
+  std::ranges::transform(set.grantors(), std::back_inserter(incarnations), get_incarnation);
+  std::ranges::transform(set.outgoing_grantors(), std::back_inserter(incarnations),
+                         get_incarnation);
+  return incarnations;
+}
+
+}  // namespace
+
+NameLease::NameLease(ControllerContext& context) : context_(context), state_(context.state) {
+  for (const Incarnation& incarnation : list_incarnations(get_set())) {
+    grants_[incarnation] = {};
+  }
+}
+
+template <typename T>
+T NameLease::get_quorum_value(T Grant::* field) const {
+  std::optional<T> quorum_value;
+  for (const GrantorList* grantors : {&get_set().grantors(), &get_set().outgoing_grantors()}) {
+    std::vector<T> values;
+    for (const control::Grantor& grantor : *grantors) {
+      if (find_grantor(state_, get_incarnation(grantor)) != nullptr) {
+        values.push_back(grants_.at(get_incarnation(grantor)).*field);
+      }
+    }
+    if (!values.empty()) {
+      std::ranges::sort(values);
+      const T value = values[values.size() / 2];
+      quorum_value = std::min(quorum_value.value_or(value), value);
+    }
+  }
+  return quorum_value.value_or(Grant{}.*field);
+}
+
+bool NameLease::is_set_confirmed() const {
+  return get_quorum_value(&Grant::version) >= get_set().version();
+}
+
+bool NameLease::has_announced_missed_key_change() const {
+  return get_set().has_missed_key_change() && is_set_confirmed();
+}
+
+void NameLease::extend_lease() {
+  context_.lease_end_time =
+      std::max(context_.lease_end_time,
+               get_quorum_value(&Grant::request_time) + ControlTuning::kNameLeaseDuration);
+}
+
+void NameLease::handle_report(Node& node, const control::NodeReport& report, bool is_first_report,
+                              control::NodeCommand& answer) {
+  if (is_first_report) {
+    node.grantor_set_version = node.registration.grantor_set_version();
+  }
+  const auto entry = grants_.find(node.incarnation);
+  if (const control::LeaseGrant& grant = report.lease_grant(); grant.is_fenced()) {
+    if (!node.record.is_fenced()) {
+      mark_rare_branch("root.fenced_grantor");
+      state_.update_node(node, [&] { node.record.set_is_fenced(true); });
+    }
+  } else if (report.has_lease_grant() && entry != grants_.end()) {
+    entry->second = {std::max(entry->second.request_time, Time(Duration(grant.request_time_ns()))),
+                     grant.grantor_set_version()};
+    extend_lease();
+  }
+  if (!is_first_report && !report.is_heartbeat()) {
+    return;
+  }
+  const Time now = context_.runtime.get_time();
+  const bool is_grantor = entry != grants_.end();
+  // A grant that waits for the next heartbeat would be late if the node has just been silent.
+  const bool is_grant_old =
+      is_grantor && entry->second.request_time < now - ControlTuning::kNameLeaseDuration / 2;
+  if (node.grantor_set_version < get_set().version() || is_grant_old) {
+    send_request(node);
+  }
+  if (is_grantor && report.is_heartbeat()) {
+    control::LeaseRequest& request = *answer.mutable_lease_renewal();
+    request.set_request_time_ns(now.time_since_epoch().count());
+    // The node has read its clock before `now`, so this end is not later than the true one.
+    if (now < context_.lease_end_time) {
+      request.set_lease_end_time_ns(report.node_time_ns() +
+                                    (context_.lease_end_time - now).count());
+    }
+  }
+}
+
+// Only a committed set may reach a node, and the answer to a heartbeat does not wait for a commit.
+void NameLease::send_request(Node& node) {
+  control::NodeCommand command;
+  control::LeaseRequest& request = *command.mutable_request_lease();
+  if (grants_.contains(node.incarnation)) {
+    request.set_request_time_ns(context_.runtime.get_time().time_since_epoch().count());
+  }
+  if (std::exchange(node.grantor_set_version, get_set().version()) < get_set().version()) {
+    *request.mutable_grantor_set() = get_set();
+  }
+  context_.send_command(node, std::move(command));
+}
+
+void NameLease::store_set(control::GrantorSet set) {
+  set.set_version(state_.allocate_sequence());
+  set.set_has_missed_key_change(state_.has_missed_key_change());
+  std::map<Incarnation, Grant> grants;
+  for (const Incarnation& incarnation : list_incarnations(set)) {
+    grants[incarnation] = grants_[incarnation];
+  }
+  grants_ = std::move(grants);
+  state_.set_grantor_set(std::move(set));
+  extend_lease();
+  // The other nodes get the set with the answer to their next heartbeat.
+  for (const auto& [incarnation, grant] : grants_) {
+    if (Node* node = find_grantor(state_, incarnation); node && node->accepts_commands()) {
+      send_request(*node);
+    }
+  }
+}
+
+void NameLease::update_grantors() {
+  if (state_.get_feature_level() < kRootLeaseFeatureLevel) {
+    // A recovery at the next level outwaits this too, so the finalization delays no request.
+    context_.lease_end_time = context_.runtime.get_time() + ControlTuning::kNameLeaseDuration;
+    return;
+  }
+  if (get_set().version() == 0) {
+    // A node that has no set of this epoch takes the root's voters for the grantors.
+    control::GrantorSet set;
+    *set.mutable_grantors() = list_voters(state_.get_root_volume().get_configuration());
+    store_set(std::move(set));
+  }
+  if (std::exchange(node_version_, state_.get_node_version()) != node_version_) {
+    extend_lease();
+  }
+  if (get_set().has_missed_key_change() != state_.has_missed_key_change()) {
+    store_set(get_set());
+  }
+  const bool has_pending_change =
+      !get_set().outgoing_grantors().empty() ||
+      (selected_node_version_ != node_version_ && !context_.timers.is_pending(selection_timer_));
+  if (has_pending_change && is_set_confirmed()) {
+    start_next_change();
+  }
+}
+
+// Consecutive versions share a list, and the next one follows only once half of each list has
+// stored the last one. So most grantors of any version include one that knows of its successor.
+void NameLease::start_next_change() {
+  control::GrantorSet set;
+  if (!get_set().outgoing_grantors().empty()) {
+    *set.mutable_grantors() = get_set().grantors();
+    return store_set(std::move(set));
+  }
+  selected_node_version_ = node_version_;
+  selection_timer_ = context_.timers.schedule(
+      kSelectionDelayPerNode * static_cast<std::int64_t>(state_.get_node_counts().total_count),
+      [this] { context_.runtime.request_poll(); });
+  *set.mutable_grantors() =
+      select_grantors(state_, [&](const Node& node) { return grants_.contains(node.incarnation); });
+  if (!set.grantors().empty() && !std::ranges::equal(set.grantors(), get_set().grantors(), {},
+                                                     get_incarnation, get_incarnation)) {
+    *set.mutable_outgoing_grantors() = get_set().grantors();
+    store_set(std::move(set));
+  }
+}
+
+void NameLease::expedite_grantors() {
+  for (const auto& [incarnation, grant] : grants_) {
+    if (Node* node = find_grantor(state_, incarnation);
+        node != nullptr && node->liveness == Liveness::kReconnecting) {
+      context_.expedite_session(*node);
+    }
+  }
+}
+
+bool NameLease::has_fenced_grantor() const {
+  return std::ranges::any_of(grants_, [&](const auto& entry) {
+    const Node* node = find_grantor(state_, entry.first);
+    return node != nullptr && node->record.is_fenced();
+  });
+}
+
+// A new leader has no lease until its first invitations are answered, which is no fault.
+void NameLease::describe_lease(control::ClusterStatus& status) const {
+  const bool expects_grant = std::ranges::any_of(grants_, [&](const auto& entry) {
+    const Node* node = find_grantor(state_, entry.first);
+    return node != nullptr && node->liveness <= Liveness::kReconnecting &&
+           !node->record.is_fenced() && entry.second.request_time == Time::min();
+  });
+  if (!context_.holds_lease() && !expects_grant) {
+    status.set_lease_lapse_reason(describe_lapse());
+    status.set_has_fenced_grantors(has_fenced_grantor());
+  }
+}
+
+std::string NameLease::describe_lapse() const {
+  const Time min_request_time = context_.runtime.get_time() - ControlTuning::kNameLeaseDuration;
+  std::size_t grantor_count = 0;
+  std::vector<std::string> node_names;
+  for (const auto& [incarnation, grant] : grants_) {
+    if (const Node* node = find_grantor(state_, incarnation)) {
+      ++grantor_count;
+      if (grant.request_time <= min_request_time) {
+        node_names.push_back(node->get_name());
+      }
+    }
+  }
+  const std::size_t missing_count = node_names.size();
+  std::ranges::sort(node_names);
+  if (missing_count > kMaxNamedGrantorCount) {
+    node_names.resize(kMaxNamedGrantorCount);
+    node_names.emplace_back("...");
+  }
+  return fmt::format(
+      "the root group serves no names or keys, because {} of the {} nodes that grant its lease do "
+      "not renew it ({}); {}",
+      missing_count, grantor_count, fmt::join(node_names, ", "),
+      has_fenced_grantor()
+          ? "an unfinished `ramvol cluster recover-root` has fenced some, so run it again"
+          : "bring them back, or run `ramvol node remove` for those that are gone for good");
+}
+
+}  // namespace ramvol

@@ -1,0 +1,62 @@
+// The lease under which a root leader serves names and keys. Its grantors are all nodes of a small
+// cluster, and a sample of a large one. A recovery fences most of them and outwaits the lease, so
+// two root groups never serve at once. docs/design/root-recovery.md has the argument. Not
+// thread-safe.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "controller/controller_context.h"
+
+namespace ramvol {
+
+class NameLease {
+ public:
+  // Extends context.lease_end_time from now on.
+  explicit NameLease(ControllerContext& context);
+
+  // Takes the node's grant. Adds the next request to `answer`, if the report is a heartbeat.
+  void handle_report(Node& node, const control::NodeReport& report, bool is_first_report,
+                     control::NodeCommand& answer);
+
+  // Changes the grantors as the nodes change. Call it in every poll.
+  void update_grantors();
+
+  // Invites the grantors that have no session ahead of all other nodes.
+  void expedite_grantors();
+
+  // Returns whether every recovery will learn that a version's nodes have missed its key's end.
+  [[nodiscard]] bool has_announced_missed_key_change() const;
+
+  // Says why the lease is not held, and what ends that.
+  [[nodiscard]] std::string describe_lapse() const;
+  void describe_lease(control::ClusterStatus& status) const;
+
+ private:
+  struct Grant {
+    Time request_time = Time::min();
+    std::uint64_t version = 0;  // Of the GrantorSet that the node has stored.
+  };
+
+  [[nodiscard]] const control::GrantorSet& get_set() const { return state_.get_grantor_set(); }
+  // Returns the highest value of `field` that at least half of the grantors have reached, in each
+  // of the two lists. Nodes that are gone do not count.
+  template <typename T>
+  [[nodiscard]] T get_quorum_value(T Grant::* field) const;
+  [[nodiscard]] bool is_set_confirmed() const;
+  [[nodiscard]] bool has_fenced_grantor() const;
+  void extend_lease();
+  void start_next_change();
+  void store_set(control::GrantorSet set);
+  void send_request(Node& node);
+
+  ControllerContext& context_;
+  ClusterState& state_;
+  std::map<Incarnation, Grant> grants_;  // Has an entry for each grantor of both lists.
+  std::uint64_t node_version_ = 0;       // Of the state, at the last call of extend_lease().
+  std::uint64_t selected_node_version_ = 0;
+  TimerId selection_timer_;  // No grantors are selected while it is pending.
+};
+
+}  // namespace ramvol

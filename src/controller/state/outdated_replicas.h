@@ -1,0 +1,17 @@
+// Which replicas of a volume have yet to learn of its deletion or its cache key.
+#pragma once
+
+#include <vector>
+
+#include "controller/state/cluster_state.h"
+
+namespace ramvol {
+
+// Returns the nodes of the members that lack the change. One on a removed node may still
+// acknowledge writes, and counts unless the removals have declared the volume lost.
+[[nodiscard]] std::vector<const Node*> list_outdated_nodes(ClusterState& state, VolumeId volume_id);
+
+// Returns whether every majority of the volume's replicas has one that knows of the change.
+[[nodiscard]] bool is_change_replicated(ClusterState& state, VolumeId volume_id);
+
+}  // namespace ramvol

@@ -1,0 +1,87 @@
+#include "root_client/recovery_quorum.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/error.h"
+#include "base/feature_level.h"
+#include "root_client/unfinalized_recovery.h"
+
+namespace ramvol {
+namespace {
+
+struct GrantorCounts {
+  std::size_t answered_count = 0;
+  std::vector<Address> silent_addresses;
+};
+
+// An anchor that was replaced or rejected grants no lease, and joins no other recovery. A refused
+// connection proves neither, because a firewall can refuse it too.
+GrantorCounts count_grantors(const RecoverySurvey& survey, const GrantorList& grantors) {
+  GrantorCounts counts;
+  for (const control::Grantor& grantor : grantors) {
+    const auto address = decode_record<Address>(grantor.address());
+    if (const auto node = survey.nodes.find(address); node != survey.nodes.end()) {
+      counts.answered_count += node->second.incarnation() == grantor.incarnation() ? 1 : 0;
+    } else if (!survey.removed_addresses.contains(address)) {
+      counts.silent_addresses.push_back(address);
+    }
+  }
+  return counts;
+}
+
+control::GrantorSet find_latest_set(const RecoverySurvey& survey,
+                                    const control::ClusterView& view) {
+  control::GrantorSet set;
+  for (const auto& [address, node] : survey.nodes) {
+    if (node.view().cluster_id() == view.cluster_id() && node.view().epoch() == view.epoch() &&
+        node.grantor_set().version() > set.version()) {
+      set = node.grantor_set();
+    }
+  }
+  return set;
+}
+
+}  // namespace
+
+RecoveryQuorum assess_survey(const RecoverySurvey& survey, const control::ClusterView& view) {
+  const control::GrantorSet set = find_latest_set(survey, view);
+  RecoveryQuorum quorum{.has_complete_key_history =
+                            set.version() != 0 && !set.has_missed_key_change()};
+  std::vector<GrantorList> lists = {set.grantors(), set.outgoing_grantors()};
+  if (view.feature_level() < kRootLeaseFeatureLevel) {
+    lists = {list_sampled_nodes(survey, view)};
+  } else if (set.version() == 0) {
+    lists = {list_voters(decode_configuration(view.configuration()))};
+  }
+  // Another recovery may have published its plan on nodes that are silent now.
+  for (const auto& [address, node] : survey.nodes) {
+    if (const control::ClusterView& claimed_view = node.claimed_view();
+        claimed_view.cluster_id() == view.cluster_id() && claimed_view.epoch() > view.epoch()) {
+      lists.push_back(list_voters(decode_configuration(claimed_view.configuration())));
+      quorum.has_complete_key_history = false;
+    }
+  }
+  for (const GrantorList& grantors : lists) {
+    if (grantors.empty()) {
+      continue;
+    }
+    for (const control::Grantor& grantor : grantors) {
+      quorum.grantor_addresses.insert(decode_record<Address>(grantor.address()));
+    }
+    const auto [answered_count, silent_addresses] = count_grantors(survey, grantors);
+    // Replaced anchors may have been the only ones that had stored a later set.
+    quorum.has_complete_key_history &= std::cmp_greater(2 * answered_count, grantors.size());
+    if (!silent_addresses.empty() && answered_count <= silent_addresses.size()) {
+      quorum.majority = make_error(
+          ErrorCode::kNoQuorum,
+          "only {} of the anchors that grant the root group's lease answered, and {} are silent "
+          "({}), with which the old root group or another recovery could serve names; bring them "
+          "back, or add --force to confirm that they and the old root voters are stopped for good",
+          answered_count, silent_addresses.size(), fmt::join(silent_addresses, ", "));
+    }
+  }
+  return quorum;
+}
+
+}  // namespace ramvol
