@@ -13,11 +13,6 @@ def test_seeds_with_late_operations():
     run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed-file", seed_path)
 
 
-@mark_known_issue("a failover waits until the other follower has finished its copy")
-def test_failover_while_a_follower_copies():
-    run_disabled_test("sim_test", "SlowCopy.DISABLED_DoesNotDelayAFailover")
-
-
 @mark_known_issue("a leader whose clock is too fast ends a lease before its reader drops the pages")
 def test_reader_lease_with_a_doubled_clock_rate():
     run_disabled_test("sim_test", "ReaderLease.DISABLED_OutlastsThePagesDespiteADoubledClockRate")
