@@ -170,7 +170,7 @@ inline constexpr Duration kLookupInterval = 500ms;
 // With the operation timeout of 8 s, it stays within the failover bound.
 inline constexpr Duration kMaxTimeoutGrace = 1500ms;
 // Only a call that has waited for longer in a queue may exceed that bound.
-inline constexpr Duration kMinQueueTime = 1500ms;
+inline constexpr Duration kMinQueueTime = 2500ms;
 // And only if its channel has had at most this many new targets or reconnections meanwhile. Silence
 // replaces a connection every 2 s at most, so more come from faults.
 inline constexpr std::uint64_t kMaxDeferredTargetCount = 5;

@@ -204,6 +204,10 @@ void Channel::handle_call_reply(const Reply& reply) {
       rewind_calls();
       target_.mark_lost();
     } else {
+      // A replica also sends a request back after it has waited too long in a moving queue.
+      if (!response.has_flag(ClientResponse::kIsCongested)) {
+        clock_.record_refusal(*call);
+      }
       repeat_refused_call(*call, response.tag.call_id);
     }
     schedule_retry();
@@ -211,8 +215,7 @@ void Channel::handle_call_reply(const Reply& reply) {
 }
 
 // The target still holds the other calls, and their copies would only add to its load.
-void Channel::repeat_refused_call(Call& call, std::uint64_t call_id) {
-  clock_.record_refusal(call);
+void Channel::repeat_refused_call(const Call& call, std::uint64_t call_id) {
   if (get_lane(call) == Lane::kWrite) {
     calls_.rewind_writes(call_id);
   } else {
@@ -391,7 +394,6 @@ std::optional<Error> Channel::find_denial() const {
 void Channel::tick() {
   const auto self = shared_from_this();
   const Duration now = dispatcher_.get_running_time();
-  clock_.record_tick(now, dispatcher_.get_flow().is_saturated());
   if (now < scan_end_time_ ||
       clock_.is_past_deadline(*calls_.find_call(calls_.get_first_id()), now)) {
     fail_calls(find_denial().value_or(describe_outage()),

@@ -118,19 +118,8 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
 void TargetTracker::record_leader_answer(const ClientResponse& response) {
   const Duration now = dispatcher_.get_running_time();
   if (clock_.get_answer_age(now) >= client_tuning::kMinProbeInterval) {
-    const Member* leader = route_.configuration.find_member(response.replica_id);
-    const FlowController& flow = dispatcher_.get_flow();
-    // A client has few peers, so broken paths can look like the saturation of its own link.
-    std::optional<Duration> grace_time;
-    if (leader != nullptr &&
-        flow.is_peer_saturated(dispatcher_.get_links().find_connection(leader->incarnation))) {
-      grace_time = dispatcher_.get_options().operation_timeout;
-    } else if (flow.is_saturated()) {
-      grace_time = client_tuning::kMaxProbeInterval + client_tuning::kStallTime;
-    } else if (response.has_flag(ClientResponse::kIsCongested) || sender_.is_queue_moving()) {
-      grace_time = Duration::zero();
-    }
-    clock_.record_leader_answer(now, grace_time);
+    clock_.record_leader_answer(
+        now, response.has_flag(ClientResponse::kIsCongested) || sender_.is_queue_moving());
   }
 }
 

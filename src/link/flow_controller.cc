@@ -203,6 +203,9 @@ void FlowController::handle_status(Peer& peer, const FlowStatus& status) {
   if (moved_bytes > 0 || status.backlog_class > peer.received_status.backlog_class) {
     peer.transfer_time = runtime_.get_time();
   }
+  if (moved_bytes > 0 && !peer.is_local) {
+    remote_transfer_time_ = peer.transfer_time;
+  }
   limit_.record_arrival(peer.is_local ? 0 : std::min(moved_bytes, tuning_.max_budget_bytes));
   if (!peer.is_local) {
     totals_.output_bytes += arrived_bytes - peer.output.arrived_bytes;
@@ -413,11 +416,16 @@ bool FlowController::has_queued_frames(ConnectionId connection_id) const {
 
 bool FlowController::is_backlog_moving(ConnectionId connection_id) const {
   const Peer* peer = find_peer(connection_id);
-  return peer != nullptr &&
-         (std::max(peer->backlog_class, peer->received_status.backlog_class) !=
-              TrafficClass::kNone ||
-          !peer->chunks.empty()) &&
-         runtime_.get_time() - peer->transfer_time < tuning_.max_turn_interval;
+  if (peer == nullptr ||
+      (std::max(peer->backlog_class, peer->received_status.backlog_class) == TrafficClass::kNone &&
+       peer->chunks.empty())) {
+    return false;
+  }
+  // Connections take turns in the budgets, so the transfers of others bring this one's turn closer.
+  const bool awaits_turn = peer->output.awaits_grant() || peer->input.awaits_grant();
+  const Time transfer_time =
+      awaits_turn ? std::max(peer->transfer_time, remote_transfer_time_) : peer->transfer_time;
+  return runtime_.get_time() - transfer_time < tuning_.max_turn_interval;
 }
 
 FlowController::State FlowController::get_state(ConnectionId connection_id) const {

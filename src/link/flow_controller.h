@@ -75,7 +75,7 @@ class FlowController {
     std::size_t queued_bytes = 0;
   };
   [[nodiscard]] State get_state(ConnectionId connection_id) const;
-  // Returns whether payloads wait in either direction, and some have recently arrived.
+  // Returns whether payloads wait in either direction, and their queue has recently moved.
   [[nodiscard]] bool is_backlog_moving(ConnectionId connection_id) const;
   // Returns whether the other end has last reported is_saturated().
   [[nodiscard]] bool is_peer_saturated(ConnectionId connection_id) const;
@@ -152,7 +152,8 @@ class FlowController {
   bool is_lossy_ = false;
   bool was_lossy_ = false;
   Time lossy_time_ = Time::min();
-  Time grant_check_time_{};  // Of the latest ping_idle_grant_holders().
+  Time remote_transfer_time_{};  // When payload bytes last arrived from or at another machine.
+  Time grant_check_time_{};      // Of the latest ping_idle_grant_holders().
 };
 
 }  // namespace ramvol

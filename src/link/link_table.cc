@@ -178,11 +178,16 @@ void LinkTable::report_refusal(Link& link) {
 }
 
 // When both nodes connect at once, both keep the connection that the lower incarnation opened.
+// A side that has just moved to a proxy also keeps its own. The other side reconnects directly,
+// which succeeds if the path drops only large packets.
 // A node that holds two members of one group connects to itself, and keeps its outbound end.
 void LinkTable::adopt_connection(ConnectionId connection_id, Incarnation node) {
   Link& link = find_or_add_link(node);
   connection_links_[connection_id] = &link;
-  if (link.connection_id != kNoConnection && !link.is_inbound && own_hello_.sender <= node &&
+  const bool has_new_proxy =
+      link.path.proxy_address && runtime_.get_time() - link_tuning::kScanInterval < link.path_time;
+  if (link.connection_id != kNoConnection && !link.is_inbound &&
+      (own_hello_.sender <= node || has_new_proxy) &&
       link.outage_scan_count < link_tuning::kOutageScans) {
     return;
   }

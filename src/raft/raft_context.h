@@ -37,10 +37,13 @@ struct RaftContext {
   // Failure detection uses this time, which leaves out the daemon's own stalls.
   [[nodiscard]] Duration get_running_time() const { return running_clock.get_elapsed(); }
 
-  // Returns how long a leader waits for a quorum before it steps down. A deferred call times out 8
-  // s after that, which must be within the failover bound.
+  // Returns how long a leader whose link drops packets, and its followers, wait for each other. A
+  // deferred call times out 6.5 s after that, which must be within the failover bound.
+  [[nodiscard]] Duration get_lossy_timeout() const { return 3 * tuning.election_timeout; }
+
+  // Returns how long a leader waits for a quorum before it steps down.
   [[nodiscard]] Duration get_quorum_timeout() const {
-    return flow.was_lossy() ? tuning.election_timeout * 3 / 2 : tuning.election_timeout;
+    return flow.was_lossy() ? get_lossy_timeout() : tuning.election_timeout;
   }
 
   // Returns the start of a counter whose values exceed those of every earlier daemon.

@@ -31,7 +31,7 @@ RaftNode::RaftNode(RaftContext& context, ReplicaStore& store) : state_(context, 
     follower_.emplace(state_, *leader);
     leader_live_deadline_ = context.get_running_time() + timeout;
     if (context.generation > 1) {
-      extend_timeout();
+      extend_timeout(state_.context.tuning.election_timeout);
     }
   }
   // The silence before the restart counts, except for the time that reconnecting may need.
@@ -48,11 +48,11 @@ RaftNode::RaftNode(RaftContext& context, ReplicaStore& store) : state_(context, 
 
 // A restart has closed the link to the leader, or that link drops packets. A heartbeat takes one
 // message, a reconnection five.
-void RaftNode::extend_timeout() {
+void RaftNode::extend_timeout(Duration extension) {
   mark_rare_branch("raft.extend_timeout_for_restart");
   has_extended_timeout_ = true;
-  leader_live_deadline_ += state_.context.tuning.election_timeout;
-  election_deadline_ += state_.context.tuning.election_timeout;
+  leader_live_deadline_ += extension;
+  election_deadline_ += extension;
 }
 
 ReplicaId RaftNode::get_live_leader_id() const {
@@ -142,7 +142,7 @@ void RaftNode::follow_leader(const Member& leader, const RaftMessage& message) {
       state_.record_contact();
       if (message.has_flag(RaftMessage::kIsLossy)) {
         context.loss_report_time = context.get_running_time();
-        extend_timeout();
+        extend_timeout(context.get_lossy_timeout() - context.tuning.election_timeout);
       }
     }
   }
@@ -352,7 +352,7 @@ void RaftNode::handle_link_event(Incarnation node, LinkEvent event) {
     follower_->schedule_read_retry();
   } else if (event == LinkEvent::kClosed && get_live_leader_id() != kNoReplica &&
              !has_extended_timeout_) {
-    extend_timeout();
+    extend_timeout(state_.context.tuning.election_timeout);
   } else if (event == LinkEvent::kRefused) {
     // A hint, not evidence: it only starts a pre-vote, which a live leader's followers refuse.
     mark_rare_branch("raft.fast_campaign");
@@ -384,7 +384,7 @@ void RaftNode::tick(bool is_heartbeat_due) {
   if (now >= election_deadline_ && follower_ && candidacy_ == Candidacy::kNone &&
       fast_campaign_count_ == 0 && !has_extended_timeout_ &&
       now - context.tuning.flow.loss_memory < context.loss_report_time) {
-    extend_timeout();
+    extend_timeout(state_.context.tuning.election_timeout);
   }
   if (now >= election_deadline_ && can_campaign()) {
     fast_campaign_count_ = std::max(fast_campaign_count_ - 1, 0);

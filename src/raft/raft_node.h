@@ -58,7 +58,7 @@ class RaftNode {
   [[nodiscard]] bool is_log_current(const RaftMessage& request) const;
 
   void reset_election_timer();
-  void extend_timeout();
+  void extend_timeout(Duration extension);
   void step_down(RaftTerm term);
   void follow_leader(const Member& leader, const RaftMessage& message);
 

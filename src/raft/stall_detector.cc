@@ -10,8 +10,8 @@ constexpr Duration kMaxWaitTime = 2500ms;
 constexpr Duration kMinMeasuredWaitTime = 500ms;
 constexpr Duration kMinMeasurementTime = 1500ms;
 constexpr Duration kClientWaitLifetime = 2 * client_tuning::kMaxProbeInterval;
-// At this rate, a write of 1 MiB outlasts an attachment.
-constexpr double kMinBytesPerSecond = 128 * kKiB;
+// A link is idle while it carries fewer bytes in kMinMeasurementTime, which is 128 KiB/s.
+constexpr std::uint64_t kMinTransferBytes = 192 * kKiB;
 // A link has no queue if this many more round trips are prompt than late. On a lossy link, fast
 // retransmissions make a third of them late.
 constexpr std::uint64_t kMinPromptPongCount = 3;
@@ -55,20 +55,20 @@ bool StallDetector::check_link(Duration now) {
   RaftContext& context = state_.context;
   const FlowController::Totals& totals = context.flow.get_totals();
   if (!measurement_) {
-    measurement_ = Measurement{now, totals};
-  } else if (now - measurement_->start_time > 2 * kMinMeasurementTime) {
-    measurement_->start_time = now;
-    measurement_->start_totals = totals;
+    measurement_ = Measurement{totals, now, totals};
+  }
+  // A lossy link moves data in bursts, so the idle time counts from the latest one.
+  const FlowController::Totals& busy = measurement_->busy_totals;
+  if (totals.output_bytes - busy.output_bytes +
+          (context.flow.is_congested() ? totals.input_bytes - busy.input_bytes : 0) >=
+      kMinTransferBytes) {
+    measurement_->busy_time = now;
+    measurement_->busy_totals = totals;
   }
   const FlowController::Totals& start = measurement_->start_totals;
-  const std::uint64_t byte_count =
-      totals.output_bytes - start.output_bytes +
-      (context.flow.is_congested() ? totals.input_bytes - start.input_bytes : 0);
-  const Duration duration = now - measurement_->start_time;
   const bool has_queue = totals.prompt_pong_count - start.prompt_pong_count <
                          kMinPromptPongCount + totals.queued_pong_count - start.queued_pong_count;
-  const bool is_link_idle =
-      !has_queue && static_cast<double>(byte_count) < kMinBytesPerSecond * to_seconds(duration);
+  const Duration idle_time = has_queue ? Duration::zero() : now - measurement_->busy_time;
   bool are_all_lossy = true;
   for (const Replicator& replicator : replicators_) {
     const Member& member = replicator.get_member();
@@ -76,13 +76,14 @@ bool StallDetector::check_link(Duration now) {
       continue;
     }
     if (context.runtime.is_retransmitting(context.peers.find_connection(member.incarnation)) ||
-        (is_link_idle && context.peers.probe_packet_loss(member.incarnation))) {
+        (idle_time >= kMinMeasuredWaitTime &&
+         context.peers.probe_packet_loss(member.incarnation))) {
       measurement_->lossy_ids.push_back(member.replica_id);
     } else {
       are_all_lossy = false;
     }
   }
-  return are_all_lossy && is_link_idle && duration >= kMinMeasurementTime;
+  return are_all_lossy && idle_time >= kMinMeasurementTime;
 }
 
 }  // namespace ramvol

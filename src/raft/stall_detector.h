@@ -33,8 +33,9 @@ class StallDetector {
     LogIndex write_index;  // Of the last applied write. The next one ends the wait.
   };
   struct Measurement {
-    Duration start_time;
     FlowController::Totals start_totals;
+    Duration busy_time;  // When the link last showed a useful rate, or the start.
+    FlowController::Totals busy_totals;
     std::vector<ReplicaId> lossy_ids;
   };
 

@@ -32,10 +32,10 @@ enum class EntryKind : std::uint8_t {
   kRetireByHolder = 11,
   // All later entries follow the rules of a higher feature level. Argument: that level.
   kFeatureLevel = 12,
-  kReaderSession = 16,  // Needs kReaderSessionFeatureLevel. Body: a SessionRecord.
   // Ends the attachment with this writer_term, which was not renewed in time. Argument: its expiry
   // time. Needs kRenewalRoundFeatureLevel.
   kLapse = 13,
+  kReaderSession = 16,  // Needs kReaderSessionFeatureLevel. Body: a SessionRecord.
 };
 
 // The "aged renewal index" is the index of the last accepted grant or renewal if the leader has

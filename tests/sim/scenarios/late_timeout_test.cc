@@ -45,10 +45,8 @@ TEST(LateTimeoutOfSaturatedClient, IsNotCausedByTheSilenceOfTheLeader) {
   clock.record_first_call(0s);
   Call call{.request = {.type = RequestType::kRead}, .time = clock.get_time(0s)};
   clock.record_new_target();
-  clock.record_leader_answer(7s, /*grace_time=*/8s);
-  clock.record_leader_answer(7100ms, /*grace_time=*/8s);
-
-  clock.record_tick(9500ms, /*is_link_congested=*/true);
+  clock.record_leader_answer(7s, /*is_queue_moving=*/true);
+  clock.record_leader_answer(7100ms, /*is_queue_moving=*/true);
 
   EXPECT_TRUE(clock.check_timeout(call, 9500ms));
 }
@@ -62,11 +60,29 @@ TEST(LateTimeoutOfSaturatedClient, IsNotCausedByAQueueAfterManyReconnections) {
     for (int count = 0; count < target_count; ++count) {
       clock.record_new_target();
     }
-    clock.record_leader_answer(7s, /*grace_time=*/8s);
-    clock.record_leader_answer(9400ms, /*grace_time=*/8s);
+    clock.record_leader_answer(6800ms, /*is_queue_moving=*/true);
+    clock.record_leader_answer(9400ms, /*is_queue_moving=*/true);
 
     EXPECT_EQ(clock.check_timeout(call, 9500ms), target_count == 6);
   }
+}
+
+// The client's link counts as saturated throughout, although no payload moves.
+TEST_F(LateTimeout, IsNotCausedBySaturationWithoutProgress) {
+  const Attachment reader = cluster.attach_reader(volume_id).value();
+  network.set_packet_editor([&](const Host&, const Host& destination, Packet& packet) {
+    if (&destination == &reader.get_client() && packet.frame_type == FrameType::kFlowStatus) {
+      auto status = load_record<FlowStatus>(to_bytes(packet.content));
+      status.flags |= FlowStatus::kIsSaturated;
+      packet.content = to_string_view(get_record_bytes(status));
+    }
+  });
+  filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
+    return parse_client_request(frame).value_or(ClientRequest{}).type == RequestType::kRead;
+  });
+
+  EXPECT_ERROR(reader.start_read(0, 1).wait_for_result(10s), ErrorCode::kNoQuorum);
+  network.set_packet_editor({});
 }
 
 // The reply to the largest read arrives in small chunks, which takes over 20 s.

@@ -94,6 +94,19 @@ TEST_F(PartialFault, ALeaderWithoutASuccessorResignsOnlyOnce) {
   EXPECT_LE(cluster.get_raft_term(volume_id), RaftTerm{3});
 }
 
+TEST_F(PartialFault, APathThatDropsLargePacketsToTheOnlyFollowerIsBypassed) {
+  // The leader knows another node through this volume.
+  ASSERT_OK(cluster.create_volume({.node_indexes = {0, 3, 4}}));
+  // The entries of this volume keep arriving on the connection whose other direction is blocked.
+  const VolumeId other_id = cluster.create_volume({.node_indexes = {1, 0, 3}}).value();
+  const Attachment other_writer = cluster.attach_writer(other_id).value();
+  node_c.stop_daemon();
+  cluster.advance_time(2s);
+  network.block_large_packets(node_a, node_b);
+
+  write_and_read(kPageSize, 5s);
+}
+
 TEST_F(PartialFault, ALeaderThatRestartsBeforeAWriteHasArrivedIsReplaced) {
   network.set_link_rate(writer.get_client(), node_a, 2e6);
   restart_repeatedly(node_a, 400ms);

@@ -32,6 +32,7 @@ TEST_F(CongestionLimitTest, FallsWithLossesAndRecoversAfterThem) {
   for (int count = 0; count < 5; ++count) {
     answer_pings(50ms, 200ms);
     limit.record_lost_ping(kPeerCount, now);
+    limit.record_round_trip(250ms, now);  // TCP has repeated the ping.
   }
   answer_pings(50ms, 100ms);
   EXPECT_LT(limit.get_bytes(), 2 * tuning.min_budget_bytes);
@@ -41,6 +42,16 @@ TEST_F(CongestionLimitTest, FallsWithLossesAndRecoversAfterThem) {
   limit.record_arrival(tuning.max_floor_bytes);
   answer_pings(50ms, 10ms);
   EXPECT_EQ(limit.get_bytes(), tuning.max_floor_bytes);
+}
+
+TEST_F(CongestionLimitTest, StaysUsableIfPeersFailBesideJitter) {
+  answer_pings(1ms, 100ms);
+  for (int count = 0; count < 5; ++count) {
+    answer_pings(50ms, 200ms);
+    limit.record_lost_ping(kPeerCount, now);
+  }
+  answer_pings(50ms, 100ms);
+  EXPECT_GE(limit.get_bytes(), tuning.initial_budget_bytes);
 }
 
 TEST_F(CongestionLimitTest, TakesNoStallOfTheMachineForALoss) {
